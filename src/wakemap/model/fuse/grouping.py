@@ -11,6 +11,7 @@ import math
 from collections.abc import Callable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.kernels import graph
@@ -40,28 +41,60 @@ class Grouper:
         """Each piece's group: 0, 1, 2... with no gaps."""
         if not (count := len(pieces.at)):
             return pieces.at
-        close, ends, likeness, ahead = self._joiner.close(pieces)
+        near = self._joiner.close(pieces)
+        close = join.links(pieces, near)
         before, self._grounds = self._grounds, []  # One that fails must leave nothing behind.
         grounds = [each.tobytes() for each in (*close, pieces.content, pieces.alike)]
         if grounds != before[: len(grounds)]:  # In an old fleet, most steps only count.
-            edges = _edges(count, close)
-            self._linked = _mended(close, edges, _linked(edges, np.arange(count)))
-            self._loose = np.ones((2, count), bool)
-            onward = (np.abs(ahead) > 1) & np.equal(*self._linked[ends])
-            self._loose[1 * (ahead[onward] > 0), ends[onward]] = False
-        far = _of_an_age(pieces, self._joiner.far(pieces, self._loose), self._linked)
+            linked = _linked_and_mended(close, np.arange(count))
+            exposed = _exposed(pieces, near, linked)
+            self._far = self._joiner.far(pieces, (exposed | _loose(near, linked)).any(axis=0))
+            gaps = join.gaps(pieces, self._far, exposed)
+            inner = np.equal(*linked[gaps.ends])
+            lost = np.bincount(linked[gaps.ends[0, inner]], -gaps.score[inner], count)
+            self._links = _joined(close, gaps if settings.ALLG else gaps.where(inner))
+            if (parted := lost[linked] > settings.PART).any():
+                linked = _linked_and_mended(self._links, np.where(parted, count + np.arange(count), linked))
+            self._linked, self._loose = linked, _loose(near, linked)
+        far = _of_an_age(pieces, join.links(pieces, self._far, self._loose), self._linked)
         grounds += [
             each.tobytes()
             for each in (*far, pieces.track_m, pieces.life_t, pieces.ago_s[0] // settings.RIVAL_S)
         ]
         if grounds != before:
-            links = [np.concatenate(each, -1) for each in zip(close, far, strict=True)]
-            seam = np.not_equal(*self._linked[links[0]])
-            edges = _edges(count, join.Links._make(each.compress(seam, -1) for each in links))
+            links = _joined(self._links, far)
+            edges = _edges(count, links.where(np.not_equal(*self._linked[links.ends])))
             groups = _merged(edges, self._linked, _doubts, _LEVELS)
-            self._groups = _seated(pieces, ends, likeness, groups)
+            self._groups = _seated(pieces, near.ends, near.extra, groups)
         self._grounds = grounds
         return self._groups
+
+
+def _loose(near: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
+    """(2, n) whether each piece's group ends at its tail, and at its head."""
+    loose = np.ones((2, len(groups)), bool)
+    onward = (np.abs(near.ahead) > 1) & np.equal(*groups[near.ends])
+    loose[near.end[onward], near.ends[onward]] = False
+    return loose
+
+
+def _exposed(pieces: Pieces, near: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
+    """(2, n) whether a lane ends at each piece's right, and at its left. A field has no sides."""
+    exposed, n = np.ones((2, len(groups)), bool), pieces.flow.n
+    beside = (np.abs(near.left) > settings.FLANK) & np.equal(*groups[near.ends])
+    beside = beside & (n[near.ends[::-1]] > settings.FLANK_N * n[near.ends])
+    exposed[near.side[beside], near.ends[beside]] = False
+    inside = np.bincount(groups, n * ~exposed.any(axis=0)) / np.bincount(groups, n)
+    return exposed & (inside[groups] < settings.FIELD)
+
+
+def _joined(*several: join.Links) -> join.Links:
+    return join.Links._make(np.concatenate(each, -1) for each in zip(*several, strict=True))
+
+
+def _linked_and_mended(links: join.Links, groups: Ints) -> Ints:
+    edges = _edges(len(groups), links)
+    return _mended(links, edges, _linked(edges, groups))
 
 
 def _of_an_age(pieces: Pieces, links: join.Links, groups: Ints) -> join.Links:
@@ -70,7 +103,7 @@ def _of_an_age(pieces: Pieces, links: join.Links, groups: Ints) -> join.Links:
     np.maximum.at(began_s := np.zeros(len(groups)), groups, pieces.ago_s[0])
     older = pieces.ago_s[0, links.ends] > began_s[groups[links.ends[::-1]]] + settings.CLOSED_S
     apart = older.any(axis=0) & np.equal(*pieces.stream[links.ends]) & (links.score > 0)
-    return join.Links._make(each.compress(~apart, -1) for each in links)
+    return links.where(~apart)
 
 
 def _edges(count: int, links: join.Links) -> _Edges:

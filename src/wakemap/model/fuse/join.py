@@ -10,6 +10,7 @@ between their vessels' velocities, with their distance, and as their sizes diffe
 W, but not between established pieces on the same water: those are two flows that cross or overtake.
 
 Vessels do not vanish, so the *loose ends* of groups are also compared over a gap, and as a corner.
+And a lane has one course through the water, so pieces that run abreast across open water are two.
 
 The arithmetic is + - * / and sqrt in a fixed order, so every processor makes the same choices.
 """
@@ -43,12 +44,37 @@ class Links(NamedTuple):
     score: Floats  # (m,) their log odds, times their say
     say: Floats  # (m,) up to 1
 
+    def where(self, kept: NDArray[np.bool_]) -> "Links":
+        return Links._make(each.compress(kept, -1) for each in self)
+
+
+class Pairs(NamedTuple):
+    """What is known of m pairs of pieces, whatever their groups."""
+
+    ends: Ints  # (2, m)
+    apart: Floats  # (m,)
+    odds: Floats  # (m,) their logarithm
+    extra: Floats  # (m,) a close pair's likeness, or a far one's odds as a corner
+    ahead: Floats  # (2, m) how many of its own half lengths the other lies ahead of each
+    left: Floats  # (m,) how many of their summed widths the second lies to the left, if abreast
+
+    @property
+    def end(self) -> Ints:
+        """(2, m) the end at which each has the other: its tail 0, or its head 1."""
+        return (self.ahead > 0).astype(np.int64)
+
+    @property
+    def side(self) -> Ints:
+        """(2, m) the same of its sides: right 0, or left 1."""
+        return np.array([self.left > 0, self.left < 0], np.int64)
+
 
 class _Meeting(NamedTuple):
     ends: Ints  # (2, m) the two pieces
     apart: Floats  # (m,) offset' (reach + reach)^-1 offset
     cosine: Floats  # (m,) between their courses
     along: Floats  # (2, m) how far the other lies ahead of each
+    left: Floats  # (m,) how far the second lies to the left of their mean course
     in_turn: NDArray[np.bool_]  # (m,) whether one ends before the other begins
     flows: list[process.Normals]  # their mean velocities where they meet
     shape: Floats  # (m,) S
@@ -61,24 +87,37 @@ class Joiner:
         self._close = Neighbours(partial(_judged, _likeness))
         self._far = Neighbours(partial(_judged, _corner))
 
-    def close(self, pieces: Pieces) -> tuple[Links, Ints, Floats, Floats]:
-        """The links of close pieces. Then all such (2, m) pairs, their likeness, and how many of
-        its own half lengths the other lies ahead of each."""
-        ends, facts = self._close.pairs(pieces, pieces.alike, settings.CLOSE)
-        apart, odds, likeness = facts.T[:3]
-        return _links(pieces, ends, apart, odds), ends, likeness, facts.T[3:]
+    def close(self, pieces: Pieces) -> Pairs:
+        return _pairs(*self._close.pairs(pieces, pieces.alike, settings.CLOSE))
 
-    def far(self, pieces: Pieces, loose: NDArray[np.bool_]) -> Links:
-        """`loose` is (2, n): whether each piece's group ends at its tail, and at its head."""
-        sought = loose.any(axis=0) & (pieces.disorder < 0.75)  # Beyond that no odds are left.
-        ends, facts = self._far.pairs(pieces, np.where(sought, 1 - _OPPOSED, 0), settings.FAR)
-        apart, odds, corner = facts.T[:3]
-        facing = loose[1 * (facts.T[3:] > 0), ends].all(axis=0)
-        return _links(pieces, ends, apart, np.where(facing & (corner > odds.clip(0)), corner, odds))
+    def far(self, pieces: Pieces, sought: NDArray[np.bool_]) -> Pairs:
+        sought = sought & (pieces.disorder < 0.75)  # Beyond that no odds are left.
+        return _pairs(*self._far.pairs(pieces, np.where(sought, 1 - _OPPOSED, 0), settings.FAR))
 
 
-def _links(pieces: Pieces, ends: Ints, apart: Floats, odds: Floats) -> Links:
-    """Without the pairs that have nothing to tell."""
+def _pairs(ends: Ints, facts: Floats) -> Pairs:
+    apart, odds, extra, *_, left = facts.T
+    return Pairs(ends, apart, odds, extra, facts.T[3:5], left)
+
+
+def gaps(pieces: Pieces, pairs: Pairs, exposed: NDArray[np.bool_]) -> Links:
+    """The links against pieces that face each other with `exposed` sides, which is (2, n). Had they
+    been one flow, some of their vessels would have sailed between."""
+    open_ = np.abs(pairs.left) - settings.OPEN
+    facing = exposed[pairs.side, pairs.ends].all(axis=0) & (open_ > 0)
+    ends = pairs.ends[:, facing]
+    vessels = (pieces.flow.n[ends].min(axis=0) - settings.GAP_FEW).clip(0, settings.BUSY)
+    return Links(ends, -settings.GAP * vessels * open_[facing].clip(max=1), np.full(len(vessels), 1e-3))
+
+
+def links(pieces: Pieces, pairs: Pairs, loose: NDArray[np.bool_] | None = None) -> Links:
+    """Without the pairs that have nothing to tell. Far pairs need `loose`, which is (2, n): whether
+    each piece's group ends at its tail, and at its head."""
+    ends, apart, odds = pairs[:3]
+    if loose is not None:
+        facing = loose[pairs.end, ends].all(axis=0)
+        odds = np.where(facing & (pairs.extra > odds.clip(0)), pairs.extra, odds)
+        odds = np.where(loose.any(axis=0)[ends].all(axis=0), odds, 0)
     kept = odds != 0
     if pieces.ago_s[1].max() > settings.CLOSED_S:
         # A lane that had closed before another opened is the same one only on the same water.
@@ -107,7 +146,10 @@ def _judged(extra: Callable[[Pieces, _Meeting], Floats], pieces: Pieces, ends: I
     for first in range(0, ends.shape[1] + 1, _AT_ONCE):
         met = _meet(pieces, ends[:, first : first + _AT_ONCE])
         ahead = met.along / (_HALF * pieces.length[met.ends] + 1)
-        facts.append(np.column_stack([met.apart, _odds(pieces, met), extra(pieces, met), *ahead]))
+        reach_m = settings.ABREAST * (pieces.length[met.ends].sum(axis=0) + 120)
+        abreast = (np.abs(met.along).mean(axis=0) < reach_m) & (met.cosine > settings.AB_COS)
+        left = np.where(abreast, met.left / np.sqrt(pieces.size2[1, met.ends]).sum(axis=0), 0)
+        facts.append(np.column_stack([met.apart, _odds(pieces, met), extra(pieces, met), *ahead, left]))
     return np.concatenate(facts, dtype=np.float32)
 
 
@@ -132,7 +174,9 @@ def _meet(pieces: Pieces, ends: Ints) -> _Meeting:
     width2 = pieces.size2[1, ends].sum(axis=0)
     shape = settings.SHIFT * shift * shift / (width2 * (1 + width2 / settings.BROAD_M**2))
     shape += settings.DENSITY * soft_log(first / second) ** 2
-    return _Meeting(ends, apart, cosine, along, clear & (along.prod(axis=0) < 0), flows, shape)
+    east, north = heading.sum(axis=1) / np.sqrt(2 + 2 * cosine + 1e-9)
+    in_turn = clear & (along.prod(axis=0) < 0)
+    return _Meeting(ends, apart, cosine, along, east * dy - north * dx, in_turn, flows, shape)
 
 
 def _at(flow: process.Fits, place: Floats) -> process.Normals:

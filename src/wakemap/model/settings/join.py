@@ -46,13 +46,13 @@ FAR = 55
 """Pieces that are both at a loose end of their groups."""
 
 # The odds that two are one flow.
-CONCENTRATION = 0.066
+CONCENTRATION = 0.08
 """The odds of a new flow."""
 WASSERSTEIN = 0.59
 """The weight of the squared distance between their processes."""
 CURVATURE = 0.53
 """The share of an extrapolation that may be wrong."""
-SHIFT = 0.5
+SHIFT = 0.7
 DENSITY = 0.53
 """The weights of their tracks' squared offset, in widths, and of the squared log of the ratio of
 their densities: a lane is neither the one beside it, nor the field that runs with it."""
@@ -131,3 +131,4 @@ NEWCOMERS = 0.03
 """The vote, for their pattern's oldest stamp, of pieces that have adopted no id."""
 SENIORITY = 3
 """The weight of that stamp among a pattern's ids: of two like sides, the older keeps its id."""
+ABREAST, AB_COS, FLANK, OPEN, FLANK_N, GAP, GAP_FEW, FIELD, PART, ALLG = 1.2, .5, 1.1, 2.0, .3, 1, 2, .1, 1, 1
