@@ -36,7 +36,7 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.kernels.tracks import follow
-from wakemap.model.learn import clutter, moments, sailing
+from wakemap.model.learn import clutter, moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.weights import LEAST_S, MOST_S
 from wakemap.model.settings import learn as settings
@@ -176,9 +176,6 @@ class Tracks(msgspec.Struct):
         seconds, back = seconds.clip(LEAST_S, MOST_S), order.argsort()
         z, runs = np.c_[rows[:, 1:3], steps[:, 7:]], steps[:, 5:7] / self.sensor[3]
         return Followed(atom[back], z[back], seconds[back], runs[back])
-
-    def sailed_on(self, rows: Batch, now: int) -> float | None:
-        return sailing.offset_s(self.atoms, self.interval_s, rows, now)
 
     @property
     def interval_s(self) -> float:
