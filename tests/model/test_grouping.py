@@ -1,5 +1,7 @@
 """Joining pieces that are drawn as lines or from a world's fields, with no learner."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 from sizes import FULL
@@ -126,6 +128,19 @@ def test_the_prior_seats_a_busy_lanes_odd_vessels_with_it(monkeypatch):
 
 def test_a_far_rarer_flow_at_another_speed_is_never_taken_in():
     assert len(set(groups(line(vessels=100_000) + line(vessels=8, speed=11), DAY_S))) == 2
+
+
+def test_two_lanes_that_share_their_last_piece_are_two(monkeypatch):
+    def arm(sign):
+        corners = [(2 * k, sign * y_km) for k, y_km in enumerate([0.75, 0.65, 0.55, 0.35, 0.05])]
+        return [stretch(a, b, 16) for a, b in pairwise(corners)]
+
+    both = [*arm(1), *arm(-1), stretch((8, 0), (10, 0), 32)]
+    found = groups(both, 200)
+    assert len(set(found[:3])) == len(set(found[4:7])) == 1
+    assert found[0] != found[4]
+    monkeypatch.setattr(settings, "OPEN", np.inf)
+    assert len(set(groups(both, 200))) == 1
 
 
 def test_a_gap_is_bridged_while_it_may_be_chance():

@@ -24,9 +24,9 @@ def check(replicas):
     for replica in replicas:
         found = pieces.of(decoder.census({key: body for key, body in replica.items() if body}))
         if len(found.at):
-            loose = np.array([found.key % 3 > 0, found.flow.n % 2 > 0])
+            sought = (found.key % 3 > 0) | (found.flow.n % 2 > 0)
             np.testing.assert_equal(joiner.close(found), Joiner().close(found))
-            np.testing.assert_equal(joiner.far(found, loose), Joiner().far(found, loose))
+            np.testing.assert_equal(joiner.far(found, sought), Joiner().far(found, sought))
         warm, cold = fuser.fuse(replica), fuse(replica)
         assert (warm.patterns, warm.other) == (cold.patterns, cold.other)
         listed.add(len(cold.patterns))

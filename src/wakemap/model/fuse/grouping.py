@@ -1,7 +1,8 @@
 """From pairs to groups, by one rule of merging that is applied three times.
 
 1. Close pieces merge, the surest first, for as long as the summed log odds of their links are
-   positive. That decides a young map, where a piece is a few vessels.
+   positive. That decides a young map, where a piece is a few vessels. If that gives a lane whose
+   parts run abreast across open water, it is done again with the odds against those.
 2. So do the groups, once their loose ends are linked over gaps and round corners.
 3. Groups are seated by the Dirichlet process, in which the rich get richer. That decides a harbour,
    and lets a lane keep the odd vessels that it gathers over the years.
@@ -32,10 +33,10 @@ _Edges = tuple[Ints, Ints, Floats]
 class Grouper:
     """`group` is a pure function of the pieces. This class only remembers earlier work."""
 
+    _groups: Ints
+
     def __init__(self) -> None:
         self._joiner, self._grounds = join.Joiner(), [b""]
-        self._linked = self._groups = np.zeros(0, np.int64)
-        self._loose = np.zeros((2, 0), bool)
 
     def group(self, pieces: Pieces) -> Ints:
         """Each piece's group: 0, 1, 2... with no gaps."""
@@ -46,17 +47,8 @@ class Grouper:
         before, self._grounds = self._grounds, []  # One that fails must leave nothing behind.
         grounds = [each.tobytes() for each in (*close, pieces.content, pieces.alike)]
         if grounds != before[: len(grounds)]:  # In an old fleet, most steps only count.
-            linked = _linked_and_mended(close, np.arange(count))
-            exposed = _exposed(pieces, near, linked)
-            self._far = self._joiner.far(pieces, (exposed | _loose(near, linked)).any(axis=0))
-            gaps = join.gaps(pieces, self._far, exposed)
-            inner = np.equal(*linked[gaps.ends])
-            lost = np.bincount(linked[gaps.ends[0, inner]], -gaps.score[inner], count)
-            self._links = _joined(close, gaps if settings.ALLG else gaps.where(inner))
-            if (parted := lost[linked] > settings.PART).any():
-                linked = _linked_and_mended(self._links, np.where(parted, count + np.arange(count), linked))
-            self._linked, self._loose = linked, _loose(near, linked)
-        far = _of_an_age(pieces, join.links(pieces, self._far, self._loose), self._linked)
+            self._link(pieces, near, close)
+        far = _of_an_age(pieces, join.onward(pieces, self._far, self._loose), self._linked)
         grounds += [
             each.tobytes()
             for each in (*far, pieces.track_m, pieces.life_t, pieces.ago_s[0] // settings.RIVAL_S)
@@ -68,6 +60,18 @@ class Grouper:
             self._groups = _seated(pieces, near.ends, near.extra, groups)
         self._grounds = grounds
         return self._groups
+
+    def _link(self, pieces: Pieces, near: join.Pairs, close: join.Links) -> None:
+        """The first pass. Groups that turn out to span open water are linked afresh."""
+        alone = np.arange(len(pieces.at))
+        linked = _mended(close, alone)
+        exposed = _exposed(pieces, near, linked)
+        self._far = self._joiner.far(pieces, (exposed | _loose(near, linked)).any(axis=0))
+        gaps = join.gaps(pieces, self._far, exposed)
+        self._links, (first, second) = _joined(close, gaps), linked[gaps.ends]
+        if (spanning := np.isin(linked, first[first == second])).any():
+            linked = _mended(self._links, np.where(spanning, len(alone) + alone, linked))
+        self._linked, self._loose = linked, _loose(near, linked)
 
 
 def _loose(near: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
@@ -81,8 +85,8 @@ def _loose(near: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
 def _exposed(pieces: Pieces, near: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
     """(2, n) whether a lane ends at each piece's right, and at its left. A field has no sides."""
     exposed, n = np.ones((2, len(groups)), bool), pieces.flow.n
-    beside = (np.abs(near.left) > settings.FLANK) & np.equal(*groups[near.ends])
-    beside = beside & (n[near.ends[::-1]] > settings.FLANK_N * n[near.ends])
+    beside = (np.abs(near.left) > settings.BESIDE) & np.equal(*groups[near.ends])
+    beside = beside & (n[near.ends[::-1]] > settings.BESIDE_SHARE * n[near.ends])
     exposed[near.side[beside], near.ends[beside]] = False
     inside = np.bincount(groups, n * ~exposed.any(axis=0)) / np.bincount(groups, n)
     return exposed & (inside[groups] < settings.FIELD)
@@ -90,11 +94,6 @@ def _exposed(pieces: Pieces, near: join.Pairs, groups: Ints) -> NDArray[np.bool_
 
 def _joined(*several: join.Links) -> join.Links:
     return join.Links._make(np.concatenate(each, -1) for each in zip(*several, strict=True))
-
-
-def _linked_and_mended(links: join.Links, groups: Ints) -> Ints:
-    edges = _edges(len(groups), links)
-    return _mended(links, edges, _linked(edges, groups))
 
 
 def _of_an_age(pieces: Pieces, links: join.Links, groups: Ints) -> join.Links:
@@ -143,10 +142,14 @@ def _linked(fine: _Edges, groups: Ints) -> Ints:
     return _renumbered(groups)
 
 
-def _mended(links: join.Links, edges: _Edges, groups: Ints) -> Ints:
-    """Where two flows coincide, one may take in a patch of the other, which then keeps two parts
+def _mended(links: join.Links, groups: Ints) -> Ints:
+    """Links these groups, and mends the result.
+
+    Where two flows coincide, one may take in a patch of the other, which then keeps two parts
     of it from merging. So groups that agree along a seam are tried as one, with their conflicting
     pieces set free. A trial is kept if the total score rises."""
+    edges = _edges(len(groups), links)
+    groups = _linked(edges, groups)
     count, members = len(groups), np.unique(groups, return_index=True)[1]
     seam = np.flatnonzero(np.not_equal(*groups[links.ends]))
     ends, scores = links.ends.take(seam, 1), links.score[seam]

@@ -10,7 +10,7 @@ between their vessels' velocities, with their distance, and as their sizes diffe
 W, but not between established pieces on the same water: those are two flows that cross or overtake.
 
 Vessels do not vanish, so the *loose ends* of groups are also compared over a gap, and as a corner.
-And a lane has one course through the water, so pieces that run abreast across open water are two.
+And a lane is not in two places at once, so open water between *exposed* sides counts against.
 
 The arithmetic is + - * / and sqrt in a fixed order, so every processor makes the same choices.
 """
@@ -55,8 +55,8 @@ class Pairs(NamedTuple):
     apart: Floats  # (m,)
     odds: Floats  # (m,) their logarithm
     extra: Floats  # (m,) a close pair's likeness, or a far one's odds as a corner
-    ahead: Floats  # (2, m) how many of its own half lengths the other lies ahead of each
     left: Floats  # (m,) how many of their summed widths the second lies to the left, if abreast
+    ahead: Floats  # (2, m) how many of its own half lengths the other lies ahead of each
 
     @property
     def end(self) -> Ints:
@@ -96,28 +96,30 @@ class Joiner:
 
 
 def _pairs(ends: Ints, facts: Floats) -> Pairs:
-    apart, odds, extra, *_, left = facts.T
-    return Pairs(ends, apart, odds, extra, facts.T[3:5], left)
+    apart, odds, extra, left = facts.T[:4]
+    return Pairs(ends, apart, odds, extra, left, facts.T[4:])
 
 
-def gaps(pieces: Pieces, pairs: Pairs, exposed: NDArray[np.bool_]) -> Links:
-    """The links against pieces that face each other with `exposed` sides, which is (2, n). Had they
-    been one flow, some of their vessels would have sailed between."""
-    open_ = np.abs(pairs.left) - settings.OPEN
-    facing = exposed[pairs.side, pairs.ends].all(axis=0) & (open_ > 0)
-    ends = pairs.ends[:, facing]
-    vessels = (pieces.flow.n[ends].min(axis=0) - settings.GAP_FEW).clip(0, settings.BUSY)
-    return Links(ends, -settings.GAP * vessels * open_[facing].clip(max=1), np.full(len(vessels), 1e-3))
+def gaps(pieces: Pieces, far: Pairs, exposed: NDArray[np.bool_]) -> Links:
+    """The links against pieces that face each other across open water: had they been one flow, some
+    of their vessels would have sailed between. `exposed` is (2, n), by side."""
+    gap = (np.abs(far.left) - settings.OPEN).clip(0, 1)
+    vessels = (pieces.flow.n[far.ends].min(axis=0) - settings.STRAYS).clip(0, settings.BUSY)
+    against = Links(far.ends, -gap * vessels, np.zeros(len(gap)))
+    return against.where(exposed[far.side, far.ends].all(axis=0) & (against.score < 0))
 
 
-def links(pieces: Pieces, pairs: Pairs, loose: NDArray[np.bool_] | None = None) -> Links:
-    """Without the pairs that have nothing to tell. Far pairs need `loose`, which is (2, n): whether
-    each piece's group ends at its tail, and at its head."""
-    ends, apart, odds = pairs[:3]
-    if loose is not None:
-        facing = loose[pairs.end, ends].all(axis=0)
-        odds = np.where(facing & (pairs.extra > odds.clip(0)), pairs.extra, odds)
-        odds = np.where(loose.any(axis=0)[ends].all(axis=0), odds, 0)
+def onward(pieces: Pieces, far: Pairs, loose: NDArray[np.bool_]) -> Links:
+    """The links of pieces at which their groups end. `loose` is (2, n), by end."""
+    is_corner = loose[far.end, far.ends].all(axis=0) & (far.extra > far.odds.clip(0))
+    odds = np.where(is_corner, far.extra, far.odds)
+    odds[~loose.any(axis=0)[far.ends].all(axis=0)] = 0
+    return links(pieces, far._replace(odds=odds))
+
+
+def links(pieces: Pieces, pairs: Pairs) -> Links:
+    """Without the pairs that have nothing to tell."""
+    ends, apart, odds = pairs.ends, pairs.apart, pairs.odds
     kept = odds != 0
     if pieces.ago_s[1].max() > settings.CLOSED_S:
         # A lane that had closed before another opened is the same one only on the same water.
@@ -146,10 +148,10 @@ def _judged(extra: Callable[[Pieces, _Meeting], Floats], pieces: Pieces, ends: I
     for first in range(0, ends.shape[1] + 1, _AT_ONCE):
         met = _meet(pieces, ends[:, first : first + _AT_ONCE])
         ahead = met.along / (_HALF * pieces.length[met.ends] + 1)
-        reach_m = settings.ABREAST * (pieces.length[met.ends].sum(axis=0) + 120)
-        abreast = (np.abs(met.along).mean(axis=0) < reach_m) & (met.cosine > settings.AB_COS)
+        abreast = ~met.in_turn & (met.cosine > 0)
         left = np.where(abreast, met.left / np.sqrt(pieces.size2[1, met.ends]).sum(axis=0), 0)
-        facts.append(np.column_stack([met.apart, _odds(pieces, met), extra(pieces, met), *ahead, left]))
+        columns = met.apart, _odds(pieces, met), extra(pieces, met), left, *ahead
+        facts.append(np.column_stack(columns))
     return np.concatenate(facts, dtype=np.float32)
 
 

@@ -46,13 +46,13 @@ FAR = 55
 """Pieces that are both at a loose end of their groups."""
 
 # The odds that two are one flow.
-CONCENTRATION = 0.08
+CONCENTRATION = 0.066
 """The odds of a new flow."""
 WASSERSTEIN = 0.59
 """The weight of the squared distance between their processes."""
 CURVATURE = 0.53
 """The share of an extrapolation that may be wrong."""
-SHIFT = 0.7
+SHIFT = 0.5
 DENSITY = 0.53
 """The weights of their tracks' squared offset, in widths, and of the squared log of the ratio of
 their densities: a lane is neither the one beside it, nor the field that runs with it."""
@@ -81,6 +81,15 @@ CORNER_GAP = 0.1
 CORNER_SHAPE = 0.06
 """Facing ends have one nat, less these times: the squared difference in speed, in the vessels'
 variances; one minus the turn's cosine; the squared gap, in the pieces' margins; and S."""
+
+# Open water. Distances abreast are in two pieces' summed widths: even ones that touch are 1.7 apart.
+BESIDE, BESIDE_SHARE = 1.1, 0.3
+"""A piece's side is *exposed* unless one of its group is so far beside it, with this share of its
+vessels."""
+FIELD = 0.1
+"""A group is a field if this share of its vessels has no exposed side."""
+OPEN, STRAYS = 2.0, 2
+"""Exposed sides that are farther apart lose up to a nat for each vessel, beyond so many strays."""
 
 # Linking.
 DOUBT = 0.54
@@ -131,4 +140,3 @@ NEWCOMERS = 0.03
 """The vote, for their pattern's oldest stamp, of pieces that have adopted no id."""
 SENIORITY = 3
 """The weight of that stamp among a pattern's ids: of two like sides, the older keeps its id."""
-ABREAST, AB_COS, FLANK, OPEN, FLANK_N, GAP, GAP_FEW, FIELD, PART, ALLG = 1.2, .5, 1.1, 2.0, .3, 1, 2, .1, 1, 1
