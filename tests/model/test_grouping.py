@@ -132,10 +132,11 @@ def test_a_far_rarer_flow_at_another_speed_is_never_taken_in():
 
 def test_two_lanes_that_share_their_last_piece_are_two(monkeypatch):
     def arm(sign):
-        corners = [(2 * k, sign * y_km) for k, y_km in enumerate([0.75, 0.65, 0.55, 0.35, 0.05])]
+        corners = [(2 * k, sign * y_km) for k, y_km in enumerate([0.5, 0.4, 0.3, 0.2, 0.15])]
         return [stretch(a, b, 16) for a, b in pairwise(corners)]
 
-    both = [*arm(1), *arm(-1), stretch((8, 0), (10, 0), 32)]
+    shared = sum(stretch((8, y_km), (10, y_km), 16) for y_km in (0.15, -0.15))
+    both = [*arm(1), *arm(-1), shared]
     found = groups(both, 200)
     assert len(set(found[:3])) == len(set(found[4:7])) == 1
     assert found[0] != found[4]

@@ -66,7 +66,8 @@ class Grouper:
         alone = np.arange(len(pieces.at))
         linked = _mended(close, alone)
         exposed = _exposed(pieces, near, linked)
-        self._far = self._joiner.far(pieces, (exposed | _loose(near, linked)).any(axis=0))
+        outer = exposed | _loose(near, linked)
+        self._far = self._joiner.far(pieces, outer[0] | outer[1])
         gaps = join.gaps(pieces, self._far, exposed)
         self._links, (first, second) = _joined(close, gaps), linked[gaps.ends]
         if (spanning := np.isin(linked, first[first == second])).any():

@@ -113,7 +113,7 @@ def onward(pieces: Pieces, far: Pairs, loose: NDArray[np.bool_]) -> Links:
     """The links of pieces at which their groups end. `loose` is (2, n), by end."""
     is_corner = loose[far.end, far.ends].all(axis=0) & (far.extra > far.odds.clip(0))
     odds = np.where(is_corner, far.extra, far.odds)
-    odds[~loose.any(axis=0)[far.ends].all(axis=0)] = 0
+    odds[~(loose[0] | loose[1])[far.ends].all(axis=0)] = 0
     return links(pieces, far._replace(odds=odds))
 
 

@@ -82,13 +82,13 @@ CORNER_SHAPE = 0.06
 """Facing ends have one nat, less these times: the squared difference in speed, in the vessels'
 variances; one minus the turn's cosine; the squared gap, in the pieces' margins; and S."""
 
-# Open water. Distances abreast are in two pieces' summed widths: even ones that touch are 1.7 apart.
+# Open water. Distances abreast are in two pieces' summed widths, and are 1.7 where they touch.
 BESIDE, BESIDE_SHARE = 1.1, 0.3
 """A piece's side is *exposed* unless one of its group is so far beside it, with this share of its
 vessels."""
 FIELD = 0.1
 """A group is a field if this share of its vessels has no exposed side."""
-OPEN, STRAYS = 2.0, 2
+OPEN, STRAYS = 2.0, 4
 """Exposed sides that are farther apart lose up to a nat for each vessel, beyond so many strays."""
 
 # Linking.
