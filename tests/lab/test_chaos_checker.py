@@ -1,6 +1,7 @@
 """The checker passes an honest record, and names the promise that each doctored one breaks."""
 
 import gzip
+from copy import copy
 
 import msgspec
 import pytest
@@ -23,7 +24,9 @@ def read(
     finished = fields.get("finished", {})
     answer = {
         "status": {
-            "batches": sum(version.values()) + sum(its["batches"] for its in finished.values()),
+            "batches": sum(version.values())
+            + sum(its["batches"] for its in finished.values())
+            - fields.get("repeats", 0),
             "measurements": measurements,
             "totals": totals,
         },
@@ -55,14 +58,14 @@ def honest():
     return {
         "start": Start(record.FORMAT, {"A": 1}, 1000),
         "a1": Offer("a1", "a", 10, 1),
+        "a1 silent": write("a1", "f/1", 0.9, ""),
         "a1 saved": write("a1", "f/1", 1, "saved", "A", 2),
         "early": read("b", 1.5, {"A": 1}, 1000, session="op"),
         "event": Event("b", 1, 1.6, {"A": 2}),
         "middle": read("b", 2, {"A": 2}, 1010, session="op"),
         "a2": Offer("a2", "a", 20, 3),
-        "a2 silent": write("a2", "f/2", 3, ""),
+        "a2 refused": write("a2", "f/2", 3, "refused"),
         "restart": Mark("restart", 3.5, ["a"]),
-        "a2 absent": write("a2", "f/2", 4, "absent"),
         "own": read("a", 4.2, {"A": 2}, 1010),
         "a2 saved": write("a2", "g/1", 5, "saved", "A", 3),
         "a2 again": write("a2", "g/1", 5.5, "saved", "A", 3),
@@ -79,7 +82,7 @@ def honest():
 
 
 def history(changes):
-    return History(line for line in (honest() | changes).values() if line)
+    return History(copy(line) for line in (honest() | changes).values() if line)
 
 
 IN_DOUBT = {"c1": Offer("c1", "c", 33, 2), "c1 silent": write("c1", "k/1", 2, "")}
@@ -95,7 +98,18 @@ def finishing(batches=3, version={"B": 1}, measurements=ROWS, before=1, at_s=9):
 
 OWN_MISSING = {"own": read("a", 4.2, {"A": 1}, 1000)}
 
+UNPLACED = {"a2 saved": write("a2", "g/1", 5, "saved", "A", 0), "a2 again": None}
+REPEATED = ending(END | {"C": 1}, ROWS, repeats=1) | {"fork": Mark("fork", 1, ["a"])}
+EARLY = finishing(2, measurements=ROWS - 20)
+IMAGE = {"image": Mark("image", 3, ["a", "craft-A"], "", 9.2)}
+
 HARMLESS = {
+    "a call is never told its place": UNPLACED,
+    "two histories hold one call": REPEATED,
+    "and both were named": REPEATED | {"x": write("a1", "f/1", 9, "saved", "C", 1)},
+    "a read has only the other history": REPEATED | {"x": read("c", 9, {"A": 1, "C": 1}, 1010)},
+    "an image lacks its own batch": OWN_MISSING | IMAGE,
+    "an image calls a stream finished early": EARLY | IMAGE,
     "as it is": {},
     "a batch in doubt is not counted": IN_DOUBT,
     "a batch in doubt is counted": IN_DOUBT | ending(END | {"C": 1}, ROWS + 33),
@@ -114,7 +128,14 @@ HARMLESS = {
 DOCTORED = [
     ("never lost", ending({"A": 2, "B": 1}, ROWS - 20)),
     ("never lost", IN_DOUBT | {"x": read("a", 9, END | {"C": 1}, ROWS + 33)}),
-    ("saved once", {"x": write("a2", "f/2", 9, "saved", "A", 4)}),
+    ("saved once", {"x": write("a2", "g/1", 9, "saved", "A", 4)}),  # With no `repeats`.
+    ("saved once", {"x": write("a2", "f/2", 9, "saved", "A", 4)} | REPEATED),
+    ("saved once", {"x": write("b2", "h/2", 9, "absent")}),
+    ("exact counts", ending(END | {"C": 1}, ROWS + 10, repeats=1)),
+    ("exact counts", ending(END, ROWS, repeats=1)),
+    ("exact counts", UNPLACED | ending({"A": 2, "B": 1}, ROWS - 20)),
+    ("saved once", REPEATED | {"fork": None}),
+    ("never backwards", EARLY),
     ("saved once", {"x": write("a1", "f/1", 9, "absent")}),
     ("saved once", {"x": write("a1", "f/1", 9, "saved", "A", 3)}),  # Another batch's place.
     ("saved once", {"b2 refused": write("b2", "h/2", 7, "saved", "B", 1)}),
@@ -122,7 +143,7 @@ DOCTORED = [
     ("saved once", {"b1": Offer("b1", "b", 7, 6, valid=False)}),
     ("exact counts", ending(END, ROWS + 1)),
     ("exact counts", ending(END, ROWS - 20 + 10)),  # One lost and another doubled.
-    ("exact counts", ending({"A": 4, "B": 1}, ROWS + 20)),  # The absent one counted too.
+    ("exact counts", ending({"A": 4, "B": 1}, ROWS + 20)),  # One counted twice.
     ("exact counts", ending({"A": 3, "B": 2}, ROWS + 50)),  # The refused one counted.
     ("exact counts", IN_DOUBT | ending({"A": 4, "B": 1}, ROWS + 20)),  # A double behind a doubt.
     ("exact counts", {"middle": read("b", 2, {"A": 2}, 1020)}),  # Wrong only for a moment.
@@ -132,7 +153,6 @@ DOCTORED = [
     ("exact counts", finishing(measurements=ROWS + 20)),
     ("exact counts", finishing(4, measurements=ROWS + 20)),  # A double, with none in doubt.
     ("exact counts", finishing(version=END)),  # In both.
-    ("never backwards", finishing(2, measurements=ROWS - 20)),
     ("never backwards", finishing(before=2) | finishing(at_s=9.5)),
     ("exact statistics", ending(totals=None)),
     ("exact statistics", {"sums": None}),

@@ -1,7 +1,8 @@
 """From pairs to groups, by one rule of merging that is applied three times.
 
 1. Close pieces merge, the surest first, for as long as the summed log odds of their links are
-   positive. That decides a young map, where a piece is a few vessels.
+   positive. That decides a young map, where a piece is a few vessels. If that gives a lane whose
+   parts run abreast across open water, it is done again with the odds against those.
 2. So do the groups, once their loose ends are linked over gaps and round corners.
 3. Groups are seated by the Dirichlet process, in which the rich get richer. That decides a harbour,
    and lets a lane keep the odd vessels that it gathers over the years.
@@ -11,6 +12,7 @@ import math
 from collections.abc import Callable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.kernels import graph
@@ -31,37 +33,68 @@ _Edges = tuple[Ints, Ints, Floats]
 class Grouper:
     """`group` is a pure function of the pieces. This class only remembers earlier work."""
 
+    _groups: Ints
+
     def __init__(self) -> None:
         self._joiner, self._grounds = join.Joiner(), [b""]
-        self._linked = self._groups = np.zeros(0, np.int64)
-        self._loose = np.zeros((2, 0), bool)
 
     def group(self, pieces: Pieces) -> Ints:
         """Each piece's group: 0, 1, 2... with no gaps."""
         if not (count := len(pieces.at)):
             return pieces.at
-        close, ends, likeness, ahead = self._joiner.close(pieces)
+        near = self._joiner.close(pieces)
+        close = join.links(pieces, near)
         before, self._grounds = self._grounds, []  # One that fails must leave nothing behind.
         grounds = [each.tobytes() for each in (*close, pieces.content, pieces.alike)]
         if grounds != before[: len(grounds)]:  # In an old fleet, most steps only count.
-            edges = _edges(count, close)
-            self._linked = _mended(close, edges, _linked(edges, np.arange(count)))
-            self._loose = np.ones((2, count), bool)
-            onward = (np.abs(ahead) > 1) & np.equal(*self._linked[ends])
-            self._loose[1 * (ahead[onward] > 0), ends[onward]] = False
-        far = _of_an_age(pieces, self._joiner.far(pieces, self._loose), self._linked)
+            self._link(pieces, near, close)
+        far = _of_an_age(pieces, join.onward(pieces, self._far, self._loose), self._linked)
         grounds += [
             each.tobytes()
             for each in (*far, pieces.track_m, pieces.life_t, pieces.ago_s[0] // settings.RIVAL_S)
         ]
         if grounds != before:
-            links = [np.concatenate(each, -1) for each in zip(close, far, strict=True)]
-            seam = np.not_equal(*self._linked[links[0]])
-            edges = _edges(count, join.Links._make(each.compress(seam, -1) for each in links))
+            links = _joined(self._links, far)
+            edges = _edges(count, links.where(np.not_equal(*self._linked[links.ends])))
             groups = _merged(edges, self._linked, _doubts, _LEVELS)
-            self._groups = _seated(pieces, ends, likeness, groups)
+            self._groups = _seated(pieces, near.ends, near.extra, groups)
         self._grounds = grounds
         return self._groups
+
+    def _link(self, pieces: Pieces, near: join.Pairs, close: join.Links) -> None:
+        """The first pass. Groups that turn out to span open water are linked afresh."""
+        alone = np.arange(len(pieces.at))
+        linked = _mended(close, alone)
+        exposed = _exposed(pieces, near, linked)
+        outer = exposed | _loose(near, linked)
+        self._far = self._joiner.far(pieces, outer[0] | outer[1])
+        gaps = join.gaps(pieces, self._far, exposed)
+        self._links, (first, second) = _joined(close, gaps), linked[gaps.ends]
+        if (spanning := np.isin(linked, first[first == second])).any():
+            linked = _mended(self._links, np.where(spanning, len(alone) + alone, linked))
+        self._linked, self._loose = linked, _loose(near, linked)
+
+
+def _loose(near: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
+    """(2, n) whether each piece's group ends at its tail, and at its head."""
+    loose = np.ones((2, len(groups)), bool)
+    onward = (np.abs(near.ahead) > 1) & np.equal(*groups[near.ends])
+    loose[near.end[onward], near.ends[onward]] = False
+    return loose
+
+
+def _exposed(pieces: Pieces, near: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
+    """(2, n) whether a lane ends at each piece's right, and at its left. A field has no sides."""
+    exposed, n = np.ones((2, len(groups)), bool), pieces.flow.n
+    beside = (np.abs(near.left) > settings.BESIDE) & np.equal(*groups[near.ends])
+    beside = beside & (n[near.ends[::-1]] > settings.BESIDE_SHARE * n[near.ends])
+    exposed[near.side[beside], near.ends[beside]] = False
+    inside = np.bincount(groups, n * ~exposed.any(axis=0)) / np.bincount(groups, n)
+    return exposed & (inside[groups] < settings.FIELD)
+
+
+def _joined(*several: join.Links) -> join.Links:
+    return join.Links._make(np.concatenate(each, -1) for each in zip(*several, strict=True))
 
 
 def _of_an_age(pieces: Pieces, links: join.Links, groups: Ints) -> join.Links:
@@ -70,7 +103,7 @@ def _of_an_age(pieces: Pieces, links: join.Links, groups: Ints) -> join.Links:
     np.maximum.at(began_s := np.zeros(len(groups)), groups, pieces.ago_s[0])
     older = pieces.ago_s[0, links.ends] > began_s[groups[links.ends[::-1]]] + settings.CLOSED_S
     apart = older.any(axis=0) & np.equal(*pieces.stream[links.ends]) & (links.score > 0)
-    return join.Links._make(each.compress(~apart, -1) for each in links)
+    return links.where(~apart)
 
 
 def _edges(count: int, links: join.Links) -> _Edges:
@@ -110,10 +143,14 @@ def _linked(fine: _Edges, groups: Ints) -> Ints:
     return _renumbered(groups)
 
 
-def _mended(links: join.Links, edges: _Edges, groups: Ints) -> Ints:
-    """Where two flows coincide, one may take in a patch of the other, which then keeps two parts
+def _mended(links: join.Links, groups: Ints) -> Ints:
+    """Links these groups, and mends the result.
+
+    Where two flows coincide, one may take in a patch of the other, which then keeps two parts
     of it from merging. So groups that agree along a seam are tried as one, with their conflicting
     pieces set free. A trial is kept if the total score rises."""
+    edges = _edges(len(groups), links)
+    groups = _linked(edges, groups)
     count, members = len(groups), np.unique(groups, return_index=True)[1]
     seam = np.flatnonzero(np.not_equal(*groups[links.ends]))
     ends, scores = links.ends.take(seam, 1), links.score[seam]
