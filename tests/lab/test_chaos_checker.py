@@ -101,7 +101,13 @@ OWN_MISSING = {"own": read("a", 4.2, {"A": 1}, 1000)}
 UNPLACED = {"a2 saved": write("a2", "g/1", 5, "saved", "A", 0), "a2 again": None}
 REPEATED = ending(END | {"C": 1}, ROWS, repeats=1) | {"fork": Mark("fork", 1, ["a"])}
 EARLY = finishing(2, measurements=ROWS - 20)
+UNSEEN = {"roamed": None, "later event": None}
 IMAGE = {"image": Mark("image", 3, ["a", "craft-A"], "", 9.2)}
+
+
+def early(measurements):
+    return finishing(2, measurements=measurements + 7) | IMAGE
+
 
 HARMLESS = {
     "a call is never told its place": UNPLACED,
@@ -109,7 +115,7 @@ HARMLESS = {
     "and both were named": REPEATED | {"x": write("a1", "f/1", 9, "saved", "C", 1)},
     "a read has only the other history": REPEATED | {"x": read("c", 9, {"A": 1, "C": 1}, 1010)},
     "an image lacks its own batch": OWN_MISSING | IMAGE,
-    "an image calls a stream finished early": EARLY | IMAGE,
+    "an image calls a stream finished early": UNSEEN | early(1010),
     "as it is": {},
     "a batch in doubt is not counted": IN_DOUBT,
     "a batch in doubt is counted": IN_DOUBT | ending(END | {"C": 1}, ROWS + 33),
@@ -136,6 +142,9 @@ DOCTORED = [
     ("exact counts", UNPLACED | ending({"A": 2, "B": 1}, ROWS - 20)),
     ("saved once", REPEATED | {"fork": None}),
     ("never backwards", EARLY),
+    ("never backwards", early(1010)),  # A token is exact even then.
+    ("exact counts", UNSEEN | early(1030)),
+    ("own batches", IMAGE | {"x": read("a", 6, {"A": 2}, 1010)}),
     ("saved once", {"x": write("a1", "f/1", 9, "absent")}),
     ("saved once", {"x": write("a1", "f/1", 9, "saved", "A", 3)}),  # Another batch's place.
     ("saved once", {"b2 refused": write("b2", "h/2", 7, "saved", "B", 1)}),

@@ -2,7 +2,8 @@
 
 Run it with that release installed. Each batch has a size of its own, so a count tells which are in.
 
-    craft-000  has a batch on its own disk alone, which it has answered `pending`
+    craft-000  has a batch on its own disk alone, which it has answered `pending`. It has called
+               another `absent`
     craft-001  has saved on both sides of a partition, and was discarded before that
     craft-002  lost its disk while craft-004 was off, has saved since, and still doubts its disk
     craft-003  was put back from a copy that lacks its last batch, and is still unsure of that copy
@@ -60,6 +61,10 @@ def record(folder):
             time.sleep(12)
             sensors.save(1)
         fleet.heal()
+        ended = {"craft": 0, "feed": sensors.save(0), "number": 3}
+        fleet.kill(0)
+        fleet.start(0)
+        assert sensors.craft[0].put(ended["feed"], 3, rows())[1]["state"] == "absent"
         fleet.kill(3, signal.SIGTERM)
         shutil.copytree(data[3], copy := folder.parent / "copy")
         fleet.start(3)
@@ -83,7 +88,7 @@ def record(folder):
         assert sensors.put(0, feed, 3) == "pending"
         fleet.kill(0)
     (folder / "sides.json").unlink()
-    said = {"calls": sensors.calls, "token": token, "feeds": feeds}
+    said = {"calls": sensors.calls, "token": token, "feeds": feeds, "absent": ended}
     (folder / "said.json").write_text(json.dumps(said))
 
 

@@ -63,6 +63,15 @@ def assert_its_authority_adds_a_craft(folder, craft):
     assert len(craft.get("/v1/fleet")[1]["craft"]) == before + 1
 
 
+@pytest.mark.xfail(reason="it cannot be told from a call in doubt, and is folded", strict=True)
+def test_a_call_that_an_earlier_release_called_absent_is_never_counted(tmp_path):
+    said = json.loads((unpacked(HERE / "doubts/0.6.0.tar.xz", tmp_path) / "said.json").read_text())
+    with LocalFleet(tmp_path) as fleet:
+        call = said["absent"]
+        craft = Caller(fleet.running, call["craft"])
+        assert craft.put(call["feed"], call["number"], rows())[1]["state"] != "saved"
+
+
 @pytest.mark.parametrize("archive", sorted(HERE.glob("doubts/*")), ids=lambda path: path.name)
 def test_a_fleet_with_a_batch_and_disks_in_doubt_counts_each_call_once(archive, tmp_path):
     said = json.loads((unpacked(archive, tmp_path) / "said.json").read_text())

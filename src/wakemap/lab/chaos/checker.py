@@ -118,10 +118,10 @@ def _exact_counts(history: History) -> Breaches:
     for answer in history.answers:
         if answer.read.call == "status":
             batches = msgspec.json.decode(answer.read.answer)["batches"]
-            if batches != (due := answer.vector.sum() - answer.early - answer.read.repeats):
+            if batches != (due := answer.vector.sum() - answer.read.repeats):
                 yield f"{answer} counts {batches} batches, but its version {due}"
         counted = _measurements(answer)
-        if counted is None or answer.early or (answer.vector < ledger.first).any():
+        if counted is None or (answer.vector < ledger.first).any():
             continue
         rows, gaps = ledger.within(answer.vector)
         twice, rows_twice, elsewhere = repeated.within(answer.vector)
@@ -177,6 +177,7 @@ def _never_backwards(history: History) -> Breaches:
 
 
 def _own_batches(history: History) -> Breaches:
+    """An image can be held only to those that it has saved itself."""
     for craft, answers in history.answers_at.items():
         saves, floor = history.saves_at[craft][::-1], history.vector({})
         for answer in answers:
@@ -184,8 +185,13 @@ def _own_batches(history: History) -> Breaches:
             while saves and saves[-1].saved_s <= read.started_s:
                 at = history.streams[saves[-1].stream]
                 floor[at] = max(floor[at], saves.pop().n)
-            lack = history.shortfall(answer.vector, floor)
-            if lack and not history.in_image(answer, craft):
+            due = floor
+            if (since_s := history.image_since_s(answer, craft)) is not None:
+                own = history.saves_at[craft]
+                due = history.vector(
+                    {s.stream: s.n for s in own if since_s < s.saved_s <= read.started_s}
+                )
+            if lack := history.shortfall(answer.vector, due):
                 yield f"{answer} has {lack}"
 
 

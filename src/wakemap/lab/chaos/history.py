@@ -60,8 +60,6 @@ class Answer:
 
     read: Read
     vector: Vector
-    early: int = 0
-    """So many batches are in `vector` only because an image has called their stream finished."""
 
     def __str__(self) -> str:
         return f"{self.read.craft}'s {self.read.call} at {self.read.ended_s:.2f} s"
@@ -125,7 +123,7 @@ class History:
     def _unfinish(self) -> None:
         start = self.start
         start.version |= {f"{c}-finished": its["batches"] for c, its in start.finished.items()}
-        streams = list(self.streams)
+        streams = sorted(self.streams, key=lambda stream: int(stream.partition(".")[2] or 0))
         crafts = chain(start.finished, *(answer.read.finished for answer in self.answers))
         self._columns(f"{craft}-finished" for craft in crafts)
         last = self.vector(self._named)
@@ -143,14 +141,20 @@ class History:
                 at = columns(craft, its["before"])
                 answer.vector[at] += last[at]  # It shows if they are still in its version too.
                 rest = its["batches"] - last[at].sum()
-                if rest < 0 and self.in_image(answer, f"craft-{craft}"):
-                    answer.early, rest = answer.early - rest, 0
+                if self.image_since_s(answer, f"craft-{craft}") is not None:
+                    for column in reversed(at):  # An image has called them finished early.
+                        lacking = min(max(-rest, 0), answer.vector[column])
+                        answer.vector[column] -= lacking
+                        rest += lacking
                 answer.vector[self.streams[f"{craft}-finished"]] = rest
 
-    def in_image(self, answer: Answer, craft: str) -> bool:
-        spans = (mark for mark in self.marked("image") if craft in mark.craft)
-        read = answer.read
-        return any(mark.at_s <= read.ended_s and read.started_s <= mark.until_s for mark in spans)
+    def image_since_s(self, answer: Answer, craft: str) -> float | None:
+        """When that craft was put back, if the answer came before the fleet had caught up."""
+        for mark in self.marked("image"):
+            began, ended = answer.read.started_s, answer.read.ended_s
+            if craft in mark.craft and mark.at_s <= ended and began <= mark.until_s:
+                return mark.at_s
+        return None
 
     def _widen(self, vector: Vector) -> Vector:
         return np.concatenate([vector, np.zeros(len(self.streams) - len(vector), np.int32)])
