@@ -28,3 +28,13 @@ def test_a_busy_lane_has_its_own_width_and_ends(degrees):
     assert density(middle, 0).std() < 0.15 * peak
     assert density(middle, 4 * SIGMA_M).mean() < 0.005 * peak
     assert (density([-300, LENGTH_M + 300], 0) < 0.02 * peak).all()
+
+
+@pytest.mark.parametrize(("cell_s", "factors"), [(100, [0.8, 1, 1.25, 2, 0]), (0, [1, 1, 1, 1, 0])])
+def test_water_that_was_watched_less_than_its_cell_has_more_than_its_rows_show(cell_s, factors):
+    rng = np.random.default_rng(0)
+    rows = rng.normal((0, 500, 500, SPEED_M_S, 0), (0, 100, 100, 0.3, 0.3), (2000, 5))
+    found = posterior([Exact(rows, 10)], AGE_S, watched_s=np.array([cell_s]))
+    x = y = np.full(5, 500.0)
+    watched_s = np.array([125, 100, 80, 1, 0])
+    assert found.density(x, y, watched_s) / found.density(x, y) == pytest.approx(factors)
