@@ -3,7 +3,6 @@
 bodies --census--> pieces --join, grouping--> groups --listing, names--> patterns --> posterior
 """
 
-import dataclasses
 import math
 from collections.abc import Mapping
 from functools import cached_property, partial
@@ -201,12 +200,11 @@ class FleetMap:
         return tuple(zip(components.tolist(), ids[news].tolist(), strict=True))
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
-        found = self.posterior.velocity(x, y)
-        return dataclasses.replace(found, density=found.density * (self.watched(x, y)[0] > 0))
+        return self.posterior.velocity(x, y, self.watched(x, y)[0])
 
     def density(self, x: ArrayLike, y: ArrayLike) -> Floats:
         """As `velocity` gives it, for far less work."""
-        return self.posterior.density(x, y) * (self.watched(x, y)[0] > 0)
+        return self.posterior.density(x, y, self.watched(x, y)[0])
 
     def watched(self, x: ArrayLike, y: ArrayLike) -> tuple[Floats, Floats]:
         """For how long sensors have watched each point, added up, and when one last did, or NaN."""
@@ -229,12 +227,12 @@ class FleetMap:
             at = np.flatnonzero((labels == index) & held)
             own = moments.runs(cells.starts[at], sizes[at])
             known = [joined.census.cells[k] for k in at.tolist()], rates[own]
+            watched_s = present.exposure.plain[own]
             if index == NO_PATTERN:
-                return Traffic(*known)
+                return Traffic(*known, watched_s=watched_s)
             drift = partial(present.speed, index) if self._when == "present" else None
-            return Traffic(
-                *known, float(present.age_s[index]), partial(present.trust, index), drift
-            )
+            age_s, trust = float(present.age_s[index]), partial(present.trust, index)
+            return Traffic(*known, age_s, trust, drift, watched_s)
 
         shown = zip(self.ids, np.flatnonzero(self._shown).tolist(), strict=True)
         return joined.solver.posterior(traffic(NO_PATTERN), {key: traffic(k) for key, k in shown})

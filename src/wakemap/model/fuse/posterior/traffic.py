@@ -26,6 +26,8 @@ class Traffic(NamedTuple):
     """See `Present.trust`."""
     drift: Callable[[Floats, Floats], tuple[Floats, Floats, float, float]] | None = None
     """See `Present.speed`. The long run has none."""
+    watched_s: Floats | None = None
+    """For each cell, see `Exposure.plain`."""
 
 
 class Water:

@@ -85,6 +85,9 @@ class Exposure:
         least = self.own * np.vstack([np.ones(len(own_t)), self.left])
         self.fleet: Floats = np.where(unseen, np.maximum(fleet, least), fleet)
         self.fleet[0] = self.fleet[0].clip(1)
+        others = by_sensor[AIS, 0] + by_sensor[ASSUMED, 0] + assumed.seconds
+        self.plain: Floats = np.where(others > 0, 0, by_sensor[RADAR, 0])
+        """(n,) That of all time, where it is a plain sum as `at` gives it. Elsewhere 0."""
 
     def since(self, at: Ints, t: Floats) -> Floats:
         """The time for which these cells were watched from these times on. Sensors that watched
