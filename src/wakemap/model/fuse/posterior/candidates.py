@@ -94,14 +94,15 @@ class Posterior:
         """Only the patterns' own Gaussians at (n, 2) points: far less work in untidy water."""
         return self._from_fields(xy, self._survey(xy, self._near(xy)))[0]
 
-    def density(self, x: ArrayLike, y: ArrayLike) -> Floats:
+    def density(self, x: ArrayLike, y: ArrayLike, watched_s: Floats | None = None) -> Floats:
         """As `Candidates.density`, without solving any field."""
         xy = points(x, y)
-        return 1e6 * self._survey(xy, self._near(xy)).density
+        return 1e6 * self._survey(xy, self._near(xy), watched_s).density
 
-    def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
+    def velocity(self, x: ArrayLike, y: ArrayLike, watched_s: Floats | None = None) -> Candidates:
+        """`watched_s` is of each point. Without it, all water counts as evenly watched."""
         xy = points(x, y)
-        survey = self._survey(xy, near := self._near(xy))
+        survey = self._survey(xy, near := self._near(xy), watched_s)
         fields, doubt, misfit, faster = self._from_fields(xy, survey)
 
         # Untidy water is told by the fields there, and by the strays, which no field fits.
@@ -136,12 +137,15 @@ class Posterior:
             own, water = self._traffic[label], self._waters[label]
             at = footprints.reaching(box, water.places)
             broad = water.breadth if len(at) and label != NO_PATTERN else 0
-            columns = np.full(len(at), label), own.rates[at], np.full(len(at), broad)
+            watched_s = np.zeros(len(at)) if own.watched_s is None else own.watched_s[at]
+            columns = np.full(len(at), label), own.rates[at], np.full(len(at), broad), watched_s
             found.append((water.cells.take(at).tobytes(), *columns))
         cells, *others = zip(*found, strict=True)
         return footprints.Near(stored.joined(cells), *map(np.concatenate, others))
 
-    def _survey(self, xy: Floats, near: footprints.Near) -> _Survey:
+    def _survey(
+        self, xy: Floats, near: footprints.Near, watched_s: Floats | None = None
+    ) -> _Survey:
         density, passes, top_m_s = np.zeros((3, len(xy)))
         found = [(near.labels[:0], near.labels[:0], near.rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
@@ -156,7 +160,7 @@ class Posterior:
             passes[tile.points] = tile.density @ (near.cells["passes"][tile.cells] / tile.peak)
             each *= footprints.known(tile, xy, near.cells, ashore)[:, None]
             total = each.sum(axis=1)
-            density[tile.points] = np.where(total > 0, cores.density(tile, xy), 0)
+            density[tile.points] = np.where(total > 0, cores.density(tile, xy, watched_s), 0)
             row, column = np.nonzero(each > settings.LEAST_SHARE * total[:, None])
             found.append((tile.points[row], labels[starts][column], each[row, column] / total[row]))
         point, pattern, share = map(np.concatenate, zip(*found, strict=True))

@@ -38,6 +38,7 @@ class Near(NamedTuple):
     rates: Floats
     """They turn a cell's seconds into the vessels to expect in it."""
     broad: Floats
+    watched_s: Floats
 
     def take(self, at: Ints) -> "Near":
         return Near._make(column.take(at) for column in self)
