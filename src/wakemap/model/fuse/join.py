@@ -12,6 +12,8 @@ W, but not between established pieces on the same water: those are two flows tha
 Vessels do not vanish, so the *loose ends* of groups are also compared over a gap, and as a corner.
 And a lane is not in two places at once, so open water between *exposed* sides counts against.
 
+Two lanes that one craft has kept side by side are not one flow, however alike they are.
+
 The arithmetic is + - * / and sqrt in a fixed order, so every processor makes the same choices.
 """
 
@@ -150,9 +152,20 @@ def _judged(extra: Callable[[Pieces, _Meeting], Floats], pieces: Pieces, ends: I
         ahead = met.along / (_HALF * pieces.length[met.ends] + 1)
         abreast = ~met.in_turn & (met.cosine > 0)
         left = np.where(abreast, met.left / np.sqrt(pieces.size2[1, met.ends]).sum(axis=0), 0)
-        columns = met.apart, _odds(pieces, met), extra(pieces, met), left, *ahead
-        facts.append(np.column_stack(columns))
+        odds, more = _odds(pieces, met), extra(pieces, met)
+        parted = _were_parted(pieces, met.ends, left, ahead)
+        odds[parted], more[parted] = odds[parted].clip(max=-1), 0
+        facts.append(np.column_stack([met.apart, odds, more, left, *ahead]))
     return np.concatenate(facts, dtype=np.float32)
+
+
+def _were_parted(pieces: Pieces, ends: Ints, left: Floats, ahead: Floats) -> NDArray[np.bool_]:
+    """Whether they are lanes that one craft has kept side by side. It saw their vessels, and would
+    have merged a lane's two halves. Fields and harbours are cut up for other reasons."""
+    is_lane = (pieces.size2[1] < settings.BROAD_M**2) & (pieces.disorder < 0.5)
+    is_lane &= pieces.flow.n >= settings.ESTABLISHED
+    beside = (np.abs(left) > settings.PARTED) & (np.abs(ahead).min(axis=0) < 1)
+    return beside & is_lane[ends].all(axis=0) & np.equal(*pieces.stream[ends])
 
 
 def _meet(pieces: Pieces, ends: Ints) -> _Meeting:

@@ -90,6 +90,8 @@ FIELD = 0.1
 """A group is a field if this share of its vessels has no exposed side."""
 OPEN, STRAYS = 2.0, 4
 """Exposed sides that are farther apart lose up to a nat for each vessel, beyond so many strays."""
+PARTED = 0.7
+"""Established pieces of one craft that are so far beside each other are two lanes."""
 
 # Linking.
 DOUBT = 0.54
