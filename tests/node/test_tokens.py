@@ -9,7 +9,7 @@ from msgspec import msgpack
 
 from wakemap.kernels import rice
 from wakemap.node.api.tokens import Tokens, _short
-from wakemap.replication import FeedId, Term, owner
+from wakemap.replication import FeedId, migrate, owner
 from wakemap.replication.state.streams import LAST_KEY, joined, new_stream, round_of
 
 YEAR_OF_BATCHES = 365 * 86_400
@@ -33,8 +33,7 @@ def write_as_0_3_0(version):
 
 def test_a_token_of_300_craft_with_two_streams_and_ten_years_each_fits_8_kb():
     random = Random(0)
-    last = [joined(craft, random.randrange(3000), 0) for craft in range(300) for _ in range(2)]
-    streams = [new_stream(owner(stream), stream, random) for stream in last]
+    streams = [new_stream(c, random.randrange(3000), random) for c in range(300) for _ in range(2)]
     version = {stream: random.randrange(10 * YEAR_OF_BATCHES * 2 // 3) for stream in streams}
     token = write(version)
     assert len(token) < 7200
@@ -43,7 +42,7 @@ def test_a_token_of_300_craft_with_two_streams_and_ten_years_each_fits_8_kb():
 
 def test_a_token_of_three_streams_a_craft_is_within_a_tenth_of_what_whole_names_need():
     random, most = Random(0), 10 * YEAR_OF_BATCHES * 2 // 3
-    streams = [new_stream(c, joined(c, r, 0), random) for c in range(300) for r in range(3)]
+    streams = [new_stream(c, r, random) for c in range(300) for r in range(3)]
     version = {stream: random.randrange(most) for stream in streams}
     token = write(version)
     assert len(token) < 1.1 * len(streams) * (24 + log2(most)) / 6
@@ -86,7 +85,10 @@ def test_tokens_and_feeds_of_older_releases_are_read():
     tokens, (one, two) = Tokens(b"secret"), (5 << 16 | 1, 9 << 16 | 2)
     assert read(OLD_TOKEN, []) == {one: 7, two: 300}
     feed = tokens._seal(b"feed", msgpack.encode((one, (2, 3), 4, 6)))
-    assert tokens.feed(feed) == FeedId(one, 4, 6, Term(4, (2, 3), (2, 3)))
+    assert tokens.feed(feed) == migrate.feed(one, 4, 6)
+    feed = tokens._seal(b"feed", msgpack.encode((one, (2, 3), 4, 6, 3, (2, 3, 5))))
+    assert tokens.feed(feed) == migrate.feed(one, 4, 6)
+    assert tokens.feed(tokens.feed_name(FeedId(two, 3))) == FeedId(two, 3)
 
 
 def test_another_fleets_token_is_refused():

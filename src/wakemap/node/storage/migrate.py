@@ -1,4 +1,4 @@
-"""What earlier releases left in a data folder, apart from the core's own records."""
+"""What earlier releases left in a data folder. The core brings its own records up to date."""
 
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -7,9 +7,16 @@ from typing import NamedTuple
 
 from msgspec import msgpack
 
+from wakemap import model
+from wakemap.node.bodies import codec_of
+from wakemap.replication import Whole
+from wakemap.replication import migrate as core
+from wakemap.roster import Roster
+
 PLACE_RECORDS = "place", "place/turn", "place/running"
-"""By these and its `place_files`, release 0.6.0 told a copy."""
+"""By these and some empty files, release 0.6.0 told a copy."""
 _SAVED = "ledger.saved-"
+_OUTDATED = "retained/", "marks/", "model/"
 
 
 class File(NamedTuple):
@@ -18,13 +25,28 @@ class File(NamedTuple):
     written_ns: int
 
 
-def retained_rows(records: Mapping[str, bytes]) -> set[str]:
-    """Releases 0.5.0 and 0.6.0 kept them for a late discard."""
-    return {key for key in records if key.startswith("retained/")}
+def records(
+    old: Mapping[str, bytes], format_: int, checkpoint: list[Whole], checkpoint_format: int
+) -> dict[str, bytes]:
+    """All of today's, which hold the checkpoint too. The learner goes on from its body."""
+    if format_ == 1:
+        old = core.records(old, _upgraded)
+    kept = {key: its for key, its in old.items() if not key.startswith(_OUTDATED)}
+    wholes = [core.whole(whole, _upgraded, checkpoint_format) for whole in checkpoint]
+    return core.chained(kept, wholes, codec_of(_opens_no_roster))
 
 
-def place_files(folder: Path) -> list[Path]:
-    return [*folder.glob("ledger.place-*"), *folder.glob(f"{_SAVED}*")]
+def _upgraded(stored: bytes) -> bytes:
+    return model.diff(b"", model.upgrade(stored))
+
+
+def _opens_no_roster(signed: bytes) -> Roster:
+    raise ValueError("a migration carries a roster over unread")
+
+
+def outdated_files(folder: Path) -> list[Path]:
+    patterns = "ledger.place-*", f"{_SAVED}*", "files.db*", "files.msgpack", "files.tried"
+    return [path for pattern in patterns for path in folder.glob(pattern)]
 
 
 def ledger_files(folder: Path, born_ns: Callable[[int], int]) -> dict[str, File]:

@@ -1,0 +1,195 @@
+"""Compares one craft's heads, and says what a read makes of them.
+
+1. A head contains another if it has that one's tips, by name. Never by round, age or roster.
+2. A head that cannot be compared, for want of a page, waits aside.
+3. A read counts the union of the heads. Its map has only heads that share no call.
+
+Whatever else needs a page that is not at hand raises `Missing`.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from operator import attrgetter
+
+from wakemap.replication.state.cold import MOST_PAGES, Cold, Missing
+from wakemap.replication.state.links import (
+    Call,
+    Calls,
+    Chain,
+    Link,
+    Page,
+    Tip,
+    depth_of,
+    is_ended,
+    is_forgotten,
+    union,
+)
+from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.streams import round_of
+
+
+@dataclass(frozen=True, slots=True)
+class Reading:
+    """One craft's part of an answer."""
+
+    version: dict[int, int]
+    """By stream, from the round `before` on."""
+    before: int
+    finished: int
+    """The batches of earlier rounds."""
+    batches: int
+    repeats: int
+    """`version` and `finished` count so many calls a second time."""
+    heads: tuple[Summary, ...]
+    mapped: tuple[Summary, ...]
+    unmapped_rows: int
+    """Counted, but in no body of `mapped`."""
+    token: dict[int, int]
+
+
+class Forgotten(Exception):
+    """Format 5 kept no record of this feed."""
+
+
+def links_since(cold: Cold, chain: Chain, round_: int) -> Iterator[Link]:
+    """All that speak of that round or a later one, and some more. The newest come first."""
+    yield from reversed(chain.links)
+    page = chain.page
+    while page and page.top >= round_:
+        page, links = cold.leaves(page)
+        yield from reversed(links)
+
+
+def link_of(cold: Cold, head: Summary, stream: int) -> Link | None:
+    links = links_since(cold, head.counts, round_of(stream))
+    return next((link for link in links if link.stream == stream), None)
+
+
+def has_tip(cold: Cold, head: Summary, tip: Tip) -> bool:
+    if is_ended(tip, head.chain.ended):
+        return True
+    link = link_of(cold, head, tip.stream)
+    return link is not None and link.tip >= tip
+
+
+def contains(cold: Cold, head: Summary, other: Summary) -> bool:
+    """Of two that hold the same, the one with the greater name contains the other."""
+    if head.stream == other.stream or head.rank < other.rank:
+        return head.rank >= other.rank
+    return all(has_tip(cold, head, tip) for tip in other.tips)
+
+
+def find(cold: Cold, head: Summary, call: Call) -> Link | None:
+    """The link that holds a call."""
+    origin = None
+    for link in links_since(cold, head.counts, round_of(call.stream)):
+        if link.has(call):
+            return link
+        if link.stream == call.stream:
+            origin = link
+    if is_forgotten(call, origin, head.chain.ended):
+        raise Forgotten
+    return None
+
+
+def opened(cold: Cold, chains: Sequence[Chain]) -> list[Calls]:
+    """With pages unsealed until at most one is left, of which each holds all or nothing."""
+    pages = [chain.page for chain in chains]
+    links = [chain.links for chain in chains]
+    while page := _next_to_open(pages, links):
+        earlier, more = cold.leaves(page)
+        links = [more + its if own == page else its for own, its in zip(pages, links, strict=True)]
+        pages = [earlier if own == page else own for own in pages]
+    return [
+        Calls({link.stream: link for link in its}, page, chain.ended)
+        for chain, page, its in zip(chains, pages, links, strict=True)
+    ]
+
+
+def _next_to_open(pages: list[Page | None], links: list[tuple[Link, ...]]) -> Page | None:
+    if (deepest := max(pages, key=depth_of)) is None:
+        return None
+    loose = (link for page, its in zip(pages, links, strict=True) if not page for link in its)
+    may_meet = any(link.term or min(link.rounds) <= deepest.top for link in loose)
+    return deepest if may_meet or {*pages} - {deepest, None} else None
+
+
+@dataclass(slots=True)
+class Sorted:
+    """The greatest come first. A head that is aside takes the place of none that is placed."""
+
+    placed: list[Summary] = field(default_factory=list)
+    aside: list[Summary] = field(default_factory=list)
+    missing: set[bytes] = field(default_factory=set)
+    """The pages that would tell more, and that some craft may still keep."""
+
+
+def sort_out(cold: Cold, found: Sequence[Summary]) -> Sorted:
+    result = Sorted()
+    for head in sorted(found, key=attrgetter("rank"), reverse=True):
+        missing = set[bytes]()
+        if _is_within(cold, head, result.placed, missing):
+            continue
+        try:
+            opened(cold, [each.chain for each in (*result.placed, head)])
+        except Missing as page:
+            missing.add(page.name)
+            if not _is_within(cold, head, result.aside, missing):
+                result.aside.append(head)
+        else:
+            result.placed.append(head)
+        if depth_of(result.placed[0].chain.page) - depth_of(head.chain.page) <= MOST_PAGES:
+            result.missing |= missing
+    return result
+
+
+def _is_within(cold: Cold, head: Summary, others: list[Summary], missing: set[bytes]) -> bool:
+    for other in others:
+        try:
+            if contains(cold, other, head):
+                return True
+        except Missing as page:
+            missing.add(page.name)
+    return False
+
+
+def reflects(cold: Cold, head: Summary, tip: Tip) -> bool:
+    """As `has_tip`, but a token's tip has no term."""
+    link = link_of(cold, head, tip.stream)
+    if link and not link.term:
+        return link.batches >= tip.batches
+    if round_of(tip.stream) < head.chain.ended[0]:
+        return True
+    return link is not None and (link.tip >= tip if tip.term else link.batches >= tip.batches)
+
+
+def totals(chains: Sequence[Chain], parts: Sequence[Calls], whole: Calls) -> tuple[int, int]:
+    """The batches and repeats of a union, with those of its page."""
+    chain, part = next(its for its in zip(chains, parts, strict=True) if its[1].page == whole.page)
+    batches = chain.batches - part.batches + whole.batches
+    return batches, chain.batches + chain.repeats - part.places + whole.places - batches
+
+
+def reading(cold: Cold, heads: tuple[Summary, ...], rows: Callable[[bytes], int]) -> Reading:
+    before = max(head.chain.before for head in heads)
+    mapped, unmapped_rows = heads, 0
+    if len(heads) == 1:
+        chain = heads[0].counts
+        links, batches, repeats = chain.links, chain.batches, chain.repeats
+    else:
+        chains = [head.chain.at(head.n, rows(head.body)) for head in heads]
+        whole = union(parts := opened(cold, chains))
+        links, (batches, repeats) = tuple(whole.links.values()), totals(chains, parts, whole)
+        taken = dict[int, Calls]()
+        for place in sorted(
+            range(len(heads)), key=lambda p: (not parts[p].page, -parts[p].batches)
+        ):
+            if not any(map(parts[place].overlaps, taken.values())):
+                taken[place] = parts[place]
+        mapped = tuple(heads[place] for place in taken)
+        unmapped_rows = max(whole.rows - sum(part.rows for part in taken.values()), 0)
+    listed = (link for link in links if round_of(link.stream) >= before and link.batches)
+    version = {link.stream: link.batches for link in listed}
+    finished = batches + repeats - sum(version.values())
+    token = {tip.stream: tip.batches for tip in sorted(t for head in heads for t in head.tips)}
+    return Reading(version, before, finished, batches, repeats, heads, mapped, unmapped_rows, token)
