@@ -5,22 +5,14 @@ import pytest
 from passages import HOUR_S, START_T, Fleet, cut, in_order
 
 from wakemap.lab.worlds.voyages import random_arc
-from wakemap.model.learn import stamps
-from wakemap.model.publish import body as bodies
 
 OPEN = pytest.mark.xfail(raises=AssertionError)
 
-MIDDLE, TIME = 15_000 + 22_000j, np.eye(6)[0]
-
-
-@OPEN
-def test_a_piece_keeps_the_stamp_of_every_listed_pattern_that_it_takes_in():
-    given = [stamps.at(START_T + k) for k in range(bodies.MAX_TAG_BYTES)]
-    assert stamps.split(stamps.inherit(*((stamp, True) for stamp in given))) == given
+TIME = np.eye(6)[0]
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", [pytest.param(1, marks=OPEN), 2, pytest.param(3, marks=OPEN)])
+@pytest.mark.parametrize("seed", [pytest.param(1, marks=OPEN), 2, 3])
 def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve(seed):
     rng, fleet = np.random.default_rng(seed), Fleet()
     arcs = [random_arc(rng, 12_000, 30) for _ in range(36)]

@@ -144,7 +144,7 @@ def test_vessels_that_return_to_a_craft_are_not_paid_for_twice(off_s, stated):
     [
         (True, 0.5),
         (False, 4),
-        pytest.param(False, 0.5, marks=pytest.mark.xfail(strict=True, reason="One tracker.")),
+        (False, 0.5),
     ],
 )
 def test_two_sensors_of_one_craft_count_a_vessel_that_both_see_once(ids, later_s):

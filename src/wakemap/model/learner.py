@@ -159,7 +159,7 @@ class Learner:
             return seconds, memory.weigher.usual_s
         usual_s = min(memory.tracks.interval_s, MOST_S)
         unwatched = batch.t - gaps_s < scene.resumed_t - LEAST_S
-        return np.where(unwatched, gaps_s.clip(max=usual_s), gaps_s) * scene.crowd, usual_s
+        return np.where(unwatched, gaps_s.clip(max=usual_s), gaps_s), usual_s
 
     def _take(self, fine: bytes) -> None:
         self._heed(Hint(generation=bodies.generation(fine)))

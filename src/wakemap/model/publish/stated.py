@@ -60,15 +60,6 @@ class Stated(msgspec.Struct):
         own = self.sources.get(stays.source_number(watch.source))
         return bool(own and own.last and own.last.water != watch.water)
 
-    def others_seeing(self, watch: Watch, batch: Batch) -> Floats:
-        """How many of the craft's other sensors of its kind have each row in sight as well."""
-        count = np.zeros(len(batch))
-        for last in filter(None, (own.last for own in self.sources.values())):
-            beside = abs(last.t - watch.t) < settings.SLACK_S + max(last.seconds, watch.seconds)
-            if beside and last.source != watch.source and not isinstance(last.water, Squares):
-                count += _within(_Source(), last, last.water, batch) * (last.ais == watch.ais)
-        return count
-
     def extend(self, stay: Table) -> None:
         """Adds one DISC or POLYGON, to the latest stay that it continues if there is one."""
         table, (new,) = self.table, stay

@@ -29,8 +29,6 @@ class Scene(NamedTuple):
     """Which of the batch's rows these are."""
     resumed_t: Floats
     """No row stands for any time before this, since that was not watched."""
-    crowd: Floats | float = 1.0
-    """How many of the craft's sensors have each row in sight, if it has no id."""
 
 
 class Watching(msgspec.Struct):
@@ -54,10 +52,8 @@ class Watching(msgspec.Struct):
             resumed_t = np.maximum(resumed_t, batch.t - settings.MISSED_SCANS * usual_s)
         if not inside.all():
             batch, resumed_t = batch[inside], resumed_t[inside]
-        if watch is None:
+        if watch is None or batch.track is None:
             return Scene(batch, inside, resumed_t)
-        if batch.track is None:
-            return Scene(batch, inside, resumed_t, 1 + self.stated.others_seeing(watch, batch))
         mixed = (stays.source_number(watch.source) * _MIXING & (1 << 62) - 1) * bool(watch.source)
         return Scene(replace(batch, track=batch.track ^ mixed), inside, resumed_t)
 
