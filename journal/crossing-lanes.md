@@ -46,7 +46,7 @@ lane's odd vessels, but those are few beside what the lane has had *meanwhile*. 
 | 1 to 4, with the change to seating | 13 | 80 | 3 |
 | 5 and 6, with it | 17 | 31 | 0 |
 
-The joins that remain are of lanes at one speed: 280 to 340 m apart on one course, at 7 to 11 degrees, or with one beginning 480 m from the other's end. Links and corners
+[Later work](open-water.md) parts some of these. The joins that remain are of lanes at one speed: 280 to 340 m apart on one course, at 7 to 11 degrees, or with one beginning 480 m from the other's end. Links and corners
 exist to join just such pieces of one lane, so they were left. The test is still expected to fail.
 
 ## Ends that meet

@@ -75,6 +75,7 @@ def test_twelve_overlapping_fields_are_told_apart(seed, request):
     assert large(groups(drawn(seed))) == FIELDS
 
 
+@pytest.mark.long
 def test_fields_that_greedy_merging_leaves_in_two_are_mended(monkeypatch):
     mended = sum(large(groups(drawn(seed))) != FIELDS for seed in SEEDS)
     monkeypatch.setattr(settings, "SEAM", np.inf)
@@ -142,6 +143,13 @@ def test_two_lanes_that_share_their_last_piece_are_two(monkeypatch):
     assert found[0] != found[4]
     monkeypatch.setattr(settings, "OPEN", np.inf)
     assert len(set(groups(both, 200))) == 1
+
+
+def test_two_lanes_that_one_craft_has_kept_side_by_side_are_two(monkeypatch):
+    both = [stretch((0, 0), (6, 0), 64), stretch((1, 0.2), (7, 0.2), 64)]
+    assert groups(both, DAY_S) == [0, 1]
+    monkeypatch.setattr(settings, "PARTED", np.inf)
+    assert groups(both, DAY_S) == [0, 0]
 
 
 def test_a_gap_is_bridged_while_it_may_be_chance():

@@ -158,3 +158,8 @@ def test_scraps_that_a_piece_takes_in_never_cost_it_the_stamp_of_a_pattern(named
         listed += [stamp] * (number % 20 == 10)
     assert stamps.split(piece.tag)[0] == stamps.at(START_T)
     assert set(listed) <= set(stamps.split(piece.tag))
+
+
+def test_a_piece_keeps_the_six_oldest_stamps_of_the_listed_patterns_that_it_takes_in():
+    given = [stamps.at(START_T + k) for k in range(64)]
+    assert stamps.split(stamps.inherit(*((stamp, True) for stamp in given[::-1]))) == given[:6]

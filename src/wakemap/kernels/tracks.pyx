@@ -14,7 +14,7 @@ cdef packed struct Atom:  # The layout of tracks.ATOM.
     double last[4]
     double state[4]
     double pp, pv, vv
-    double along_m, mean_along_m, mean_speed, noise
+    double along_m, mean_along_m, mean_speed, source, noise
     double step[2]
     int64_t rows, touched, component  # From here on it is the atom's own; the rest is its track's.
     double first_t, t, tt
@@ -24,7 +24,7 @@ cdef packed struct Atom:  # The layout of tracks.ATOM.
 cdef struct Gates:  # The layout of tracks.Gates.
     double position_variance, velocity_variance, interval_s, manoeuvre, steady_s
     double gap_s, patience, least_gain, sure, jump_m, jump_share, jump_m_s
-    double turn_share, turn_noise, block_m, log_unrelated, id_gain, id_s, noisier, noise_rows, noise_s
+    double turn_share, turn_noise, block_m, log_unrelated, id_gain, id_s, noisier, noise_rows, noise_s, source
 
 cdef struct Forecast:  # Of a track's next row.
     double error[4]
@@ -84,7 +84,7 @@ cdef Atom* likeliest(Atom* atoms, Py_ssize_t used, const double* row,
     cdef double odds, best = 0
     cdef Py_ssize_t i
     for i in range(used):
-        if atoms[i].live:
+        if atoms[i].live and atoms[i].source == g.source:
             odds = gain(atoms + i, row, g)
             if odds > g.least_gain:
                 odds += min(atoms[i].score, g.sure)
@@ -187,7 +187,7 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
                 fresh.vessel = a.vessel
             a, fresh.live, fresh.track = fresh, 1, -1 if ids is None else ids[r]
             memcpy(a.state, row + 1, sizeof(a.state))
-            a.pp, a.vv = g.position_variance, g.velocity_variance
+            a.pp, a.vv, a.source = g.position_variance, g.velocity_variance, g.source
         else:
             a.score += gain(a, row, g) if ids is None else named_gain(a, row, g)
             learn_noise(a, row, g)

@@ -27,6 +27,7 @@ vessel's stay in one block of the quadtree. A row's two RUN_SUMS are what it add
 sum (s - mean s)^2 / noise and sum (s - mean s)(speed - mean speed) / noise, at distance s.
 """
 
+import zlib
 from typing import NamedTuple
 
 import msgspec
@@ -49,6 +50,7 @@ ATOM = np.dtype(
         ("last", "<f8", 4),  # The newest row's z = (x, y, vx, vy).
         ("state", "<f8", 4),  # The filter's mean, and then its covariance on each axis.
         *((name, "<f8") for name in ("pp", "pv", "vv", "along_m", "mean_along_m", "mean_speed")),
+        ("source", "<f8"),  # Of rows without ids. Each sensor has its own tracks.
         ("noise", "<f8"),  # The variance of its velocities' errors.
         ("step", "<f8", 2),  # Their latest change.
         # Its own rows.
@@ -114,6 +116,7 @@ class Gates(NamedTuple):
     noisier: float = settings.NOISIER
     noise_rows: float = settings.NOISE_ROWS
     noise_s: float = settings.NOISE_S
+    source: float = 0
 
 
 class Followed(NamedTuple):
@@ -153,6 +156,8 @@ class Tracks(msgspec.Struct):
         room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
         atom, steps = np.zeros(size, np.int64), np.zeros((size, 9))
         sensor = Gates(*self.sensor[:3].tolist())
+        if ids is None and batch.watch:
+            sensor = sensor._replace(source=zlib.crc32(batch.watch.source.encode()))
         if lost := self.followed_share < _LOST_SHARE:  # A slower sensor may have taken over.
             sensor = sensor._replace(interval_s=max(sensor.interval_s, _FIRST_INTERVAL_S))
         gates = np.array(sensor._replace(id_s=np.inf) if self._slow else sensor)
