@@ -65,32 +65,34 @@ class Grouper:
         """The first pass. Groups that turn out to span open water are linked afresh."""
         alone = np.arange(len(pieces.at))
         linked = _mended(close, alone)
-        exposed = _exposed(pieces, near, linked)
-        outer = exposed | _loose(near, linked)
-        self._far = self._joiner.far(pieces, outer[0] | outer[1])
+        inner = near.within(linked)
+        loose, exposed = _loose(inner, len(alone)), _exposed(pieces, inner, linked)
+        self._far = self._joiner.far(pieces, loose[0] | loose[1] | exposed[0] | exposed[1])
         gaps = join.gaps(pieces, self._far, exposed)
         self._links, (first, second) = _joined(close, gaps), linked[gaps.ends]
-        if (spanning := np.isin(linked, first[first == second])).any():
-            linked = _mended(self._links, np.where(spanning, len(alone) + alone, linked))
-        self._linked, self._loose = linked, _loose(near, linked)
+        if len(spanning := first[first == second]):
+            freed = np.where(np.isin(linked, spanning), len(alone) + alone, linked)
+            linked = _mended(self._links, freed)
+            loose = _loose(near.within(linked), len(alone))
+        self._linked, self._loose = linked, loose
 
 
-def _loose(near: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
+def _loose(inner: join.Pairs, count: int) -> NDArray[np.bool_]:
     """(2, n) whether each piece's group ends at its tail, and at its head."""
-    loose = np.ones((2, len(groups)), bool)
-    onward = (np.abs(near.ahead) > 1) & np.equal(*groups[near.ends])
-    loose[near.end[onward], near.ends[onward]] = False
+    loose, onward = np.ones((2, count), bool), np.abs(inner.ahead) > 1
+    loose[inner.end[onward], inner.ends[onward]] = False
     return loose
 
 
-def _exposed(pieces: Pieces, near: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
-    """(2, n) whether a lane ends at each piece's right, and at its left. A field has no sides."""
+def _exposed(pieces: Pieces, inner: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
+    """(2, n) whether a lane ends at each piece's right, and at its left. A field has no sides, and
+    neither have a few strays."""
     exposed, n = np.ones((2, len(groups)), bool), pieces.flow.n
-    beside = (np.abs(near.left) > settings.BESIDE) & np.equal(*groups[near.ends])
-    beside = beside & (n[near.ends[::-1]] > settings.BESIDE_SHARE * n[near.ends])
-    exposed[near.side[beside], near.ends[beside]] = False
-    inside = np.bincount(groups, n * ~exposed.any(axis=0)) / np.bincount(groups, n)
-    return exposed & (inside[groups] < settings.FIELD)
+    own = n[inner.ends]
+    beside = (np.abs(inner.left) > settings.BESIDE) & (own[::-1] > settings.BESIDE_SHARE * own)
+    exposed[inner.side[beside], inner.ends[beside]] = False
+    inside = np.bincount(groups, np.where(exposed[0] | exposed[1], 0, n)) / np.bincount(groups, n)
+    return exposed & (inside[groups] < settings.FIELD) & (n > settings.STRAYS)
 
 
 def _joined(*several: join.Links) -> join.Links:

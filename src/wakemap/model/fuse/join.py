@@ -60,6 +60,11 @@ class Pairs(NamedTuple):
     left: Floats  # (m,) how many of their summed widths the second lies to the left, if abreast
     ahead: Floats  # (2, m) how many of its own half lengths the other lies ahead of each
 
+    def within(self, groups: Ints) -> "Pairs":
+        """Those of one group."""
+        kept = np.flatnonzero(groups[self.ends[0]] == groups[self.ends[1]])
+        return Pairs._make(each.take(kept, -1) for each in self)
+
     @property
     def end(self) -> Ints:
         """(2, m) the end at which each has the other: its tail 0, or its head 1."""
@@ -159,13 +164,14 @@ def _judged(extra: Callable[[Pieces, _Meeting], Floats], pieces: Pieces, ends: I
     return np.concatenate(facts, dtype=np.float32)
 
 
-def _were_parted(pieces: Pieces, ends: Ints, left: Floats, ahead: Floats) -> NDArray[np.bool_]:
-    """Whether they are lanes that one craft has kept side by side. It saw their vessels, and would
+def _were_parted(pieces: Pieces, ends: Ints, left: Floats, ahead: Floats) -> Ints:
+    """The pairs of lanes that one craft has kept side by side. It saw their vessels, and would
     have merged a lane's two halves. Fields and harbours are cut up for other reasons."""
     is_lane = (pieces.size2[1] < settings.BROAD_M**2) & (pieces.disorder < 0.5)
     is_lane &= pieces.flow.n >= settings.ESTABLISHED
-    beside = (np.abs(left) > settings.PARTED) & (np.abs(ahead).min(axis=0) < 1)
-    return beside & is_lane[ends].all(axis=0) & np.equal(*pieces.stream[ends])
+    both = np.flatnonzero(is_lane[ends[0]] & is_lane[ends[1]])
+    beside = (np.abs(left[both]) > settings.PARTED) & (np.abs(ahead[:, both]).min(axis=0) < 1)
+    return both[beside & np.equal(*pieces.stream[ends[:, both]])]
 
 
 def _meet(pieces: Pieces, ends: Ints) -> _Meeting:
