@@ -19,6 +19,8 @@ Run = dict[str, float]
 """One world's figures."""
 Runs = dict[tuple[str, int], Run]
 
+STANDING = [kind for kind, recipe in KINDS.items() if recipe.motion == "stand"]
+"""The others need an hour of traffic, and `wakemap score`."""
 COLUMNS = {
     "exact": ("exact sets", sum, "{:3d}"),
     "rmse_m_s": ("RMSE, m/s", geometric_mean, "{:6.3f}"),
@@ -63,7 +65,9 @@ def table(several: list[Runs]) -> list[str]:
 @click.command()
 @click.argument("result", type=Path)
 @click.argument("earlier", nargs=-1, type=click.Path(exists=True, path_type=Path))
-@click.option("--kind", "kinds", multiple=True, default=list(KINDS), help="[default: all]")
+@click.option(
+    "--kind", "kinds", multiple=True, default=STANDING, help="[default: all whose craft stand]"
+)
 @click.option("--seed", "seeds", multiple=True, type=int, help="Without one, nothing is run.")
 @click.option("--craft", default=30, show_default=True)
 @click.option("--seconds", default=200, show_default=True)
