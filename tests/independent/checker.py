@@ -115,8 +115,11 @@ class _Judge:
         self.reads = [read for read in self.of["read"] if read["status"] == 200]
         self.statuses = [read for read in self.reads if read["path"] == "/v1/status"]
         self.saves = [put for put in self.of["put"] if put["status"] == 200 and put["batch"]]
+        told = {put["batch"] for put in self.saves}
         self.saves = [put for put in self.saves if put["reply"]["n"] is not None]
         self.saved = {put["batch"] for put in self.saves}
+        self.unplaced = told - self.saved
+        """Their places were forgotten before a reply got through."""
         self.first_saves = {put["batch"]: put for put in reversed(self.saves)}
         self.at_place = {place(put): put["batch"] for put in reversed(self.saves)}
         self.repeats = max(read["reply"].get("repeats", 0) for read in self.reads)
@@ -174,11 +177,12 @@ class _Judge:
     def rule_saved_once(self):
         """A repeat names its batch's own place, or none. A second place counts in `repeats`."""
         calls = defaultdict(set)
+        first_puts = {put["batch"]: put for put in reversed(self.of["put"])}
         for put in self.of["put"]:
             if put["status"] == 200 and put["batch"] and put["reply"]["n"] is None:
-                first = self.first_saves.get(put["batch"], put)
+                first = self.first_saves.get(put["batch"], first_puts[put["batch"]])
                 if first is put or (put["feed"], put["number"]) != (first["feed"], first["number"]):
-                    self.fail(put, "only a repeat of a saved call may be told no place")
+                    self.fail(put, "only a repeat of a call may be told no place")
         for put in self.saves:
             first = self.first_saves[put["batch"]]
             if self.at_place[place(put)] != put["batch"]:
@@ -433,6 +437,9 @@ class _Judge:
             elif lacks:
                 self.figures[f"{calm['name']}: streams short, with craft off"] = len(lacks[0][1])
         final = self.statuses[-1]["reply"]
+        due = sum(self.by_id[batch]["rows"] for batch in self.saved | self.unplaced)
+        if final["measurements"] < due + sum(rows for _, rows in self.plan["past"].values()):
+            self.fail(self.statuses[-1], f"it counts fewer than the {due} rows that were saved")
         sizes = len(self.all_seen.version), len(final["version"]), len(final.get("finished", ()))
         self.figures["streams ever, streams at the end, craft with finished ones"] = sizes
 
@@ -584,13 +591,10 @@ class _Judge:
     def rule_progress(self):
         """Once all are up, each batch gets its answer. No craft ends or fails, and no command."""
         unknown = {put["batch"] for put in self.of["put"] if put["status"] == 410}
+        answered = self.saved | self.unplaced | unknown
         last_puts = {put["batch"]: put for put in self.of["put"]}
         for batch in self.of["batch"]:
-            if (
-                batch["id"] in self.saved
-                or batch["id"] in unknown
-                or batch["craft"] in self.retired
-            ):
+            if batch["id"] in answered or batch["craft"] in self.retired:
                 continue
             if "reports" not in batch:
                 put = last_puts.get(batch["id"], batch)

@@ -62,8 +62,11 @@ def _discards_in(roster: Roster) -> dict[int, int]:
     return {craft: discards[name] for craft, name in enumerate(roster.names) if name in discards}
 
 
-def finished(reading: Reading) -> dict[str, int]:
-    return {"before": reading.before, "batches": reading.finished}
+def finished(reading: Reading) -> dict[str, int] | None:
+    """None for a craft in its first round, before which there is nothing."""
+    if reading.finished or reading.before > 1:
+        return {"before": reading.before, "batches": reading.finished}
+    return None
 
 
 def _hash(content: object) -> int:
@@ -88,7 +91,7 @@ class _Share:
             bodies[craft_name(craft)] = model.only_counted(b"", reading.unmapped_rows)
         unsettled = sum(not head.settled for head in reading.mapped if head.body)
         sums = {name: zlib.crc32(body) for name, body in bodies.items()}
-        counts = version, reading.finished and finished(reading), reading.repeats
+        counts = version, finished(reading), reading.repeats
         return cls(reading, version, bodies, unsettled, _hash((counts, sums, unsettled)))
 
 
@@ -199,8 +202,8 @@ class Views:
             self._tips |= reading.token
             self._version |= share.version
             self._bodies |= share.bodies
-            if reading.finished:
-                self._finished[craft_name(craft)] = finished(reading)
+            if earlier := finished(reading):
+                self._finished[craft_name(craft)] = earlier
 
     def surely_covers(self, token: str) -> bool:
         """True for a token of the last few snapshots, which then need not be decoded."""

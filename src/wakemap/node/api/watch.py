@@ -32,7 +32,7 @@ class Watch:
         """An event that waits for the disk to have so many changes."""
         self._announced: dict[int, Mapping[int, int]] = {}
         """By craft."""
-        self._finished: dict[int, tuple[int, int]] = {}
+        self._finished: dict[int, dict[str, int]] = {}
         self._checked: object = None
         """The roster that last accepted the caller's key."""
         self._begun = False
@@ -91,9 +91,9 @@ class Watch:
             for stream, n in reading.version.items():
                 if n > announced.get(stream, 0) and (not wanted or stream in wanted):
                     version[name_of(stream)] = n
-            self._announced[craft], earlier = reading.version, (reading.before, reading.finished)
-            if reading.finished and earlier != self._finished.get(craft):
-                self._finished[craft], ended[craft_name(craft)] = earlier, finished(reading)
+            self._announced[craft], earlier = reading.version, finished(reading)
+            if earlier and earlier != self._finished.get(craft):
+                self._finished[craft] = ended[craft_name(craft)] = earlier
         self._views.on_event(self._pending)
         self._pending.clear()
         event: dict[str, object] = {"version": version}

@@ -162,5 +162,6 @@ async def twins_on_one_feed(stage: Stage) -> None:
         await extra.send()
         await stage.trial.patiently(extra.repeat_at(twin))
     await stage.cut([], "heal")
-    await stage.expect("heal", stage.living)
+    await sleep(5)  # Neither copy answers reads while it hears the other.
     await _drop(stage, twin)
+    await stage.expect("heal", stage.living)
