@@ -49,7 +49,7 @@ class Floor:
             self.add(view)
 
     def add(self, view):
-        version = view["version"] if "version" in view else {view["stream"]: view["n"]}
+        version = view["version"] if "version" in view else {view["stream"]: view["n"] or 0}
         for stream, n in version.items() - self.version.items():
             self.version[stream] = max(n, self.version.get(stream, 0))
         for craft, its in rounds(view).items():
