@@ -250,7 +250,9 @@ async def recorded(running: Running, plan: Plan, pace: Pace, path: Path) -> Asyn
         tag = outcome.craft, outcome.second
         witness.offer(tag, outcome.craft, outcome.rows, outcome.submitted_s)
 
-    world = cast(World, UnevenWorld(make_world(plan.world, plan.seed, running.area, plan.craft)))
+    # Every craft is expected to save. Only a scenario may switch one off, and so none docks.
+    drawn = make_world(plan.world, plan.seed, running.area, plan.craft, off=0)
+    world = cast(World, UnevenWorld(drawn))
     async with AsyncExitStack() as stack:
         http = await stack.enter_async_context(session(running.ca))
         before = await _at_rest(http, running)
