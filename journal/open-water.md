@@ -69,11 +69,22 @@ New York's maps do not change, since a harbour is in disorder.
 ## The demo on six craft
 
 It listed 8 patterns for 7, though the same rows give 7 with no network. At the partition four craft began new streams, and later absorbed their old ones. Doing that offline gives the same map, to the percent.
-Nothing is lost by it: two lanes cross at 30 degrees and one speed at a corner of four sectors, and slightly other pieces make them swap.
+Nothing is lost by it: two lanes cross at 30 degrees and one speed at a corner of four sectors, and slightly other pieces make them swap. A partition no longer begins streams, and
+the demo lists 7.
 
 ## Result
 
-Of the 570 worlds, 417 are exact for 405, and of the 480, 407 for 394. The constants were chosen on those.
+| Exact sets | Before | Now |
+|---|---|---|
+| The 570 and the 480, on which the constants were chosen | 405, 394 | 417, 406 |
+| The 87 whose failures were drawn, from the same bodies | 71 | 74 |
+| **87 on fresh seeds:** `python benchmarks/kinds.py now.jsonl --seed 55101 --seed 55102 --seed 55103` | 76 | **77** |
+| Craft that move, on those seeds, of 9 | | 7 |
+
+So about one world in eight is still wrong, and the seeds matter more than this work did. On the fresh ones no kind lost an exact set, and the error is 0.138 m/s for 0.139. `rare` has 11% more, and `forks`,
+`radar` and `harbour` have 9 to 13% less. That run came before the rule for one craft's lanes. Sixteen other worlds were all exact after 200 s and after 40 minutes, twelve of them with craft that move.
+
+A cold grouping takes about 1 ms more at 30 craft, and about 5% more for twelve fields at 289, which is within the noise of a busy machine. The join has 115 more lines, and no old rule could go.
 
 ## What is left
 
