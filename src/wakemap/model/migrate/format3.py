@@ -85,7 +85,10 @@ def coder() -> codec.Codec:
 @lru_cache(maxsize=2048)
 def upgraded(body: bytes) -> bytes:
     head, records = bodies.header(body), bodies.components(body).copy()
-    now_t, table = min(int(head["last_t"]), bodies.MAX_TIME_S), np.array(_stays(body), stays.STAY)
+    now_t, table = (
+        min(int(head["last_t"]), bodies.MAX_TIME_S),
+        np.array(_stays(body), stays.STAY).ravel(),
+    )
     usual = pulses.LEAST_VESSELS * rounding.power(records["usual"], 8)
     eighths = [(records["drift"] // place + 4) % 8 - 4 for place in (64, 512)]
     now = (records["now"] + eighths[0] / 8) ** 2 / 9
@@ -103,7 +106,7 @@ def upgraded(body: bytes) -> bytes:
     return bodies.write(body, records, bodies.rows(body), held, **extras)
 
 
-def _stays(body: bytes) -> list[tuple[float, ...]]:
+def _stays(body: bytes) -> list[stays.Table]:
     """The time before the outages that it lists was moved up to them."""
     head, records, sector = bodies.header(body), bodies.components(body), bodies.sector(body)
     if sector is None:
@@ -127,11 +130,9 @@ def _stays(body: bytes) -> list[tuple[float, ...]]:
                 lull = stays.LULL, start, end, eighths
                 spans[at : at + 1] = (shape, first, start, 0), lull, (shape, end, last, 0)
                 break
-    low = np.floor(np.array(sector[:2]) / SQUARE_M) * SQUARE_M
-    high = np.ceil(np.array(sector[2:4]) / SQUARE_M) * SQUARE_M
-    box = *(low + high) / 2, *(high - low) / 2
+    box = np.subtract(sector[:4], (0, 0, 1, 1)) // SQUARE_M
     return [
-        (stays.ASSUMED, shape, stays.MIGRATED, start, end, end - start, *box, 0, 0, 0, mark, 0)
+        stays.boxed(start, end, box.tolist(), shape=shape, source=stays.MIGRATED, mark=mark)
         for shape, start, end, mark in spans
         if start < end
     ]

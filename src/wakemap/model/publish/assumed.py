@@ -2,13 +2,13 @@
 
 It is taken to stand still, and to watch the box around its rows for as long as they go on. A gap
 was watched if it is short, or if its vessels were seen to leave. Any other is an *outage*, after
-which rows far from the box begin another. But if its rows keep shifting in a way that neither
-chance nor their own velocities explain, it moves, and has watched only the discs around them.
+which rows far from the box begin another. But see `roving`.
 """
 
 import math
 from bisect import bisect_right
-from itertools import pairwise
+from functools import partial
+from itertools import zip_longest
 
 import msgspec
 import numpy as np
@@ -17,13 +17,13 @@ from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Batch
 from wakemap.model.publish import stays
 from wakemap.model.publish.spans import Span
-from wakemap.model.publish.stated import Stated
-from wakemap.model.publish.stays import ASSUMED, BOX, LULL, STAY, Table
+from wakemap.model.publish.roving import Roving
+from wakemap.model.publish.stays import BOX, LULL, STAY, Table
 from wakemap.model.settings import present as settings
 
 _MOST_SPELLS = 96
 
-Box = tuple[int, int, int, int]
+Box = tuple[int, ...]
 """The first column and row of squares, and the last."""
 
 
@@ -67,13 +67,16 @@ class _Spell(msgspec.Struct, array_like=True):
         in_sight, recent = self.vessels
         return in_sight < settings.FEW_VESSELS + settings.FEW_SHARE * recent
 
+    def set_vessels(self, in_sight: float, recent: float) -> None:
+        self.faded = 1.0, 1.0
+        self.faded = in_sight / self.vessels[0], recent / self.vessels[1]
+
     def watches_until(self, t: float) -> bool:
         """Whether it did, if its next rows come then."""
         if self.closed or self.duty < 1:
             return t - self.end <= settings.SLACK_S
-        if self.saw_them_leave and not (
-            self.opening and self.end - self.first_t < settings.WINDOW_S
-        ):
+        glimpse = self.opening and self.end - self.first_t < settings.WINDOW_S
+        if self.saw_them_leave and not glimpse:
             return t - self.end <= settings.QUIET_S
         missed = settings.MISSED_ROWS / max(self.vessels[0], 1e-9)
         longest_s = max(settings.SLACK_S, self.usual_s * max(missed, settings.SPEED_REPORTS))
@@ -95,45 +98,10 @@ class _Spell(msgspec.Struct, array_like=True):
         self.end, self.faded, self.box = end, (fast, slow), _union(self.box, later.box)
 
 
-class _Window(msgspec.Struct, array_like=True):
-    """The latest rows."""
-
-    start: float
-    end: float
-    sums: Floats
-    """Of w times 1, x, y, vx, vy, and x x + y y."""
-    edges: Floats
-    """The greatest x, y, -x and -y."""
-
-    @property
-    def vessels(self) -> float:
-        return float(self.sums[0]) / (self.end - self.start)
-
-    @property
-    def variance(self) -> float:
-        _, x, y, _, _, squares = self.sums / self.sums[0]
-        return float(squares - x * x - y * y) + 1e4
-
-    def has_shifted_from(self, then: "_Window") -> bool:
-        now, was = self.sums / self.sums[0], then.sums / then.sums[0]
-        shift = now[1:3] - was[1:3]
-        sailed = (now[3:5] + was[3:5]) / 2 * (self.end - then.end)
-        chance = self.variance / self.vessels + then.variance / then.vessels
-        far = shift @ shift > max(settings.SHIFT_CHANCE * chance, settings.SHIFT_M**2)
-        alike = 0.4 < self.variance / then.variance < 2.5
-        return bool(far and alike and 4 * (shift - sailed) @ (shift - sailed) > shift @ shift)
-
-
 class Assumed(msgspec.Struct):
     spells: list[_Spell] = []
     """In order."""
-    window: _Window | None = None
-    anchor: _Window | None = None
-    shifts: float = 0.0
-    """How often its rows have shifted, less one for each SHIFT_S."""
-    roving: Stated = msgspec.field(default_factory=Stated)
-    """What it has watched if it moves."""
-    moves: bool = False
+    roving: Roving = msgspec.field(default_factory=Roving)
 
     def resumed_t(self, t: Floats) -> Floats:
         """For each row, the end of the outage that its spell began with, or minus infinity."""
@@ -150,107 +118,63 @@ class Assumed(msgspec.Struct):
         for at in np.split(order, np.flatnonzero(np.diff(batch.t[order]) > settings.GAP_S) + 1):
             t, x, y = batch.t[at], batch.x[at], batch.y[at]
             box = (int(edge // SQUARE_M) for edge in (x.min(), y.min(), x.max(), y.max()))
-            spell = _Spell(float(t[0]), float(t[-1]), tuple(box), usual_s)  # type: ignore[arg-type]
+            spell = _Spell(float(t[0]), float(t[-1]), tuple(box), usual_s)
             if t[-1] > t[0]:
                 spell.lead_s = min(float(t[t.searchsorted(t[0], "right")] - t[0]), usual_s)
             left = np.exp((t - t[-1] - usual_s / 2)[:, None] / spell.memory_s)
             spell.faded = tuple((seconds[at] @ left).tolist())
             watched.append(self._insert(spell))
-        self._follow(batch, seconds, usual_s)
+        self.roving.follow(batch, seconds, usual_s)
         return watched
 
     def absorb(self, table: Table, vessels: float, saw_them_leave: bool) -> list[Span]:
         """Adds the stays of a body that had so many vessels recently. Returns as `add` does."""
-        self.moves |= bool((table["shape"] == stays.DISC).any())
-        self.roving.absorb(stays.Stays(table[table["shape"] == stays.DISC], np.zeros((0, 3))))
-        watched = []
-        lulls = {stay["start"]: stay["mark"] / 8 for stay in table[table["shape"] == LULL]}
-        for stay in table[table["shape"] == BOX]:
-            _, _, source, start, end, seconds, x, y, rx, ry, *_ = stay.item()
-            box = (
-                round(edge / SQUARE_M)
-                for edge in (x - rx, y - ry, x + rx - SQUARE_M, y + ry - SQUARE_M)
-            )
-            duty = 1.0 if seconds > 0.99 * (end - start) - 1 else seconds / (end - start)
-            spell = _Spell(start + 1, end, tuple(box), 1.0, 1.0, duty=duty, source=int(source))  # type: ignore[arg-type]
-            quiet = end in lulls or (saw_them_leave and end == table["end"].max())
-            recent = lulls.get(end, vessels)
-            in_sight = 0 if quiet else settings.FEW_VESSELS + recent
-            spell.faded = 1.0, 1.0
-            spell.faded = in_sight / spell.vessels[0], recent / spell.vessels[1]
-            spell.usual_s = 1.0 if quiet else settings.SPEED_S / settings.SPEED_REPORTS
-            spell.closed = not quiet and end < table["end"].max()
+        discs, boxes, lulls = (table[table["shape"] == shape] for shape in (stays.DISC, BOX, LULL))
+        self.roving.moves |= len(discs) > 0
+        self.roving.kept.absorb(stays.Stays(discs, np.zeros((0, 3))))
+        recent, watched = dict(zip(lulls["start"], lulls["mark"] / 8, strict=True)), []
+        for _, _, source, start, end, seconds, x, y, rx, ry, *_ in boxes.tolist():
+            edges = x - rx, y - ry, x + rx - 1, y + ry - 1
+            box, last = tuple(int(edge // SQUARE_M) for edge in edges), end == boxes["end"].max()
+            quiet = saw_them_leave if last else end in recent
+            spell = _Spell(start + 1, end, box, settings.SPEED_S / settings.SPEED_REPORTS, 1.0)
+            spell.source, spell.closed = int(source), not (last or quiet)
+            if seconds < 0.99 * (end - start) - 1:
+                spell.duty = seconds / (end - start)
+            own = float(recent.get(end, vessels))
+            spell.set_vessels(0.0 if quiet else settings.FEW_VESSELS + own, own)
             watched.append(self._insert(spell))
         return watched
 
     def saw_them_leave(self, now: float) -> bool:
         """Whether it watches on after its rows up to `now`, though it sends nothing."""
         spells = [spell for spell in self.spells if spell.first_t <= now <= spell.end]
-        return bool(spells) and spells[-1].saw_them_leave and not self.moves
+        return bool(spells) and spells[-1].saw_them_leave and not self.roving.moves
 
     def published(self) -> Table:
-        if self.moves:
-            return self.roving.table
-        rows: list[tuple[float, ...]] = []
-        for spell, following in pairwise([*self.spells, None]) if self.spells else ():
-            assert spell
-            x0, y0, x1, y1 = (SQUARE_M / 2 * edge for edge in spell.box)
-            place = (
-                x0 + x1 + SQUARE_M / 2,
-                y0 + y1 + SQUARE_M / 2,
-                x1 - x0 + SQUARE_M / 2,
-                y1 - y0 + SQUARE_M / 2,
+        if self.roving.moves:
+            return self.roving.kept.table
+        rows = []
+        for spell, later in zip_longest(self.spells, self.spells[1:]):
+            end, own = (
+                math.floor(spell.end),
+                partial(stays.boxed, box=spell.box, source=spell.source),
             )
-            start, end = math.floor(spell.start), math.floor(spell.end)
-            start = min(start, end - 1)
-            rows.append(
-                (
-                    ASSUMED,
-                    BOX,
-                    spell.source,
-                    start,
-                    end,
-                    (end - start) * spell.duty,
-                    *place,
-                    0,
-                    0,
-                    0,
-                    0,
-                    0,
-                )
-            )
-            if (
-                following
-                and spell.watches_until(following.first_t)
-                and (until := math.floor(following.start)) > end
-            ):
+            start = min(math.floor(spell.start), end - 1)
+            rows.append(own(start, end, seconds=(end - start) * spell.duty))
+            if later and later.start >= end + 1 and spell.watches_until(later.first_t):
                 rows.append(
-                    (
-                        ASSUMED,
-                        LULL,
-                        spell.source,
-                        end,
-                        until,
-                        until - end,
-                        *place,
-                        0,
-                        0,
-                        0,
-                        8 * spell.vessels[1],
-                        0,
-                    )
+                    own(end, math.floor(later.start), shape=LULL, mark=8 * spell.vessels[1])
                 )
-        return np.array(rows, STAY)
+        return np.frombuffer(b"".join(row.tobytes() for row in rows), STAY)
 
     def _insert(self, spell: _Spell) -> Span:
-        spells, was, spell.opening = self.spells, spell.box, not self.spells
+        spells, was, spell.opening = self.spells, Box(), not self.spells
         spells.insert(at := bisect_right(spells, spell.first_t, key=lambda own: own.first_t), spell)
         if at and _joins(spells[at - 1], spell):
             was = spells[at - 1].box
             spells[at - 1].take(spells.pop(at))
             at -= 1
-        else:
-            was = 0, 0, -1, -1
         while at + 1 < len(spells) and _joins(spells[at], spells[at + 1]):
             spells[at].take(spells.pop(at + 1))
         own, start = spells[at], spells[at].start
@@ -281,51 +205,14 @@ class Assumed(msgspec.Struct):
         a.take(b)
         a.duty = min(seconds / (a.end - a.start), 1)
 
-    def _follow(self, batch: Batch, seconds: Floats, usual_s: float) -> None:
-        """Notes where the latest rows lie."""
-        first_t, last_t, x, y = float(batch.t.min()), float(batch.t.max()), batch.x, batch.y
-        sums = np.array([np.ones(len(x)), x, y, batch.vx, batch.vy, x * x + y * y]) @ seconds
-        edges, window = np.array([x.max(), y.max(), -x.min(), -y.min()]), self.window
-        if window is None or abs(first_t - window.end) > settings.WINDOW_S + usual_s:
-            window = self.window = _Window(
-                first_t - min(usual_s, settings.SLACK_S), last_t, sums, edges
-            )
-        else:
-            window.end, window.sums = max(window.end, last_t), window.sums + sums
-            window.edges = np.maximum(window.edges, edges)
-        if (length_s := window.end - window.start) < max(settings.WINDOW_S, 2 * usual_s):
-            return
-        self.window = _Window(window.end, window.end, 0 * sums, edges - np.inf)
-        half = (window.edges[:2] + window.edges[2:]) / 2
-        radius = max(
-            *half, min(math.hypot(*half), math.sqrt(2 * window.variance)), settings.SHIFT_M
-        )
-        radius *= 1 + 1 / (window.vessels + 2)
-        stay = ASSUMED, stays.DISC, stays.SILENT, window.start, window.end, length_s
-        self.roving.extend(
-            np.array([(*stay, *(window.edges[:2] - half), radius, radius, 0, 0, 0, 0, 0)], STAY)
-        )
-
-        self.shifts = max(self.shifts - length_s / settings.SHIFT_S, 0.0)
-        if window.vessels >= settings.SHIFT_VESSELS and length_s < settings.GAP_S:
-            anchor = self.anchor
-            fresh = anchor is None or not 0 < window.end - anchor.end < settings.EPISODE_S
-            if fresh or (anchor and window.has_shifted_from(anchor)):
-                self.anchor, self.shifts = (
-                    window,
-                    min(self.shifts + (not fresh), settings.MOST_SHIFTS),
-                )
-        self.moves |= self.shifts > settings.SHIFTS
-
 
 def _joins(spell: _Spell, later: _Spell) -> bool:
     """A long gap stays a lull of its own if there were too few vessels to be sure of it."""
     if spell.source != later.source or min(spell.duty, later.duty) < 1:
         return False
     thin = spell.vessels[1] < 2 * settings.FEW_VESSELS
-    return spell.watches_until(later.first_t) and not (
-        thin and later.first_t - spell.end > settings.LEAST_SILENCE_S
-    )
+    lull = thin and later.first_t - spell.end > settings.LEAST_SILENCE_S
+    return spell.watches_until(later.first_t) and not lull
 
 
 def _union(a: Box, b: Box) -> Box:

@@ -67,7 +67,8 @@ class Clock(msgspec.Struct):
         if len(self.sensors) > _MOST_SOURCES:
             del self.sensors[next(iter(self.sensors))]
         clock = batch.arrived_t + outside.clock_error_s
-        clock *= bool(batch.arrived_t) and clock > settings.UNSET_T
+        if not batch.arrived_t or clock < settings.UNSET_T:
+            clock = 0.0
         if not watch:
             t = _gathered(t)
         every = np.append(t, watch.t) if watch else t
@@ -146,7 +147,7 @@ def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:
     shift_s, last_t = float(np.nanmedian(dates - t)), float(t.max())
     stands = last_t == sensor.last_t and abs(shift_s - sensor.shift_s) > 0.5
     if stands or abs(shift_s - sensor.shift_s) > settings.SLACK_S:
-        sensor.shift_s = shift_s * (abs(shift_s) > settings.SLACK_S)
+        sensor.shift_s = shift_s if abs(shift_s) > settings.SLACK_S else 0.0
     sensor.last_t, shifted = last_t, t + sensor.shift_s
     return np.where(np.abs(shifted - dates) > settings.STEP_S, dates, shifted)
 

@@ -31,7 +31,8 @@ class Spans(msgspec.Struct):
             start = edges[first := first - 1]
         if last % 2 == 0 and last < len(edges) and edges[last] - end < slack_s:
             end, last = edges[last], last + 1
-        starts, ends = [start][first % 2 :], [end][last % 2 :]
+        starts = [] if first % 2 else [start]  # An odd place is within a span.
+        ends = [] if last % 2 else [end]
         gaps = starts + edges[first:last] + ends
         edges[first:last] = starts + ends
         del edges[: -2 * MOST_SPANS]

@@ -9,12 +9,14 @@ The origin keeps a table of STAY, and a body has the same table in small integer
 """
 
 import zlib
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.batch import SQUARE_M
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 
@@ -117,6 +119,20 @@ class Stays(NamedTuple):
                 self.corners, table["mark"][stay[at]], x[point[at]], y[point[at]]
             )
         return point[share > 0], stay[share > 0], share[share > 0]
+
+
+def one(start: float, end: float, **fields: float) -> Table:
+    """A table of one stay, which was watched throughout unless `seconds` are given."""
+    values = dict.fromkeys(LIMITS, 0.0) | {"start": start, "end": end, "seconds": end - start}
+    return np.array([tuple((values | fields).values())], STAY)
+
+
+def boxed(start: float, end: float, box: Sequence[float], **fields: float) -> Table:
+    """One of a caller that says nothing. Its `box` is the first column and row of squares, and the
+    last."""
+    x0, y0, x1, y1 = (SQUARE_M / 2 * edge for edge in (*box[:2], box[2] + 1, box[3] + 1))
+    place = {"x": x0 + x1, "y": y0 + y1, "rx": x1 - x0, "ry": y1 - y0}
+    return one(start, end, **{"sensor": ASSUMED, "shape": BOX, **place, **fields})
 
 
 def joined(several: list[Stays]) -> Stays:

@@ -43,7 +43,7 @@ class Watching(msgspec.Struct):
         batch = self.clock.date(batch, outside, usual_s)
         if (watch := batch.watch) is None:
             resumed_t = self.assumed.resumed_t(batch.t)
-            moves, inside = self.assumed.moves, np.ones(len(batch), bool)
+            moves, inside = self.assumed.roving.moves, np.ones(len(batch), bool)
         else:
             moves = self.stated.is_moving(watch) and not watch.ais
             inside, resumed_t = self.stated.add(watch, batch)
@@ -56,22 +56,24 @@ class Watching(msgspec.Struct):
             return Scene(batch, resumed_t)
         if batch.track is None:
             return Scene(batch, resumed_t, 1 + self.stated.others_seeing(watch, batch))
-        mixed = (stays.source_number(watch.source) * _MIXING & (1 << 62) - 1) * bool(watch.source)
-        return Scene(replace(batch, track=batch.track ^ mixed), resumed_t)
+        if watch.source:
+            mixed = stays.source_number(watch.source) * _MIXING % (1 << 62)
+            batch = replace(batch, track=batch.track ^ mixed)
+        return Scene(batch, resumed_t)
 
     def cover(self, batch: Batch, seconds: Floats, usual_s: float) -> list[Span]:
         """Once a scene's rows are weighed. Returns the times that it adds to those watched."""
         if (watch := batch.watch) is None:
             watched = self.assumed.add(batch, seconds, usual_s)
         else:
-            watched = [(watch.t - watch.seconds, watch.t)] * (watch.seconds > 0)
+            watched = [(watch.t - watch.seconds, watch.t)] if watch.seconds else []
         return [new for span in watched for new in self.spans.add(*span, settings.JITTER_S)]
 
     def absorb(self, its: Stays, now: float, vessels: float, saw_them_leave: bool) -> None:
         """Adds the stays of a body of this time, which had so many vessels recently."""
         assumed = its.table["sensor"] == ASSUMED
         self.clock.absorb(now)
-        self.stated.absorb(its.take(~assumed))
+        self.stated.kept.absorb(its.take(~assumed))
         for span in self.assumed.absorb(its.table[assumed], vessels, saw_them_leave):
             self.spans.add(*span)
         for start, end, seconds in sorted(set(its.table[["start", "end", "seconds"]].tolist())):

@@ -1,0 +1,151 @@
+"""Keeps a bounded table of stays.
+
+A watch goes into the stay that it continues, and else begins one. When there are too many, the two
+merge whose merging changes the exposure least: in all, recently and now. Squares of AIS are bounded
+one by one, and the oldest become discs.
+"""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.batch import SQUARE_M, Polygon
+from wakemap.model.publish import stays
+from wakemap.model.publish.stays import BOX, DISC, POLYGON, STAY, Stays, Table
+from wakemap.model.settings import present as settings
+
+STAYS_OF_A_SQUARE = 4
+_MOST_SQUARES = 3800
+_KIND = ["sensor", "shape", "source", "mark"]
+_SQUARE = ["shape", "source", "x", "y"]
+
+
+class Kept(msgspec.Struct):
+    table: Table = msgspec.field(default_factory=lambda: np.zeros(0, STAY))
+    polygons: dict[int, Polygon] = {}
+
+    def stays(self) -> Stays:
+        corners = [(k, *xy) for k, p in self.polygons.items() for xy in zip(p.x, p.y, strict=True)]
+        return Stays(self.table.copy(), np.reshape(corners, (-1, 3)))
+
+    def extend(self, stay: Table) -> None:
+        """Adds one DISC or POLYGON, to the latest stay that it continues if there is one."""
+        table, (new,) = self.table, stay
+        near = (table[_KIND] == new[_KIND]) & continues(table, new["start"], new["end"])
+        near &= np.abs(table["rx"] - new["rx"]) <= settings.RANGE_CHANGE * new["rx"]
+        near &= np.hypot(table["x"] - new["x"], table["y"] - new["y"]) <= settings.MOVED * new["rx"]
+        if near.any():
+            at = np.flatnonzero(near)[table["end"][near].argmax()]
+            table[at] = _merged(table[at].item(), new.item())
+        else:
+            self.table = np.r_[table, stay]
+            self.bound()
+
+    def absorb(self, its: Stays) -> None:
+        """Adds the stays of other batches."""
+        squares, had_any = its.table[its.table["shape"] == BOX], len(self.table) > 0
+        for stay in its.table[its.table["shape"] != BOX].reshape(-1, 1):
+            if stay["shape"] == POLYGON:
+                x, y = its.corners[its.corners[:, 0] == stay["mark"], 1:].T.tolist()
+                stay["mark"] = self.number(Polygon(tuple(x), tuple(y)))
+            self.extend(stay)
+        self.table = np.r_[self.table, squares]
+        self.bound(squares if had_any else None)
+
+    def number(self, polygon: Polygon) -> int:
+        """Corners that differ only by a body's rounding are the same."""
+        corners = np.array([polygon.x, polygon.y])
+        for number, known in self.polygons.items():
+            if len(known.x) == len(polygon.x) and np.abs(corners - [known.x, known.y]).max() <= 4:
+                return number
+        number = min(set(range(len(self.polygons) + 1)) - self.polygons.keys())
+        self.polygons[number] = polygon
+        return number
+
+    def bound(self, crowded: Table | None = None) -> None:
+        """`crowded` are squares that may have too many stays."""
+        for square in () if crowded is None else crowded[_SQUARE]:
+            while len(at := np.flatnonzero(self.table[_SQUARE] == square)) > STAYS_OF_A_SQUARE:
+                self._merge_cheapest(at)
+        table, radius = self.table, SQUARE_M / np.sqrt(np.pi)
+        squares = np.flatnonzero(table["shape"] == BOX)
+        oldest = squares[table["end"][squares].argsort(kind="stable")][:-_MOST_SQUARES]
+        table[["shape", "mark", "rx", "ry"]][oldest] = DISC, 0, radius, radius
+        while len(at := np.flatnonzero(self.table["shape"] != BOX)) > settings.MOST_STAYS:
+            self._merge_cheapest(at[: 2 * settings.MOST_STAYS])
+        used = self.table["mark"][self.table["shape"] == POLYGON]
+        self.polygons = {number: own for number, own in self.polygons.items() if number in used}
+
+    def _merge_cheapest(self, among: NDArray[np.intp]) -> None:
+        """The last stay takes the place that this frees, so that all others keep theirs."""
+        table, own = self.table, self.table[among]
+        costs = _costs(own)
+        a, b = among[list(np.unravel_index(costs.argmin(), costs.shape))]
+        if table[a][["shape", "mark"]] != table[b][["shape", "mark"]]:
+            for k in a, b:
+                if table["shape"][k] == POLYGON:
+                    as_disc(table[k : k + 1], self.polygons[int(table["mark"][k])])
+        a, b = sorted((a, b), key=lambda k: table["end"][k], reverse=True)
+        table[a] = _merged(table[a].item(), table[b].item())
+        table[b], self.table = table[-1], table[:-1]
+
+
+def continues(table: Table, start: float, end: float) -> NDArray[np.bool_]:
+    """Whether a span follows or precedes each stay with no more than a pause."""
+    return (table["end"] + settings.PAUSE_S >= start) & (table["start"] - settings.PAUSE_S <= end)
+
+
+def as_disc(stay: Table, polygon: Polygon) -> None:
+    """Gives a stay a disc of the polygon's area, whose centre moves so as to keep its spread."""
+    first = np.array([polygon.x[0], polygon.y[0]])
+    a = np.array([polygon.x, polygon.y]) - first[:, None]
+    b = np.roll(a, -1, axis=1)
+    twice = a[0] * b[1] - a[1] * b[0]
+    area = twice.sum() / 2 or 1e-9
+    mean = (a + b) @ twice / 6 / area
+    second = ((a + b) * twice @ (a + b).T + a * twice @ a.T + b * twice @ b.T) / 24 / area
+    values, vectors = np.linalg.eigh(second - np.outer(mean, mean))
+    (xx, xy), (_, yy) = vectors * (values - abs(area) / 4 / np.pi).clip(0) @ vectors.T
+    radius = np.sqrt(abs(area) / np.pi)
+    stay[["shape", "mark", "rx", "ry"]] = DISC, 0, radius, radius
+    stay[["x", "y", "xx", "xy", "yy"]] = *(mean + first), xx, xy, yy
+
+
+def _merged(a: tuple[float, ...], b: tuple[float, ...]) -> tuple[float, ...]:
+    """Of two stays with one shape. It keeps the product of their area and their seconds."""
+    sensor, shape, source, start, end, seconds, x, y, rx, ry, xx, xy, yy, *marks = a
+    times = min(start, b[3]), max(end, b[4]), seconds + b[5]
+    if shape != DISC:
+        return sensor, shape, source, *times, *a[6:]
+    own, other = seconds * rx * rx + 1e-9, b[5] * b[8] * b[8] + 1e-9
+    p, dx, dy = other / (own + other), b[6] - x, b[7] - y
+    rx = ry = ((own + other) / (times[2] + 1e-9)) ** 0.5
+    pairs = zip((xx, xy, yy), b[10:13], (dx * dx, dx * dy, dy * dy), strict=True)
+    spread = (old + p * (new - old) + p * (1 - p) * apart for old, new, apart in pairs)
+    return sensor, shape, source, *times, x + p * dx, y + p * dy, rx, ry, *spread, *marks
+
+
+def _costs(table: Table) -> Floats:
+    """(n, n): about what share of the exposure a merging would put in the wrong place or time."""
+
+    def apart(name: str) -> Floats:
+        return np.subtract.outer(table[name], table[name])
+
+    start, end, seconds = table["start"], table["end"], table["seconds"] + 1e-6
+    size2 = np.add.outer(area := table["rx"] * table["ry"] + 1e4, area) / 2
+    away = (apart("x") ** 2 + apart("y") ** 2 + 4 * apart("rx") ** 2) / size2
+    away += (apart("shape") != 0) | (table["shape"] == POLYGON) & (apart("mark") != 0)
+    first, last = np.minimum.outer(start, start), np.maximum.outer(end, end)
+    now = np.median(end) if end.max() - np.sort(end)[-2] > settings.QUIET_S else end.max()
+    ages = np.log1p(np.abs(now - np.array([start, end])) / settings.MEMORY_S[0])
+    older = sum(np.subtract.outer(age, age) ** 2 for age in ages)
+    costs = (away + older / 20) / np.add.outer(1 / seconds, 1 / seconds) / seconds.sum()
+    for memory_s in settings.MEMORY_S:
+        faded = seconds * stays.share_faded(start, end, now, memory_s) + 1e-9
+        both = np.add.outer(seconds, seconds) * stays.share_faded(first, last, now, memory_s)
+        misdated = np.abs(both - np.add.outer(faded, faded))
+        costs += (away / np.add.outer(1 / faded, 1 / faded) + misdated) / faded.sum()
+    latest = ~((apart("source") == 0) & (apart("end") < 0)).any(axis=1)
+    costs += 1e3 * np.logical_or.outer(latest, latest) + 1e6 * (apart("source") != 0)
+    return np.where((apart("sensor") != 0) | np.eye(len(table), dtype=bool), np.inf, costs)
