@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.model import migrate
 from wakemap.model.fuse import cells as stored
-from wakemap.model.fuse.watches import Watch
+from wakemap.model.fuse.watches import Watch, Watches
 from wakemap.model.learn.moments import LOWER, SUMS, Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import rounding
@@ -37,7 +37,7 @@ class Census(NamedTuple):
     ago_s: (
         Ints  # (2, c) how long its stream has watched its water since it was first, and last, seen
     )
-    watches: Sequence[Watch]  # (streams,)
+    watches: Watches
     cells: Sequence[bytes] = ()  # (2 c,) for the posterior: each one's awake and its dormant cells
 
 
@@ -94,7 +94,7 @@ class Decoder:
             np.array([own.noise_m_s for own in every]).repeat(sizes),
             table[:, SUMS:-4],
             np.hstack([np.zeros((2, 0)), *(own.watch.ago_s for own in every)]).astype(np.int64),
-            [own.watch for own in every],
+            Watches([own.watch for own in every]),
             list(chain.from_iterable(own.cells for own in every)),
         )
 

@@ -1,6 +1,10 @@
-"""One stream's watch as the reader keeps it, for as long as its shape stays the same."""
+"""The streams' watches. The reader keeps each for as long as its shape stays the same."""
+
+from collections.abc import Sequence
+from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn import moments
@@ -24,6 +28,8 @@ class Watch:
         table = self.stays.table
         self.boxed = (table["sensor"] == stays.ASSUMED) & (table["shape"] >= stays.BOX)
         """The stays of a caller that says nothing and stands."""
+        self.drawn = not self.boxed.all()
+        """Whether it has any others."""
         self.ago_s, self.share = self._of_components(body)
         self._wanted: Ints | None = None
         self._reached = b""
@@ -32,7 +38,7 @@ class Watch:
     def sheets(self, wanted: Ints) -> list[tuple[int, Ints, Floats]]:
         """Its other stays, sampled in those of some tiles that they reach. For each sensor: the
         tiles, and (tiles, pixels, 3) the seconds watched in all, now and recently."""
-        if wanted is not self._wanted and not self.boxed.all():
+        if wanted is not self._wanted and self.drawn:
             drawn = self.stays.take(~self.boxed)
             tiles = wanted[drawn.reaches(wanted).any(axis=1)]
             if tiles.tobytes() != self._reached:
@@ -61,7 +67,8 @@ class Watch:
         times = np.array([records["first_t"], records["last_t"]])
         after = stays.share_since(table, times[:, :, None]) - stays.share_since(table, self.now)
         seconds = np.broadcast_to(table["seconds"], (len(records), len(table)))
-        if np.ptp(stays.columns(table)[:, 6:13], axis=0).any() if len(table) else False:
+        waters = stays.columns(table)[:, 6:13]
+        if (waters != waters[:1]).any():
             rows = bodies.rows(body)
             place = rounding.centroids(rows) + moments.ORIGIN_M * (1 + 1j)
             owner = records["id"].searchsorted(rows[:, rounding.COMPONENT])
@@ -74,3 +81,52 @@ class Watch:
             seconds = seconds * seen.reshape(seconds.shape)
         ago_s = np.minimum((after * seconds).sum(axis=2), self.now - times).clip(0)
         return np.rint(ago_s), np.minimum(seconds.sum(axis=1) / self.seconds, 1)
+
+
+class Watches:
+    """Those of all streams. The arrays have a row for each, unless they say otherwise."""
+
+    def __init__(self, each: Sequence[Watch]) -> None:
+        self.each = each
+        self.now = np.array([watch.now for watch in each], float)
+        self.seconds = np.array([watch.seconds for watch in each], float)
+
+    def boxes(self) -> tuple[stays.Table, Ints]:
+        """The stays of callers that say nothing and stand, and the stream of each."""
+        every, stream, boxed = self._joined
+        return every.table[boxed], stream[boxed]
+
+    def stacks(self, wanted: Ints) -> dict[int, tuple[Ints, Ints, Floats]]:
+        """Each sensor's sheets, tile by tile: the stream, the place in `wanted`, the pixels."""
+        sheets = [(k, *own) for k, watch in enumerate(self.each) for own in watch.sheets(wanted)]
+        stacks = {}
+        for sensor in sorted({sheet[1] for sheet in sheets if len(sheet[2])}):
+            streams, _, tiles, pixels = zip(
+                *(own for own in sheets if own[1] == sensor), strict=True
+            )
+            places = wanted.searchsorted(np.concatenate(tiles))
+            stacks[sensor] = (
+                np.repeat(streams, list(map(len, tiles))),
+                places,
+                np.concatenate(pixels),
+            )
+        return stacks
+
+    @cached_property
+    def drawn(self) -> tuple[stays.Stays, Ints]:
+        """The same of all other stays."""
+        every, stream, boxed = self._joined
+        return every.take(~boxed), stream[~boxed]
+
+    @cached_property
+    def _joined(self) -> tuple[stays.Stays, Ints, NDArray[np.bool_]]:
+        """Each stream's polygons get numbers of their own."""
+        tables = [watch.stays.table for watch in self.each]
+        corners = [watch.stays.corners for watch in self.each]
+        table = np.frombuffer(bytearray(b"".join(map(np.ndarray.tobytes, tables))), stays.STAY)
+        stream = np.arange(len(tables)).repeat(list(map(len, tables)))
+        table["mark"] += 4096 * stream * (table["shape"] == stays.POLYGON)
+        joined = np.concatenate([np.zeros((0, 3)), *corners])
+        joined[:, 0] += 4096 * np.arange(len(tables)).repeat(list(map(len, corners)))
+        boxed = np.concatenate([np.zeros(0, bool), *(watch.boxed for watch in self.each)])
+        return stays.Stays(table, joined), stream, boxed

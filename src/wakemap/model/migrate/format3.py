@@ -130,7 +130,11 @@ def _stays(body: bytes) -> list[stays.Table]:
                 lull = stays.LULL, start, end, eighths
                 spans[at : at + 1] = (shape, first, start, 0), lull, (shape, end, last, 0)
                 break
-    box = np.subtract(sector[:4], (0, 0, 1, 1)) // SQUARE_M
+    # Its own box left out the cells that were dormant.
+    places = np.vstack(
+        [sector[:2], np.subtract(sector[2:4], 1), bodies.read(body).cells.mean[:, :2]]
+    )
+    box = np.append(places.min(axis=0), places.max(axis=0)) // SQUARE_M
     return [
         stays.boxed(start, end, box.tolist(), shape=shape, source=stays.MIGRATED, mark=mark)
         for shape, start, end, mark in spans

@@ -16,8 +16,8 @@ import numpy as np
 from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Batch
 from wakemap.model.publish import stays
-from wakemap.model.publish.spans import Span
 from wakemap.model.publish.roving import Roving
+from wakemap.model.publish.spans import Span
 from wakemap.model.publish.stays import BOX, LULL, STAY, Table
 from wakemap.model.settings import present as settings
 

@@ -135,18 +135,6 @@ def boxed(start: float, end: float, box: Sequence[float], **fields: float) -> Ta
     return one(start, end, **{"sensor": ASSUMED, "shape": BOX, **place, **fields})
 
 
-def joined(several: list[Stays]) -> Stays:
-    """As one table, in which each one's polygons have numbers of their own."""
-    table = np.frombuffer(b"".join([own.table.tobytes() for own in several]), STAY).copy()
-    corners = np.concatenate([np.zeros((0, 3)), *(own.corners for own in several)])
-    offsets = 4096 * np.arange(len(several))
-    corners[:, 0] += offsets.repeat([len(own.corners) for own in several])
-    table["mark"] += offsets.repeat([len(own.table) for own in several]) * (
-        table["shape"] == POLYGON
-    )
-    return Stays(table, corners)
-
-
 def columns(table: Table) -> Floats:
     """A view, with a column for each field."""
     return table.view("<f8").reshape(len(table), len(LIMITS))
@@ -162,10 +150,14 @@ def is_file(number: int) -> bool:
     return bool(number & 1)
 
 
-def tiles_of(x: Floats, y: Floats) -> Ints:
-    column, row = (
-        np.floor(np.clip(each / TILE_M, -2047, 2047)).astype(np.int64) for each in (x, y)
-    )
+def matches(keys: Floats | Ints, wanted: Floats | Ints) -> tuple[Ints, Ints]:
+    """All pairs of a place in `wanted` and one in the sorted `keys` that hold the same."""
+    first, stop = keys.searchsorted(wanted), keys.searchsorted(wanted, "right")
+    return np.arange(len(wanted)).repeat(stop - first), moments.runs(first, stop - first)
+
+
+def tiles_of(x: Floats, y: Floats, size_m: float = TILE_M) -> Ints:
+    column, row = (np.array([x, y]) // size_m).clip(-2047, 2047).astype(np.int64)
     return column + 2048 << 12 | row + 2048
 
 
@@ -190,10 +182,9 @@ def share_faded(start: Any, end: Any, now: Any, memory_s: Any) -> Floats:
 def in_polygons(corners: Floats, number: Floats, x: Floats, y: Floats) -> NDArray[np.bool_]:
     """Whether each point lies in the polygon of its `number`, by the parity of its crossings."""
     corners = corners[corners[:, 0].argsort(kind="stable")]
-    first, stop = (corners[:, 0].searchsorted(number, side) for side in ("left", "right"))
-    at = moments.runs(first, stop - first)
-    point = np.arange(len(x)).repeat(stop - first)
-    following = np.where(at + 1 == stop[point], first[point], at + 1)
+    point, at = matches(corners[:, 0], number)
+    last = np.append(np.diff(corners[:, 0]) != 0, True)[at]
+    following = np.where(last, corners[:, 0].searchsorted(corners[at, 0]), at + 1)
     ax, ay = corners[at, 1] - x[point], corners[at, 2] - y[point]
     bx, by = corners[following, 1] - x[point], corners[following, 2] - y[point]
     crosses = ((ay > 0) != (by > 0)) & ((ax * by > ay * bx) == (by > ay))

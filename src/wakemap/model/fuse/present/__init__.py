@@ -20,7 +20,7 @@ from wakemap.model.fuse.present import speeds, week
 from wakemap.model.fuse.present.exposure import Exposure, Tiles
 from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import pulses
+from wakemap.model.publish import pulses, stays
 from wakemap.model.publish.body import STRAY
 from wakemap.model.settings import present as settings
 
@@ -44,11 +44,8 @@ class Present:
     def __init__(self, census: Census, labels: Ints, tiles: Tiles) -> None:
         """`labels` has each component's pattern, or -1."""
         self._census, self._labels, self._tiles = census, labels, tiles
-        self._records, self._stream, self._cells_s = (
-            census.records,
-            census.stream,
-            census.sums[:, 0],
-        )
+        self._records, self._stream = census.records, census.stream
+        self._cells_s = census.sums[:, 0]
         self._patterns = int(labels.max(initial=-1)) + 1
         self._changes: dict[int, tuple[Ints, speeds.Change | None]] = {}
         self._vessels: dict[When, Floats] = {}
@@ -62,12 +59,10 @@ class Present:
         self._spread = spread.clip(settings.LEAST_SPREAD, 1)
 
         self._speeds, self._track_m = pulses.speeds(self._records).T, self._cells_s * self._speed
-        self._now = np.array([watch.now for watch in census.watches], np.int64)
+        self._now = census.watches.now
+        self._long_ago_t = self._now.max(initial=0) - settings.LEAST_SILENCE_S
 
-        silent = (
-            _most(labels + 1, self._records["last_t"])[1:]
-            < self._now.max(initial=0) - settings.LEAST_SILENCE_S
-        )
+        silent = _most(labels + 1, self._records["last_t"])[1:] < self._long_ago_t
         self.dormant = self._lives.dormant if silent.any() else silent
         """By pattern."""
 
@@ -126,7 +121,7 @@ class Present:
     def _in_cells(self, when: When) -> Floats:
         if isinstance(when, str):
             return self._usual if when == "all" else self._expected
-        return self._running * week.factors(self._census.watches, when)[self.cells.stream]
+        return self._running * week.factors(self._census.watches.each, when)[self.cells.stream]
 
     def _by_component(self, values: Floats) -> Floats:
         return np.bincount(self.cells.component, values, len(self._labels)).astype(float)
@@ -144,13 +139,10 @@ class Present:
     def _history(self) -> tuple[Floats, Floats, Floats]:
         """(c,) each, in its own stream's watch of its water: its longest silence, its life, and
         the vessels that have passed."""
-        share = np.concatenate([np.zeros(0), *(watch.share for watch in self._census.watches)])
+        share = np.concatenate([np.zeros(0), *(watch.share for watch in self._census.watches.each)])
         passes = np.maximum(self._records["vessels"], self._track_m / self._length_m)
-        return (
-            pulses.silence_s(self._records) * share,
-            -np.diff(self._census.ago_s, axis=0)[0],
-            passes,
-        )
+        first_s, last_s = self._census.ago_s
+        return pulses.silence_s(self._records) * share, (first_s - last_s).astype(float), passes
 
     @cached_property
     def _lives(self) -> _Lives:
@@ -165,8 +157,8 @@ class Present:
         first_t = -_most(groups[held], -self._records["first_t"][held], count)[group]
         last_t = _most(groups[held], self._records["last_t"][held], count)[group]
         lately_t = np.minimum(first_t, exposure.now[at] - settings.MEMORY_S[1])
-        times = np.r_[first_t, last_t, lately_t, np.full(len(at), -1.0)]
-        age_s, silent_s, lived_s, ever_s = exposure.since(np.tile(at, 4), times).reshape(4, -1)
+        times = np.array([first_t, last_t, lately_t, np.full(len(at), -1.0)])
+        age_s, silent_s, lived_s, ever_s = exposure.since(at, times)
 
         # Its traffic may also have passed while other streams had the watch.
         longest_s, own_s, passes = (each[piece] for each in self._history)
@@ -175,9 +167,8 @@ class Present:
         late = silent_s > pulses.patience_s(longest_s, life_s, passes, settings.QUIET_S)
         votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
         share = np.bincount(group, (lived_s + 1) / (ever_s + 1), count) / settings.SAMPLES
-        return _Lives(
-            _most(group, age_s, count).clip(0), share, np.bincount(group, votes, count) > 0
-        )
+        dormant = np.bincount(group, votes, count) > 0
+        return _Lives(_most(group, age_s, count).clip(0), share, dormant)
 
     @cached_property
     def _gone(self) -> NDArray[np.bool_]:
@@ -185,7 +176,7 @@ class Present:
         A large one also by itself, if its pattern goes on without it."""
         stream, labels, last_t = self._stream, self._labels, self._records["last_t"]
         seen_t = _most(stream, last_t * (self._cells_s > 0), len(self._now))
-        silent = seen_t < self._now.max(initial=0) - settings.LEAST_SILENCE_S
+        silent = seen_t < self._long_ago_t
         if silent.any():
             silent = self._judged(np.where(silent[stream], stream, -1), len(silent)).dormant
         gone = np.where(labels < 0, silent[stream], np.r_[self.dormant, False][labels])
@@ -209,7 +200,7 @@ class Present:
     def _seen(self) -> Floats:
         """(2, n): each cell's part of its component's pulses, as vessel time."""
         cells, exposure = self.cells, self.exposure
-        watched_s = np.array([watch.seconds for watch in self._census.watches])[self._stream]
+        watched_s = self._census.watches.seconds[self._stream]
         faded = pulses.lately(self._records) * pulses.faded_watch_s(watched_s) * ~self._gone
         parts = cells.seconds * cells.awake * (exposure.own[1:] / exposure.own[0] + 1e-12)
         whole = np.array([self._by_component(each) for each in parts]).clip(1e-30)
@@ -227,25 +218,16 @@ class Present:
         cells, expected = self.cells, self._running.copy()
         label = self._labels[cells.component]
         pattern = np.where(label < 0, self._patterns + cells.component, label)
-        squares = (pattern << 14 | (cells.x // settings.PLACE_M).astype(int) & 16383) << 14
-        place = np.unique(
-            squares | (cells.y // settings.PLACE_M).astype(int) & 16383, return_inverse=True
-        )[1]
+        squares = pattern << 24 | stays.tiles_of(cells.x, cells.y, settings.PLACE_M)
+        place = np.unique(squares, return_inverse=True)[1]
         levels = {"harbour": 0 * pattern, "pattern": pattern, "place": place}
         for name, level, credible in settings.CREDIBILITY:
             pulse, groups = ("now", "recent").index(name), levels[level]
             watched_s, memory_s = self.exposure.fleet[1 + pulse], settings.MEMORY_S[pulse]
             alone_s = np.minimum(watched_s, memory_s)  # Sensors that saw one vessel tell no more.
-            seen, due, usual, once, whole = (
-                np.bincount(groups, each, 1) + 1e-12
-                for each in (
-                    self._seen[pulse],
-                    expected * watched_s,
-                    self._usual * watched_s,
-                    self._usual * alone_s,
-                    expected,
-                )
-            )
+            parts = self._seen[pulse], expected, *(self._usual * [watched_s, alone_s])
+            seen, whole, usual, once = (np.bincount(groups, each, 1) + 1e-12 for each in parts)
+            due = np.bincount(groups, expected * watched_s, 1)
             n = (seen + np.maximum(due, usual)) * once / usual / memory_s
             least = settings.LEAST_WATCH * memory_s * whole
             expected *= (1 + (seen - due) / np.maximum(due, least) * n / (n + credible))[groups]
@@ -268,13 +250,9 @@ class Present:
         groups, usual, exposure = self._labels + 1, self.vessels("all"), self.exposure
         speed, length_m = self._speed, self._length_m
         # What each adds to the vessels in its water, and how long ago its stream said so.
-        lately = np.array(
-            [self._by_component(each) for each in self._seen / exposure.fleet[1:].clip(1)]
-        )
-        behind_s = self._by_component(self.cells.seconds * exposure.now) / self._by_component(
-            self.cells.seconds
-        ).clip(1e-9)
-        behind_s = (behind_s - self._now[self._stream] - settings.PULSE_S).clip(0)
+        lately = np.array(list(map(self._by_component, self._seen / exposure.fleet[1:].clip(1))))
+        behind_s = (exposure.now - self._now[self.cells.stream] - settings.PULSE_S).clip(0)
+        behind_s = self._by_component(behind_s * self.cells.stated_s) / self._cells_s.clip(1e-9)
         lately[0] *= np.exp(-behind_s / settings.SPEED_S)
         observed, vessels = self._speeds.copy(), np.minimum(lately, pulses.lately(self._records))
 
@@ -296,10 +274,7 @@ class Present:
         observed[:, at] += np.log(means[1:] / means[0])
 
         # The same vessels pass through all the pieces, so new ones come only once a transit.
-        memory_s, watched_s = (
-            2 * settings.MEMORY_S[1],
-            np.array([watch.seconds for watch in self._census.watches]),
-        )
+        memory_s, watched_s = 2 * settings.MEMORY_S[1], self._census.watches.seconds
         window_s = (memory_s * np.tanh(watched_s / memory_s))[self._stream]  # A plain one as noisy.
         span_m = np.hypot(*(most(place) + most(-place) for place in self._xy.T))
         vessels[1] *= np.maximum(1, window_s * speed / (span_m + most(length_m)))

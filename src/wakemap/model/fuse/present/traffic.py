@@ -37,7 +37,7 @@ class Traffic(NamedTuple):
         xx, xy, yy = a * a, a * b, b * b + c * c
         longer = (xx + yy + np.hypot(xx - yy, 2 * xy)) / 2
         angle = np.arctan2(2 * xy, xx - yy) / 2
-        watched_s = np.array([watch.seconds for watch in census.watches])[census.stream]
+        watched_s = census.watches.seconds[census.stream]
         fuller = pulses.usual(records) * watched_s / census.sums[:, 0].clip(1e-9)
         fuller = np.where(fuller > _ROUNDING, fuller, 1)
         stated_s = cells["seconds"].astype(float)

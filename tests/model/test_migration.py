@@ -1,0 +1,54 @@
+"""Bodies as 0.6.0 stored them: a lane through an outage and a relief, and one that closed."""
+
+import json
+from base64 import b64decode
+from pathlib import Path
+
+import numpy as np
+import pytest
+from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+
+from wakemap import model
+
+STORED = json.loads(Path(__file__).with_name("bodies-0.6.0.json").read_text())
+
+
+@pytest.fixture
+def fleet():
+    fleet = Fleet()
+    for stream, (whole, finer) in STORED["bodies"].items():
+        fleet.coarse[stream] = model.patch(b"", b64decode(whole))
+        fleet.fine[stream] = model.patch(fleet.coarse[stream], b64decode(finer))
+    return fleet
+
+
+def test_they_are_stored_again_as_the_same_bytes(fleet):
+    for stream, stored in STORED["bodies"].items():
+        coarse, fine = fleet.coarse[stream], fleet.fine[stream]
+        assert [model.diff(b"", coarse), model.diff(coarse, fine)] == list(map(b64decode, stored))
+
+
+@pytest.mark.parametrize("resumed", [False, True])
+@pytest.mark.parametrize(("period", "share"), [("all", 0.05), ("present", 0.1)])
+def test_their_patterns_keep_ids_states_counts_dates_and_vessels(fleet, period, share, resumed):
+    if resumed:
+        fleet.fine = {key: model.Learner().absorb(fine) for key, fine in fleet.fine.items()}
+    found = [
+        [p.id, p.state, p.measurements, p.vessels, p.first_seen, p.last_seen]
+        for p in fleet.map(period).patterns
+    ]
+    assert found == [
+        [*old[:3], pytest.approx(old[3], rel=share), old[4], pytest.approx(old[5], abs=10)]
+        for old in STORED["patterns"][period]
+    ]
+
+
+def test_a_stream_goes_on_from_one_and_any_version_leads_to_any_other(fleet):
+    old, before = fleet.coarse["relief"], fleet.map().patterns
+    fleet.learners["relief"] = model.Learner.resume(fleet.fine["relief"])
+    rows = in_order(lane(np.random.default_rng(1), 8000 + 10_000j, 6, (5.8, 7), 30, an_hour=90))
+    fleet.fold("relief", *cut(rows[abs(rows[:, 0] - START_T - 6.5 * HOUR_S) < 1800], 120))
+    assert [p.id for p in fleet.map(settled=False).patterns] == [p.id for p in before]
+    for one, other in (old, new := fleet.coarse["relief"]), (new, old):
+        assert model.patch(one, model.diff(one, other)) == other
+    assert model.measurements(model.only_counted(old, 7)) == model.measurements(old) + 7
