@@ -8,19 +8,24 @@ from aiohttp import web
 from wakemap.credentials import Bundle
 from wakemap.node.api import http, inputs, openapi, shapes
 from wakemap.node.api.batches import Rows
-from wakemap.node.api.files import Files, Mark, Marks
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
 from wakemap.node.api.inputs import Decree, MapQuery, PointQuery, Query
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.openapi import Call
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
-from wakemap.node.api.vessels import Heard, Verdicts, Vessels
+from wakemap.node.api.water import Covered, Listener, Owners, Sample, Water
 from wakemap.node.api.writes import Writes
 from wakemap.replication import Face
 
 _STATIC = Path(__file__).parents[1] / "static"
 _GEOJSON = "application/geo+json"
+_EXPOSED = "Retry-After, Wakemap-Digest, Wakemap-Token"
+_ALLOWED = {
+    "Access-Control-Allow-Methods": "GET, POST, PUT",
+    "Access-Control-Allow-Headers": "Authorization, Content-Encoding, Content-Type, Wakemap-Token",
+    "Access-Control-Max-Age": "7200",
+}
 _WRITE, _READ, _EITHER = (SENSOR,), (OPERATOR,), (SENSOR, OPERATOR)
 
 
@@ -78,8 +83,16 @@ def _compressed(handler: Handler) -> Handler:
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.setdefault("Cache-Control", "no-cache")
-    if request.path == "/healthz":  # Another craft's map asks, before it offers this one.
-        response.headers["Access-Control-Allow-Origin"] = "*"
+    # Any site's page may call. It still needs a key, which no browser sends by itself.
+    response.headers["Access-Control-Allow-Origin"] = "*"
+    response.headers["Access-Control-Expose-Headers"] = _EXPOSED
+
+
+@web.middleware
+async def _preflights(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.method == "OPTIONS" and "Access-Control-Request-Method" in request.headers:
+        return web.Response(status=204, headers=_ALLOWED)
+    return await handler(request)
 
 
 def application(
@@ -90,17 +103,17 @@ def application(
     writes: Writes,
     reads: Reads,
     rosters: Rosters,
-    vessels: Vessels,
-    files: Files,
+    water: Water,
     metrics: Metrics,
 ) -> web.Application:
     fleet, patterns, flows = map(_compressed, (reads.fleet, reads.patterns, reads.flows))
+    density = _compressed(reads.density)
     batch, pattern = "/v1/feeds/{feed}/batches/{number}", "/v1/patterns/{id}"
     calls = [
         Call(f"PUT {batch}", "putBatch", writes.put_batch, _WRITE, shapes.Saved, body=Rows),
         Call("POST /v1/feeds", "openFeed", writes.open_feed, _WRITE),
-        Call("POST /v1/vessels", "judgeVessels", vessels.judge, _WRITE, Verdicts, body=Heard),
-        Call("POST /v1/files", "markFile", files.mark, _WRITE, Marks, body=Mark),
+        Call("POST /v1/water", "getOwners", water.owners, _WRITE, Owners, body=Listener),
+        Call("POST /v1/covered", "getCovered", water.covered, _WRITE, Covered, body=Sample),
         Call("POST /v1/settle", "settle", writes.settle, _WRITE),
         Call("GET /v1/settle", "holdingBack", reads.holding_back, _EITHER, shapes.HeldBack),
         Call("GET /v1/area", "getArea", writes.area, _EITHER, shapes.Place),
@@ -121,6 +134,7 @@ def application(
             MapQuery,
             inputs.Positions,
         ),
+        Call("GET /v1/density", "getDensity", density, _READ, shapes.Cells, inputs.DensityQuery),
         Call("GET /v1/flows", "getFlows", flows, _READ, shapes.Flows, MapQuery),
         Call("GET /v1/grid.csv", "getGrid", reads.grid, _READ, "text/csv", MapQuery),
         Call("GET /v1/watch", "watch", reads.watch, _READ, "text/event-stream", inputs.WatchQuery),
@@ -131,7 +145,8 @@ def application(
         Call("GET /", "getMap", _map, (), "text/html"),
     ]
     app = web.Application(
-        middlewares=[http.errors_and_timing(metrics.observe)], client_max_size=http.MAX_BODY_BYTES
+        middlewares=[http.errors_and_timing(metrics.observe), _preflights],
+        client_max_size=http.MAX_BODY_BYTES,
     )
     for call in calls:
         (method, path), handler = call.line.split(), call.handler
@@ -146,5 +161,4 @@ def application(
     app.router.add_get("/static/{file:.+}", static := _static_files())
     app[openapi.CALLS] = [*calls, Call("GET /static/{file}", "getStatic", static, (), "*/*")]
     app.on_response_prepare.append(_add_headers)
-    app.on_startup.append(vessels.start)
     return app

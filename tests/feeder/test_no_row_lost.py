@@ -1,0 +1,338 @@
+"""A row that `feed` has read leaves its disk only once its fate is known."""
+
+import asyncio
+import socket
+import sqlite3
+import subprocess
+import time
+from contextlib import closing
+from itertools import count
+
+import pytest
+from calls import Caller
+from client.scripted import ScriptedCraft, serving
+from feeder.feeding import broadcast, finish, listening, report, write_table
+from readers.eight_rows import WAKEMAP, until
+from readers.sentences import T, framed, vdm
+
+from wakemap.feeder.ages import stamp
+from wakemap.feeder.backlog import Backlog, Label
+from wakemap.feeder.spool import Entry, Spool
+from wakemap.readers import live
+from wakemap.readers.files import FileOptions
+
+
+def counted(*craft):
+    return sorted(round(t) - T for one in craft for t in one.rows())
+
+
+def says(process, text):
+    return next(line for line in process.stderr if text in line)
+
+
+@pytest.mark.parametrize("fault", ["replaced", "restored"])
+def test_a_live_feed_goes_on_at_a_craft_that_no_longer_knows_its_feed(feed, fault):
+    with serving(ScriptedCraft()) as craft:
+        process, address = listening(feed, craft)
+        for i in range(4):
+            broadcast([report(i)], address)
+            until(lambda i=i: counted(craft) == list(range(i + 1)))
+            if i == 1:
+                craft.replace() if fault == "replaced" else craft.feeds.update(f0=0)
+        process.terminate()
+        assert finish(process)["saved"] == 4
+
+
+def test_batches_are_cut_to_what_the_craft_takes(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        craft.max_rows = 30
+        assert finish(feed(write_table(tmp_path / "a.csv", 450), craft))["saved"] == 450
+    assert counted(craft) == list(range(450))
+
+
+def test_a_row_that_the_craft_rejects_takes_no_other_with_it(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        craft.chance = lambda: "invalid" if craft.calls[-1][2] == T else "saved"
+        summary = finish(feed(write_table(tmp_path / "a.csv", 300), craft), code=1)
+    assert (summary["invalid"], counted(craft)) == (1, list(range(1, 300)))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("verdict", "unknown"), [("absent", 0), ("unknown", 200)])
+def test_a_neighbour_takes_a_sunk_crafts_share_and_says_what_became_of_its_last_call(
+    feed, tmp_path, verdict, unknown
+):
+    with serving(ScriptedCraft(["stall-lost"])) as sunk, serving(ScriptedCraft()) as well:
+        sunk.chance, well.prefix, well.foreign = lambda: "refused", "w", verdict
+        process = feed(write_table(tmp_path / "a.csv", 2000), sunk, "--api", well.api)
+        summary = finish(process, code=int(bool(unknown)))
+    assert (summary["unknown"], summary["waiting"]) == (unknown, 0)
+    assert len(set(counted(well))) == len(counted(well)) == 2000 - unknown
+
+
+@pytest.mark.parametrize("met", [True, False])
+def test_a_backlog_goes_out_whatever_source_and_craft_the_next_run_names(feed, met):
+    with serving(ScriptedCraft()) as craft, serving(ScriptedCraft()) as neighbour:
+        craft.can_save = False
+        if not met:
+            craft.run(craft.stop())
+        process, address = listening(feed, craft)
+        broadcast(map(report, range(5)), address)
+        says(process, "Waiting")
+        process.kill()
+        process.wait()
+        listening(feed, neighbour, address=None if met else address)
+        until(lambda: counted(neighbour) == list(range(5)))
+
+
+def test_another_fleets_backlog_stays_where_it_is():
+    ours = Label("udp://:1", frozenset({"http://a"}), "ours")
+    assert not ours.inherits(Label("udp://:1", frozenset({"http://a"}), "theirs"))
+    assert not ours.inherits(Label("udp://:2", frozenset({"http://b"})))
+
+
+def test_a_live_feed_saves_while_a_files_feed_is_paused_in_a_commit(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        finish(feed(write_table(tmp_path / "a.csv", 1, first=9), craft))
+        with closing(sqlite3.connect(tmp_path / "wakemap/feed-scripted.sqlite")) as paused:
+            paused.execute("BEGIN IMMEDIATE")
+            _, address = listening(feed, craft)
+            broadcast([report(0)], address)
+            until(lambda: counted(craft) == [0, 9])
+
+
+def test_a_source_without_reports_says_what_it_gives(monkeypatch):
+    monkeypatch.setattr(live, "_QUIET_S", 0)
+    source = live.LiveSource("udp://:10110", FileOptions(), (), False)
+    assert ("silent" in source.silence, source.has_heard) == (True, False)
+    source.datagram_received(b"!AIVDM,1,1,,A,1*00\n", ("127.0.0.1", 1))
+    assert ("damaged line" in source.silence, source.has_heard) == (True, True)
+
+
+@pytest.mark.parametrize("fault", ["craft", "key"])
+@pytest.mark.parametrize("is_file", [True, False])
+def test_a_feed_waits_at_its_start_too(feed, tmp_path, fault, is_file):
+    (key := tmp_path / "sensor.key").write_text("old" if fault == "key" else "key")
+    with serving(ScriptedCraft()) as craft:
+        if fault == "craft":
+            craft.run(craft.stop())
+        if is_file:
+            process = feed(write_table(tmp_path / "a.csv", 1), craft, "--key-file", key)
+        else:
+            process, address = listening(feed, craft, "--key-file", key)
+            broadcast([report(0)], address)
+        says(process, "Waiting")
+        craft.run(craft.start()) if fault == "craft" else key.write_text("key")
+        until(lambda: counted(craft) == [0])
+
+
+def test_a_second_feed_is_known_however_it_spells_the_source(feed):
+    with socket.create_server(("127.0.0.1", 0)) as receiver, serving(ScriptedCraft()) as craft:
+        _, (_, port) = listening(feed, craft)
+        assert "lose its rows" in finish(feed(f"udp://:{port}", craft, "--dry-run"), 1)["stderr"]
+        assert "Reading" in feed(f"udp://127.0.0.2:{port}", craft).stderr.readline()
+        port = receiver.getsockname()[1]
+        assert "Reading" in feed(f"tcp://127.0.0.1:{port}", craft).stderr.readline()
+        assert "count twice" in finish(feed(f"tcp://localhost:{port}", craft), 1)["stderr"]
+
+
+def target(number):
+    return framed(f"RATTM,{number:02d},1.0,{number}0.0,T,10.0,90.0,T,,,N,,T,,,A").encode() + b"\n"
+
+
+def test_a_radar_that_two_feeds_read_for_different_craft_counts_once(feed):
+    with (
+        socket.create_server(("127.0.0.1", 0)) as radar,
+        serving(ScriptedCraft()) as one,
+        serving(ScriptedCraft()) as other,
+    ):
+        url = "tcp://{}:{}".format(*radar.getsockname())
+        feeds = [feed(url, craft, "--radar-at", "-4,53.8") for craft in (one, other)]
+        with radar.accept()[0] as first, radar.accept()[0] as second:
+            for line in first, second:
+                line.sendall(target(1) + report(0) + b"\n")
+            until(lambda: T in one.rows() and T in other.rows())
+            for process in feeds:
+                process.terminate()
+            assert sum(finish(process)["saved"] for process in feeds) == 3
+
+
+def test_a_radar_counts_once_though_its_two_feeds_have_other_keys(feed, tmp_path):
+    (key := tmp_path / "new.key").write_text("new")
+    with (
+        socket.create_server(("127.0.0.1", 0)) as radar,
+        serving(ScriptedCraft()) as one,
+        serving(ScriptedCraft()) as other,
+    ):
+        url, other.key = "tcp://{}:{}".format(*radar.getsockname()), "new"
+        feed(url, one, "--radar-at", "-4,53.8")
+        with radar.accept()[0] as first:
+            until(lambda: one.news)
+            first.sendall(target(1))
+            until(one.rows)
+            second = feed(url, other, "--radar-at", "-4,53.8", "--key-file", key)
+            with radar.accept()[0] as line:
+                until(lambda: other.news)
+                line.sendall(target(1))
+                says(second, "Another `wakemap feed` sends")
+                second.terminate()
+                assert finish(second)["waiting"] == 0
+    assert not other.rows()
+
+
+def test_a_feed_skips_only_the_radars_that_another_sends():
+    async def check():
+        url = "udp://239.192.0.7:10177"
+        one, other = (
+            live.LiveSource(url, FileOptions(radar_at=(-4, 53.8)), [], False) for _ in "ab"
+        )
+        async with (
+            one.receiving(["http://127.0.0.1:1"], "key"),
+            other.receiving(["http://127.0.0.1:2"], "key"),
+        ):
+            for source, host in (one, "10.0.0.2"), (other, "10.0.0.3"), (other, "10.0.0.2"):
+                source.datagram_received(target(int(host[-1])), (host, 1))
+            assert [len(source.take()) for source in (one, other)] == [1, 1]
+
+    asyncio.run(check())
+
+
+def test_two_radars_of_one_craft_do_not_share_tracks(feed):
+    with serving(ScriptedCraft()) as craft:
+        for _ in range(2):
+            broadcast([target(1)], listening(feed, craft, "--radar-at", "-4,53.8")[1])
+        until(lambda: len(craft.rows()) == 2)
+    assert len(set(craft.rows("track"))) == 2
+
+
+@pytest.mark.long
+def test_ais_is_saved_at_a_craft_that_lost_its_disk_while_another_is_off(feed, make_fleet):
+    fleet = make_fleet(5)
+    for craft in 4, 1:
+        fleet.kill(craft)
+    subprocess.run(["find", fleet.running.craft[1].data, "-mindepth", "1", "-delete"], check=True)
+    fleet.start(1)
+    _, address = listening(feed, fleet.folder, "--craft", "craft-001")
+    broadcast(map(report, range(5)), address)
+    until(lambda: Caller(fleet.running).status()["measurements"] == 5)
+
+
+@pytest.mark.long
+def test_a_live_feed_saves_every_sector_after_its_first_craft_is_retired(feed, make_fleet):
+    fleet = make_fleet(4)
+    caller, (process, address) = Caller(fleet.running, 3), listening(feed, fleet.folder)
+    places = [{"lon": -4 + x, "lat": 53.8 + y} for x in (-0.2, 0.2) for y in (-0.1, 0.1)]
+    broadcast([report(i, **place) for i, place in enumerate(places)], address)
+    until(lambda: caller.status()["measurements"] == 4)
+    subprocess.run([*WAKEMAP, "retire", fleet.folder, "craft-000"], check=True)
+    broadcast([report(4 + i, **place) for i, place in enumerate(places)], address)
+    until(lambda: caller.status()["measurements"] == 8)
+    process.terminate()
+    assert finish(process)["saved"] == 8
+
+
+def test_a_damaged_backlog_is_named_and_stops_no_feed(feed, tmp_path):
+    (tmp_path / "wakemap").mkdir()
+    (tmp_path / "wakemap/live-0.sqlite").write_bytes(b"noise" * 1000)
+    with serving(ScriptedCraft()) as craft:
+        process, address = listening(feed, craft)
+        broadcast([report(0)], address)
+        assert "live-0.sqlite cannot be read" in process.stderr.readline()
+        until(lambda: counted(craft) == [0])
+
+
+def test_a_stream_without_line_ends_loses_no_sentence(feed):
+    data = b"".join(map(report, range(100))) + b"\n"
+    with socket.create_server(("127.0.0.1", 0)) as receiver, serving(ScriptedCraft()) as craft:
+        feed("tcp://{}:{}".format(*receiver.getsockname()), craft)
+        with receiver.accept()[0] as line:
+            for start in range(0, len(data), 1500):
+                line.sendall(data[start : start + 1500])
+                time.sleep(0.1)
+            until(lambda: counted(craft) == list(range(100)))
+
+
+def test_a_spool_is_read_past_the_end_that_a_power_cut_tore(tmp_path):
+    spool, row = Spool(tmp_path / "live-0.sqlite"), (T, -4.0, 53.8, 1.0, 0.0, 7, 0)
+    for _ in range(60):
+        spool.append(Entry(stamp(), [row] * 100))
+    first = tmp_path / "live-0.0.heard"
+    first.write_bytes(first.read_bytes()[:-9] + bytes(4096))
+    places = [place for _, place in spool.read((0, 0))]
+    assert (len(places), places[-1][0]) == (59, 1)
+    assert [place for _, place in spool.read(places[9])] == places[10:]
+
+
+def test_a_new_fleet_at_the_same_addresses_gets_only_what_was_heard_for_it(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        label = Label("udp://127.0.0.1:10119", frozenset({craft.api}), "old")
+        with closing(Backlog.new(tmp_path / "wakemap", label)) as backlog:
+            backlog.spool.append(Entry(stamp(), [(T + 9, -4.0, 53.8, 1.0, 0.0, 7, 0)]))
+        process, address = listening(feed, craft, address=("127.0.0.1", 10119))
+        broadcast([report(0)], address)
+        process.terminate()
+        assert (finish(process)["saved"], counted(craft)) == (1, [0])
+    assert list(tmp_path.glob("wakemap/live-*.sqlite")) == [backlog.path]
+
+
+def test_a_batch_says_how_long_a_live_feed_has_held_its_rows_and_a_files_does_not(feed, tmp_path):
+    with serving(ScriptedCraft(chance=lambda: "refused")) as craft:
+        _, address = listening(feed, craft)
+        began_s = time.monotonic()
+        broadcast([report(0)], address)
+        until(lambda: craft.calls)
+        time.sleep(3)
+        craft.chance = lambda: "saved"
+        until(lambda: craft.folded)
+        live = craft.folded[0]
+        assert 3 <= live["watch"]["age_s"] <= live["age_s"][0] <= time.monotonic() - began_s
+        finish(feed(write_table(tmp_path / "a.csv", 9), craft))
+    assert "age_s" not in {*craft.folded[-1], *craft.folded[-1]["watch"]}
+
+
+def owner_of_all(craft):
+    """Another feed that runs, and hears the water of `report` well."""
+    batches, water = count(), {"column": [19], "row": [19], "grades": [7], "tag": 1}
+    said = {"name": "1 1", "stream": "s", "listened_s": 255} | water
+    craft.owners = lambda: [said | {"batches": next(batches)}]
+
+
+@pytest.mark.parametrize("ending", ["stops", "is killed, and the owner is gone"])
+def test_reports_in_anothers_water_are_kept_on_disk_until_they_are_left_to_it(feed, ending):
+    with serving(ScriptedCraft()) as craft:
+        owner_of_all(craft)
+        process, address = listening(feed, craft)
+        broadcast([report(0), report(1, lon=-4.1)], address)
+        until(lambda: counted(craft) == [1])
+        time.sleep(3)
+        if ending == "stops":
+            process.terminate()
+            assert finish(process)["skipped"] == {"in water that another feed owns": 1}
+            assert counted(craft) == [1]
+        else:
+            process.kill()
+            process.wait()
+            craft.owners = list
+            process, _ = listening(feed, craft, address=address)
+            time.sleep(2)
+            process.terminate()
+            assert (finish(process)["waiting"], counted(craft)) == (0, [0, 1])
+
+
+class SlowCraft(ScriptedCraft):
+    async def _put(self, request):
+        await asyncio.sleep(3)
+        return await super()._put(request)
+
+
+@pytest.mark.long
+def test_a_backlog_drains_though_a_feed_saves_fewer_rows_than_arrive(feed):
+    with serving(SlowCraft()) as craft:
+        _, address = listening(feed, craft)
+        for sent in range(0, 3000, 100):
+            lines = (vdm(mmsi=367000000 + sent + vessel).encode() for vessel in range(100))
+            broadcast(lines, address)
+            time.sleep(0.5)
+        until(lambda: len(craft.rows()) == 3000)
+    assert 2 < len(craft.feeds) <= 8
+    assert len(craft.folded) < 30
