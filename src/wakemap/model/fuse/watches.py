@@ -37,7 +37,7 @@ class Watch:
 
     def sheets(self, wanted: Ints) -> list[tuple[int, Ints, Floats]]:
         """Its other stays, sampled in those of some tiles that they reach. For each sensor: the
-        tiles, and (tiles, pixels, 3) the seconds watched in all, now and recently."""
+        tiles, and (3, tiles, pixels) the seconds watched in all, now and recently."""
         if wanted is not self._wanted and self.drawn:
             drawn = self.stays.take(~self.boxed)
             tiles = wanted[drawn.reaches(wanted).any(axis=1)]
@@ -54,10 +54,10 @@ class Watch:
         weights = np.vstack([table["seconds"], table["seconds"] * faded])[:, stay] * share
         for sensor in sorted(set(table["sensor"].tolist())):
             own = table["sensor"][stay] == sensor
-            sums = np.transpose([np.bincount(point, each * own, len(x)) for each in weights])
-            sums = sums.reshape(len(tiles), PIXELS**2, 3)
-            held = sums[:, :, 0].any(axis=1)
-            sheets.append((int(sensor), tiles[held], sums[held].astype(float)))
+            sums = np.array([np.bincount(point, each * own, len(x)) for each in weights], float)
+            sums = sums.reshape(3, len(tiles), PIXELS**2)
+            held = sums[0].any(axis=1)
+            sheets.append((int(sensor), tiles[held], sums[:, held]))
         return sheets
 
     def _of_components(self, body: bytes) -> tuple[Floats, Floats]:
@@ -108,7 +108,7 @@ class Watches:
             stacks[sensor] = (
                 np.repeat(streams, list(map(len, tiles))),
                 places,
-                np.concatenate(pixels),
+                np.hstack(pixels),
             )
         return stacks
 

@@ -157,7 +157,7 @@ def matches(keys: Floats | Ints, wanted: Floats | Ints) -> tuple[Ints, Ints]:
 
 
 def tiles_of(x: Floats, y: Floats, size_m: float = TILE_M) -> Ints:
-    column, row = (np.array([x, y]) // size_m).clip(-2047, 2047).astype(np.int64)
+    column, row = np.floor(np.array([x, y]) / size_m).clip(-2047, 2047).astype(np.int64)
     return column + 2048 << 12 | row + 2048
 
 

@@ -76,7 +76,7 @@ class Assumed:
         """(2, n): points, and the stations whose traffic has sailed beside them."""
         squares, stations, edges = self._plots
         point, plot = stays.matches(squares, stays.tiles_of(x, y, SQUARE_M))
-        near = (np.array([x, y, -x, -y])[:, point] <= edges[:, plot] + margin_m).all(axis=0)
+        near = (np.array([x, y, -x, -y]).take(point, 1) <= (edges + margin_m).take(plot, 1)).all(0)
         return np.array([point[near], stations[plot[near]]])
 
     def _in_turn(self, cell: Ints, station: Ints) -> Ints:
@@ -106,7 +106,9 @@ class Union:
 
     def __init__(self, table: stays.Table, stations: Ints, pairs: Ints, points: int) -> None:
         """`stations` are those of the stays, and `pairs` (2, n) points and theirs."""
-        point, station = np.divmod(np.unique(pairs[0] * len(table) + pairs[1]), len(table) or 1)
+        keys = np.sort(pairs[0] << 24 | pairs[1])
+        keys = keys[moments.starts(keys)]
+        point, station = keys >> 24, keys & (1 << 24) - 1
         names = np.bincount(point, np.modf(np.sqrt(station + np.pi) * 1e4)[0] + 1, points)
         _, example, self._group = np.unique(names, return_index=True, return_inverse=True)
         chosen, self._count = example[self._group[point]] == point, len(example)

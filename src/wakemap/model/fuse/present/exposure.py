@@ -8,13 +8,13 @@ Each place has its own present: the latest time of the streams that have watched
 """
 
 import numpy as np
+from scipy.sparse import csr_array
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
 from wakemap.model.fuse.present.assumed import Assumed
 from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.fuse.watches import PIXEL_M, PIXELS
-from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, stays
 from wakemap.model.publish.stays import AIS, ASSUMED, RADAR
@@ -31,10 +31,13 @@ class Tiles:
     def __init__(self) -> None:
         self._last = np.zeros(0, np.int64)
 
-    def distinct(self, keys: Ints) -> Ints:
-        if not np.array_equal(tiles := np.unique(keys), self._last):
-            self._last = tiles
-        return self._last
+    def distinct(self, keys: Ints) -> tuple[Ints, Ints]:
+        """The tiles, and each key's place among them."""
+        at = self._last.searchsorted(keys)
+        if (np.append(self._last, -1)[at] != keys).any():  # One that is no longer wanted may stay.
+            self._last = np.unique(keys)
+            at = self._last.searchsorted(keys)
+        return self._last, at
 
 
 class Exposure:
@@ -100,38 +103,41 @@ class Exposure:
     def _sampled(self, tiles: Tiles) -> tuple[Floats, Floats, Floats]:
         """(sensors, 3, n) the fleet's exposure in the streams' sheets, and as of when. Then (3, n)
         that of each cell's own stream."""
-        cells, now = self._cells, self._watches.now
+        cells, now, count = self._cells, self._watches.now, len(self._cells.x)
+        by_sensor, latest = np.zeros((3, 3, count)), np.full(count, -np.inf)
         if not len(self._watches.drawn[1]):
-            return (
-                np.zeros((3, 3, len(cells.x))),
-                np.full(len(cells.x), -np.inf),
-                np.zeros((3, len(cells.x))),
-            )
+            return by_sensor, latest, np.zeros((3, count))
         x, y = cells.x + _PROBES * cells.axis[0], cells.y + _PROBES * cells.axis[1]
-        wanted = tiles.distinct(keys := stays.tiles_of(x, y))
-        tile = wanted.searchsorted(keys)
-        pixel = (x // PIXEL_M % PIXELS * PIXELS + y // PIXEL_M % PIXELS).astype(np.int64)
-        stacks = self._watches.stacks(wanted)
+        column, row = np.floor(np.array([x, y]) / PIXEL_M).astype(np.int64) & PIXELS - 1
+        wanted, tile = tiles.distinct(stays.tiles_of(x, y))
+        pixel, stacks = column * PIXELS + row, self._watches.stacks(wanted)
         tile_t = np.full(len(wanted), -np.inf)
         for stream, place, _ in stacks.values():
             np.maximum.at(tile_t, place, now[stream])
-        fleet, own = np.zeros((3, 3, *x.shape)), np.zeros((3, *x.shape))
+
+        own, fleet = np.zeros((3, 3, count)), {}
         for sensor, (stream, place, stack) in stacks.items():
-            held, asked = stream * len(wanted) + place, cells.stream * len(wanted) + tile
-            at = held.searchsorted(asked).clip(max=len(held) - 1)
-            own += np.moveaxis(stack[at, pixel], -1, 0) * (held[at] == asked)
-            stack[:, :, 1:] *= np.exp((now[stream] - tile_t[place]) / _MEMORY_S).T[:, None]
-            (places, sums), total = (
-                moments.sum_by(place, stack),
-                np.zeros((len(wanted), PIXELS**2, 3)),
+            slots = np.zeros((len(now), len(wanted)), np.int64)
+            slots[stream, place] = np.arange(1, len(place) + 1)
+            slot = slots[cells.stream, tile]
+            own += _pixels(stack, slot - 1, pixel) * (slot > 0)
+            stack[1:] *= np.exp((now[stream] - tile_t[place]) / _MEMORY_S)[:, :, None]
+            adding = csr_array(
+                (np.ones(len(place)), (place, np.arange(len(place)))), (len(wanted), len(place))
             )
-            total[places] = sums
-            fleet[sensor] = np.moveaxis(total[tile, pixel], -1, 0)
-        probe_t = np.where(fleet[:, 0].any(axis=0), tile_t[tile], -np.inf)
-        latest = probe_t.max(axis=0)
-        fleet[:, 1:] *= np.exp((probe_t - latest.clip(0)) / _MEMORY_S[:, None])
-        weights = _weights(own[0], fleet[:, 0].sum(axis=0))
-        return (fleet * weights).sum(axis=2), latest, (own * weights).sum(axis=1)
+            fleet[sensor] = _pixels(np.array([adding @ each for each in stack]), tile, pixel)
+        seconds = sum((each[0] for each in fleet.values()), np.zeros(x.shape))
+        probe_t = np.where(seconds > 0, tile_t[tile], -np.inf)
+        latest, weights = probe_t.max(axis=0), _weights(own[0], seconds)
+        left = np.exp((probe_t - latest.clip(0)) / _MEMORY_S[:, None])
+        for sensor, each in fleet.items():
+            each[1:] *= left
+            by_sensor[sensor] = np.einsum("kpn,pn->kn", each, weights)
+        return by_sensor, latest, np.einsum("kpn,pn->kn", own, weights)
+
+
+def _pixels(sheets: Floats, tile: Ints, pixel: Ints) -> Floats:
+    return sheets.reshape(3, -1).take(tile * PIXELS**2 + pixel, axis=1)
 
 
 def _weights(own: Floats, fleet: Floats) -> Floats:
