@@ -59,14 +59,18 @@ class Decoder:
 
     def __init__(self) -> None:
         self._streams: dict[str, _Decoded] = {}
+        self._last: Census | None = None
 
     def census(self, replica: Mapping[str, bytes]) -> Census:
+        """The same object as before, if no shape has changed."""
         streams, stale = {}, []
+        same = replica.keys() == self._streams.keys()
         for key, body in sorted(replica.items()):
             was = self._streams.get(key)
             if was and (was.body is body or bodies.shape(was.body) == bodies.shape(body)):
                 streams[key] = was if was.body is body else was._replace(body=body)
                 continue
+            same = False
             contents = bodies.read(current := migrate.current(body))
             outline = contents.components["id"].tobytes() + contents.cell_bytes
             own = contents.components.tobytes(), Watch(current), bodies.noise_m_s(body), outline
@@ -80,8 +84,12 @@ class Decoder:
             for key, table, cells in zip(keys, *_decoded(several), strict=True):
                 streams[key] = streams[key]._replace(table=table.tobytes(), cells=cells)
         self._streams = streams
+        if not (same and self._last):
+            self._last = self._joined()
+        return self._last
 
-        every = streams.values()
+    def _joined(self) -> Census:
+        streams, every = self._streams, self._streams.values()
         sizes = [len(own.records) // bodies.COMPONENT.itemsize for own in every]
         table = np.frombuffer(b"".join([own.table for own in every])).reshape(-1, _WIDTH)
         return Census(

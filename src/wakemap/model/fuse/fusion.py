@@ -54,6 +54,7 @@ class Fuser:
     def __init__(self, land: Any = None) -> None:
         self._decoder, self._grouper, self._solver = Decoder(), Grouper(), Solver(land)
         self._tiles = Tiles()
+        self._last: _Joined | None = None
 
     def fuse(
         self, replica: Mapping[str, bytes], generations: Mapping[str, int] | None = None
@@ -64,25 +65,17 @@ class Fuser:
             if generation and stream in kept and bodies.generation(kept[stream]) < generation:
                 del kept[stream]
         total = sum(map(bodies.measurements, replica.values()))
-        joined = _Joined(
-            kept, self._decoder.census(kept), total, self._grouper, self._solver, self._tiles
-        )
-        return FleetMap(joined, "present")
+        census = self._decoder.census(kept)
+        if self._last is None or self._last.census is not census:
+            self._last = _Joined(census, self._grouper, self._solver, self._tiles)
+        return FleetMap(self._last, total, "present")
 
 
 class _Joined:
     """What the maps of both periods share: every pattern, dormant or not."""
 
-    def __init__(
-        self,
-        kept: dict[str, bytes],
-        census: Census,
-        total: int,
-        grouper: Grouper,
-        solver: Solver,
-        tiles: Tiles,
-    ) -> None:
-        self.bodies, self.census, self.total, self.solver = kept, census, total, solver
+    def __init__(self, census: Census, grouper: Grouper, solver: Solver, tiles: Tiles) -> None:
+        self.census, self.solver = census, solver
         self.pieces = pieces.of(census)
         self.groups = groups = grouper.group(self.pieces)
         listed = listing.is_pattern(census, self.pieces, groups)
@@ -135,9 +128,9 @@ class _Joined:
 class FleetMap:
     """One period's patterns, oldest first. With `other`, they hold all the measurements."""
 
-    def __init__(self, joined: _Joined, period: Period, t: float | None = None) -> None:
+    def __init__(self, joined: _Joined, total: int, period: Period, t: float | None = None) -> None:
         """With `t`, the present's patterns have the traffic to expect at that time of the week."""
-        self._joined, self.period, self.t = joined, period, t
+        self._joined, self._total, self.period, self.t = joined, total, period, t
         self._when = period if t is None else t
         self._shown = ~joined.present.dormant | (period == "all")
         self.ids = [names.text(name) for name in compress(joined.names.ids, self._shown)]
@@ -160,21 +153,21 @@ class FleetMap:
     @property
     def other(self) -> int:
         shown = compress(self._joined.patterns, self._shown)
-        return self._joined.total - sum(pattern.measurements for pattern in shown)
+        return self._total - sum(pattern.measurements for pattern in shown)
 
     def during(self, period: Period) -> "FleetMap":
         """The map of the same bodies for either period."""
         if self.t is not None:
-            return FleetMap(self._joined, period)
+            return FleetMap(self._joined, self._total, period)
         return self if period == self.period else self._other_period
 
     def at(self, t: float) -> "FleetMap":
         """The map of the same bodies for that time of the day and week."""
-        return FleetMap(self._joined, "present", float(t))
+        return FleetMap(self._joined, self._total, "present", float(t))
 
     @cached_property
     def _other_period(self) -> "FleetMap":
-        return FleetMap(self._joined, "all" if self.period == "present" else "present")
+        return FleetMap(self._joined, self._total, "all" if self.period == "present" else "present")
 
     def resolve(self, pattern_id: str) -> Pattern | None:
         """The pattern with this id, or the one that it has been merged into, in any state."""
@@ -192,7 +185,7 @@ class FleetMap:
     def adoptions(self, stream: str) -> tuple[tuple[int, int], ...]:
         """For `Hint.adopted`: the stream's pieces whose pattern's id is not the one they carry."""
         joined, census = self._joined, self._joined.census
-        if stream not in joined.bodies:
+        if stream not in census.keys:
             return ()
         own = census.stream[joined.pieces.at] == census.keys.index(stream)
         ids = np.array([*joined.names.ids, 0])[joined.names.labels]

@@ -8,7 +8,6 @@ Each place has its own present: the latest time of the streams that have watched
 """
 
 import numpy as np
-from scipy.sparse import csr_array
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
@@ -122,10 +121,9 @@ class Exposure:
             slot = slots[cells.stream, tile]
             own += _pixels(stack, slot - 1, pixel) * (slot > 0)
             stack[1:] *= np.exp((now[stream] - tile_t[place]) / _MEMORY_S)[:, :, None]
-            adding = csr_array(
-                (np.ones(len(place)), (place, np.arange(len(place)))), (len(wanted), len(place))
-            )
-            fleet[sensor] = _pixels(np.array([adding @ each for each in stack]), tile, pixel)
+            at = (place[:, None] * PIXELS**2 + np.arange(PIXELS**2)).ravel()
+            sums = [np.bincount(at, each.ravel(), len(wanted) * PIXELS**2) for each in stack]
+            fleet[sensor] = _pixels(np.array(sums, float), tile, pixel)
         seconds = sum((each[0] for each in fleet.values()), np.zeros(x.shape))
         probe_t = np.where(seconds > 0, tile_t[tile], -np.inf)
         latest, weights = probe_t.max(axis=0), _weights(own[0], seconds)
