@@ -66,7 +66,7 @@ def test_craft_that_patrol_a_lane_give_its_vessels(craft, settled):
     now = np.mean([len(rows) for rows, _ in scans()[-120:]])
     assert vessels(patrolled(craft), "present", settled) == pytest.approx(now, rel=0.15)
     assert not model.is_assumed_to_move(patrolled(craft).coarse["0"])
-    assert len(bodies.watched(patrolled(craft).fine["0"]).table) <= 32
+    assert len(bodies.watched(patrolled(craft).fine["0"]).table) <= 64
 
 
 @pytest.mark.parametrize("stated", [0.8, 1.2])
@@ -170,14 +170,17 @@ def test_two_sensors_of_one_craft_that_use_the_same_ids_both_count():
     assert found == pytest.approx([true_vessels(DISC, hours=0.5)] * 2, rel=0.05)
 
 
+@pytest.mark.parametrize("range_m", [2000, 4000])
 @pytest.mark.parametrize("craft", ["radar", "another"])
-def test_a_radar_beside_ais_gives_the_vessels_that_do_not_report_as_well(craft):
-    fleet = Fleet()
+def test_a_radar_beside_ais_gives_the_vessels_that_do_not_report_as_well(craft, range_m):
+    fleet, receiver = Fleet(), Disc(DISC.x, DISC.y, range_m)
     for rows, t in scans(1):
-        rows = within(rows, DISC)
-        fleet.watch("radar", rows, t, SCAN_S, DISC)
-        fleet.watch(craft, rows[rows[:, 5] % 3 == 0], t, SCAN_S, DISC, source="ais", ais=True)
-    assert vessels(fleet) == pytest.approx(true_vessels(DISC, hours=1), rel=0.07)
+        fleet.watch("radar", within(rows, DISC), t, SCAN_S, DISC)
+        heard = within(rows[rows[:, 5] % 3 == 0], receiver)
+        fleet.watch(craft, heard, t, SCAN_S, receiver, source="ais", ais=True)
+    reporting = np.mean([len(within(rows[rows[:, 5] % 3 == 0], receiver)) for rows, _ in scans(1)])
+    both = np.mean([len(within(rows[rows[:, 5] % 3 == 0], DISC)) for rows, _ in scans(1)])
+    assert vessels(fleet) == pytest.approx(true_vessels(DISC, hours=1) + reporting - both, rel=0.07)
 
 
 def squares(first, stop, grade=None):

@@ -140,7 +140,7 @@ def _costs(table: Table) -> Floats:
     now = np.median(end) if end.max() - np.sort(end)[-2] > settings.QUIET_S else end.max()
     ages = np.log1p(np.abs(now - np.array([start, end])) / settings.MEMORY_S[0])
     older = sum(np.subtract.outer(age, age) ** 2 for age in ages)
-    costs = (away + older / 20) / np.add.outer(1 / seconds, 1 / seconds) / seconds.sum()
+    costs = (away + older / 500) / np.add.outer(1 / seconds, 1 / seconds) / seconds.sum()
     for memory_s in settings.MEMORY_S:
         faded = seconds * stays.share_faded(start, end, now, memory_s) + 1e-9
         both = np.add.outer(seconds, seconds) * stays.share_faded(first, last, now, memory_s)

@@ -18,7 +18,8 @@ def owned_water(body: bytes) -> dict[int, Squares]:
         (table["shape"] == BOX) & (table["mark"] > 0) & (table["end"] >= now - settings.OWNED_S)
     ]
     for source in np.unique(table["source"]).tolist():
-        own = np.sort(table[table["source"] == source], order=["x", "y"])
+        own = table[table["source"] == source]
+        own = own[np.unique(own["x"] + 1j * own["y"], return_index=True)[1]]
         columns = own["x"] // SQUARE_M, own["y"] // SQUARE_M, own["mark"]
         column, row, grades = (tuple(each.astype(int).tolist()) for each in columns)
         listened_s = int(np.clip(own["end"].max() - own["listening_t"].max(), 0, 255))

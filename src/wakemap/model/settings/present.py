@@ -5,8 +5,9 @@ Those of traffic were chosen by `wakemap score --ahead`: see journal/scoring-the
 
 # Stated watches.
 
-MOST_STAYS = 32
-"""Of a stream's discs and polygons. Twice as many score alike."""
+MOST_STAYS = 64
+"""Of a stream's discs and polygons. With half, a lone craft's exposure is twice as far off
+after a day."""
 MOVED, RANGE_CHANGE = 0.5, 0.2
 """A new stay begins once the centre, or the range, is off by this share of the range,"""
 PAUSE_S = 30
@@ -112,8 +113,8 @@ LEAST_SIGHT = 0.2
 """A cell's rows lie where its stream watched for this share of the most that it did there."""
 SAMPLES = 12
 """Of a pattern's cells, by which its silence is judged."""
-KINDS_S = 120
-"""Radar and AIS are compared in water that both have watched for so long."""
+LEAST_KIND = 0.05
+"""Radar or AIS counts for at least this share of the other."""
 HOUR_VESSELS = 2.0, 10.0, 40.0, 4.0
 """The vessel hours at which a profile counts by half: the fleet's by the hour of the day, with
 weekends apart and by the hour of the week, and then a stream's."""

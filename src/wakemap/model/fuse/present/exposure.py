@@ -148,6 +148,12 @@ def _weights(own: Floats, fleet: Floats) -> Floats:
 
 def _kinds(watched_s: Floats, seconds: Floats, groups: Ints) -> Floats:
     """(2, n): what a second of RADAR and of AIS counts for, from exposures and vessel times."""
-    usual = seconds / watched_s.clip(1) * (watched_s.min(axis=0) >= settings.KINDS_S)
-    vessels = np.array([np.bincount(groups, each, 1) for each in usual]) + 1e-6
-    return np.where(watched_s.all(axis=0), (vessels / vessels.max(axis=0))[:, groups], 1)
+    parts = seconds.sum(axis=0) * watched_s / watched_s.sum(axis=0).clip(1e-9)
+    both = watched_s.all(axis=0)
+    # A body says only of a whole component which kind saw it. Water of one kind tells nothing.
+    seen, due = (
+        np.array([np.bincount(groups, each, 1) for each in own]).clip(0) + 1
+        for own in (seconds - parts * ~both, parts * both)
+    )
+    ratio = seen / due
+    return np.where(both, (ratio / ratio.max(axis=0)).clip(settings.LEAST_KIND)[:, groups], 1)
