@@ -60,8 +60,8 @@ FIELDS = {
     "vessels": (0, 1 << 31),
     "adopted": (0, 1 << 40),
     "silence": (0, 63),  # This and the rest are explained in `pulses`.
-    "radar": (0, 16),
-    "ais": (0, 16),
+    "radar": (0, 64),
+    "ais": (0, 64),
     "now": (0, 2047),
     "usual": (0, 1023),
     "recent": (0, 2047),

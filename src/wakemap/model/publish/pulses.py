@@ -8,7 +8,7 @@ Cells never fade. Instead a body has a few small integers for each component:
     recent_speed  the same, recently
     drift         the deviation of that logarithm over the stream's watch, in DRIFT_STEP
     silence       2 log2(1 + the longest silence after which it came back / SILENCE_S)
-    radar, ais    the sixteenths of its vessel time that came with a watch of that kind
+    radar, ais    the 64ths of its vessel time that came with a watch of that kind
 
 The faded sums are kept for blocks of time, each from its own start. So the order of the rows plays
 no part, and rows that are dated far ahead fade no others for good.
@@ -29,7 +29,7 @@ from wakemap.model.publish.spans import Spans
 from wakemap.model.settings import present as settings
 
 LEAST_VESSELS = 2.0**-32
-USUAL_STEPS, ROOT_STEPS, SHARE_STEPS = 16, 12, 16
+USUAL_STEPS, ROOT_STEPS, SHARE_STEPS = 16, 12, 64
 SPEED_STEPS = {"now_speed": 0.02, "recent_speed": 0.005}
 DRIFT_STEP = 0.03
 SILENCE_S = 300

@@ -79,6 +79,7 @@ SPEED_S, SPEED_REPORTS = 20.0, 3
 PULSE_S = 32
 """Seconds between pulses of speed. Half of it adds to the lag of the present."""
 PULSE_BANDS = {"usual": 1, "now": 2, "recent": 1, "now_speed": 0, "recent_speed": 1, "drift": 0}
+PULSE_BANDS |= {"radar": 1, "ais": 1}
 """By how many steps the parts of a pulse may be off."""
 
 # Silence.
@@ -113,6 +114,8 @@ LEAST_SIGHT = 0.2
 """A cell's rows lie where its stream watched for this share of the most that it did there."""
 SAMPLES = 12
 """Of a pattern's cells, by which its silence is judged."""
+LOOKED_S = 60
+"""Where stated watches have so much exposure, a caller that says nothing and moves has none."""
 LEAST_KIND = 0.05
 """Radar or AIS counts for at least this share of the other."""
 HOUR_VESSELS = 2.0, 10.0, 40.0, 4.0

@@ -8,6 +8,7 @@ Each place has its own present: the latest time of the streams that have watched
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
@@ -49,21 +50,20 @@ class Exposure:
         self._cells = cells
         vessels = np.bincount(census.stream, pulses.lately(census.records)[1], len(watches.now))
         self._assumed = assumed = Assumed(watches, vessels.astype(float), cells)
-        (by_sensor, sheets_t, own), own_t = self._sampled(tiles), watches.now[cells.stream]
+        drawn, stream = watches.drawn
+        roves = np.isin(cells.stream, stream[drawn.table["sensor"] == ASSUMED])
+        by_sensor, sheets_t, own, stated = self._sampled(tiles, roves)
+        own_t = watches.now[cells.stream]
         self.now: Floats = np.maximum(np.maximum(own_t, sheets_t), assumed.now)
         self.left = np.exp((own_t - self.now) / _MEMORY_S)
         """(2, n): what is left by then of its stream's pulses."""
         by_sensor[:, 1:] *= np.exp((sheets_t - self.now) / _MEMORY_S)
 
         shares = pulses.shares(census.records)[:, cells.component]
-        stated = by_sensor[RADAR, 0] + by_sensor[AIS, 0] > 0
-        drawn, stream = watches.drawn
-        roves = np.isin(cells.stream, stream[drawn.table["sensor"] == ASSUMED])
-        self.counted: Floats = np.where(stated & roves, shares.sum(axis=0).clip(1e-4, 1), 1)
+        self.counted: Floats = (1 - roves * stated * (1 - shares.sum(axis=0))).clip(1e-4, 1)
         """The share of its vessel time that counts."""
         kinds = _kinds(by_sensor[:2, 0], cells.seconds * shares, labels[cells.component] + 1)
-        weights = np.vstack([kinds, ~stated])
-        fleet = (by_sensor * weights[:, None]).sum(axis=0)
+        fleet = by_sensor[RADAR] * kinds[RADAR] + by_sensor[AIS] * kinds[AIS] + by_sensor[ASSUMED]
         fleet[0] += assumed.seconds
         fleet[1:] += assumed.faded * np.exp((assumed.now - self.now) / _MEMORY_S)
 
@@ -99,13 +99,15 @@ class Exposure:
         seconds += np.bincount(point, share * drawn.table["seconds"][stay], len(x))
         return seconds, np.where(seconds > 0, last_t, np.nan)
 
-    def _sampled(self, tiles: Tiles) -> tuple[Floats, Floats, Floats]:
+    def _sampled(
+        self, tiles: Tiles, roves: NDArray[np.bool_]
+    ) -> tuple[Floats, Floats, Floats, Floats]:
         """(sensors, 3, n) the fleet's exposure in the streams' sheets, and as of when. Then (3, n)
-        that of each cell's own stream."""
+        that of each cell's own stream, and the share of the cell in which only stated watches count."""
         cells, now, count = self._cells, self._watches.now, len(self._cells.x)
         by_sensor, latest = np.zeros((3, 3, count)), np.full(count, -np.inf)
         if not len(self._watches.drawn[1]):
-            return by_sensor, latest, np.zeros((3, count))
+            return by_sensor, latest, np.zeros((3, count)), np.zeros(count)
         x, y = cells.x + _PROBES * cells.axis[0], cells.y + _PROBES * cells.axis[1]
         column, row = np.floor(np.array([x, y]) / PIXEL_M).astype(np.int64) & PIXELS - 1
         wanted, tile = tiles.distinct(stays.tiles_of(x, y))
@@ -114,35 +116,41 @@ class Exposure:
         for stream, place, _ in stacks.values():
             np.maximum.at(tile_t, place, now[stream])
 
-        own, fleet = np.zeros((3, 3, count)), {}
+        own, fleet, seen = np.zeros((3, 3, count)), {}, np.ones(x.shape, bool)
         for sensor, (stream, place, stack) in stacks.items():
             slots = np.zeros((len(now), len(wanted)), np.int64)
             slots[stream, place] = np.arange(1, len(place) + 1)
             slot = slots[cells.stream, tile]
-            own += _pixels(stack, slot - 1, pixel) * (slot > 0)
+            own += (its := _pixels(stack, slot - 1, pixel) * (slot > 0))
+            seen &= its[0] >= settings.LEAST_SIGHT * its[0].max(axis=0)
             stack[1:] *= np.exp((now[stream] - tile_t[place]) / _MEMORY_S)[:, :, None]
             at = (place[:, None] * PIXELS**2 + np.arange(PIXELS**2)).ravel()
             sums = [np.bincount(at, each.ravel(), len(wanted) * PIXELS**2) for each in stack]
             fleet[sensor] = _pixels(np.array(sums, float), tile, pixel)
         seconds = sum((each[0] for each in fleet.values()), np.zeros(x.shape))
+        stated = np.zeros(x.shape, bool)
+        if ASSUMED in fleet:
+            stated = seconds - fleet[ASSUMED][0] > np.minimum(fleet[ASSUMED][0], settings.LOOKED_S)
+            seconds -= fleet[ASSUMED][0] * stated
+            fleet[ASSUMED] *= ~stated
         probe_t = np.where(seconds > 0, tile_t[tile], -np.inf)
-        latest, weights = probe_t.max(axis=0), _weights(own[0], seconds)
+        latest, weights = probe_t.max(axis=0), _weights(seen & ~(stated & roves), seconds)
         left = np.exp((probe_t - latest.clip(0)) / _MEMORY_S[:, None])
         for sensor, each in fleet.items():
             each[1:] *= left
             by_sensor[sensor] = np.einsum("kpn,pn->kn", each, weights)
-        return by_sensor, latest, np.einsum("kpn,pn->kn", own, weights)
+        return by_sensor, latest, np.einsum("kpn,pn->kn", own, weights), stated.mean(axis=0)
 
 
 def _pixels(sheets: Floats, tile: Ints, pixel: Ints) -> Floats:
     return sheets.reshape(3, -1).take(tile * PIXELS**2 + pixel, axis=1)
 
 
-def _weights(own: Floats, fleet: Floats) -> Floats:
+def _weights(seen: NDArray[np.bool_], seconds: Floats) -> Floats:
     """(3, n) for a cell's probes. Each row counts by 1 / exposure, so their mean is the harmonic
-    one. A probe that its own stream hardly saw stands for no rows."""
-    weights = (own >= settings.LEAST_SIGHT * own.max(axis=0)) / np.maximum(fleet, 1e-3)
-    weights = np.where(own.any(axis=0), weights, 1)
+    one. Only a probe that its own stream has well `seen` stands for any rows."""
+    seen = seen & (seconds > 0)
+    weights = np.where(seen.any(axis=0), seen / np.maximum(seconds, 1e-3), 1)
     return weights / weights.sum(axis=0)
 
 
