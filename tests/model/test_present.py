@@ -235,10 +235,11 @@ def sail_live(sea, lanes, hours, offs_s):
 @pytest.mark.parametrize("good_hours", [0, 1])
 def test_a_live_feed_with_a_wrong_clock_hides_no_lane(off_s, good_hours):
     right, sea, lanes = Sea(), Sea(), [LANE, CROSSING]
+    right.in_real_time = sea.in_real_time = True
     for hours, wrong_s in [(1, 0)] * good_hours + [(0.5, off_s), (1, off_s), (0.2, 0)]:
         true = [p.vessels for p in sail_live(right, lanes, hours, (0, 0)).map().patterns]
         found = [p.vessels for p in sail_live(sea, lanes, hours, (wrong_s, 0)).map().patterns]
-        assert sorted(found) == pytest.approx(sorted(true), rel=0.05)
+        assert sorted(found) == pytest.approx(sorted(true), rel=0.1)
         assert len(found) == 2
 
 

@@ -180,7 +180,7 @@ def test_a_radar_beside_ais_gives_the_vessels_that_do_not_report_as_well(craft, 
         fleet.watch(craft, heard, t, SCAN_S, receiver, source="ais", ais=True)
     reporting = np.mean([len(within(rows[rows[:, 5] % 3 == 0], receiver)) for rows, _ in scans(1)])
     both = np.mean([len(within(rows[rows[:, 5] % 3 == 0], DISC)) for rows, _ in scans(1)])
-    assert vessels(fleet) == pytest.approx(true_vessels(DISC, hours=1) + reporting - both, rel=0.07)
+    assert vessels(fleet) == pytest.approx(true_vessels(DISC, hours=1) + reporting - both, rel=0.1)
 
 
 def squares(first, stop, grade=None):

@@ -1,9 +1,10 @@
 """Dates each row once, as it comes, and keeps the stream's time.
 
 A live row is dated by its age and the craft's clock. Any other keeps its `t`, unless that cannot
-be: it lies ahead of a clock that the fleet confirms, in an era of unset clocks, or stands still.
-Such rows go on from the stream's time. That time is the latest date, but it comes back from a leap
-that later rows show to have been wrong.
+be: it lies ahead of a clock that the fleet confirms or keeps step far behind it, is of an era of
+unset clocks, or stands still. Such rows go on from the stream's time.
+
+That time is the latest date, but it comes back from a leap that later rows show to be wrong.
 """
 
 from collections import Counter
@@ -32,8 +33,16 @@ class _Sensor(msgspec.Struct, array_like=True):
     last_t: float = -1.0
     """By its own clock."""
     shift_s: float = 0.0
+    lag: tuple[float, float] = 0.0, 0.0
+    """By how much it has been behind the craft's clock, and since when."""
     repeats: dict[int, int] = {}
     """How often each track has been measured at `last_t`, until that is too often."""
+
+    def keeps_step(self, t: float, clock: float) -> bool:
+        """Whether it has been equally far behind the craft's clock for a while."""
+        if abs(clock - t - self.lag[0]) > settings.STEP_S / 2:
+            self.lag = clock - t, clock
+        return clock - self.lag[1] >= settings.STEP_S
 
     def stands(self, batch: Batch, t: float) -> bool:
         """Whether its clock does, given a batch that has just one time."""
@@ -99,11 +108,18 @@ class Clock(msgspec.Struct):
         known_t = max(self.now, fleet_t)
         confirmed = min(abs(self.now - clock), abs(fleet_t - clock)) < settings.GAP_S
         ahead = clock and confirmed and first_t > max(clock, known_t) + settings.STEP_S / 2
-        if not (ahead or last_t < settings.UNSET_T < known_t):
+        behind = (
+            clock and abs(fleet_t - clock) < settings.GAP_S and last_t < clock - settings.LATE_S
+        )
+        if behind:  # Beside live rows of its own, they may be a backlog.
+            alone = sensor.shift_s > 0 or self.now <= clock - settings.STEP_S
+            behind = sensor.keeps_step(last_t, clock) and alone
+        if not (ahead or behind or last_t < settings.UNSET_T < known_t):
             if not sensor.shift_s:
                 sensor.last_t = last_t
             return t
-        if not sensor.shift_s or abs(first_t - sensor.last_t) > settings.QUIET_S:
+        turned = (ahead and sensor.shift_s > 0) or (behind and sensor.shift_s < 0)
+        if turned or not sensor.shift_s or abs(first_t - sensor.last_t) > settings.QUIET_S:
             sensor.shift_s = clock - last_t if clock and confirmed else known_t + usual_s - first_t
         sensor.last_t = last_t
         return t + sensor.shift_s

@@ -129,7 +129,7 @@ def _records(
     records["last_t"][new["last_t"] > now - present.PULSE_S] = now
     due = pulse | (old["usual"] == 0)
     for name, band in present.PULSE_BANDS.items():
-        slack = band if name in _TRAFFIC else np.where(due, band, np.inf)
+        slack = np.where(due, band, 3 * band if name in _TRAFFIC else np.inf)
         near = (
             (np.abs(new[name] - old[name]) <= slack)
             & ((new[name] != 0) | ~due)
