@@ -1,0 +1,89 @@
+# Measure watching, and divide by it
+
+**Problem.** The craft move, and 0.6.0 took each for one that stands. It guessed from gaps in the rows when and
+where a craft had watched. In the lab's `patrol` world it gave 1.49 times the true vessels, and a density whose
+error was twelve times a central counter's. A prototype found 0.45 to 1.98 times the truth, by how the craft moved.
+
+**Decision.** A batch says what was watched. The body keeps that as stays, and the reader divides each cell's
+vessel time by the fleet's exposure there. [The manual](../docs/statistics.md#watching) has the rules.
+
+## Results
+
+Sixteen craft for an hour, a scan every 5 s, coarse bodies, `period=all`. The density's error is the RMS over
+500 m squares, as a share of the mean. These were measured with the footprints as the density's kernel.
+
+| World | Vessels over the truth | Density's error | A central counter's |
+|---|---|---|---|
+| `lanes`, standing | 0.98 | 0.18 | 0.08 |
+| `patrol`, two seeds | 0.96, 0.98 | 0.20, 0.19 | 0.10 |
+| `overlap` | 0.95 | 0.20 | 0.11 |
+| `roam` | 0.97 | 0.22 | 0.11 |
+| `patrol`, range stated a fifth short; a fifth long | 1.01; 1.00 | 0.21; 0.20 | 0.10 |
+| `patrol`, no craft says anything | 0.91 | 0.27 | 0.10 |
+| `patrol`, half say nothing | 0.96 | 0.26 | 0.10 |
+
+Moving craft are now about as good as standing ones. What is left of the density's error is the kernel's
+smoothing, which standing craft have too.
+
+New York's next half hour, with callers that say nothing: the error in vessels went from 3.26 to 3.02, and the long
+run's stayed at 9.3. A week's bodies of 0.6.0 keep all 39 ids, and their long run moves by 1%. Three
+of their four dormant patterns become active with next to no vessels.
+
+## Where to keep the exposure
+
+| Option | Why not, or what it gave |
+|---|---|
+| A raster in the body | Not built. A patrol touches some 150 squares, each of which would be sent again as it fills |
+| Convex stays of 16 edges (the prototype) | They cannot hold a bay behind a headland, and a moving one changes 16 numbers |
+| **Discs whose centre has a covariance, exact polygons, and squares** | A moving stay changes five numbers. Merging keeps area times seconds |
+
+A day of sorties, as the RMS of true over kept exposure in water that was watched for five minutes:
+
+| | 32 stays | 32, with age weighing a tenth as much | 64, likewise |
+|---|---|---|---|
+| One craft at home | 0.53 | 0.30 | 0.12 |
+| Four that roam 10 km | 0.05 | 0.04 | 0.03 |
+| Two that roam 25 km | 0.28 | 0.22 | 0.10 |
+
+My first cost of merging weighed age too much, so each old stay was a slice of time over the whole sector. The
+prototype had found 32 and 64 alike, but over three hours. The rim that a lone craft has only grazed is still poorly
+kept after a day, and a seventh of the water that two roamers never saw passes for watched.
+
+The reader samples each stream's stays at 256 m, once for each review, and sums those sheets. It takes points and not
+averages, since a blurred edge would bias every sector that stands. A cell has three probes. Each row should count by one over
+its exposure, so their mean is the harmonic one, over the probes that the cell's own stream saw well.
+
+## What failed
+
+- **The cut of a returning vessel's gap.** Four usual gaps gave 0.90 to 0.99 of the vessel time, over five rates of random reports.
+  Eight gave 0.99 to 1.04, and no cut 1.02 to 1.13. It is seven.
+- **Radar beside AIS, by vessels over exposure in each cell.** One cell at the radar's rim made 14.0 of 12. Observed over due time,
+  probes that each sensor saw, and shares in 64ths and not 16ths, give 11.9.
+- **Dropping a silent mover's cell if any probe had a stated watch** left holes: 0.89 of the vessels, and an error of 0.44. Dropping only its
+  exposure, probe by probe, gave 1.38. Its rows and its exposure must go together: 0.96.
+- **One present for the whole fleet.** I did not build it. One wrong clock would fade every pulse, and a failed sensor's lane would lose its last present.
+  With a present for each place, my first version used a station's own end, and read 45 vessels for 22 once its craft had gone elsewhere.
+  All cells of a place must have the same one.
+- **A correction for each piece** is biased upwards where pieces overlap, by 12% for two of a vessel each (by arithmetic). It is now for each 2 km of a pattern.
+
+## A caller that says nothing
+
+The prototype's default, one hull and fixed gaps, lost 20 of the 62 cases of 0.6.0. This one loses none, and passes three
+that 0.6.0 failed: a craft that moves and comes back, sixteen outages of thin craft, and a hand-over's first seconds. It keeps three
+of the old ideas, each in a few lines: water is where its traffic sailed, a relief inherits the water of the craft that it relieves, and thin
+craft that fall silent together have failed. So less code went than planned, and `model/` grew by about a tenth.
+
+A gap in which 30 rows were due is now an outage, however short. That ends the double payment for vessels that return to a craft after 100 s
+at another.
+
+## Counts apart from the shape
+
+Steps in bytes, by `benchmarks/steps.py` with seed 3, and three moving craft for 40 minutes:
+
+STEPS
+
+A step that only counts takes 0.6 to 1.0 bytes for moving craft, whose batches are uneven. Most of that is the rounding up to a byte.
+
+Bodies of format 3 are not converted on disk. Their differences are stored against one another, by keepers too, so every store would
+have had to convert them in step. Instead the one codec walks both formats, with the old limits and priors, and readers convert what they read.
+The first migration took the old header's box for the water, and woke closed lanes: 0.6.0 had shrunk that box to its cells that were awake.
