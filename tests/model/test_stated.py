@@ -219,15 +219,16 @@ def test_a_body_tells_which_source_watched_a_time_and_place():
     assert not model.is_file(model.source_number("radar"))
 
 
-def test_a_polygon_that_moves_gives_the_lane_s_vessels():
+@pytest.mark.parametrize(("east_m", "north_m"), [(1500, 1500), (1800, 400), (400, 1800)])
+def test_a_polygon_that_moves_gives_the_lane_s_vessels(east_m, north_m):
     fleet = Fleet()
     for rows, t in scans():
         x, y = (
-            patrol(t).x + np.array([-1500, 1500, 1500, -1500]),
-            HERE.imag + np.repeat([-1500, 1500], 2),
+            patrol(t).x + east_m * np.array([-1, 1, 1, -1]),
+            HERE.imag + north_m * np.array([-1, -1, 1, 1]),
         )
         fleet.watch("craft", rows, t, SCAN_S, Polygon(tuple(x.tolist()), tuple(y.tolist())))
-    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.12)
+    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
     assert len(bodies.watched(fleet.fine["craft"]).corners) <= 4
 
 

@@ -130,7 +130,7 @@ class Assumed(msgspec.Struct):
     def absorb(self, table: Table, vessels: float, saw_them_leave: bool) -> list[Span]:
         """Adds the stays of a body that had so many vessels recently. Returns as `add` does."""
         discs, boxes, lulls = (table[table["shape"] == shape] for shape in (stays.DISC, BOX, LULL))
-        self.roving.moves |= len(discs) > 0
+        self.roving.moved |= len(discs) > 0
         self.roving.kept.absorb(stays.Stays(discs, np.zeros((0, 3))))
         recent, watched = dict(zip(lulls["start"], lulls["mark"] / 8, strict=True)), []
         for _, _, source, start, end, seconds, x, y, rx, ry, *_ in boxes.tolist():

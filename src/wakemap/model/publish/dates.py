@@ -35,6 +35,8 @@ class _Sensor(msgspec.Struct, array_like=True):
     shift_s: float = 0.0
     lag: tuple[float, float] = 0.0, 0.0
     """By how much it has been behind the craft's clock, and since when."""
+    pace_s: float = 1.0
+    """Between a vessel's reports, while it last ran."""
     repeats: dict[int, int] = {}
     """How often each track has been measured at `last_t`, until that is too often."""
 
@@ -104,8 +106,11 @@ class Clock(msgspec.Struct):
         first_t, last_t = float(t.min()), float(t.max())
         if first_t == last_t and len(batch) and sensor.stands(batch, last_t):
             turns = _turns(batch)
-            return max(self.now, fleet_t) + usual_s * (1 + np.append(turns, turns.max())[: len(t)])
+            turns = np.append(turns, turns.max())[: len(t)]  # The watch ends with the last.
+            return max(self.now, fleet_t) + sensor.pace_s * (1 + turns)
         known_t = max(self.now, fleet_t)
+        if not sensor.repeats or last_t != sensor.last_t:
+            sensor.pace_s = usual_s
         confirmed = min(abs(self.now - clock), abs(fleet_t - clock)) < settings.GAP_S
         ahead = clock and confirmed and first_t > max(clock, known_t) + settings.STEP_S / 2
         behind = (

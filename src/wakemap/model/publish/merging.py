@@ -16,8 +16,9 @@ from wakemap.model.publish.stays import BOX, DISC, POLYGON, STAY, Stays, Table
 from wakemap.model.settings import present as settings
 
 STAYS_OF_A_SQUARE = 4
-_MOST_SQUARES = 3800
+_MOST_SQUARES, _MOST_SLENDER = 3800, 12
 _KIND = ["sensor", "shape", "source", "mark"]
+_SPREAD = "xx", "xy", "yy"
 _SQUARE = ["shape", "source", "x", "y"]
 
 
@@ -34,7 +35,9 @@ class Kept(msgspec.Struct):
         table, (new,) = self.table, stay
         near = (table[_KIND] == new[_KIND]) & continues(table, new["start"], new["end"])
         near &= np.abs(table["rx"] - new["rx"]) <= settings.RANGE_CHANGE * new["rx"]
-        near &= np.hypot(table["x"] - new["x"], table["y"] - new["y"]) <= settings.MOVED * new["rx"]
+        reach_m = settings.MOVED * np.sqrt(new["rx"] ** 2 + new["xx"] + new["yy"])
+        near &= np.hypot(table["x"] - new["x"], table["y"] - new["y"]) <= reach_m
+        near &= np.abs([table[k] - new[k] for k in _SPREAD]).max(axis=0) <= 2 * reach_m**2
         if near.any():
             at = np.flatnonzero(near)[table["end"][near].argmax()]
             table[at] = _merged(table[at].item(), new.item())
@@ -97,7 +100,8 @@ def continues(table: Table, start: float, end: float) -> NDArray[np.bool_]:
 
 
 def as_disc(stay: Table, polygon: Polygon) -> None:
-    """Gives a stay a disc of the polygon's area, whose centre moves so as to keep its spread."""
+    """Gives a stay a disc as wide as the polygon, whose centre moves so as to keep its spread, and
+    whose seconds are more by as much as its area is less."""
     first = np.array([polygon.x[0], polygon.y[0]])
     a = np.array([polygon.x, polygon.y]) - first[:, None]
     b = np.roll(a, -1, axis=1)
@@ -106,8 +110,10 @@ def as_disc(stay: Table, polygon: Polygon) -> None:
     mean = (a + b) @ twice / 6 / area
     second = ((a + b) * twice @ (a + b).T + a * twice @ a.T + b * twice @ b.T) / 24 / area
     values, vectors = np.linalg.eigh(second - np.outer(mean, mean))
-    (xx, xy), (_, yy) = vectors * (values - abs(area) / 4 / np.pi).clip(0) @ vectors.T
-    radius = np.sqrt(abs(area) / np.pi)
+    whole = abs(area) / np.pi
+    radius = np.sqrt(np.clip(4 * values[0], whole / _MOST_SLENDER, whole))
+    (xx, xy), (_, yy) = vectors * (values - radius**2 / 4).clip(0) @ vectors.T
+    stay["seconds"] *= whole / radius**2
     stay[["shape", "mark", "rx", "ry"]] = DISC, 0, radius, radius
     stay[["x", "y", "xx", "xy", "yy"]] = *(mean + first), xx, xy, yy
 

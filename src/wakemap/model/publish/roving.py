@@ -52,12 +52,19 @@ class _Window(msgspec.Struct, array_like=True):
 
 
 class Roving(msgspec.Struct):
-    moves: bool = False
+    moved: bool = False
+    """Whether a body has said so, and has thus only these stays."""
     kept: Kept = msgspec.field(default_factory=Kept)
     window: _Window | None = None
     anchor: _Window | None = None
     """Where its rows lay after their last shift."""
     shifts: float = 0.0
+    """How often they have shifted, less one for each SHIFT_S."""
+
+    @property
+    def moves(self) -> bool:
+        """What chance has shown at a sensor that stands is soon forgotten."""
+        return self.moved or self.shifts > settings.SHIFTS
 
     def follow(self, batch: Batch, seconds: Floats, usual_s: float) -> None:
         first_t, x, y, window = float(batch.t.min()), batch.x, batch.y, self.window
@@ -75,11 +82,11 @@ class Roving(msgspec.Struct):
 
     def _judge(self, window: _Window) -> None:
         length_s = window.end - window.start
-        self.shifts = max(self.shifts - length_s / settings.SHIFT_S, 0.0)
         if window.vessels < settings.SHIFT_VESSELS or length_s > settings.GAP_S:
             return
+        change = -length_s / settings.SHIFT_S
         if self.anchor is None or not 0 < window.end - self.anchor.end < settings.EPISODE_S:
             self.anchor = window
         elif window.has_shifted_from(self.anchor):
-            self.anchor, self.shifts = window, self.shifts + 1
-            self.moves |= self.shifts > settings.SHIFTS
+            self.anchor, change = window, change + 1
+        self.shifts = max(self.shifts + change, 0.0)

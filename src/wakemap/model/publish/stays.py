@@ -52,8 +52,7 @@ Table = NDArray[np.void]
 
 _DUTY_STEPS = 64
 _STEP_M, _BOX_STEP_M, _SPREAD_STEP_M = 8.0, 512.0, 32.0
-_ALONG = np.linspace(-2, 2, 5) / np.sqrt(2)
-"""Places of a moving centre along its longer axis, in standard deviations."""
+_RINGS = (np.arange(5) + 0.5) / 5
 _LIMITS = np.transpose(list(LIMITS.values()))
 
 
@@ -192,25 +191,24 @@ def in_polygons(corners: Floats, number: Floats, x: Floats, y: Floats) -> NDArra
 
 
 def _in_discs(table: Table, stay: Ints, east: Floats, north: Floats) -> Floats:
-    """A moving centre is a few discs along its longer axis. The edge of each is a ramp in the
-    squared distance, which keeps the disc's area and adds the variance that is left."""
+    """A moving centre sweeps evenly along its longer axis. The variance that is left makes the
+    disc a mixture of sizes, whose mean area is its own."""
     r2, xx, xy, yy = table["rx"] ** 2, table["xx"], table["xy"], table["yy"]
     if not (xx + yy)[stay].any():
         return (east * east + north * north <= r2[stay]).astype(float)
-    excess = np.hypot(xx - yy, 2 * xy)
-    left = ((xx + yy - excess) / 2).clip(0) + excess / 48
-    way = np.sqrt(excess * 47 / 48) * np.exp(0.5j * np.arctan2(2 * xy, xx - yy))
-    ramp = np.sqrt(12 * left * r2) + 1e-6
-    outer = np.where(ramp < r2, r2 + ramp, 1.5 * r2 + 6 * left + 1e-6)
-    inner = (r2 - ramp).clip(0)
-    peak, slope = (2 * r2 / (inner + outer))[stay], 1 / (outer - inner)[stay]
-    along = 2 * (east * way.real[stay] + north * way.imag[stay]) * slope
-    middle, spread = (
-        (outer[stay] - east * east - north * north) * slope,
-        np.abs(way)[stay] ** 2 * slope,
-    )
-    shares = [(middle + k * along - k * k * spread).clip(0, 1) for k in _ALONG]
-    share: Floats = peak * sum(shares) / len(shares)
+    excess, angle = np.hypot(xx - yy, 2 * xy), np.arctan2(2 * xy, xx - yy) / 2
+    left = ((xx + yy - excess) / 2).clip(0)
+    ramp = np.sqrt(12 * left * r2)
+    inner, outer = (r2 - ramp).clip(0), np.where(ramp < r2, r2 + ramp, 1.5 * r2 + 6 * left + 1e-6)
+    cos, sin, half_m = np.cos(angle)[stay], np.sin(angle)[stay], np.sqrt(3 * excess + 1e-6)[stay]
+    along, aside2 = np.abs(east * cos + north * sin), (north * cos - east * sin) ** 2
+    swept_m = np.zeros(len(stay))
+    for ring in _RINGS:
+        chord_m = np.sqrt(((inner + ring * (outer - inner))[stay] - aside2).clip(0))
+        swept_m += (
+            np.minimum(along + chord_m, half_m) - np.maximum(along - chord_m, -half_m)
+        ).clip(0)
+    share: Floats = swept_m / half_m * (r2 / (inner + outer))[stay] / len(_RINGS)
     return share
 
 

@@ -51,7 +51,7 @@ WINDOW_S, SHIFT_VESSELS = 30, 3
 """Its latest rows are those of this time. They tell where it is if they have so many vessels."""
 SHIFT_CHANCE, SHIFT_M = 8.0, 400.0
 """They have shifted if their centre has, by so many times its variance and at least so far."""
-SHIFTS, SHIFT_S = 2.5, 1800
+SHIFTS, SHIFT_S = 3.0, 600
 """It moves once they have shifted more often than this. One shift is forgotten in so long."""
 
 # Dates.
