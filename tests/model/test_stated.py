@@ -288,3 +288,12 @@ def test_an_empty_batch_counts_a_step_and_no_row():
     body = model.Learner().fold(Batch.empty(Watch(START_T, 30, DISC)))
     assert bodies.position(body) == (0, 1, START_T)
     assert model.Fuser().fuse({"craft": body}).watched([DISC.x], [DISC.y])[0].tolist() == [30]
+
+
+@pytest.mark.xfail(strict=True, reason="A polygon that moves loses its corners.")
+def test_a_polygon_that_moves_with_a_lane_along_its_edge_gives_the_lane_s_vessels():
+    fleet, y = Fleet(), tuple((HERE.imag + np.array([-300, -300, 4000, 4000])).tolist())
+    for rows, t in scans():
+        x = patrol(t).x + 500 * np.array([-1, 1, 1, -1])
+        fleet.watch("craft", rows, t, SCAN_S, Polygon(tuple(x.tolist()), y))
+    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
