@@ -53,8 +53,7 @@ def make_bed(plan, network, record):
         area = None if plan.old_python else Area(width_m=side_m, height_m=side_m)
         fleet = LocalFleet(folder, plan.craft, area, air=air, idle=True)
         if aged:
-            range_m = RANGE_KM * 1000 if plan.radio else np.inf
-            ageing.install(folder, aged, traffic.places, range_m, plan.seed)
+            ageing.install(folder, aged, traffic.places, plan.seed)
         past = {str(c): [its.batches, model.measurements(its.coarse)] for c, its in aged.items()}
         record.note("plan", radio=plan.radio, craft=plan.craft, past=past, weighed=traffic.weighed)
         bed = Bed(stack.enter_context(fleet), air or network, plan.radio, traffic, record)
@@ -197,7 +196,14 @@ class Bed:
         said = done.stdout + done.stderr
         if word == "retire" and not done.returncode:
             self.retired |= set(craft)
-        fields = {"word": word, "craft": list(craft), "sent": sent, "cut_off": cut_off}
+        away = [c for c in craft if c not in self.up or (apis and self.api(c) not in apis)]
+        fields = {
+            "away": away,
+            "word": word,
+            "craft": list(craft),
+            "sent": sent,
+            "cut_off": cut_off,
+        }
         self._record.note("command", status=done.returncode, said=said, **fields)
 
     def _note_deaths(self, craft):

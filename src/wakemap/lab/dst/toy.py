@@ -1,23 +1,26 @@
-"""A stand-in for the model: a body lists the calls that were folded into it.
+"""A stand-in for the model: a body lists the batches that it sums, eight bytes each.
 
-In a coarse body, the calls since it was last settled are marked as rough. In both, those of
-absorbed streams are marked too.
+So any sum shows a batch that it holds twice, and any bytes on a disk show which batches they hold,
+whatever their format. In a coarse body, the batches since it was last settled are marked as rough.
+A set of batches is an integer, with one bit for each.
 """
 
-from array import array
+import re
 from collections.abc import Iterable
 from dataclasses import replace
+from functools import lru_cache
 
 import numpy as np
 from msgspec import Struct, msgpack
 from msgspec.structs import astuple
 
-from wakemap.replication.effects import Folded
-from wakemap.replication.state.registers import Codec
+from wakemap.replication import Codec, Folded
 from wakemap.roster import Roster
 
-_MAX_BODY_BYTES = 1 << 20
-_ROUGH, _ABSORBED, _AMENDED = 1 << 31, 1 << 30, 1 << 29
+_WORD = 8
+_FINE, _ROUGH, _COARSENED = b"\xf7\xc1\x9dF", b"\xf7\xc1\x9dR", b"\xf7\xc1\x9dC"
+_RUNS = re.compile(b"(?:\xf7\xc1\x9d[FRC]\0...)+", re.DOTALL)
+_MAX_BODY_BYTES = 1 << 21
 
 
 class _Delta(Struct, array_like=True):
@@ -25,55 +28,95 @@ class _Delta(Struct, array_like=True):
     added: bytes
 
 
-def fold(body: bytes, call: int) -> bytes:
-    return body + array("I", [call]).tobytes()
+def word(batch: int) -> bytes:
+    """The fine body of one batch."""
+    return _FINE + batch.to_bytes(4)
 
 
-def fold_both(body: bytes, fine: bytes, call: int, absorbed: Iterable[bytes] = ()) -> Folded:
-    earlier = (np.frombuffer(b"".join(absorbed), np.uint32) | np.uint32(_ABSORBED)).tobytes()
-    return Folded(fold(body + earlier, call | _ROUGH), fold(fine + earlier, call))
+def fold(body: bytes, fine: bytes, piece: bytes | None, batch: int) -> Folded:
+    one = word(batch)
+    return Folded(body + _ROUGH + batch.to_bytes(4), fine + one, (piece or b"") + one)
 
 
-def amended(fine: bytes, serial: int) -> Folded:
-    """Other bodies with the same calls."""
-    return Folded(marked := fold(fine, serial | _AMENDED), marked)
+def size(body: bytes) -> int:
+    """Its batches, with any repeats."""
+    return len(body) // _WORD
 
 
-def calls(body: bytes, absorbed: bool = False) -> list[int]:
-    """Its stream's own, or else those of the streams that it has absorbed."""
-    ids = np.frombuffer(smoothed(body), np.uint32)
-    ids = ids[ids & _AMENDED == 0]
-    found: list[int] = (ids[(ids >= _ABSORBED) == absorbed] % _ABSORBED).tolist()
+def is_rough(body: bytes) -> bool:
+    return _ROUGH in body
+
+
+@lru_cache(4096)
+def batches(body: bytes) -> int:
+    numbers = np.frombuffer(body, ">u4")[1::2]
+    bits = np.zeros(int(numbers.max(initial=0)) + 1, bool)
+    bits[numbers] = True
+    return int.from_bytes(np.packbits(bits, bitorder="little").tobytes(), "little")
+
+
+def rows_in(some: int) -> int:
+    """Of a set of batches. They are uneven, so that rows cannot be told from batches."""
+    odd = int.from_bytes(b"\xaa" * (some.bit_length() // 8 + 1))
+    return 3 * some.bit_count() + 4 * (some & odd).bit_count()
+
+
+def found_in(stored: Iterable[bytes]) -> int:
+    """The batches of any bodies, or parts of bodies, among these bytes."""
+    found = 0
+    for data in stored:
+        for run in _RUNS.findall(data):
+            found |= batches(run)
     return found
 
 
-def smoothed(body: bytes) -> bytes:
-    """The fine body with the same calls."""
-    return (np.frombuffer(body, np.uint32) & np.uint32(_ROUGH - 1)).tobytes()
+def listed(some: int) -> list[int]:
+    """The first few of a set, for a message."""
+    return [batch for batch in range(some.bit_length()) if some >> batch & 1][:8]
+
+
+def _coarsen(_: bytes, piece: bytes) -> bytes:
+    return piece.replace(_FINE, _COARSENED)
+
+
+def _guess(old: bytes) -> bytes:
+    """As with the model, an empty difference does not mean that nothing has changed."""
+    return old and old + _COARSENED + ((int.from_bytes(old[-4:]) + 1) % (1 << 24)).to_bytes(4)
 
 
 def _diff(old: bytes, new: bytes, padding: int = 0) -> bytes:
+    if old and new == _guess(old):
+        return b""
     shared = len(old) if new.startswith(old) else 0
     delta = len(old) - shared, new[shared:]
     return msgpack.encode((*delta, bytes(padding)) if padding else delta)
 
 
 def _patch(old: bytes, delta: bytes) -> bytes:
+    if not delta:
+        return _guess(old)
     dropped, added = astuple(msgpack.decode(delta, type=_Delta))
-    size = len(old) - dropped + len(added)
-    if not 0 <= dropped <= len(old) or size % 4 or size > _MAX_BODY_BYTES:
+    length = len(old) - dropped + len(added)
+    if not 0 <= dropped <= len(old) or length % _WORD or length > _MAX_BODY_BYTES:
         raise ValueError("a malformed difference")
     return old[: len(old) - dropped] + added
 
 
 sign_roster = msgpack.encode
-CODEC = Codec(_diff, _patch, msgpack.Decoder(Roster).decode)
+CODEC = Codec(
+    _diff,
+    _patch,
+    msgpack.Decoder(Roster).decode,
+    lambda body: rows_in(batches(body)),
+    b"".join,
+    _coarsen,
+)
 
 
 def bulky(most_bytes: int) -> Codec:
     """Its wholes grow by 200 bytes a batch, up to that size. `CODEC` reads them too."""
 
     def diff(old: bytes, new: bytes) -> bytes:
-        return _diff(old, new, 0 if old else min(50 * len(new), most_bytes))
+        return _diff(old, new, 0 if old else min(200 * size(new), most_bytes))
 
     return replace(CODEC, diff=diff)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Card, Discarded, Pinned, Presence, SignedRoster
+from wakemap.replication.state.registers import Card, Pinned, Presence, SignedRoster
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.wire import Pong
 
@@ -56,14 +56,13 @@ class Members:
         self._listed = 0
         self._back_at: dict[int, float] = {}
         """For each craft that is not silent, when its silence was seen to end."""
-        self._looked_at = self._listening_since = io.now
+        self._looked_at = self._listening_since = self._unheard_at = io.now
         self._admitted: frozenset[int] | None = None
         self.cards: dict[int, Card] = {}
         """As of each one's last change other than a heartbeat, but for this craft's own."""
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired."""
-        self.roster, self.retired_at = roster.roster, io.now
-        """When it last heard of a retirement, or else booted."""
+        self.roster = roster.roster
         self.on_roster(roster)
 
     @property
@@ -72,12 +71,8 @@ class Members:
 
     def on_roster(self, signed: SignedRoster) -> None:
         """Called after the ledger has been told of it."""
-        if signed.roster.retired != self.roster.retired:
-            self.retired_at = self._io.now
         self.roster, self._admitted = signed.roster, None
         self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))
-        generation = self.roster.generation(self.me)
-        self.pin(Discarded, [Discarded(generation)] if generation else [])
         self._list_others()
         self._elsewhere -= self.roster.retired
         for craft in self.roster.retired:
@@ -205,6 +200,13 @@ class Members:
             before, self._listening_since = {}, now
         self._back_at = {c: before.get(c, now) for c in self.others.difference(self.silent())}
         self._looked_at = now
+        if not before or len(self._back_at) < len(self.others):
+            self._unheard_at = now
+
+    @property
+    def all_heard_s(self) -> float:
+        """For how long it has heard every craft that is not retired."""
+        return self._looked_at - self._unheard_at
 
     def show(self, epoch: int, presence: Presence) -> Card | None:
         """Publishes this craft's card, unless another copy of the craft has gone past it."""
@@ -237,11 +239,6 @@ class Members:
         notes_due = self.notes_changed and now - self._card_changed_at > _NOTES_EVERY_S
         if notes_due or card.presence.listed != self._listed:
             self.show(card.epoch, card.presence)
-        else:
-            self.beat(HEARTBEAT_S)
-
-    def beat(self, after_s: float) -> None:
-        card = self._card
-        if card and card is self.cards.get(self.me) and self.silent_s(self.me) > after_s:
+        elif self.silent_s(self.me) > HEARTBEAT_S:
             self._card = replace(card, n=card.n + 1)
             self._replica.offer(self._card)

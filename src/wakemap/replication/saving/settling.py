@@ -10,8 +10,8 @@ outlast the 30 s in which craft must agree. There a stream settles only:
 
 1. at its turn, on a clock that runs only while some stream's batches flow;
 2. just after the fleet's last batch, if all streams like it would fit in a few seconds;
-3. by an order, on any craft's card;
-4. as on direct links, if a keeper is retired.
+3. by an order on any craft's card, or by its own craft's roll call;
+4. as on direct links, if its craft has several heads: a mend needs the fine bodies.
 
 A retired craft's streams settle at once.
 """
@@ -21,7 +21,7 @@ from math import inf
 from random import Random
 
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.state.registers import Card, Order, Summary
+from wakemap.replication.state.registers import Card, Order, RollCall, Summary
 from wakemap.replication.state.streams import owner
 
 QUIET_S = 6.0
@@ -61,6 +61,7 @@ class Settling(Part):
         self._orders: dict[int, Order | None] = {}
         """By craft, the last seen on its card."""
         self._ordered_at = self._shown_at = -inf
+        self._called_at: dict[int, float] = {}
 
     def order(self) -> None:
         self._ordered_at = self._shown_at = self._io.now
@@ -72,6 +73,8 @@ class Settling(Part):
         if order and order != self._orders.get(card.key, order):
             self._ordered_at = self._io.now
         self._orders[card.key] = order
+        if any(isinstance(note, RollCall) for note in card.presence.notes):
+            self._called_at[card.key] = self._io.now
 
     def tick(self) -> None:
         if self._io.now - self._shown_at > _ORDER_SHOWN_S:
@@ -79,28 +82,30 @@ class Settling(Part):
         if (batch_at := self._replica.stepped_at) > self._batch_at:
             self._flowed_s += min(batch_at - self._batch_at, _LONGEST_GAP_S)
             self._batch_at = batch_at
-        ledger, before, self._quiet = self._ledger, self._quiet, {}
-        own = [(summary, False) for summary in (*ledger.own.values(), *ledger.floors.values())]
-        for summary, as_keeper in (*own, *((held, True) for _, held in ledger.kept.values())):
-            if not summary or not summary.n or summary.exact is None:
+        before, self._quiet = self._quiet, {}
+        for stream, held in [*self._ledger.held.items()]:
+            head, public = held.head, self._replica.head(stream)
+            if head.fine is None or (public and public.rank > head.rank):
                 continue
-            batch = summary.key, summary.n  # Also once it is settled, as it may yet be amended.
+            batch = stream, head.n
             quiet = self._quiet[batch] = before.get(batch) or _Quiet(self._io.now, self._flowed_s)
-            entry = self._replica.entries.get(summary.key)
-            if entry and (entry.epoch, entry.mark) > (summary.epoch, 2 * summary.n):
-                continue
-            published = self._replica.version(summary.key) == summary.version
-            if published and self._is_due(summary, quiet, as_keeper):
-                self._replica.offer(summary.settle())
+            if (
+                public
+                and public.name == head.name
+                and self._is_due(head, quiet, bool(held.holders))
+            ):
+                self._replica.offer(head.settle())
 
     def _is_due(self, summary: Summary, quiet: _Quiet, as_keeper: bool) -> bool:
         now, retired = self._io.now - _KEEPERS_WAIT_S * as_keeper, self._members.roster.retired
         if owner(summary.key) in retired:
             return True
-        if quiet.since < self._ordered_at + _ORDER_SLACK_S:
-            return now > max(quiet.since + _ORDER_SLACK_S, self._ordered_at)
+        ordered_at = max(self._ordered_at, self._called_at.get(owner(summary.key), -inf))
+        if quiet.since < ordered_at + _ORDER_SLACK_S:
+            return now > max(quiet.since + _ORDER_SLACK_S, ordered_at)
         is_quiet = (now - quiet.since) * self._io.slowness > QUIET_S  # In the sensor's seconds.
-        if not (is_quiet and self._post.short_range and retired.isdisjoint(summary.keepers)):
+        is_forked = len(self._replica.head_keys[owner(summary.key)]) > 1
+        if is_forked or not (is_quiet and self._reach.short_range):
             return is_quiet
         if quiet.size is None:
             step = self._codec.diff(summary.body, summary.exact or b"")

@@ -1,0 +1,227 @@
+"""Makes one head of a craft's several, which a bad disk or a second copy leaves.
+
+1. A mend adds parts that share no call and make the whole: heads whose fine bodies are at hand, and
+   pieces. It tries each head as the start, also the last of an earlier boot, and then pieces
+   alone. Else it waits, perhaps for ever.
+2. It is saved like any head, under a new name.
+3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does, and then
+   the next two that are heard. It waits for all other writers to be quiet.
+4. If no craft settles a head though all are heard, its fine body is lost. The coarse one then takes
+   its place, also in a mend of that head alone.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from math import inf
+
+from msgspec import msgpack, structs
+
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.guests import cover
+from wakemap.replication.saving.ledger import Held, unpacked
+from wakemap.replication.saving.saves import Saves
+from wakemap.replication.state import heads
+from wakemap.replication.state.cold import Missing, head_name, own_name
+from wakemap.replication.state.links import Calls, Chain, Link, union
+from wakemap.replication.state.registers import HandedOver, Summary, Whole
+from wakemap.replication.state.streams import epoch_of, home
+
+_QUIET_S = 2.0
+_TRY_EVERY_S = 1.0
+_MENDERS = 3
+_TURN_S = 12.0  # For a head to settle, pieces to come, and the mend to spread.
+_ALL_HEARD_FOR_S = 20.0  # Whoever has a fine body has settled it by then.
+_COARSE_AFTER_S = 3600.0
+"""Some craft may be gone. What a coarse body lacks is then less than what a fork keeps waiting."""
+
+
+@dataclass(slots=True)
+class _Sum:
+    """Parts that share no call."""
+
+    calls: list[Calls] = field(default_factory=list)
+    bodies: list[bytes] = field(default_factory=list)
+    lacking: set[bytes] = field(default_factory=set)
+    """The names of pieces that it needs."""
+    blocks: set[bytes] = field(default_factory=set)
+    """Those that could stand for several of them."""
+
+    def fits(self, part: Calls) -> bool:
+        return not any(map(part.overlaps, self.calls))
+
+
+class Mending(Part):
+    def __init__(self, shared: Shared, saves: Saves, new_stream: Callable[[int], int]) -> None:
+        super().__init__(shared)
+        self._saves, self._new_stream = saves, new_stream
+        self.wanted: dict[int, set[bytes]] = {}
+        """By craft, the pieces and pages that might make the whole."""
+        self._tried: dict[int, tuple[float, object]] = {}
+        """By craft: when, and with what."""
+        self._tick_at = self._handing_at = -inf
+
+    def tick(self) -> None:
+        now = self._io.now
+        if now < self._tick_at:
+            return
+        if self._awaits_a_hand_over():
+            self._handing_at = now
+        self._tick_at = now + _TRY_EVERY_S / 2
+        due = filter(self._is_due, self._replica.head_keys)
+        mine = {craft for craft in due if self._is_its_turn(craft)}
+        self.wanted = {craft: names for craft, names in self.wanted.items() if craft in mine}
+        self._tried = {craft: its for craft, its in self._tried.items() if craft in mine}
+        for craft in sorted(mine):
+            self.try_for(craft)
+
+    def _is_due(self, craft: int) -> bool:
+        """Another craft that serves may hold back a head for as long as it likes."""
+        keys, members = self._replica.head_keys.get(craft, ()), self._members
+        if len(keys) != 1:
+            return len(keys) > 1
+        if craft in members.others:
+            return False
+        head = self._replica.summaries[keys[0]]
+        return self._with_fine(head).exact is None and self._is_lost(head)
+
+    def _is_lost(self, head: Summary) -> bool:
+        heard_s = min(self._members.all_heard_s, self._io.now - self._handing_at)
+        return min(self._quiet_s(head), heard_s) > _ALL_HEARD_FOR_S
+
+    def _awaits_a_hand_over(self) -> bool:
+        members = self._members
+        notes = (note for craft in members.cards for note in members.notes(craft))
+        done = (note.crafts for note in notes if isinstance(note, HandedOver))
+        return bool(members.roster.handing_over and members.roster.handing_over.difference(*done))
+
+    def _is_its_turn(self, craft: int) -> bool:
+        """One that is heard may yet be unable to save. Streams of format 5 share no call, so
+        they can wait for a writer."""
+        members, found = self._members, self._replica.heads(craft)
+        if len(found) > 1 and all(head.is_of_format_5 for head in found):
+            return False
+        heard = (other for other in members.others if not members.is_silent(other))
+        order = sorted((members.me, *heard), key=lambda other: (other < craft, other))
+        turn, quiet_s = order.index(members.me), min(map(self._quiet_s, found))
+        return turn < _MENDERS and quiet_s >= turn * _TURN_S
+
+    def try_for(self, craft: int) -> None:
+        found, now = self._replica.heads(craft), self._io.now
+        tried_at, tried = self._tried.get(craft, (-inf, None))
+        if not self._is_due(craft) or now - tried_at < _TRY_EVERY_S or self._saves.is_busy(craft):
+            return
+        usable = [head for head in map(self._with_fine, found) if self._is_usable(head)]
+        state = (
+            [head.rank for head in (*found, *usable)],
+            self._ledger.cold.serial,
+            self._has_waited(found),
+        )
+        if min(map(self._quiet_s, found)) < _QUIET_S or state == tried:
+            return
+        self._tried[craft], self.wanted[craft] = (now, state), set()
+        with suppress(ValueError):
+            self._mend(craft, found, [head.settle() for head in usable])
+
+    def _quiet_s(self, head: Summary) -> float:
+        """For ever, if it was made here: this craft would be busy otherwise."""
+        held, entry = self._ledger.held.get(head.stream), self._replica.entries[head.key]
+        if held and held.head.name == head.name and held.head.fine and not held.holders:
+            return inf
+        return self._io.now - (entry.advanced_at or entry.came_at)
+
+    def _with_fine(self, head: Summary) -> Summary:
+        held = self._ledger.held.get(head.stream)
+        if held and held.head.name == head.name and not head.settled:
+            return structs.replace(held.head, key=head.key)
+        return head
+
+    def _is_usable(self, head: Summary) -> bool:
+        is_late = self._quiet_s(head) > _COARSE_AFTER_S
+        return head.exact is not None or is_late or self._is_lost(head)
+
+    def _mend(self, craft: int, found: tuple[Summary, ...], fine: list[Summary]) -> None:
+        cold, chains = self._ledger.cold, [*map(self._codec.chain, found)]
+        whole = union(parts := heads.opened(cold, chains))
+        used = {
+            name: self._ledger.piece(name)
+            for name in (head_name(k.tip) for k in whole.links.values())
+        }
+        wholes = (msgpack.decode(data, type=Whole) for data in used.values() if data)
+        usable = sorted(
+            [*fine, *map(self._codec.read_summary, wholes)], key=lambda h: -h.counts.batches
+        )
+        wanted = set[bytes]()
+        for start in (*usable, None):
+            try:
+                total = self._sum(chains, [start, *usable] if start else [])
+            except Missing as page:
+                wanted.add(page.name)
+                continue
+            if total is None:
+                continue
+            if not total.lacking:
+                self._save(craft, found, whole, heads.totals(chains, parts, whole), total)
+                return
+            wanted |= total.lacking | total.blocks
+        if not wanted or self._has_waited(found):  # These are large, and seldom needed.
+            wanted |= {name for name, data in used.items() if not data}
+        self.wanted[craft] = wanted
+
+    def _has_waited(self, found: tuple[Summary, ...]) -> bool:
+        return min(map(self._quiet_s, found)) > _TURN_S
+
+    def _sum(self, chains: list[Chain], usable: list[Summary]) -> _Sum | None:
+        """From the first head on. None if no piece could make it whole."""
+        parts = heads.opened(self._ledger.cold, [*chains, *map(self._codec.chain, usable)])
+        whole, total = union(parts[: len(chains)]), _Sum()
+        for head, part in zip(usable, parts[len(chains) :], strict=True):
+            is_within = union([whole, part]).places == whole.places
+            is_complete = all(
+                link.own in (0, whole.links.get(stream, link).own)
+                for stream, link in part.links.items()
+            )
+            if is_within and (is_complete or not total.calls) and total.fits(part):
+                total.calls.append(part)
+                total.bodies.append(head.body)
+        for link in whole.links.values():
+            part = Calls({link.stream: Link(link.stream, link.own, link.rows, link.feeds)})
+            if link.own and not link.term and total.fits(part):
+                total.calls.append(part)
+                self._add_piece(total, own_name(link))
+        guests = {call for call in whole.guests if not any(part.has(call) for part in total.calls)}
+        for name, is_needed in cover(guests, self._ledger.piece):
+            if is_needed:
+                self._add_piece(total, name)
+            else:
+                total.blocks.add(name)
+        has_page = not whole.page or any(part.page for part in total.calls)
+        is_all = len(guests) + sum(part.batches for part in total.calls) == whole.batches
+        return total if has_page and is_all else None
+
+    def _add_piece(self, total: _Sum, name: bytes) -> None:
+        if body := unpacked(self._codec, self._ledger.piece(name)):
+            total.bodies.append(body)
+        else:
+            total.lacking.add(name)
+
+    def _save(
+        self,
+        craft: int,
+        found: tuple[Summary, ...],
+        whole: Calls,
+        counts: tuple[int, int],
+        total: _Sum,
+    ) -> None:
+        codec, n = self._codec, found[0].n
+        body = total.bodies[0] if len(total.bodies) == 1 else codec.add(total.bodies)
+        tips = {tip.stream: tip for tip in sorted(tip for head in found for tip in head.tips)}
+        before, stream = max(head.chain.before for head in found), self._new_stream(craft)
+        chain = Chain(stream, (*whole.links.values(),), n, codec.rows(body), *counts, before)
+        chain = structs.replace(chain, page=whole.page, tips=(*tips.values(),), ended=whole.ended)
+        chain, pages = chain.sealed(codec.window)
+        for name, data in pages.items():
+            self._ledger.cold.put(name, data)
+        head = Summary(home(craft), epoch_of(stream), n, chain, body, settled=True)
+        self._ledger.hold(held := Held(head, b"", (*pages,)))
+        self._saves.start(held)

@@ -1,0 +1,38 @@
+"""What a fleet keeps levels off, however often its craft boot. See also benchmarks/years.py."""
+
+import pytest
+
+from wakemap.lab.dst.flights import Flights
+from wakemap.lab.dst.toy import CODEC
+from wakemap.lab.dst.years import Year
+from wakemap.replication.saving import keeper
+from wakemap.replication.state import cold, heads, replica
+
+SMALL_WINDOW = CODEC.window // 16
+"""Three boots, and two in a page."""
+
+
+@pytest.mark.parametrize("days", [1, pytest.param(8, marks=pytest.mark.long)])
+def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
+    """With limits that a day reaches, in place of two years."""
+    for module in cold, heads, keeper, replica:
+        for name, limit in ("MOST_PIECES", 32), ("MOST_PAGES", 8), ("NEWEST_PAGES", 4):
+            monkeypatch.setattr(module, name, limit, raising=False)
+    life = Year(6, seed=1, window=SMALL_WINDOW)
+    for _ in range(2):
+        life.day()
+    early = life.sizes()
+    for _ in range(2 * days):
+        life.day()
+    late = life.sizes()
+    assert late["entries in a token"] == 7
+    assert not {what: (early[what], n) for what, n in late.items() if n > 1.1 * early[what]}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("size", "neighbours"), [(8, 0), (16, 12)])
+def test_a_fleet_with_a_quarter_always_off_agrees_and_loses_nothing(size, neighbours):
+    life = Flights(size, off_s=40, seed=1, neighbours=neighbours)
+    while life.counts["flights"] < 24:
+        life.fly_a_round()
+    life.end()
