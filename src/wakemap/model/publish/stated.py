@@ -20,8 +20,8 @@ _MOST_SOURCES, _RINGS, _MOST_LISTENED_S = 64, 100, 255
 class _Source(msgspec.Struct):
     spans: Spans = msgspec.field(default_factory=Spans)
     last: Watch | None = None
-    rings: Floats = msgspec.field(default_factory=lambda: np.zeros(_RINGS))
-    """Its rows, by their distance as a share of the stated range."""
+    rings: Floats = msgspec.field(default_factory=lambda: np.zeros((8, _RINGS + 1)))
+    """Its rows, by their bearing and by their distance as a share of the stated range."""
     graded_t: float = 0.0
 
 
@@ -152,20 +152,24 @@ def _within(own: _Source, watch: Watch, water: Disc | Polygon, batch: Batch) -> 
         then = centre + back * (complex(last.water.x, last.water.y) - centre)
         distance_m = np.minimum(distance_m, np.abs(z - then))
     ring = (_RINGS * distance_m / max(water.range_m, 1)).astype(np.int64)
-    own.rings += np.bincount(ring.clip(max=_RINGS), minlength=_RINGS + 1)[:_RINGS]
+    bearing = np.floor(np.angle(z - centre) * 4 / np.pi).astype(np.int64) % 8
+    np.add.at(own.rings, (bearing, ring.clip(max=_RINGS)), 1)
     return distance_m <= water.range_m + settings.NOISE_M
 
 
-def _reach(rings: Floats) -> float:
-    """The share of a stated range within which its rows lie, if they end well short of it."""
-    least = int(settings.LEAST_REACH * _RINGS)
+def _reach(by_bearing: Floats) -> float:
+    """The share of a stated range within which its rows lie, if they end well short of it. They
+    must do so on two sides, since a lane may end by itself."""
+    least, rings = int(settings.LEAST_REACH * _RINGS), by_bearing[:, :_RINGS].sum(axis=0)
     if rings[-3:].sum() >= settings.EDGE_ROWS:
         return 1
     beyond = rings[::-1].cumsum()[::-1]
     edge = int(np.count_nonzero(beyond >= settings.EDGE_ROWS))
     while edge > least and 2 * rings[edge - 1] < rings[edge - 6 : edge - 1].mean():
         edge -= 1
-    return edge / _RINGS if edge > least and rings[edge - 10 : edge].all() else 1
+    sides = by_bearing[:, edge - 2 : edge].any(axis=1)
+    apart = any((sides & np.roll(sides, by)).any() for by in (2, 3, 4))
+    return edge / _RINGS if edge > least and apart and rings[edge - 10 : edge].all() else 1
 
 
 def _centres(column: Floats, row: Floats) -> NDArray[np.complex128]:
