@@ -119,6 +119,8 @@ def test_days_that_are_weeks_apart_may_come_in_any_order(seed):
     assert_alike(found, right)
 
 
+AGED = "random", "minutes ahead"
+"""Without ages, these cannot be told from history, or from a caller whose time runs fast."""
 CLOCKS = {
     "minutes ahead": lambda t: t + 200,
     "an hour ahead": lambda t: t + HOUR_S,
@@ -135,7 +137,7 @@ CLOCKS = {
 @pytest.mark.parametrize("clock", CLOCKS)
 def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed):
     rng, span_s = np.random.default_rng(seed), story(seed)[1]
-    hours, age_s = (rng.uniform(0, 2), 3), 0 if where == "live ones" or clock == "random" else None
+    hours, age_s = (rng.uniform(0, 2), 3), 0 if where == "live ones" or clock in AGED else None
     bad = lane(rng, 30_000 + 30_000j, 6, hours, span_s, an_hour=rng.choice([10, 30]))
 
     def fold(fleet, batch):

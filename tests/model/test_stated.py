@@ -297,3 +297,14 @@ def test_a_polygon_that_moves_with_a_lane_along_its_edge_gives_the_lane_s_vessel
         x = patrol(t).x + 500 * np.array([-1, 1, 1, -1])
         fleet.watch("craft", rows, t, SCAN_S, Polygon(tuple(x.tolist()), y))
     assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
+
+
+def test_two_files_of_the_same_hour_in_other_water_give_the_whole_lane():
+    fleet, y = Fleet(), tuple((HERE.imag + np.array([-500, -500, 500, 500])).tolist())
+    for side in -5000, 5000:
+        tile = Polygon(tuple((HERE.real + side * np.array([0, 1, 1, 0])).tolist()), y)
+        for rows, t in scans(1):
+            fleet.watch(
+                "craft", rows[side * (rows[:, 1] - HERE.real) > 0], t, SCAN_S, tile, source="file"
+            )
+    assert vessels(fleet) == pytest.approx(true_vessels(hours=1), rel=0.05)

@@ -1,11 +1,13 @@
 """A track weighs about its span, in whatever order its rows arrive."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from passages import START_T
 
 from wakemap import model
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Disc, Watch
 from wakemap.lab.sums import RowSums
 
 VESSELS, SCANS = 5, 200
@@ -38,4 +40,19 @@ def test_the_weights_add_up_to_the_vessel_time_and_the_oracle_agrees(order, ever
         totals = model.totals(learner.fold(batch))
         sums.add("craft", n, batch)
     assert totals.cells[0] == pytest.approx(VESSELS * SCANS * every_s, rel=0.05)
+    assert sums.expected().problems(totals) == []
+
+
+@pytest.mark.parametrize("every_s", [1, 180])
+def test_a_fast_simulation_with_refused_and_late_batches_pays_for_what_it_watched(every_s):
+    learner, sums, one, track = model.Learner(), RowSums(), np.ones(VESSELS), np.arange(VESSELS)
+    scans = np.r_[:20, 100:120, 300:320, 60:70]
+    for n, scan in enumerate(scans, 1):
+        t, water = START_T + every_s * scan * one, Disc(0, 0, 9000)
+        watch, arrived_t = Watch(t[0], every_s, water), START_T + n if every_s == 1 else 0
+        batch = Batch(t, 1000 + scan * one, 500.0 * track, 2 * one, 0 * one, track, watch)
+        body = learner.fold(batch := replace(batch, arrived_t=arrived_t))
+        sums.add("craft", n, batch)
+    totals = model.totals(body)
+    assert totals.cells[0] == pytest.approx(VESSELS * len(scans) * every_s, rel=0.03)
     assert sums.expected().problems(totals) == []

@@ -75,16 +75,16 @@ class _Track:
     def __init__(self) -> None:
         self.paid: list[list[float]] = []
 
-    def weigh(self, t: float, resumed_t: float) -> float:
+    def weigh(self, t: float, resumed_t: float, until_t: float, most_s: float) -> float:
         """Zero if the time is paid for. NaN if no row is near: `backdate` must then follow."""
         if any(start < t <= end or start == t == end for start, end in self.paid):
             return 0
         before = max((end for _, end in self.paid if end < t), default=-math.inf)
         after = min((start for start, _ in self.paid if start >= t), default=math.inf)
         if t - before <= _GAP_S and before >= resumed_t:
-            start, end = max(before, t - _MOST_S), t
+            start, end = max(before, t - most_s), t
         else:
-            start, end = t, min(after, t + _MOST_S) if after - t <= _GAP_S else t
+            start, end = t, min(after, t + most_s) if after <= min(t + _GAP_S, until_t) else t
         touching = [each for each in self.paid if each[1] == start or each[0] == end]
         self.paid = [each for each in self.paid if each not in touching]
         self.paid.append([min(sum(touching, [start])), max(sum(touching, [end]))])
@@ -107,12 +107,12 @@ class _Sensor:
         self._breaks: list[tuple[float, float]] = []
 
     def admit(self, batch: Batch, usual_s: float) -> tuple[Batch, Floats]:
-        """The rows in its water, and for each the time before which nothing is paid for."""
+        """The rows in its water, and for each the first and last time that it may pay for."""
         if (watch := batch.watch) is None:
             if batch.t.min() - self._latest_t > _BREAK_S:
                 self._breaks.append((self._latest_t, batch.t.min()))
             self._latest_t = np.fmax(self._latest_t, batch.t.max())
-            return batch, np.full(len(batch), -math.inf)
+            return batch, np.full((len(batch), 2), (-math.inf, math.inf))
         batch, last, self._last = batch[self._holds(watch, batch)], self._last, watch
         if watch.seconds:
             start, end = watch.t - watch.seconds, watch.t
@@ -121,13 +121,14 @@ class _Sensor:
             ]
             self._watched = [each for each in self._watched if each not in near]
             self._watched.append((min(sum(near, (start,))), max(sum(near, (end,)))))
-        resumed_t = np.full(len(batch), -math.inf)
+        limits = np.full((len(batch), 2), (-math.inf, math.inf))
         for start, end in self._watched:
-            resumed_t[(batch.t > start + 1e-6) & (batch.t <= end + 1e-6)] = start
+            limits[(batch.t > start + 1e-6) & (batch.t <= end + 1e-6)] = start, end
         if last and last.water != watch.water and not watch.ais:
             scan_s = max(usual_s, min(watch.seconds, _PAUSE_S))
-            resumed_t = np.maximum(resumed_t, batch.t - _MISSED_SCANS * scan_s)
-        return batch, resumed_t
+            t = batch.t[:, None]
+            limits = limits.clip(t - _MISSED_SCANS * scan_s, t + _MISSED_SCANS * scan_s)
+        return batch, limits
 
     def may_have_failed(self, start: float, end: float, usual_s: float) -> bool:
         """Whether it said nothing, and had a break in this time that may pass for an outage."""
@@ -176,9 +177,7 @@ class RowSums:
         if n <= own.n:
             raise ValueError(f"batch {n} of {stream} comes after batch {own.n}")
         own.n, sensor = n, own.sensors[batch.watch.source if batch.watch else ""]
-        batch, resumed_t = sensor.admit(batch, own.usual_s)
-        if not len(batch):
-            return
+        batch, limits = sensor.admit(batch, own.usual_s)
         if not len(batch):
             return
         motion = np.array([np.ones(len(batch)), batch.vx, batch.vy])
@@ -191,8 +190,11 @@ class RowSums:
             )
             return
         gaps, times, tracks = np.zeros(len(batch)), batch.t.tolist(), batch.track.tolist()
+        scan_s = batch.watch.seconds if batch.watch else 0
+        most_s = scan_s if _MOST_S < scan_s <= _GAP_S else _MOST_S
         for row in sorted(range(len(batch)), key=times.__getitem__):
-            gaps[row] = sensor.tracks[tracks[row]].weigh(times[row], resumed_t[row])
+            resumed_t, until_t = limits[row]
+            gaps[row] = sensor.tracks[tracks[row]].weigh(times[row], resumed_t, until_t, most_s)
         seconds = gaps.clip(_LEAST_S)
         doubtful = sensor.may_have_failed(
             (batch.t - np.nan_to_num(seconds)).min(), batch.t.max(), own.usual_s

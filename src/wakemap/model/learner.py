@@ -151,10 +151,11 @@ class Learner:
             seconds = batch.seconds.clip(LEAST_S, MOST_S)
             return seconds, float(seconds.mean())
         if batch.track is not None:
-            seconds = memory.weigher.weigh(batch.t, batch.track, scene.resumed_t)
+            scan_s = batch.watch.seconds if batch.watch else 0
+            seconds = memory.weigher.weigh(batch.t, batch.track, scene.unbroken, scan_s)
             return seconds, memory.weigher.usual_s
         usual_s = min(memory.tracks.interval_s, MOST_S)
-        unwatched = batch.t - gaps_s < scene.resumed_t - LEAST_S
+        unwatched = batch.t - gaps_s < scene.unbroken[0] - LEAST_S
         return np.where(unwatched, gaps_s.clip(max=usual_s), gaps_s), usual_s
 
     def _take(self, fine: bytes) -> None:

@@ -24,6 +24,8 @@ MAX_TRACKS = 8192  # Forty full batches of ids that all differ.
 MAX_SPANS = 16
 """Of a track. Beyond that the farthest from its newest row is forgotten."""
 
+_ALWAYS = np.array([[-np.inf], [np.inf]])
+
 Paid = list[float]
 """The starts and ends of spans, in order. A span holds its end, and not its start."""
 
@@ -35,18 +37,20 @@ class Weigher(msgspec.Struct):
     """The others, in order of their last row."""
     usual_s: float = FIRST_S
 
-    def weigh(self, t: Floats, track: Ints, resumed_t: Floats | float = -np.inf) -> Floats:
-        """Each row's watch has been unbroken since its `resumed_t`."""
+    def weigh(
+        self, t: Floats, track: Ints, unbroken: Floats = _ALWAYS, scan_s: float = 0
+    ) -> Floats:
+        """`unbroken` (2, n) is the watch around each row. A sensor that states the time of one slow
+        scan, `scan_s`, may pay that much."""
         order, once, known = t.argsort(kind="stable"), self.once, self.known
-        weights, firsts, resumed_t = [], [], np.broadcast_to(resumed_t, len(t))
-        for now, key, since in zip(
-            *(own[order].tolist() for own in (t, track, resumed_t)), strict=True
-        ):
+        weights, firsts, most_s = [], [], scan_s if MOST_S < scan_s <= GAP_S else MOST_S
+        columns = t, track, *np.broadcast_to(unbroken, (2, len(t)))
+        for now, key, since, until in zip(*(own[order].tolist() for own in columns), strict=True):
             paid = known.pop(key, None) or once.pop(key, [])
             (known if paid else once)[key] = paid
             if paid and 0 < (gap_s := now - paid[-1]) <= MOST_S and paid[-1] >= since:
                 paid[-1] = now
-            elif (gap_s := _pay(paid, now, since)) < 0:
+            elif (gap_s := _pay(paid, now, since, until, most_s)) < 0:
                 firsts.append((paid, now))
             weights.append(gap_s)
         for table in (once, known):
@@ -67,16 +71,16 @@ class Weigher(msgspec.Struct):
             paid[:] = paid[-1:] * 2
 
 
-def _pay(paid: Paid, t: float, resumed_t: float) -> float:
+def _pay(paid: Paid, t: float, resumed_t: float, until_t: float, most_s: float) -> float:
     """The seconds that a row adds to its track's, or -1 if it has no neighbour to measure by."""
     at = bisect_left(paid, t)
     if at % 2 or paid[at : at + 2] == [t, t]:
         return 0
     start = end = t
     if at and t - paid[at - 1] <= GAP_S and paid[at - 1] >= resumed_t:
-        start = max(paid[at - 1], t - MOST_S)
-    elif at < len(paid) and 0 <= paid[at] - t <= GAP_S:
-        end = min(paid[at], t + MOST_S)
+        start = max(paid[at - 1], t - most_s)
+    elif at < len(paid) and 0 <= paid[at] - t <= GAP_S and paid[at] <= until_t:
+        end = min(paid[at], t + most_s)
     paid[at:at] = start, end
     for joint in at + 1, at - 1:
         if 0 < joint < len(paid) - 1 and paid[joint] == paid[joint + 1]:

@@ -112,7 +112,9 @@ class Clock(msgspec.Struct):
         if not sensor.repeats or last_t != sensor.last_t:
             sensor.pace_s = usual_s
         confirmed = min(abs(self.now - clock), abs(fleet_t - clock)) < settings.GAP_S
-        ahead = clock and confirmed and first_t > max(clock, known_t) + settings.STEP_S / 2
+        most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
+        possible = confirmed or 0 < self.now <= clock
+        ahead = clock and possible and first_t > max(clock, known_t) + most_s
         behind = (
             clock and abs(fleet_t - clock) < settings.GAP_S and last_t < clock - settings.LATE_S
         )

@@ -53,11 +53,11 @@ class Spans(msgspec.Struct):
         upto, edges = self._upto(), self.edges or [0.0]
         return np.minimum(np.interp(upto[-1] - self.since(t) - seconds, upto, edges), t)
 
-    def began(self, t: Floats) -> Floats:
-        """The start of the span that holds each time, or minus infinity."""
-        edges = np.array([-np.inf, *self.edges])
+    def around(self, t: Floats) -> Floats:
+        """(2, n): the start and end of the span that holds each time, or infinite ones."""
+        edges = np.array([-np.inf, *self.edges, np.inf])
         at = edges.searchsorted(t - 1e-6)
-        return np.where(at % 2 == 0, edges[at - 1], -np.inf)
+        return np.where(at % 2 == 0, [edges[at - 1], edges[at]], [[-np.inf], [np.inf]])
 
     def _upto(self) -> Floats:
         edges = np.array(self.edges or [0.0])

@@ -8,13 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.batch import SQUARE_M, Batch, Disc, Polygon, Squares, Watch
+from wakemap.batch import SQUARE_M, Batch, Disc, Polygon, Squares, Watch, Water
 from wakemap.model.publish import merging, stays
 from wakemap.model.publish.spans import Spans
 from wakemap.model.publish.stays import BOX, DISC, POLYGON, Stays, Table
 from wakemap.model.settings import present as settings
 
-_MOST_SOURCES, _RINGS, _MOST_LISTENED_S = 64, 100, 255
+_MOST_SOURCES, _MOST_TILES, _RINGS, _MOST_LISTENED_S = 64, 16, 100, 255
 
 
 class _Source(msgspec.Struct):
@@ -23,6 +23,14 @@ class _Source(msgspec.Struct):
     rings: Floats = msgspec.field(default_factory=lambda: np.zeros((8, _RINGS + 1)))
     """Its rows, by their bearing and by their distance as a share of the stated range."""
     graded_t: float = 0.0
+    tiles: list[tuple[Water, Spans]] = []
+    """Of files, which may cover the same hours in other water. The latest come first."""
+
+    def spans_of(self, water: Water) -> Spans:
+        spans = next((spans for known, spans in self.tiles if known == water), Spans())
+        others = [tile for tile in self.tiles if tile[1] is not spans]
+        self.tiles = [(water, spans), *others[:_MOST_TILES]]
+        return spans
 
 
 class Stated(msgspec.Struct):
@@ -31,13 +39,14 @@ class Stated(msgspec.Struct):
     """In the order of their latest watches."""
 
     def add(self, watch: Watch, batch: Batch) -> tuple[NDArray[np.bool_], Floats]:
-        """Returns which rows lie in its water, and when the unbroken watch around each began."""
+        """Returns which rows lie in its water, and (2, n) the unbroken watch around each."""
         number, water = stays.source_number(watch.source), watch.water
         own = self.sources[number] = self.sources.pop(number, _Source())
         if len(self.sources) > _MOST_SOURCES:
             del self.sources[next(iter(self.sources))]
         span, sensor = (watch.t - watch.seconds, watch.t), stays.AIS if watch.ais else stays.RADAR
-        new = own.spans.add(*span, settings.JITTER_S) if watch.seconds else []
+        spans = own.spans_of(water) if stays.is_file(number) else own.spans
+        new = spans.add(*span, settings.JITTER_S) if watch.seconds else []
         if isinstance(water, Squares):
             centres = _centres(np.array(water.column), np.array(water.row))
             inside = np.isin(_centres(batch.x // SQUARE_M, batch.y // SQUARE_M), centres)
@@ -45,19 +54,21 @@ class Stated(msgspec.Struct):
             own.graded_t = own.graded_t if water.grades is None else watch.t
         else:
             inside, moved = _within(own, watch, water, batch), self.is_moving(watch)
-            if moved and watch.seconds > settings.STEP_S:  # Another file, of other water.
+            if moved and watch.seconds > settings.STEP_S:  # No sensor moves in such strides.
                 new, moved = [span], False
             for part in new:
                 self._add_shape(stays.one(*part, sensor=sensor, source=number), water, moved)
         if watch.t > own.graded_t + settings.OWNED_S:
             self.kept.table["mark"][self._squares_of(number)] = 0
         own.last = watch
-        return inside, own.spans.began(batch.t)
+        return inside, spans.around(batch.t)
 
     def is_moving(self, watch: Watch) -> bool:
-        """Whether this watch is of other water than its source's last."""
-        own = self.sources.get(stays.source_number(watch.source))
-        return bool(own and own.last and own.last.water != watch.water)
+        """Whether this watch is of other water than its source's last, and of no file."""
+        own = self.sources.get(number := stays.source_number(watch.source))
+        return bool(
+            own and own.last and own.last.water != watch.water and not stays.is_file(number)
+        )
 
     def published(self) -> Stays:
         """With each source's range cut to where its rows end, if they do so short of it."""

@@ -27,8 +27,8 @@ class Scene(NamedTuple):
     """With dates for its times, and track ids that no other source has."""
     inside: NDArray[np.bool_]
     """Which of the batch's rows these are."""
-    resumed_t: Floats
-    """No row stands for any time before this, since that was not watched."""
+    unbroken: Floats
+    """(2, n): no row stands for any time outside these two, since that was not watched."""
 
 
 class Watching(msgspec.Struct):
@@ -42,22 +42,23 @@ class Watching(msgspec.Struct):
         """Dates a batch, and takes note of its watch."""
         batch = self.clock.date(batch, outside, usual_s)
         if (watch := batch.watch) is None:
-            resumed_t = self.assumed.resumed_t(batch.t)
+            unbroken = np.array([self.assumed.resumed_t(batch.t), np.full(len(batch), np.inf)])
             moves, inside = self.assumed.roving.moves, np.ones(len(batch), bool)
         else:
             moves = self.stated.is_moving(watch) and not watch.ais
-            inside, resumed_t = self.stated.add(watch, batch)
+            inside, unbroken = self.stated.add(watch, batch)
             usual_s = max(usual_s, min(watch.seconds, settings.PAUSE_S))
         if moves:  # A vessel that was missed for long has been out of sight.
-            resumed_t = np.maximum(resumed_t, batch.t - settings.MISSED_SCANS * usual_s)
+            longest_s = settings.MISSED_SCANS * usual_s
+            unbroken = unbroken.clip(batch.t - longest_s, batch.t + longest_s)
         if not inside.all():
-            batch, resumed_t = batch[inside], resumed_t[inside]
+            batch, unbroken = batch[inside], unbroken[:, inside]
         if watch is None or batch.track is None:
-            return Scene(batch, inside, resumed_t)
+            return Scene(batch, inside, unbroken)
         if watch.source:
             mixed = stays.source_number(watch.source) * _MIXING % (1 << 62)
             batch = replace(batch, track=batch.track ^ mixed)
-        return Scene(batch, inside, resumed_t)
+        return Scene(batch, inside, unbroken)
 
     def cover(self, batch: Batch, seconds: Floats, usual_s: float) -> list[Span]:
         """Once a scene's rows are weighed. Returns the times that it adds to those watched."""

@@ -62,6 +62,9 @@ STEP_S = 120
 """Clocks that differ by less agree. Rows that keep step with real time for so long are live."""
 UNSET_T, LATEST_T = 1e9, 2.0**39
 """In 2001. Clocks that have not been set begin in 1970, 1980 or 2000."""
+DOUBTED_S = 8 * 86_400
+"""A leap so far past a craft's clock is wrong, even if nothing confirms that clock. If something
+does, LATE_S is enough. Less may be a caller whose time runs fast."""
 OUTRUN = 10
 """A short leap ahead was wrong if earlier rows then go on for so many times as long."""
 FENCE, MAJORITY_ROWS, THIN_S = 6, 5, 60
