@@ -308,3 +308,11 @@ def test_two_files_of_the_same_hour_in_other_water_give_the_whole_lane():
                 "craft", rows[side * (rows[:, 1] - HERE.real) > 0], t, SCAN_S, tile, source="file"
             )
     assert vessels(fleet) == pytest.approx(true_vessels(hours=1), rel=0.05)
+
+
+def test_a_camera_that_pans_between_three_views_gives_the_lane_s_vessels():
+    fleet, y = Fleet(), tuple((HERE.imag + np.array([-800, -800, 800, 800])).tolist())
+    for number, (rows, t) in enumerate(scans()):
+        x = HERE.real - 4500 + 3000 * (number % 3 + np.array([0, 1, 1, 0]))
+        fleet.watch("craft", rows, t, SCAN_S, Polygon(tuple(x.tolist()), y))
+    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.15)

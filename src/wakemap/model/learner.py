@@ -153,7 +153,7 @@ class Learner:
         if batch.track is not None:
             scan_s = batch.watch.seconds if batch.watch else 0
             seconds = memory.weigher.weigh(batch.t, batch.track, scene.unbroken, scan_s)
-            return seconds, memory.weigher.usual_s
+            return seconds.clip(max=scene.most_s.clip(LEAST_S)), memory.weigher.usual_s
         usual_s = min(memory.tracks.interval_s, MOST_S)
         unwatched = batch.t - gaps_s < scene.unbroken[0] - LEAST_S
         return np.where(unwatched, gaps_s.clip(max=usual_s), gaps_s), usual_s

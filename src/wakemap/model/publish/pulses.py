@@ -21,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.batch import Batch
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pauses, rounding, stays
 from wakemap.model.publish.body import FIELDS, MAX_COMPONENTS, PULSE, REST, STRAY
@@ -92,12 +93,15 @@ class Pulses(msgspec.Struct):
     """Their starts."""
     faded: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 2, MAX_COMPONENTS)))
 
-    def observe(
-        self, ids: Ints, t: Floats, seconds: Floats, sensor: int, watched: Spans, now: float
-    ) -> None:
+    def observe(self, ids: Ints, batch: Batch, seconds: Floats, watched: Spans, now: float) -> None:
         """Adds new rows, each of which stands for the time before it."""
+        t, sensor, apart_s = batch.t, stays.ASSUMED, float(settings.SLACK_S)
+        if watch := batch.watch:  # Where all vessels are measured at once, that time is long.
+            sensor = stays.AIS if watch.ais else stays.RADAR
+            if np.ptp(t) < apart_s:
+                apart_s = max(apart_s, watch.seconds)
         self.seconds[sensor] += np.bincount(ids, seconds, MAX_COMPONENTS)
-        self._fade(ids, t, seconds.clip(max=settings.SLACK_S), seconds, now)
+        self._fade(ids, t, seconds.clip(max=apart_s), seconds, now)
         late_s = now - t.max() if sensor == stays.ASSUMED else 0
         latest = ids[~(t <= self.seen[ids, 0, 1])]
         self.late_s[latest] = late_s if settings.STEP_S < late_s < settings.LATE_S else 0

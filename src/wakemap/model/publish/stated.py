@@ -63,6 +63,17 @@ class Stated(msgspec.Struct):
         own.last = watch
         return inside, spans.around(batch.t)
 
+    def in_sight_s(self, watch: Watch, batch: Batch) -> Floats:
+        """The most that each row stands for: its share of this watch, if a polygon has just come
+        over it."""
+        own = self.sources.get(stays.source_number(watch.source), _Source())
+        if not (own.last and isinstance(own.last.water, Polygon) and self.is_moving(watch)):
+            return np.full(len(batch), np.inf)
+        before = _within(own, own.last, own.last.water, batch)
+        ids = np.arange(len(batch)) if batch.track is None else batch.track
+        _, track, rows = np.unique(ids, return_inverse=True, return_counts=True)
+        return np.where(before, np.inf, watch.seconds / rows[track])
+
     def is_moving(self, watch: Watch) -> bool:
         """Whether this watch is of other water than its source's last, and of no file."""
         own = self.sources.get(number := stays.source_number(watch.source))

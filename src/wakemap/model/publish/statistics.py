@@ -17,7 +17,7 @@ from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import hours, pulses, rounding, stays
+from wakemap.model.publish import hours, pulses, rounding
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
 from wakemap.model.publish.dates import Outside
 from wakemap.model.publish.spans import Span
@@ -203,13 +203,10 @@ class Statistics:
         """Takes note of each new row's component."""
         if self._rows:
             (batch, seconds, watched), state = self._rows, self._state
-            watching, watch = state.watching, batch.watch
-            sensor = stays.ASSUMED if watch is None else stays.AIS if watch.ais else stays.RADAR
+            watching = state.watching
             state.week.add(watched, batch.t, seconds * (ids != REST))
             if len(ids):
-                state.pulse.observe(
-                    ids, batch.t, seconds, sensor, watching.spans, watching.clock.now
-                )
+                state.pulse.observe(ids, batch, seconds, watching.spans, watching.clock.now)
 
     def move(self, ends: Ints, times: Floats, entries: Entries) -> None:
         """Moves the earlier rows of atoms. For every atom, `ends` (2, n) are from where to where,

@@ -29,6 +29,8 @@ class Scene(NamedTuple):
     """Which of the batch's rows these are."""
     unbroken: Floats
     """(2, n): no row stands for any time outside these two, since that was not watched."""
+    most_s: Floats
+    """Nor for longer than this."""
 
 
 class Watching(msgspec.Struct):
@@ -43,9 +45,11 @@ class Watching(msgspec.Struct):
         batch = self.clock.date(batch, outside, usual_s)
         if (watch := batch.watch) is None:
             unbroken = np.array([self.assumed.resumed_t(batch.t), np.full(len(batch), np.inf)])
+            most_s = np.full(len(batch), np.inf)
             moves, inside = self.assumed.roving.moves, np.ones(len(batch), bool)
         else:
             moves = self.stated.is_moving(watch) and not watch.ais
+            most_s = self.stated.in_sight_s(watch, batch)
             inside, unbroken = self.stated.add(watch, batch)
             usual_s = max(usual_s, min(watch.seconds, settings.PAUSE_S))
         if moves:  # A vessel that was missed for long has been out of sight.
@@ -54,11 +58,11 @@ class Watching(msgspec.Struct):
         if not inside.all():
             batch, unbroken = batch[inside], unbroken[:, inside]
         if watch is None or batch.track is None:
-            return Scene(batch, inside, unbroken)
+            return Scene(batch, inside, unbroken, most_s[inside])
         if watch.source:
             mixed = stays.source_number(watch.source) * _MIXING % (1 << 62)
             batch = replace(batch, track=batch.track ^ mixed)
-        return Scene(batch, inside, unbroken)
+        return Scene(batch, inside, unbroken, most_s[inside])
 
     def cover(self, batch: Batch, seconds: Floats, usual_s: float) -> list[Span]:
         """Once a scene's rows are weighed. Returns the times that it adds to those watched."""

@@ -75,7 +75,7 @@ class Exposure:
         least = self.own * np.vstack([np.ones(len(own_t)), self.left])
         self.fleet: Floats = np.where(unseen, np.maximum(fleet, least), fleet)
         self.fleet[0] = self.fleet[0].clip(1)
-        others = by_sensor[AIS, 0] + by_sensor[ASSUMED, 0] + assumed.seconds
+        others = by_sensor[AIS, 0] + by_sensor[ASSUMED, 0] + assumed.seconds + stated
         self.plain: Floats = np.where(others > 0, 0, by_sensor[RADAR, 0])
         """(n,) That of all time, where it is a plain sum as `at` gives it. Elsewhere 0."""
 
@@ -106,7 +106,7 @@ class Exposure:
         self, tiles: Tiles, roves: NDArray[np.bool_]
     ) -> tuple[Floats, Floats, Floats, Floats]:
         """(sensors, 3, n) the fleet's exposure in the streams' sheets, and as of when. Then (3, n)
-        that of each cell's own stream, and the share of the cell in which only stated watches count."""
+        that of each cell's own stream, and the share of it in which only stated watches count."""
         cells, now, count = self._cells, self._watches.now, len(self._cells.x)
         by_sensor, latest = np.zeros((3, 3, count)), np.full(count, -np.inf)
         if not len(self._watches.drawn[1]):
