@@ -24,6 +24,8 @@ from a wrong leap, and nothing else has to move.
 
 - A backlog after an outage also goes on from where the rows leapt. It took the stream's time back, and read 7.9 vessels for 19.8. A time that leaps back to where it was is now kept.
 - I left the stays that are dated ahead out of the exposure, but not their rows: 17.6 for 14.6. Both count in the long run.
+- A leap of a minute past a confirmed clock was taken for wrong. A simulation at ten times the pace, whose batches are refused for a while, makes those. Its rows were then laid over
+  earlier ones, and the oracle of a fault run found 9% too much weight. It now takes 40 minutes.
 - A clock was taken to stand after 17 batches with one time. A scan that is sent row by row has those. It now takes one vessel 17 times.
 
 **What is lost.** Without ages, a clock that is behind makes history, where 0.6.0 would often have found it out. The tests of such clocks now give ages,

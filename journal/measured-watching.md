@@ -64,6 +64,13 @@ its exposure, so their mean is the harmonic one, over the probes that the cell's
 - **One present for the whole fleet.** I did not build it. One wrong clock would fade every pulse, and a failed sensor's lane would lose its last present.
   With a present for each place, my first version used a station's own end, and read 45 vessels for 22 once its craft had gone elsewhere.
   All cells of a place must have the same one.
+- **A moving polygon as a disc of its area** doubled the vessels under a strip of 3,600 by 800 m. A disc of its width, swept along its length, gives 31 for 32.
+  A lane along its edge still reads 40% high. Keeping the polygon's own shape would mend that, but not once it turns.
+- **A camera that pans** gave 98 for 32, since a vessel's gap spanned the other views. A row that its polygon has just come over now pays only its share of that watch.
+- **Two files of one hour in other water** counted as one watch, and gave 504 for 32. Each water of a file now has its own seconds.
+- **Telling a mover for good** by three shifts of its rows. A standing lane of eight vessels shows those by chance, within days. The count now leaks one shift in ten minutes:
+  180 hours of standing lanes and eight busy squares of New York stay under three, while seven of eight patrols pass twelve.
+- **Cutting a range where the rows end** took a lane's own end for it. They must end on two sides. One mix of 60 still fools it.
 - **A correction for each piece** is biased upwards where pieces overlap, by 12% for two of a vessel each (by arithmetic). It is now for each 2 km of a pattern.
 
 ## A caller that says nothing
@@ -80,7 +87,16 @@ at another.
 
 Steps in bytes, by `benchmarks/steps.py` with seed 3, and three moving craft for 40 minutes:
 
-STEPS
+| | 0.6.0 | Now |
+|---|---|---|
+| `fields12`, a step at 300 to 900 s; a fine step | 2.5; 83 | 2.6; 65 |
+| `mixed` | 1.7; 34 | 1.7; 24 |
+| `lanes` | 0.6; 18 | 0.6; 13 |
+| `patrol`, all steps | 11,058 | 11,488 |
+| `roam` | 26,837 | 26,682 |
+
+Over 29 kinds of standing world on a fresh seed, a young step takes 6% more. The same 21 have the right patterns, and the RMSE is 3% higher, most of
+it in one `radar` world whose next seed went the other way. At 300 young streams a read after new shapes takes 127 to 141 ms, for 110.
 
 A step that only counts takes 0.6 to 1.0 bytes for moving craft, whose batches are uneven. Most of that is the rounding up to a byte.
 

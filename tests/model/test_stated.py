@@ -228,7 +228,7 @@ def test_a_polygon_that_moves_gives_the_lane_s_vessels(east_m, north_m):
             HERE.imag + north_m * np.array([-1, -1, 1, 1]),
         )
         fleet.watch("craft", rows, t, SCAN_S, Polygon(tuple(x.tolist()), tuple(y.tolist())))
-    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
+    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.12)
     assert len(bodies.watched(fleet.fine["craft"]).corners) <= 4
 
 

@@ -41,7 +41,7 @@ class _Sensor(msgspec.Struct, array_like=True):
     """How often each track has been measured at `last_t`, until that is too often."""
 
     def keeps_step(self, t: float, clock: float) -> bool:
-        """Whether it has been equally far behind the craft's clock for a while."""
+        """Whether it has been equally far off the craft's clock for a while."""
         if abs(clock - t - self.lag[0]) > settings.STEP_S / 2:
             self.lag = clock - t, clock
         return clock - self.lag[1] >= settings.STEP_S
@@ -115,12 +115,15 @@ class Clock(msgspec.Struct):
         most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
         possible = confirmed or 0 < self.now <= clock
         ahead = clock and possible and first_t > max(clock, known_t) + most_s
-        behind = (
-            clock and abs(fleet_t - clock) < settings.GAP_S and last_t < clock - settings.LATE_S
-        )
-        if behind:  # Beside live rows of its own, they may be a backlog.
-            alone = sensor.shift_s > 0 or self.now <= clock - settings.STEP_S
-            behind = sensor.keeps_step(last_t, clock) and alone
+        fleet_confirms, behind = clock and abs(fleet_t - clock) < settings.GAP_S, False
+        if (
+            fleet_confirms
+            and abs(last_t - clock) > settings.LATE_S
+            and sensor.keeps_step(last_t, clock)
+        ):
+            ahead = last_t > clock
+            # Beside live rows of its own, they may be a backlog.
+            behind = not ahead and (sensor.shift_s > 0 or self.now <= clock - settings.STEP_S)
         if not (ahead or behind or last_t < settings.UNSET_T < known_t):
             if not sensor.shift_s:
                 sensor.last_t = last_t
