@@ -8,7 +8,7 @@ Cells never fade. Instead a body has a few small integers for each component:
     recent_speed  the same, recently
     drift         the deviation of that logarithm over the stream's watch, in DRIFT_STEP
     silence       2 log2(1 + the longest silence after which it came back / SILENCE_S)
-    radar, ais    the sixteenths of its vessel time that came with a watch of that kind
+    radar, ais    the 64ths of its vessel time that came with a watch of that kind
 
 The faded sums are kept for blocks of time, each from its own start. So the order of the rows plays
 no part, and rows that are dated far ahead fade no others for good.
@@ -21,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.batch import Batch
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pauses, rounding, stays
 from wakemap.model.publish.body import FIELDS, MAX_COMPONENTS, PULSE, REST, STRAY
@@ -29,7 +30,7 @@ from wakemap.model.publish.spans import Spans
 from wakemap.model.settings import present as settings
 
 LEAST_VESSELS = 2.0**-32
-USUAL_STEPS, ROOT_STEPS, SHARE_STEPS = 16, 12, 16
+USUAL_STEPS, ROOT_STEPS, SHARE_STEPS = 16, 12, 64
 SPEED_STEPS = {"now_speed": 0.02, "recent_speed": 0.005}
 DRIFT_STEP = 0.03
 SILENCE_S = 300
@@ -92,12 +93,15 @@ class Pulses(msgspec.Struct):
     """Their starts."""
     faded: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 2, MAX_COMPONENTS)))
 
-    def observe(
-        self, ids: Ints, t: Floats, seconds: Floats, sensor: int, watched: Spans, now: float
-    ) -> None:
+    def observe(self, ids: Ints, batch: Batch, seconds: Floats, watched: Spans, now: float) -> None:
         """Adds new rows, each of which stands for the time before it."""
+        t, sensor, apart_s = batch.t, stays.ASSUMED, float(settings.SLACK_S)
+        if watch := batch.watch:  # Where all vessels are measured at once, that time is long.
+            sensor = stays.AIS if watch.ais else stays.RADAR
+            if np.ptp(t) < apart_s:
+                apart_s = max(apart_s, watch.seconds)
         self.seconds[sensor] += np.bincount(ids, seconds, MAX_COMPONENTS)
-        self._fade(ids, t, seconds.clip(max=settings.SLACK_S), seconds, now)
+        self._fade(ids, t, seconds.clip(max=apart_s), seconds, now)
         late_s = now - t.max() if sensor == stays.ASSUMED else 0
         latest = ids[~(t <= self.seen[ids, 0, 1])]
         self.late_s[latest] = late_s if settings.STEP_S < late_s < settings.LATE_S else 0
