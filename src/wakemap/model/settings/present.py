@@ -5,8 +5,9 @@ Those of traffic were chosen by `wakemap score --ahead`: see journal/scoring-the
 
 # Stated watches.
 
-MOST_STAYS = 32
-"""Of a stream's discs and polygons. Twice as many score alike."""
+MOST_STAYS = 64
+"""Of a stream's discs and polygons. With half, a lone craft's exposure is twice as far off
+after a day."""
 MOVED, RANGE_CHANGE = 0.5, 0.2
 """A new stay begins once the centre, or the range, is off by this share of the range,"""
 PAUSE_S = 30
@@ -50,7 +51,7 @@ WINDOW_S, SHIFT_VESSELS = 30, 3
 """Its latest rows are those of this time. They tell where it is if they have so many vessels."""
 SHIFT_CHANCE, SHIFT_M = 8.0, 400.0
 """They have shifted if their centre has, by so many times its variance and at least so far."""
-SHIFTS, SHIFT_S, MOST_SHIFTS = 2.5, 1800, 8
+SHIFTS, SHIFT_S = 3.0, 600
 """It moves once they have shifted more often than this. One shift is forgotten in so long."""
 
 # Dates.
@@ -61,6 +62,9 @@ STEP_S = 120
 """Clocks that differ by less agree. Rows that keep step with real time for so long are live."""
 UNSET_T, LATEST_T = 1e9, 2.0**39
 """In 2001. Clocks that have not been set begin in 1970, 1980 or 2000."""
+DOUBTED_S = 8 * 86_400
+"""A leap so far past a craft's clock is wrong, even if nothing confirms that clock. If something
+does, LATE_S is enough. Less may be a caller whose time runs fast."""
 OUTRUN = 10
 """A short leap ahead was wrong if earlier rows then go on for so many times as long."""
 FENCE, MAJORITY_ROWS, THIN_S = 6, 5, 60
@@ -78,6 +82,7 @@ SPEED_S, SPEED_REPORTS = 20.0, 3
 PULSE_S = 32
 """Seconds between pulses of speed. Half of it adds to the lag of the present."""
 PULSE_BANDS = {"usual": 1, "now": 2, "recent": 1, "now_speed": 0, "recent_speed": 1, "drift": 0}
+PULSE_BANDS |= {"radar": 1, "ais": 1}
 """By how many steps the parts of a pulse may be off."""
 
 # Silence.
@@ -112,8 +117,10 @@ LEAST_SIGHT = 0.2
 """A cell's rows lie where its stream watched for this share of the most that it did there."""
 SAMPLES = 12
 """Of a pattern's cells, by which its silence is judged."""
-KINDS_S = 120
-"""Radar and AIS are compared in water that both have watched for so long."""
+LOOKED_S = 60
+"""Where stated watches have so much exposure, a caller that says nothing and moves has none."""
+LEAST_KIND = 0.05
+"""Radar or AIS counts for at least this share of the other."""
 HOUR_VESSELS = 2.0, 10.0, 40.0, 4.0
 """The vessel hours at which a profile counts by half: the fleet's by the hour of the day, with
 weekends apart and by the hour of the week, and then a stream's."""
