@@ -9,7 +9,7 @@ has today's.
 Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix and its test. Bugs with one cause point to one of these accounts:
 
 - [A retired craft hands over by itself](handing-over.md)
-- [A discard is exact, or refused](late-discards.md)
+- [A discard takes all until its craft hears](late-discards.md)
 - [Two rosters, of which neither has all of the other](rival-rosters.md)
 - [A restore, and its era](a-restore-and-its-era.md)
 - [A copy on trial](a-copy-on-trial.md)
@@ -40,6 +40,8 @@ Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix an
 - [Ablations](ablations.md)
 - [Many craft on one machine](many-craft-on-one-machine.md)
 - [On separate machines](separate-machines.md)
+- [A channel that collides](a-channel-that-collides.md)
+- [Craft that move, in the lab](moving-craft.md)
 - [How accuracy is judged](judging-accuracy.md)
 - [Accuracy on unseen seeds: every run](accuracy-results.md)
 - [Scores after the repairs to the model](scores-after-the-repairs.md)
@@ -55,6 +57,8 @@ Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix an
 - [The fine body, and an oracle for weights](fine-bodies.md)
 - [A few bytes a batch](summary-size.md)
 - [The present](the-present.md)
+- [Measure watching, and divide by it](measured-watching.md)
+- [Date a row once](dating-once.md)
 - [Scoring the present ahead](scoring-the-present-ahead.md)
 - [The posterior: local nodes, and the slope of speed within tracks](speed-within-tracks.md)
 
@@ -62,6 +66,9 @@ Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix an
 
 - [Joining pieces into patterns](joining.md)
 - [The thirteenth field, and patterns in several places](split-fields.md)
+- [Lanes with open water between them](open-water.md)
+- [Speeds that nobody sailed, and sensors of mixed quality](speeds-and-noise.md)
+- [Saying what was not watched](unwatched-water.md)
 - [A fuse that costs what changed](incremental-fuse.md)
 - [The posterior in Python, absorbed recursively](recursive-posterior.md)
 - [The cost of a velocity query](query-cost.md)
@@ -82,6 +89,12 @@ Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix an
 
 ## Saving
 
+Chained boots have replaced the terms, voters, eras and trials of the later entries here.
+
+- [Chained boots](chained-boots.md)
+- [Chained boots on real craft](chained-boots-on-real-craft.md)
+- [Several calls in flight, and no call ever moves](calls-in-flight.md)
+- [Telling a copy by one file](telling-a-copy.md)
 - [Replicate summaries through fixed keepers](replication.md)
 - [Terms: a stream that outlives its keepers](terms.md)
 - [Bounded streams](bounded-streams.md)
@@ -116,6 +129,7 @@ Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix an
 ## Faults
 
 - [Deterministic simulation of the replication core](simulation.md)
+- [A checker that goes by batches](checking-by-batches.md)
 - [Checking the promises on real processes](chaos.md)
 - [An overload that did not end](starved-fleets.md)
 - [An independent check of the promises](independent-check.md)
@@ -127,6 +141,9 @@ Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix an
 - [Feeding a file again without counting it twice](feed-ledger.md)
 - [Layers that both xarray and GDAL can tell apart](netcdf-layers.md)
 - [Counting a vessel once when many craft hear it](shared-ais.md)
+- [Sharing AIS out by water](owned-water.md)
+- [Knowing another ledger's file by what it watched](files-and-ledgers.md)
+- [Reading what a drone has](what-a-drone-has.md)
 - [The map and the demo](map-and-demo.md)
 - [What the map says about the fleet, and how it is shared](what-the-map-says.md)
 - [What a craft says of its own health](health.md)
