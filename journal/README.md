@@ -118,6 +118,7 @@ Chained boots have replaced the terms, voters, eras and trials of the later entr
 - [One-hop broadcast](broadcast.md)
 - [Encrypted datagrams, not TLS over TCP](links.md)
 - [TLS 1.3 for the handshake, and sender keys for broadcast](handshake.md)
+- [Keys without handshakes: options, not yet built](keys-without-handshakes.md)
 - [Fleets on awkward networks](forming-fleets.md)
 - [Real craft on radios of short range](real-radios.md)
 - [Agreeing within 30 s on radios](agreement-on-radios.md)
