@@ -90,7 +90,10 @@ class _Spell(msgspec.Struct, array_like=True):
             self.lead_s = min(second_t - self.first_t, max(self.usual_s, later.usual_s))
         end = max(self.end, later.end)
         if later.end >= self.end:
-            self.usual_s, self.closed = later.usual_s, later.closed
+            own = self.faded[0] * math.exp((self.end - end) / self.memory_s[0])
+            share = later.faded[0] / (own + later.faded[0]) if own else 1
+            self.usual_s += share * (later.usual_s - self.usual_s)
+            self.closed = later.closed
         fast, slow = (
             own * math.exp((self.end - end) / m) + its * math.exp((later.end - end) / m)
             for own, its, m in zip(self.faded, later.faded, self.memory_s, strict=True)

@@ -104,7 +104,9 @@ class Clock(msgspec.Struct):
         self, sensor: _Sensor, batch: Batch, t: Floats, clock: float, fleet_t: int, usual_s: float
     ) -> Floats:
         first_t, last_t = float(t.min()), float(t.max())
-        if first_t == last_t and len(batch) and sensor.stands(batch, last_t):
+        if first_t < last_t:
+            sensor.repeats = {}
+        elif len(batch) and sensor.stands(batch, last_t):
             turns = _turns(batch)
             turns = np.append(turns, turns.max())[: len(t)]  # The watch ends with the last.
             return max(self.now, fleet_t) + sensor.pace_s * (1 + turns)
@@ -115,12 +117,9 @@ class Clock(msgspec.Struct):
         most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
         possible = confirmed or 0 < self.now <= clock
         ahead = clock and possible and first_t > max(clock, known_t) + most_s
-        fleet_confirms, behind = clock and abs(fleet_t - clock) < settings.GAP_S, False
-        if (
-            fleet_confirms
-            and abs(last_t - clock) > settings.LATE_S
-            and sensor.keeps_step(last_t, clock)
-        ):
+        astray = abs(fleet_t - clock) < settings.GAP_S and abs(last_t - clock) > settings.LATE_S
+        behind = False
+        if clock and astray and sensor.keeps_step(last_t, clock):
             ahead = last_t > clock
             # Beside live rows of its own, they may be a backlog.
             behind = not ahead and (sensor.shift_s > 0 or self.now <= clock - settings.STEP_S)
