@@ -72,6 +72,10 @@ There are no terms, so keepers are whoever answers now. A keeper holds a head, a
 - **Hand-over.** An heir is a keeper that got its head from a retired craft.
 - **A retired craft's calls in doubt.** The design is safe with any number of copies, so any craft folds them as a second copy would.
 
+Relaying showed an old fault. A keeper that heard "published" put the head into its replica at once. If that was a few steps behind, as after a heal, it leapt, and had no steps to pass on:
+every craft beyond it then needed the whole head. In a deep tree of narrow links one heal took 65 s. Our first guess was the wholes sent to third keepers, but throttling those gave 71 s. Now such a keeper
+gives gossip 5 s to bring the steps. That heal takes 26 s, the worst of seven 46 s, and gossip's bytes fall to a third.
+
 The model sent all unsaved pieces along with each save. Here a writer just folds nothing while its disk has an unpublished head. That costs one round trip after a crash.
 
 ### The last head of each boot is kept as a piece

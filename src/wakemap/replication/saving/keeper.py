@@ -68,7 +68,7 @@ class Keeper(Part):
             self._saves.hurry(name[0])
         reply = wire.Kept(*name) if is_held else wire.NeedWhole(*name)
         self._io.when_durable(partial(self._peers.parcels.send, address, reply))
-        if is_held and not new and name[0] not in self._saves.tails:
+        if is_held and not new and self._saves.is_published(name[0]):
             self._peers.parcels.send(address, wire.Published(*name))
 
     def _holds(self, name: tuple[int, int, int]) -> bool:

@@ -18,6 +18,7 @@ from wakemap.replication.recent import remember
 from wakemap.replication.saving.ledger import Held, packed
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.replica import LOGGED_STEPS
 from wakemap.replication.state.streams import owner
 
 _MOST_REMEMBERED = 256  # Of streams and keepers. One that is forgotten costs a round trip.
@@ -25,6 +26,7 @@ _WHOLE = 2
 """After so many misfits a keeper is sent the whole head, and after one the last save afresh."""
 _BEATS_OF_A_TRY = 3
 _TRIES_WITH_ONE = 2
+_GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
 
 
 @dataclass(slots=True)
@@ -36,6 +38,8 @@ class _Tail:
     tries: int = 0
     asked: dict[int, str | None] = field(default_factory=dict)
     """Each keeper, and at which address."""
+    is_published: bool = False
+    """It is known to be, and only waits for gossip."""
 
 
 class Saves(Part):
@@ -60,11 +64,12 @@ class Saves(Part):
         self._io.when_durable(partial(self._on_durable, tail, after_s))
 
     def hurry(self, stream: int) -> None:
-        if (tail := self.tails.get(stream)) and not tail.tries:
+        if (tail := self.tails.get(stream)) and not (tail.tries or tail.is_published):
             self._io.when_durable(partial(self._on_durable, tail, 0.0))
 
     def _on_durable(self, tail: _Tail, after_s: float) -> None:
-        tail.due_at = min(tail.due_at, self._io.now + after_s)
+        if not tail.is_published:
+            tail.due_at = min(tail.due_at, self._io.now + after_s)
         self._go_on(tail)
 
     def is_busy(self, craft: int) -> bool:
@@ -85,6 +90,10 @@ class Saves(Part):
     def _go_on(self, tail: _Tail) -> None:
         now, origin = self._io.now, owner(tail.held.head.key)
         if self._is_over(tail) or self._members.retired or not (tail.tries or now >= tail.due_at):
+            return
+        if tail.is_published:
+            if now >= tail.due_at:
+                self._offer(tail.held)
             return
         if self._placement.are_enough(tail.holders, origin):
             self._publish(tail)
@@ -180,8 +189,22 @@ class Saves(Part):
                 self._ask(tail, craft)
 
     def on_published(self, published: wire.Published) -> None:
-        if tail := self._current(published):
-            self._offer(tail.held)
+        if (tail := self._current(published)) and not tail.is_published:
+            self._take(tail)
+
+    def is_published(self, stream: int) -> bool:
+        """Of the head that this disk holds."""
+        return stream not in self.tails or self.tails[stream].is_published
+
+    def _take(self, tail: _Tail) -> None:
+        """A keeper whose replica is a few steps behind lets gossip bring those. If it leapt, it
+        would have none to pass on, and every craft beyond it would need the whole head."""
+        held, base = tail.held, tail.held.base
+        public = base and self._replica.head(base.stream)
+        if held.holders and base and public and 0 < base.n - public.n < LOGGED_STEPS:
+            tail.is_published, tail.due_at = True, self._io.now + _GOSSIP_S
+        else:
+            self._offer(held)
 
     def _current(self, reply: wire.Kept | wire.NeedWhole | wire.Published) -> _Tail | None:
         tail = self.tails.get(reply.stream)
@@ -191,7 +214,7 @@ class Saves(Part):
         head: Summary = tail.held.head
         if owner(head.key) == self._members.me:
             self.last_holders = frozenset(tail.holders)
-        self._offer(tail.held)
+        self._take(tail)
         for craft in sorted({*tail.holders, *tail.asked} - {self._members.me}):
             if craft in self._members.others and self._reach.reaches(craft):
                 self._peers.tell(craft, wire.Published(*head.name))

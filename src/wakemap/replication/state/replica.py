@@ -262,13 +262,17 @@ class Replica:
             self.compare_again()
 
     def is_given_up(self, tip: Tip) -> bool:
-        aside = self.aside.get(craft := owner(tip.stream), ())
-        for head in self.heads(craft):
+        """Whether only a lost page could tell of it, or only a head that waits for one has it."""
+        craft = owner(tip.stream)
+        aside = () if craft in self.missing else self.aside.get(craft, ())
+        for head in (*self.heads(craft), *aside):
             try:
-                heads.link_of(self.cold, head, tip.stream)
+                if heads.has_tip(self.cold, head, tip):
+                    return head in aside
             except Missing as missing:
-                return missing.name in self.lost
-        return craft not in self.missing and any(tip in head.tips for head in aside)
+                if missing.name in self.lost:
+                    return True
+        return False
 
     def _place(self, new: Summary, came: tuple[Summary, bytes] | None = None) -> None:
         """`came`: the head and the step that led to it."""
