@@ -61,6 +61,7 @@ Our first version let reads go on after 30 s without the pages. A read could the
 ### `finished` is the writer's word
 
 A link sets `before` to its own round, but only if its writer has no sign of another history: its disk is not in doubt, and it knows one head. A disk in doubt
+lists its sealed links in `version` too, up to 512: our first version finished them as it sealed them, which one boot with 600 feeds could reach. It
 also skips 1,024 rounds once, so that its new boots lie above any `before` that it has not heard of. `finished` is then early only after a rollback that leaves nothing to tell.
 
 ### A keeper needs to know nothing

@@ -12,7 +12,7 @@ from wakemap.lab.dst import toy
 from wakemap.replication import Effects, Summary, round_of
 from wakemap.replication.saving import keeper, origin
 from wakemap.replication.state import cold as cold_module
-from wakemap.replication.state import heads
+from wakemap.replication.state import heads, links
 from wakemap.replication.state.cold import Cold
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.streams import new_stream
@@ -383,11 +383,19 @@ def test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_
     assert {s.put(s.feed, 2) for _ in range(4)} <= {"pending", "refused"}
 
 
-@pytest.mark.xfail(strict=True, reason="a sealed link can leave `version` only for `finished`")
-def test_a_disk_that_stays_in_doubt_for_a_whole_window_finishes_no_round():
+@pytest.mark.parametrize(
+    "most", [512, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="`version` is full"))]
+)
+def test_a_disk_that_stays_in_doubt_for_a_whole_window_finishes_no_round(most, monkeypatch):
+    monkeypatch.setattr(links, "MOST_UNFINISHED", most)
     s = with_short_window(7)
     unheard = s.on_island(s.hosts[1:4])
     s.partition(s.hosts[1:4])
     s.lose_disks(s.origin)
-    s.fly(6, 1)
-    assert s.hosts[5].craft.face.readings[0].before <= round_of(unheard.stream)
+    s.fly(8, 1)
+    reading = s.hosts[5].craft.face.readings[0]
+    assert reading.before <= round_of(unheard.stream)
+    assert (len(reading.version), reading.finished) == (9, 0)
+    s.end(batches=10)
+    s.fly(1, 1)
+    assert len(s.hosts[5].craft.face.readings[0].version) == 1

@@ -33,6 +33,9 @@ PENDING = Outcome(State.PENDING, "the batch is not saved yet; retry this call")
 OLD_FEED = Outcome(
     State.PENDING, "this feed is from an earlier boot; retry this call, and go on with a new feed"
 )
+RETIRED_FEED = Outcome(
+    State.PENDING, "this feed's craft is retired; retry this call, and go on with a new feed"
+)
 UNKNOWN = Outcome(State.UNKNOWN, "this feed is too old to tell; do not send the batch again")
 OVERLOADED = Outcome(State.REFUSED, "the craft is overloaded; retry this call later")
 QUEUED = Outcome(State.REFUSED, "earlier batches still wait for their keepers; retry later")

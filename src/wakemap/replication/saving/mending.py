@@ -219,6 +219,10 @@ class Mending(Part):
         before, stream = max(head.chain.before for head in found), self._new_stream(craft)
         chain = Chain(stream, (*whole.links.values(),), n, codec.rows(body), *counts, before)
         chain = structs.replace(chain, page=whole.page, tips=(*tips.values(),), ended=whole.ended)
+        sealed = {
+            its for head in found for its in head.chain.unfinished if its[0] not in whole.links
+        }
+        chain = structs.replace(chain, unfinished=tuple(sorted(sealed))).finished(before)
         chain, pages = chain.sealed(codec.window)
         for name, data in pages.items():
             self._ledger.cold.put(name, data)

@@ -239,7 +239,9 @@ class Writer(Part):
         round_.steps.append(step)
         self._ledger.cold.derive(old.chain, head.chain)
         remember(self._ledger.places, call, (head.stream, head.tips[0].batches), _MOST_PLACES)
-        if call.stream == self._stream or call[:2] in self._moved:
+        if self._craft != self._members.me:  # Each time, since these count as that craft's.
+            batch.done(calls.RETIRED_FEED)
+        elif call.stream == self._stream or call[:2] in self._moved:
             self._await(batch)
         else:
             remember(self._moved, call[:2], None, _MOST_PLACES)

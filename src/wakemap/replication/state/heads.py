@@ -188,8 +188,9 @@ def reading(cold: Cold, heads: tuple[Summary, ...], rows: Callable[[bytes], int]
                 taken[place] = parts[place]
         mapped = tuple(heads[place] for place in taken)
         unmapped_rows = max(whole.rows - sum(part.rows for part in taken.values()), 0)
-    listed = (link for link in links if round_of(link.stream) >= before and link.batches)
-    version = {link.stream: link.batches for link in listed}
+    counts = [(link.stream, link.batches) for link in links]
+    counts += (its for head in heads for its in head.chain.unfinished)
+    version = {stream: n for stream, n in sorted(counts) if n and round_of(stream) >= before}
     finished = batches + repeats - sum(version.values())
     token = {tip.stream: tip.batches for tip in sorted(t for head in heads for t in head.tips)}
     return Reading(version, before, finished, batches, repeats, heads, mapped, unmapped_rows, token)

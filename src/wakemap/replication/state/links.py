@@ -28,6 +28,7 @@ from wakemap.replication.state.streams import Count, Stream, owner, round_of
 
 WINDOW = 432
 """The weight of the links that a head carries at most: 48 usual boots. A page takes two thirds."""
+MOST_UNFINISHED = 512  # A month of boots in doubt, and 7 kB of a head.
 REPEAT = -1
 """In place of the rows of a guest that another link of its chain counts."""
 LAST_TERM = 1 << 62
@@ -164,6 +165,8 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """Of a head that takes no batch under its name: a mend's, or one of format 5."""
     ended: tuple[Count, Count] = (0, 0)
     """A round, and the batches of all format-5 streams before it."""
+    unfinished: tuple[tuple[Stream, Count], ...] = ()
+    """The sealed links from the round `before` on, with their batches: `version` lists them."""
 
     def at(self, n: int, rows: int) -> "Chain":
         """With the batches that have followed."""
@@ -189,7 +192,14 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         chain = self.sealed(window)[0]
         before = round_of(stream) if is_whole else chain.before
         links = *chain.links, Link(stream)
-        return replace(chain, stream=stream, links=links, before=before, tips=())
+        return replace(chain, stream=stream, links=links, tips=()).finished(before)
+
+    def finished(self, before: int) -> "Chain":
+        """Or more, if it would otherwise list too many."""
+        if len(self.unfinished) > MOST_UNFINISHED:
+            before = max(before, round_of(self.unfinished[-MOST_UNFINISHED - 1][0]) + 1)
+        unfinished = tuple(its for its in self.unfinished if round_of(its[0]) >= before)
+        return replace(self, before=before, unfinished=unfinished)
 
     def sealed(self, window: int) -> tuple["Chain", dict[bytes, bytes]]:
         """Within its window, and the pages that this takes."""
@@ -205,8 +215,9 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         data = msgpack.encode(Leaves(self.page, links))
         top = max(self.page.top if self.page else 0, *(r for link in links for r in link.rounds))
         page = Page(name_of(b"p", owner(self.stream), data, depth_of(self.page) + 1), top)
-        before = max(self.before, round_of(links[-1].stream) + 1)
-        return replace(self, links=self.links[len(links) :], page=page, before=before), page, data
+        unfinished = *self.unfinished, *((link.stream, link.batches) for link in links)
+        chain = replace(self, links=self.links[len(links) :], page=page, unfinished=unfinished)
+        return chain.finished(self.before), page, data
 
 
 @dataclass(frozen=True)
