@@ -137,9 +137,13 @@ class Saves(Part):
         is_awaited = parcels.is_going if tail.tries > 1 else parcels.is_held
         tail.asked[keeper] = address = self._peers.address(keeper)
         its_stream, parcel = self._parcels.get(keeper, (0, None))
-        if is_awaited(address, parcel) and (its_stream == stream or self._misfits[stream, keeper]):
+        if its_stream == stream and is_awaited(address, parcel):
             return
-        if (parcel := self._peers.ask(keeper, self._message(tail, keeper))) is not None:
+        message = self._message(tail, keeper)
+        is_long = len(wire.encode(message)) > wire.FRAGMENT_BYTES
+        if is_long and its_stream != stream and parcels.is_held(address, parcel):
+            return
+        if (parcel := self._peers.ask(keeper, message)) is not None:
             remember(self._parcels, keeper, (stream, parcel), _MOST_REMEMBERED)
 
     def _on_answered(self, keeper: int, stream: int) -> None:
