@@ -12,6 +12,7 @@ from wakemap.area import Floats
 from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.pieces import NO_PATTERN
 from wakemap.model.fuse.posterior import footprints, mixture
+from wakemap.model.fuse.posterior.cores import Cores
 from wakemap.model.fuse.posterior.equations import Equations
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.fuse.posterior.mixture import Gaussians
@@ -93,14 +94,15 @@ class Posterior:
         """Only the patterns' own Gaussians at (n, 2) points: far less work in untidy water."""
         return self._from_fields(xy, self._survey(xy, self._near(xy)))[0]
 
-    def density(self, x: ArrayLike, y: ArrayLike) -> Floats:
+    def density(self, x: ArrayLike, y: ArrayLike, watched_s: Floats | None = None) -> Floats:
         """As `Candidates.density`, without solving any field."""
         xy = points(x, y)
-        return 1e6 * self._survey(xy, self._near(xy)).density
+        return 1e6 * self._survey(xy, self._near(xy), watched_s).density
 
-    def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
+    def velocity(self, x: ArrayLike, y: ArrayLike, watched_s: Floats | None = None) -> Candidates:
+        """`watched_s` is of each point. Without it, all water counts as evenly watched."""
         xy = points(x, y)
-        survey = self._survey(xy, near := self._near(xy))
+        survey = self._survey(xy, near := self._near(xy), watched_s)
         fields, doubt, misfit, faster = self._from_fields(xy, survey)
 
         # Untidy water is told by the fields there, and by the strays, which no field fits.
@@ -135,16 +137,20 @@ class Posterior:
             own, water = self._traffic[label], self._waters[label]
             at = footprints.reaching(box, water.places)
             broad = water.breadth if len(at) and label != NO_PATTERN else 0
-            columns = np.full(len(at), label), own.rates[at], np.full(len(at), broad)
+            watched_s = np.zeros(len(at)) if own.watched_s is None else own.watched_s[at]
+            columns = np.full(len(at), label), own.rates[at], np.full(len(at), broad), watched_s
             found.append((water.cells.take(at).tobytes(), *columns))
         cells, *others = zip(*found, strict=True)
         return footprints.Near(stored.joined(cells), *map(np.concatenate, others))
 
-    def _survey(self, xy: Floats, near: footprints.Near) -> _Survey:
+    def _survey(
+        self, xy: Floats, near: footprints.Near, watched_s: Floats | None = None
+    ) -> _Survey:
         density, passes, top_m_s = np.zeros((3, len(xy)))
         found = [(near.labels[:0], near.labels[:0], near.rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
         speed = stored.polar(near.cells["mean"][:, 2:])[0]
+        cores = Cores.of(near)
         for tile in footprints.tiles(xy, near):
             labels = near.labels[tile.cells]
             starts = moments.starts(labels)
@@ -153,7 +159,8 @@ class Posterior:
             top_m_s[tile.points] = (matters * speed[tile.cells]).max(axis=1)
             passes[tile.points] = tile.density @ (near.cells["passes"][tile.cells] / tile.peak)
             each *= footprints.known(tile, xy, near.cells, ashore)[:, None]
-            density[tile.points] = total = each.sum(axis=1)
+            total = each.sum(axis=1)
+            density[tile.points] = np.where(total > 0, cores.density(tile, xy, watched_s), 0)
             row, column = np.nonzero(each > settings.LEAST_SHARE * total[:, None])
             found.append((tile.points[row], labels[starts][column], each[row, column] / total[row]))
         point, pattern, share = map(np.concatenate, zip(*found, strict=True))
