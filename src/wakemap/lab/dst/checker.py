@@ -5,7 +5,7 @@ which batches have been written to which disk. It knows nothing of the protocol.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import reduce
 from operator import or_
@@ -96,6 +96,8 @@ class Checker:
         self._placed: dict[tuple[int, int], int] = {}
         self._digests: dict[object, int] = {}
         self._processes: dict[Host, _Process] = {}
+        self._first_roster: dict[Disk, int] = {}
+        """How many craft it knew of when it first answered without an own batch."""
         self._witnesses: dict[Disk, list[tuple[Host, Disk, int]]] = {}
         """For a disk that its craft can tell from the last: who had what, at its first boot."""
 
@@ -126,10 +128,15 @@ class Checker:
                     raise Violation(f"{outcome.state}, yet written: {call}")
 
     def _on_unknown(self, host: Host, call: Call) -> None:
-        fleet = [o.craft for o in self._hosts if o.craft and o.me not in self.retired]
-        is_lost = host.craft and has_lost_a_page(host.craft, owner(call.feed.stream), fleet)
-        if self.bad_disks <= SURVIVED or not is_lost:
+        if not self.cannot_compare(host, [owner(call.feed.stream)]):
             raise Violation(f"unknown, although its feed is on record: {call}")
+
+    def cannot_compare(self, host: Host, origins: Iterable[int]) -> bool:
+        """Whether many bad disks have taken a page that it needs for one of these craft."""
+        if self.bad_disks <= SURVIVED or (craft := host.craft) is None:
+            return False
+        fleet = [o.craft for o in self._hosts if o.craft and o.me not in self.retired]
+        return any(has_lost_a_page(craft, origin, fleet) for origin in origins)
 
     def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
         origin, bit = owner(call.feed.stream), 1 << call.batch
@@ -223,7 +230,7 @@ class Checker:
 
     def _check_excuse(self, host: Host, craft: Craft, lacking: int) -> None:
         """A read lacks batches that another disk of its craft has saved."""
-        known = len(craft.face.roster.names)
+        known = self._first_roster.setdefault(host.disk, len(craft.face.roster.names))
         must_ask_all = self.bad_disks + len(self.retired) <= SURVIVED
         for other, disk, had in self._witnesses.get(host.disk, ()):
             stays = other.disk is disk and other in self._hosts and other.me not in self.retired

@@ -171,7 +171,8 @@ class Storm:
             may_be_lost = checker.bad_disks > SURVIVED and reader.due & ~there
             if self._is_answered(reader, host, 1.0 if may_be_lost else CONVERGE_S):
                 continue
-            if not may_be_lost:
+            origins = range(len(self.fleet.sensors))
+            if not (may_be_lost or checker.cannot_compare(host, origins)):
                 raise Violation(f"no progress: {host} does not answer an earlier token")
             reader.token, reader.due = {}, 0
 
