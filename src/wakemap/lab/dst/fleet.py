@@ -216,8 +216,7 @@ class Fleet:
         faults = self.disagreements([host for host, _ in running])
         for host, craft in running:
             if not craft.ready:
-                if not self.checker.cannot_compare(host, craft.replica.withheld):
-                    faults.append(f"{host} waits for {craft.face.waiting_for()}")
+                faults.append(f"{host} waits for {craft.face.waiting_for()}")
             elif not faults and (lack := self.checker.shortfall(answer(craft), heard, finely)):
                 faults.append(f"{lack}, at {host}")
         return faults
