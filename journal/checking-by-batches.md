@@ -82,7 +82,18 @@ The first version flew for 1.4 simulated seconds at a time. After twelve days a 
 A keeper lets a head go only after a checkpoint, and no flight was long enough. Real flights are, and a craft that only ever crashes
 frees all at its first longer run. Flights now last 5 s.
 
-YEAR
+`python benchmarks/years.py boots --days 365`: six craft that boot 18 times a day, a third off, a partition a day, and a seventh gone for good.
+The largest of any craft, with bodies of 200 bytes:
+
+| Day | Entries in `version`, and in a token | Ledger | Memory |
+|---|---|---|---|
+| 36 | 7 | 289 kB | 620 kB |
+| 180 | 7 | 600 kB | 1,004 kB |
+| 360 | 7 | 989 kB | 1,441 kB |
+
+Every batch was counted once. `version`, tokens and the checkpoint are flat. The ledger is not: pages add 2.2 kB a day, since in a fleet this small each
+craft keeps those of all. They stop at 512 pages a craft, after about two and a half years. The test shrinks those limits, so that two days reach
+them, and then allows no growth beyond a tenth.
 
 ## The scenarios
 
