@@ -76,6 +76,19 @@ Three alarms were the checker's own:
 - A sensor with one call in flight and 100 batches waiting missed the 30 s on radios. A save there now takes a beat, by design, so such a sensor
   saves about four batches a second, where 0.6.0 hurried to 25 or more. When the faults end, sensors now open their window of 32 calls.
 
+## Limits that were raised
+
+A second reader compared the tests with those of 0.6.0. Eight excuses were wider than the promises, and were narrowed. These stay:
+
+| Limit | Was | Is | Why |
+|---|---|---|---|
+| A backlog of 50 on radios, one call at a time | 2 s | 16 s; still 2 s with 32 calls in flight | One save covers all that wait, and never adds frames to hurry. The interface allows a reply ten seconds on a slow radio |
+| Any answer on radios | 2.5 s | 10 s; still 2.5 s on direct links | The same ten seconds |
+| A fresh save on radios, after three or more bad disks | No such storm | 10 s; still 5 s otherwise | The same. A mend is saved first, and carries whole heads |
+| Long messages to a keeper that is behind | One | Two | No promise allows it, so the old limit stays as an expected failure |
+
+A sixth of the storms keep only eight pieces on a disk. Those demand exact counts and progress, but no whole map.
+
 ## A year of boots
 
 The first version flew for 1.4 simulated seconds at a time. After twelve days a ledger held 900 heads, and a day took 18 s of CPU in place of 1.

@@ -159,7 +159,11 @@ def test_a_few_long_links_are_all_pulled_at_once_from_the_start():
     assert len(times(seen, wire.Pull)) > 8
 
 
-def test_a_keeper_that_is_behind_is_not_sent_a_whole_with_every_batch():
+TWO_FORMS = pytest.mark.xfail(reason="it gets what gossip lacks, and then the whole", strict=True)
+
+
+@pytest.mark.parametrize("most", [2, pytest.param(1, marks=TWO_FORMS)])
+def test_a_keeper_that_is_behind_is_not_sent_a_whole_with_every_batch(most):
     fleet, parcels = Tangle("dddd", whole_bytes=11_000), set()
     unheard = {wire.Pull, wire.Append, wire.Fragment}
     fleet.pour(80, [0])
@@ -176,7 +180,7 @@ def test_a_keeper_that_is_behind_is_not_sent_a_whole_with_every_batch():
     fleet.join(clique(range(3), 0.2) | dict.fromkeys([(0, 3), (3, 0)], Weather(kbit=128)))
     unheard -= {wire.Append, wire.Fragment}
     fleet.pour(100, [0])
-    assert len(parcels) == 2  # What gossip lacks, and then the whole, since it lacks gossip too.
+    assert 0 < len(parcels) <= most
 
 
 def test_fragments_that_a_long_bridge_loses_cost_no_round_trip():

@@ -15,7 +15,7 @@ def simulate(seeds, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
-@pytest.mark.parametrize("seed", range(240 if FULL else 8))
+@pytest.mark.parametrize("seed", range(510 if FULL else 8))
 def test_every_promise_holds_in_every_storm(seed):
     Storm(seed).run()
 

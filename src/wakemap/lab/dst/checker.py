@@ -69,7 +69,10 @@ class Checker:
         self._clock, self._network, self._hosts = clock, network, hosts
         self.retired: set[int] = set()
         self.bad_disks = 0
-        """Each loss, restore, second copy and theft so far."""
+        """Each loss, restore, second copy and theft since the last `renew`."""
+        self._had_bad_disks = False
+        self.pieces_may_be_dropped = False
+        """The disks keep so few that a fork may stay unmended."""
         self.has_untold_rollback = False
         """One of those was an image or a second copy."""
         self.calls: list[Call] = []
@@ -100,6 +103,16 @@ class Checker:
         """How many craft it knew of when it first answered without an own batch."""
         self._witnesses: dict[Disk, list[tuple[Host, Disk, int]]] = {}
         """For a disk that its craft can tell from the last: who had what, at its first boot."""
+
+    def renew(self) -> None:
+        """A fleet that has come through with a whole map must survive as many bad disks again."""
+        if self.bad_disks <= SURVIVED:
+            self._had_bad_disks |= self.bad_disks > 0
+            self.bad_disks = 0
+
+    @property
+    def _is_unscathed(self) -> bool:
+        return not (self.bad_disks or self._had_bad_disks)
 
     def on_call(self, call: Call) -> None:
         self.calls.append(call)
@@ -225,7 +238,7 @@ class Checker:
             raise Violation(f"miscounted: {host} names {named} of {read.batches} + {read.repeats}")
         if read.unmapped or read.repeats:
             self.seen["repeats" if read.repeats else "forks"] = 1
-            if not self.bad_disks and not self.retired:
+            if self._is_unscathed and not self.retired:
                 raise Violation(f"forked without a bad disk: {host}")
 
     def _check_excuse(self, host: Host, craft: Craft, lacking: int) -> None:
@@ -262,7 +275,7 @@ class Checker:
         if lacking := due & ~now_counted:
             raise Violation(f"backwards: {host} answers a token without {toy.listed(lacking)}")
         all_can_be_asked = self.bad_disks + len(self.retired) <= SURVIVED
-        is_sure = not self.bad_disks or (all_can_be_asked and not self.has_untold_rollback)
+        is_sure = self._is_unscathed or (all_can_be_asked and not self.has_untold_rollback)
         for stream, places in self._places.items():
             is_finished = round_of(stream) < read.finished.get(owner(stream), (0, 0))[0]
             if stream in read.version or (is_finished and is_sure):
@@ -289,7 +302,7 @@ class Checker:
         if lost := owed & ~counted(read):
             return f"lost: batches {toy.listed(lost)}"
         kept = reduce(or_, (host.disk.kept for host in back), 0)
-        for its in self._sent_to.values():
+        for its in () if self.pieces_may_be_dropped else self._sent_to.values():
             has_all_pieces = not its & counted(read) & (~kept | self.refolded)
             if (is_whole or has_all_pieces) and (off := its & owed & ~mapped(read)):
                 return f"off the map: batches {toy.listed(off)}"

@@ -1,6 +1,6 @@
 """One seed: rounds of random faults under load, each followed by a demand for progress.
 
-A quarter of the storms have no bad disk, a quarter have at most two, and half have any number.
+A quarter of the storms have no bad disk, a quarter have at most two in each round, and half have any number.
 After a round there may be a *lull*: the faults end, but some craft stay off and some links cut.
 Then all is healed.
 """
@@ -10,6 +10,7 @@ from collections.abc import Collection
 from dataclasses import replace
 from math import inf
 from random import Random
+from unittest.mock import patch
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer
@@ -21,6 +22,7 @@ from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import InRange, Trace
 from wakemap.replication import MOST_IN_FLIGHT
+from wakemap.replication.state import cold
 
 _FRESH_SAVE_S = 5.0
 _ANSWER_S, _ANSWER_ON_AIR_S = 2.5, 10.0
@@ -36,6 +38,7 @@ _FLEETS: list[tuple[int, InRange | None]] = [
 _BAD_DISKS = 0, SURVIVED, inf, inf
 _WINDOWS = toy.CODEC.window, toy.CODEC.window // 6, toy.CODEC.window // 16
 """With a small one, a few boots stand for those of days."""
+_MOST_PIECES = *[cold.MOST_PIECES] * 5, 8
 
 
 class Storm:
@@ -52,11 +55,15 @@ class Storm:
 
     def run(self) -> None:
         """Raises Violation, or whatever the core raised."""
-        for _ in range(self._random.choice((1, 1, 2))):
-            self._rage(self._random.uniform(8, 25))
-            if self._random.random() < 0.5:
-                self._lull()
-            self._heal()
+        most_pieces = self._random.choice(_MOST_PIECES)
+        self.fleet.checker.pieces_may_be_dropped = most_pieces < cold.MOST_PIECES
+        with patch.object(cold, "MOST_PIECES", most_pieces):
+            for _ in range(self._random.choice((1, 1, 2))):
+                self._rage(self._random.uniform(8, 25))
+                if self._random.random() < 0.5:
+                    self._lull()
+                self._heal()
+                self.fleet.checker.renew()
 
     def _rage(self, span_s: float) -> None:
         random, fleet, faults = self._random, self.fleet, self.faults
