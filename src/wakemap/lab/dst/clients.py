@@ -175,8 +175,10 @@ class Sensor:
         if state in (State.PENDING, State.REFUSED):
             leaves = state == State.PENDING and not self.is_loyal
             self._request(feed, number, _RETRY_S)
-            if outcome == OUT_OF_TURN and self._checker.bad_disks > SURVIVED:
-                self._replay(Call(feed.sent[number - 1], feed.id, number - 1))
+            is_stuck = outcome == OUT_OF_TURN and number == min(feed.waiting)
+            if is_stuck and self._checker.bad_disks > SURVIVED:
+                for earlier in range(1, number):
+                    self._replay(Call(feed.sent[earlier], feed.id, earlier))
         else:
             del self._attempts[batch := feed.waiting.pop(number)]
             leaves = state != State.SAVED or self._random.random() < self.feed_churn

@@ -1,8 +1,8 @@
 """One seed: rounds of random faults under load, each followed by a demand for progress.
 
-A quarter of the storms have no bad disk, a quarter have at most two in each round, and half have any number.
-After a round there may be a *lull*: the faults end, but some craft stay off and some links cut.
-Then all is healed.
+A quarter of the storms have no bad disk, a quarter have at most two in each round, and half have
+any number. After a round there may be a *lull*: the faults end, but some craft stay off and some
+links cut. Then all is healed.
 """
 
 from collections import Counter
