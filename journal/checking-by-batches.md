@@ -69,6 +69,9 @@ The first twelve storms passed. These came later, in this order.
 Seeds move with every change, so these name the finding and replay nothing today. Six of the twelve came from pages, which the prototype's model
 had left out. The first 200 storms, with the real window of 48 boots, found none of them. Two thirds of storms now have a window of 8 or 3 boots.
 
+Two faults are open, and each showed once in about 750 storms. Two running copies each mended a fork, and the two results could not be mended
+again, so rows stayed in `other` after only two bad disks. And on radios, after 18 bad disks, a fresh save waited over 10 s behind two mends.
+
 Three alarms were the checker's own:
 
 - It demanded that a craft's count never fall, even while the craft refused reads.
@@ -107,6 +110,22 @@ The largest of any craft, with bodies of 200 bytes:
 Every batch was counted once. `version`, tokens and the checkpoint are flat. The ledger is not: pages add 2.2 kB a day, since in a fleet this small each
 craft keeps those of all. They stop at 512 pages a craft, after about two and a half years. The test shrinks those limits, so that two days reach
 them, and then allows no growth beyond a tenth.
+
+## What the new core costs
+
+`benchmarks/air_model.py` and `radio_model.py`, 300 craft, seed 1, single runs. The radio figures also include this release's new body; with it alone, `steady` took 72.
+
+| The busiest channel or craft | 0.6.0 | Chained boots |
+|---|---|---|
+| Radios, `steady`, kbit/s | 71 | 71 |
+| The same, a save's p99, ms | 540 | 288 |
+| `steady --off`, kbit/s | 152 | 140 |
+| `heal`, seconds until all agree | 11 | 10 |
+| Direct links, kbit/s | 53.8 | 54.8 |
+| The same, the median craft | 48.8 | 50.3 |
+
+The first run took 92 kbit/s, since keepers were sent fine pieces. With coarse ones it crashed: the model's difference between two coarse bodies
+is empty for 63% of young steps, and a keeper took that for no change. The toy could not have shown it, and now has such differences too.
 
 ## The scenarios
 

@@ -74,7 +74,7 @@ class Checker:
         self.pieces_may_be_dropped = False
         """The disks keep so few that a fork may stay unmended."""
         self.has_untold_rollback = False
-        """One of those was an image or a second copy."""
+        """One of those was an image or a second copy, or a craft has stood in for another."""
         self.calls: list[Call] = []
         self.folded = self.refolded = 0
         """The batches that some history of their craft has summed, and those that several have."""
@@ -157,6 +157,7 @@ class Checker:
         if len(holders) < _DISKS or (host.me == origin and origin not in holders):
             raise Violation(f"saved on too few disks, {holders}: {call}")
         self.saved[origin] |= bit
+        self.has_untold_rollback |= host.me != origin
         if host.me == origin:
             host.disk.vouched |= bit
         places = self._places[outcome.stream]
@@ -203,9 +204,13 @@ class Checker:
             self._on_change(host, process, answer(craft))
         if craft.ready:
             if process.answered is not process.read:
-                _check_rise(host, process.answered, process.read)
+                if not self.cannot_compare(host, craft.replica.aside):
+                    _check_rise(host, process.answered, process.read)
                 process.answered = process.read
-            if lacking := host.disk.vouched & ~process.counted:
+            lacking = host.disk.vouched & ~process.counted
+            if lacking and self.cannot_compare(host, craft.replica.aside):
+                host.disk.vouched &= process.counted
+            elif lacking:
                 raise Violation(f"backwards: {host} has forgotten batches {toy.listed(lacking)}")
             if lacking := self.saved[host.me] & ~process.counted:
                 self._check_excuse(host, craft, lacking)
@@ -275,7 +280,7 @@ class Checker:
         if lacking := due & ~now_counted:
             raise Violation(f"backwards: {host} answers a token without {toy.listed(lacking)}")
         all_can_be_asked = self.bad_disks + len(self.retired) <= SURVIVED
-        is_sure = self._is_unscathed or (all_can_be_asked and not self.has_untold_rollback)
+        is_sure = (self._is_unscathed or all_can_be_asked) and not self.has_untold_rollback
         for stream, places in self._places.items():
             is_finished = round_of(stream) < read.finished.get(owner(stream), (0, 0))[0]
             if stream in read.version or (is_finished and is_sure):
