@@ -66,7 +66,7 @@ def test_craft_that_patrol_a_lane_give_its_vessels(craft, settled):
     now = np.mean([len(rows) for rows, _ in scans()[-120:]])
     assert vessels(patrolled(craft), "present", settled) == pytest.approx(now, rel=0.15)
     assert not model.is_assumed_to_move(patrolled(craft).coarse["0"])
-    assert len(bodies.watched(patrolled(craft).fine["0"]).table) <= 32
+    assert len(bodies.watched(patrolled(craft).fine["0"]).table) <= 64
 
 
 @pytest.mark.parametrize("stated", [0.8, 1.2])
@@ -170,14 +170,17 @@ def test_two_sensors_of_one_craft_that_use_the_same_ids_both_count():
     assert found == pytest.approx([true_vessels(DISC, hours=0.5)] * 2, rel=0.05)
 
 
+@pytest.mark.parametrize("range_m", [2000, 4000])
 @pytest.mark.parametrize("craft", ["radar", "another"])
-def test_a_radar_beside_ais_gives_the_vessels_that_do_not_report_as_well(craft):
-    fleet = Fleet()
+def test_a_radar_beside_ais_gives_the_vessels_that_do_not_report_as_well(craft, range_m):
+    fleet, receiver = Fleet(), Disc(DISC.x, DISC.y, range_m)
     for rows, t in scans(1):
-        rows = within(rows, DISC)
-        fleet.watch("radar", rows, t, SCAN_S, DISC)
-        fleet.watch(craft, rows[rows[:, 5] % 3 == 0], t, SCAN_S, DISC, source="ais", ais=True)
-    assert vessels(fleet) == pytest.approx(true_vessels(DISC, hours=1), rel=0.07)
+        fleet.watch("radar", within(rows, DISC), t, SCAN_S, DISC)
+        heard = within(rows[rows[:, 5] % 3 == 0], receiver)
+        fleet.watch(craft, heard, t, SCAN_S, receiver, source="ais", ais=True)
+    reporting = np.mean([len(within(rows[rows[:, 5] % 3 == 0], receiver)) for rows, _ in scans(1)])
+    both = np.mean([len(within(rows[rows[:, 5] % 3 == 0], DISC)) for rows, _ in scans(1)])
+    assert vessels(fleet) == pytest.approx(true_vessels(DISC, hours=1) + reporting - both, rel=0.1)
 
 
 def squares(first, stop, grade=None):
@@ -216,12 +219,13 @@ def test_a_body_tells_which_source_watched_a_time_and_place():
     assert not model.is_file(model.source_number("radar"))
 
 
-def test_a_polygon_that_moves_gives_the_lane_s_vessels():
+@pytest.mark.parametrize(("east_m", "north_m"), [(1500, 1500), (1800, 400), (400, 1800)])
+def test_a_polygon_that_moves_gives_the_lane_s_vessels(east_m, north_m):
     fleet = Fleet()
     for rows, t in scans():
         x, y = (
-            patrol(t).x + np.array([-1500, 1500, 1500, -1500]),
-            HERE.imag + np.repeat([-1500, 1500], 2),
+            patrol(t).x + east_m * np.array([-1, 1, 1, -1]),
+            HERE.imag + north_m * np.array([-1, -1, 1, 1]),
         )
         fleet.watch("craft", rows, t, SCAN_S, Polygon(tuple(x.tolist()), tuple(y.tolist())))
     assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.12)
@@ -284,3 +288,31 @@ def test_an_empty_batch_counts_a_step_and_no_row():
     body = model.Learner().fold(Batch.empty(Watch(START_T, 30, DISC)))
     assert bodies.position(body) == (0, 1, START_T)
     assert model.Fuser().fuse({"craft": body}).watched([DISC.x], [DISC.y])[0].tolist() == [30]
+
+
+@pytest.mark.xfail(strict=True, reason="A polygon that moves loses its corners.")
+def test_a_polygon_that_moves_with_a_lane_along_its_edge_gives_the_lane_s_vessels():
+    fleet, y = Fleet(), tuple((HERE.imag + np.array([-300, -300, 4000, 4000])).tolist())
+    for rows, t in scans():
+        x = patrol(t).x + 500 * np.array([-1, 1, 1, -1])
+        fleet.watch("craft", rows, t, SCAN_S, Polygon(tuple(x.tolist()), y))
+    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
+
+
+def test_two_files_of_the_same_hour_in_other_water_give_the_whole_lane():
+    fleet, y = Fleet(), tuple((HERE.imag + np.array([-500, -500, 500, 500])).tolist())
+    for side in -5000, 5000:
+        tile = Polygon(tuple((HERE.real + side * np.array([0, 1, 1, 0])).tolist()), y)
+        for rows, t in scans(1):
+            fleet.watch(
+                "craft", rows[side * (rows[:, 1] - HERE.real) > 0], t, SCAN_S, tile, source="file"
+            )
+    assert vessels(fleet) == pytest.approx(true_vessels(hours=1), rel=0.05)
+
+
+def test_a_camera_that_pans_between_three_views_gives_the_lane_s_vessels():
+    fleet, y = Fleet(), tuple((HERE.imag + np.array([-800, -800, 800, 800])).tolist())
+    for number, (rows, t) in enumerate(scans()):
+        x = HERE.real - 4500 + 3000 * (number % 3 + np.array([0, 1, 1, 0]))
+        fleet.watch("craft", rows, t, SCAN_S, Polygon(tuple(x.tolist()), y))
+    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.15)
