@@ -61,6 +61,7 @@ Our first version let reads go on after 30 s without the pages. A read could the
 ### `finished` is the writer's word
 
 A link sets `before` to its own round, but only if its writer has no sign of another history: its disk is not in doubt, and it knows one head. A disk in doubt
+lists its sealed links in `version` too, up to 512: our first version finished them as it sealed them, which one boot with 600 feeds could reach. It
 also skips 1,024 rounds once, so that its new boots lie above any `before` that it has not heard of. `finished` is then early only after a rollback that leaves nothing to tell.
 
 ### A keeper needs to know nothing
@@ -71,6 +72,10 @@ There are no terms, so keepers are whoever answers now. A keeper holds a head, a
 - **Relaying.** A craft with one neighbour sets a flag, and that neighbour finishes the save at once instead of after a timeout.
 - **Hand-over.** An heir is a keeper that got its head from a retired craft.
 - **A retired craft's calls in doubt.** The design is safe with any number of copies, so any craft folds them as a second copy would.
+
+Relaying showed an old fault. A keeper that heard "published" put the head into its replica at once. If that was a few steps behind, as after a heal, it leapt, and had no steps to pass on:
+every craft beyond it then needed the whole head. In a deep tree of narrow links one heal took 65 s. Our first guess was the wholes sent to third keepers, but throttling those gave 71 s. Now such a keeper
+gives gossip 5 s to bring the steps. That heal then took 26 s, the worst of seven 46 s, and gossip's bytes fell to a third. Sending each keeper one long message at a time, whatever its stream, brought the worst to 31 s.
 
 The model sent all unsaved pieces along with each save. Here a writer just folds nothing while its disk has an unpublished head. That costs one round trip after a crash.
 

@@ -5,7 +5,7 @@ which batches have been written to which disk. It knows nothing of the protocol.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import reduce
 from operator import or_
@@ -69,9 +69,12 @@ class Checker:
         self._clock, self._network, self._hosts = clock, network, hosts
         self.retired: set[int] = set()
         self.bad_disks = 0
-        """Each loss, restore, second copy and theft so far."""
+        """Each loss, restore, second copy and theft since the last `renew`."""
+        self._had_bad_disks = False
+        self.pieces_may_be_dropped = False
+        """The disks keep so few that a fork may stay unmended."""
         self.has_untold_rollback = False
-        """One of those was an image or a second copy."""
+        """One of those was an image or a second copy, or a craft has stood in for another."""
         self.calls: list[Call] = []
         self.folded = self.refolded = 0
         """The batches that some history of their craft has summed, and those that several have."""
@@ -96,8 +99,20 @@ class Checker:
         self._placed: dict[tuple[int, int], int] = {}
         self._digests: dict[object, int] = {}
         self._processes: dict[Host, _Process] = {}
+        self._first_roster: dict[Disk, int] = {}
+        """How many craft it knew of when it first answered without an own batch."""
         self._witnesses: dict[Disk, list[tuple[Host, Disk, int]]] = {}
         """For a disk that its craft can tell from the last: who had what, at its first boot."""
+
+    def renew(self) -> None:
+        """A fleet that has come through with a whole map must survive as many bad disks again."""
+        if self.bad_disks <= SURVIVED:
+            self._had_bad_disks |= self.bad_disks > 0
+            self.bad_disks = 0
+
+    @property
+    def _is_unscathed(self) -> bool:
+        return not (self.bad_disks or self._had_bad_disks)
 
     def on_call(self, call: Call) -> None:
         self.calls.append(call)
@@ -126,10 +141,15 @@ class Checker:
                     raise Violation(f"{outcome.state}, yet written: {call}")
 
     def _on_unknown(self, host: Host, call: Call) -> None:
-        fleet = [o.craft for o in self._hosts if o.craft and o.me not in self.retired]
-        is_lost = host.craft and has_lost_a_page(host.craft, owner(call.feed.stream), fleet)
-        if self.bad_disks <= SURVIVED or not is_lost:
+        if not self.cannot_compare(host, [owner(call.feed.stream)]):
             raise Violation(f"unknown, although its feed is on record: {call}")
+
+    def cannot_compare(self, host: Host, origins: Iterable[int]) -> bool:
+        """Whether many bad disks have taken a page that it needs for one of these craft."""
+        if self.bad_disks <= SURVIVED or (craft := host.craft) is None:
+            return False
+        fleet = [o.craft for o in self._hosts if o.craft and o.me not in self.retired]
+        return any(has_lost_a_page(craft, origin, fleet) for origin in origins)
 
     def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
         origin, bit = owner(call.feed.stream), 1 << call.batch
@@ -137,6 +157,7 @@ class Checker:
         if len(holders) < _DISKS or (host.me == origin and origin not in holders):
             raise Violation(f"saved on too few disks, {holders}: {call}")
         self.saved[origin] |= bit
+        self.has_untold_rollback |= host.me != origin
         if host.me == origin:
             host.disk.vouched |= bit
         places = self._places[outcome.stream]
@@ -183,9 +204,13 @@ class Checker:
             self._on_change(host, process, answer(craft))
         if craft.ready:
             if process.answered is not process.read:
-                _check_rise(host, process.answered, process.read)
+                if not self.cannot_compare(host, craft.replica.aside):
+                    _check_rise(host, process.answered, process.read)
                 process.answered = process.read
-            if lacking := host.disk.vouched & ~process.counted:
+            lacking = host.disk.vouched & ~process.counted
+            if lacking and self.cannot_compare(host, craft.replica.aside):
+                host.disk.vouched &= process.counted
+            elif lacking:
                 raise Violation(f"backwards: {host} has forgotten batches {toy.listed(lacking)}")
             if lacking := self.saved[host.me] & ~process.counted:
                 self._check_excuse(host, craft, lacking)
@@ -218,12 +243,12 @@ class Checker:
             raise Violation(f"miscounted: {host} names {named} of {read.batches} + {read.repeats}")
         if read.unmapped or read.repeats:
             self.seen["repeats" if read.repeats else "forks"] = 1
-            if not self.bad_disks and not self.retired:
+            if self._is_unscathed and not self.retired:
                 raise Violation(f"forked without a bad disk: {host}")
 
     def _check_excuse(self, host: Host, craft: Craft, lacking: int) -> None:
         """A read lacks batches that another disk of its craft has saved."""
-        known = len(craft.face.roster.names)
+        known = self._first_roster.setdefault(host.disk, len(craft.face.roster.names))
         must_ask_all = self.bad_disks + len(self.retired) <= SURVIVED
         for other, disk, had in self._witnesses.get(host.disk, ()):
             stays = other.disk is disk and other in self._hosts and other.me not in self.retired
@@ -255,7 +280,7 @@ class Checker:
         if lacking := due & ~now_counted:
             raise Violation(f"backwards: {host} answers a token without {toy.listed(lacking)}")
         all_can_be_asked = self.bad_disks + len(self.retired) <= SURVIVED
-        is_sure = not self.bad_disks or (all_can_be_asked and not self.has_untold_rollback)
+        is_sure = (self._is_unscathed or all_can_be_asked) and not self.has_untold_rollback
         for stream, places in self._places.items():
             is_finished = round_of(stream) < read.finished.get(owner(stream), (0, 0))[0]
             if stream in read.version or (is_finished and is_sure):
@@ -282,7 +307,7 @@ class Checker:
         if lost := owed & ~counted(read):
             return f"lost: batches {toy.listed(lost)}"
         kept = reduce(or_, (host.disk.kept for host in back), 0)
-        for its in self._sent_to.values():
+        for its in () if self.pieces_may_be_dropped else self._sent_to.values():
             has_all_pieces = not its & counted(read) & (~kept | self.refolded)
             if (is_whole or has_all_pieces) and (off := its & owed & ~mapped(read)):
                 return f"off the map: batches {toy.listed(off)}"
