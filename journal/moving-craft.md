@@ -77,14 +77,17 @@ rows without a watch, and then the new one.
 |---|---|---|---|---|
 | `patrol`, 7101 † | 1.49; 0.99 | 1.64; 0.99 | 11.9; 1.63 | 0.087; 0.088 |
 | `patrol`, 7102 | 1.38; 0.99 | 1.17; 0.99 | 6.7; 1.48 | 0.102; 0.101 |
+| `patrol`, 7103 | 1.43; 1.00 | 1.63; 0.99 | 11.3; 1.72 | 0.059; 0.059 |
 | `overlap`, 7101 † | 4.48; 0.98 | 4.90; 0.96 | 95.0; 2.65 | 0.056; 0.057 |
 | `overlap`, 7102 | 4.44; 0.98 | 3.72; 0.99 | 78.2; 1.77 | 0.102; 0.104 |
+| `overlap`, 7103 | 4.40; 0.99 | 4.88; 0.98 | 71.3; 1.88 | 0.071; 0.073 |
 | `roam`, 7101 † | 1.31; 0.97 | 1.51; 0.95 | 10.1; 1.61 | 0.054; 0.054 |
 | `roam`, 7102 | 1.48; 0.97 | 1.49; 0.96 | 5.3; 0.81 | 0.312; 0.314 |
+| `roam`, 7103 | 1.31; 1.00 | 1.26; 1.00 | 10.4; 1.88 | 0.072; 0.071 |
 
 † These ran before the division point by point. A round of three takes ten minutes on four cores, and they were not repeated.
 
-`vessels` meet the target everywhere. Density misses it where craft overlap, since many eyes make the counter's error small and the map's
+`vessels` meet the target everywhere. Density misses it in four of the six runs of the final model. After a whole cycle the counter's error is small, and the map's
 smoothing stays. Both models list the same patterns, and both fail `roam` 7102 by its false entry. Velocities were never the fault.
 
 Other sensors were tried offline, on 12 patrolling craft for 2,000 s, with one seed.
