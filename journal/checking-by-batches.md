@@ -69,6 +69,9 @@ The first twelve storms passed. These came later, in this order.
 Seeds move with every change, so these name the finding and replay nothing today. Six of the twelve came from pages, which the prototype's model
 had left out. The first 200 storms, with the real window of 48 boots, found none of them. Two thirds of storms now have a window of 8 or 3 boots.
 
+Two faults are open, and each showed once in about 750 storms. Two running copies each mended a fork, and the two results could not be mended
+again, so rows stayed in `other` after only two bad disks. And on radios, after 18 bad disks, a fresh save waited over 10 s behind two mends.
+
 Three alarms were the checker's own:
 
 - It demanded that a craft's count never fall, even while the craft refused reads.
@@ -76,13 +79,53 @@ Three alarms were the checker's own:
 - A sensor with one call in flight and 100 batches waiting missed the 30 s on radios. A save there now takes a beat, by design, so such a sensor
   saves about four batches a second, where 0.6.0 hurried to 25 or more. When the faults end, sensors now open their window of 32 calls.
 
+## Limits that were raised
+
+A second reader compared the tests with those of 0.6.0. Eight excuses were wider than the promises, and were narrowed. These stay:
+
+| Limit | Was | Is | Why |
+|---|---|---|---|
+| A backlog of 50 on radios, one call at a time | 2 s | 16 s; still 2 s with 32 calls in flight | One save covers all that wait, and never adds frames to hurry. The interface allows a reply ten seconds on a slow radio |
+| Any answer on radios | 2.5 s | 10 s; still 2.5 s on direct links | The same ten seconds |
+| A fresh save on radios, after three or more bad disks | No such storm | 10 s; still 5 s otherwise | The same. A mend is saved first, and carries whole heads |
+| Long messages to a keeper that is behind | One | Two | No promise allows it, so the old limit stays as an expected failure |
+
+A sixth of the storms keep only eight pieces on a disk. Those demand exact counts and progress, but no whole map.
+
 ## A year of boots
 
 The first version flew for 1.4 simulated seconds at a time. After twelve days a ledger held 900 heads, and a day took 18 s of CPU in place of 1.
 A keeper lets a head go only after a checkpoint, and no flight was long enough. Real flights are, and a craft that only ever crashes
 frees all at its first longer run. Flights now last 5 s.
 
-YEAR
+`python benchmarks/years.py boots --days 365`: six craft that boot 18 times a day, a third off, a partition a day, and a seventh gone for good.
+The largest of any craft, with bodies of 200 bytes:
+
+| Day | Entries in `version`, and in a token | Ledger | Memory |
+|---|---|---|---|
+| 36 | 7 | 289 kB | 620 kB |
+| 180 | 7 | 600 kB | 1,004 kB |
+| 360 | 7 | 989 kB | 1,441 kB |
+
+Every batch was counted once. `version`, tokens and the checkpoint are flat. The ledger is not: pages add 2.2 kB a day, since in a fleet this small each
+craft keeps those of all. They stop at 512 pages a craft, after about two and a half years. The test shrinks those limits, so that two days reach
+them, and then allows no growth beyond a tenth.
+
+## What the new core costs
+
+`benchmarks/air_model.py` and `radio_model.py`, 300 craft, seed 1, single runs. The radio figures also include this release's new body; with it alone, `steady` took 72.
+
+| The busiest channel or craft | 0.6.0 | Chained boots |
+|---|---|---|
+| Radios, `steady`, kbit/s | 71 | 71 |
+| The same, a save's p99, ms | 540 | 288 |
+| `steady --off`, kbit/s | 152 | 140 |
+| `heal`, seconds until all agree | 11 | 10 |
+| Direct links, kbit/s | 53.8 | 54.8 |
+| The same, the median craft | 48.8 | 50.3 |
+
+The first run took 92 kbit/s, since keepers were sent fine pieces. With coarse ones it crashed: the model's difference between two coarse bodies
+is empty for 63% of young steps, and a keeper took that for no change. The toy could not have shown it, and now has such differences too.
 
 ## The scenarios
 
