@@ -131,17 +131,17 @@ def test_dead_craft_are_never_shown_alive_and_ages_agree(page, tmp_path):
 
 
 def test_a_sector_covers_all_of_a_crafts_streams(tmp_path):
-    with LocalFleet(tmp_path, 7, AREA, cuttable=True) as fleet:
-        row = {"t": [time.time()], "vx": [1], "vy": [1]}
-        # A stream needs two of its three keepers, so one of these sides cannot go on with it.
-        for at, side in (1000, range(1, 7)), (4000, (1, 2, 3)), (7000, (4, 5, 6)):
-            fleet.partition([[0, *side], set(range(1, 7)) - set(side)])
-            time.sleep(1)  # Each craft looks at the cuts a few times a second.
+    with LocalFleet(tmp_path, 3, AREA) as fleet:
+        row, streams = {"t": [time.time()], "vx": [1], "vy": [1]}, set()
+        for at in 1000, 4000, 7000:
+            if streams:  # Each boot has a stream of its own.
+                fleet.kill(0)
+                fleet.start(0)
+                fleet.wait_ready([0])
             with Sensor(fleet.running.craft[0].api, fleet.running.sensor_key) as sensor:
-                sensor.send(row | {"x": [at], "y": [at]})
-        fleet.heal()
-        with Operator(fleet.running.craft[0].api, fleet.running.operator_key) as operator:
-            assert operator.status()["streams"] > 1
+                (receipt,) = sensor.submit(row | {"x": [at], "y": [at]})
+                streams.add(receipt.result().stream)
+        assert len(streams) == 3
         sector = members(fleet, 0)[0]["sector"]
         assert sector["x0"] <= 1000 < 7000 <= sector["x1"]
 
@@ -163,7 +163,7 @@ def test_the_water_of_an_absent_craft_is_hatched(page, fleet, gone):
 def test_a_changed_key_is_no_outage(page, fleet):
     open_map(page, fleet)
     page.clock.install()
-    page.route(re.compile("/v1/"), lambda route: route.fulfill(status=401, json={}), times=1)
+    page.route("**/v1/fleet", lambda route: route.fulfill(status=401, json={}), times=1)
     expect(page.locator("#unlock-why")).to_contain_text("key has changed")
     page.clock.fast_forward(60_000)
     expect(page.locator("#link")).to_have_text("Key needed")

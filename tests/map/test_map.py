@@ -324,6 +324,8 @@ def test_the_panel_keeps_clear_of_its_point_and_keeps_a_selection(page, fleet, s
         reply["candidates"] = [one | {"cov": unit, "mean_cov": unit}] * 20
 
     replies = alter(page, "velocity", changing)
+    # Or a notice of silent sensors would come, whose close button lies under the first click.
+    alter(page, "fleet", lambda reply: reply.update(sensors_silent_s=0))
     page.set_viewport_size(size)
     open_map(page, fleet)
     water = page.locator("#map").bounding_box()

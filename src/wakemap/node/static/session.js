@@ -78,7 +78,7 @@ export class Session {
       throw Object.assign(new Error(error), { status, waitingFor });
     }
     const transform = (chunk, out) => {
-      this.heardMs = performance.now();
+      if (sessionStorage.operatorKey) this.heardMs = performance.now(); // A long reply may outlast its key.
       clearTimeout(timer);
       timer = wait();
       out.enqueue(chunk);
@@ -100,7 +100,7 @@ export class Session {
         if (error.status === 400 && sessionStorage.token) this.forgetToken();
         if (error.status === 403) why = "That is a sensor key. The map needs an operator key.";
         else if (error.status !== 401) throw error;
-        else if (!this.heardMs) why = "The craft does not accept that key.";
+        else if (this.heardMs === null) why = "The craft does not accept that key.";
         else record((why = "The fleet's key has changed. Ask whoever runs the fleet for the new one."));
         sessionStorage.operatorKey = this.#formerKey ?? "";
         this.heardMs = this.#formerKey = null;
