@@ -120,3 +120,40 @@ def test_a_real_fleet_that_is_restored_counts_the_file_once_more(feed, make_flee
     restart(lambda data, copy: shutil.rmtree(data) or shutil.copytree(copy, data))
     assert [finish(feed(table, fleet.folder))["saved"] for _ in range(2)] == [2100, 0]
     until(lambda: Caller(fleet.running).status()["measurements"] == 3000)
+
+
+def test_calls_that_were_sent_again_out_of_order_are_found_after_a_second_restore(feed, tmp_path):
+    def send(first, rows):
+        finish(feed(write_table(tmp_path / "a.csv", rows, first), craft))
+
+    with serving(Restored()) as craft:
+        send(0, 1000)
+        craft.restore(0)
+        send(600, 400)
+        send(0, 600)
+        craft.restore(2)
+        send(0, 1000)
+    assert craft.rows() == list(range(T, T + 1000))
+
+
+def test_a_run_that_is_killed_while_it_sends_lost_calls_again_leaves_none_out(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        craft.restore(0)
+        process = feed(table, craft)
+        craft.on_fold = lambda: len(craft.folded) == 2 and process.kill()
+        process.wait(60)
+        finish(feed(table, craft))
+    assert craft.rows() == list(range(T, T + 1000))
+    assert {call[0] for call in craft.calls} == {"f0"}
+
+
+@pytest.mark.xfail(reason="the ledger keeps no rows, and that file had only some", strict=True)
+def test_rows_of_a_lost_batch_that_two_files_bring_back_go_under_no_new_call(feed, tmp_path):
+    with serving(Restored()) as craft:
+        finish(feed(write_table(tmp_path / "a.csv", 200), craft))
+        craft.restore(0)
+        for rows in 100, 200:
+            finish(feed(write_table(tmp_path / "a.csv", rows), craft))
+    assert {call[0] for call in craft.calls} == {"f0"}

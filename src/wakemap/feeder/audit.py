@@ -27,8 +27,8 @@ class Audit:
 async def audit(
     http: aiohttp.ClientSession, fleet: Fleet, ledger: Ledger, calls: Iterable[Call]
 ) -> Audit:
-    """Each craft's feeds, newest first, until one is too old to tell. A feed is followed back to
-    its last saved call through all of the ledger, so that no saved one comes after a lost one."""
+    """Each craft's feeds, newest first, until one is too old to tell. A run saves a feed's calls in
+    order, so each run's are followed back to the last that is saved, whichever file they hold."""
     found, feeds = Audit(), defaultdict[str, dict[str, None]](dict)
     for call in sorted(calls, reverse=True):
         if call.state == "saved" and call.feed:
@@ -43,8 +43,8 @@ async def audit(
         return {200: "saved", 400: "unknown", 410: "unknown"}.get(attempt.status, "pending")
 
     async def go_back(craft: str) -> None:
-        for feed in feeds[craft]:
-            for batch, number in ledger.saved_calls(feed):
+        for feed, calls in ((f, calls) for f in feeds[craft] for calls in ledger.saved_calls(f)):
+            for batch, number in calls:
                 if (state := await ask(craft, feed, number)) == "lost":
                     found.lost.append(batch)
                     found.is_restored = True

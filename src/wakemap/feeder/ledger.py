@@ -12,6 +12,8 @@ import secrets
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cache
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -140,10 +142,14 @@ class Ledger(Outbox):
         query = f"SELECT 1 FROM batches WHERE {_OF_FILES} AND watch IS NULL AND {_DURING} LIMIT 1"
         return bool(self._db.execute(query, (first_t, last_t)).fetchone())
 
-    def saved_calls(self, feed: str) -> list[tuple[int, int]]:
-        """Each one's id and number, the last first."""
-        query = "SELECT id, number FROM batches WHERE feed = ? AND state = 'saved'"
-        return self._db.execute(f"{query} AND {_OF_FILES} ORDER BY number DESC", (feed,)).fetchall()
+    def saved_calls(self, feed: str) -> list[list[tuple[int, int]]]:
+        """For each run that has saved any: each call's id and number, the last first."""
+        found = self._db.execute(
+            "SELECT run, id, number FROM batches WHERE feed = ? AND state = 'saved' "
+            f"AND {_OF_FILES} ORDER BY run, number DESC",
+            (feed,),
+        )
+        return [[call[1:] for call in calls] for _, calls in groupby(found, itemgetter(0))]
 
     def note_lost(self, ids: Sequence[int]) -> None:
         with self.transaction():
