@@ -140,6 +140,20 @@ def test_a_copy_is_noticed_that_was_written_in_place_and_removed_newer_files(tmp
     assert not boot(data)
 
 
+@pytest.mark.xfail(reason="the power cut has brought the copy's canary back", strict=True)
+def test_a_copy_from_just_before_a_power_cut_is_noticed_in_place(tmp_path, monkeypatch):
+    data, backup = tmp_path / "data", tmp_path / "backup"
+
+    def copy_and_keep_no_more_renames():
+        shutil.copytree(data, backup)
+        monkeypatch.setattr(PlacedStore, "_replace", lambda *_, **__: None)
+
+    boot(data, copy_and_keep_no_more_renames)
+    monkeypatch.undo()
+    sh("cp -a backup/. data", tmp_path)
+    assert boot(data)
+
+
 @pytest.fixture
 def card(tmp_path):
     """Gives a function that formats a card, and returns one that mounts it afresh at `card`."""
@@ -201,16 +215,25 @@ def test_the_marks_of_an_earlier_release_tell_a_copy_once_more_and_then_go(tmp_p
         store.commit({"state": b"used", "place": msgpack.encode(stamps), "place/turn": b"7"})
     sh(restore, tmp_path)
     assert boot(data) == (restore != "true")
-    assert not (boot(data) or migrate.place_files(data))
+    assert not (boot(data) or migrate.outdated_files(data))
 
 
 def test_a_ledger_that_is_migrated_as_it_opens_is_no_copy(tmp_path, monkeypatch):
     with monkeypatch.context() as earlier:
         earlier.setattr("wakemap.node.storage.store.FORMAT", 1)
-        earlier.setattr("wakemap.node.storage.store.upgrade.records", lambda records, _: records)
         with Store(tmp_path, "fleet/0") as store:
-            store.commit({"state": b"used", "floor/1": msgpack.encode(None)})
+            store.commit({"state": msgpack.encode({}), "last": msgpack.encode(0)})
     assert not any(boot(tmp_path) for _ in range(2))
+
+
+def test_a_copy_that_is_killed_as_soon_as_it_is_migrated_stays_one(tmp_path, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr("wakemap.node.storage.store.FORMAT", 5)
+        with Store(tmp_path / "data", "fleet/0") as store:
+            store.commit({"state": msgpack.encode({}), "last": msgpack.encode(0)})
+    time.sleep(0.02)
+    copy = shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    assert [boot(copy, commits=commits) for commits in (0, 1, 1)] == [True, True, False]
 
 
 def test_an_installed_ledger_of_which_only_sqlites_log_was_written_is_no_copy(tmp_path):

@@ -55,14 +55,15 @@ class Witness:
         state = reply.get("state", "pending") if attempt.status else ""
         times_s = self.clock(attempt.started_s), self.clock(attempt.ended_s)
         stream, n = reply.get("stream", ""), reply.get("n") or 0
-        self.add(Write(str(attempt.tag), craft, attempt.path, *times_s, state, stream, n))
+        call = attempt.path.partition("?")[0]
+        self.add(Write(str(attempt.tag), craft, call, *times_s, state, stream, n))
         if state == "saved":
             self.saved[stream] = max(n, self.saved.get(stream, 0))
         if repeat:
             return
-        sent_s = self._first_sent_s.setdefault(attempt.path, times_s[0])
+        sent_s = self._first_sent_s.setdefault(call, times_s[0])
         if state not in ("", "pending", "refused"):
-            del self._first_sent_s[attempt.path]
+            del self._first_sent_s[call]
         if state == "saved":
             self.fresh_s[craft] = max(sent_s, self.fresh_s.get(craft, 0.0))
 
@@ -75,6 +76,6 @@ class Witness:
             reply = attempt.reply
             answer = {name: reply[name] for name in _ANSWER_FIELDS if name in reply}
             line.version, line.digest = reply["version"], reply["digest"]
-            line.finished = reply["finished"]
+            line.finished, line.repeats = reply["finished"], reply["repeats"]
             line.answer = msgspec.Raw(msgspec.json.encode(answer))
         self.add(line)

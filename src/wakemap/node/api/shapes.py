@@ -34,7 +34,7 @@ class Behind(Error):
 
 
 class Unsaved(Error):
-    state: Literal["pending", "refused", "absent", "unknown", "invalid"]
+    state: Literal["pending", "refused", "unknown", "invalid"]
 
 
 class Saved(Struct):
@@ -55,7 +55,10 @@ class HeldBack(Struct):
 
 
 class Feed(Struct):
+    """`window` is how many of its calls may be in flight at once."""
+
     feed: str
+    window: Count
 
 
 class Place(Struct):
@@ -74,6 +77,8 @@ class RosterNews(Struct):
     heirs: list[tuple[Count, Count]]
     """Each is a retired craft, and one whose disk has all that it held."""
     apis: list[tuple[Count, str]]
+    keepers: list[Count]
+    """Those that acknowledged this craft's last save."""
 
 
 class RosterHeld(Struct):
@@ -108,6 +113,7 @@ class Event(Struct):
 class Read(Struct):
     version: Version
     finished: FinishedByCraft
+    repeats: Annotated[Count, Meta(description="Calls that those two count a second time.")]
     token: Annotated[str, Meta(description="The version, compact and opaque: a Wakemap-Token.")]
     digest: Annotated[str, Meta(description="Equal exactly when craft hold the same summaries.")]
 

@@ -18,8 +18,8 @@ from wakemap.node.health import Monitor
 from wakemap.node.last_discard import LastDiscard
 from wakemap.node.learners import Learners
 from wakemap.replication import (
+    MOST_IN_FLIGHT,
     OVERLOADED,
-    QUORUM,
     Craft,
     FeedId,
     Outcome,
@@ -31,7 +31,6 @@ from wakemap.replication import (
 _STATUS = {
     State.PENDING: 503,
     State.REFUSED: 429,
-    State.ABSENT: 409,
     State.UNKNOWN: 410,
     State.INVALID: 422,
 }
@@ -87,17 +86,14 @@ class Writes:
         feed: FeedId | None = await self._ask(Craft.open_feed)
         if feed is not None:
             await asyncio.shield(self._restoring)  # Or its first batch would hold up the loop.
-            return reply(request, {"feed": self._tokens.feed_name(feed)}, 201)
+            return reply(
+                request, {"feed": self._tokens.feed_name(feed), "window": MOST_IN_FLIGHT}, 201
+            )
         craft = self._driver.craft
         if craft.retired:
             why = "this craft is retired; use another"
         elif craft.disk_is_slow:
             why = "this craft's disk is slow or full; retry later"
-        elif craft.in_reach >= QUORUM and (absent := craft.saves_await()):
-            why = (
-                "all craft in reach have restored or empty disks, and another may have a newer one;"
-                f" start or retire {craft.roster.name(absent[0])} and {len(absent) - 1} more"
-            )
         elif awaited := craft.awaited_machines:
             why = (
                 "all craft in reach are on this machine, whose loss would lose a batch; start or"
@@ -110,19 +106,23 @@ class Writes:
         raise Refusal(503, why, state=State.REFUSED)
 
     async def put_batch(self, request: web.Request) -> web.Response:
-        """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice."""
+        """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice.
+
+        With `?skip=true` it does not wait for earlier numbers that have not come.
+        """
         feed, number = self._place(request.match_info["feed"], request.match_info["number"])
         remarks: dict[str, Any] = {}
-        if owner(feed.stream) != self._driver.craft.me:
-            outcome = await self._of_another_craft(feed, number)
+        craft, maker = self._driver.craft, owner(feed.stream)
+        if maker != craft.me and maker not in craft.roster.retired:
+            outcome = self._of_another_craft(feed, number)
         else:
             outcome = self._shed(feed, number) or await self._save(request, feed, number, remarks)
         if outcome.state != State.SAVED:
             waits = outcome.state in (State.PENDING, State.REFUSED)
             why = outcome.why + self._monitor.trouble * waits
             raise Refusal(_STATUS[outcome.state], why, state=outcome.state)
-        place = {"stream": stream_name(feed.stream), "n": outcome.n if outcome.placed else None}
-        token = self._tokens.token({feed.stream: outcome.n})
+        place = {"stream": stream_name(outcome.stream), "n": outcome.n if outcome.placed else None}
+        token = self._tokens.token({outcome.stream: outcome.n})
         return reply(request, {"state": outcome.state, **place, "token": token, **remarks})
 
     def _shed(self, feed: FeedId, number: int) -> Outcome | None:
@@ -151,27 +151,28 @@ class Writes:
                 return outcome
             refusal.fields["state"] = State.INVALID
             raise
-        outcome = await self._ask(lambda craft, done: craft.submit(feed, number, batch, done))
+        skips = request.query.get("skip") == "true"
+        outcome = await self._ask(
+            lambda craft, done: craft.submit(feed, number, batch, done, skips=skips)
+        )
         if outcome.state == State.SAVED:
             self._saved_at = time.monotonic()
-            asyncio.get_running_loop().call_soon(self._after_save, feed.stream, batch)
+            asyncio.get_running_loop().call_soon(self._after_save, batch)
         return outcome
 
-    async def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:
+    def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:
         """This one may have taken its place, with a sensor's batch in doubt."""
-        roster, maker = self._driver.craft.roster, owner(feed.stream)
-        if maker in roster.retired:
-            return await self._ask(lambda craft, done: craft.submit(feed, number, None, done))
+        maker = self._driver.craft.roster.name(owner(feed.stream))
         with self._driver as craft:
             verdict = craft.verdict(feed, number)
         if verdict and verdict.state != State.UNKNOWN:
             return verdict
-        why = f"this feed belongs to {roster.name(maker)}, which may count the batch; retry there"
+        why = f"this feed belongs to {maker}, which may count the batch; retry there"
         return Outcome(State.PENDING, why)
 
-    def _after_save(self, stream: int, batch: Batch) -> None:
+    def _after_save(self, batch: Batch) -> None:
         with self._driver:
-            self._learners.after_save(stream, batch)
+            self._learners.after_save(batch)
 
     def _place(self, name: str, number: str) -> tuple[FeedId, int]:
         try:

@@ -1,0 +1,146 @@
+"""What is needed only when two histories of a craft meet. It is kept by name, and never changes.
+
+    page    sealed links: see `links`
+    piece   the sum of a boot's own feeds, of one guest or of a block of them; a boot's last head
+
+A craft keeps the newest pages of every craft, and the earlier ones of itself and a few others. It
+keeps the newest pieces that it has made or been given. `saving.fetching` finds the rest.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from functools import lru_cache
+from itertools import islice
+
+from msgspec import msgpack
+
+from wakemap.replication.effects import Effects
+from wakemap.replication.state.links import Call, Chain, Leaves, Link, Page, Tip, depth_of, name_of
+from wakemap.replication.state.streams import owner
+
+MOST_PIECES = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
+NEWEST_PAGES = 16  # A month of such a craft.
+MOST_PAGES = 512  # Over two years.
+BLOCK, LEVELS = 8, 6
+"""So many blocks of guests make the next, up to three days of them."""
+_RECORD = "cold/"
+_read_page: Callable[[bytes], Leaves] = lru_cache(64)(msgpack.Decoder(Leaves).decode)
+
+
+def own_name(link: Link) -> bytes:
+    return name_of(b"o", owner(link.stream), msgpack.encode((link.stream, link.own)))
+
+
+def guest_name(call: Call, level: int = 0) -> bytes:
+    """Of its block of `BLOCK ** level` numbers. Larger blocks sort first."""
+    high, index = divmod(call.number - 1, 1 << 32)
+    feed = name_of(b"g", owner(call.stream), msgpack.encode((*call[:2], high)))
+    return feed[:3] + bytes([LEVELS - level]) + (index // BLOCK**level).to_bytes(4) + feed[-6:]
+
+
+def _blocks_around(name: bytes) -> Iterator[bytes]:
+    index = int.from_bytes(name[4:8])
+    for rank in reversed(range(name[3] if name.startswith(b"g") else 0)):
+        index //= BLOCK
+        yield name[:3] + bytes([rank]) + index.to_bytes(4) + name[8:]
+
+
+def head_name(tip: Tip) -> bytes:
+    return name_of(b"h", owner(tip.stream), msgpack.encode(tip))
+
+
+def craft_of(name: bytes) -> int:
+    return int.from_bytes(name[1:3])
+
+
+def is_page(name: bytes) -> bool:
+    return name.startswith(b"p")
+
+
+class Missing(Exception):
+    """A page is not at hand."""
+
+    def __init__(self, page: Page) -> None:
+        self.page, self.name = page, page.name
+
+
+class Cold:
+    def __init__(self, records: Mapping[str, bytes], io: Effects, window: int) -> None:
+        self._io, self._window = io, window
+        found = sorted(
+            (int.from_bytes(data[:6]), bytes.fromhex(key.removeprefix(_RECORD)), data[6:])
+            for key, data in records.items()
+            if key.startswith(_RECORD)
+        )
+        self.items = {name: data for _, name, data in found}
+        """The oldest first."""
+        self.serial = found[-1][0] if found else 0
+        """Rises with each that is added."""
+        self.looked_for: dict[bytes, float] = {}
+        """Pages that a call, a token or an answer has needed, and when it last did."""
+        self._trimmed = 0
+
+    def put(self, name: bytes, data: bytes) -> None:
+        if name in self.items:
+            return
+        if is_page(name):
+            if name != name_of(b"p", craft_of(name), data, int.from_bytes(name[3:6])):
+                raise ValueError("a page under another's name")
+            _read_page(data)
+        self.items[name], self.serial = data, self.serial + 1
+        self._io.write(_RECORD + name.hex(), self.serial.to_bytes(6) + data)
+
+    def named(self, names: Iterable[bytes]) -> tuple[tuple[bytes, bytes], ...]:
+        """Those of them that it still has."""
+        return tuple((name, self.items[name]) for name in names if name in self.items)
+
+    def leaves(self, page: Page) -> Leaves:
+        if page.name not in self.items:
+            raise Missing(page)
+        return _read_page(self.items[page.name])
+
+    def earlier(self, name: bytes) -> Iterator[bytes]:
+        """The names of the pages before that one, as far as they are at hand."""
+        while is_page(name) and name in self.items:
+            if not (page := _read_page(self.items[name]).earlier):
+                return
+            yield (name := page.name)
+
+    def derive(self, old: Chain, new: Chain) -> None:
+        """Keeps the pages that were sealed from one chain on the way to the other."""
+        pages = {}
+        while depth_of(old.page) < depth_of(new.page) and len(old.links) > 1:
+            old, page, pages[page.name] = old.seal(self._window)
+        if old.page == new.page:
+            for name, data in pages.items():
+                self.put(name, data)
+
+    def trim(self, in_use: Container[int], is_ward: Callable[[int], bool]) -> None:
+        """Spares the pages of craft whose heads are being compared. Guests go first if a block
+        has them; then the oldest of the craft that has most, so that it pushes out no other's."""
+        if self._trimmed == self.serial:
+            return
+        pages, spared = Counter[int](), False
+        for name in sorted(filter(is_page, self.items), reverse=True):
+            pages[craft := craft_of(name)] += 1
+            if pages[craft] > (MOST_PAGES if is_ward(craft) else NEWEST_PAGES):
+                if craft in in_use:
+                    spared = True
+                else:
+                    self._drop(name)
+        pieces = [name for name in self.items if not is_page(name)]
+        spare = (name for name in pieces if any(map(self.items.__contains__, _blocks_around(name))))
+        for name in [*islice(spare, max(len(pieces) - MOST_PIECES, 0))]:
+            self._drop(name)
+        pieces = [name for name in pieces if name in self.items]
+        counts = Counter(map(craft_of, pieces))
+        while len(pieces) > MOST_PIECES:
+            counts[craft := counts.most_common(1)[0][0]] -= 1
+            oldest = next(place for place, name in enumerate(pieces) if craft_of(name) == craft)
+            self._drop(pieces.pop(oldest))
+        if not spared:
+            self._trimmed = self.serial
+
+    def _drop(self, name: bytes) -> None:
+        del self.items[name]
+        self._io.write(_RECORD + name.hex(), b"")

@@ -1,0 +1,393 @@
+"""Links and pages, against sets of calls; and scenarios that reach beyond a head's window."""
+
+from dataclasses import replace
+from itertools import count
+from random import Random
+
+import pytest
+from msgspec import structs
+from replication.script import LINKS, Script, all_in_range
+
+from wakemap.lab.dst import toy
+from wakemap.replication import Effects, Summary, round_of
+from wakemap.replication.saving import keeper, origin
+from wakemap.replication.state import cold as cold_module
+from wakemap.replication.state import heads
+from wakemap.replication.state.cold import Cold
+from wakemap.replication.state.links import Call
+from wakemap.replication.state.streams import new_stream
+
+
+class Histories:
+    """Boots of one craft, each of which goes on from any earlier head."""
+
+    def __init__(self, seed, window):
+        self.random, self.codec = Random(seed), replace(toy.CODEC, window=window)
+        self.cold = Cold({}, Effects(0.0, self.random), window)
+        self.batch_of, self._batches = {}, count()
+        self.heads = {Summary.nothing(7): (frozenset(), frozenset())}
+        """Each with its calls, and its places."""
+
+    def boot(self):
+        random, codec = self.random, self.codec
+        head = random.choice([*self.heads][-3:] if random.random() < 0.8 else [*self.heads])
+        stream = new_stream(7, round_of(head.stream) + random.choice((0, 0, 0, 40)), random)
+        for place in range(random.randint(1, 6)):
+            calls, places = self.heads[head]
+            call = self._next_call(stream, calls)
+            batch = self.batch_of.setdefault(call, next(self._batches))
+            body = head.body + toy.word(batch)
+            if place:
+                step = codec.batch_step(head, call, body)
+            else:
+                step = codec.link_step(head, stream, random.random() < 0.8, call, body)
+            old, head = head, codec.after(head, step)
+            assert codec.read(codec.whole(head)) == head
+            self.cold.derive(old.chain, head.chain)
+            self.heads[head] = calls | {call}, places | {(stream, place)}
+
+    def _next_call(self, stream, calls):
+        """Of its own feeds; or one that another history has; or one after such."""
+        random = self.random
+        others = [call for call in self.batch_of if call.stream != stream]
+        if others and random.random() < 0.4:
+            call = random.choice(others[-12:] if random.random() < 0.8 else others)
+        else:
+            call = Call(stream, random.randint(1, 3), 1)
+        while call in calls:
+            call = call._replace(number=call.number + 1)
+        return call
+
+
+@pytest.mark.parametrize("window", [20, 60, 432])
+@pytest.mark.parametrize("seed", range(4))
+def test_any_heads_are_compared_and_counted_as_their_sets_of_calls_are(seed, window):
+    past = Histories(seed, window)
+    for _ in range(70):
+        past.boot()
+    made = [*past.heads][1:]
+    for _ in range(150):
+        some = past.random.sample(made, past.random.randint(2, 4))
+        calls, places = (frozenset().union(*(past.heads[h][i] for h in some)) for i in (0, 1))
+        is_within = past.heads[some[1]][1] <= past.heads[some[0]][1]
+        assert heads.contains(past.cold, *some[:2]) == is_within
+        result = heads.sort_out(past.cold, some)
+        assert not result.aside
+        read = heads.reading(past.cold, tuple(result.placed), past.codec.rows)
+        assert (read.batches, read.repeats) == (len(calls), len(places) - len(calls))
+        assert sum(read.version.values()) + read.finished == len(places)
+        mapped = b"".join(head.body for head in read.mapped)
+        assert toy.size(mapped) == toy.batches(mapped).bit_count()
+        rows = toy.rows_in(sum(1 << past.batch_of[call] for call in calls))
+        assert past.codec.rows(mapped) + read.unmapped_rows == rows
+        call = past.random.choice([*past.batch_of])
+        assert bool(heads.find(past.cold, some[0], call)) == (call in past.heads[some[0]][0])
+
+
+def test_a_boot_costs_gossip_under_20_bytes_more_than_a_batch():
+    codec, random, head, sizes = toy.CODEC, Random(1), Summary.nothing(299), []
+    for batch in range(200):
+        stream, body = new_stream(299, batch, random), head.body + toy.word(batch)
+        step = codec.link_step(head, stream, True, Call(stream, 1, 1), body)
+        sizes.append(len(step) - len(codec.diff(head.body, body)))
+        head = codec.after(head, step)
+    assert max(sizes) < 20
+    assert len(codec.whole(structs.replace(head, body=b"")).data) < 1000
+
+
+def with_short_window(size, in_range=None):
+    """A head then carries three boots, and a page has two."""
+    return Script(size, in_range, codec=replace(toy.CODEC, window=27))
+
+
+@LINKS
+def test_a_craft_that_was_off_for_many_pages_fetches_them_before_it_answers(in_range):
+    s = with_short_window(5, in_range)
+    reader, late = s.read(s.others[0]), s.others[0]
+    s.stop(late)
+    s.fly(12, 1)
+    s.start(late)
+    assert s.ready(late, 20)
+    assert s.read(late, reader)
+    s.end(batches=13)
+
+
+def test_a_fork_that_lies_before_the_pages_of_most_craft_is_counted_and_mended(monkeypatch):
+    monkeypatch.setattr(cold_module, "NEWEST_PAGES", 2)
+    monkeypatch.setattr(keeper, "NEWEST_PAGES", 2)
+    monkeypatch.setattr(keeper, "_WARDS", 2)
+    s = with_short_window(8)
+    s.fly(4, 1)
+    image, side = s.backup(s.origin), s.hosts[1:4]
+    s.on_island(side, 2)
+    s.wait(8)
+    reader = s.read(side[0])
+    s.partition(side)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(16, 1)
+    s.end(batches=23)
+    assert s.read(s.hosts[5], reader)
+
+
+def test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown():
+    s = with_short_window(7)
+    image, side, rest = s.backup(s.origin), s.hosts[1:3], s.hosts[3:6]
+    s.stop(messenger := s.hosts[6])
+    s.on_island(side, 2)
+    s.wait(2)
+    reader = s.read(side[0])
+    s.partition(side)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(8, 1)
+    s.start(messenger)
+    s.wait(10)
+    messenger.write_checkpoint()
+    s.stop(messenger, s.origin, *rest)
+    messenger.disk.records = {k: v for k, v in messenger.disk.records.items() if "cold" not in k}
+    s.mend()
+    s.start(messenger)
+    s.wait(60)
+    assert side[0].craft.face.waiting_for() == ["any craft that has the earlier boots of craft-000"]
+    assert not s.read(side[0])
+    s.start(*rest)
+    s.end(batches=11)
+    assert s.read(side[0], reader)
+
+
+def test_a_boot_that_goes_on_after_a_mend_has_taken_its_first_batches_is_mended_again():
+    """Neither head can then be the start, and the pieces of the first boots are long gone."""
+    s = Script(9)
+    s.fly(1, 1)
+    s.wait(40)  # Until all have let the first head go.
+    for host in s.hosts:
+        s.stop(host)
+        host.disk.records = {k: v for k, v in host.disk.records.items() if "cold" not in k}
+    s.start(*s.hosts)
+    first, second, third = s.hosts[1:4], s.hosts[4:7], s.hosts[7:]
+    feed = s.fresh(1)
+    image = s.backup(s.origin)
+    s.partition([s.origin, *first])
+    assert s.decide(feed, 2) == "saved"
+    s.partition(first)
+    s.put_back({s.origin: image}, as_images=True)
+    s.partition(first, [s.origin, *second])
+    feed = s.fresh(1)
+    s.partition([s.origin, *third])
+    assert s.decide(feed, 2) == "saved"
+    s.sink(s.origin)
+    s.partition(third)
+    s.wait(40)
+    assert [len(host.craft.face.readings[0].heads) for host in first] == [1] * 3
+    s.end(batches=6)
+
+
+def test_a_sensor_that_opens_a_feed_for_each_batch_leaves_its_head_small():
+    s = Script(4)
+    first = s.fresh()
+    for _ in range(700):
+        s.fresh()
+    head = s.origin.craft.face.readings[0].heads[0]
+    assert len(toy.CODEC.whole(structs.replace(head, body=b"")).data) < 4000
+    assert s.put(first, 1) == s.put(s.feed, 1) == "saved"
+    s.end(batches=702)
+
+
+def test_a_sensor_that_stays_on_an_old_feed_leaves_its_head_small_and_waits_only_once():
+    s = Script(4)
+    s.restart(s.origin)
+    assert s.decide(s.feed, 2) == "saved"
+    assert {s.put(s.feed, number) for number in range(3, 1500)} == {"saved"}
+    head = s.origin.craft.face.readings[0].heads[0]
+    assert len(toy.CODEC.whole(structs.replace(head, body=b"")).data) < 4000
+    assert s.put(s.feed, 5) == "saved"
+    s.end(batches=1499)
+
+
+def test_disks_in_doubt_do_not_use_up_the_rounds(monkeypatch):
+    monkeypatch.setattr(origin, "_LAST_SKIP", 2000)
+    s = Script(4)
+    for _ in range(4):
+        s.move_folders(s.origin)
+        feed = s.fresh()
+        s.settle()
+    assert 2000 < round_of(feed.stream) < 2100
+    s.end(batches=5)
+
+
+def test_a_mend_waits_for_the_fine_body_of_keepers_that_are_off():
+    s = Script(8)
+    holders, witness = s.hosts[1:4], s.hosts[4]
+    s.on_island(holders)
+    s.stop(s.origin)
+    s.partition([*holders, witness])
+    assert s.clock.run_until(lambda: s.counted(witness) == 2, 5)
+    s.stop(*holders)
+    s.mend()
+    s.lose_disks(s.origin)
+    s.fresh()
+    s.wait(60)
+    s.start(*holders)
+    s.settle(finely=True)
+
+
+def test_a_disk_in_doubt_finishes_no_round_and_writes_in_none_that_is_finished():
+    s = Script(7)
+    copy, island, rest = s.backup(s.origin), s.hosts[1:4], s.hosts[4:]
+    s.partition([s.origin, *island])
+    s.fly(3, 1)
+    unheard = s.fresh()
+    s.partition(island)
+    s.put_back({s.origin: copy})
+    new = s.fresh()
+    s.wait(2)
+    assert rest[0].craft.face.readings[0].before <= round_of(unheard.stream)
+    assert island[0].craft.face.readings[0].before <= round_of(new.stream)
+    s.end(batches=6)
+
+
+def test_a_keeper_that_has_only_heard_of_a_later_head_still_has_its_own_after_a_crash():
+    s = Script(8)
+    s.restart(keeper_ := s.hosts[1])
+    keeper_.checkpoint_every_s = 1000.0
+    s.wait(25)
+    s.on_island(s.hosts[1:3])
+    s.on_island(s.hosts[3:6])
+    s.partition(s.hosts[:6])
+    assert s.clock.run_until(lambda: s.counted(keeper_) == 3, 20)
+    s.wait(6)
+    s.stop(*s.hosts)
+    s.lose_disks(*(host for host in s.hosts if host is not keeper_))
+    s.start(keeper_)
+    s.end(batches=2)
+
+
+def test_a_lost_disk_awaits_a_saved_batch_that_its_keepers_have_yet_to_publish_again():
+    s = Script(6)
+    s.partition([s.origin, *s.keepers])
+    assert s.put(s.feed, 2) == "saved"
+    s.stop(*s.keepers)
+    s.lose_disks(s.origin)
+    s.mend()
+    s.wait(5)
+    s.start(*s.keepers)
+    assert s.ready(s.origin, 15)
+    assert s.counted(s.origin) == 2
+
+
+def test_calls_in_doubt_are_told_their_places_after_a_crash():
+    s = Script(4)
+    other = s.open()
+    for feed, number in (other, 1), (s.feed, 2), (other, 2):
+        s.send(feed, number)
+    assert s.clock.run_to(lambda: s.counted(s.origin) == 4, 1)
+    s.restart(s.origin)
+    s.wait(2)
+    calls = [s.send(feed, number) for feed, number in ((other, 1), (s.feed, 2), (other, 2))]
+    assert [(call.outcome.placed, call.outcome.n) for call in calls] == [
+        (True, n) for n in (2, 3, 4)
+    ]
+
+
+def test_the_pieces_of_earlier_boots_are_handed_over():
+    s = Script(9)
+    image, first, second = s.backup(s.origin), s.hosts[1:3], s.hosts[3:5]
+    for island, apart in (first, second), (second, first):
+        s.partition([s.origin, *island], apart)
+        s.put_back({s.origin: image}, as_images=island is second)
+        s.fly(2, 1)
+        s.wait(40)  # Until its keepers have let the first of those heads go.
+    s.sink(s.origin)
+    s.retire_all(first + second)
+    s.mend()
+    s.wait(10)
+    s.sink(*first, *second)
+    s.end(batches=5)
+
+
+def test_an_image_that_keeps_writing_hears_of_its_greater_head_and_leaves_the_finished_round():
+    """Those who bring that head got it whole, and so have no steps that lead to it."""
+    s = Script(9)
+    image, first, second, late = s.backup(s.origin), s.hosts[1:3], s.hosts[3:5], s.hosts[5:]
+    s.partition([s.origin, *first], second)
+    s.fly(3, 1)
+    s.stop(s.origin)
+    s.partition(first + late)
+    assert s.clock.run_until(lambda: all(s.counted(host) == 4 for host in late), 20)
+    s.stop(*first)
+    for host in late:
+        host.write_checkpoint()
+        s.restart(host)
+    s.put_back({s.origin: image}, as_images=True)
+    s.partition(late)
+    feed = s.fresh()
+    s.mend()
+    for number in range(2, 150):
+        assert s.decide(feed, number) == "saved"
+        s.wait(0.1)
+    reading = s.origin.craft.face.readings[0]
+    assert reading.batches == 153
+    assert feed.stream not in {head.stream for head in reading.heads}
+
+
+def test_on_radios_keepers_get_coarse_pieces_and_the_origin_mends_from_its_fine_ones():
+    def coarsen(_, fine):
+        return b"".join(
+            toy.fold(b"", b"", b"", batch).body for batch in toy.listed(toy.batches(fine))
+        )
+
+    s = Script(7, all_in_range, codec=replace(toy.CODEC, coarsen=coarsen))
+    image, first = s.backup(s.origin), s.hosts[1:4]
+    s.on_island(first)
+    s.partition(first)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(2, 3)
+    s.restart(s.origin)
+    s.end(batches=8)
+    s.settle(finely=True)
+
+
+def test_a_repeat_that_waits_for_a_lost_disk_to_catch_up_is_looked_for_in_the_pages():
+    s = with_short_window(4)
+    s.fly(6, 1)
+    s.settle(finely=True)
+    s.lose_disks(s.origin)
+    assert s.decide(s.feed, 1) == "saved"
+    s.end(batches=7)
+
+
+@pytest.mark.parametrize("mender", ["origin", "another"])
+def test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended(mender, monkeypatch):
+    monkeypatch.setattr(cold_module, "MOST_PIECES", 80)
+    s = Script(9)
+    image, first, second = s.backup(s.origin), s.hosts[2:5], s.hosts[5:8]
+    for island, apart, numbers in (first, second, range(2, 300)), (second, first, range(295, 600)):
+        s.partition([s.origin, *island], apart)
+        s.put_back({s.origin: image}, as_images=True)
+        for number in numbers:
+            assert s.decide(s.feed, number) == "saved"
+        s.wait(8)
+    if mender == "another":
+        s.sink(s.origin)
+    s.end(batches=599)
+
+
+def test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_cards_say():
+    s = Script(6)
+    three = s.hosts[:3]
+    s.copies()
+    s.partition(three)
+    s.stop(*three)
+    for host in three:
+        host.settings = replace(host.settings, machine=100)
+    s.start(*three)
+    assert {s.put(s.feed, 2) for _ in range(4)} <= {"pending", "refused"}
+
+
+@pytest.mark.xfail(strict=True, reason="a sealed link can leave `version` only for `finished`")
+def test_a_disk_that_stays_in_doubt_for_a_whole_window_finishes_no_round():
+    s = with_short_window(7)
+    unheard = s.on_island(s.hosts[1:4])
+    s.partition(s.hosts[1:4])
+    s.lose_disks(s.origin)
+    s.fly(6, 1)
+    assert s.hosts[5].craft.face.readings[0].before <= round_of(unheard.stream)
