@@ -61,7 +61,7 @@ followed was only counted. Vessel time by square is 0.88 to 1.01 of the truth in
 ## Keeping up
 
 The feed used to commit in its event loop, and ask its craft about each row. Now rows go to a spool from one thread, and another commits. Batches are cut only when fewer than two are on their way, or a full one
-is ready, so a slow path gets full batches by itself, with no estimate of its speed: the estimate was the cause of the feed that never caught up. One feed of the API saves one batch at a time, which is
-20 rows a second at saves of 10 s. So a live backlog uses up to eight. Those can go once a feed's calls overlap.
+is ready, so a slow path gets full batches by itself, with no estimate of its speed: the estimate was the cause of the feed that never caught up. One call at a time would still be
+only 20 rows a second at saves of 10 s. A first version opened up to eight feeds for a backlog; that went once a feed could have 32 calls in flight.
 
 Keeping heard rows in SQLite alone would save 100 lines. A commit for each datagram writes 8 kB to a card, though, and one every half second loses that much in a kill.

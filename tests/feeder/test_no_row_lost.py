@@ -10,7 +10,7 @@ from itertools import count
 
 import pytest
 from calls import Caller
-from client.scripted import ScriptedCraft, serving
+from client.scripted import ScriptedCraft, reply, serving
 from feeder.feeding import broadcast, finish, listening, report, write_table
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T, framed, vdm
@@ -320,13 +320,23 @@ def test_reports_in_anothers_water_are_kept_on_disk_until_they_are_left_to_it(fe
 
 
 class SlowCraft(ScriptedCraft):
+    at_once = most_at_once = 0
+
+    async def _open(self, request):
+        self.feeds["f0"] = 0
+        return reply(201, feed="f0", window=32)
+
     async def _put(self, request):
+        self.at_once += 1
+        self.most_at_once = max(self.most_at_once, self.at_once)
+        response = await super()._put(request)
         await asyncio.sleep(3)
-        return await super()._put(request)
+        self.at_once -= 1
+        return response
 
 
 @pytest.mark.long
-def test_a_backlog_drains_though_a_feed_saves_fewer_rows_than_arrive(feed):
+def test_a_feed_keeps_up_with_slow_saves_by_full_batches_that_overlap(feed):
     with serving(SlowCraft()) as craft:
         _, address = listening(feed, craft)
         for sent in range(0, 3000, 100):
@@ -334,5 +344,5 @@ def test_a_backlog_drains_though_a_feed_saves_fewer_rows_than_arrive(feed):
             broadcast(lines, address)
             time.sleep(0.5)
         until(lambda: len(craft.rows()) == 3000)
-    assert 2 < len(craft.feeds) <= 8
+    assert craft.most_at_once > 2
     assert len(craft.folded) < 30

@@ -23,10 +23,8 @@ from wakemap.feeder.parcel import Parcel
 
 _ENCODED_AHEAD = 32
 """Batches, for each craft."""
-_TIMEOUT_S = 15.0
+_STUCK_S = 15.0
 """A save may take 10 s, and an overloaded craft still takes a batch as often."""
-_MOST_FEEDS = 8
-"""At one craft, for batches that need not keep their order."""
 _PROBE_EVERY_S = 3.0
 
 
@@ -86,7 +84,7 @@ _Load = tuple[Outbox, Parcel]
 class _Lane:
     """The batches on their way to one craft."""
 
-    sensors: list[AsyncSensor] = field(default_factory=list)
+    sensor: AsyncSensor
     queue: deque[_Load] = field(default_factory=deque)
     moved_s: float = field(default_factory=time.monotonic)
     """When a batch was last settled, or came to find no other before it."""
@@ -94,36 +92,21 @@ class _Lane:
     """Of calls, for no fault of their rows. It then rests until the next look."""
 
     @property
-    def unsettled(self) -> int:
-        return sum(sensor.unsettled for sensor in self.sensors)
-
-    @property
     def busy(self) -> bool:
-        return bool(self.queue or self.unsettled)
+        return bool(self.queue or self.sensor.unsettled)
 
     @property
     def sending(self) -> bool:
         """A batch in doubt holds up no other."""
-        return bool(self.queue) or self.unsettled > sum(one.in_doubt for one in self.sensors)
+        return bool(self.queue) or self.sensor.unsettled > self.sensor.in_doubt
 
     @property
     def stuck(self) -> bool:
-        return self.busy and time.monotonic() - self.moved_s > _TIMEOUT_S
-
-    @property
-    def trouble(self) -> str:
-        troubles = (sensor.trouble for sensor in self.sensors if sensor.unsettled)
-        return self.rejection or next(filter(None, troubles), "")
-
-    async def close(self) -> None:
-        await asyncio.gather(*(sensor.close() for sensor in self.sensors))
+        return self.busy and time.monotonic() - self.moved_s > _STUCK_S
 
 
 class Courier:
-    def __init__(
-        self, http: aiohttp.ClientSession, fleet: Fleet, tally: Tally, in_order: bool = True
-    ) -> None:
-        self._most_feeds = 1 if in_order else _MOST_FEEDS
+    def __init__(self, http: aiohttp.ClientSession, fleet: Fleet, tally: Tally) -> None:
         self._http, self._target, self._tally = http, fleet.target, tally
         self._order = {name: place for place, name in enumerate(fleet.target.craft)}
         self._able = list(fleet.reached)
@@ -151,7 +134,7 @@ class Courier:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        await asyncio.gather(*(lane.close() for lane in self._lanes.values()))
+        await asyncio.gather(*(lane.sensor.close() for lane in self._lanes.values()))
         await asyncio.sleep(0)  # The last receipts' callbacks.
 
     @property
@@ -163,8 +146,8 @@ class Courier:
     @property
     def on_their_way(self) -> int:
         """Batches that are not settled, but for those in doubt, which hold up no other."""
-        sensors = (sensor for lane in self._lanes.values() for sensor in lane.sensors)
-        return self.batches - len(self._doubts) - sum(sensor.in_doubt for sensor in sensors)
+        in_doubt = sum(lane.sensor.in_doubt for lane in self._lanes.values())
+        return self.batches - len(self._doubts) - in_doubt
 
     def send(self, outbox: Outbox, parcels: Iterable[Parcel]) -> None:
         """They are planned there. Each craft's go in order, and hold up no other's."""
@@ -178,7 +161,7 @@ class Courier:
         if self._failure:
             raise self._failure
         lanes = (lane for lane in self._lanes.values() if lane.busy)
-        held = [why for lane in lanes if (why := lane.trouble)]
+        held = [why for lane in lanes if (why := lane.rejection or lane.sensor.trouble)]
         others = f" (and {len(held) - 1} more craft)" if len(held) > 1 else ""
         doubt = next(filter(None, self._doubts.values()), "")
         self._tally.trouble = held[0] + others if held else doubt
@@ -194,7 +177,11 @@ class Courier:
             return
         home = self._order.get(parcel.craft, 0)
         craft = min(self._able, key=lambda name: abs(self._order[name] - home))
-        lane = self._lanes.setdefault(craft, _Lane())
+        if (lane := self._lanes.get(craft)) is None:
+            target, record = self._target.renewed(), partial(self._sending, craft)
+            api, key, reread_key = target.craft[craft], target.key, target.reread_key
+            sensor = AsyncSensor(self._http, api, key, before_send=record, reread_key=reread_key)
+            lane = self._lanes[craft] = _Lane(sensor)
         if not (lane.sending or first):
             lane.moved_s = time.monotonic()
         (lane.queue.appendleft if first else lane.queue.append)((outbox, parcel))
@@ -204,31 +191,13 @@ class Courier:
         if self._closed or (lane := self._lanes.get(craft)) is None:
             return
         room = int(rested) if lane.rejection else _ENCODED_AHEAD
-        while lane.queue and lane.unsettled < room:
+        while lane.queue and lane.sensor.unsettled < room:
             outbox, parcel = load = lane.queue.popleft()
             if len(parcel) > self._most_rows:
                 self._divide(lane, load, self._most_rows)
             else:
-                receipt = self._sensor(craft, lane).submit(parcel.to_send(), load)
+                receipt = lane.sensor.submit(parcel.to_send(), load)
                 receipt.add_done_callback(partial(self._on_receipt, craft, outbox, parcel))
-
-    def _sensor(self, craft: str, lane: _Lane) -> AsyncSensor:
-        """A feed's calls follow each other, so a backlog on a slow link needs several feeds."""
-        idlest = min(lane.sensors, key=lambda sensor: sensor.unsettled // 2, default=None)
-        if idlest and (idlest.unsettled < 2 or len(lane.sensors) >= self._most_feeds):
-            return idlest
-        target = self._target.renewed()
-        lane.sensors.append(
-            AsyncSensor(
-                self._http,
-                target.craft[craft],
-                target.key,
-                before_send=partial(self._sending, craft),
-                reread_key=target.reread_key,
-                timeout_s=_TIMEOUT_S,
-            )
-        )
-        return lane.sensors[-1]
 
     def _divide(self, lane: _Lane, load: _Load, most_rows: int) -> None:
         outbox, parcel = load
@@ -305,7 +274,7 @@ class Courier:
             target = self._target.renewed()
             endpoint = Endpoint(self._http, api, target.key, target.reread_key)
             call = parcel.feed or "", parcel.number
-            receipt = await repeat(endpoint, parcel.to_send(), *call, 2 * _TIMEOUT_S)
+            receipt = await repeat(endpoint, parcel.to_send(), *call, 2 * _STUCK_S)
             if receipt.state != "pending":
                 return receipt
             if api == own:
@@ -328,7 +297,7 @@ class Courier:
             self._able = [craft for craft in self._order if craft in able] or self._able
             for craft in stuck.difference(self._able):
                 lane = self._lanes.pop(craft)
-                await lane.close()
+                await lane.sensor.close()
                 await asyncio.sleep(0)  # Its receipts route its batches anew.
                 for load in lane.queue:
                     self._route(*load)

@@ -116,7 +116,7 @@ class Relay:
         await self._own.in_thread(self._meet, fleet)
         self._add(fleet, self._own, self._label)
         owners = Owners(self._http, fleet.target, f"ais {self._name(self._label)}")
-        async with Courier(self._http, fleet, self._tally, in_order=False) as courier:
+        async with Courier(self._http, fleet, self._tally) as courier:
             await owners.ask(courier.able[0], self._news())
             courier.spawn(self._keep_asking(courier, owners))
             inherited_s = -math.inf
