@@ -5,7 +5,8 @@
 2. Any other square within the receiver's reach is *assumed*. The reach on each bearing is how far
    it has followed vessels there. Without the craft's position, it is one square from a heard one.
    So water is watched before a vessel enters it, and not only because one has.
-3. A report stands for the time since its vessel's last, wherever that was heard.
+3. A report stands for the time since its vessel's last, wherever that was heard. A vessel's first
+   stands for what is usually missed before it, and after its last.
 """
 
 import math
@@ -26,7 +27,8 @@ _SHARES = np.array([0.45, 0.7, 0.85])
 _HYSTERESIS = 0.05
 _FADING, _FADING_M = 0.99, 2000.0
 """Of a square's evidence: with each report, and by e as the craft goes so far."""
-_PRIOR_REPORTS = 10
+_PRIOR_REPORTS, _DOUBT = 10, 0.6
+"""A square is first taken to be heard as the receiver usually does, and graded for less."""
 _HERE_M, _NEAR_M = 300.0, 3000.0
 """From how far off a report shows a square to be heard: beyond the reach, and within it."""
 _BEARINGS, _RING_M, _RINGS = 16, 256.0, 240
@@ -78,7 +80,7 @@ class Hearing:
         self._vessels: dict[int, tuple[float, float]] = {}
         """When each was last heard, and the interval at which it seems to report."""
         self._followed = np.zeros((_BEARINGS, _RINGS))
-        self._overall = _Evidence(0, 1.0, 2.0)
+        self._overall = _Evidence(0)
         self._usual_s = _USUAL_S
         self._due: dict[int, tuple[float, int]] = {}
         """By when each vessel that is in hearing must report again, and its square."""
@@ -116,7 +118,7 @@ class Hearing:
         if 1 <= gap_s <= _LOST_S:
             sent = max(gap_s / interval_s, 1.0) if interval_s < math.inf else 0.0
             interval_s = min(gap_s, 1.05 * interval_s)
-            self._usual_s += 0.02 * (min(gap_s, _MOST_S) - self._usual_s)
+            self._usual_s += 0.02 * (min(interval_s, _MOST_S) - self._usual_s)
         self._vessels[vessel] = t, interval_s
         self._due[vessel], self._t = (t + _OVERDUE * min(interval_s, _MOST_S), square), t
         moved = math.exp(-abs(here - evidence.from_xy) / _FADING_M)
@@ -125,7 +127,9 @@ class Hearing:
         evidence.from_xy = here
         if self.grades.get(square, 0) < HEARD:
             self.grades = self.grades | {square: self._grade(evidence)}
-        return min(gap_s, _MOST_S) if 0 <= gap_s <= _LOST_S else self._usual_s, sent
+        if not 0 <= gap_s <= _LOST_S:
+            gap_s = self._usual_s * (2 / self._share(evidence) - 1)
+        return min(gap_s, _MOST_S), sent
 
     def revise(self) -> None:
         """Grades all squares anew. Between revisions, only those that are newly heard change."""
@@ -142,9 +146,12 @@ class Hearing:
                 grades[square] = self._grade(evidence)
         self.grades = grades
 
+    def _share(self, evidence: _Evidence, doubt: float = 1.0) -> float:
+        usual = doubt * (self._overall.arrived + 1) / (self._overall.sent + 1)
+        return (evidence.arrived + _PRIOR_REPORTS * usual) / (evidence.sent + _PRIOR_REPORTS)
+
     def _grade(self, evidence: _Evidence) -> int:
-        usual = self._overall.arrived / max(self._overall.sent, 1e-9)
-        share = (evidence.arrived + _PRIOR_REPORTS * usual) / (evidence.sent + _PRIOR_REPORTS)
+        share = self._share(evidence, _DOUBT)
         low, high = HEARD + _SHARES.searchsorted([share - _HYSTERESIS, share + _HYSTERESIS])
         evidence.grade = int(min(max(evidence.grade, low), high))
         return evidence.grade

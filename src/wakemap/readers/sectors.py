@@ -71,6 +71,6 @@ def batches(rows: Rows) -> Iterator[Rows]:
 
 
 def share_out(rows: Batch, craft: int) -> list[list[Batch]]:
-    """Each craft's batches, as `wakemap feed` sends them. `rows` are in time order."""
+    """Each craft's rows, as `wakemap feed` shares them out. They are in time order."""
     shares = Sectors.balanced(rows, craft).share(rows.x, rows.y)
     return [[rows[chosen] for chosen in batches(share)] for share in shares]
