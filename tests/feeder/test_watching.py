@@ -195,3 +195,17 @@ def test_a_file_that_is_fed_again_is_another_source_and_a_grown_one_is_not(feed,
     assert [watch.seconds for watch in (first, grown, again)] == pytest.approx(
         [99, 50, 149], abs=0.1
     )
+
+
+def test_neither_a_stray_row_nor_a_moored_vessel_makes_an_outage_watched():
+    rows = table(np.r_[-36_000, 0:1001:10, 3000, 8000:9001:10])
+    rows = replace(rows, vx=np.where(rows.t == T + 3000, 0, rows.vx))[4:]
+    assert watched_at(filed(rows), 3333, 9400) == pytest.approx(2000, abs=1)
+
+
+def test_a_file_of_two_places_does_not_watch_the_water_between():
+    rows = table(np.arange(0, 5001, 10), 6)
+    found = filed(replace(rows, y=rows.y + 25_000 * (rows.track > 2)), craft=3)
+    assert sum(map(len, found)) == len(rows)
+    seconds = [watched_at(found, 3333, y) for y in (9400, 22_000, 37_400)]
+    assert seconds == pytest.approx([5000, 0, 5000], abs=1)

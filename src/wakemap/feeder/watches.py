@@ -1,16 +1,17 @@
 """Cuts a file into batches that say what its sensor watched.
 
-1. It watched from its first row to its last, but for *outages*: silences of five minutes after
-   three vessels were under way, and any of twelve hours.
-2. It watched the hull of its rows. If the log's own positions show that its craft moved, it watched
-   a disc about each, of the stated range or else as far as its rows show.
+1. It watched from its first row to its last, but for *outages*: five minutes with no vessel under
+   way, where three fall silent or appear together; and any silence of twelve hours.
+2. It watched the hull of each group of rows that lie near each other. If the log's own positions
+   show that its craft moved, it watched a disc about each, of the stated range or else as far as
+   its rows show.
 3. Hours and water that the ledger has already stated are not stated again.
 """
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import cache
-from itertools import pairwise
+from itertools import pairwise, product
 from typing import NamedTuple
 
 import numpy as np
@@ -38,37 +39,34 @@ class Stretch(NamedTuple):
     until_t: float
     water: shapely.Geometry
     is_watched: bool = True
+    rows: Mask | None = None
+    """Which rows belong to this water, if the sensor had several at once."""
 
 
 def stretches(rows: Batch, fixes: Floats, range_m: float | None, area: Area) -> list[Stretch]:
     """Of one sensor. `fixes` are the craft's own t, x and y."""
-    hull, at = shapes.hull(rows.x, rows.y), fixes[:, 1] + 1j * fixes[:, 2]
-    t, moves = rows.t, False
+    at, waters = fixes[:, 1] + 1j * fixes[:, 2], shapes.groups(rows.x, rows.y, area)
+    t, steps, longest_s = rows.t, np.zeros(0), EMPTY_S
     if len(fixes):
+        if range_m:
+            hull = shapes.hull(rows.x, rows.y, _disc(at[0], range_m))
+            waters = [(shapes.around(hull, area), None)]
         away_m = abs(rows.x + 1j * rows.y - np.interp(rows.t, fixes[:, 0], at))
-        hull = hull.union(_disc(at[0], range_m)).convex_hull if range_m else hull
         range_m = range_m or max(float(np.quantile(away_m, shapes.IN_RANGE, method="higher")), 100)
-        moves = bool(np.quantile(abs(at - at[len(at) // 2]), 0.95) > _MOVES * range_m)
-    unwatched = _silences(t, _are_outages(rows, EMPTY_S))
-    edges = [t[0], t[-1] + _SOON_S]
-    if moves and range_m:
-        t = np.union1d(t, fixes[:, 0])
-        unwatched = np.r_[
-            _silences(rows.t, _are_outages(rows, np.inf)), _silences(t, np.diff(t) > _FIX_S)
-        ]
-        sailed = np.cumsum(abs(np.diff(at, prepend=at[0]))) // (_STEP * range_m)
-        edges = [t[0], t[-1] + _SOON_S, *fixes[1:, 0][np.diff(sailed) > 0]]
-    found, still = [], shapes.around(hull, area)
-    for from_t, until_t in pairwise(np.unique([*edges, *unwatched.ravel()]).tolist()):
-        is_watched, water = (
-            not ((unwatched[:, 0] <= from_t) & (from_t < unwatched[:, 1])).any(),
-            still,
-        )
-        if moves and range_m:
+        if np.quantile(abs(at - at[len(at) // 2]), 0.95) > _MOVES * range_m:
+            sailed = np.cumsum(abs(np.diff(at, prepend=at[0]))) // (_STEP * range_m)
+            t, longest_s = np.union1d(t, fixes[:, 0]), _FIX_S
+            steps = fixes[1:, 0][np.diff(sailed) > 0]
+    unwatched, found = np.r_[_outages(rows), _silences(t, np.diff(t) > longest_s)], []
+    edges = np.unique([t[0], t[-1] + _SOON_S, *steps, *unwatched.ravel()])
+    for from_t, until_t in pairwise(edges.tolist()):
+        is_watched = not ((unwatched[:, 0] <= from_t) & (from_t < unwatched[:, 1])).any()
+        if len(steps) and range_m:
             middle = np.interp((from_t + until_t) / 2, fixes[:, 0], at)
-            water = shapes.around(_disc(middle, range_m), area, 0)
+            waters = [(shapes.around(_disc(middle, range_m), area, 0), None)]
         cuts = [*np.arange(from_t, until_t, _LONGEST_S if is_watched else np.inf).tolist(), until_t]
-        found += [Stretch(*times, water, is_watched) for times in pairwise(cuts)]
+        for (start_t, end_t), (water, its) in product(pairwise(cuts), waters):
+            found.append(Stretch(start_t, end_t, water, is_watched, its))
     return found
 
 
@@ -76,17 +74,21 @@ def _disc(at: complex, range_m: float) -> shapely.Geometry:
     return shapely.Point(at.real, at.imag).buffer(range_m, quad_segs=6)
 
 
-def _are_outages(rows: Batch, longest_s: float) -> Mask:
-    """For each gap between rows. A sensor that scans only now and then has none between scans."""
-    gaps_s = np.diff(rows.t)
-    usual_s = np.median(gaps_s[gaps_s > 0]) if (gaps_s > 0).sum() > 2 else 0
-    found = gaps_s > longest_s
-    for gap in np.flatnonzero(gaps_s > max(_OUTAGE_S, 3 * usual_s)):
-        lately_s = 0 if rows.track is None else _LATELY_S
-        last = rows[rows.t.searchsorted(rows.t[gap] - lately_s) : gap + 1]
-        last = last[np.hypot(last.vx, last.vy) >= KNOT_M_S]
-        found[gap] |= len(last if last.track is None else set(last.track)) >= BUSY_VESSELS
-    return found
+def _outages(rows: Batch) -> Floats:
+    """A sensor that scans only now and then has none between scans."""
+
+    def is_busy(from_t: float, until_t: float) -> bool:
+        some = moving[moving.t.searchsorted(from_t) : moving.t.searchsorted(until_t, "right")]
+        return len(some if some.track is None else set(some.track)) >= BUSY_VESSELS
+
+    moving = rows[np.hypot(rows.vx, rows.vy) >= KNOT_M_S]
+    t, lately_s = np.union1d(moving.t, rows.t[[0, -1]]), 0 if rows.track is None else _LATELY_S
+    gaps_s = np.diff(t)
+    found = gaps_s > max(_OUTAGE_S, 3 * float(np.median(gaps_s)) if len(gaps_s) > 2 else 0)
+    for gap in np.flatnonzero(found):
+        last_t, next_t = t[gap : gap + 2]
+        found[gap] = is_busy(last_t - lately_s, last_t) or is_busy(next_t, next_t + lately_s / 3)
+    return _silences(t, found)
 
 
 def _silences(t: Floats, gaps: Mask) -> Floats:
@@ -98,7 +100,7 @@ class Stated:
 
     def __init__(self, watches: Sequence[Stretch]) -> None:
         joined: dict[shapely.Geometry, list[list[float]]] = {}
-        for from_t, until_t, water, _ in sorted(watches, key=lambda watch: watch.from_t):
+        for from_t, until_t, water, *_ in sorted(watches, key=lambda watch: watch.from_t):
             spans = joined.setdefault(water, [])
             if spans and from_t <= spans[-1][1] + _SOON_S:
                 spans[-1][1] = max(spans[-1][1], until_t)
@@ -134,6 +136,8 @@ def batches(
             ]
             for from_t, until_t in pairwise([stretch.from_t, *inner.tolist(), stretch.until_t]):
                 some = share[slice(*t.searchsorted([from_t, until_t]))]
+                if stretch.rows is not None:
+                    some = some[stretch.rows[some]]
                 new = 0.0
                 if polygon and stretch.is_watched:
                     new = 1 - stated.share(water, (from_t + until_t) / 2)
