@@ -19,6 +19,9 @@ evenly by time, and ever more densely towards both ends, since that is where a f
 only the share of its hours and water that is new. That also makes one AIS file for each vessel add up. For radars it would be wrong, since two logs of one hour show the same vessels. So a radar's file that
 overlaps another by a tenth becomes a source of its own, and so does a file fed `--again`.
 
+**Two first rules were wrong,** as a test from outside showed. One hull for a whole file made the water between two receivers 30 km apart watched and empty, and put a lane there to sleep. And an outage was
+told only by the vessels that fell silent, so one row dated ten hours early made those hours watched: 2.9 vessels for 32. Now each group of rows has a hull, and vessels that appear together end an outage too.
+
 **Rolling exports.** The ledger noted the key of every row that it knew only by its fingerprint, so that later lines could date it anew: 16 bytes for each row of the window at each run. One record of
 the version now says the same: all rows of this text are saved. A limit is left, as before. If a log is rolled *and* later dated anew, a moored vessel's new rows can be taken for its old ones, for as many seconds as the dates moved.
 

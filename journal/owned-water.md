@@ -30,6 +30,10 @@ Sparse lanes have 4 to 8 vessels an hour. Each line adds one change to the one a
 Four grades of hearing against two left the error alone, and raised the share of reports that are learned from 0.78 to 0.93. Evidence that fades over 700 m, not 2 km, changed nothing but
 a tenth more changes of owner. Roamers read some 6% low, and that is not mended. The likely cause is squares at the edge of a reach or a shadow, where a vessel is lost and its last seconds with it.
 
+In a cold start of 24 roamers, barely heard squares got high grades from the receiver's overall share, and their owners saw 0.86 of the traffic. Grading a square for 0.6 of that share until it has its own evidence, and
+crediting a vessel's first report with what is usually missed, took the first 110 s from 0.89 to 0.92 up to 0.90 to 0.94, with a quarter fewer rows sent. On three fresh seeds six that stand then gave 0.98 to 1.00, four that roam 0.87 to 0.96, and
+those in sparse traffic 0.98 to 1.12. Letting a feed give up at once a square that it took at once changed nothing.
+
 **No announcement.** The prototype announced a square one step before it took it, or else all receivers took each new square together (1.22 of the truth). Here a feed keeps what it hears, so it can
 wait first and send later. The same wait serves for a silent owner and a poorer one. Waits are spread exponentially, as timers for feedback in multicast are, so about e feeds act before the first one's news arrives.
 Two first tries failed, in a test with 100 feeds. Waits from a CRC of the name came in clumps, since a CRC is linear: 23 feeds took one owner's water. And taking any unclaimed square at once let all 100 take the
@@ -44,7 +48,8 @@ the report, because that is what tells the other hundred feeds that hold it not 
 **One craft for a live source.** Rows used to be shared out by sector. One feed would then be several owners, and see itself as a neighbour; and a radar's disc cannot be cut into sectors.
 
 **Time.** A feed runs on uptime. A first design weighed rows by their arrival too, which is immune to clocks and stalls, but a log that is replayed fast then weighs nothing. Rows are weighed by their own
-times, and the watch gains whatever those run ahead of the uptime.
+times, and the watch gains whatever those run ahead of the uptime. Rows that a stalled link held up must also be given their true ages. With the age of their arrival, the craft dated all parts of the burst's watch alike, and
+united them: 28 vessels for 20.
 
 ## The price
 

@@ -209,3 +209,19 @@ def test_a_file_of_two_places_does_not_watch_the_water_between():
     assert sum(map(len, found)) == len(rows)
     seconds = [watched_at(found, 3333, y) for y in (9400, 22_000, 37_400)]
     assert seconds == pytest.approx([5000, 0, 5000], abs=1)
+
+
+def test_rows_that_a_stalled_link_held_up_are_as_old_as_their_times_say():
+    def rows(s):
+        return (
+            [row for t in range(9, 61) for row in ships(t)]
+            if s == 60
+            else ships(s)
+            if s < 9
+            else []
+        )
+
+    late = [batch for batch in live(61, rows) if len(batch) > 5]
+    assert len(late) == 2
+    for batch in late:
+        assert batch.t + batch.age_s == pytest.approx(batch.watch.t + batch.watch.age_s, abs=0.5)

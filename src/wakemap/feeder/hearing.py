@@ -87,8 +87,8 @@ class Hearing:
         self._t = 0.0
         self.grades: Grades = {}
 
-    def hear(self, rows: Batch, at: complex | None, listened_s: float) -> Floats:
-        """The seconds that each row stands for. `at` is the craft's position, as x + iy."""
+    def hear(self, rows: Batch, at: complex | None, listened_s: Floats | float) -> Floats:
+        """The seconds that each row stands for, at most those listened before it. `at` is x + iy."""
         if at is not None:
             self._move(at)
         if len(self._vessels) > _MOST_VESSELS:

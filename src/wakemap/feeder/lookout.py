@@ -90,7 +90,7 @@ class Lookout:
         vigil = self._ais
         if (span := vigil.watch(rows, heard_s, step, runs=False)) is None:
             return
-        seconds = self._hearing.hear(rows, step.at, vigil.until_s - vigil.began_s)
+        seconds = self._hearing.hear(rows, step.at, heard_s - vigil.began_s)
         if vigil.until_s - self._revised_s >= _REVISE_S:
             self._hearing.revise()
             self._revised_s = vigil.until_s

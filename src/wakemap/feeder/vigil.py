@@ -60,8 +60,9 @@ class Vigil:
         if len(rows):
             self._follow(rows, heard_s)
         seconds = self._seconds(self.until_s - start_s, self._advance_s(rows.t))
-        rows = rows if self._ahead_s < _REPLAY_S else replace(rows, age_s=None)
         t = time.time() if self._offset_s is None else self.until_s + self._offset_s
+        age_s = np.maximum(np.asarray(rows.age_s), np.minimum(t - rows.t, seconds))  # If held up.
+        rows = replace(rows, age_s=age_s if self._ahead_s < _REPLAY_S else None)
         return Span(start_s, self.until_s, set(), rows, seconds, min(max(t, 0.0), LATEST_T))
 
     def _watches_silence(self, step: Step, runs: bool) -> bool:
