@@ -88,7 +88,7 @@ class Hearing:
         self.grades: Grades = {}
 
     def hear(self, rows: Batch, at: complex | None, listened_s: Floats | float) -> Floats:
-        """The seconds that each row stands for, at most those listened before it. `at` is x + iy."""
+        """The seconds that each row stands for, of those listened before it. `at` is x + iy."""
         if at is not None:
             self._move(at)
         if len(self._vessels) > _MOST_VESSELS:
