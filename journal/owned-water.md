@@ -62,6 +62,18 @@ united them: 28 vessels for 20.
 
 So a fifth of the reports are not learned from, and that costs nothing in velocities, where the prototype lost 0.08 nats. Claims learned from fewer rows than they counted, since a row whose vessel another craft
 followed was only counted. Vessel time by square is 0.88 to 1.01 of the truth in all, and errs by 13 to 19% (17% under claims, and 28% in the prototype).
+Those figures are from before the last change to the grades, above.
+
+`benchmarks/shared_ais.py --phase 110` ran 24 real craft whose receivers roam and overlap, from a cold start, once, on a machine that was far overloaded, and also before that change. `vessels` over the truth, at the end of each phase:
+
+| | All time | Now | Rows, of those heard |
+|---|---|---|---|
+| The first 110 s | 0.84 | 0.86 | 2.7 |
+| A partition into halves | 0.91 | 0.94 | 3.1 |
+| A third reboot | 0.92 | 0.93 | 2.8 |
+| Nine clocks step, by up to a day | 0.94 | 0.95 | 2.4 |
+
+So the first two minutes miss the aim of 10%. Feeds that start together all own all that they hear until news of the others comes, poor squares too. The bytes of such a fleet on a radio were not measured. Offline, 24 roamers changed about ten squares a second.
 
 ## Keeping up
 
