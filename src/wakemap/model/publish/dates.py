@@ -1,9 +1,10 @@
 """Dates each row once, as it comes, and keeps the stream's time.
 
 A live row is dated by its age and the craft's clock. Any other keeps its `t`, unless that cannot
-be: it lies ahead of a clock that the fleet confirms, in an era of unset clocks, or stands still.
-Such rows go on from the stream's time. That time is the latest date, but it comes back from a leap
-that later rows show to have been wrong.
+be: it lies ahead of a clock that the fleet confirms or keeps step far behind it, is of an era of
+unset clocks, or stands still. Such rows go on from the stream's time.
+
+That time is the latest date, but it comes back from a leap that later rows show to be wrong.
 """
 
 from collections import Counter
@@ -32,8 +33,18 @@ class _Sensor(msgspec.Struct, array_like=True):
     last_t: float = -1.0
     """By its own clock."""
     shift_s: float = 0.0
+    lag: tuple[float, float] = 0.0, 0.0
+    """By how much it has been behind the craft's clock, and since when."""
+    pace_s: float = 1.0
+    """Between a vessel's reports, while it last ran."""
     repeats: dict[int, int] = {}
     """How often each track has been measured at `last_t`, until that is too often."""
+
+    def keeps_step(self, t: float, clock: float) -> bool:
+        """Whether it has been equally far off the craft's clock for a while."""
+        if abs(clock - t - self.lag[0]) > settings.STEP_S / 2:
+            self.lag = clock - t, clock
+        return clock - self.lag[1] >= settings.STEP_S
 
     def stands(self, batch: Batch, t: float) -> bool:
         """Whether its clock does, given a batch that has just one time."""
@@ -67,7 +78,8 @@ class Clock(msgspec.Struct):
         if len(self.sensors) > _MOST_SOURCES:
             del self.sensors[next(iter(self.sensors))]
         clock = batch.arrived_t + outside.clock_error_s
-        clock *= bool(batch.arrived_t) and clock > settings.UNSET_T
+        if not batch.arrived_t or clock < settings.UNSET_T:
+            clock = 0.0
         if not watch:
             t = _gathered(t)
         every = np.append(t, watch.t) if watch else t
@@ -92,17 +104,31 @@ class Clock(msgspec.Struct):
         self, sensor: _Sensor, batch: Batch, t: Floats, clock: float, fleet_t: int, usual_s: float
     ) -> Floats:
         first_t, last_t = float(t.min()), float(t.max())
-        if first_t == last_t and len(batch) and sensor.stands(batch, last_t):
+        if first_t < last_t:
+            sensor.repeats = {}
+        elif len(batch) and sensor.stands(batch, last_t):
             turns = _turns(batch)
-            return max(self.now, fleet_t) + usual_s * (1 + np.append(turns, turns.max())[: len(t)])
+            turns = np.append(turns, turns.max())[: len(t)]  # The watch ends with the last.
+            return max(self.now, fleet_t) + sensor.pace_s * (1 + turns)
         known_t = max(self.now, fleet_t)
+        if not sensor.repeats or last_t != sensor.last_t:
+            sensor.pace_s = usual_s
         confirmed = min(abs(self.now - clock), abs(fleet_t - clock)) < settings.GAP_S
-        ahead = clock and confirmed and first_t > max(clock, known_t) + settings.STEP_S / 2
-        if not (ahead or last_t < settings.UNSET_T < known_t):
+        most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
+        possible = confirmed or 0 < self.now <= clock
+        ahead = clock and possible and first_t > max(clock, known_t) + most_s
+        astray = abs(fleet_t - clock) < settings.GAP_S and abs(last_t - clock) > settings.LATE_S
+        behind = False
+        if clock and astray and sensor.keeps_step(last_t, clock):
+            ahead = last_t > clock
+            # Beside live rows of its own, they may be a backlog.
+            behind = not ahead and (sensor.shift_s > 0 or self.now <= clock - settings.STEP_S)
+        if not (ahead or behind or last_t < settings.UNSET_T < known_t):
             if not sensor.shift_s:
                 sensor.last_t = last_t
             return t
-        if not sensor.shift_s or abs(first_t - sensor.last_t) > settings.QUIET_S:
+        turned = (ahead and sensor.shift_s > 0) or (behind and sensor.shift_s < 0)
+        if turned or not sensor.shift_s or abs(first_t - sensor.last_t) > settings.QUIET_S:
             sensor.shift_s = clock - last_t if clock and confirmed else known_t + usual_s - first_t
         sensor.last_t = last_t
         return t + sensor.shift_s
@@ -146,7 +172,7 @@ def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:
     shift_s, last_t = float(np.nanmedian(dates - t)), float(t.max())
     stands = last_t == sensor.last_t and abs(shift_s - sensor.shift_s) > 0.5
     if stands or abs(shift_s - sensor.shift_s) > settings.SLACK_S:
-        sensor.shift_s = shift_s * (abs(shift_s) > settings.SLACK_S)
+        sensor.shift_s = shift_s if abs(shift_s) > settings.SLACK_S else 0.0
     sensor.last_t, shifted = last_t, t + sensor.shift_s
     return np.where(np.abs(shifted - dates) > settings.STEP_S, dates, shifted)
 
