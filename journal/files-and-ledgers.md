@@ -27,7 +27,8 @@ the version now says the same: all rows of this text are saved. A limit is left,
 
 **Restores.** The marks showed a restore. Now the ledger asks about the last call of each feed that holds rows of the file. It follows a lost one back through all its batches, also those of
 other files. Otherwise resending calls 4 to 6 for one file would make the lost calls 1 to 3 of another look saved. A lost batch goes out under its old call. If the file has only part of its rows, that part does, and
-the rest are new to the ledger; these would count twice if the lost history came back. Storing every batch's rows would end that, at three and a half times the ledger's size.
+the rest are new to the ledger; these would count twice if the lost history came back. Storing every batch's rows would end that, at three and a half times the ledger's size. Two pending calls of a craft that is off were at first taken for the sign of a restore, as in 0.6.0. With chained boots no other craft speaks for any call of its last boot, so that
+refused every grown file while one craft was off. It is now a warning.
 
 **SQLite's log.** Before 3.51.3, SQLite can corrupt a write-ahead log when one process writes while another checkpoints, and runs share a ledger. Each transaction now holds a file lock, and with it the checkpoint that follows its commit.
 This rests on the bug's description: it was not reproduced. A rollback journal would do too, at three syncs a commit for one.

@@ -62,22 +62,10 @@ def test_after_a_restore_no_call_is_taken_for_saved_that_no_craft_can_tell_of(fe
         change_ledger(tmp_path, "UPDATE batches SET craft = 'off', feed = 'its' WHERE number > 3")
         craft.feeds["its"], craft.ended["its"] = 0, "pending"
         craft.restore(0)
-        assert "off has yet to tell" in finish(feed(table, craft, "--patience", "1"), 1)["stderr"]
+        assert "off has yet to tell" in finish(feed(table, craft), code=1)["stderr"]
         del craft.ended["its"]
         assert finish(feed(table, craft))["saved"] == 1000
     assert craft.rows() == list(range(T, T + 1000))
-
-
-@pytest.mark.parametrize(("known", "code"), [(4, 0), (2, 1)])
-def test_a_craft_that_is_off_is_named_and_refuses_the_file_if_more_than_its_last_call_is_pending(
-    feed, tmp_path, known, code
-):
-    table = write_table(tmp_path / "a.csv", 1000)
-    with serving(ScriptedCraft()) as craft:
-        finish(feed(table, craft))
-        change_ledger(tmp_path, "UPDATE batches SET craft = 'craft-9', feed = 'its'")
-        craft.feeds["its"], craft.ended["its"] = known, "pending"
-        assert "craft-9" in str(finish(feed(table, craft, "--patience", "1"), code))
 
 
 @pytest.mark.parametrize(
@@ -159,18 +147,6 @@ def test_rows_of_a_lost_batch_that_two_files_bring_back_go_under_no_new_call(fee
     assert {call[0] for call in craft.calls} == {"f0"}
 
 
-def test_a_file_waits_for_word_of_the_last_calls_of_a_craft_that_has_just_gone(feed, tmp_path):
-    table = write_table(tmp_path / "a.csv", 1000)
-    with serving(ScriptedCraft()) as craft:
-        finish(feed(table, craft))
-        change_ledger(tmp_path, "UPDATE batches SET craft = 'craft-9', feed = 'its'")
-        craft.feeds["its"], craft.ended["its"] = 2, "pending"
-        process = feed(table, craft)
-        assert "craft-9 has yet to confirm" in process.stderr.readline()
-        craft.feeds["its"] = 5
-        assert finish(process)["saved_earlier"] == 1000
-
-
 @pytest.mark.long
 def test_a_file_that_has_grown_is_fed_while_a_craft_of_its_last_run_is_off(
     feed, make_fleet, tmp_path
@@ -179,3 +155,23 @@ def test_a_file_that_has_grown_is_fed_while_a_craft_of_its_last_run_is_off(
     finish(feed(write_table(table, 20_000), fleet.folder))
     fleet.kill(2)
     assert finish(feed(write_table(table, 20_100), fleet.folder))["saved"] == 100
+
+
+def fed_with_its_craft_off(feed, tmp_path, craft, kept):
+    table = write_table(tmp_path / "a.csv", 1000)
+    finish(feed(table, craft))
+    change_ledger(tmp_path, "UPDATE batches SET craft = 'craft-9', feed = 'its'")
+    craft.feeds["its"], craft.ended["its"] = 0, "pending"
+    del craft.folded[kept:]
+    return feed(table, craft)
+
+
+def test_a_craft_that_is_off_and_cannot_confirm_its_batches_is_named(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        assert "craft-9" in finish(fed_with_its_craft_off(feed, tmp_path, craft, 5))["warnings"][0]
+
+
+@pytest.mark.xfail(reason="only that craft can tell of its last boot's calls", strict=True)
+def test_a_restore_is_noticed_that_took_only_batches_of_a_craft_that_is_off(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        assert fed_with_its_craft_off(feed, tmp_path, craft, 2).wait() or len(craft.rows()) == 1000

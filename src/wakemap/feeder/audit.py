@@ -13,7 +13,6 @@ from wakemap.feeder.courier import Fleet
 from wakemap.feeder.ledger import Call, Ledger
 
 _TIMEOUT_S = 15.0
-_NO_ROWS = msgpack.encode({})
 
 
 @dataclass(slots=True)
@@ -22,16 +21,10 @@ class Audit:
     """The ids of batches."""
     untold: set[str] = field(default_factory=set)
     """The craft of calls that only they can tell of, and have not."""
-    is_restored: bool = False
-    """Or else such a craft has only just gone, and its last calls have yet to spread."""
 
 
 async def audit(
-    http: aiohttp.ClientSession,
-    fleet: Fleet,
-    ledger: Ledger,
-    calls: Iterable[Call],
-    is_patient: bool,
+    http: aiohttp.ClientSession, fleet: Fleet, ledger: Ledger, calls: Iterable[Call]
 ) -> Audit:
     """Each craft's feeds, newest first, until one is too old to tell. A run saves a feed's calls in
     order, so each run's are followed back to the last that is saved, whichever file they hold."""
@@ -41,14 +34,9 @@ async def audit(
             feeds[call.craft][call.feed] = None
 
     async def ask(craft: str, feed: str, number: int) -> object:
-        target, path = fleet.target.renewed(), f"/v1/feeds/{feed}/batches/{number}"
-        asked = [craft] if craft in fleet.reached else fleet.reached[:1]
-        if is_patient and craft in target.craft and craft not in fleet.reached:
-            asked.insert(0, craft)  # It may have come back.
-        for at in asked:
-            attempt = await target.endpoint(http, at).call("PUT", path, _TIMEOUT_S, _NO_ROWS)
-            if attempt.status:
-                break
+        at = craft if craft in fleet.reached else fleet.reached[0]
+        endpoint, path = fleet.target.renewed().endpoint(http, at), f"/v1/feeds/{feed}/batches/"
+        attempt = await endpoint.call("PUT", f"{path}{number}", _TIMEOUT_S, msgpack.encode({}))
         if attempt.status in (409, 422):
             return "lost"
         return {200: "saved", 400: "unknown", 410: "unknown"}.get(attempt.status, "pending")
@@ -58,12 +46,9 @@ async def audit(
             for batch, number in calls:
                 if (state := await ask(craft, feed, number)) == "lost":
                     found.lost.append(batch)
-                    found.is_restored = True
                     continue
                 if state == "pending":
                     found.untold.add(craft)
-                    # Any craft soon knows the call before, if it was counted.
-                    found.is_restored |= number > 1 and await ask(craft, feed, number - 1) == state
                 if state != "saved":
                     return
                 break

@@ -34,7 +34,7 @@ from wakemap.readers.reports import Mask
 from wakemap.readers.sectors import Rows, Sectors
 
 _T = TypeVar("_T")
-_AUDIT_S = 50.0
+_AUDITS = 5
 _SAMPLED, _ASKED_CRAFT = 1000, 8
 _SAME_WATCH = 0.1
 """With this share of its hours and water stated by other files, a radar is another sensor."""
@@ -98,27 +98,23 @@ class FileDelivery:
         reading: Reading,
         past: History,
     ) -> None:
-        began_s = time.monotonic()
-        for turn in count():
-            found = await audit(http, fleet, ledger, past.calls, is_patient=turn > 0)
-            # A craft that has just started or gone is soon spoken for.
-            is_open = found.is_restored or not found.untold.isdisjoint(fleet.reached)
-            wait_s = min(_AUDIT_S, self.patience_s) if found.is_restored else _AUDIT_S / 10
-            if not (found.untold and is_open) or time.monotonic() - began_s > wait_s:
+        for _ in range(_AUDITS):
+            found = await audit(http, fleet, ledger, past.calls)
+            if found.untold.isdisjoint(fleet.reached):  # Just after a restore, they soon decide.
                 break
-            self.tally.trouble = f"{min(found.untold)} has yet to confirm what it saved"
-            self.on_tick()
             await asyncio.sleep(1)
-        self.tally.trouble = ""
         notes, silent = reading.skipped.notes, min(found.untold, default="")
-        if found.is_restored and silent:
+        if found.lost and silent:
             raise WakemapError(
                 "this ledger has saved some of these rows, but the fleet does not know of that, as "
                 f"after a restore from older copies. {silent} has yet to tell which are lost: run "
                 "this again with every craft up, and give all that the earlier runs had"
             )
         if silent:
-            notes["untold"] = f"{silent} did not confirm its last batch of an earlier run."
+            notes["untold"] = (
+                f"{silent} is away, and could not confirm its batches of an earlier run. If the "
+                "fleet was restored since, run this again with every craft up."
+            )
         if found.lost:
             ledger.note_lost(found.lost)
             notes["restored"] = (
