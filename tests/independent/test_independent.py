@@ -124,7 +124,7 @@ class Doctor:
 
     def a_last_event_that_never_came(self):
         told = [event for event in self._all("event") if event["at"] < self.calm["at"]]
-        self._add(told[0], watch="stalled", only=[*told[0]["reply"]["version"]])
+        self._add(told[-1], watch="stalled", only=[*self.last["reply"]["version"]])
         self.record[-1]["reply"]["version"] = {}
 
     def a_velocity_off_by_a_hair(self):
