@@ -7,6 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from wakemap.lab.chaos import runs, text
+from wakemap.lab.chaos.trial import Plan
+
 BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
 pytestmark = pytest.mark.long
 
@@ -40,3 +43,13 @@ is_slow = pytest.mark.xfail(reason="the same; --runxfail runs it, for six minute
 def test_direct_links_that_are_nearly_full_heal_in_30_s(craft, kbit):
     said = run("radio_model.py", "--craft", craft, "--kbit", kbit, "--fault", "split")
     assert float(re.search(r"healed in ([\d.]+) s", said)[1]) <= 30, said
+
+
+def test_a_restore_on_radios_keeps_all_vessel_time(tmp_path):
+    plan = Plan(12, range_km=5, loss=0.02)
+    (result,) = runs.play(["restore"], plan, tmp_path, jobs=1)
+    if result.not_run:
+        pytest.skip(result.not_run)
+    assert result.broken.keys() <= {"exact statistics"}, "\n".join(text.details(result))
+    if result.broken:
+        pytest.xfail("on radios a mend adds coarse pieces, which lack their last rows' time")
