@@ -65,7 +65,7 @@ def test_a_repeat_does_not_take_the_turn_of_a_fresh_batch(monkeypatch):
     tokens.feed.return_value.stream = joined(0, 1, 1 << 16)
     core = driver.__enter__.return_value
     core.verdict = lambda feed, number: saved if number in counted else None
-    core.submit = lambda feed, number, batch, done: (counted.add(number), done(saved))
+    core.submit = lambda feed, number, batch, done, skips: (counted.add(number), done(saved))
 
     async def scenario():
         monitor, learners = SimpleNamespace(trouble=""), MagicMock(restore=AsyncMock())
