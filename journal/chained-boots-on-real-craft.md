@@ -30,3 +30,9 @@ The checkers were wrong too, each time by being too strict. A call can have a se
 an old feed is answered `pending`. And a save belongs to the copy that answered it, not to the one whose sensor made it.
 
 An image cannot be made of a folder, so the scenarios rename the real folder aside, run the craft on a copy, and then put the real one back.
+
+## Coarse pieces lose vessel time
+
+`wakemap chaos restore --craft 12 --range-km 5 --loss 0.02` broke `exact statistics` in two runs of two. In the first, the mended heads held 15,066 s where the rows
+had 16,075. With fine pieces on the radios it kept every promise in two of two. A coarse body lacks the rows since its last review, and a mend makes that
+final. Fine pieces cost the channel 92 kbit/s in place of 71, so this is open. Sending the fine piece once, as its boot settles, has not been tried.
