@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.model import migrate
 from wakemap.model.fuse import cells as stored
-from wakemap.model.fuse.watches import Watch
+from wakemap.model.fuse.watches import Watch, Watches
 from wakemap.model.learn.moments import LOWER, SUMS, Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import rounding
@@ -37,7 +37,7 @@ class Census(NamedTuple):
     ago_s: (
         Ints  # (2, c) how long its stream has watched its water since it was first, and last, seen
     )
-    watches: Sequence[Watch]  # (streams,)
+    watches: Watches
     cells: Sequence[bytes] = ()  # (2 c,) for the posterior: each one's awake and its dormant cells
 
 
@@ -59,14 +59,18 @@ class Decoder:
 
     def __init__(self) -> None:
         self._streams: dict[str, _Decoded] = {}
+        self._last: Census | None = None
 
     def census(self, replica: Mapping[str, bytes]) -> Census:
+        """The same object as before, if no shape has changed."""
         streams, stale = {}, []
+        same = replica.keys() == self._streams.keys()
         for key, body in sorted(replica.items()):
             was = self._streams.get(key)
             if was and (was.body is body or bodies.shape(was.body) == bodies.shape(body)):
                 streams[key] = was if was.body is body else was._replace(body=body)
                 continue
+            same = False
             contents = bodies.read(current := migrate.current(body))
             outline = contents.components["id"].tobytes() + contents.cell_bytes
             own = contents.components.tobytes(), Watch(current), bodies.noise_m_s(body), outline
@@ -80,8 +84,12 @@ class Decoder:
             for key, table, cells in zip(keys, *_decoded(several), strict=True):
                 streams[key] = streams[key]._replace(table=table.tobytes(), cells=cells)
         self._streams = streams
+        if not (same and self._last):
+            self._last = self._joined()
+        return self._last
 
-        every = streams.values()
+    def _joined(self) -> Census:
+        streams, every = self._streams, self._streams.values()
         sizes = [len(own.records) // bodies.COMPONENT.itemsize for own in every]
         table = np.frombuffer(b"".join([own.table for own in every])).reshape(-1, _WIDTH)
         return Census(
@@ -94,7 +102,7 @@ class Decoder:
             np.array([own.noise_m_s for own in every]).repeat(sizes),
             table[:, SUMS:-4],
             np.hstack([np.zeros((2, 0)), *(own.watch.ago_s for own in every)]).astype(np.int64),
-            [own.watch for own in every],
+            Watches([own.watch for own in every]),
             list(chain.from_iterable(own.cells for own in every)),
         )
 
