@@ -104,14 +104,17 @@ class FileDelivery:
                 break
             await asyncio.sleep(1)
         notes, silent = reading.skipped.notes, min(found.untold, default="")
-        if found.is_restored and silent:
+        if found.lost and silent:
             raise WakemapError(
                 "this ledger has saved some of these rows, but the fleet does not know of that, as "
                 f"after a restore from older copies. {silent} has yet to tell which are lost: run "
                 "this again with every craft up, and give all that the earlier runs had"
             )
         if silent:
-            notes["untold"] = f"{silent} did not confirm its last batch of an earlier run."
+            notes["untold"] = (
+                f"{silent} is away, and could not confirm its batches of an earlier run. If the "
+                "fleet was restored since, run this again with every craft up."
+            )
         if found.lost:
             ledger.note_lost(found.lost)
             notes["restored"] = (
