@@ -76,6 +76,7 @@ There are no terms, so keepers are whoever answers now. A keeper holds a head, a
 Relaying showed an old fault. A keeper that heard "published" put the head into its replica at once. If that was a few steps behind, as after a heal, it leapt, and had no steps to pass on:
 every craft beyond it then needed the whole head. In a deep tree of narrow links one heal took 65 s. Our first guess was the wholes sent to third keepers, but throttling those gave 71 s. Now such a keeper
 gives gossip 5 s to bring the steps. That heal then took 26 s, the worst of seven 46 s, and gossip's bytes fell to a third. Sending each keeper one long message at a time, whatever its stream, brought the worst to 31 s.
+Only then did the throttle pay: a keeper that is not needed gets a long message every 30 s at most. The worst heals of three hard seeds went from 31, 31 and 44 s to 19, 24 and 34.
 
 The model sent all unsaved pieces along with each save. Here a writer just folds nothing while its disk has an unpublished head. That costs one round trip after a crash.
 

@@ -26,6 +26,7 @@ _WHOLE = 2
 """After so many misfits a keeper is sent the whole head, and after one the last save afresh."""
 _BEATS_OF_A_TRY = 3
 _TRIES_WITH_ONE = 2
+_SPARE_S = 30.0  # Between long messages to a keeper that keeps falling behind.
 _GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
 
 
@@ -52,6 +53,7 @@ class Saves(Part):
         self._acknowledged: dict[tuple[int, int], int] = {}
         self._misfits = Counter[tuple[int, int]]()
         """These two are by stream and keeper."""
+        self._long_at: dict[int, float] = {}
         self._parcels: dict[int, tuple[int, int]] = {}
         """By keeper: the stream and parcel of its last long message, until it answers."""
 
@@ -143,8 +145,23 @@ class Saves(Part):
         is_long = len(wire.encode(message)) > wire.FRAGMENT_BYTES
         if is_long and its_stream != stream and parcels.is_held(address, parcel):
             return
+        is_due = self._io.now > self._long_at.get(keeper, -inf) + _SPARE_S
+        if is_long and not is_due and self._is_spare(tail, keeper):
+            return
         if (parcel := self._peers.ask(keeper, message)) is not None:
             remember(self._parcels, keeper, (stream, parcel), _MOST_REMEMBERED)
+            remember(self._long_at, keeper, self._io.now, _MOST_REMEMBERED)
+
+    def _is_spare(self, tail: _Tail, keeper: int) -> bool:
+        """It has fallen behind, and enough others have not."""
+        held, stream = tail.held, tail.held.head.stream
+
+        def follows(craft: int) -> bool:
+            acknowledged = self._acknowledged.get((stream, craft))
+            return not self._misfits[stream, craft] and bool(self._missed(held, acknowledged))
+
+        following = {*tail.holders, *filter(follows, self._placement.keepers())}
+        return keeper not in following and self._placement.are_enough(following, owner(stream))
 
     def _on_answered(self, keeper: int, stream: int) -> None:
         if self._parcels.get(keeper, (0, None))[0] == stream:
