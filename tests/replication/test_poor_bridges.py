@@ -70,6 +70,7 @@ def test_a_bridge_that_is_offered_more_than_it_carries_wastes_little(seed, monke
     fleet.spreads(3 * 27)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "kbit",
     [256, pytest.param(64, marks=pytest.mark.xfail(reason="all fetch alike", raises=Violation))],

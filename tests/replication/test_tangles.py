@@ -60,6 +60,7 @@ def test_slow_links_carry_every_lane(rtt_s, narrow, monkeypatch):
     assert not any(host.craft.members.silent() for host in fleet.hosts)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("rtt_s", "loss"), [(1.2, 0), (2.0, 0), (0.6, 0.15)])
 def test_long_summaries_cross_one_slow_link_between_fast_sites(rtt_s, loss):
     fleet, sites = Tangle("d" * 8, whole_bytes=11_000), clique(range(4)) | clique(range(4, 8))
