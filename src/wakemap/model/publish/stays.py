@@ -9,12 +9,14 @@ The origin keeps a table of STAY, and a body has the same table in small integer
 """
 
 import zlib
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.batch import SQUARE_M
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 
@@ -50,8 +52,7 @@ Table = NDArray[np.void]
 
 _DUTY_STEPS = 64
 _STEP_M, _BOX_STEP_M, _SPREAD_STEP_M = 8.0, 512.0, 32.0
-_ALONG = np.linspace(-2, 2, 5) / np.sqrt(2)
-"""Places of a moving centre along its longer axis, in standard deviations."""
+_RINGS = (np.arange(5) + 0.5) / 5
 _LIMITS = np.transpose(list(LIMITS.values()))
 
 
@@ -119,16 +120,18 @@ class Stays(NamedTuple):
         return point[share > 0], stay[share > 0], share[share > 0]
 
 
-def joined(several: list[Stays]) -> Stays:
-    """As one table, in which each one's polygons have numbers of their own."""
-    table = np.frombuffer(b"".join([own.table.tobytes() for own in several]), STAY).copy()
-    corners = np.concatenate([np.zeros((0, 3)), *(own.corners for own in several)])
-    offsets = 4096 * np.arange(len(several))
-    corners[:, 0] += offsets.repeat([len(own.corners) for own in several])
-    table["mark"] += offsets.repeat([len(own.table) for own in several]) * (
-        table["shape"] == POLYGON
-    )
-    return Stays(table, corners)
+def one(start: float, end: float, **fields: float) -> Table:
+    """A table of one stay, which was watched throughout unless `seconds` are given."""
+    values = dict.fromkeys(LIMITS, 0.0) | {"start": start, "end": end, "seconds": end - start}
+    return np.array([tuple((values | fields).values())], STAY)
+
+
+def boxed(start: float, end: float, box: Sequence[float], **fields: float) -> Table:
+    """One of a caller that says nothing. Its `box` is the first column and row of squares, and the
+    last."""
+    x0, y0, x1, y1 = (SQUARE_M / 2 * edge for edge in (*box[:2], box[2] + 1, box[3] + 1))
+    place = {"x": x0 + x1, "y": y0 + y1, "rx": x1 - x0, "ry": y1 - y0}
+    return one(start, end, **{"sensor": ASSUMED, "shape": BOX, **place, **fields})
 
 
 def columns(table: Table) -> Floats:
@@ -146,10 +149,14 @@ def is_file(number: int) -> bool:
     return bool(number & 1)
 
 
-def tiles_of(x: Floats, y: Floats) -> Ints:
-    column, row = (
-        np.floor(np.clip(each / TILE_M, -2047, 2047)).astype(np.int64) for each in (x, y)
-    )
+def matches(keys: Floats | Ints, wanted: Floats | Ints) -> tuple[Ints, Ints]:
+    """All pairs of a place in `wanted` and one in the sorted `keys` that hold the same."""
+    first, stop = keys.searchsorted(wanted), keys.searchsorted(wanted, "right")
+    return np.arange(len(wanted)).repeat(stop - first), moments.runs(first, stop - first)
+
+
+def tiles_of(x: Floats, y: Floats, size_m: float = TILE_M) -> Ints:
+    column, row = np.floor(np.array([x, y]) / size_m).clip(-2047, 2047).astype(np.int64)
     return column + 2048 << 12 | row + 2048
 
 
@@ -174,10 +181,9 @@ def share_faded(start: Any, end: Any, now: Any, memory_s: Any) -> Floats:
 def in_polygons(corners: Floats, number: Floats, x: Floats, y: Floats) -> NDArray[np.bool_]:
     """Whether each point lies in the polygon of its `number`, by the parity of its crossings."""
     corners = corners[corners[:, 0].argsort(kind="stable")]
-    first, stop = (corners[:, 0].searchsorted(number, side) for side in ("left", "right"))
-    at = moments.runs(first, stop - first)
-    point = np.arange(len(x)).repeat(stop - first)
-    following = np.where(at + 1 == stop[point], first[point], at + 1)
+    point, at = matches(corners[:, 0], number)
+    last = np.append(np.diff(corners[:, 0]) != 0, True)[at]
+    following = np.where(last, corners[:, 0].searchsorted(corners[at, 0]), at + 1)
     ax, ay = corners[at, 1] - x[point], corners[at, 2] - y[point]
     bx, by = corners[following, 1] - x[point], corners[following, 2] - y[point]
     crosses = ((ay > 0) != (by > 0)) & ((ax * by > ay * bx) == (by > ay))
@@ -185,25 +191,24 @@ def in_polygons(corners: Floats, number: Floats, x: Floats, y: Floats) -> NDArra
 
 
 def _in_discs(table: Table, stay: Ints, east: Floats, north: Floats) -> Floats:
-    """A moving centre is a few discs along its longer axis. The edge of each is a ramp in the
-    squared distance, which keeps the disc's area and adds the variance that is left."""
+    """A moving centre sweeps evenly along its longer axis. The variance that is left makes the
+    disc a mixture of sizes, whose mean area is its own."""
     r2, xx, xy, yy = table["rx"] ** 2, table["xx"], table["xy"], table["yy"]
     if not (xx + yy)[stay].any():
         return (east * east + north * north <= r2[stay]).astype(float)
-    excess = np.hypot(xx - yy, 2 * xy)
-    left = ((xx + yy - excess) / 2).clip(0) + excess / 48
-    way = np.sqrt(excess * 47 / 48) * np.exp(0.5j * np.arctan2(2 * xy, xx - yy))
-    ramp = np.sqrt(12 * left * r2) + 1e-6
-    outer = np.where(ramp < r2, r2 + ramp, 1.5 * r2 + 6 * left + 1e-6)
-    inner = (r2 - ramp).clip(0)
-    peak, slope = (2 * r2 / (inner + outer))[stay], 1 / (outer - inner)[stay]
-    along = 2 * (east * way.real[stay] + north * way.imag[stay]) * slope
-    middle, spread = (
-        (outer[stay] - east * east - north * north) * slope,
-        np.abs(way)[stay] ** 2 * slope,
-    )
-    shares = [(middle + k * along - k * k * spread).clip(0, 1) for k in _ALONG]
-    share: Floats = peak * sum(shares) / len(shares)
+    excess, angle = np.hypot(xx - yy, 2 * xy), np.arctan2(2 * xy, xx - yy) / 2
+    left = ((xx + yy - excess) / 2).clip(0)
+    ramp = np.sqrt(12 * left * r2)
+    inner, outer = (r2 - ramp).clip(0), np.where(ramp < r2, r2 + ramp, 1.5 * r2 + 6 * left + 1e-6)
+    cos, sin, half_m = np.cos(angle)[stay], np.sin(angle)[stay], np.sqrt(3 * excess + 1e-6)[stay]
+    along, aside2 = np.abs(east * cos + north * sin), (north * cos - east * sin) ** 2
+    swept_m = np.zeros(len(stay))
+    for ring in _RINGS:
+        chord_m = np.sqrt(((inner + ring * (outer - inner))[stay] - aside2).clip(0))
+        swept_m += (
+            np.minimum(along + chord_m, half_m) - np.maximum(along - chord_m, -half_m)
+        ).clip(0)
+    share: Floats = swept_m / half_m * (r2 / (inner + outer))[stay] / len(_RINGS)
     return share
 
 
