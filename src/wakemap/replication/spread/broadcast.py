@@ -40,6 +40,7 @@ LOSSY_BEAT_BYTES, JAMMED_BEAT_BYTES = 860, 500
 _EARLY_RUNS = 8  # A gap that lasts for more of a stream's steps is asked for as one.
 _SLIGHT_BYTES = 150  # Two asks with their headers, which the repeat would spare.
 _NEWCOMERS_WAIT_S = 3.0  # For the first handshakes, which may find a craft that has caught up.
+_LISTED_WITHIN_S = 12.0  # After a boot, by every neighbour that hears it, also through loss.
 _TARGET_LASTS_S = 60.0  # Twice the time for agreement. By then it asks for something that is gone.
 
 Deliver = Callable[[int, str, wire.Message], None]
@@ -321,12 +322,18 @@ class Broadcasting(Part):
         for (epoch, mark), steps in sorted(self._early.pop(entry.slot).items()):
             self._take_run(entry, epoch, mark, steps)
 
+    def _is_deaf(self, neighbour: Neighbour) -> bool:
+        """It can then be asked for nothing. At first none has had time to list this craft."""
+        has_had_time = self._io.now - self._booted_at > _LISTED_WITHIN_S
+        return has_had_time and neighbour.is_deaf_to(self._members.me)
+
     def _catch_up(self) -> None:
         """Reports each time that it has all that one neighbour had at one moment."""
         now = self._io.now
         if self._target:
             neighbour, vector, caught_up, since = self._target
-            if neighbour.bit not in self._neighbours.by_bit or now - since > _TARGET_LASTS_S:
+            is_gone = neighbour.bit not in self._neighbours.by_bit or self._is_deaf(neighbour)
+            if is_gone or now - since > _TARGET_LASTS_S:
                 self._target = None
             elif slots := self._wants.behind(neighbour, vector):
                 then = ((vector.keys[s], (vector.epochs[s], vector.marks[s])) for s in slots)
@@ -338,7 +345,7 @@ class Broadcasting(Part):
                     wire.Extent.ALL if caught_up else wire.Extent.ALL_OF_A_NEWCOMER, since
                 )
             return
-        near = self._neighbours.by_bit.values()
+        near = [n for n in self._neighbours.by_bit.values() if not self._is_deaf(n)]
         veterans = [n for n in near if n.beacon.caught_up]
         for neighbour in veterans or (near if now - self._booted_at > _NEWCOMERS_WAIT_S else ()):
             if neighbour.mirror and not neighbour.lost:
