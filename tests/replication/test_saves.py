@@ -336,3 +336,13 @@ def test_saves_need_a_machine_that_is_added():
     batch = fleet.sensors[0].submit()
     fleet.clock.run(20)
     assert batch not in fleet.sensors[0].saved_at
+
+
+def test_new_disks_save_on_an_island_that_hears_others_and_is_not_heard():
+    s = Script(6, all_in_range)
+    island, rest = s.hosts[:3], s.hosts[3:]
+    s.cut((a, b) for a in island for b in rest)
+    s.move_folders(*island)
+    s.wait(1)
+    s.fresh(3, rest[0])
+    s.save(*island, within_s=30)
