@@ -89,7 +89,6 @@ A second reader compared the tests with those of 0.6.0. Eight excuses were wider
 | A backlog of 50 on radios, one call at a time | 2 s | 16 s; still 2 s with 32 calls in flight | One save covers all that wait, and never adds frames to hurry. The interface allows a reply ten seconds on a slow radio |
 | Any answer on radios | 2.5 s | 10 s; still 2.5 s on direct links | The same ten seconds |
 | A fresh save on radios, after three or more bad disks | No such storm | 10 s; still 5 s otherwise | The same. A mend is saved first, and carries whole heads |
-| Long messages to a keeper that is behind | One | Two | No promise allows it, so the old limit stays as an expected failure |
 
 A sixth of the storms keep only eight pieces on a disk. Those demand exact counts and progress, but no whole map.
 

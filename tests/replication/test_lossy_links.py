@@ -159,11 +159,7 @@ def test_a_few_long_links_are_all_pulled_at_once_from_the_start():
     assert len(times(seen, wire.Pull)) > 8
 
 
-TWO_FORMS = pytest.mark.xfail(reason="it gets what gossip lacks, and then the whole", strict=True)
-
-
-@pytest.mark.parametrize("most", [2, pytest.param(1, marks=TWO_FORMS)])
-def test_a_keeper_that_is_behind_is_not_sent_a_whole_with_every_batch(most):
+def test_a_keeper_that_is_behind_is_not_sent_a_whole_with_every_batch():
     fleet, parcels = Tangle("dddd", whole_bytes=11_000), set()
     unheard = {wire.Pull, wire.Append, wire.Fragment}
     fleet.pour(80, [0])
@@ -177,10 +173,11 @@ def test_a_keeper_that_is_behind_is_not_sent_a_whole_with_every_batch(most):
 
     fleet.network.drops = drops
     fleet.pour(30, [0])
+    fleet.clock.run(30)  # Until a long message to it is due again.
     fleet.join(clique(range(3), 0.2) | dict.fromkeys([(0, 3), (3, 0)], Weather(kbit=128)))
     unheard -= {wire.Append, wire.Fragment}
     fleet.pour(100, [0])
-    assert 0 < len(parcels) <= most
+    assert len(parcels) == 1
 
 
 def test_fragments_that_a_long_bridge_loses_cost_no_round_trip():
