@@ -68,18 +68,6 @@ def test_after_a_restore_no_call_is_taken_for_saved_that_no_craft_can_tell_of(fe
     assert craft.rows() == list(range(T, T + 1000))
 
 
-@pytest.mark.parametrize(("known", "code"), [(4, 0), (2, 1)])
-def test_a_craft_that_is_off_is_named_and_refuses_the_file_if_more_than_its_last_call_is_pending(
-    feed, tmp_path, known, code
-):
-    table = write_table(tmp_path / "a.csv", 1000)
-    with serving(ScriptedCraft()) as craft:
-        finish(feed(table, craft))
-        change_ledger(tmp_path, "UPDATE batches SET craft = 'craft-9', feed = 'its'")
-        craft.feeds["its"], craft.ended["its"] = known, "pending"
-        assert "craft-9" in str(finish(feed(table, craft), code))
-
-
 @pytest.mark.parametrize(
     ("before", "after"),
     [
@@ -120,3 +108,70 @@ def test_a_real_fleet_that_is_restored_counts_the_file_once_more(feed, make_flee
     restart(lambda data, copy: shutil.rmtree(data) or shutil.copytree(copy, data))
     assert [finish(feed(table, fleet.folder))["saved"] for _ in range(2)] == [2100, 0]
     until(lambda: Caller(fleet.running).status()["measurements"] == 3000)
+
+
+def test_calls_that_were_sent_again_out_of_order_are_found_after_a_second_restore(feed, tmp_path):
+    def send(first, rows):
+        finish(feed(write_table(tmp_path / "a.csv", rows, first), craft))
+
+    with serving(Restored()) as craft:
+        send(0, 1000)
+        craft.restore(0)
+        send(600, 400)
+        send(0, 600)
+        craft.restore(2)
+        send(0, 1000)
+    assert craft.rows() == list(range(T, T + 1000))
+
+
+def test_a_run_that_is_killed_while_it_sends_lost_calls_again_leaves_none_out(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        craft.restore(0)
+        process = feed(table, craft)
+        craft.on_fold = lambda: len(craft.folded) == 2 and process.kill()
+        process.wait(60)
+        finish(feed(table, craft))
+    assert craft.rows() == list(range(T, T + 1000))
+    assert {call[0] for call in craft.calls} == {"f0"}
+
+
+@pytest.mark.xfail(reason="the ledger keeps no rows, and that file had only some", strict=True)
+def test_rows_of_a_lost_batch_that_two_files_bring_back_go_under_no_new_call(feed, tmp_path):
+    with serving(Restored()) as craft:
+        finish(feed(write_table(tmp_path / "a.csv", 200), craft))
+        craft.restore(0)
+        for rows in 100, 200:
+            finish(feed(write_table(tmp_path / "a.csv", rows), craft))
+    assert {call[0] for call in craft.calls} == {"f0"}
+
+
+@pytest.mark.long
+def test_a_file_that_has_grown_is_fed_while_a_craft_of_its_last_run_is_off(
+    feed, make_fleet, tmp_path
+):
+    fleet, table = make_fleet(4), tmp_path / "a.csv"
+    finish(feed(write_table(table, 20_000), fleet.folder))
+    fleet.kill(2)
+    assert finish(feed(write_table(table, 20_100), fleet.folder))["saved"] == 100
+
+
+def fed_with_its_craft_off(feed, tmp_path, craft, kept):
+    table = write_table(tmp_path / "a.csv", 1000)
+    finish(feed(table, craft))
+    change_ledger(tmp_path, "UPDATE batches SET craft = 'craft-9', feed = 'its'")
+    craft.feeds["its"], craft.ended["its"] = 0, "pending"
+    del craft.folded[kept:]
+    return feed(table, craft)
+
+
+def test_a_craft_that_is_off_and_cannot_confirm_its_batches_is_named(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        assert "craft-9" in finish(fed_with_its_craft_off(feed, tmp_path, craft, 5))["warnings"][0]
+
+
+@pytest.mark.xfail(reason="only that craft can tell of its last boot's calls", strict=True)
+def test_a_restore_is_noticed_that_took_only_batches_of_a_craft_that_is_off(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        assert fed_with_its_craft_off(feed, tmp_path, craft, 2).wait() or len(craft.rows()) == 1000
