@@ -69,8 +69,8 @@ The first twelve storms passed. These came later, in this order.
 Seeds move with every change, so these name the finding and replay nothing today. Six of the twelve came from pages, which the prototype's model
 had left out. The first 200 storms, with the real window of 48 boots, found none of them. Two thirds of storms now have a window of 8 or 3 boots.
 
-Three faults are open. Each has shown once, in over 1,500 storms. Two running copies each mended a fork, and the two results could not be mended
-again, so rows stayed in `other` after only two bad disks. And on radios, after 18 bad disks, a fresh save waited over 10 s behind two mends.
+Three faults are open. Each has shown once or twice, in over 2,000 storms. Two running copies each mended a fork, and the two results could not be mended
+again, so rows stayed in `other` after only two bad disks. Seven bad disks did the same, although every piece was left. And on radios, after 18 bad disks, a fresh save waited over 10 s behind two mends.
 And after 62, a call stayed `pending` for ever, since only a head whose page was lost held it. It should get `unknown`.
 
 Three alarms were the checker's own:

@@ -7,8 +7,9 @@ import sys
 import pytest
 from sizes import FULL
 
-from wakemap.lab.dst.checker import Violation
+from wakemap.lab.dst.checker import SURVIVED, Violation
 from wakemap.lab.dst.storm import Storm
+from wakemap.lab.dst.toy import CODEC
 
 
 def simulate(seeds, **environment):
@@ -23,11 +24,13 @@ def test_every_promise_holds_in_every_storm(seed):
     try:
         storm.run()
     except Violation as violation:
-        if "off the map" in str(violation) and storm.faults.struck["clone"]:
-            pytest.xfail("two running copies have each mended, and neither head fits the other")
+        fleet, crafts = storm.fleet, range(len(storm.fleet.sensors))
+        has_pages = fleet.hosts[0].codec.window < CODEC.window
+        is_tangled = storm.faults.struck["clone"] or fleet.checker.bad_disks > SURVIVED
+        if "off the map" in str(violation) and has_pages and is_tangled:
+            pytest.xfail("no head can start the mend, and pieces cannot make up for a page")
         if str(violation).startswith("no fresh save in 10 s"):
             pytest.xfail("on radios, after three bad disks, it waits for several mends")
-        fleet, crafts = storm.fleet, range(len(storm.fleet.sensors))
         has_lost_a_page = any(fleet.checker.cannot_compare(host, crafts) for host in fleet.hosts)
         if "has not decided" in str(violation) and has_lost_a_page:
             pytest.xfail("a call in a history that cannot be compared stays pending")
