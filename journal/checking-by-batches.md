@@ -69,8 +69,9 @@ The first twelve storms passed. These came later, in this order.
 Seeds move with every change, so these name the finding and replay nothing today. Six of the twelve came from pages, which the prototype's model
 had left out. The first 200 storms, with the real window of 48 boots, found none of them. Two thirds of storms now have a window of 8 or 3 boots.
 
-Two faults are open, and each showed once in about 750 storms. Two running copies each mended a fork, and the two results could not be mended
-again, so rows stayed in `other` after only two bad disks. And on radios, after 18 bad disks, a fresh save waited over 10 s behind two mends.
+Three faults are open. Each has shown once or twice, in over 2,000 storms. Two running copies each mended a fork, and the two results could not be mended
+again, so rows stayed in `other` after only two bad disks. Seven bad disks did the same, although every piece was left. And on radios, after 18 bad disks, a fresh save waited over 10 s behind two mends.
+And after 62, a call stayed `pending` for ever, since only a head whose page was lost held it. It should get `unknown`.
 
 Three alarms were the checker's own:
 
@@ -88,7 +89,6 @@ A second reader compared the tests with those of 0.6.0. Eight excuses were wider
 | A backlog of 50 on radios, one call at a time | 2 s | 16 s; still 2 s with 32 calls in flight | One save covers all that wait, and never adds frames to hurry. The interface allows a reply ten seconds on a slow radio |
 | Any answer on radios | 2.5 s | 10 s; still 2.5 s on direct links | The same ten seconds |
 | A fresh save on radios, after three or more bad disks | No such storm | 10 s; still 5 s otherwise | The same. A mend is saved first, and carries whole heads |
-| Long messages to a keeper that is behind | One | Two | No promise allows it, so the old limit stays as an expected failure |
 
 A sixth of the storms keep only eight pieces on a disk. Those demand exact counts and progress, but no whole map.
 
