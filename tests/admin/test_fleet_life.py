@@ -42,6 +42,7 @@ def spawn():
         yield start
 
 
+@pytest.mark.long
 def test_up_writes_running_json_and_a_later_up_has_the_same_data(tmp_path, spawn):
     up = spawn(
         *WAKEMAP,
@@ -126,6 +127,7 @@ def save_lane(craft, y, **more):
         craft.save(rows(200, vx=[5] * 200, vy=[0] * 200, **columns))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("hears", ["from the fleet", "from its bundle", "from the next command"])
 def test_a_late_discard_takes_all_until_its_craft_hears_and_no_more(make_fleet, hears):
     fleet = make_fleet(6, cuttable=True)
@@ -201,6 +203,7 @@ def test_an_operator_cannot_ask_for_a_hand_over(fleet):
     assert call(craft.api, "PUT", "/v1/roster", fleet.running.operator_key, decree)[0] == 403
 
 
+@pytest.mark.long
 def test_a_retired_craft_is_told_so_by_the_longest_roster(make_fleet):
     fleet, random = make_fleet(4), Random(1)
     with changing(fleet.folder, [fleet.running.craft[1].api]) as authority:
@@ -276,6 +279,7 @@ def test_an_api_beyond_loopback_uses_tls_that_the_fleets_ca_vouches_for(tmp_path
         call(f"http://127.0.0.1:{port}", "GET", "/healthz")
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("arguments", "cause"),
     [

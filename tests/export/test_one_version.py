@@ -36,6 +36,7 @@ def exported_while(fleet, path, happen):
     return source, pd.read_csv(path, dtype={"pattern": str})
 
 
+@pytest.mark.long
 def test_a_lane_that_is_learned_during_an_export_is_not_in_half_of_it(fleet, tmp_path):
     before, plain = exported_while(fleet, tmp_path / "plain.csv", lambda: None)
     source, table = exported_while(
@@ -45,6 +46,7 @@ def test_a_lane_that_is_learned_during_an_export_is_not_in_half_of_it(fleet, tmp
     assert source.facts == before.facts
 
 
+@pytest.mark.long
 def test_an_export_begins_again_if_its_craft_dies(fleet, tmp_path):
     def learn_and_die():
         Caller(fleet.running, 1).status(send_lane(fleet, 0, (6000, 4000), 14, 180))
@@ -57,6 +59,7 @@ def test_an_export_begins_again_if_its_craft_dies(fleet, tmp_path):
     assert set(table.pattern.dropna()) == source.patterns().keys()
 
 
+@pytest.mark.long
 def test_a_held_map_serves_no_newer_token_and_gives_way_once_idle(fleet):
     craft, digests = Caller(fleet.running), []
     for _ in range(3):

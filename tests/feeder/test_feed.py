@@ -162,6 +162,7 @@ def test_a_tcp_source_is_dialled_again_when_it_hangs_up(feed):
     assert craft.rows() == [T, T + 2]
 
 
+@pytest.mark.long
 def test_a_real_fleet_counts_a_file_once_through_kills_and_the_commands_show_it(
     feed, make_fleet, tmp_path
 ):

@@ -30,6 +30,7 @@ def says(process, text):
     return next(line for line in process.stderr if text in line)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("fault", ["replaced", "restored"])
 def test_a_live_feed_goes_on_at_a_craft_that_no_longer_knows_its_feed(feed, fault):
     with serving(ScriptedCraft()) as craft:
@@ -70,6 +71,7 @@ def test_a_neighbour_takes_a_sunk_crafts_share_and_says_what_became_of_its_last_
     assert len(set(counted(well))) == len(counted(well)) == 2000 - unknown
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("met", [True, False])
 def test_a_backlog_goes_out_whatever_source_and_craft_the_next_run_names(feed, met):
     with serving(ScriptedCraft()) as craft, serving(ScriptedCraft()) as neighbour:
@@ -109,6 +111,7 @@ def test_a_source_without_reports_says_what_it_gives(monkeypatch):
     assert ("damaged line" in source.silence, source.has_heard) == (True, True)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("fault", ["craft", "key"])
 @pytest.mark.parametrize("is_file", [True, False])
 def test_a_feed_waits_at_its_start_too(feed, tmp_path, fault, is_file):
@@ -297,6 +300,7 @@ def owner_of_all(craft):
     craft.owners = lambda: [said | {"batches": next(batches)}]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("ending", ["stops", "is killed, and the owner is gone"])
 def test_reports_in_anothers_water_are_kept_on_disk_until_they_are_left_to_it(feed, ending):
     with serving(ScriptedCraft()) as craft:

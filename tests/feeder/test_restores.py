@@ -39,6 +39,7 @@ def change_ledger(tmp_path, statement):
         db.execute(statement)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kept", [0, 2])
 @pytest.mark.parametrize("says_absent", [False, True])
 def test_batches_that_a_restore_took_are_sent_again(feed, tmp_path, kept, says_absent):
@@ -68,6 +69,7 @@ def test_after_a_restore_no_call_is_taken_for_saved_that_no_craft_can_tell_of(fe
     assert craft.rows() == list(range(T, T + 1000))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("before", "after"),
     [

@@ -52,6 +52,7 @@ GROWN = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("case", GROWN)
 def test_a_grown_file_adds_only_its_new_rows(case, feed, tmp_path):
     before, after, rows = GROWN[case]
@@ -106,6 +107,7 @@ def test_an_old_run_is_found_under_a_drifting_clock_but_not_in_another_days_bert
     assert refuses(old_run(replace(rows, t=rows.t - 43_200)), reading)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "archive", sorted(old_ledgers.FOLDER.iterdir()), ids=lambda path: path.name
 )

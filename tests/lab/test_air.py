@@ -51,6 +51,7 @@ def play(kbit):
     return [*said, heard(0)]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("kbit", "on_air_s", "of_hidden_senders"),
     [(0, [], [1, 1]), (30, pytest.approx([0.03784, 0.03784, 0]), [])],

@@ -17,6 +17,7 @@ def seconds(world, count, sectors=None):
     return list(itertools.islice(world.traffic(sectors, 1000.0), count))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kind", KINDS)
 def test_every_kind_gives_valid_batches(kind):
     scans = list(itertools.chain(*seconds(make_world(kind, 3, SMALL, 12), 3)))

@@ -77,6 +77,7 @@ def test_a_dormant_route_is_found_by_any_words_and_wakes_as_no_news(page_of, tmp
         expect(page.locator("#legend .new")).to_have_count(0)
 
 
+@pytest.mark.long
 def test_a_name_needs_a_known_id_and_goes_by_the_id_that_is_shown(tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
         for craft in (0, 1):  # Each knows the lane by an id of its own.
@@ -126,6 +127,7 @@ def test_flows_that_share_water_and_a_heading_differ_in_colour(page_of, lanes):
     assert min(np.linalg.norm(a - b) for a, b in itertools.combinations(colours, 2)) > 50
 
 
+@pytest.mark.long
 def test_the_grid_is_compressed(fleet):
     api, key = fleet.running.craft[0].api, fleet.running.operator_key
     plain = call(api, "GET", "/v1/grid.csv", key)[1]

@@ -160,6 +160,7 @@ def test_the_water_of_an_absent_craft_is_hatched(page, fleet, gone):
     assert pixels(page, *OPEN_WATER).mean() < plain - 2
 
 
+@pytest.mark.long
 def test_a_changed_key_is_no_outage(page, fleet):
     open_map(page, fleet)
     page.clock.install()

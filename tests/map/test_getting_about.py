@@ -4,6 +4,7 @@ import io
 import re
 
 import numpy as np
+import pytest
 from map_screen import NORTH, PHONE, alter, colour_of, legend_row, open_map
 from matplotlib.image import imread
 from playwright.sync_api import expect
@@ -24,6 +25,7 @@ def go_stale(page, **reply):
     expect(page.locator("#stale")).to_be_visible()
 
 
+@pytest.mark.long
 def test_back_and_show_all_return_to_the_view_before_a_pick(page, fleet):
     open_map(page, fleet)
     for _ in range(4):
@@ -59,6 +61,7 @@ def test_a_stale_map_claims_nothing_of_the_fleet_and_gives_reasons(page, fleet):
     expect(page.locator("#events")).to_contain_text("cannot be made. The craft does not answer")
 
 
+@pytest.mark.long
 def test_night_goes_along_to_another_craft(page, fleet):
     open_map(page, fleet)
     page.get_by_role("button", name="Night").click()

@@ -316,6 +316,7 @@ def test_a_named_pattern_is_found_picked_and_left(page, fleet):
     expect(page.locator(".scale")).to_have_text(scale)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("size", [{"width": 1200, "height": 760}, PHONE], ids=["desktop", "phone"])
 def test_the_panel_keeps_clear_of_its_point_and_keeps_a_selection(page, fleet, size):
     def changing(reply):

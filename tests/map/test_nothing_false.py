@@ -56,6 +56,7 @@ def listing_only(offered):
     return handle
 
 
+@pytest.mark.long
 def test_a_fleet_that_has_heard_no_sensor_is_not_live(page, tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
         open_map(page, fleet)
@@ -73,6 +74,7 @@ def test_old_rows_are_no_long_silence_after_a_restart(tmp_path):
         assert Caller(fleet.running).get("/v1/fleet")[1]["sensors_silent_s"] < 600
 
 
+@pytest.mark.long
 def test_lines_that_cannot_be_read_are_said_to_be_old(page, fleet):
     page.route(re.compile("/v1/flows"), lambda route: route.abort("connectionreset"))
     open_map(page, fleet)
@@ -109,6 +111,7 @@ def test_a_key_in_the_query_leaves_the_address(page, fleet):
     assert "?from=desk" in page.url
 
 
+@pytest.mark.long
 def test_a_fleet_that_is_restored_from_copies_has_heard_no_sensor(tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
         token = send_lane(fleet, 0, (4000, 4000), 10, 90, ago_s=10**6)

@@ -97,6 +97,7 @@ def two_receivers(rng, batches, _):
     return [batch for half in (0, 1) for batch in cut(rows[rows[:, 5] % 2 == half])]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize(
     "order", [late, resent, backlog, files_in_any_order, a_file_for_each_lane, two_receivers]
@@ -132,6 +133,7 @@ CLOCKS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", SEEDS[:3])
 @pytest.mark.parametrize("where", ["same batch", "own batches", "live ones", "another craft"])
 @pytest.mark.parametrize("clock", CLOCKS)
@@ -161,6 +163,7 @@ def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed,
     assert_alike(followed(seed, fold), live_truth(seed))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", SEEDS[:3])
 @pytest.mark.parametrize("ids", [True, False], ids=["ids", "no ids"])
 @pytest.mark.parametrize("off_s", [-200, -HOUR_S, -START_T - 2 * HOUR_S, HOUR_S, YEAR_S])

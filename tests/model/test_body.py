@@ -89,6 +89,7 @@ def test_every_step_is_reproduced_with_exact_counts():
         assert model.measurements(new) == 30 * step
 
 
+@pytest.mark.long
 @settings(FUZZ, max_examples=150)
 @given(any_body(), any_body())
 def test_extreme_bodies_survive_the_codec_and_the_map(old, new):

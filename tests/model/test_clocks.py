@@ -24,6 +24,7 @@ def south_first(fleet):
     return sorted(fleet.map("all").patterns, key=lambda pattern: pattern.extent[1])
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(60 if FULL else 8))
 def test_any_mix_of_sensors_orders_reliefs_and_clocks_reads_as_the_rows_in_order(seed, request):
     # Its lanes all end well within the stated range, which is then cut.
@@ -241,6 +242,7 @@ def beside_live_craft(clock_off_s, sensor_off_s=0):
     return fleet
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("off_s", [HOUR_S, YEAR_S, -HOUR_S, -YEAR_S, 500 - START_T])
 def test_a_craft_whose_own_clock_is_wrong_dates_its_rows_by_its_neighbours(off_s):
     right, wrong = beside_live_craft(0), beside_live_craft(off_s, off_s)
@@ -267,6 +269,7 @@ def test_a_lone_craft_whose_clock_is_unset_goes_by_its_live_sensor_s():
     assert fleet.map().patterns[0].last_seen == pytest.approx(START_T + HOUR_S, abs=60)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("live", [True, False], ids=["its craft's clock", "its sensor's"])
 @pytest.mark.parametrize("wrong_s", [20, 1200])
 def test_rows_that_are_dated_a_year_ahead_for_a_while_do_no_lasting_harm(wrong_s, live):

@@ -42,6 +42,7 @@ def test_two_lanes_through_one_point_are_two_patterns(case):
     assert (np.abs(found / true[:, None] - 1).min(axis=1) < 0.12).all()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(16 if FULL else 2))
 def test_no_weight_goes_to_the_closed_way_of_a_reversed_lane_that_crosses_another(seed):
     rng = np.random.default_rng(seed)

@@ -59,6 +59,7 @@ def test_the_history_of_calls_changes_nothing(scene):
     assert len(listed) > 3
 
 
+@pytest.mark.long
 def test_a_crowd_of_streams_over_the_same_water_may_come_and_go():
     """From about 230 of them, there are more neighbours than there may be links."""
     flows = [lane((1, 8), (6, 8)), lane((6, 8), (1, 8))]

@@ -28,6 +28,7 @@ ROW = st.tuples(
 BATCH = st.tuples(st.lists(ROW, min_size=1, max_size=12), st.sampled_from([1, 16]), st.booleans())
 
 
+@pytest.mark.long
 @settings(max_examples=150, deadline=None, derandomize=True)
 @given(st.lists(st.tuples(BATCH, st.booleans()), min_size=1, max_size=8))
 def test_any_valid_batch_is_counted_exactly(steps):

@@ -9,6 +9,7 @@ from sizes import FULL
 from wakemap import model
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("across", [1, 2, 5])
 @pytest.mark.parametrize("scene", SCENES)
 def test_each_flow_is_listed_once(scene, across):
@@ -39,6 +40,7 @@ def test_noise_is_no_pattern_and_hides_none(noise):
     assert pattern.measurements == pytest.approx(60 * 60, rel=0.05)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("rate", [5, 20, 100])
 def test_a_sensor_without_ids_that_has_seen_no_vessel_gives_no_traffic(rate, seed):

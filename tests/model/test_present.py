@@ -99,6 +99,7 @@ class Sea:
         return len(np.unique(self.map().velocity(x, y).point))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("new_streams", [False, True], ids=["same streams", "lost disks"])
 def test_a_lane_that_slows_is_followed_within_its_own_margin(new_streams):
     sea = Sea().sail([LANE], 24, 600)
@@ -299,6 +300,7 @@ def test_vessels_that_another_craft_takes_over_are_counted_once():
         assert vessels == pytest.approx(np.isin(rows[:, 0] // 1, (988, 989)).sum(), rel=0.2)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("off_s", [-2 * HOUR_S, -3 * DAY_S, 1000 - START_T])
 def test_a_new_live_stream_whose_clock_is_behind_counts_the_vessels_once(off_s):
     seas = [Sea().sail([LANE, CROSSING], 2, 300) for _ in range(2)]

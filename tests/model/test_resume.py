@@ -106,6 +106,7 @@ def absorbing_a_young_one(learner, body, batch):
     return learner, learner.absorb(model.Learner().fold(batch))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("step", [resumed, absorbed_by_a_young_one, absorbing_a_young_one])
 def test_rows_far_below_a_step_of_rounding_add_up_through_any_number_of_breaks(step):
     learner, breaks = model.Learner(), 1000 if FULL else 150
@@ -151,6 +152,7 @@ def test_atoms_can_move_after_their_neighbours_leaves_were_pooled(monkeypatch):
         stream.fold(batch, hint)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(12 if FULL else 3))
 def test_no_life_of_valid_batches_breaks_the_learner(seed):
     assert model.measurements(learner_fuzz.live(seed, 120).fine) >= 120

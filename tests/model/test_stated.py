@@ -59,6 +59,7 @@ def patrolled(craft=1, stated=1.0):
     return fleet
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("settled", [True, False])
 @pytest.mark.parametrize("craft", [1, 3])
 def test_craft_that_patrol_a_lane_give_its_vessels(craft, settled):

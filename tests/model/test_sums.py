@@ -57,6 +57,7 @@ def test_the_fine_body_has_every_batch_once_and_the_oracle_tells(kind, monkeypat
         monkeypatch.undo()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kind", ["fields4", "mixed", "untracked"])
 @pytest.mark.parametrize("event", ["resume_at", "new_stream_at", "discard_at"])
 def test_so_it_has_after_a_break(kind, event, monkeypatch):

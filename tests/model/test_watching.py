@@ -82,6 +82,7 @@ def minutes_of(rows, hours):
     return cut(rows[(rows[:, 0] > START_T) & (rows[:, 0] < START_T + hours * HOUR_S)], 120)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", SEEDS[:3])
 @pytest.mark.parametrize("shift_s", [600, 1800, HOUR_S])
 def test_craft_that_take_turns_count_the_lane_once(shift_s, seed):
@@ -151,6 +152,7 @@ def test_a_craft_whose_sector_is_narrowed_has_still_watched_the_rest():
     assert vessels(parted) == pytest.approx(vessels(alone), rel=0.1)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("days_alone", [3, 7, 10])
 def test_craft_that_shared_a_lane_and_are_laid_up_do_not_thin_its_long_run(days_alone):
     alone, shared = Fleet(), Fleet()
@@ -190,6 +192,7 @@ def by_day(seed, days, craft_of):
     return vessels(several)[1] / vessels(alone)[1]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", SEEDS[:3])
 @pytest.mark.parametrize("shared_first", [True, False])
 def test_craft_that_change_between_sharing_and_turns_keep_the_long_run(shared_first, seed):
@@ -247,6 +250,7 @@ POSTS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("how", POSTS)
 def test_a_craft_that_moves_counts_as_a_new_craft_in_its_new_water(how):
     moved, right = (
@@ -283,6 +287,7 @@ def thinly_shared(rows, craft):
     return fleet
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", SEEDS[:4])
 @pytest.mark.parametrize("since_h", [0.2, 1])
 @pytest.mark.parametrize("every_s", [10, 20])

@@ -30,6 +30,7 @@ ORDERS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("every_s", [1, 10, 60])
 @pytest.mark.parametrize("order", ORDERS)
 def test_the_weights_add_up_to_the_vessel_time_and_the_oracle_agrees(order, every_s):

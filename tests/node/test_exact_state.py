@@ -247,6 +247,7 @@ def deliver(craft, rows, place):
     return reply, (feed, number + 1)
 
 
+@pytest.mark.long
 def test_kill_9_at_any_moment_leaves_the_state_of_no_crash(make_fleet):
     fleet, steady, chance = make_fleet(4, AREA), Origin(), random.Random(2)
     craft, place = Caller(fleet.running), None

@@ -31,6 +31,7 @@ def by_watch(craft, batches):
                 version |= json.loads(line[5:])["version"]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("read", [by_status, by_patterns, by_watch])
 def test_a_killed_craft_answers_no_less_than_before(tmp_path, read):
     with LocalFleet(tmp_path, 5) as fleet:
@@ -51,6 +52,7 @@ def test_a_killed_craft_answers_no_less_than_before(tmp_path, read):
         assert reader.status()["batches"] == 11
 
 
+@pytest.mark.long
 def test_a_craft_whose_checkpoint_was_deleted_catches_up_before_it_answers(tmp_path):
     with LocalFleet(tmp_path, 5) as fleet:
         fleet.kill(3)

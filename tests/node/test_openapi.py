@@ -14,6 +14,7 @@ from unittest.mock import MagicMock
 
 import msgspec
 import numpy as np
+import pytest
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 from released.test_released import HERE, unpacked
@@ -265,6 +266,7 @@ def test_the_document_is_valid_and_has_exactly_the_servers_routes():
     assert served == OPERATIONS.keys()
 
 
+@pytest.mark.long
 def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
     async def tour(fleet, *parts):
         async with session() as http:

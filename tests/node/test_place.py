@@ -177,6 +177,7 @@ def card(tmp_path):
         yield format_as
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "kind",
     [("mkfs.exfat", "mount.exfat-fuse"), ("mkfs.ext4 -I 128",), ("mkfs.btrfs",)],
@@ -280,6 +281,7 @@ def test_a_copy_is_noticed_once(tmp_path, restore):
     assert not boot(data)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("fault", ["a copy", "a damaged checkpoint"])
 def test_a_craft_that_may_know_less_than_before_awaits_every_craft(tmp_path, fault):
     with LocalFleet(tmp_path / "fleet", 4) as fleet:
@@ -300,6 +302,7 @@ def test_a_craft_that_may_know_less_than_before_awaits_every_craft(tmp_path, fau
         assert craft.status(token)["batches"] == 2
 
 
+@pytest.mark.long
 def test_a_copy_of_the_same_boot_is_noticed_although_it_was_written_in_place(tmp_path):
     with LocalFleet(tmp_path / "fleet", 5) as fleet:
         fleet.kill(3)

@@ -165,6 +165,7 @@ def test_a_strict_source_filter_is_named_when_another_interface_has_the_subnet(l
     assert lan.joins(*HOSTS) == 15
 
 
+@pytest.mark.long
 def test_cloned_radios_name_their_shared_address(lan):
     on_one_subnet(lan)
     lan.sh(2, "ip address flush air; ip address add 10.9.0.2/16 dev air")

@@ -1,5 +1,6 @@
 """What a sensor is told of a batch is true, whatever else is wrong with its call."""
 
+import pytest
 from admin.test_fleet_life import run
 from calls import Caller, eventually, rows
 
@@ -34,6 +35,7 @@ def test_another_craft_repeats_a_call_of_an_earlier_boot_and_takes_a_retired_cra
     assert (other.status()["batches"], other.status()["measurements"]) == (3, 5 + 7 + 11)
 
 
+@pytest.mark.long
 def test_another_craft_does_not_call_a_pending_batch_invalid(tmp_path):
     with LocalFleet(tmp_path, 4) as fleet:
         feed, other = Caller(fleet.running).feed(), Caller(fleet.running, 1)

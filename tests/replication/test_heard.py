@@ -41,6 +41,7 @@ def storm(seed, in_range, monkeypatch):
     assert sum(key.startswith("heard/") for key in host.disk.records) < 20
 
 
+@pytest.mark.long
 @LINKS
 @pytest.mark.parametrize("seed", range(10 if FULL else 1))
 def test_no_restart_goes_back_behind_an_answer(seed, in_range, monkeypatch):

@@ -40,6 +40,7 @@ def test_a_batch_reaches_all_within_a_second_on_few_pulls(fleet):
         assert spreads(fleet, fleet.hosts, 1.0)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("weather", [Weather(delay_s=0.04), Weather(loss=0.15)])
 def test_pulls_keep_their_pace_on_slow_or_lossy_links(fleet, weather):
     fleet.network.set_weather(weather)

@@ -12,6 +12,7 @@ SMALL_WINDOW = CODEC.window // 16
 """Three boots, and two in a page."""
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("days", [1, pytest.param(8, marks=pytest.mark.long)])
 def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
     """With limits that a day reaches, in place of two years."""
