@@ -73,7 +73,9 @@ Those figures are from before the last change to the grades, above.
 | A third reboot | 0.92 | 0.93 | 2.8 |
 | Nine clocks step, by up to a day | 0.94 | 0.95 | 2.4 |
 
-So the first two minutes miss the aim of 10%. Feeds that start together all own all that they hear until news of the others comes, poor squares too. The bytes of such a fleet on a radio were not measured. Offline, 24 roamers changed about ten squares a second.
+A second run, with the final rules, `--phase 75 --seed 1`, gave 0.80, 0.88, 0.90 and 0.90 for all time, and 0.84, 0.89, 0.94 and 0.94 now.
+
+So the first three minutes miss the aim of 10%, and the change to the grades showed no gain on real craft. Feeds that start together all own all that they hear until news of the others comes, poor squares too. The bytes of such a fleet on a radio were not measured. Offline, 24 roamers changed about ten squares a second.
 
 ## Keeping up
 
