@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. An entry
 records its own time, so its figures and file names may be older than the code. [The manual](../README.md#documentation)
-has today's.
+has today's. [What is open before 0.7.0](what-is-open.md) is the list to carry on from.
 
 ## Bugs
 
