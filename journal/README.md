@@ -133,6 +133,7 @@ Chained boots have replaced the terms, voters, eras and trials of the later entr
 - [A checker that goes by batches](checking-by-batches.md)
 - [Checking the promises on real processes](chaos.md)
 - [An overload that did not end](starved-fleets.md)
+- [Tests that became less strict in 0.7.0](eased-tests-of-0.7.0.md)
 - [An independent check of the promises](independent-check.md)
 - [Timings under faults, in releases 0.1.0 and 0.2.0](fault-timings.md)
 

@@ -8,14 +8,15 @@ and what has not been run. Delete each line as it is done.
 | What | Lead |
 |---|---|
 | On radios, keepers get coarse pieces, so a mend loses vessel time | Fine pieces mend it (`coarsen` in `node/bodies.py`), but took the busiest channel from 71 to 92 kbit/s. Not tried: let pieces settle as heads do, and mend only from settled ones |
-| Two running copies that each mend can leave rows in `other`, with only two bad disks | Storm 383. `test_storms.py` excuses it by its message, and it needs a scenario of its own |
+| Two running copies that each mend can leave rows in `other`, with only two bad disks | Storm 383. Seeds move with the core, so it needs a scenario of its own |
 | After many bad disks a call stays `pending` where it should be `unknown`, and `settle` may never end | Its only holder is a head whose pages are lost |
 | A craft that lacks a page does not pass on the head that it has set aside, so those beyond it differ until a heal | No test yet |
 | A polygon that moves is kept as a disc | [Measured watching](measured-watching.md) |
 | Rows without `watch` beside empty batches with one count as two sensors | |
 | A file's rows carry no `seconds`, so a file that is thinned to minutes reads low | Weigh them in `feeder/watches.py`, and score New York again |
 | A later file from two distant receivers raises an earlier lane's present | The cause is not known |
-| A caller that says nothing and has a slow clock is served worse than by 0.6.0 | [Dating once](dating-once.md) |
+| A caller that says nothing and has a wrong clock is served worse than by 0.6.0 | [Dating once](dating-once.md). Run 0.6.0's mixes and clock tests, which gave no ages, to learn by how much |
+| After a restore, `feed` exits 0 without the lost batches of a craft that is off | Only that craft can tell of its last boot's calls. Refusing stopped every grown file while any craft was off |
 | A craft's clock that steps back beside one other live stream misdates its rows | No test yet |
 | 24 receivers that roam read 0.80 to 0.90 of the true vessels, least at a cold start | [Owned water](owned-water.md) |
 | Density from craft that overlap has 1.8 times a central counter's error | What is left is the cells' smoothing: [craft that move](moving-craft.md) |

@@ -7,9 +7,8 @@ import sys
 import pytest
 from sizes import FULL
 
-from wakemap.lab.dst.checker import SURVIVED, Violation
+from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.storm import Storm
-from wakemap.lab.dst.toy import CODEC
 
 
 def simulate(seeds, **environment):
@@ -17,23 +16,17 @@ def simulate(seeds, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
+OPEN = {383: "off the map: batches"}
+"""How each open fault shows. A change to the core moves them to other seeds."""
+
+
 @pytest.mark.parametrize("seed", range(510 if FULL else 8))
 def test_every_promise_holds_in_every_storm(seed):
-    """Seeds move with every change, so the open faults are told by how they show."""
-    storm = Storm(seed)
     try:
-        storm.run()
+        Storm(seed).run()
     except Violation as violation:
-        fleet, crafts = storm.fleet, range(len(storm.fleet.sensors))
-        has_pages = fleet.hosts[0].codec.window < CODEC.window
-        is_tangled = storm.faults.struck["clone"] or fleet.checker.bad_disks > SURVIVED
-        if "off the map" in str(violation) and has_pages and is_tangled:
-            pytest.xfail("no head can start the mend, and pieces cannot make up for a page")
-        if str(violation).startswith("no fresh save in 10 s"):
-            pytest.xfail("on radios, after three bad disks, it waits for several mends")
-        has_lost_a_page = any(fleet.checker.cannot_compare(host, crafts) for host in fleet.hosts)
-        if "has not decided" in str(violation) and has_lost_a_page:
-            pytest.xfail("a call in a history that cannot be compared stays pending")
+        if seed in OPEN and OPEN[seed] in str(violation):
+            pytest.xfail(OPEN[seed])
         raise
 
 

@@ -16,10 +16,6 @@ from wakemap.replication.spread import frames
 from wakemap.replication.spread.vectors import Vector
 
 ONCE_LATE = 7020, 7021, 8062, 10231, 10433, 10487, 10617, 10757
-STILL_LATE = pytest.param(
-    10710,
-    marks=pytest.mark.xfail(reason="its leaves save too, and it takes 34 s", raises=Violation),
-)
 EDGE = both([(3, 12)], loss=0.75)
 """Enough frames pass that neither end falls silent."""
 
@@ -35,14 +31,14 @@ def star(hub, leaves, **weather):
     return both([(hub, leaf) for leaf in leaves], **weather)
 
 
-@pytest.mark.parametrize("seed", [*range(60), *ONCE_LATE, STILL_LATE] if FULL else [7021])
+@pytest.mark.parametrize("seed", [*range(60), *ONCE_LATE] if FULL else [7021])
 def test_everything_spreads_in_every_tangle(seed):
     tangles.weather_one(seed)
 
 
 @pytest.mark.long
 @pytest.mark.xfail(reason="they take 32 to 37 s", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("seed", [10796, 30122])
+@pytest.mark.parametrize("seed", [10710, 10796, 30122])
 def test_deep_trees_of_long_and_lossy_links_agree_in_30_s(seed):
     """Over a minute is no expected failure."""
     assert tangles.weather_one(seed, within_s=60) <= 30
