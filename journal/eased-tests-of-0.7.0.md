@@ -7,7 +7,7 @@ where an earlier reading ended. Those of the model and of `feed` were compared w
 **Not all of the replacements are as strict.** The main gaps are callers that give no ages, and `feed` after a restore or a power cut.
 
 One finding has been mended since. The storms excused three kinds of failure by their message, in any number of seeds, and one of those patterns
-also matched a wrong count. Now only seed 383 is expected to fail, in one way.
+also matched a wrong count. Now only seeds 383 and 61299 are expected to fail, each in one way.
 
 ## Saving and faults
 

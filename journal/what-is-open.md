@@ -9,7 +9,7 @@ and what has not been run. Delete each line as it is done.
 |---|---|
 | On radios, keepers get coarse pieces, so a mend loses vessel time | Fine pieces mend it (`coarsen` in `node/bodies.py`), but took the busiest channel from 71 to 92 kbit/s. Not tried: let pieces settle as heads do, and mend only from settled ones |
 | Two running copies that each mend can leave rows in `other`, with only two bad disks | Storm 383. Seeds move with the core, so it needs a scenario of its own |
-| After many bad disks a call stays `pending` where it should be `unknown`, and `settle` may never end | Its only holder is a head whose pages are lost |
+| After many bad disks a call stays `pending` where it should be `unknown`, and `settle` may never end | Its only holder is a head whose pages are lost. Of 2,000 fresh storms (60000 to 61999, with 1,065,036 saves and 12,656 bad disks) only 61299 failed, with calls that stay `pending` after 61 bad disks. Whether this is its cause was not traced |
 | A craft that lacks a page does not pass on the head that it has set aside, so those beyond it differ until a heal | No test yet |
 | A polygon that moves is kept as a disc | [Measured watching](measured-watching.md) |
 | Rows without `watch` beside empty batches with one count as two sensors | |
@@ -26,7 +26,6 @@ and what has not been run. Delete each line as it is done.
 
 ## Not run on the present code
 
-- 2,000 fresh storms: `python -m wakemap.lab.dst --seed 60000-61999`. Only CI's 510 have run on it.
 - The outside bug scripts as a whole. They ran in parts, on earlier commits. `patches/adapted-bug-scripts.patch` has the changes that
   they need, and no second reader has seen it. Those of the late discard pass only because the command refuses them.
 - The main job from `docs/deployment.md`, with its units. Six local craft took the New York week through kills and a restore.

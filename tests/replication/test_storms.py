@@ -16,11 +16,11 @@ def simulate(seeds, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
-OPEN = {383: "off the map: batches"}
+OPEN = {383: "off the map: batches", 61299: "has not decided batches"}
 """How each open fault shows. A change to the core moves them to other seeds."""
 
 
-@pytest.mark.parametrize("seed", range(510 if FULL else 8))
+@pytest.mark.parametrize("seed", sorted({*range(510), *OPEN}) if FULL else range(8))
 def test_every_promise_holds_in_every_storm(seed):
     try:
         Storm(seed).run()
