@@ -50,6 +50,8 @@ Refit the codec's priors (`benchmarks/steps.py --fit`) before the release.
 
 ## For the radios
 
+- A heal of 300 craft on 500 kbit/s takes 43 s in the model, past the 40 s that `chaos/test_limits.py` allows, so that case is an expected failure.
+  On the same channel the core of 0.6.0 took 33 s, and chained boots at 66cc246 at most 40. These are single runs, and the cause is not traced.
 - [The channel](a-channel-that-collides.md) is there, for real craft and for the fast model. [Keys](keys-without-handshakes.md) are only reasoned about.
 - `model.publish` takes `allowance_bytes`, and nothing passes it yet. Give each stream a random first debt.
 - Timeouts of saving follow `Reach.patience_s`. A save is a `wire.Advance`, and each craft has one slot of gossip, `home(craft)`.
