@@ -9,6 +9,9 @@ where an earlier reading ended. Those of the model and of `feed` were compared w
 One finding has been mended since. The storms excused three kinds of failure by their message, in any number of seeds, and one of those patterns
 also matched a wrong count. Now only seeds 383 and 61299 are expected to fail, each in one way.
 
+Three changes came after this reading, and have had no second reader: that one, the upper limit for tangle 10710, and the heal in `chaos/test_limits.py`.
+The last is an easing. Past its limit of 40 s it is now an expected failure, and it fails outright only past 50 s.
+
 ## Saving and faults
 
 | File and test | What was eased | Called for |
