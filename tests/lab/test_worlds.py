@@ -138,7 +138,6 @@ def test_bad_settings_are_named(kind, knobs, cause):
         make_world(kind, 0, **knobs)
 
 
-@pytest.mark.xfail(strict=True, reason="a spike of `density` beside the lane takes its entries")
 def test_vessels_enter_on_their_lane():
     side_m = 40_000 * 0.1**0.5
     flows = make_world("roam", 7102, Area(width_m=side_m, height_m=side_m), 30).flows

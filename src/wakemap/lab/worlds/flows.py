@@ -92,18 +92,14 @@ class Flows:
         values = self._lookup(pattern, xy)
         across = np.abs(values[:, _ACROSS])
         shape = np.exp(-0.5 * np.minimum(across, EDGE) ** self._profile[pattern])
-        inside = (across < EDGE) & self._within(values, xy)
+        # Beside a lane `across` leaps to its far value, through zero. No vessel sails there.
+        slope = values[:, _CROWDING] * np.hypot(*values[:, _VELOCITY].T)
+        inside = (across < EDGE) & (slope * self.raster.cell_m < _LEAP) & self._within(values, xy)
         return inside * shape * values[:, _CROWDING] / self._mass[pattern]
 
     def steady_shares(self, pattern: int, xy: Floats) -> Floats:
-        """The share of a pattern's vessels at each of some points that cover the area evenly.
-
-        Beside a lane, where `across` leaps to its far value, `density` has thin spikes. A vessel
-        that is put there ends its voyage at once, so they are left out.
-        """
-        values = self._lookup(pattern, xy)
-        slope = values[:, _CROWDING] * np.hypot(*values[:, _VELOCITY].T)
-        density = self.density(pattern, xy) * (slope * self.raster.cell_m < _LEAP)
+        """The share of a pattern's vessels at each of some points that cover the area evenly."""
+        density = self.density(pattern, xy)
         return density / density.sum()
 
     def steer(self, pattern: Ints, xy: Floats) -> tuple[Floats, NDArray[np.bool_]]:
