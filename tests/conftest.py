@@ -1,4 +1,5 @@
 import os
+from collections import Counter
 from contextlib import ExitStack
 
 import pytest
@@ -10,6 +11,8 @@ use_one_blas_thread()
 
 from wakemap.lab.launcher import LocalFleet  # noqa: E402
 from wakemap.lab.network import PrivateNetwork  # noqa: E402
+
+CASES_IN_A_GROUP = 20
 
 
 def pytest_configure():
@@ -26,12 +29,24 @@ def pytest_xdist_auto_num_workers():
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
+    """A file's tests share a worker, for their fixtures. A test of many cases is dealt out."""
     items.sort(key=lambda item: not item.get_closest_marker("long"))
+    cases = Counter()
     for item in items:
         if not item.get_closest_marker("long"):
-            item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
+            file = f"{item.path.parent.name}.{item.path.stem}"
+            part = cases[file, item.originalname] // CASES_IN_A_GROUP
+            cases[file, item.originalname] += 1
+            item.add_marker(pytest.mark.xdist_group(f"{file}.{part}"))
         elif not FULL:
             item.add_marker(pytest.mark.skip(reason="long; set CI=true"))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_report_teststatus(report):
+    """A failure is named at once, in place of its letter: the summary may be far off."""
+    category, letter, word = yield
+    return category, f"\nFAILED {report.nodeid}\n" if report.failed else letter, word
 
 
 @pytest.fixture(scope="session")
