@@ -5,7 +5,7 @@ A *body* is one stream's statistics as bytes. A `Learner` folds batches into it 
 """
 
 from wakemap.model.fuse.flowlines import FlowLine, flow_lines
-from wakemap.model.fuse.fusion import FleetMap, Fuser, Pattern
+from wakemap.model.fuse.fusion import FleetMap, Fuser, MapCells, Pattern
 from wakemap.model.fuse.names import adoption_is_due
 from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates, Parts
@@ -37,6 +37,7 @@ __all__ = [
     "Fuser",
     "Hint",
     "Learner",
+    "MapCells",
     "Parts",
     "Pattern",
     "Period",

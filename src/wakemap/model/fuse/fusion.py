@@ -7,7 +7,7 @@ import math
 from collections.abc import Mapping
 from functools import cached_property, partial
 from itertools import compress
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
+from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse import listing, names, pieces
 from wakemap.model.fuse.census import Census, Decoder
 from wakemap.model.fuse.grouping import Grouper
@@ -45,6 +46,19 @@ class Pattern(msgspec.Struct, frozen=True):
     """`unlisted` is of pieces that no longer pass for a pattern. Their rows count in `other`."""
     streams: tuple[str, ...]
     """Those that saw it, in the order of their names."""
+
+
+class MapCells(NamedTuple):
+    """All the cells of moving traffic on a map, as columns."""
+
+    mean: Floats  # (n, 4) of x, y, vx, vy
+    root: Floats  # (n, 4, 4) the lower Cholesky factor of their covariance
+    size_m: Floats
+    seconds: Floats  # The vessel time that was measured in it.
+    usual: Floats  # The vessels in it in the long run,
+    vessels: Floats  # and those to expect at the map's time.
+    piece: Ints
+    pattern: Ints  # An index of the map's `ids`, or NO_PATTERN.
 
 
 class Fuser:
@@ -207,6 +221,15 @@ class FleetMap:
             found = self._joined.present.exposure.at(*xy.T)
             self._joined.last_watched = xy.tobytes(), found
         return found
+
+    @cached_property
+    def cells(self) -> MapCells:
+        joined, present, traffic = self._joined, self._joined.present, self._joined.present.cells
+        usual, vessels = (present.rates(when) * traffic.stated_s for when in ("all", self._when))
+        index = np.append(np.where(self._shown, self._shown.cumsum() - 1, NO_PATTERN), NO_PATTERN)
+        own, piece = stored.widened(stored.joined(joined.census.cells)), traffic.component
+        columns = own["mean"], own["root"], own["size_m"], traffic.seconds, usual, vessels, piece
+        return MapCells._make(each[usual > 0] for each in (*columns, index[joined.labels[piece]]))
 
     @cached_property
     def posterior(self) -> Posterior:
