@@ -32,7 +32,7 @@ clean:
 
 .venv/install.stamp: pyproject.toml setup.py $(KERNELS) | $(BIN)/pip
 	@echo "Installing wakemap into .venv. The first time takes a minute or two."
-	$(PIP) install --no-compile --editable .
+	$(PIP) install --no-compile --editable '.[desktop]'
 	@$(COMPILE)
 	@touch $@
 

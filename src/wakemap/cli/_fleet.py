@@ -2,8 +2,10 @@
 
 import click
 
+from wakemap.admin import shore
 from wakemap.area import Area
 from wakemap.cli._options import FILE, FOLDER, Command
+from wakemap.errors import MissingExtra
 
 _MAX_SIDE_KM = 400
 
@@ -49,3 +51,12 @@ coastline = click.option(
     help="The fleet's land, as GeoJSON. It is drawn, and answers only where traffic was seen."
     "  [default: a rough shoreline, only drawn]",
 )
+
+
+def shoreline(area: Area) -> bytes | None:
+    """It is only drawn, so a fleet is made without it too."""
+    try:
+        return shore.find(area)
+    except MissingExtra as error:
+        click.echo(f"This fleet's map will show no land, since {error}", err=True)
+        return None

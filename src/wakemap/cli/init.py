@@ -2,7 +2,6 @@ from pathlib import Path
 
 import click
 
-from wakemap.admin import shore
 from wakemap.admin.authority import Authority
 from wakemap.admin.coastline import read as read_coastline
 from wakemap.area import Area
@@ -31,7 +30,7 @@ def command(
     listed = hosts.replace(",", " ").split() if hosts else []
     craft = (len(listed) or 3) if craft is None else craft
     area = _fleet.area(size_km, centre) or Area()
-    land = read_coastline(coastline, area) or shore.find(area)
+    land = read_coastline(coastline, area) or _fleet.shoreline(area)
     Authority.create(folder, craft, area, listed, land, peer_port)
     click.echo(
         f"Made a fleet of {craft} craft in {folder}.\n"

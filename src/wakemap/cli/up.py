@@ -5,7 +5,6 @@ from pathlib import Path
 
 import click
 
-from wakemap.admin import shore
 from wakemap.admin.authority import FLEET_FILE, Authority
 from wakemap.cli import _fleet
 from wakemap.lab.launcher import LocalFleet
@@ -31,7 +30,7 @@ def command(
     area = _fleet.area(size_km, centre)
     try:
         if area and craft and not coastline and not (folder / FLEET_FILE).exists():
-            Authority.create(folder, craft, area, (), shore.find(area))
+            Authority.create(folder, craft, area, (), _fleet.shoreline(area))
         with LocalFleet(folder, craft, area, coastline=coastline) as fleet:
             click.echo(
                 f"{len(fleet.running.craft)} craft are running; see {folder / 'running.json'}.\n"

@@ -1,12 +1,12 @@
 """The fleet's map as files for other tools."""
 
-import importlib
+import importlib.util
 import tempfile
 import time
 from pathlib import Path
 
 from wakemap.client import ClientError, Operator
-from wakemap.errors import WakemapError
+from wakemap.errors import MissingExtra, WakemapError
 from wakemap.export import water
 from wakemap.export.source import Source
 from wakemap.gis import geojson
@@ -21,6 +21,7 @@ SUFFIXES = {
 FORMATS = tuple(dict.fromkeys(SUFFIXES.values()))
 LAYERS = "patterns", "water"
 _PATIENCE_S = 300.0
+_EXTRAS = {"netcdf": ("netcdf", "netCDF4"), "png": ("plots", "matplotlib")}
 
 
 def export(
@@ -40,6 +41,10 @@ def export(
             f"cannot tell the format of {path.name}: end it in {', '.join(SUFFIXES)}, "
             "or give --format"
         )
+    if file_format in _EXTRAS:
+        extra, package = _EXTRAS[file_format]
+        if not importlib.util.find_spec(package):
+            raise MissingExtra(f"the format {file_format}", extra, package)
     if layer == "water" and file_format != "geojson":
         raise WakemapError("--layer is for GeoJSON; the other formats have the water already")
     if path.exists() and not path.is_file():
