@@ -1,15 +1,11 @@
 """Real craft with `--radio`: they need no route or seed, say why they hear nobody, and retire."""
 
-import socket
 import subprocess
 import time
 
 import pytest
 from calls import eventually, rows
 from machines import Machines
-
-from wakemap.node.links import bell
-from wakemap.node.links.ciphers import FRAME
 
 HOSTS = "10.7.0.1", "10.7.0.2", "10.7.0.3"
 RADIO = "--radio", "air"
@@ -36,23 +32,6 @@ def fit(lan, *machines):
     for machine in machines:
         plug_in(lan, machine)
         lan.sh(machine, f"ip link set air up; ip address add 10.9.{machine}.1/32 dev air")
-
-
-@pytest.mark.parametrize("audience", [[], [8], [263], [263, 1, 2, 3, 4, 5], [1, 2, 3, 4, 5, 263]])
-def test_the_bell_rings_only_for_its_craft(audience):
-    frame = bytes([FRAME + len(audience)]) + bytes([0 if audience else 7]) * 20
-    hinted = bell.with_hints(frame, audience)
-    assert bell.without_hints(hinted) == frame
-    with socket.socket(type=socket.SOCK_DGRAM) as ringer:
-        bell.tune(ringer, 263)
-        ringer.bind(("127.0.0.1", 0))
-        ringer.sendto(hinted, ringer.getsockname())
-        ringer.settimeout(5 if 263 in audience else 0.1)
-        try:
-            rang = ringer.recv(1) == b""
-        except TimeoutError:
-            rang = False
-    assert rang == (263 in audience)
 
 
 @pytest.mark.long
@@ -170,9 +149,10 @@ def test_cloned_radios_name_their_shared_address(lan):
     on_one_subnet(lan)
     lan.sh(2, "ip address flush air; ip address add 10.9.0.2/16 dev air")
     lan.start(0, 1, 2, options=RADIO)
-    lan.says(0, "share an address? It has 10.9.0.1, and hears 10.9.0.2")
+    between = lan.caller(HOSTS[0])  # It tells the twins apart, but Linux hides each from the other.
+    assert lan.at_hub(lambda: between.save(rows(5)))["state"] == "saved"
     for twin in (1, 2):
-        lan.says(twin, "share an address? It has 10.9.0.2")
+        lan.says(twin, "share an address? It has 10.9.0.2, and hears 10.9.0.1")
 
 
 def test_a_second_radio_is_refused(lan):

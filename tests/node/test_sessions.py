@@ -4,13 +4,11 @@ from random import Random
 
 import msgspec
 import pytest
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle
-from wakemap.node.links import ciphers
-from wakemap.node.links.sessions import Sessions, is_broadcast
+from wakemap.node.links.sessions import Sessions
 
 
 @pytest.fixture(scope="module")
@@ -35,18 +33,6 @@ class Air:
         self.ends[source].send(to, message, self.now)
         return self.settle(lose)
 
-    def shout(self, source, frame, audience=(), lose=lambda: False):
-        self.now += 0.35
-        packet = self.ends[source].seal_broadcast(frame, audience, self.now)
-        self.flying.extend((source, to, packet) for to in self.ends if to != source)
-        return self.settle(lose)
-
-    def meet(self):
-        for source in [*self.ends] * 4:
-            self.shout(source, b"here")
-        self.seen.clear()
-        return self
-
     def replay(self, packets):
         self.flying.extend(packets)
         return self.settle()
@@ -60,9 +46,8 @@ class Air:
             self.seen.append(packet := self.flying.popleft())
             source, to, data = packet
             if to in self.ends and not lose():
-                take = Sessions.open_broadcast if is_broadcast(data) else Sessions.receive
                 with suppress(ValueError):
-                    if opened := take(self.ends[to], source, data, self.now):
+                    if opened := self.ends[to].receive(source, data, self.now):
                         heard.append(opened)
         return heard
 
@@ -128,7 +113,6 @@ def test_overheads_and_one_small_handshake_for_a_pair_that_starts_at_once(bundle
     assert sum(len(data) for *_, data in air.seen) < 1700
     air.say("a", "b", b"12345")
     assert len(air.seen[-1][2]) == 5 + 19
-    assert len(air.ends["a"].seal_broadcast(b"12345", [1, 2], air.now)) == 5 + 11 + 2 * 6
 
 
 def test_a_replayed_handshake_starts_no_tls_now_later_or_from_elsewhere(bundles):
@@ -222,77 +206,6 @@ def test_a_craft_says_why_it_refuses_a_knock(bundles, monkeypatch):
     for knock, cause in zip(knocks, ("another fleet", "another release", "0.2.0"), strict=True):
         with pytest.raises(ValueError, match=cause):
             air.ends["b"].receive("a", knock, air.now)
-
-
-def test_neighbours_meet_by_frames_alone_and_only_the_audience_is_vouched_to(bundles):
-    air = Air(a=bundles[0], b=bundles[1], c=bundles[2], stranger=bundles[3]).meet()
-    assert air.shout("a", b"secret", [2]) == [(0, b"secret", False), (0, b"secret", True)]
-    assert not any(b"secret" in data for *_, data in air.seen)
-    assert air.replay(air.seen.copy()) == []
-
-
-def test_a_neighbour_cannot_forge_or_move_a_pairwise_tag(bundles):
-    air = Air(a=bundles[0], b=bundles[1], c=bundles[2]).meet()
-    genuine = air.ends["a"].seal_broadcast(b"kept 7", [1], air.now)
-    held = air.ends["c"]._links["a"].sessions[0].held
-    forger = ciphers.Sealer(AESCCM(held.key, 8), 100)
-    for frame in (b"kept 7", b"kept 8"):
-        sealed = forger.seal(ciphers.FRAME + 2, frame)
-        forged = sealed + genuine[-6:] + ciphers.tag(held._pair_key, sealed)
-        assert air.replay([("a", "b", forged)]) == [(0, frame, False)]
-    assert air.replay([("a", "b", genuine)]) == [(0, b"kept 7", True)]
-
-
-def test_frames_from_before_a_restart_are_refused_after_it(bundles):
-    air = Air(a=bundles[0], b=bundles[1]).meet()
-    air.shout("a", b"claim", [1])
-    recorded = air.seen.copy()
-    for side in "ba":
-        air.boot(side, bundles["ab".index(side)])
-        assert air.meet().replay(recorded) == []
-        assert air.shout("a", b"new", [1]) == [(0, b"new", True)]
-
-
-def test_a_retired_craft_can_neither_read_nor_write_frames(bundles):
-    air = Air(a=bundles[0], b=bundles[1], c=bundles[2]).meet()
-    for side in "ab":
-        air.ends[side].retire({2})
-    air.shout("a", b"its new key is lost", lose=lambda: air.seen[-1][2][0] == 63)
-    for restart in (False, True):
-        if restart:
-            air.boot("c", bundles[2])
-        air.meet()
-        assert air.shout("a", b"news", [1, 2]) == [(0, b"news", True)]
-        assert air.shout("c", b"lies", [0, 1]) == []
-
-
-def test_a_crowd_that_starts_at_once_on_a_lossy_channel_meets_at_a_bounded_rate(tmp_path):
-    fleet, random = Authority.create(tmp_path, 26, Area()), Random(4)
-    air = Air(**{f"{i}:1": Bundle.load(fleet.bundle_folder(i)) for i in range(26)})
-    kbit_s = []
-    for _ in range(5):
-        for source in [*air.ends] * 28:  # Ten seconds.
-            air.now += 0.35 / 26 - 0.35
-            air.shout(source, b"here", lose=lambda: random.random() < 0.15)
-        sizes = [len(data) + 28 for *_, data in air.seen if not is_broadcast(data)]
-        kbit_s.append(sum(sizes) * 8 / 10 / 1000)
-        air.seen.clear()
-    assert max(kbit_s) < 260, kbit_s
-    assert sum(len(air.shout(source, b"all")) for source in air.ends) == 26 * 25
-    print(kbit_s)
-
-
-def test_a_neighbour_that_has_missed_any_number_of_frames_hears_again(bundles):
-    air = Air(a=bundles[0], b=bundles[1]).meet()
-    air.shout("a", b"old")
-    recorded = air.seen.copy()
-    for missed in (33_000, 70_000):
-        for _ in range(missed):
-            air.ends["a"].seal_broadcast(b"unheard", (), air.now)
-        air.now += 1
-        air.shout("a", b"perhaps lost")
-        assert air.shout("a", b"back") == [(0, b"back", False)]
-        assert air.replay(recorded) == []
 
 
 def test_a_craft_that_has_missed_any_number_of_datagrams_hears_again(bundles):

@@ -49,4 +49,4 @@ def command(radio: tuple[str, ...], **options: Any) -> None:
     if radio[1:]:
         why = "a craft has one radio; to join two channels, link two craft directly with --seed"
         raise click.BadParameter(why, param_hint="--radio")
-    run(Options(radio=radio[0] if radio else None, **options))
+    run(Options(radio=radio[0] if radio else None, radio_kbit=300, **options))

@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from functools import partial
 from math import inf
 from queue import SimpleQueue
 from random import Random
@@ -18,6 +17,7 @@ from wakemap.node import kernel
 from wakemap.node.bodies import codec_of
 from wakemap.node.clock import Clock
 from wakemap.node.links.direct import Direct
+from wakemap.node.links.group import Core
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import CHECKPOINTED, Store
 from wakemap.replication import (
@@ -71,9 +71,15 @@ class Driver:
         self.write = self._io.write
         self.fold: Callable[[Fold], Folded | None] = lambda _: None
         if radio:
-            radio.on_unicast = self._core.receive_aside
-            radio.on_unread = self._core.bequeathing.heard
-            radio.on_addressed = partial(self._on_addressed, radio)
+            core = self._core
+            calls = Core(
+                lambda: core.face.signed_roster,
+                core.offer_roster,
+                lambda craft, letter: core.receive_aside(craft, str(craft), letter),
+                lambda craft: core.bequeathing.heard(str(craft)),
+                self.write,
+            )
+            radio.join(calls, store.records)
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
         self._checkpoint_bytes = 0
         """Of the last one, less what the time since has paid for."""
@@ -82,7 +88,6 @@ class Driver:
         self._stopping = Event()
         self._timer: asyncio.Handle | None = None
         self._timer_at = inf
-        self._retired: frozenset[int] | None = None
         self._running = False
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.on_advanced: Callable[[set[int]], None] = lambda keys: None
@@ -149,19 +154,16 @@ class Driver:
 
     def _send(self, farewell: bool = False) -> None:
         io = self._io
-        if (retired := self._core.members.roster.retired) is not self._retired:
-            self._retired = retired
-            for port in self.ports:
-                port.sessions.retire(retired)
+        if self._direct:
+            self._direct.sessions.retire(self.craft.roster.retired)
         for address, message in io.take_datagrams() if io.datagrams else ():
             if self._radio and address.startswith(ON_AIR):  # Only to or from a retired craft.
-                address = address.removeprefix(ON_AIR)
-                self._radio.sessions.send(address, message, time.monotonic(), farewell=True)
+                self._radio.group.send(int(address.removeprefix(ON_AIR)), message, time.monotonic())
             elif self._direct:
                 self._direct.sessions.send(address, message, time.monotonic(), farewell)
         if io.frames and self._radio:
-            for frame, audience in io.take_frames():
-                self._radio.broadcast(frame, audience, time.monotonic())
+            for frame, _ in io.take_frames():
+                self._radio.group.broadcast(frame, time.monotonic())
 
     def _set_timer(self) -> None:
         at = max(self._core.tick_at, min(self._io.now, self._timer_at))
@@ -225,16 +227,12 @@ class Driver:
                 self._send(farewell=True)
         self._after_receiving()
 
-    def _on_addressed(self, radio: Radio) -> None:
-        self._read_frames(radio)
-        self._after_receiving()
-
     def _read_frames(self, radio: Radio) -> None:
         craft, now = self._core, time.monotonic()
         self._io.now = self.clock.now()
-        for sender, source, frame, vouched in radio.receive(now, craft.farewell):
+        for sender, source, frame in radio.receive(now):
             try:
-                craft.receive_frame(sender, source, frame, vouched)
+                craft.receive_frame(sender, source, frame, True)
             except Exception as error:
                 radio.reject(source, error, now)
 
@@ -248,7 +246,7 @@ class Driver:
     def _tick(self) -> None:
         self.clock.on_tick(self._timer_at)
         self._io.slowness, self._timer_at = self.clock.slowness, inf
-        if self._radio:  # Frames wait for a tick, unless they ring the `bell`.
+        if self._radio:  # Frames wait for a tick.
             self._read_frames(self._radio)
         self._advance(self._tend_and_tick)
 

@@ -68,7 +68,7 @@ class Monitor:
         while True:
             now = time.monotonic()
             ports = self._driver.ports
-            self._losses = {c: loss for p in ports for c, loss in p.sessions.losses(now).items()}
+            self._losses = {c: loss for p in ports for c, loss in p.losses(now).items()}
             if (health := self.health) != self._shown and now >= self._may_change_at:
                 saved_s = (_CHANGES_AT_ONCE - 1) * _CHANGE_EVERY_S
                 self._may_change_at = max(self._may_change_at, now - saved_s) + _CHANGE_EVERY_S

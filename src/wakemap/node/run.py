@@ -55,6 +55,7 @@ class Options:
     advertise: str | None
     seeds: tuple[str, ...]
     radio: str | None
+    radio_kbit: float
     machine: str | None
     tls: Path | None
     coastline: Path | None
@@ -169,7 +170,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     """Whether it ended because the craft's address has changed."""
     api_host, peer_host = _default_hosts(bundle)
     api = await _listening(options.api, api_host, API_PORT)
-    radio = None if options.radio is None else Radio(bundle, options.radio)
+    radio = None if options.radio is None else Radio(bundle, options.radio, options.radio_kbit)
     linked = not radio or options.advertise or options.seeds
     link = await _Link.open(options, bundle, peer_host) if linked else None
     address, seeds = (link.address, link.names.seeds) if link else ("", [])

@@ -18,6 +18,7 @@ from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.node.links import addresses
 from wakemap.node.links.port import IP_PKTINFO, Port, header_bytes
+from wakemap.node.links.sessions import Sessions
 
 _MOST_REMEMBERED = 8192
 _SEND_BYTES = 1 << 18  # Linux doubles it, up to twice its stock size: 500 short datagrams.
@@ -44,7 +45,8 @@ class Direct(Port):
         except OSError as error:
             where = addresses.join(host, port)
             raise WakemapError(f"cannot listen for craft on {where}: {error.strerror}") from error
-        super().__init__(bundle)
+        super().__init__()
+        self.sessions = Sessions(bundle, self._emit)
         self._sources: dict[str, _Source] = {}
         self._heard: set[str] = set()
         self._heard_before: set[str] = set()
@@ -103,9 +105,13 @@ class Direct(Port):
             except Exception as error:
                 self.reject(address, error, now)
 
+    def losses(self, now: float) -> dict[int, float]:
+        return self.sessions.losses(now)
+
     def sweep(self, now: float) -> None:
         """Forgets idle links, and the way to silent addresses, since routes change."""
         super().sweep(now)
+        self.sessions.sweep(now)
         self._sources = {a: source for a, source in self._sources.items() if a in self._heard}
         self._heard_before, self._heard = self._heard, set()
 

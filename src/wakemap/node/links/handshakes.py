@@ -24,6 +24,7 @@ from math import inf
 from wakemap.credentials import Bundle
 from wakemap.node.links import tls
 from wakemap.node.links.ciphers import TAG_BYTES, Session, tag
+from wakemap.node.links.pace import Pace
 from wakemap.replication import VERSION
 
 _OLD_KNOCK, _KNOCK, _ANSWER, _HELLO, _WELCOME, _FINISH = 1, 8, 9, 10, 11, 12
@@ -34,21 +35,6 @@ _PROD_EVERY_S = 0.5  # Several times in a handshake's life.
 # Each is a number a second, and a burst.
 _IN_ALL = 200.0, 200
 _WITH_ONE_HOST = 40.0, 40
-_BEGUN_ON_AIR = 0.4, 2  # At 1.7 KB each, 25 craft in range then take 140 kbit/s.
-_KNOCKS_ON_AIR = 1.0, 2  # More would only be lost in a crowd that boots.
-
-
-class _Pace:
-    def __init__(self, per_s: float, burst: int) -> None:
-        self._gap_s, self._credit_s, self._due = 1 / per_s, (burst - 0.999) / per_s, -inf
-
-    def allows(self, now: float) -> bool:
-        return self._due <= now + self._credit_s
-
-    def take(self, now: float) -> bool:
-        if allowed := self.allows(now):
-            self._due = max(self._due, now) + self._gap_s
-        return allowed
 
 
 @dataclass(slots=True)
@@ -82,24 +68,23 @@ class Handshakes:
         self._fleet_key = sha256(b"links" + bundle.token_secret).digest()
         self._cookie_key = secrets.token_bytes(32)
         self._shakes: dict[str, _Shake] = {}
-        self._pace, self._prods = _Pace(*_IN_ALL), _Pace(1 / _PROD_EVERY_S, 1)
-        self._host_paces = defaultdict[str, _Pace](lambda: _Pace(*_WITH_ONE_HOST))
-        self._air_pace, self._air_knocks = _Pace(*_BEGUN_ON_AIR), _Pace(*_KNOCKS_ON_AIR)
+        self._pace, self._prods = Pace(*_IN_ALL), Pace(1 / _PROD_EVERY_S, 1)
+        self._host_paces = defaultdict[str, Pace](lambda: Pace(*_WITH_ONE_HOST))
 
-    def knock(self, address: str, now: float, on_air: bool = False) -> None:
+    def knock(self, address: str, now: float) -> None:
         """The answer begins a handshake, unless both ends hold one sound session."""
-        cookie = self._cookie(address, 2 * int(now * 100) + on_air)
+        cookie = self._cookie(address, int(now * 100))
         self._emit(address, self._tagged(_KNOCK, VERSION.to_bytes() + cookie))
 
-    def seek(self, address: str, now: float, on_air: bool = False) -> None:
-        """Begins a handshake, or prods one. All in range pay for the air, so there it is slow."""
+    def seek(self, address: str, now: float) -> None:
+        """Begins a handshake, or prods one."""
         shake = self._shake(address, now)
         if shake and shake.steps:
             if now - max(shake.began_at, shake.prodded_at) > 0.06 + 2 * shake.rtt_s:
                 shake.prodded_at = now
                 self.knock(address, now)
-        elif not on_air or (self._air_pace.allows(now) and self._air_knocks.take(now)):
-            self.knock(address, now, on_air)
+        else:
+            self.knock(address, now)
 
     def prod(self, now: float) -> None:
         """Knocks wherever a handshake has stood still. Call it often."""
@@ -147,16 +132,16 @@ class Handshakes:
         return session.mark if (session := self._session_with(address)) else b""
 
     def _cookie(self, address: str, stamp: int) -> bytes:
-        """The stamp is the time in hundredths of a second, then a bit for a knock on the air."""
+        """The stamp is the time in hundredths of a second."""
         bound = b"%d %s %s" % (stamp, address.encode(), self._mark(address))
         return (stamp & 0xFFFF).to_bytes(2) + tag(self._cookie_key, bound)
 
     def _age_s(self, address: str, cookie: bytes, now: float) -> float | None:
         """None unless this craft made the cookie, and it is still good."""
-        latest = 2 * int(now * 100) + 1
+        latest = int(now * 100)
         age = latest - int.from_bytes(cookie[:2]) & 0xFFFF
         made_here = secrets.compare_digest(cookie, self._cookie(address, latest - age))
-        return age / 200 if made_here and age / 200 < _COOKIE_LIFE_S else None
+        return age / 100 if made_here and age / 100 < _COOKIE_LIFE_S else None
 
     def _repeat(self, address: str, shake: _Shake, now: float) -> None:
         if now - max(shake.began_at, shake.repeated_at + 0.05) >= shake.rtt_s / 2:
@@ -170,13 +155,13 @@ class Handshakes:
             return  # This craft is its own seed.
         if shake:
             self._repeat(address, shake, now)
-        mine = self._cookie(address, 2 * int(now * 100)) + (shake.mark if shake else bytes(2))
+        mine = self._cookie(address, int(now * 100)) + (shake.mark if shake else bytes(2))
         self._emit(address, self._tagged(_ANSWER, knock[1:] + mine + self._mark(address)))
 
     def _on_answer(
         self, address: str, answer: bytes, shake: _Shake | None, rtt_s: float, now: float
     ) -> None:
-        on_air, cookie = answer[1] & 1, answer[_COOKIE_BYTES : 2 * _COOKIE_BYTES]
+        cookie = answer[_COOKIE_BYTES : 2 * _COOKIE_BYTES]
         shaking, mark = answer[2 * _COOKIE_BYTES :][:2], answer[2 * _COOKIE_BYTES + 2 :]
         held = self._session_with(address)
         if held and held.mark == mark and now < held.renew_at:
@@ -185,7 +170,7 @@ class Handshakes:
             self._repeat(address, shake, now)
         if shake and (shake.mark == shaking or now - rtt_s < shake.began_at + 0.02):
             return  # It is under way at both ends, or began after the knock.
-        if (not on_air or self._air_pace.take(now)) and self._may_begin(address, now):
+        if self._may_begin(address, now):
             steps = tls.Handshake(self._bundle, self._tls, client=True)
             hello = cookie + steps.step(b"")
             self._send(address, _Shake(steps, hello, self._tagged(_HELLO, hello), now, rtt_s))

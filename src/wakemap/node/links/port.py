@@ -1,11 +1,8 @@
-"""What a craft's UDP sockets have in common: sessions, the count of bytes, and what went wrong."""
+"""What a craft's UDP sockets have in common: the count of bytes, and what went wrong."""
 
 import logging
 from abc import ABC, abstractmethod
 from math import inf
-
-from wakemap.credentials import Bundle
-from wakemap.node.links.sessions import Sessions
 
 IP_PKTINFO = 8  # Linux's; Python names it from 3.12 on.
 _COMPLAIN_EVERY_S = 10.0
@@ -15,14 +12,14 @@ log = logging.getLogger(__name__)
 
 
 class Port(ABC):
-    def __init__(self, bundle: Bundle) -> None:
-        self.sessions = Sessions(bundle, self._emit)
+    def __init__(self) -> None:
         self.sent_bytes = self.received_bytes = self.rejected = 0
         self._troubles: dict[str, str] = {}
         self._complained_at = -inf
 
     @abstractmethod
-    def _emit(self, address: str, packet: bytes) -> None: ...
+    def losses(self, now: float) -> dict[int, float]:
+        """By craft: what each busy link loses. Call it every few seconds."""
 
     def reject(self, address: str, error: Exception, now: float) -> None:
         self.rejected += 1
@@ -34,8 +31,6 @@ class Port(ABC):
             log.warning("dropped a message from %s: %s", address, error, exc_info=unexpected)
 
     def sweep(self, now: float) -> None:
-        """Forgets idle links."""
-        self.sessions.sweep(now)
         self._troubles = {}
 
 

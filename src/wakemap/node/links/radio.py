@@ -1,31 +1,28 @@
 """A radio of short range: a socket, bound to its interface, that needs no route.
 
-Frames go to the limited broadcast address. Handshakes, keys and a retired craft's farewell go by
-unicast, to where a frame came from. The interface may come late, go, or change its address.
-
-Links are known by their addresses, so both kinds leave from one. Left alone, Linux would choose
-one for broadcasts and another for unicast.
+Every packet goes to the limited broadcast address, so there is no ARP. The interface may come late,
+go, or change its address.
 """
 
-import asyncio
 import errno
 import socket
 import struct
 import time
-from collections.abc import Callable, Collection, Iterator
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator, Mapping
 from ipaddress import IPv4Address, IPv4Interface
 from math import inf
+from random import Random
 
 from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
-from wakemap.node.links import addresses, bell, interfaces
+from wakemap.node.links import interfaces
+from wakemap.node.links.envelope import ENVELOPE_BYTES
+from wakemap.node.links.group import Core, Group
 from wakemap.node.links.port import IP_PKTINFO, Port, header_bytes
-from wakemap.node.links.sessions import is_broadcast
 
-_BROADCAST = "255.255.255.255"
-_EVERYONE = addresses.join(_BROADCAST, RADIO_PORT)
+_EVERYONE = "255.255.255.255", RADIO_PORT
 _HEADER_BYTES = header_bytes("0.0.0.0")
+FRAME_OVERHEAD_BYTES = _HEADER_BYTES + ENVELOPE_BYTES
 _LONGEST_BYTES = 1 << 16  # A farewell is a whole roster.
 _MOST_AT_ONCE = 512
 _LOOK_EVERY_S = 1.0
@@ -34,19 +31,16 @@ _QUIET_AFTER_S = 5.0
 
 
 class Radio(Port):
-    def __init__(self, bundle: Bundle, interface: str) -> None:
+    group: Group
+
+    def __init__(self, bundle: Bundle, interface: str, kbit: float) -> None:
         if not 0 < len(interface.encode()) < 16 or not hasattr(socket, "SO_BINDTODEVICE"):
             raise WakemapError("--radio takes the name of a Linux network interface, such as wlan0")
-        super().__init__(bundle)
+        super().__init__()
         self.interface = interface.partition(":")[0]  # The rest is an address's label.
-        self.on_unicast: Callable[[int, str, bytes], None] = lambda craft, address, message: None
-        self.on_unread: Callable[[str], None] = lambda address: None
-        """Told of the sender of a frame that it cannot open."""
-        self.on_addressed: Callable[[], None] = lambda: None
-        self._craft = bundle.craft
-        self._looked_at = self._heard_at = -inf
+        self._bundle, self._kbit = bundle, kbit
+        self._looked_at = self._heard_at = self._understood_at = -inf
         self._socket: socket.socket | None = None
-        self._opened = ExitStack()
         self._index = 0
         self._own: IPv4Interface | None = None
         self._host = ""
@@ -55,6 +49,9 @@ class Radio(Port):
         self._fault = ""
         self._heard: dict[str, float] = {}
         """When each host was last heard."""
+
+    def join(self, core: Core, records: Mapping[str, bytes]) -> None:
+        self.group = Group(self._bundle, core, records, self._emit, self._kbit, Random())
 
     def tend(self, now: float) -> None:
         """Keeps the socket on the interface. Call it at every tick."""
@@ -92,61 +89,42 @@ class Radio(Port):
         return self._own if self._own in near else near[0]
 
     def _open(self) -> None:
-        def ring() -> None:
-            with suppress(OSError):
-                ringer.recv(1)
-            self.on_addressed()
-
-        both = [self._opened.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in "12"]
-        main, ringer = both
+        self._socket = opened = socket.socket(type=socket.SOCK_DGRAM)
+        self._fault = ""
         try:
-            for each in both:
-                each.setblocking(False)
-                each.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, self.interface.encode())
-            main.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-            main.bind(("", RADIO_PORT))
-            for each in both:  # Only now, so that a second craft on this radio is refused.
-                each.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            bell.tune(ringer, self._craft)
-            ringer.bind((_BROADCAST, RADIO_PORT))
+            opened.setblocking(False)
+            opened.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, self.interface.encode())
+            opened.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+            opened.bind(("", RADIO_PORT))
         except OSError as error:
             self._fault = f"cannot listen on UDP port {RADIO_PORT}: {error.strerror}"
             if error.errno == errno.EPERM:
                 self._fault += "; before Linux 5.7, --radio needs the capability CAP_NET_RAW"
-            return self.close()
-        loop = asyncio.get_running_loop()
-        loop.add_reader(ringer, ring)
-        self._opened.callback(loop.remove_reader, ringer)
-        self._socket, self._fault = main, ""
+            self.close()
 
     def close(self) -> None:
-        self._opened.close()
+        if self._socket:
+            self._socket.close()
         self._socket = None
 
-    def _emit(self, address: str, packet: bytes) -> None:
-        if self._socket and (target := addresses.numeric(address)):
+    def _emit(self, packet: bytes) -> None:
+        if self._socket:
             try:
-                sent = self._socket.sendmsg([packet], self._source, 0, target)
+                sent = self._socket.sendmsg([packet], self._source, 0, _EVERYONE)
                 self.sent_bytes += sent + _HEADER_BYTES
                 self._fault = ""
             except OSError as error:  # A lost frame.
                 down = error.errno in (errno.ENETUNREACH, errno.ENETDOWN)
                 self._fault = "it is down" if down else f"cannot send: {error.strerror}"
 
-    def broadcast(self, frame: bytes, audience: Collection[int], now: float) -> None:
-        sealed = self.sessions.seal_broadcast(frame, audience, now)
-        self._emit(_EVERYONE, bell.with_hints(sealed, audience))
+    def losses(self, now: float) -> dict[int, float]:
+        return self.group.losses()
 
-    def receive(
-        self, now: float, farewell: Callable[[], bytes]
-    ) -> Iterator[tuple[int, str, bytes, bool]]:
-        """Each frame that has arrived: its craft, its source, itself, and whether it is vouched.
-
-        A retired craft cannot read the frame that says so. It is sent the `farewell`.
-        """
+    def receive(self, now: float) -> Iterator[tuple[int, str, bytes]]:
+        """Each frame that has arrived, after its craft and the name of that one's boot."""
         if not self._socket:
             return
-        read, own, sessions = self._socket.recvfrom_into, self._host, self.sessions
+        read, own = self._socket.recvfrom_into, self._host
         for _ in range(_MOST_AT_ONCE):
             try:
                 size, (host, port) = read(self._buffer)
@@ -158,14 +136,9 @@ class Radio(Port):
             self.received_bytes += size + _HEADER_BYTES
             self._heard[host] = self._heard_at = now
             try:
-                if not is_broadcast(packet):
-                    if unicast := sessions.receive(address, packet, now):
-                        self.on_unicast(unicast[0], address, unicast[1])
-                elif opened := sessions.open_broadcast(address, bell.without_hints(packet), now):
-                    yield opened[0], address, opened[1], opened[2]
-                else:
-                    sessions.bid_farewell(address, farewell(), now)
-                    self.on_unread(address)
+                if opened := self.group.receive(packet, now):
+                    self._understood_at = now
+                    yield opened
             except Exception as error:
                 self.reject(address, error, now)
 
@@ -192,8 +165,8 @@ class Radio(Port):
             why = f"nothing is heard; is a craft in range, and is UDP port {RADIO_PORT} open?"
         elif self._troubles:
             return "{}: {}".format(*min(self._troubles.items()))
-        elif self.sessions.trouble(f"{hosts[0]}:{RADIO_PORT}", now):
-            why = "craft are heard, but no handshake ends; do they hear it, and does unicast work?"
+        elif now - self._understood_at > _QUIET_AFTER_S:
+            why = "craft are heard, but it has no key in common with them; do they hear it?"
         else:
             why = "too few craft are in range."
         return f"{why} Or {other}"

@@ -1,40 +1,26 @@
-"""Encrypted, mutually authenticated datagrams between craft: pairwise, or broadcast. No I/O.
+"""Encrypted, mutually authenticated datagrams between two craft on a direct link. No I/O.
 
-A craft knocks at whoever sends what it cannot open, so a link mends itself after a restart. A
-craft that broadcasts hands its sender key over each new session, and again to whoever asks.
+A craft knocks at whoever sends what it cannot open, so a link mends itself after a restart.
 """
 
-from collections.abc import Callable, Collection, Set
+from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 from math import inf
 
 from wakemap.credentials import Bundle
-from wakemap.node.links.ciphers import (
-    DATA,
-    DATA_BYTES,
-    FRAME,
-    KEY_LIFE_S,
-    HeldKey,
-    SenderKey,
-    Session,
-)
+from wakemap.node.links.ciphers import DATA, DATA_BYTES, Session
 from wakemap.node.links.handshakes import Handshakes
 
-_KEY = FRAME - 1
-_WANTED, _LOST = b"?", b"%"
-_REPORTED_LOSS, _REPORTED_LOSS_ON_AIR = 0.15, 0.7  # The edge of every radio's range is lossy.
+_LOST = 63
+"""The kind of datagram that reports a loss, in per cent."""
+_REPORTED_LOSS = 0.15
 _MAX_LINKS = 1024
 _MAX_WAITING = 6
 _WAIT_S = 1.5
 _LAST_WAIT_S = 10.0  # Two round trips of 2 s, each with a flight lost.
 _KNOCK_EVERY_S = 0.09
-_ASK_ON_AIR_EVERY_S = 0.5
 _SUPERSEDED_S = 10.0
 _IDLE_S = 600.0
-
-
-def is_broadcast(packet: bytes) -> bool:
-    return bool(packet) and FRAME <= packet[0] < DATA
 
 
 @dataclass(slots=True)
@@ -60,14 +46,10 @@ class Sessions:
         self._emit = emit
         self._handshakes = Handshakes(bundle, emit, self._session_with)
         self._links: dict[str, _Link] = {}
-        self._sender_key: SenderKey | None = None
-        self._sender_key_ends_at = -inf
         self._retired: Set[int] = frozenset()
 
     def retire(self, retired: Set[int]) -> None:
-        """Takes the roster's retired craft. The next frame is under a key that they lack."""
-        if retired != self._retired:
-            self._retired, self._sender_key_ends_at = retired, -inf
+        self._retired = retired
 
     def send(self, address: str, message: bytes, now: float, farewell: bool = False) -> None:
         """A retired craft gets only a `farewell`, whoever's address it has taken."""
@@ -88,51 +70,11 @@ class Sessions:
 
     def receive(self, address: str, packet: bytes, now: float) -> tuple[int, bytes] | None:
         """The craft and its message, if this is one. Raises ValueError for bad credentials."""
-        if len(packet) >= DATA_BYTES and (packet[0] >= DATA or packet[0] == _KEY):
+        if len(packet) >= DATA_BYTES and (packet[0] >= DATA or packet[0] == _LOST):
             return self._on_sealed(address, packet, now)
         if session := self._handshakes.receive(address, packet, now):
             self._adopt(address, session, now)
         return None
-
-    def seal_broadcast(self, frame: bytes, audience: Collection[int], now: float) -> bytes:
-        """One datagram for all neighbours. Each craft of the `audience` can tell who made it."""
-        if self._sender_key is None or now > self._sender_key_ends_at:
-            self._sender_key = SenderKey(self._sender_key)
-            self._sender_key_ends_at = now + KEY_LIFE_S
-            for address, link in self._links.items():
-                if link.expire(now).sessions and link.sessions[0].held:
-                    self._hand_key(address, link.sessions[0])
-        return self._sender_key.seal(frame, audience)
-
-    def open_broadcast(
-        self, address: str, packet: bytes, now: float
-    ) -> tuple[int, bytes, bool] | None:
-        """The sender, its frame, and whether the frame's pairwise tag for this craft held."""
-        link = self._links.get(address)
-        if link is None or not link.sessions or now > link.sessions[0].renew_at:
-            self._handshakes.seek(address, now, on_air=True)
-        if link is None:
-            return None
-        for session in link.sessions:
-            if session.craft in self._retired:
-                return None
-            if session.held and now < session.ends_at and (opened := session.held.open(packet)):
-                link.heard_at = now if opened[0] else link.heard_at
-                return (session.craft, *opened) if opened[0] else None
-        if link.expire(now).sessions and link.may_ask(now, _ASK_ON_AIR_EVERY_S):
-            self._emit(address, link.sessions[0].seal(_KEY, _WANTED))
-        return None
-
-    def bid_farewell(self, address: str, message: bytes, now: float) -> None:
-        """Sends it now and then, if the craft at that address is retired."""
-        session = self._session_with(address)
-        if (
-            session
-            and session.craft in self._retired
-            and self._links[address].may_ask(now, _WAIT_S)
-        ):
-            self._handshakes.knock(address, now)  # It may have restarted, or been replaced.
-            self._emit(address, session.seal(session.hint, message))
 
     def losses(self, now: float) -> dict[int, float]:
         """By craft: what each busy link loses, in its worse direction. Call it every few seconds.
@@ -142,12 +84,11 @@ class Sessions:
         found = {}
         for address, link in self._links.items():
             for session in link.sessions[:1]:
-                if (inward := (session.held or session).losses.review()) is None:
+                if (inward := session.losses.review()) is None:
                     continue
                 found[session.craft] = max(inward, session.losses.outward(now))
-                least = _REPORTED_LOSS_ON_AIR if session.held else _REPORTED_LOSS
-                if inward >= least and session.craft not in self._retired:
-                    self._emit(address, session.seal(_KEY, _LOST + bytes([round(100 * inward)])))
+                if inward >= _REPORTED_LOSS and session.craft not in self._retired:
+                    self._emit(address, session.seal(_LOST, bytes([round(100 * inward)])))
         return found
 
     def sweep(self, now: float) -> None:
@@ -181,7 +122,6 @@ class Sessions:
         for before in link.sessions:
             before.ends_at = min(before.ends_at, now + _SUPERSEDED_S)
         link.sessions, link.heard_at = [session, *link.sessions[:1]], now
-        self._hand_key(address, session)
         waiting, link.waiting = link.waiting, []
         for since, message in waiting:  # Over a slow link, the handshake outlasts a ping's wait.
             if now - since < (_LAST_WAIT_S if since == waiting[-1][0] else _WAIT_S):
@@ -190,29 +130,13 @@ class Sessions:
     def _on_sealed(self, address: str, packet: bytes, now: float) -> tuple[int, bytes] | None:
         if link := self._links.get(address):
             for session in link.sessions:
-                fits = packet[0] in (session.hint, _KEY) and now < session.ends_at
+                fits = packet[0] in (session.hint, _LOST) and now < session.ends_at
                 if fits and (message := session.open(packet)) is not None:
                     if message:
                         link.heard_at = now
-                        if packet[0] != _KEY:
+                        if packet[0] != _LOST:
                             return session.craft, message
-                        self._on_key(address, session, message, now)
+                        session.losses.reported = min(message[0] / 100, 1.0), now
                     return None
         self._handshakes.knock(address, now)
         return None
-
-    def _hand_key(self, address: str, session: Session) -> None:
-        if self._sender_key and session.craft not in self._retired:
-            self._emit(address, session.seal(_KEY, self._sender_key.handed_to(session.craft)))
-
-    def _on_key(self, address: str, session: Session, message: bytes, now: float) -> None:
-        if message == _WANTED:
-            return self._hand_key(address, session)
-        if message[:-1] == _LOST:
-            session.losses.reported = min(message[-1] / 100, 1.0), now
-            return None
-        held, handed = session.held, HeldKey(message)
-        if held is None or (handed.key != held.key and handed.since >= held.since):
-            session.held = handed
-        elif handed.key == held.key:
-            held.skip_to(handed.since)

@@ -1,0 +1,72 @@
+"""The fleet key, under which every craft on a radio seals its frames. No I/O.
+
+A key belongs to one set of retired craft, none of which ever gets it, and is used only while the
+roster retires exactly those. With none retired, it follows from the bundle. Otherwise any craft
+that finds no neighbour with a key draws one. Of rival keys, all are read and the greatest is used.
+"""
+
+import secrets
+from collections.abc import Callable, Mapping
+from hashlib import sha256
+from random import Random
+
+from wakemap.credentials import Bundle
+from wakemap.node.links.envelope import Key
+
+_RECORD = "radio key"
+_SECRET_BYTES = 32
+_MOST_KEYS = 6  # A frame that fits none is tried under each.
+_DRAW_WITHIN_S = 2.0  # So that craft which are told at once do not all draw.
+_AWAIT_KEY_S = 8.0  # Several tries at a neighbour that has one.
+
+
+class Keyring:
+    def __init__(
+        self,
+        bundle: Bundle,
+        records: Mapping[str, bytes],
+        write: Callable[[str, bytes], None],
+        random: Random,
+    ) -> None:
+        self._me, self._write, self._random = bundle.craft, write, random
+        self._first = Key(bundle.token_secret, b"frames")
+        self._stored = records.get(_RECORD, b"")
+        self._retired: frozenset[int] = frozenset()
+        self._changed_at = self._draw_at = 0.0
+        self.scope = b""
+        """Names the retired craft: their number in two bytes, and a hash. Empty for none."""
+        self.keys = [self._first]
+        """The greatest first."""
+        self.dropped: list[Key] = []
+        """They only tell that a frame's sender is behind, and has no key worth asking for."""
+
+    def follow(self, retired: frozenset[int], now: float) -> None:
+        if retired is self._retired or retired == self._retired:
+            return
+        listed = b"".join(craft.to_bytes(2) for craft in sorted(retired))
+        self.scope = len(retired).to_bytes(2) + sha256(listed).digest()[:16]
+        self.dropped = [] if self._me in retired else [*self.keys, *self.dropped][:_MOST_KEYS]
+        self.keys = []
+        self._retired, self._changed_at = retired, now
+        self._draw_at = now + self._random.uniform(0, _DRAW_WITHIN_S)
+        if self._stored[_SECRET_BYTES:] == self.scope:
+            self.add(self._stored[:_SECRET_BYTES])
+
+    def add(self, secret: bytes) -> None:
+        if not self.scope or self._me in self._retired:
+            return
+        if all(key.secret != secret for key in self.keys):
+            keys = [*self.keys[: _MOST_KEYS - 1], Key(secret, b"frames" + self.scope)]
+            self.keys = sorted(keys, key=lambda key: key.secret, reverse=True)
+        if (record := self.keys[0].secret + self.scope) != self._stored:
+            self._stored = record
+            self._write(_RECORD, record)
+
+    def expect(self) -> None:
+        """A neighbour seems to have a key, so this craft puts off drawing a rival."""
+        self._draw_at = self._changed_at + _AWAIT_KEY_S
+
+    def for_sending(self, now: float) -> Key | None:
+        if not self.keys and now >= self._draw_at:
+            self.add(secrets.token_bytes(_SECRET_BYTES))
+        return self.keys[0] if self.keys else None

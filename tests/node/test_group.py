@@ -1,0 +1,261 @@
+"""Keys on a radio: who is understood, who is not, and what that costs. No sockets."""
+
+from collections import deque
+from contextlib import suppress
+from random import Random
+
+import msgspec
+import pytest
+
+from wakemap.admin.authority import Authority
+from wakemap.area import Area
+from wakemap.credentials import Bundle
+from wakemap.node.bodies import codec_of
+from wakemap.node.links.group import Core, Group
+
+BEAT_S = 0.7
+
+
+class End:
+    """A craft's radio, and the disk that outlives its boots."""
+
+    def __init__(self, air, bundle):
+        self.air, self.bundle, self.records, self.stubborn = air, bundle, {}, False
+        self.read_roster = codec_of(bundle.open_roster).read_roster
+        self.roster, self.letters, self.heirs = self.read_roster(bundle.roster), [], set()
+        self.boot()
+
+    def boot(self):
+        on_letter, write = lambda *letter: self.letters.append(letter), self.records.__setitem__
+        core = Core(lambda: self.roster, self.tell, on_letter, self.heirs.add, write)
+        self.group = Group(self.bundle, core, self.records, self.emit, 300, self.air.random)
+
+    def emit(self, packet):
+        self.air.flying.append((self, packet))
+
+    def tell(self, signed):
+        if not self.stubborn:
+            self.roster = self.read_roster(self.roster.signed, signed)
+
+
+class Air:
+    def __init__(self, folder, craft=5):
+        self.fleet, self.random = Authority.create(folder, craft, Area()), Random(1)
+        self.now, self.flying, self.sent, self.loss = 100.0, deque(), [], 0.0
+        self.in_range = lambda one, other: True
+        self.ends = [End(self, self.bundle(each)) for each in range(craft)]
+
+    def bundle(self, craft):
+        return Bundle.load(self.fleet.bundle_folder(craft))
+
+    def retire(self, craft, *told, stolen=True, fleet=None):
+        (fleet := fleet or self.fleet).retire(craft)
+        fleet.shut_out({craft} if stolen else set())
+        for end in told:
+            end.tell(fleet.signed_roster())
+
+    def settle(self):
+        """The craft that took a frame."""
+        heard = []
+        while self.flying:
+            self.sent.append(self.flying.popleft())
+            sender, packet = self.sent[-1]
+            for end in self.ends:
+                lost = self.random.random() < self.loss or not self.in_range(sender, end)
+                with suppress(ValueError):
+                    if end is not sender and not lost and end.group.receive(packet, self.now):
+                        heard.append(end.bundle.craft)
+        return heard
+
+    def shout(self, end, frame=b"the map"):
+        end.group.broadcast(frame, self.now)
+        return self.settle()
+
+    def run(self, seconds):
+        for end in self.ends * round(seconds / BEAT_S):
+            self.now += BEAT_S / len(self.ends)
+            self.shout(end)
+
+    def replay(self, recorded):
+        """The craft that took a frame, and the packets that were sent in answer."""
+        self.flying.extend(recorded := [(None, packet) for _, packet in recorded])
+        self.sent = []
+        return self.settle(), self.sent[len(recorded) :]
+
+    def aside_bytes(self):
+        return sum(len(packet) + 28 for _, packet in self.sent if len(packet) > 50)
+
+
+@pytest.fixture
+def air(tmp_path):
+    return Air(tmp_path / "fleet")
+
+
+def test_a_first_frame_is_understood_for_18_bytes_and_nothing_else_is_sent(air):
+    for end in air.ends:
+        end.boot()
+        assert len(air.shout(end, b"secret")) == 4
+    assert [len(packet) for _, packet in air.sent] == [6 + 18] * 5
+    assert not any(b"secret" in packet for _, packet in air.sent)
+
+
+def test_images_of_one_disk_repeat_no_nonce(air):
+    for _ in range(300):
+        air.ends[0].boot()
+        assert air.shout(air.ends[0]) == air.shout(air.ends[0]) == [1, 2, 3, 4]
+    assert len({packet[2:10] for _, packet in air.sent}) == 600
+
+
+def test_a_neighbour_that_has_missed_any_number_of_frames_hears_the_next(air):
+    air.shout(air.ends[0])
+    for _ in range(70_000):
+        air.ends[0].group.broadcast(b"unheard", air.now)
+    recorded = [*air.sent, air.flying[0]]
+    air.flying.clear()
+    assert air.shout(air.ends[0]) == [1, 2, 3, 4]
+    assert air.replay(recorded) == ([], [])
+
+
+def test_a_recording_gives_no_frame_twice_and_gets_no_answer(air):
+    air.run(3)
+    air.retire(4, air.ends[0])
+    air.run(15)
+    recorded = air.sent.copy()
+    air.replay(recorded)  # A craft that lacked the key then has yet to read some.
+    assert air.replay(recorded) == ([], [])
+    air.ends[0].boot()
+    air.run(3)
+    assert air.replay([sent for sent in recorded if sent[0] is air.ends[0]]) == ([], [])
+    assert air.replay([sent for sent in recorded if len(sent[1]) > 50]) == ([], [])
+
+
+def test_damaged_packets_deliver_nothing_and_cost_little_air(air):
+    air.run(3)
+    recorded, answers = air.sent.copy(), []
+    for _ in range(3600):
+        data = bytearray(air.random.choice(recorded)[1])
+        data[air.random.randrange(len(data))] ^= 1 << air.random.randrange(8)
+        air.now += 1
+        heard, sent = air.replay([(None, bytes(data[: air.random.choice([99, 20, 9, 0])]))])
+        assert heard == []
+        answers += [len(packet) + 28 for end, packet in sent if end is air.ends[0]]
+    assert 0 < sum(answers) * 8 / 3600 < 0.005 * 300_000
+    assert air.shout(air.ends[0]) == [1, 2, 3, 4]
+
+
+def test_another_fleet_is_named_and_not_asked(air, tmp_path):
+    other = Air(tmp_path / "other")
+    other.run(14)
+    causes = []
+    for _, packet in other.sent:
+        try:
+            assert air.ends[0].group.receive(packet, air.now) is None
+        except ValueError as error:
+            causes.append(str(error))
+    assert len(causes) > 96 and "another fleet" in causes[0]  # One in 13,000 fits by chance.
+    assert len(air.flying) <= 100 - len(causes)
+
+
+@pytest.mark.parametrize("stubborn", [False, True])
+@pytest.mark.parametrize("stolen", [False, True])
+def test_a_retired_craft_can_neither_read_nor_write(air, stubborn, stolen):
+    retired = air.ends[4]
+    retired.stubborn = stubborn
+    air.retire(4, air.ends[0], stolen=stolen)
+    assert 0 not in air.shout(retired) and 4 not in air.shout(air.ends[0])
+    for _ in range(2):
+        air.run(10)
+        assert air.shout(air.ends[1]) == [0, 2, 3]
+        assert air.shout(retired) == []
+        retired.boot()
+    assert stubborn or retired.roster.roster.retired == {4}
+
+
+def test_a_retired_craft_gets_no_key_under_a_members_name_and_can_plant_none(air):
+    own, members = air.ends.pop().bundle, air.ends.copy()
+    air.retire(4, *members)
+    for certificate in own.certificate, air.bundle(3).certificate:
+        false = msgspec.structs.replace(own, craft=3, certificate=certificate)
+        air.ends = [*members, thief := End(air, false)]
+        thief.tell(air.fleet.signed_roster())
+        air.run(30)
+        assert air.shout(thief) == []
+        assert air.shout(members[0]) == [1, 2, 3]
+
+
+def test_a_key_that_a_craft_drew_ends_with_its_retirement(air):
+    air.retire(4, air.ends[3])
+    air.run(10)
+    air.ends[3].stubborn = True
+    air.retire(3, air.ends[0])
+    air.run(10)
+    assert air.shout(air.ends[1]) == [0, 2]
+    assert air.shout(air.ends[3]) == []
+
+
+def test_the_key_lasts_through_boots(air):
+    air.retire(4, air.ends[0])
+    air.run(10)
+    air.sent.clear()
+    for end in air.ends:
+        end.boot()
+    assert air.shout(air.ends[2]) == [0, 1, 3]
+    air.run(10)
+    assert air.aside_bytes() == 0
+
+
+def test_craft_that_were_off_or_are_added_join_after_several_retirements(tmp_path):
+    air = Air(tmp_path, 7)
+    off = air.ends.pop(0)
+    for craft in 4, 5, 6:
+        air.retire(craft, air.ends[0])
+        air.run(10)
+    air.fleet.provision(added := air.fleet.add(None, None))
+    air.ends += [off, End(air, air.bundle(added))]
+    air.run(3)
+    assert air.shout(off) == [1, 2, 3, 7]
+    assert air.shout(air.ends[-1]) == [1, 2, 3, 0]
+
+
+def test_rival_rosters_end_under_a_key_that_both_retired_craft_lack(tmp_path):
+    air = Air(tmp_path, 6)
+    restored = Authority(tmp_path)
+    air.in_range = lambda one, other: one.bundle.craft % 2 == other.bundle.craft % 2
+    air.retire(5, air.ends[4])
+    air.retire(4, air.ends[5], fleet=restored)
+    air.run(10)
+    assert air.shout(air.ends[4]) == [0, 2]
+    air.ends[4].stubborn = air.ends[5].stubborn = True
+    air.in_range = lambda one, other: True
+    air.run(25)
+    assert air.shout(air.ends[0]) == [1, 2, 3]
+    assert air.shout(air.ends[4]) == air.shout(air.ends[5]) == []
+
+
+@pytest.mark.parametrize("told", [0, 4])
+def test_a_retired_craft_writes_to_its_heirs_alone(air, told):
+    retired, heir = air.ends[4], air.ends[1]
+    air.retire(4, air.ends[told], stolen=False)
+    for rebooted in heir, retired, heir:
+        air.run(25)
+        assert retired.heirs == {0, 1, 2, 3}
+        air.sent.clear()
+        retired.group.send(1, b"bequest", air.now)
+        heir.group.send(4, b"receipt", air.now)
+        air.settle()
+        assert not any(b"bequest" in packet for _, packet in air.sent)
+        air.replay(air.sent)
+        rebooted.boot()
+    letters = [[], [(4, b"bequest")] * 3, [], [], [(1, b"receipt")] * 3]
+    assert [end.letters for end in air.ends] == letters
+
+
+@pytest.mark.parametrize("told", [1, 26])
+def test_a_retirement_in_a_lossy_crowd_takes_two_seconds_of_a_narrow_channel(tmp_path, told):
+    air = Air(tmp_path, 26)
+    air.loss = 0.15
+    air.retire(25, *air.ends[:told])
+    air.run(30)
+    assert air.aside_bytes() * 8 < 2 * 300_000
+    air.loss = 0
+    assert sum(len(air.shout(end)) for end in air.ends) == 25 * 24
