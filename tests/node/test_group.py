@@ -94,8 +94,8 @@ def air(tmp_path):
 def test_a_first_frame_is_understood_for_18_bytes_and_nothing_else_is_sent(air):
     for end in air.ends:
         end.boot()
-        assert len(air.shout(end, b"secret")) == 4
-    assert [len(packet) for _, packet in air.sent] == [6 + 18] * 5
+        assert all(len(air.shout(end, b"secret")) == 4 for _ in range(8))
+    assert sorted(len(packet) - 6 for _, packet in air.sent) == [18] * 35 + [18 + 3] * 5
     assert not any(b"secret" in packet for _, packet in air.sent)
 
 

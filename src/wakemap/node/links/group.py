@@ -10,6 +10,8 @@ nothing else. An *aside* is under a key that every bundle gives, which keeps out
 
 A craft asks whoever sends a frame that it cannot open. Signatures cover the nonce, and a hello
 names the boot that it is for, so a recorded one gets no answer.
+
+Only a receiver sees a loss. So every eighth frame begins with a craft that is badly heard, and how.
 """
 
 import secrets
@@ -40,6 +42,8 @@ from wakemap.replication import SignedRoster, remember
 from wakemap.roster import Roster
 
 _PAGE_BYTES = 1000
+_REPORT_EVERY, _REPORT_BYTES = 8, 3
+_REPORTED_LOSS = 0.7  # The edge of every radio's range is lossy.
 _MOST_BOOTS = 16_384  # Three days of a fleet in which a craft lands every 15 s.
 _MOST_IN_RANGE, _MOST_ROSTERS = 256, 16
 # Times are for 300 kbit/s, and longer on a slower radio.
@@ -126,12 +130,15 @@ class Group:
             for per_s, burst in (_ASKS, _BYTES_TO_MEMBERS, _BYTES_TO_SHUT_OUT, _HAND_OVER_BYTES)
         )
         self._ask_at = self._roster_at = -inf
+        self._reports: list[bytes] = []
 
     def broadcast(self, frame: bytes, now: float) -> None:
         """It is lost while this craft awaits a key."""
         self._roster(now)
         if key := self._ring.for_sending(now):
-            self._emit(self._packet(key, self._frames.take(), frame))
+            if (nonce := self._frames.take())[-1] % _REPORT_EVERY == 0:
+                frame = self._random.choice(self._reports or [bytes(_REPORT_BYTES)]) + frame
+            self._emit(self._packet(key, nonce, frame))
 
     def send(self, craft: int, letter: bytes, now: float) -> None:
         """To or from a retired craft, once that has asked and been answered."""
@@ -150,8 +157,7 @@ class Group:
         nonce, sealed, craft = packet[:NONCE_BYTES], packet[NONCE_BYTES:], craft_of(packet)
         for key in self._ring.keys:
             if (frame := key.open(nonce, sealed)) is not None:
-                is_new = self._is_new(self._frames_seen, nonce)
-                return (craft, nonce[:NAME_BYTES].hex(), frame) if is_new else None
+                return self._on_frame(nonce, frame, now)
         if (aside := self._aside_key.open(nonce, sealed)) is not None:
             self._on_aside(nonce, _decode_aside(aside), now)
         elif all(key.open(nonce, sealed) is None for key in self._ring.dropped):
@@ -160,11 +166,24 @@ class Group:
             self._on_unread(nonce[:NAME_BYTES], roster, now)
         return None
 
-    def losses(self) -> dict[int, float]:
-        """By craft: the share of its frames that are lost. Call it every few seconds."""
-        latest = list(self._frames_seen.items())[-_MOST_IN_RANGE:]
-        found = ((name, window.losses.review()) for name, window in latest)
-        return {craft_of(name): loss for name, loss in found if loss is not None}
+    def losses(self, now: float) -> dict[int, float]:
+        """By craft: what each link loses, in its worse direction. Call it every few seconds."""
+        found, self._reports = {}, []
+        for name, window in list(self._frames_seen.items())[-_MOST_IN_RANGE:]:
+            if (inward := window.losses.review()) is not None:
+                found[craft_of(name)] = max(inward, window.losses.outward(now))
+                if inward >= _REPORTED_LOSS:
+                    self._reports.append(name[:2] + bytes([round(100 * inward)]))
+        return found
+
+    def _on_frame(self, nonce: bytes, frame: bytes, now: float) -> tuple[int, str, bytes] | None:
+        if not self._is_new(self._frames_seen, nonce):
+            return None
+        if nonce[-1] % _REPORT_EVERY == 0:
+            report, frame = frame[:_REPORT_BYTES], frame[_REPORT_BYTES:]
+            if craft_of(report) == self._bundle.craft and report[-1]:
+                self._frames_seen[nonce[:NAME_BYTES]].losses.reported = report[-1] / 100, now
+        return craft_of(nonce), nonce[:NAME_BYTES].hex(), frame
 
     def _roster(self, now: float) -> Roster:
         """Asked for at each packet, so that none passes under a key that a retirement has ended."""

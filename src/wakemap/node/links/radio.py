@@ -118,7 +118,7 @@ class Radio(Port):
                 self._fault = "it is down" if down else f"cannot send: {error.strerror}"
 
     def losses(self, now: float) -> dict[int, float]:
-        return self.group.losses()
+        return self.group.losses(now)
 
     def receive(self, now: float) -> Iterator[tuple[int, str, bytes]]:
         """Each frame that has arrived, after its craft and the name of that one's boot."""
