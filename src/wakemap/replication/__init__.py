@@ -2,6 +2,7 @@ from wakemap.replication import migrate
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects, Fold, Folded
 from wakemap.replication.face import Face
+from wakemap.replication.recent import remember
 from wakemap.replication.saving.bequest import HEIRS
 from wakemap.replication.saving.calls import MOST_IN_FLIGHT, OUT_OF_TURN, OVERLOADED, Outcome, State
 from wakemap.replication.saving.ledger import provisioned
@@ -66,6 +67,7 @@ __all__ = [
     "migrate",
     "owner",
     "provisioned",
+    "remember",
     "round_of",
     "split",
     "stream_name",
