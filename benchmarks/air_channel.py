@@ -18,7 +18,7 @@ from wakemap.lab.bench import ageing
 from wakemap.lab.channel import Channel
 from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
-from wakemap.node.links import handshakes
+from wakemap.node.links.pace import Pace
 from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned, wire
 from wakemap.replication.spread import airtime, frames, runs, vectors
 from wakemap.roster import Roster
@@ -92,8 +92,8 @@ class Node(Sensor):
         air = self.air
         for other in self.linked:
             air.nodes[other].linked.pop(self.me, None)
-        self.linked, self.shakes = {}, handshakes._Pace(*handshakes._BEGUN_ON_AIR)
-        self.knocks = handshakes._Pace(*handshakes._KNOCKS_ON_AIR)
+        self.linked, self.shakes = {}, Pace(0.4, 2)
+        self.knocks = Pace(1.0, 2)
         self.io = Effects(self.now, Random(air.clock.random.random()))
         settings = Settings(self.me, "", self.me, b"", short_range=True, direct=False)
         self.craft = Craft(settings, self.io, air.codec, self.records, self.checkpoint)
@@ -118,7 +118,7 @@ class Node(Sensor):
             if second.me in first.linked or not first.shakes.take(air.clock.now):
                 return
             first.linked[second.me] = second.linked[first.me] = False
-            until = air.clock.now + handshakes._COOKIE_LIFE_S
+            until = air.clock.now + 5.0
         if until and air.clock.now > until:
             del first.linked[second.me], second.linked[first.me]
             return

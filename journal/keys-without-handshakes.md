@@ -1,30 +1,80 @@
 # Keys without handshakes
 
-**Nothing here is built or measured.** This is the reasoning so far, for whoever designs the radio's frames.
+[The manual](../docs/security.md#radios) describes what was built.
 
 ## The problem
 
-On a radio, each pair of craft runs TLS, about 1.7 kB by unicast, before either can read the other's broadcasts. On
-[a channel that collides](a-channel-that-collides.md), retries and ARP double that, and twelve craft jam themselves as they start.
+On a radio, each pair of craft ran TLS, about 1.7 kB by unicast, before either could read the other's broadcasts. On
+[a channel that collides](a-channel-that-collides.md), retries and ARP doubled that, and twelve craft jammed themselves as they started.
 Craft that move meet strangers all day. So a craft must be understood from its first frame.
 
-## Options
+## Who makes the key
 
 | Option | For | Against |
 |---|---|---|
 | Pairwise keys, derived from public keys in the roster | No shared secret | A broadcast is read by all in range, so it still needs a sender's key at each stranger, and handing that over is a handshake |
-| One fleet key, wrapped for each craft in the roster | No exchange at all. Whoever speaks under an old key is sent the roster, as a retired craft is today | The authority must know each craft's key. A restored folder does not know those of added craft, and the join of two rival rosters has no key |
-| One fleet key that the craft replace themselves | No change to the authority, and no migration | After a retirement each craft needs one handshake, and two craft may draw rival keys |
+| One fleet key, wrapped for each craft in the roster | No exchange at all | 14 kB more roster for 300 craft. The authority must know each craft's key, and a restored folder does not know those of added craft. The join of two rival rosters has no key, and nor has a stored fleet that has already retired a craft |
+| **One fleet key that the craft replace themselves** | No change to the authority, and no migration | After a retirement each craft must ask for the key, and several craft may draw rivals |
 
-The last looks simplest. While nobody is shut out, the key follows from the bundle's secret. The first craft whose roster shuts another out draws a new one.
-A craft that hears a key which it lacks gets it, with the roster, over one session of the kind that direct links keep anyway. Of rival keys the greater wins.
+The rule that makes the third safe is that a key belongs to exactly one set of retired craft. It is given to none of them, and taken
+from none. Rival rosters, restored folders, old disks and craft that slept through several retirements then need no rule of their own:
+each is a craft whose set differs from its neighbour's, and rosters already join.
 
-## What a frame then needs
+**Wrong idea: let the key list the retired ids, and send no roster.** It would save 1.5 kB a neighbourhood. But rival keys then
+need the union of their lists, and a stolen craft could put an honest craft on a list that outlives its own retirement. Only the
+authority's signature may exclude a craft.
 
-- **A nonce that no disk can repeat.** Images roll counters back, so each boot needs a random name in the frame, and a key derived from it.
-  By arithmetic that is 7 bytes more a frame, or 1.5 kbit/s of the busiest channel.
-- **No trust in a first frame's freshness.** Without clocks, a craft cannot tell a stranger's first frame from a recording. Summaries are harmless to replay.
-  Whatever tells a craft that it has caught up, or that a keeper is there, must be bound to the name of the reader's own boot.
-- **An account of forward secrecy.** There is none between retirements: a stolen craft opens every frame that was recorded since the last.
+## How it is passed on
 
-The second point is a rule of spreading, so the two should be designed together.
+TLS could have carried it, over broadcasts. That takes five flights, 1.7 kB and state at both ends. A signed question and a signed answer
+take 253 and 294 bytes, and a lost one is just asked again. HPKE would seal the key as well, but would add a signature and 48 bytes to each
+letter of a hand-over. So each boot has one X25519 key, and a pair's secret seals both the fleet key and the letters.
+
+The roster goes under the key that every bundle gives, since a retired craft may read it anyway. One sending thus serves all in range.
+Each page is signed, or a retired craft could spoil the others' assembly of the news of its own retirement.
+
+These are single runs of 300 craft at 5 km with 20% loss, without collisions, and with the roster spread by hellos alone:
+
+| Told of a retirement | All know | All have one key | Busiest channel, in all | Its worst 5 s |
+|---|---|---|---|---|
+| One craft | 10 s | 15 s | 42 kB | 65 kbit/s |
+| All at once | 5 s | 15 s | 48 kB | 50 kbit/s |
+
+That is 1.3 s of a 300 kbit/s channel, once. The 25 craft of one channel used to spend 510 kB on handshakes at every cold start.
+
+## The nonce
+
+Images roll counters back, so no disk may hold one. These figures are arithmetic, for 300 craft with 15 boots a day over ten years.
+Each byte costs 0.2 kbit/s of the busiest channel.
+
+| Option | Bytes with craft and tag | Chance of any repeat |
+|---|---|---|
+| A random name of 5 bytes, and a counter of 3 from zero | 18 | 1 in 3 |
+| A name of 7 bytes, and that counter | 20 | 1 in 160,000 |
+| **A counter of 8 bytes from a random start** | 18 | 1 in 3,400 |
+| AES-SIV, which forgives repeats, with a short counter | 24 | Harmless |
+
+The first was the first guess. It wastes the counter's upper bits, which are nearly always zero. Frames name no key: a receiver tries
+the few that it holds. A hint of one byte was dropped for that.
+
+## What is given up
+
+- **Forward secrecy.** A stolen craft opens what was recorded under the key on its disk, and any bundle what was recorded before the
+  first retirement. Summaries are cumulative, so its disk has all that anyway, but for the timing. Keys of later retirements stay safe, and so do
+  those between, once the disk has overwritten them: they travelled under X25519 keys that end with their boots.
+- **Pairwise tags on saves.** Any member can now speak as any other on a radio. A member could already forge any summary.
+- **Freshness of a first frame.** Without clocks or a round trip, a craft cannot tell a stranger's first frame from a recording. Summaries and
+  acknowledgements name a boot and a count, and stay true. Catching up is bound to a nonce of the reader's boot.
+
+## Direct links keep TLS
+
+There a handshake costs nothing that matters, and the attacker may be anywhere on the internet. The fleet key would give up all
+three of the above, and let a recording from a false address redirect a craft's replies. So two envelopes remain. They share the window
+against replays and the count of losses.
+
+## Smaller findings
+
+- A second socket with a kernel filter woke a craft for frames that were addressed to it. Frames now wait for a tick, and it is gone.
+- Two radios with one IP address used to be one link to a third craft. It now tells them apart, and saves with both. Linux still hides each twin from the other.
+- A craft with a bad transmitter learned of it over the pairwise session. Dropping that report failed a test, rightly. It now rides in every eighth frame,
+  so that loss adds no frame.
