@@ -70,6 +70,7 @@ class ScriptedCraft:
         app.router.add_put("/v1/feeds/{feed}/batches/{number}", self._put)
         app.router.add_post("/v1/water", self._water)
         app.router.add_post("/v1/covered", self._covered)
+        app.router.add_post("/v1/counted", self._counted)
         app.router.add_routes(self.more_routes)
         app.router.add_get("/v1/area", self._area)
         app.router.add_get("/v1/status", self._read)
@@ -111,6 +112,13 @@ class ScriptedCraft:
     async def _covered(self, request):
         self.sample = msgspec.msgpack.decode(await request.read())
         return reply(200, rows=self.covered)
+
+    async def _counted(self, request):
+        tokens = msgspec.msgpack.decode(await request.read())["tokens"]
+        return reply(200, lacking=[token for token in tokens if self.lacks(token)])
+
+    def lacks(self, token):
+        return False
 
     async def _open(self, _):
         if not self.can_save:

@@ -50,14 +50,18 @@ def test_a_file_that_has_grown_and_been_packed_adds_only_its_new_rows(feed, tmp_
         assert finish(feed(grown, craft, "--again"))["saved"] == 300
 
 
-def test_a_second_feed_of_the_same_rows_is_turned_away_while_the_first_runs(feed, tmp_path):
+def test_a_second_feed_of_a_ledger_waits_while_the_first_runs(feed, tmp_path):
     table = write_table(tmp_path / "a.csv", 400)
     with serving(ScriptedCraft(["stall"])) as craft:
         first = feed(table, craft)
         until(lambda: len(craft.folded) == 2)
-        assert "another `wakemap feed`" in finish(feed(table, craft), code=1)["stderr"]
+        second, hasty = feed(table, craft), feed(table, craft, "--patience", "1")
+        assert "another `wakemap feed`" in finish(hasty, code=1)["stderr"]
+        assert "another `wakemap feed`" in second.stderr.readline()
         first.terminate()
         assert "Run it again" in finish(first, code=1)["stderr"]
+        craft.release()
+        assert finish(second)["saved"] == 200
     assert len(craft.rows()) == 400
 
 

@@ -350,3 +350,20 @@ def test_a_feed_keeps_up_with_slow_saves_by_full_batches_that_overlap(feed):
         until(lambda: len(craft.rows()) == 3000)
     assert craft.most_at_once > 2
     assert len(craft.folded) < 30
+
+
+def test_a_spool_that_a_power_cut_brings_back_is_not_heard_again(tmp_path):
+    row = T, -4.0, 53.8, 1.0, 0.0, 7, 0
+    with closing(Backlog.new(tmp_path, Label("udp://:1", frozenset()))) as backlog:
+        for rows in 6000, 2:
+            backlog.spool.append(Entry(stamp(), [row] * rows))
+            asyncio.run(backlog.read())
+        backlog.spool.append(Entry(stamp(), [row]))
+        spooled = (first := backlog.path.with_suffix(".0.heard")).read_bytes()
+        backlog.plan([], [])
+    assert not first.exists()
+    first.write_bytes(spooled)
+    with closing(Backlog(backlog.path)) as backlog:
+        backlog.resume()
+        assert backlog.unread == 1
+        assert [entry.rows for _, entry in asyncio.run(backlog.read())] == [[row]]

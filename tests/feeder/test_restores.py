@@ -6,32 +6,38 @@ from contextlib import closing
 
 import pytest
 from calls import Caller
-from client.scripted import ScriptedCraft, serving
+from client.scripted import ScriptedCraft, reply, serving
 from feeder.feeding import finish, write_table
 from readers.eight_rows import until
 from readers.sentences import T
 
 
 class Restored(ScriptedCraft):
-    """It counts a call of an earlier boot's feed once, whatever came before it."""
+    """It counts a call of an earlier boot's feed once, whatever came before it. A token names its
+    call. Of the feeds in `away` it says only what a token shows."""
+
+    old_feeds = away = ()
 
     def restore(self, kept):
         self.held = {call[:2] for call in self.calls[:kept]}
         self.old_feeds, self.prefix = set(self.feeds), "g"
         del self.folded[kept:], self.calls[:]
 
-    old_feeds = ()
+    def lacks(self, token):
+        feed, number = token.split()
+        return feed in self.old_feeds and (feed, int(number)) not in self.held
 
     async def _put(self, request):
-        call = request.match_info["feed"], int(request.match_info["number"])
-        if call[0] in self.old_feeds and call[0] not in self.ended:
-            if await request.read() == b"\x80":
-                return self._answer("saved" if call in self.held else "invalid")
-            self.feeds[call[0]] = call[1] - (call not in self.held)
-            self.held.add(call)
-        elif call[0] in self.old_feeds:
-            self.feeds[call[0]] = max((n for feed, n in self.held if feed == call[0]), default=0)
-        return await super()._put(request)
+        feed, number = call = request.match_info["feed"], int(request.match_info["number"])
+        is_asking = await request.read() == b"\x80"
+        if feed in self.away:
+            return self._answer("pending")
+        if feed in self.old_feeds:
+            self.feeds[feed] = number - (call not in self.held)
+            self.held |= set() if is_asking or feed in self.ended else {call}
+        if (response := await super()._put(request)).status != 200:
+            return response
+        return reply(200, state="saved", stream="s", n=1, token=f"{feed} {number}")
 
 
 def change_ledger(tmp_path, statement):
@@ -56,19 +62,6 @@ def test_batches_that_a_restore_took_are_sent_again(feed, tmp_path, kept, says_a
     assert says_absent or craft.calls == calls
 
 
-def test_after_a_restore_no_call_is_taken_for_saved_that_no_craft_can_tell_of(feed, tmp_path):
-    table = write_table(tmp_path / "a.csv", 1000)
-    with serving(Restored()) as craft:
-        finish(feed(table, craft))
-        change_ledger(tmp_path, "UPDATE batches SET craft = 'off', feed = 'its' WHERE number > 3")
-        craft.feeds["its"], craft.ended["its"] = 0, "pending"
-        craft.restore(0)
-        assert "off has yet to tell" in finish(feed(table, craft), code=1)["stderr"]
-        del craft.ended["its"]
-        assert finish(feed(table, craft))["saved"] == 1000
-    assert craft.rows() == list(range(T, T + 1000))
-
-
 @pytest.mark.long
 @pytest.mark.parametrize(
     ("before", "after"),
@@ -76,9 +69,10 @@ def test_after_a_restore_no_call_is_taken_for_saved_that_no_craft_can_tell_of(fe
         ([(0, 1000)], [(0, 300), (0, 1000)]),
         ([(0, 400), (0, 1000)], [(0, 400), (0, 1000)]),
         ([(0, 600), (400, 600)], [(400, 600), (0, 600)]),
+        ([(0, 600), (400, 600)], [(0, 600), (400, 600)]),
         ([(0, 1000)], [(600, 400), (0, 600)]),
     ],
-    ids=["part", "grown", "swapped", "its end first"],
+    ids=["part", "grown", "swapped", "in order", "its end first"],
 )
 def test_files_that_share_rows_are_fed_again_after_a_restore(feed, tmp_path, before, after):
     def send(files):
@@ -92,24 +86,54 @@ def test_files_that_share_rows_are_fed_again_after_a_restore(feed, tmp_path, bef
     assert craft.rows() == list(range(T, T + 1000))
 
 
+def restart(fleet, tmp_path, change):
+    for number in range(len(fleet.running.craft)):
+        fleet.kill(number)
+    for number, craft in enumerate(fleet.running.craft):
+        change(craft.data, tmp_path / f"copy-{number}")
+        fleet.start(number)
+    fleet.wait_ready()
+
+
+def swap(data, copy):
+    shutil.move(data, aside := copy.with_suffix(".aside"))
+    shutil.copytree(copy, data)
+    shutil.rmtree(copy)
+    aside.rename(copy)
+
+
 @pytest.mark.long
 def test_a_real_fleet_that_is_restored_counts_the_file_once_more(feed, make_fleet, tmp_path):
+    """The first file ends within a lost batch. At last the lost history returns on one disk."""
     fleet, table = make_fleet(3), tmp_path / "a.csv"
-
-    def restart(change):
-        for number in range(3):
-            fleet.kill(number)
-        for number, craft in enumerate(fleet.running.craft):
-            change(craft.data, tmp_path / f"copy-{number}")
-            fleet.start(number)
-        fleet.wait_ready()
-
     finish(feed(write_table(table, 900), fleet.folder))
-    restart(shutil.copytree)
+    restart(fleet, tmp_path, shutil.copytree)
     assert finish(feed(write_table(table, 3000), fleet.folder))["saved"] == 2100
-    restart(lambda data, copy: shutil.rmtree(data) or shutil.copytree(copy, data))
-    assert [finish(feed(table, fleet.folder))["saved"] for _ in range(2)] == [2100, 0]
+    restart(fleet, tmp_path, swap)
+    saved = [finish(feed(write_table(table, n), fleet.folder))["saved"] for n in (950, 3000, 3000)]
+    assert (sum(saved), saved[-1]) == (2100, 0)
     until(lambda: Caller(fleet.running).status()["measurements"] == 3000)
+    fleet.kill(1)
+    swap(fleet.running.craft[1].data, tmp_path / "copy-1")
+    fleet.start(1)
+    fleet.wait_ready()
+    until(lambda: Caller(fleet.running, 1).status().get("repeats"))
+    assert Caller(fleet.running, 1).status()["measurements"] == 3000
+
+
+@pytest.mark.long
+def test_a_restored_craft_that_is_off_again_keeps_feed_from_exiting_0(feed, make_fleet, tmp_path):
+    fleet, table = make_fleet(4), write_table(tmp_path / "a.csv", 1000)
+    restart(fleet, tmp_path, shutil.copytree)
+    finish(feed(table, fleet.folder, "--craft", "craft-002"))
+    restart(fleet, tmp_path, swap)
+    fleet.kill(2)
+    summary = finish(feed(write_table(table, 1100), fleet.folder, "--patience", "8"), code=1)
+    assert (summary["saved"], summary["waiting"]) == (100, 1000)
+    assert "craft-002" in summary["stderr"]
+    fleet.start(2)
+    assert finish(feed(table, fleet.folder))["saved"] == 1000
+    until(lambda: Caller(fleet.running).status()["measurements"] == 1100)
 
 
 def test_calls_that_were_sent_again_out_of_order_are_found_after_a_second_restore(feed, tmp_path):
@@ -139,16 +163,6 @@ def test_a_run_that_is_killed_while_it_sends_lost_calls_again_leaves_none_out(fe
     assert {call[0] for call in craft.calls} == {"f0"}
 
 
-@pytest.mark.xfail(reason="the ledger keeps no rows, and that file had only some", strict=True)
-def test_rows_of_a_lost_batch_that_two_files_bring_back_go_under_no_new_call(feed, tmp_path):
-    with serving(Restored()) as craft:
-        finish(feed(write_table(tmp_path / "a.csv", 200), craft))
-        craft.restore(0)
-        for rows in 100, 200:
-            finish(feed(write_table(tmp_path / "a.csv", rows), craft))
-    assert {call[0] for call in craft.calls} == {"f0"}
-
-
 @pytest.mark.long
 def test_a_file_that_has_grown_is_fed_while_a_craft_of_its_last_run_is_off(
     feed, make_fleet, tmp_path
@@ -159,21 +173,69 @@ def test_a_file_that_has_grown_is_fed_while_a_craft_of_its_last_run_is_off(
     assert finish(feed(write_table(table, 20_100), fleet.folder))["saved"] == 100
 
 
-def fed_with_its_craft_off(feed, tmp_path, craft, kept):
+@pytest.mark.parametrize(("state", "field"), [("pending", "waiting"), ("unknown", "unknown")])
+def test_after_a_restore_no_call_is_taken_for_saved_that_no_craft_can_tell_of(
+    feed, tmp_path, state, field
+):
+    table = write_table(tmp_path / "a.csv", 600)
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        finish(feed(write_table(table, 1000), craft))
+        craft.restore(0)
+        craft.ended["f1"] = state
+        for _ in range(2):
+            assert finish(feed(table, craft, "--patience", "2"), code=1)[field] == 400
+        del craft.ended["f1"]
+        finish(feed(table, craft), code=int(state == "unknown"))
+    assert craft.rows() == list(range(T, T + (600 if state == "unknown" else 1000)))
+
+
+def test_rows_of_a_lost_batch_that_two_files_bring_back_go_under_no_new_call(feed, tmp_path):
+    with serving(Restored()) as craft:
+        finish(feed(write_table(tmp_path / "a.csv", 200), craft))
+        bodies = list(craft.folded)
+        craft.restore(0)
+        for rows in 100, 200:
+            finish(feed(write_table(tmp_path / "a.csv", rows), craft))
+    assert ({call[0] for call in craft.calls}, craft.folded) == ({"f0"}, bodies)
+
+
+@pytest.mark.parametrize("kept", [5, 4, 2])
+def test_a_restore_is_noticed_that_took_only_batches_of_a_craft_that_is_off(feed, tmp_path, kept):
     table = write_table(tmp_path / "a.csv", 1000)
-    finish(feed(table, craft))
-    change_ledger(tmp_path, "UPDATE batches SET craft = 'craft-9', feed = 'its'")
-    craft.feeds["its"], craft.ended["its"] = 0, "pending"
-    del craft.folded[kept:]
-    return feed(table, craft)
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        change_ledger(tmp_path, "UPDATE batches SET craft = 'craft-9'")
+        craft.restore(kept)
+        craft.away = {"f0"}
+        summary = finish(feed(table, craft, "--patience", "1"), code=int(kept < 5))
+    assert summary["waiting"] == 1000 - 200 * kept
+    assert ("craft-9" in summary["stderr"]) == (kept < 5)
 
 
-def test_a_craft_that_is_off_and_cannot_confirm_its_batches_is_named(feed, tmp_path):
-    with serving(ScriptedCraft()) as craft:
-        assert "craft-9" in finish(fed_with_its_craft_off(feed, tmp_path, craft, 5))["warnings"][0]
+def test_a_batch_that_the_fleet_shows_late_needs_no_answer_from_its_craft(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 400)
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        craft.restore(1)
+        craft.away = {"f0"}
+        process = feed(table, craft)
+        assert "in doubt" in process.stderr.readline()
+        craft.held.add(("f0", 2))
+        assert finish(process)["waiting"] == 0
 
 
-@pytest.mark.xfail(reason="only that craft can tell of its last boot's calls", strict=True)
-def test_a_restore_is_noticed_that_took_only_batches_of_a_craft_that_is_off(feed, tmp_path):
-    with serving(ScriptedCraft()) as craft:
-        assert fed_with_its_craft_off(feed, tmp_path, craft, 2).wait() or len(craft.rows()) == 1000
+@pytest.mark.long
+def test_an_earlier_releases_batch_is_sent_again_only_from_a_file_that_has_it_whole(feed, tmp_path):
+    table = tmp_path / "a.csv"
+    with serving(Restored()) as craft:
+        finish(feed(write_table(table, 1000), craft))
+        change_ledger(tmp_path, "UPDATE batches SET token = NULL, columns = NULL, watch = NULL")
+        craft.restore(2)
+        assert finish(feed(write_table(table, 300), craft))["saved"] == 0
+        assert "only a part" in finish(feed(write_table(table, 500), craft), code=1)["stderr"]
+        assert finish(feed(write_table(table, 1000), craft))["saved"] == 600
+        craft.away = {"f0"}
+        assert finish(feed(write_table(table, 1100), craft))["saved"] == 100
+    assert craft.rows() == list(range(T, T + 1100))
+    assert [call[:2] for call in craft.calls[:3]] == [("f0", 3), ("f0", 4), ("f0", 5)]

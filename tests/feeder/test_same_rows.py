@@ -218,7 +218,7 @@ def test_two_radars_logs_share_no_track_and_a_grown_one_keeps_its_own(feed, tmp_
 
 def test_the_backlog_of_release_0_3_0_is_sent(feed, tmp_path):
     url = "udp://127.0.0.1:10119"
-    with Ledger(tmp_path / "wakemap", "scripted", url) as old, sqlite3.connect(old.path) as db:
+    with closing(Ledger(tmp_path / "wakemap", "scripted")) as old, old.db as db:
         db.execute(
             """CREATE TABLE heard (at_ns INTEGER, run TEXT, source TEXT, t, lon, lat, vx, vy,
             track INTEGER, PRIMARY KEY (track, at_ns)) WITHOUT ROWID"""

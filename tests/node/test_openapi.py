@@ -142,6 +142,8 @@ async def good_calls(call):
     assert (await call.expect(200, "POST", "/v1/water", {"source": "mast"}))["owners"] == []
     sample = {"t": [0], "x": [0], "y": [0], "sources": []}
     assert (await call.expect(200, "POST", "/v1/covered", sample))["rows"] == []
+    assert (await call.expect(200, "POST", "/v1/counted", {"tokens": []}))["lacking"] == []
+    await call.expect(400, "POST", "/v1/counted", {"tokens": ["mistyped"]})
     assert await call.expect(200, "GET", "/openapi.json") == SPEC
     assert (await call.expect(200, "GET", "/v1/velocity", query="lon=-4&lat=53.8"))["candidates"]
 
@@ -167,7 +169,7 @@ async def bad_calls(call):
     await call.expect(404, "GET", "/static/{file}", file="never.js")
     await call.expect(422, "GET", "/v1/velocity", query="x=1")
     feed = await call.feed()
-    posts = [("POST", f"/v1/{name}") for name in ("velocity", "water", "covered")]
+    posts = [("POST", f"/v1/{name}") for name in ("velocity", "water", "covered", "counted")]
     for key in PUT_BATCH, *posts, ("PUT", "/v1/roster"):
         for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, {"x": "west"}):
             await call.expect(status, *key, body, feed=feed)

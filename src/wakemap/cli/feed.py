@@ -5,6 +5,7 @@ import math
 import signal
 from collections.abc import Sequence
 from contextlib import closing
+from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -17,8 +18,9 @@ from wakemap.area import MARGIN_M
 from wakemap.cli import _ask
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
 from wakemap.cli._options import FOLDER, POSITIVE, Pair, duration
-from wakemap.feeder.courier import Fleet, Tally
+from wakemap.feeder.courier import Tally
 from wakemap.feeder.delivery import FileDelivery
+from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import default_folder
 from wakemap.feeder.relay import Relay, Stop
 from wakemap.readers import FileOptions, Reading, TableOptions, ais, nmea, ports, read_file, table
@@ -213,7 +215,7 @@ def _file(
         if running:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, running.cancel)
         async with client.session(fleet.target.ca) as http:
-            await delivery.run(http, fleet, reading)
+            await delivery.run(replace(fleet, http=http), reading)
 
     summary = display.summary
     fleet = asyncio.run(find(target)) if target else None

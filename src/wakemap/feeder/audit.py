@@ -1,57 +1,42 @@
-"""Asks the fleet whether it still has what a ledger calls saved, since a restore of every craft
-takes each craft's last batches. A call without rows only asks, and counts nothing."""
+"""Asks the fleet whether it still counts what a ledger calls saved, since a restore of every craft
+takes each craft's last batches. Any craft can tell by a batch's token."""
 
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass, field
 
-import aiohttp
-from msgspec import msgpack
-
-from wakemap.feeder.courier import Fleet
+from wakemap.client import repeat
+from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import Call, Ledger
 
 _TIMEOUT_S = 15.0
 
 
-@dataclass(slots=True)
-class Audit:
-    lost: list[int] = field(default_factory=list)
-    """The ids of batches."""
-    untold: set[str] = field(default_factory=set)
-    """The craft of calls that only they can tell of, and have not."""
+async def lost(fleet: Fleet, ledger: Ledger, calls: Iterable[Call]) -> set[int]:
+    """The ids of the saved batches that the fleet does not show."""
 
+    async def of_craft(craft: str, calls: list[Call]) -> list[int]:
+        tokens = await _tokens(fleet, ledger, craft, calls)
+        counted = await fleet.counted(craft, list({*filter(None, tokens.values())})) | {""}
+        return [call.id for call in calls if tokens.get(call.id) not in counted]
 
-async def audit(
-    http: aiohttp.ClientSession, fleet: Fleet, ledger: Ledger, calls: Iterable[Call]
-) -> Audit:
-    """Each craft's feeds, newest first, until one is too old to tell. A run saves a feed's calls in
-    order, so each run's are followed back to the last that is saved, whichever file they hold."""
-    found, feeds = Audit(), defaultdict[str, dict[str, None]](dict)
-    for call in sorted(calls, reverse=True):
+    saved = defaultdict[str, list[Call]](list)
+    for call in calls:
         if call.state == "saved" and call.feed:
-            feeds[call.craft][call.feed] = None
+            saved[call.craft if call.craft in fleet.reached else fleet.reached[0]].append(call)
+    return set().union(*await asyncio.gather(*map(of_craft, saved, saved.values())))
 
-    async def ask(craft: str, feed: str, number: int) -> object:
-        at = craft if craft in fleet.reached else fleet.reached[0]
-        endpoint, path = fleet.target.renewed().endpoint(http, at), f"/v1/feeds/{feed}/batches/"
-        attempt = await endpoint.call("PUT", f"{path}{number}", _TIMEOUT_S, msgpack.encode({}))
-        if attempt.status in (409, 422):
-            return "lost"
-        return {200: "saved", 400: "unknown", 410: "unknown"}.get(attempt.status, "pending")
 
-    async def go_back(craft: str) -> None:
-        for feed, calls in ((f, calls) for f in feeds[craft] for calls in ledger.saved_calls(f)):
-            for batch, number in calls:
-                if (state := await ask(craft, feed, number)) == "lost":
-                    found.lost.append(batch)
-                    continue
-                if state == "pending":
-                    found.untold.add(craft)
-                if state != "saved":
-                    return
-                break
-
-    await asyncio.gather(*map(go_back, feeds))
-    return found
+async def _tokens(fleet: Fleet, ledger: Ledger, craft: str, calls: list[Call]) -> dict[int, str]:
+    """Earlier releases kept none. A call without rows only asks, and its token serves for all that
+    its feed saved before. One that is too old to tell is older than any copy, and needs none."""
+    tokens, of_feed = {c.id: c.token for c in calls if c.token is not None}, dict[object, str]()
+    for call in sorted((c for c in calls if c.token is None), key=lambda call: -call.number):
+        if call.feed not in of_feed:
+            said = await repeat(fleet.endpoint(craft), {}, call.feed or "", call.number, _TIMEOUT_S)
+            if said.state not in ("saved", "unknown"):
+                continue
+            of_feed[call.feed] = said.token
+        tokens[call.id] = of_feed[call.feed]
+        ledger.note_token(call, tokens[call.id])
+    return tokens

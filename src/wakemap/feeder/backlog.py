@@ -6,11 +6,9 @@ process can hold it up. It also drains those that ended runs of its fleet have l
 """
 
 import asyncio
-import fcntl
-import os
 import secrets
-import zlib
 from collections.abc import Iterator, Sequence
+from contextlib import closing, suppress
 from itertools import islice
 from pathlib import Path
 from typing import Any, Self
@@ -20,10 +18,11 @@ import numpy as np
 
 from wakemap.batch import Batch
 from wakemap.errors import WakemapError
+from wakemap.feeder import migrate
 from wakemap.feeder.ages import Stamp, age_s, stamp, uptime_s
 from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.ownership import Span
-from wakemap.feeder.parcel import Parcel, encoded
+from wakemap.feeder.parcel import Parcel, packed, unpacked
 from wakemap.feeder.spool import Entry, Place, Spool
 
 _READ_ROWS = 2000
@@ -46,21 +45,10 @@ class Label(msgspec.Struct, frozen=True):
 
 class Backlog(Outbox):
     def __init__(self, path: Path) -> None:
-        """Raises `BlockingIOError` if a running feed has it."""
+        super().__init__(path, lock_suffix=".spool")
         with explained(path):
-            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            self._lock = path.with_suffix(".spool").open("a")
-        try:
-            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            if not os.fstat(self._lock.fileno()).st_nlink:  # Its last owner has just deleted it.
-                raise BlockingIOError
-            super().__init__(path)
-            with explained(path):
-                label = self._db.execute("SELECT label FROM label").fetchone()
-                self._read: Place = self._db.execute("SELECT * FROM planned").fetchone()
-        except BaseException:
-            self._lock.close()
-            raise
+            label = self.db.execute("SELECT label FROM label").fetchone()
+            self._read: Place = self.db.execute("SELECT * FROM planned").fetchone()
         self.label = msgspec.json.decode(label[0], type=Label) if label else None
         self.spool, self._planned = Spool(path), self._read
         self.unread = 0
@@ -79,15 +67,19 @@ class Backlog(Outbox):
     @classmethod
     def left_to(cls, folder: Path, heir: Label, notes: dict[str, str]) -> Iterator[Self]:
         """One that cannot be read stays where it is, and stops no feed."""
+        own = heir.url, *sorted(heir.apis)
+        for name in heir.fleet, "unmet":
+            if (path := folder / f"feed-{name}.sqlite").exists():
+                with suppress(BlockingIOError), closing(Outbox(path)) as ledger, explained(path):
+                    migrate.move_backlog(ledger.db, path, own, heir.fleet)
         for path in sorted(folder.glob("live-*.sqlite")):
             try:
                 backlog = cls(path)
             except BlockingIOError:
                 continue
             except WakemapError as error:
-                notes[path.name] = (
-                    f"The backlog in {path} cannot be read: {error.__cause__ or error}"
-                )
+                cause = error.__cause__ or error
+                notes[path.name] = f"The backlog in {path} cannot be read: {cause}"
                 continue
             if backlog.label and heir.inherits(backlog.label):
                 backlog.relabel(msgspec.structs.replace(backlog.label, fleet=heir.fleet))
@@ -97,9 +89,9 @@ class Backlog(Outbox):
 
     def relabel(self, label: Label) -> None:
         if label != self.label:
-            with self.transaction():
-                self._db.execute("DELETE FROM label")
-                self._db.execute("INSERT INTO label VALUES (?)", (msgspec.json.encode(label),))
+            new = "INSERT INTO label VALUES (?)", (msgspec.json.encode(label),)
+            self._steps.append([("DELETE FROM label", ()), new])
+            self.commit()
         self.label = label
 
     def resume(self) -> tuple[list[Span], list[Parcel]]:
@@ -109,10 +101,14 @@ class Backlog(Outbox):
             for entry, _ in self.spool.read(self._read):
                 self.unread += len(entry.rows)
                 self._shift_s = now[1] - age_s(entry.heard, now) - entry.heard[1]
-            for number, data in self._db.execute("SELECT * FROM kept").fetchall():
+            for number, data in self.db.execute("SELECT * FROM kept").fetchall():
                 span = _unpacked(data, now)
                 self._kept[span] = number, len(span.squares)
-            return list(self._kept), self._parcels("true")
+            found = self.db.execute("SELECT craft, columns, id, api, feed, number FROM batches")
+            return list(self._kept), [
+                Parcel(craft, unpacked(body), id=batch, api=api, feed=feed, number=number)
+                for craft, body, batch, api, feed, number in found
+            ]
 
     async def read(self) -> list[tuple[float, Entry]]:
         """The next of its spool, each with its time as an uptime of this boot."""
@@ -131,43 +127,34 @@ class Backlog(Outbox):
             for span in kept
             if len(span.rows)
         }
-        gone = [(before[span][0],) for span in before.keys() - self._kept.keys()]
-        changed = [
-            (self._kept[span][0], _packed(span)) for span, _ in self._kept.items() - before.items()
-        ]
-
-        def store() -> None:
-            self._insert(parcels)
-            self._db.executemany("DELETE FROM kept WHERE id = ?", gone)
-            self._db.executemany("INSERT OR REPLACE INTO kept VALUES (?, ?)", changed)
-            self._db.execute("UPDATE planned SET file = ?, offset = ?", read)
-
-        if parcels or gone or changed or read[0] != self._planned[0]:
-            self._steps.append(store)
+        step = [self._store(parcel, "planned") for parcel in parcels]
+        for span in before.keys() - self._kept.keys():
+            step.append(("DELETE FROM kept WHERE id = ?", before[span][:1]))
+        for span, (number, _) in self._kept.items() - before.items():
+            step.append(("REPLACE INTO kept VALUES (?, ?)", (number, _packed(span))))
+        if step or read[0] != self._planned[0]:
+            self._steps.append([*step, ("UPDATE planned SET file = ?, offset = ?", read)])
         self._planned = read
 
-    def _commit(self) -> None:
-        super()._commit()
+    def commit(self) -> None:
+        super().commit()
         with explained(self.path):
-            self.spool.drop(self._db.execute("SELECT * FROM planned").fetchone())
+            self.spool.drop(self.db.execute("SELECT * FROM planned").fetchone())
 
     def is_empty(self) -> bool:
-        self._commit()
+        self.commit()
         query = "SELECT EXISTS (SELECT 1 FROM kept) OR EXISTS (SELECT 1 FROM batches)"
         with explained(self.path):
             unread = any(entry.rows for entry, _ in self.spool.read(self._planned))
-            return not (unread or self._db.execute(query).fetchone()[0])
+            return not (unread or self.db.execute(query).fetchone()[0])
 
     def close(self) -> None:
         """An empty one is deleted."""
-        with self._lock, explained(self.path):
+        with self._held, explained(self.path):
             self._thread.shutdown()
-            try:
-                self.spool.sync()
-                empty = self.is_empty()
-            finally:
-                self._db.close()
-            if empty:
+            self.spool.sync()
+            if self.is_empty():
+                self.db.close()
                 self.spool.drop()
                 for suffix in ".sqlite", ".lock", ".spool":
                     self.path.with_suffix(suffix).unlink(missing_ok=True)
@@ -185,11 +172,11 @@ def _packed(span: Span) -> bytes:
     squares = np.diff(sorted(span.squares), prepend=0)
     ended = stamp(uptime_s() - span.until_s)
     fields = span.until_s - span.from_s, squares, span.rows.columns(), span.seconds, span.t
-    return zlib.compress(encoded((ended, *fields)), 1)
+    return packed((ended, *fields))
 
 
 def _unpacked(data: bytes, now: Stamp) -> Span:
-    ended, lasted_s, squares, columns, *fields = msgspec.msgpack.decode(zlib.decompress(data))
+    ended, lasted_s, squares, columns, *fields = unpacked(data)
     until_s = now[1] - age_s(ended, now)
     rows: dict[str, Any] = {name: np.array(column) for name, column in columns.items()}
     return Span(

@@ -3,21 +3,19 @@
 1. A batch leaves the disk only as `saved` or `unknown`, or as one row that a craft rejects.
 2. Only a call in doubt is tied to a craft. The rest of a stuck craft's batches go to a neighbour.
 3. A call in doubt is repeated at its craft, and at the others, which answer for a retired one.
+   They also answer for a batch that was saved once, by its token.
 """
 
 import asyncio
 import time
-from collections import Counter, defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass, field
-from functools import partial
 from typing import Self
 
-import aiohttp
-
-from wakemap.area import Area
 from wakemap.batch import MAX_ROWS
-from wakemap.client import AsyncSensor, ClientError, Endpoint, Receipt, Target, repeat
+from wakemap.client import AsyncSensor, ClientError, Receipt, repeat
+from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.outbox import Outbox
 from wakemap.feeder.parcel import Parcel
 
@@ -26,32 +24,6 @@ _ENCODED_AHEAD = 32
 _STUCK_S = 15.0
 """A save may take 10 s, and an overloaded craft still takes a batch as often."""
 _PROBE_EVERY_S = 3.0
-
-
-@dataclass(frozen=True, slots=True)
-class Fleet:
-    """A fleet as a sensor finds it."""
-
-    id: str
-    area: Area
-    target: Target
-    reached: list[str]
-    """The craft that could save then; if none could, those that answered."""
-
-    @classmethod
-    async def find(cls, http: aiohttp.ClientSession, target: Target) -> Self:
-        """Raises `Unavailable` if no craft answers now."""
-        fleet_id, area, reached = await (target := target.renewed()).greet(http)
-        if not fleet_id.replace("-", "").replace("_", "").isalnum():  # It names files.
-            raise ClientError(f"{fleet_id!r} is not the id of a fleet")
-        if len(reached) > 1:
-            reached = await _can_save(http, target.only(reached)) or reached
-        return cls(fleet_id, area, target, reached)
-
-
-async def _can_save(http: aiohttp.ClientSession, target: Target) -> list[str]:
-    opened = await target.renewed().poll(http, "/v1/feeds", timeout_s=5, method="POST")
-    return [name for name, attempt in opened.items() if attempt.status == 201]
 
 
 @dataclass(slots=True)
@@ -77,28 +49,24 @@ class Tally:
         return self.total - self.earlier - self.outcomes.total()
 
 
-_Load = tuple[Outbox, Parcel]
-
-
 @dataclass(slots=True)
 class _Lane:
-    """The batches on their way to one craft."""
+    """The way to one craft."""
 
     sensor: AsyncSensor
-    queue: deque[_Load] = field(default_factory=deque)
-    moved_s: float = field(default_factory=time.monotonic)
+    moved_s: float = 0.0
     """When a batch was last settled, or came to find no other before it."""
     rejection: str = ""
-    """Of calls, for no fault of their rows. It then rests until the next look."""
+    """Of its last call, for no fault of the rows."""
 
     @property
     def busy(self) -> bool:
-        return bool(self.queue or self.sensor.unsettled)
+        return bool(self.rejection or self.sensor.unsettled)
 
     @property
     def sending(self) -> bool:
         """A batch in doubt holds up no other."""
-        return bool(self.queue) or self.sensor.unsettled > self.sensor.in_doubt
+        return bool(self.rejection) or self.sensor.unsettled > self.sensor.in_doubt
 
     @property
     def stuck(self) -> bool:
@@ -106,19 +74,17 @@ class _Lane:
 
 
 class Courier:
-    def __init__(self, http: aiohttp.ClientSession, fleet: Fleet, tally: Tally) -> None:
-        self._http, self._target, self._tally = http, fleet.target, tally
+    def __init__(self, fleet: Fleet, tally: Tally) -> None:
+        self._fleet, self._tally, self._able = fleet, tally, fleet.reached
         self._order = {name: place for place, name in enumerate(fleet.target.craft)}
-        self._able = list(fleet.reached)
         self._lanes: dict[str, _Lane] = {}
+        self._room = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_ENCODED_AHEAD))
         self._doubts: dict[Parcel, str] = {}
         """With what the last call said."""
         self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         """A feed's calls are repeated one at a time."""
-        self._unwritten: set[Outbox] = set()
         self._most_rows = MAX_ROWS
-        self._rejected: set[Parcel] = set()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: dict[asyncio.Task[None], None] = {}
         self._failure: BaseException | None = None
         self._closed = False
         self.batches = 0
@@ -126,16 +92,14 @@ class Courier:
 
     async def __aenter__(self) -> Self:
         self.spawn(self._watch())
-        self.spawn(self._record())
         return self
 
     async def __aexit__(self, *_: object) -> None:
         self._closed = True
+        await asyncio.gather(*(lane.sensor.close() for lane in self._lanes.values()))
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        await asyncio.gather(*(lane.sensor.close() for lane in self._lanes.values()))
-        await asyncio.sleep(0)  # The last receipts' callbacks.
 
     @property
     def able(self) -> list[str]:
@@ -150,11 +114,10 @@ class Courier:
         return self.batches - len(self._doubts) - in_doubt
 
     def send(self, outbox: Outbox, parcels: Iterable[Parcel]) -> None:
-        """They are planned there. Each craft's go in order, and hold up no other's."""
-        self._unwritten.add(outbox)
-        for parcel in sorted(parcels, key=lambda p: (not p.feed, p.feed and p.number, p.hours)):
+        """Each craft's go in order, and hold up no other's."""
+        for parcel in sorted(parcels, key=lambda p: (p.number if p.feed else 0, p.hours)):
             self.batches += 1
-            self._route(outbox, parcel)
+            self.spawn(self._carry(outbox, parcel))
 
     def check(self) -> None:
         """Raises what no retry can mend, and notes what holds things up."""
@@ -166,147 +129,111 @@ class Courier:
         doubt = next(filter(None, self._doubts.values()), "")
         self._tally.trouble = held[0] + others if held else doubt
 
-    def _route(self, outbox: Outbox, parcel: Parcel, first: bool = False) -> None:
+    async def _carry(self, outbox: Outbox, parcel: Parcel) -> None:
+        """Until it is settled or divided. A single bad row gets a second try, on a new feed."""
+        tally, was_rejected = self._tally, False
+        while not self._closed:
+            receipt = await (self._inquire(parcel) if parcel.feed else self._submit(outbox, parcel))
+            state, is_rejected = receipt.state, _blames_rows(receipt)
+            if state in ("saved", "unknown") or (is_rejected and was_rejected):
+                parcel.token = receipt.token
+                outbox.note(parcel, state)
+                tally.outcomes[state] += len(parcel)
+                tally.errors.setdefault(state, receipt.error)
+                tally.craft.add(parcel.craft)
+                break
+            if state != "pending" and parcel.feed:
+                parcel.feed = parcel.token = None
+                outbox.note(parcel, "planned")
+            if is_rejected and len(parcel) > 1:
+                most_rows = min((len(parcel) + 1) // 2, self._most_rows)
+                self.send(outbox, outbox.divide(parcel, most_rows))
+                break
+            if state == "denied" and len(self._able) == 1:
+                raise ClientError(receipt.error)
+            if state in ("denied", "invalid") and not is_rejected:
+                async with self._room[parcel.craft]:  # Those behind it rest too.
+                    await asyncio.sleep(_PROBE_EVERY_S)
+            was_rejected |= is_rejected
+        self.batches -= 1
+
+    async def _submit(self, outbox: Outbox, parcel: Parcel) -> Receipt:
         """To the nearest in the list, which is near on the water too. So the other craft keep
         their sectors."""
-        if self._closed:
-            return
-        if parcel.feed:
-            self._doubts[parcel] = ""
-            self.spawn(self._inquire(outbox, parcel))
-            return
-        home = self._order.get(parcel.craft, 0)
-        craft = min(self._able, key=lambda name: abs(self._order[name] - home))
-        if (lane := self._lanes.get(craft)) is None:
-            target, record = self._target.renewed(), partial(self._sending, craft)
-            api, key, reread_key = target.craft[craft], target.key, target.reread_key
-            sensor = AsyncSensor(self._http, api, key, before_send=record, reread_key=reread_key)
-            lane = self._lanes[craft] = _Lane(sensor)
-        if not (lane.sending or first):
-            lane.moved_s = time.monotonic()
-        (lane.queue.appendleft if first else lane.queue.append)((outbox, parcel))
-        self._pump(craft)
-
-    def _pump(self, craft: str, rested: bool = False) -> None:
-        if self._closed or (lane := self._lanes.get(craft)) is None:
-            return
-        room = int(rested) if lane.rejection else _ENCODED_AHEAD
-        while lane.queue and lane.sensor.unsettled < room:
-            outbox, parcel = load = lane.queue.popleft()
+        async with self._room[parcel.craft]:
+            if self._closed:
+                return Receipt("refused")
             if len(parcel) > self._most_rows:
-                self._divide(lane, load, self._most_rows)
-            else:
-                receipt = lane.sensor.submit(parcel.to_send(), load)
-                receipt.add_done_callback(partial(self._on_receipt, craft, outbox, parcel))
-
-    def _divide(self, lane: _Lane, load: _Load, most_rows: int) -> None:
-        outbox, parcel = load
-        outbox.divide(parcel, parts := parcel.cut(most_rows))
-        self.batches += len(parts) - 1
-        lane.queue.extendleft((outbox, part) for part in reversed(parts))
-
-    async def _sending(self, craft: str, load: _Load, feed: str, number: int) -> None:
-        """Returns once the call is on disk. Calls that wait together share one commit."""
-        outbox, parcel = load
-        parcel.craft, parcel.api = craft, self._target.craft[craft]
-        parcel.feed, parcel.number = feed, number
-        outbox.sending(parcel)
-        await outbox.flush()
-
-    async def _record(self) -> None:
-        """Receipts mostly share the commit of the next call."""
-        while True:
-            await asyncio.sleep(1)
-            while self._unwritten:
-                await self._unwritten.pop().flush()
-                await asyncio.sleep(0.5)
-
-    def _on_receipt(
-        self, craft: str, outbox: Outbox, parcel: Parcel, future: asyncio.Future[Receipt]
-    ) -> None:
-        try:
-            self._settle(outbox, parcel, future.result(), self._lanes.get(craft))
-            self._pump(craft)
-        except Exception as error:  # In a callback, it would only be logged.
-            self._failure = error
-
-    def _settle(self, outbox: Outbox, parcel: Parcel, receipt: Receipt, lane: _Lane | None) -> None:
-        state, tally = receipt.state, self._tally
-        self._unwritten.add(outbox)
-        bad_rows = state == "invalid" and receipt.status in (413, 422)
-        if state in ("saved", "unknown") or (bad_rows and parcel in self._rejected):
-            self._rejected.discard(parcel)
-            outbox.settled(parcel, state)
-            self.batches -= 1
-            tally.outcomes[state] += len(parcel)
-            tally.errors.setdefault(state, receipt.error)
-            tally.craft.add(parcel.craft)
-            if lane:
-                lane.moved_s, lane.rejection = time.monotonic(), ""
-            return
-        if state != "pending":
-            outbox.not_counted(parcel)
-        if lane and bad_rows:
-            if len(parcel) <= 1:  # Once more, since the sensor then tries it on a new feed.
-                self._rejected.add(parcel)
-                lane.queue.appendleft((outbox, parcel))
-                return
-            half = (len(parcel) + 1) // 2
-            self._most_rows = min(self._most_rows, half if receipt.status == 413 else MAX_ROWS)
-            self._divide(lane, (outbox, parcel), half)
-            return
-        if state == "denied" and len(self._able) == 1:
-            self._failure = ClientError(receipt.error)
-        if lane and state in ("invalid", "denied"):
+                return Receipt("invalid", status=413)
+            home = self._order.get(parcel.craft, 0)
+            lane = self._lane(min(self._able, key=lambda name: abs(self._order[name] - home)))
+            if not lane.sending:
+                lane.moved_s = time.monotonic()
+            receipt = await lane.sensor.submit(parcel.to_send(), (outbox, parcel))
+        if receipt.status == 413:
+            self._most_rows = min(self._most_rows, (len(parcel) + 1) // 2) or 1
+        if receipt.state in ("saved", "unknown"):
+            lane.moved_s, lane.rejection = time.monotonic(), ""
+        elif receipt.state in ("invalid", "denied") and not _blames_rows(receipt):
             lane.rejection = receipt.error
-        self._route(outbox, parcel, first=lane is not None)
+        return receipt
 
-    async def _inquire(self, outbox: Outbox, parcel: Parcel) -> None:
-        async with self._turns[parcel.feed or ""]:
-            receipt = await self._repeat(parcel)
-        del self._doubts[parcel]
-        self._settle(outbox, parcel, receipt, None)
+    def _lane(self, craft: str) -> _Lane:
+        async def record(load: tuple[Outbox, Parcel], feed: str, number: int) -> None:
+            """Calls that wait together share one commit."""
+            outbox, parcel = load
+            parcel.craft, parcel.api, parcel.feed, parcel.number = craft, api, feed, number
+            outbox.note(parcel, "sent")
+            await outbox.flush()
 
-    async def _repeat(self, parcel: Parcel) -> Receipt:
-        own, turn = self._target.craft.get(parcel.craft, parcel.api), 0
-        while True:
-            api = self._target.craft[self._able[turn // 2 % len(self._able)]] if turn % 2 else own
-            target = self._target.renewed()
-            endpoint = Endpoint(self._http, api, target.key, target.reread_key)
-            call = parcel.feed or "", parcel.number
-            receipt = await repeat(endpoint, parcel.to_send(), *call, 2 * _STUCK_S)
-            if receipt.state != "pending":
-                return receipt
-            if api == own:
-                self._doubts[parcel] = (
-                    f"a batch is in doubt until its craft answers or is retired. {receipt.error}"
-                )
-            await asyncio.sleep(min(0.05 * turn, 1.0))
-            turn += 1
+        if craft not in self._lanes:
+            http, target = self._fleet.http, self._fleet.target.renewed()
+            api, key, reread_key = target.craft[craft], target.key, target.reread_key
+            sensor = AsyncSensor(http, api, key, before_send=record, reread_key=reread_key)
+            self._lanes[craft] = _Lane(sensor)
+        return self._lanes[craft]
+
+    async def _inquire(self, parcel: Parcel) -> Receipt:
+        fleet, feed, turn, self._doubts[parcel] = self._fleet, parcel.feed or "", 0, ""
+        async with self._turns[feed]:
+            while True:
+                other = self._able[turn // 2 % len(self._able)]
+                craft = other if turn % 2 else parcel.craft
+                is_away = turn > 0 or parcel.craft not in self._able
+                if is_away and parcel.token and await fleet.counted(other, [parcel.token]):
+                    receipt = Receipt("saved", token=parcel.token)
+                else:
+                    endpoint, body = fleet.endpoint(craft, parcel.api), parcel.to_send()
+                    receipt = await repeat(endpoint, body, feed, parcel.number, 2 * _STUCK_S)
+                if receipt.state != "pending":
+                    del self._doubts[parcel]
+                    return receipt
+                if craft == parcel.craft:
+                    why = "a batch is in doubt until its craft answers or is retired"
+                    self._doubts[parcel] = f"{why}. {craft}: {receipt.error}"
+                await asyncio.sleep(min(0.05 * turn, 1.0))
+                turn += 1
 
     async def _watch(self) -> None:
         """Finds who can stand in for a stuck craft, and when that is back."""
         while True:
             await asyncio.sleep(_PROBE_EVERY_S)
-            for craft in list(self._lanes):
-                self._pump(craft, rested=True)
             stuck = {craft for craft, lane in self._lanes.items() if lane.stuck}
             trusted = set() if stuck else set(self._able)
-            asked = self._target.only(self._order.keys() - stuck - trusted)
-            able = trusted.union(await _can_save(self._http, asked))
+            able = trusted.union(await self._fleet.can_save(self._order.keys() - stuck - trusted))
             self._able = [craft for craft in self._order if craft in able] or self._able
             for craft in stuck.difference(self._able):
-                lane = self._lanes.pop(craft)
-                await lane.sensor.close()
-                await asyncio.sleep(0)  # Its receipts route its batches anew.
-                for load in lane.queue:
-                    self._route(*load)
+                await self._lanes.pop(craft).sensor.close()
 
     def spawn(self, work: Coroutine[None, None, None]) -> None:
-        self._tasks.add(task := asyncio.create_task(work))
+        self._tasks[task := asyncio.create_task(work)] = None
         task.add_done_callback(self._reap)
 
     def _reap(self, task: asyncio.Task[None]) -> None:
-        self._tasks.discard(task)
+        del self._tasks[task]
         if not task.cancelled():
-            self._failure = self._failure or task.exception()
+            self._failure = task.exception() or self._failure
+
+
+def _blames_rows(receipt: Receipt) -> bool:
+    return receipt.status in (413, 422)

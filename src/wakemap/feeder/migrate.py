@@ -2,7 +2,7 @@
 
 Format 1  Up to 0.5.0. Batches have only fingerprints, and live feeds keep their rows in the ledger.
 Format 2  0.6.0. Each run has a claim. A live feed has a database of its own, with its rows in it.
-Format 3  Batches keep their watch, and live rows are in a spool.
+Format 3  Batches keep their body, watch and token, and live rows are in a spool.
 """
 
 import fcntl
@@ -10,7 +10,7 @@ import sqlite3
 import struct
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import closing
 from itertools import groupby
 from pathlib import Path
@@ -22,8 +22,7 @@ import numpy as np
 from wakemap.area import KNOT_M_S
 from wakemap.errors import WakemapError
 from wakemap.feeder.ages import Stamp, age_s, stamp
-from wakemap.feeder.locks import has_ended, turn
-from wakemap.feeder.parcel import encoded
+from wakemap.feeder.parcel import packed
 from wakemap.feeder.spool import Entry, Spool
 from wakemap.readers._mixing import Keys
 from wakemap.readers.files import Reading
@@ -41,9 +40,9 @@ _STEPS = (
     ALTER TABLE batches ADD COLUMN places BLOB;
     CREATE INDEX by_claim ON batches (claim)""",
     """ALTER TABLE batches ADD COLUMN watch BLOB;
-    CREATE INDEX by_feed ON batches (feed) WHERE fingerprints IS NOT NULL;
+    ALTER TABLE batches ADD COLUMN token TEXT;
+    CREATE INDEX by_source ON batches (source);
     CREATE TABLE versions (id INTEGER PRIMARY KEY, head, line, before, last, placed, again, saved);
-    CREATE TABLE sources (name TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS own AS SELECT abs(random() / 2) + 1 AS id;
     CREATE TABLE IF NOT EXISTS label (label BLOB);
     CREATE TABLE kept (id INTEGER PRIMARY KEY, span BLOB);
@@ -61,17 +60,22 @@ _TO_DECIDE = 3
 
 
 def upgrade(db: sqlite3.Connection, path: Path) -> None:
-    """Within a transaction."""
+    """Raises `BlockingIOError` while a run of an earlier release uses it."""
     if (version := db.execute("PRAGMA user_version").fetchone()[0]) > VERSION:
         raise WakemapError(f"{path} has format {version}: upgrade wakemap")
-    for step in _STEPS[version:]:
-        for statement in step.split(";"):
-            db.execute(statement)
-    db.execute(f"PRAGMA user_version = {VERSION}")
-    if _has(db, "claims"):
-        _claims_to_versions(db)
-    if version == 2 and path.name.startswith("live-") and _has(db, "heard"):
-        _heard_to_spool(db, path)
+    if version == VERSION:
+        return
+    for run in path.parent.glob(f"{path.stem}.*.lock"):
+        with run.open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    db.execute("PRAGMA journal_mode = WAL")
+    with db:
+        db.executescript(f"BEGIN; {';'.join(_STEPS[version:])}; PRAGMA user_version = {VERSION}")
+        _pack_bodies(db)
+        if _has(db, "claims"):
+            _claims_to_versions(db)
+        if version == 2 and path.name.startswith("live-") and _has(db, "heard"):
+            _heard_to_spool(db, path)
 
 
 def _has(db: sqlite3.Connection, table: str) -> bool:
@@ -82,13 +86,8 @@ def _claims_to_versions(db: sqlite3.Connection) -> None:
     restored = _has(db, "disproved") and db.execute("SELECT 1 FROM disproved").fetchone()
     for claim, data, again in db.execute("SELECT id, mark, again FROM claims").fetchall():
         mark = defaultdict[str, Any](int, msgspec.msgpack.decode(data))
-        version = (
-            mark["head"],
-            *mark["ending"],
-            mark["placed"],
-            again,
-            mark["saved"] and not restored,
-        )
+        saved = mark["saved"] and not restored
+        version = mark["head"], *mark["ending"], mark["placed"], again, saved
         db.execute("INSERT INTO versions VALUES (?, ?, ?, ?, ?, ?, ?, ?)", (claim, *version))
     db.execute("DROP TABLE claims")
     db.execute("DROP TABLE IF EXISTS disproved")
@@ -102,10 +101,13 @@ def _heard_to_spool(db: sqlite3.Connection, path: Path) -> None:
     rows += [row for row in spooled if row[0] > (last or [0])[0]]
     _fill(Spool(path), [(row[1:4], row[4:]) for row in rows])
     db.execute("DROP TABLE heard")
-    for number, data in db.execute("SELECT id, columns FROM batches").fetchall():
+
+
+def _pack_bodies(db: sqlite3.Connection) -> None:
+    for number, data in db.execute("SELECT id, columns FROM batches WHERE columns > ''").fetchall():
         if heard := (body := msgspec.msgpack.decode(data)).pop("heard", None):
             body |= {"age_s": _ages_s(heard), "heard": stamp()}
-            db.execute("UPDATE batches SET columns = ? WHERE id = ?", (encoded(body), number))
+        db.execute("UPDATE batches SET columns = ? WHERE id = ?", (packed(body), number))
 
 
 def _unpacked(spool: Path, form: struct.Struct) -> Iterator[tuple[Any, ...]]:
@@ -128,43 +130,19 @@ def _fill(spool: Spool, heard: Sequence[tuple[Stamp, Any]]) -> None:
     spool.sync()
 
 
-def move_backlogs(folder: Path, url: str, apis: Iterable[str], fleet: str) -> None:
-    """Out of ledgers of format 1, into a backlog that any feed of the fleet may inherit. After a
-    kill, the next feed makes the same backlog anew, before any is drained."""
-    own = " ".join([url, *sorted(apis)])
-    for name in fleet, "unmet":
-        if (path := folder / f"feed-{name}.sqlite").exists():
-            with closing(sqlite3.connect(path, 60, isolation_level=None)) as db:
-                if any(_left(db, path, own)):  # Only then does it wait for the ledger.
-                    with turn(path), db:
-                        db.execute("BEGIN IMMEDIATE")
-                        _move(db, path, fleet, *_left(db, path, own))
-
-
-def _left(db: sqlite3.Connection, path: Path, own: str) -> tuple[list[str], list[Path], list[Any]]:
-    """What ended runs have left: those with reports, their spools, and batches."""
+def move_backlog(db: sqlite3.Connection, path: Path, own: Sequence[str], fleet: str) -> None:
+    """Out of a ledger that had format 1, into a backlog that any feed of the fleet may inherit.
+    `own` are this feed's source and craft. After a kill, the next feed makes the same one anew."""
     met = path.stem != "feed-unmet"
     found = db.execute("SELECT DISTINCT run, source FROM heard") if _has(db, "heard") else ()
-    runs = {run: source for run, source in found if met or {*source.split()} & {*own.split()}}
-    endings = tuple(f".{zlib.crc32(source.encode()):x}.spool" for source in (own, *runs.values()))
-    spools = [
-        spool
-        for spool in sorted(path.parent.glob(f"{path.stem}.*.spool"))
-        if (met or spool.name.endswith(endings)) and has_ended(path, spool.name.split(".")[1])
-    ]
-    query = f"SELECT id, run, state, craft, api, feed, number, columns FROM batches WHERE {_LIVE}"
-    batches = [batch for batch in db.execute(query) if has_ended(path, batch[1])]
-    return sorted(run for run in runs if has_ended(path, run)), spools, batches
-
-
-def _move(
-    db: sqlite3.Connection,
-    path: Path,
-    fleet: str,
-    runs: list[str],
-    spools: list[Path],
-    batches: list[Any],
-) -> None:
+    runs = {run: source for run, source in sorted(found) if met or {*source.split()} & {*own}}
+    endings = tuple(f".{zlib.crc32(it.encode()):x}.spool" for it in (" ".join(own), *runs.values()))
+    spools = sorted(path.parent.glob(f"{path.stem}.*.spool"))
+    spools = [spool for spool in spools if met or spool.name.endswith(endings)]
+    fields = "id, run, source, state, craft, api, feed, number, columns"
+    batches = db.execute(f"SELECT {fields} FROM batches WHERE {_LIVE}").fetchall()
+    if not (runs or spools or batches):
+        return
     columns = {name for _, name, *_ in db.execute("PRAGMA table_info(heard)")}
     mark = "mark" if "mark" in columns else f"track < {_MMSIS}"
     rows = [row for spool in spools for row in _unpacked(spool, _SPOOLED_1) if row[0]]
@@ -174,23 +152,18 @@ def _move(
     once = {(row[0], row[6]): row for row in rows}  # A kill may have left a row in both.
     name = zlib.crc32(str([runs, spools, [batch[:2] for batch in batches]]).encode())
     backlog = path.with_name(f"live-{name:x}.sqlite")
-    with (
-        backlog.with_suffix(".spool").open("a") as lock,
-        closing(sqlite3.connect(backlog, 60)) as to,
-    ):
+    db.execute("BEGIN IMMEDIATE")
+    with db, backlog.with_suffix(".spool").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        to.execute("PRAGMA journal_mode = WAL")
         _fill(Spool(backlog), [((0, row[0] / 1e9, row[0] / 1e9), row[1:]) for row in once.values()])
-        with to:
-            to.execute("BEGIN IMMEDIATE")
+        with closing(sqlite3.connect(backlog)) as to, to:
             upgrade(to, backlog)
             label = msgspec.json.encode({"url": "", "apis": [], "fleet": fleet})
             to.execute("INSERT INTO label VALUES (?)", (label,))
-            fields = "id, run, state, craft, api, feed, number, columns, source"
-            to.executemany(f"REPLACE INTO batches ({fields}) VALUES ({'?, ' * 8}'')", batches)
-    for run in runs:
-        db.execute("DELETE FROM heard WHERE run = ?", (run,))
-    db.executemany("DELETE FROM batches WHERE id = ?", (batch[:1] for batch in batches))
+            to.executemany(f"REPLACE INTO batches ({fields}) VALUES (?{', ?' * 8})", batches)
+        for run in runs:
+            db.execute("DELETE FROM heard WHERE run = ?", (run,))
+        db.execute(f"DELETE FROM batches WHERE {_LIVE}")
     for spool in spools:
         spool.unlink()
 

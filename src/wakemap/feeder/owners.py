@@ -7,13 +7,12 @@ last seen to rise.
 import math
 from typing import Any
 
-import aiohttp
 import msgspec
 import numpy as np
 
-from wakemap.client import Target
 from wakemap.feeder import hearing
 from wakemap.feeder.ages import uptime_s
+from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ownership import Owner
 
 _TIMEOUT_S = 15.0
@@ -38,8 +37,8 @@ class _Reply(msgspec.Struct):
 
 
 class Owners:
-    def __init__(self, http: aiohttp.ClientSession, target: Target, source: str) -> None:
-        self._http, self._target, self._source = http, target, source
+    def __init__(self, fleet: Fleet, source: str) -> None:
+        self._fleet, self._source = fleet, source
         self._known: dict[tuple[str, str], tuple[_Said, Owner]] = {}
         self._asked_s = -math.inf
         self.name, self.craft = source, 1
@@ -52,9 +51,8 @@ class Owners:
     async def ask(self, craft: str, news: dict[str, Any]) -> None:
         """Without an answer, the owners fall silent."""
         waters = {said.tag: owner.grades for said, owner in self._known.values()}
-        body = msgspec.msgpack.encode(news | {"source": self._source, "known": list(waters)})
-        endpoint, asked_s = self._target.renewed().endpoint(self._http, craft), uptime_s()
-        attempt = await endpoint.call("POST", "/v1/water", _TIMEOUT_S, body)
+        body, asked_s = news | {"source": self._source, "known": list(waters)}, uptime_s()
+        attempt = (await self._fleet.poll([craft], "/v1/water", _TIMEOUT_S, body))[craft]
         if attempt.status != 200:
             return
         reply = msgspec.convert(attempt.reply, _Reply)

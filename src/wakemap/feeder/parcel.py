@@ -1,7 +1,8 @@
 """One batch on its way to a fleet."""
 
 import math
-from dataclasses import dataclass, replace
+import zlib
+from dataclasses import dataclass
 from typing import Any
 
 import msgspec
@@ -9,7 +10,6 @@ import numpy as np
 
 from wakemap.client._arrays import older
 from wakemap.feeder.ages import age_s, stamp
-from wakemap.readers._mixing import Keys
 
 _OWNS_S = 30.0
 """An older batch no longer says which water its feed owns."""
@@ -19,19 +19,28 @@ _OWNS_S = 30.0
 class Parcel:
     """`feed` and `number` are set while a call to `craft` may have counted it. Otherwise `craft`
     is only where it would best go. `body` is that of the call; a live one's ages are as of its
-    stamp `heard`. A file's has the `fingerprints` and `keys` of its rows."""
+    stamp `heard`. A file's has eight bytes of `fingerprints` and of `keys` for each row, and
+    the `version` of the file that it was cut from."""
 
     craft: str
     body: dict[str, Any]
-    fingerprints: Keys | None = None
-    keys: Keys | None = None
+    fingerprints: bytes | None = None
+    keys: bytes | None = None
+    version: int | None = None
     id: int = 0
+    """0 until it is stored."""
     api: str = ""
     feed: str | None = None
     number: int = 0
+    token: str | None = None
+    """Once it has been saved."""
 
     def __len__(self) -> int:
         return len(self.body["t"])
+
+    @property
+    def is_live(self) -> bool:
+        return self.fingerprints is None
 
     @property
     def hours(self) -> tuple[float, float]:
@@ -60,10 +69,19 @@ class Parcel:
                 early_s = seconds * (count - 1 - index)
                 body["watch"] = watch | {"seconds": seconds, "t": max(watch["t"] - early_s, 0)}
                 body["watch"] |= {"age_s": watch["age_s"] + early_s} if "age_s" in watch else {}
-            prints, keys = (k if k is None else k[rows] for k in (self.fingerprints, self.keys))
-            parts.append(replace(self, body=body, fingerprints=prints, keys=keys))
+            held = slice(8 * rows.start, 8 * rows.stop)
+            prints, keys = (names and names[held] for names in (self.fingerprints, self.keys))
+            parts.append(Parcel(self.craft, body, prints, keys, self.version))
         return parts
 
 
 def encoded(value: object) -> bytes:
     return msgspec.msgpack.encode(value, enc_hook=lambda array: array.tolist())
+
+
+def packed(value: object) -> bytes:
+    return zlib.compress(encoded(value), 1)
+
+
+def unpacked(data: bytes) -> Any:
+    return msgspec.msgpack.decode(zlib.decompress(data))

@@ -18,11 +18,10 @@ from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
 from wakemap.client import Target, Unavailable
-from wakemap.feeder import migrate
 from wakemap.feeder.backlog import Backlog, Label
-from wakemap.feeder.courier import Courier, Fleet, Tally
+from wakemap.feeder.courier import Courier, Tally
+from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.lookout import Lookout
-from wakemap.feeder.outbox import explained
 from wakemap.feeder.owners import Owners
 from wakemap.feeder.recorder import Recorder
 from wakemap.readers.live import LiveSource
@@ -104,21 +103,17 @@ class Relay:
             await asyncio.sleep(0.25)
         return None
 
-    def _meet(self, fleet: Fleet) -> None:
-        self._label, self._source.fleet = structs.replace(self._label, fleet=fleet.id), fleet.id
-        self._own.relabel(self._label)
-        with explained(self._folder):
-            migrate.move_backlogs(self._folder, self._label.url, self._label.apis, fleet.id)
-
     async def _deliver(self, stop: Stop) -> None:
         if (fleet := await self._find(stop)) is None:
             return
-        await self._own.in_thread(self._meet, fleet)
+        self._label, self._source.fleet = structs.replace(self._label, fleet=fleet.id), fleet.id
+        await self._own.in_thread(self._own.relabel, self._label)
         self._add(fleet, self._own, self._label)
-        owners = Owners(self._http, fleet.target, f"ais {self._name(self._label)}")
-        async with Courier(self._http, fleet, self._tally) as courier:
+        owners = Owners(fleet, f"ais {self._name(self._label)}")
+        async with Courier(fleet, self._tally) as courier:
             await owners.ask(courier.able[0], self._news())
             courier.spawn(self._keep_asking(courier, owners))
+            courier.spawn(self._keep_committing())
             inherited_s = -math.inf
             while time.monotonic() < stop.last_s:
                 if time.monotonic() - inherited_s >= _INHERIT_EVERY_S:
@@ -142,6 +137,12 @@ class Relay:
         while True:
             await asyncio.sleep(_ASK_EVERY_S)
             await owners.ask(courier.able[0], self._news())
+
+    async def _keep_committing(self) -> None:
+        """Most steps share the commit of the next call."""
+        while True:
+            await asyncio.sleep(_ASK_EVERY_S)
+            await asyncio.gather(*(backlog.flush() for backlog in self._lookouts))
 
     async def _inherit(self, fleet: Fleet, courier: Courier) -> None:
         """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""

@@ -3,10 +3,12 @@
 import asyncio
 import time
 from collections.abc import Callable
+from functools import partial
 from math import inf
-from typing import Any, TypeVar
+from typing import Annotated, Any, TypeVar
 
 from aiohttp import web
+from msgspec import Meta, Struct
 
 from wakemap.batch import Batch
 from wakemap.credentials import Bundle
@@ -36,6 +38,18 @@ _STATUS = {
 }
 _FREE = Outcome(State.INVALID)
 _T = TypeVar("_T")
+
+
+class Receipts(Struct):
+    """The tokens of batches that were saved."""
+
+    tokens: Annotated[list[Annotated[str, Meta(max_length=100)]], Meta(max_length=2000)]
+
+
+class Lacking(Struct):
+    """Those whose batches this craft does not count."""
+
+    lacking: list[str]
 
 
 def _invalid(why: str) -> Refusal:
@@ -80,6 +94,15 @@ class Writes:
         with self._driver as craft:
             craft.settle()
         return reply(request, {}, 202)
+
+    async def counted(self, request: web.Request) -> web.Response:
+        """Learn which saved batches are not counted here, as after a restore."""
+        asked, craft = await read_body(request, Receipts), self._driver.craft
+        read = partial(self._tokens.version, known=craft.streams())
+        try:
+            return reply(request, Lacking([t for t in asked.tokens if not craft.reflects(read(t))]))
+        except ValueError:
+            raise Refusal(400, "one of these is not a token of this fleet") from None
 
     async def open_feed(self, request: web.Request) -> web.Response:
         """Open a feed."""
