@@ -9,6 +9,7 @@ from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state.heads import Reading
+from wakemap.replication.state.links import Tip
 from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import owner
@@ -133,6 +134,10 @@ class Face(Part):
         """By craft: when its card or a count last rose here. A radio may hear it, yet no news."""
         entries = (entry for entry in self._replica.entries.values() if entry.key != ROSTER_KEY)
         return dict(sorted((entry.craft, entry.advanced_at or entry.came_at) for entry in entries))
+
+    def reflects(self, token: Mapping[int, int]) -> bool:
+        """Whether its summaries count all of these batches. Asking casts no doubt on its disk."""
+        return all(self._replica.reflects(Tip(stream, 0, n)) for stream, n in token.items())
 
     def streams(self) -> set[int]:
         """Those that its heads name."""
