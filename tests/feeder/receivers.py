@@ -72,7 +72,7 @@ class Feed:
         self.news, self.known = deque(), {}
 
     def step(self, now_s, rows, at):
-        seconds = self.hearing.hear(rows, at, now_s - self.began_s)
+        seconds = self.hearing.hear(rows, at, rows.t - self.began_s)
         if now_s // 30 != self.now_s // 30:
             self.hearing.revise()
         grades, rows = self.hearing.grades, replace(rows, seconds=seconds)

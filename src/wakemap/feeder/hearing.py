@@ -7,6 +7,8 @@
    So water is watched before a vessel enters it, and not only because one has.
 3. A report stands for the time since its vessel's last, wherever that was heard. A vessel's first
    stands for what is usually missed before it, and after its last.
+4. A vessel that is heard in the receiver's first minute was there from the start. Its first report
+   stands for all that time, and for a guess at what follows its last, which its second corrects.
 """
 
 import math
@@ -38,6 +40,7 @@ _MOVES_M, _TO_TELL_BEARINGS = 1000.0, 1500
 """A craft that has moved so far has one reach on all bearings, until it has so many of those."""
 _BEYOND_AREA_M = 5000.0
 _LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0
+_FIRST_MINUTE_S = 60.0
 _MOST_VESSELS = 50_000
 _OVERDUE = 6
 """A vessel that misses so many reports has gone out of hearing, which counts against its square."""
@@ -77,8 +80,8 @@ class Hearing:
         self._at: complex | None = None
         self._first_at, self._has_moved = 0j, False
         self._squares: dict[int, _Evidence] = {}
-        self._vessels: dict[int, tuple[float, float]] = {}
-        """When each was last heard, and the interval at which it seems to report."""
+        self._vessels: dict[int, tuple[float, float, float]] = {}
+        """When each was last heard, the interval at which it seems to report, and any guess."""
         self._followed = np.zeros((_BEARINGS, _RINGS))
         self._overall = _Evidence(0)
         self._usual_s = _USUAL_S
@@ -87,20 +90,20 @@ class Hearing:
         self._t = 0.0
         self.grades: Grades = {}
 
-    def hear(self, rows: Batch, at: complex | None, listened_s: Floats | float) -> Floats:
+    def hear(self, rows: Batch, at: complex | None, listened_s: Floats) -> Floats:
         """The seconds that each row stands for, of those listened before it. `at` is x + iy."""
         if at is not None:
             self._move(at)
         if len(self._vessels) > _MOST_VESSELS:
             self._vessels = dict(list(self._vessels.items())[-_MOST_VESSELS // 2 :])
-        columns = rows.t, np.asarray(rows.track), squares_of(rows)
+        columns = rows.t, np.asarray(rows.track), squares_of(rows), listened_s
         found = map(self._report, *(column.tolist() for column in columns))
         seconds, sent = np.array(list(found)).reshape(-1, 2).T
         if self._at is not None:
             away = (rows.x + 1j * rows.y - self._at)[(sent > 0) & (sent < _FOLLOWED)]
             rings = np.minimum(abs(away) // _RING_M, _RINGS - 1).astype(int)
             np.add.at(self._followed, (_bearings(away), rings), 1)
-        return np.minimum(seconds, listened_s).clip(_LEAST_S)
+        return seconds.clip(_LEAST_S, _MOST_S)
 
     def _move(self, to: complex) -> None:
         if self._at is None:
@@ -109,17 +112,16 @@ class Hearing:
                 evidence.from_xy = to
         self._at, self._has_moved = to, self._has_moved or abs(to - self._first_at) > _MOVES_M
 
-    def _report(self, t: float, vessel: int, square: int) -> tuple[float, float]:
+    def _report(self, t: float, vessel: int, square: int, listened_s: float) -> tuple[float, float]:
         """Its seconds; and how many reports its vessel sent in them, or 0 if that is not known."""
         here = self._at or 0j
         evidence = self._squares.get(square) or self._squares.setdefault(square, _Evidence(here))
-        last_t, interval_s = self._vessels.pop(vessel, (-math.inf, math.inf))
+        last_t, interval_s, guess_s = self._vessels.pop(vessel, (-math.inf, math.inf, 0))
         gap_s, sent = t - last_t, 0.0
         if 1 <= gap_s <= _LOST_S:
             sent = max(gap_s / interval_s, 1.0) if interval_s < math.inf else 0.0
             interval_s = min(gap_s, 1.05 * interval_s)
-            self._usual_s += 0.02 * (min(interval_s, _MOST_S) - self._usual_s)
-        self._vessels[vessel] = t, interval_s
+            self._usual_s += (min(interval_s, _MOST_S) - self._usual_s) / min(self._overall.arrived + 1, 50)
         self._due[vessel], self._t = (t + _OVERDUE * min(interval_s, _MOST_S), square), t
         moved = math.exp(-abs(here - evidence.from_xy) / _FADING_M)
         for its, kept in (evidence, _FADING * moved), (self._overall, _FADING**0.1):
@@ -127,9 +129,15 @@ class Hearing:
         evidence.from_xy = here
         if self.grades.get(square, 0) < HEARD:
             self.grades = self.grades | {square: self._grade(evidence)}
+        seconds = min(gap_s, listened_s)
         if not 0 <= gap_s <= _LOST_S:
-            gap_s = self._usual_s * (2 / self._share(evidence) - 1)
-        return min(gap_s, _MOST_S), sent
+            missed_s = self._usual_s * (1 / self._share(evidence) - 0.5)
+            guess_s = missed_s if listened_s < _FIRST_MINUTE_S else 0
+            seconds = missed_s + (listened_s if guess_s else missed_s)
+        elif guess_s and sent:
+            seconds, guess_s = 2 * seconds - min(seconds, self._usual_s) / 2 - guess_s, 0
+        self._vessels[vessel] = t, interval_s, guess_s
+        return seconds, sent
 
     def revise(self) -> None:
         """Grades all squares anew. Between revisions, only those that are newly heard change."""
