@@ -15,7 +15,7 @@ from wakemap.node.api.openapi import Call
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
 from wakemap.node.api.water import Covered, Listener, Owners, Sample, Water
-from wakemap.node.api.writes import Writes
+from wakemap.node.api.writes import Lacking, Receipts, Writes
 from wakemap.replication import Face
 
 _STATIC = Path(__file__).parents[1] / "static"
@@ -114,6 +114,7 @@ def application(
         Call("POST /v1/feeds", "openFeed", writes.open_feed, _WRITE),
         Call("POST /v1/water", "getOwners", water.owners, _WRITE, Owners, body=Listener),
         Call("POST /v1/covered", "getCovered", water.covered, _WRITE, Covered, body=Sample),
+        Call("POST /v1/counted", "getLacking", writes.counted, _WRITE, Lacking, body=Receipts),
         Call("POST /v1/settle", "settle", writes.settle, _WRITE),
         Call("GET /v1/settle", "holdingBack", reads.holding_back, _EITHER, shapes.HeldBack),
         Call("GET /v1/area", "getArea", writes.area, _EITHER, shapes.Place),
