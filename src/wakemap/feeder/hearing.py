@@ -40,7 +40,7 @@ _MOVES_M, _TO_TELL_BEARINGS = 1000.0, 1500
 """A craft that has moved so far has one reach on all bearings, until it has so many of those."""
 _BEYOND_AREA_M = 5000.0
 _LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0
-_FIRST_MINUTE_S = 60.0
+_FIRST_MINUTE_S, _USUAL_REPORTS = 60.0, 50
 _MOST_VESSELS = 50_000
 _OVERDUE = 6
 """A vessel that misses so many reports has gone out of hearing, which counts against its square."""
@@ -121,7 +121,8 @@ class Hearing:
         if 1 <= gap_s <= _LOST_S:
             sent = max(gap_s / interval_s, 1.0) if interval_s < math.inf else 0.0
             interval_s = min(gap_s, 1.05 * interval_s)
-            self._usual_s += (min(interval_s, _MOST_S) - self._usual_s) / min(self._overall.arrived + 1, 50)
+            step_s = min(interval_s, _MOST_S) - self._usual_s
+            self._usual_s += step_s / min(self._overall.arrived + 1, _USUAL_REPORTS)
         self._due[vessel], self._t = (t + _OVERDUE * min(interval_s, _MOST_S), square), t
         moved = math.exp(-abs(here - evidence.from_xy) / _FADING_M)
         for its, kept in (evidence, _FADING * moved), (self._overall, _FADING**0.1):
@@ -135,7 +136,8 @@ class Hearing:
             guess_s = missed_s if listened_s < _FIRST_MINUTE_S else 0
             seconds = missed_s + (listened_s if guess_s else missed_s)
         elif guess_s and sent:
-            seconds, guess_s = 2 * seconds - min(seconds, self._usual_s) / 2 - guess_s, 0
+            after_s = max(seconds - self._usual_s, 0) + min(self._usual_s, _USUAL_S) / 2
+            seconds, guess_s = seconds + after_s - guess_s, 0
         self._vessels[vessel] = t, interval_s, guess_s
         return seconds, sent
 
