@@ -14,6 +14,7 @@ track of the greatest gain and score, where a track's *score* is the sum of its 
 A row with an id continues that id's track, unless it has jumped. But a radar uses its numbers
 again, so after a silence of SLOW_S the row must fit the forecast better than an unrelated one
 would, and gains only that. Where all reports are that far apart, as with AIS, the id is believed.
+A batch that says it is AIS has no false returns, so one row confirms a vessel.
 
 The noise R and the interval T are learned from successive rows. The loop is `kernels/tracks.pyx`.
 
@@ -175,6 +176,9 @@ class Tracks(msgspec.Struct):
             self.sensor[2], self.sensor_rows = sensor.interval_s, 0
         if found or self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
             self._learn(rows[:, 1:5], steps, likely, ids is not None and not self.sensor_rows)
+        if ids is not None and batch.watch and batch.watch.ais:
+            room["hits"][atom] = room["hits"][atom].clip(settings.CONFIRMED_HITS)
+            room["score"][atom] = room["score"][atom].clip(settings.SURE)
         rise = int(self._confirmed()[atom].sum()) / size - self.tracked_share
         self.tracked_share += rise * (0.1 if rise > 0 else 1 / settings.QUIET_BATCHES)
         seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s)
