@@ -1,0 +1,111 @@
+#!/usr/bin/python3
+"""Stands in for systemd on a machine that is only a set of namespaces.
+
+It runs a unit's own command, as its user, with its environment, folders, read-only system, address
+families and system calls, and restarts it. It leaves out the rules on devices, and on order.
+A unit's log is /var/log/NAME.log, which has a line `ended with STATUS` for each end.
+"""
+
+import ctypes
+import fcntl
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+KILL_PROCESS, ALLOW, EQUALS = 0x80000000, 0x7FFF0000, 4  # From seccomp.h.
+
+
+class Comparison(ctypes.Structure):
+    _fields_ = (("argument", ctypes.c_uint), ("op", ctypes.c_int), ("to", ctypes.c_uint64 * 2))
+
+
+def system_calls(group):
+    listing = subprocess.check_output(["systemd-analyze", "syscall-filter", group], text=True)
+    for name in re.findall(r"^ +([@\w-]+)$", listing, re.MULTILINE):
+        yield from system_calls(name) if name.startswith("@") else [name]
+
+
+class Unit:
+    def __init__(self, name):
+        text = Path(f"/etc/systemd/system/{name}.service").read_text()
+        self.name, self.settings = name, dict(re.findall(r"^(\w+)=(.*)", text, re.MULTILINE))
+        self.pid, self.wanted, self.lock = (
+            Path(f"/run/{name}.{kind}") for kind in ("pid", "wanted", "lock")
+        )
+
+    def start(self):
+        self.wanted.touch()
+        with open(f"/var/log/{self.name}.log", "a") as log:
+            subprocess.Popen([__file__, "supervise", self.name], stdout=log, stderr=log)
+        while not self.pid.is_symlink():
+            time.sleep(0.01)
+
+    enable = start
+
+    def kill(self, how=signal.SIGKILL):
+        while not self.pid.is_symlink():
+            time.sleep(0.01)
+        os.kill(int(os.readlink(self.pid)), how)
+
+    def stop(self):
+        self.kill(signal.SIGTERM)
+        self.wanted.unlink()
+        with self.lock.open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+
+    def supervise(self):
+        with self.lock.open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            while self.wanted.exists():
+                process = subprocess.Popen(["unshare", "--mount", "sh", "-ec", self._script()])
+                self.pid.symlink_to(str(process.pid))
+                status = process.wait()
+                self.pid.unlink()
+                print("ended with", status, flush=True)
+                time.sleep(float(self.settings["RestartSec"]))
+
+    def _script(self):
+        unit = self.settings
+        user, state = unit["User"], f"/var/lib/{unit['StateDirectory']}"
+        variables = unit["EnvironmentFile"].lstrip("-")
+        return f"""
+            install -d -o {user} -g {user} -m {unit["StateDirectoryMode"]} {state}
+            mount --bind {state} {state}
+            for place in / /etc /opt /usr/local /var /run; do
+                mount --rbind $place $place; mount -o remount,bind,ro $place
+            done
+            for place in /home /root; do mount -t tmpfs -o ro,mode=0 none $place; done
+            for place in /tmp /var/tmp; do mount -t tmpfs none $place; done
+            cd /; umask {unit["UMask"]}; ulimit -c {unit["LimitCORE"]}
+            set -a; HOME=~{user} {unit.get("Environment", "")}
+            [ ! -e {variables} ] || . {variables}
+            exec setpriv --reuid {user} --regid {user} --init-groups --no-new-privs \
+                --bounding-set -all {__file__} confine {self.name} {unit["ExecStart"]}
+        """
+
+    def confine(self, *command):
+        seccomp = ctypes.CDLL("libseccomp.so.2")
+        seccomp.seccomp_init.restype = ctypes.c_void_p
+        rules = ctypes.c_void_p(seccomp.seccomp_init(KILL_PROCESS))
+
+        def allow(call, only=None):
+            number = seccomp.seccomp_syscall_resolve_name(call.encode())
+            seccomp.seccomp_rule_add_array(rules, ALLOW, number, only is not None, only)
+
+        for call in set(system_calls(self.settings["SystemCallFilter"])) - {"socket"}:
+            allow(call)
+        for family in self.settings["RestrictAddressFamilies"].split():
+            allow("socket", ctypes.byref(Comparison(0, EQUALS, (getattr(socket, family), 0))))
+        if seccomp.seccomp_load(rules):
+            sys.exit("cannot filter system calls")
+        os.execv(command[0], command)
+
+
+if __name__ == "__main__":
+    verb, name, *rest = (word for word in sys.argv[1:] if word != "--now")
+    getattr(Unit(name), verb)(*rest)
