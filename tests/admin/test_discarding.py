@@ -44,6 +44,7 @@ def die():
 
 
 @pytest.mark.parametrize("late", [(), ("--late",)])
+@pytest.mark.long
 def test_wherever_it_dies_no_discard_is_left_to_reach_its_craft_later(make_fleet, late):
     fleet = make_fleet(6, cuttable=True)
     fleet.partition(SIDES)
@@ -70,6 +71,7 @@ def test_a_repeat_outranks_a_discard_that_only_an_absent_craft_holds(tmp_path):
     assert held.roster == second.roster()
 
 
+@pytest.mark.long
 def test_it_says_so_if_its_craft_stops_before_it_confirms(make_fleet, monkeypatch):
     fleet = make_fleet(4)
     before_a_roster_is_sent(monkeypatch, lambda: fleet.kill(1, signal.SIGKILL), nth=1)
@@ -80,12 +82,14 @@ def test_it_says_so_if_its_craft_stops_before_it_confirms(make_fleet, monkeypatc
     assert [generation_at(fleet, 3, craft) for craft in range(3)] == [1, 0, 0]
 
 
+@pytest.mark.long
 def test_a_craft_whose_disk_cannot_record_it_is_named(make_fleet):
     fleet = make_fleet(4)
     resource.prlimit(fleet.pid(0), resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     assert "craft-000 may not be discarded" in run("discard", fleet.folder, "craft-000").output
 
 
+@pytest.mark.long
 def test_later_rows_outlast_a_cut_as_the_discard_is_sent_and_then_a_lost_disk(
     make_fleet, monkeypatch
 ):

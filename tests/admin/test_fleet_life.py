@@ -73,6 +73,7 @@ def test_up_writes_running_json_and_a_later_up_has_the_same_data(tmp_path, spawn
     assert status["area"] == {"lon": -74, "lat": 40.6, "width_m": 10_000, "height_m": 20_000}
 
 
+@pytest.mark.long
 def test_add_retire_and_new_keys_on_a_running_fleet(make_fleet, spawn):
     fleet = make_fleet(4)
     leaving, staying = Caller(fleet.running, 0), Caller(fleet.running, 1)
@@ -99,6 +100,7 @@ def test_add_retire_and_new_keys_on_a_running_fleet(make_fleet, spawn):
     eventually(lambda: added.get("/v1/status")[0] == 401)
 
 
+@pytest.mark.long
 def test_a_craft_that_retires_with_its_keepers_loses_no_row_to_a_power_cut(make_fleet):
     fleet = make_fleet(8)
     leaving, staying = Caller(fleet.running, 0), range(5, 8)
@@ -159,6 +161,7 @@ def test_a_late_discard_takes_all_until_its_craft_hears_and_no_more(make_fleet, 
     assert (patterns["other"], patterns["measurements"]) == (3000, 4000)
 
 
+@pytest.mark.long
 def test_a_discard_is_refused_unless_its_craft_answers_or_is_retired(make_fleet):
     fleet = make_fleet(5)
     apis = [f"--api={craft.api}" for craft in fleet.running.craft]
@@ -176,6 +179,7 @@ def test_a_discard_is_refused_unless_its_craft_answers_or_is_retired(make_fleet)
     assert run("discard", fleet.folder, "craft-000").exit_code == 0
 
 
+@pytest.mark.long
 def test_later_rows_outlast_a_lost_disk_and_a_backlog_goes(make_fleet):
     fleet = make_fleet(6, cuttable=True)
     craft = Caller(fleet.running, 0)
@@ -197,6 +201,7 @@ def test_later_rows_outlast_a_lost_disk_and_a_backlog_goes(make_fleet):
     eventually(lambda: lanes() == [False, False, True], within_s=30)
 
 
+@pytest.mark.long
 def test_an_operator_cannot_ask_for_a_hand_over(fleet):
     craft = Caller(fleet.running)
     decree = craft.get("/v1/roster")[1] | {"hand_over": True}

@@ -54,6 +54,7 @@ def test_craft_added_at_the_same_time_get_identities_of_their_own(tmp_path):
         assert sorted(pool.map(add, "abcd")) == [3, 4, 5, 6]
 
 
+@pytest.mark.long
 def test_a_fleet_starts_after_a_change_of_keys_was_interrupted(tmp_path, monkeypatch):
     authority = Authority.create(tmp_path, 3, Area())
     authority.add_key("operator")
@@ -66,6 +67,7 @@ def test_a_fleet_starts_after_a_change_of_keys_was_interrupted(tmp_path, monkeyp
         assert call(fleet.running.craft[0].api, "GET", "/v1/status", key)[0] == 200
 
 
+@pytest.mark.long
 def test_replacing_the_operator_key_survives_an_interruption_and_ends_its_watches(
     make_fleet, tmp_path
 ):
@@ -93,6 +95,7 @@ def test_replacing_the_operator_key_survives_an_interruption_and_ends_its_watche
         pass
 
 
+@pytest.mark.long
 def test_a_trial_on_this_machine_leaves_the_hosts_listed(tmp_path):
     Authority.create(tmp_path, 3, Area(), ["127.0.0.1", "127.0.0.2", "127.0.0.3"])
     before = Running.load(tmp_path)
@@ -123,6 +126,7 @@ def test_an_interrupt_while_craft_start_leaves_none_behind(tmp_path, monkeypatch
             process.send_signal(signal.SIGKILL)
 
 
+@pytest.mark.long
 def test_craft_outlive_a_hang_up_and_a_killed_up(tmp_path):
     command = [sys.executable, "-m", "wakemap", "up", "fleet", "--craft", "3"]
     listing = tmp_path / "fleet" / "running.json"
@@ -150,6 +154,7 @@ def test_craft_outlive_a_hang_up_and_a_killed_up(tmp_path):
         up.wait()
 
 
+@pytest.mark.long
 def test_a_craft_goes_on_after_sighup(fleet):
     fleet.kill(4, signal.SIGHUP)
     eventually(lambda: "SIGHUP" in (fleet.folder / "logs" / "craft-004.log").read_text())

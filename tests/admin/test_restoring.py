@@ -30,6 +30,7 @@ def run(*arguments):
     return result.output
 
 
+@pytest.mark.long
 def test_a_folder_from_before_every_kind_of_change_catches_up_from_the_fleet(make_fleet, tmp_path):
     fleet, backup = make_fleet(4), tmp_path / "backup"
     shutil.copytree(fleet.folder, backup, ignore=shutil.ignore_patterns("data"))
@@ -56,6 +57,7 @@ def test_a_folder_from_before_every_kind_of_change_catches_up_from_the_fleet(mak
     eventually(lambda: craft.status()["retired"] == ["craft-003", "tender"])
 
 
+@pytest.mark.long
 def test_a_key_that_cannot_be_found_again_goes_on_working_until_it_is_dropped(make_fleet, tmp_path):
     fleet = make_fleet(3)
     for name in ("fleet.json", "running.json"):
@@ -134,6 +136,7 @@ def test_a_roster_that_adds_nothing_to_one_of_its_version_is_still_replaced(tmp_
     assert first.roster().version > second.roster().version
 
 
+@pytest.mark.long
 def test_a_restored_folder_adds_no_craft_while_half_the_fleet_is_out_of_reach(make_fleet, tmp_path):
     fleet, backup = make_fleet(4), tmp_path / "backup"
     shutil.copytree(fleet.folder, backup, ignore=shutil.ignore_patterns("data"))
@@ -149,6 +152,7 @@ def test_a_restored_folder_adds_no_craft_while_half_the_fleet_is_out_of_reach(ma
     assert len(Authority(backup).serving()) == 4
 
 
+@pytest.mark.long
 def test_move_catches_up_first_and_needs_no_craft(make_fleet, tmp_path):
     fleet, backup = make_fleet(4), tmp_path / "backup"
     shutil.copytree(fleet.folder, backup, ignore=shutil.ignore_patterns("data"))
@@ -216,6 +220,7 @@ def test_of_copies_that_give_one_id_to_two_craft_one_goes_on_and_one_is_told(tmp
     assert [its.roster().disputes(held.roster, 5) for its in copies] == [False, True]
 
 
+@pytest.mark.long
 def test_a_craft_whose_id_went_to_another_stops_and_its_batches_stay(make_fleet, tmp_path):
     fleet = make_fleet(4)
     shutil.copytree(

@@ -191,6 +191,7 @@ def test_no_craft_is_added_that_clients_would_take_for_a_retired_one(tmp_path, n
 
 
 @pytest.mark.parametrize("trusted_by", ["ca.pem", "this machine"])
+@pytest.mark.long
 def test_commands_reach_a_craft_that_serves_its_own_certificate(tmp_path, trusted_by):
     fleet = Authority.create(tmp_path / "fleet", 3, Area(), ["127.0.0.1"] * 3)
     harbour = Authority.create(tmp_path / "harbour", 3, Area(), ["127.0.0.1"] * 3)

@@ -95,6 +95,7 @@ def test_candidates_become_fields_in_the_shape_of_the_points():
     assert np.isnan(Velocities.of((), [reply([[]])]).heaviest().vx)
 
 
+@pytest.mark.long
 def test_patience_runs_from_the_last_batch_that_was_settled():
     with serving(ScriptedCraft(["saved"], lambda: "refused")) as craft:
         started_s = time.monotonic()

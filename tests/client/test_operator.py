@@ -95,6 +95,7 @@ def test_a_craft_that_is_behind_on_keys_is_passed_over():
     among(2, play)
 
 
+@pytest.mark.long
 def test_any_number_of_silent_craft_cost_one_timeout_and_all_of_them_two():
     async def play(operator, craft):
         for one in craft[:-1]:
@@ -109,6 +110,7 @@ def test_any_number_of_silent_craft_cost_one_timeout_and_all_of_them_two():
     among(9, play, timeout_s=1, patience_s=2, on_attempt=attempts.append)
 
 
+@pytest.mark.long
 def test_watch_leaves_a_craft_that_falls_silent_but_not_a_quiet_one():
     async def play(operator, craft):
         for n, one in enumerate(craft, 1):

@@ -46,6 +46,7 @@ def export(folder, *args, code=0):
     return result.output
 
 
+@pytest.mark.long
 def test_geojson_has_each_pattern_with_lines_along_its_lane(folder, operator, eastbound, tmp_path):
     export(folder, tmp_path / "patterns.GeoJSON")
     collection = json.loads((tmp_path / "patterns.GeoJSON").read_text())
@@ -191,6 +192,7 @@ def test_a_refusal_names_its_cause_and_changes_nothing(folder, tmp_path, name, o
     assert {path: path.read_text() for path in tmp_path.iterdir()} == before
 
 
+@pytest.mark.long
 def test_an_empty_fleet_exports_and_then_learns_the_examples_bend(tmp_path):
     with LocalFleet(tmp_path / "fleet", 3):
         for suffix in "geojson", "csv", "nc", "png":

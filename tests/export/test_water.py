@@ -59,6 +59,7 @@ def run(scene):
     return run
 
 
+@pytest.mark.long
 def test_the_api_tells_busy_empty_stale_and_unwatched_water_apart(scene, craft):
     points = [craft.get(f"/v1/velocity?x={x}&y={y}")[1] for x, y in zip(X, Y, strict=True)]
     watched_s, last_t = (

@@ -186,6 +186,7 @@ def test_the_log_of_a_craft_that_moves_watches_each_place_as_it_passes(range_m):
     assert [watched_at(found, x, 9001) for x in (3000, 12_345)] == pytest.approx([200] * 2, abs=12)
 
 
+@pytest.mark.long
 def test_a_file_that_is_fed_again_is_another_source_and_a_grown_one_is_not(feed, tmp_path):
     with serving(ScriptedCraft()) as craft:
         for rows, options in (100, ()), (150, ()), (150, ["--again"]):

@@ -135,6 +135,7 @@ def test_real_craft_are_scored_through_their_api():
     assert found["rmse_m_s"] < 1.5
 
 
+@pytest.mark.long
 def test_real_craft_learn_a_file(ferries):
     result = score(
         "--file", ferries, "--craft", 3, "--seed", 0, "--fleet", "--no-central", "--json"

@@ -2,6 +2,7 @@ import signal
 import sys
 
 import psutil
+import pytest
 from calls import Caller, rows
 
 from wakemap.lab.forks import fork
@@ -31,6 +32,7 @@ sys.exit(int(sys.argv[1]))
     assert (collecting, len(numbers), len(keys)) == ({"True"}, 3, 3)
 
 
+@pytest.mark.long
 def test_a_forked_craft_shows_its_command_and_is_restarted_by_it(tmp_path):
     with LocalFleet(tmp_path, 3) as fleet:
         craft = fleet.running.craft[0]
@@ -43,6 +45,7 @@ def test_a_forked_craft_shows_its_command_and_is_restarted_by_it(tmp_path):
         assert Caller(fleet.running).status()["measurements"] == 5
 
 
+@pytest.mark.long
 def test_craft_outlive_the_process_that_forked_them_and_are_still_stopped(tmp_path):
     with LocalFleet(tmp_path, 3) as fleet:
         craft = [psutil.Process(fleet.pid(index)) for index in range(3)]

@@ -130,6 +130,7 @@ def test_dead_craft_are_never_shown_alive_and_ages_agree(page, tmp_path):
         expect(page.locator("#events")).not_to_contain_text("craft-004: within reach")
 
 
+@pytest.mark.long
 def test_a_sector_covers_all_of_a_crafts_streams(tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
         row, streams = {"t": [time.time()], "vx": [1], "vy": [1]}, set()
@@ -188,6 +189,7 @@ def test_a_slow_link_is_no_outage(page, fleet):
     expect(page.locator("#events")).not_to_contain_text("not live")
 
 
+@pytest.mark.long
 def test_clicks_do_not_wait_for_the_lines(page, fleet):
     page.route(re.compile("/v1/flows"), lambda route: None)  # Never answered.
     open_map(page, fleet)

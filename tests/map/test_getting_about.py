@@ -46,6 +46,7 @@ def test_back_and_show_all_return_to_the_view_before_a_pick(page, fleet):
         expect(page.get_by_role("button", name="Now")).to_have_attribute("aria-pressed", "true")
 
 
+@pytest.mark.long
 def test_a_stale_map_claims_nothing_of_the_fleet_and_gives_reasons(page, fleet):
     open_map(page, fleet)
     expect(page.locator("#reachable")).to_have_text("3 of 3 within reach")
@@ -72,6 +73,7 @@ def test_night_goes_along_to_another_craft(page, fleet):
     assert imread(io.BytesIO(opened.value.screenshot()))[..., :3].mean() < 0.15
 
 
+@pytest.mark.long
 def test_every_colour_can_be_read_at_night(page, fleet):
     alter(page, "patterns", many(100))
     open_map(page, fleet)

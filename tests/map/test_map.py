@@ -31,6 +31,7 @@ from wakemap.cli import velocity
 MARKUP = "<img src=x onerror=alert(1)>"
 
 
+@pytest.mark.long
 def test_each_pattern_is_drawn_where_it_runs_in_its_legend_colour_and_moves(page, fleet):
     asked = []
     page.on("request", lambda request: asked.append(request.url))
@@ -56,6 +57,7 @@ def test_each_pattern_is_drawn_where_it_runs_in_its_legend_colour_and_moves(page
     assert all(url.startswith(fleet.running.craft[0].api) for url in asked)
 
 
+@pytest.mark.long
 def test_a_click_gives_speed_course_share_and_margins(page, fleet):
     open_map(page, fleet)
     page.mouse.click(*on_screen(page, 4000, 4000))
@@ -78,6 +80,7 @@ def test_a_click_gives_speed_course_share_and_margins(page, fleet):
     expect(page.locator("#probe")).to_be_hidden()
 
 
+@pytest.mark.long
 def test_the_scale_and_the_coordinates_are_true(page, fleet):
     open_map(page, fleet)
     scale = page.locator(".scale")
@@ -90,6 +93,7 @@ def test_the_scale_and_the_coordinates_are_true(page, fleet):
     )
 
 
+@pytest.mark.long
 def test_it_asks_for_a_key_until_one_works_and_keeps_it_out_of_the_address(page, fleet):
     page.goto(fleet.running.craft[0].api)
     for key, reply in (
@@ -110,6 +114,7 @@ def test_it_asks_for_a_key_until_one_works_and_keeps_it_out_of_the_address(page,
     assert fleet.running.operator_key not in page.url
 
 
+@pytest.mark.long
 def test_the_night_palette_is_dark_and_remembered(page, fleet):
     open_map(page, fleet)
     assert imread(io.BytesIO(page.screenshot()))[..., :3].mean() > 0.85
@@ -121,6 +126,7 @@ def test_the_night_palette_is_dark_and_remembered(page, fleet):
     assert night.mean(axis=2).max() < 0.7
 
 
+@pytest.mark.long
 def test_a_coastline_comes_from_the_craft_or_from_a_file(page, fleet):
     def choose(name, text):
         file = {"name": name, "mimeType": "application/geo+json", "buffer": text.encode()}
@@ -163,6 +169,7 @@ def test_names_and_messages_stay_text(page, fleet, field):
     expect(page.locator("img")).to_have_count(1)  # The logo.
 
 
+@pytest.mark.long
 def test_a_merged_pattern_stays_picked_and_is_not_announced_as_new(page, fleet):
     open_map(page, fleet)
     east = legend_row(page, EAST)
@@ -180,6 +187,7 @@ def test_a_merged_pattern_stays_picked_and_is_not_announced_as_new(page, fleet):
     expect(page.locator("#picked")).to_contain_text("Only elder")
 
 
+@pytest.mark.long
 def test_the_command_takes_the_printed_position_and_prints_the_same_figures(page, fleet):
     open_map(page, fleet)
     page.mouse.click(*on_screen(page, 4030, 3980))
@@ -271,6 +279,7 @@ def a_hundred(reply):
     reply["patterns"] = [p for p in made if reply["period"] == "all" or p["state"] == "active"]
 
 
+@pytest.mark.long
 def test_opposed_flows_differ_and_dormant_ones_show_for_all_time(page, fleet):
     alter(page, "patterns", a_hundred)
     open_map(page, fleet)
@@ -284,6 +293,7 @@ def test_opposed_flows_differ_and_dormant_ones_show_for_all_time(page, fleet):
     assert np.linalg.norm(colours[::2] - colours[1::2], axis=1).min() > 75
 
 
+@pytest.mark.long
 def test_a_named_pattern_is_found_picked_and_left(page, fleet):
     open_map(page, fleet)
     pattern = legend_row(page, NORTH).get_attribute("value")

@@ -65,6 +65,7 @@ def test_a_fleet_that_has_heard_no_sensor_is_not_live(page, tmp_path):
         expect(page.locator("#link")).to_have_text("Live")
 
 
+@pytest.mark.long
 def test_old_rows_are_no_long_silence_after_a_restart(tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
         send_lane(fleet, 0, (4000, 4000), 10, 90, ago_s=10**8)
@@ -84,6 +85,7 @@ def test_lines_that_cannot_be_read_are_said_to_be_old(page, fleet):
     expect(page.locator("#flow-lines")).to_be_visible()
 
 
+@pytest.mark.long
 def test_the_present_is_not_shown_under_all_time(page, fleet):
     open_map(page, fleet)
     expect(page.locator("#flow-lines")).to_be_visible()
@@ -97,6 +99,7 @@ def test_the_present_is_not_shown_under_all_time(page, fleet):
     expect(page.locator("#flow-lines")).to_be_visible()
 
 
+@pytest.mark.long
 def test_other_craft_are_offered_after_a_reload_at_one_that_refuses(page, fleet):
     open_map(page, fleet)
     page.route(re.compile("/v1/"), refuse)

@@ -30,6 +30,7 @@ def test_the_default_area_is_open_sea():
     assert find(Area()) is None
 
 
+@pytest.mark.long
 def test_init_gives_every_craft_the_shore_and_a_simulated_fleet_has_none(tmp_path):
     wakemap("init", tmp_path / "real", "--centre", "-74.03,40.64")
     LocalFleet(tmp_path / "simulated", 3, Area(-74.03, 40.64))

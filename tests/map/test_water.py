@@ -23,6 +23,7 @@ def inked(page, sheet, at):
     return np.mean(np.array(data[3::4]) > 0)
 
 
+@pytest.mark.long
 def test_unwatched_water_is_hatched_and_stale_water_dotted_with_its_age(page, fleet):
     open_map(page, fleet)
     expect(page.locator("#water-key")).to_have_text("Not watchedNot watched lately")
@@ -37,6 +38,7 @@ def test_unwatched_water_is_hatched_and_stale_water_dotted_with_its_age(page, fl
         page.keyboard.press("Escape")
 
 
+@pytest.mark.long
 def test_density_is_shaded_on_demand_and_goes_with_the_address(page, fleet):
     open_map(page, fleet)
     expect(page.locator("#water-key")).to_contain_text("Not watched")
@@ -57,6 +59,7 @@ def test_water_that_cannot_be_read_is_not_taken_for_watched(page, fleet):
     expect(page.locator("#water-key")).to_be_in_viewport()
 
 
+@pytest.mark.long
 def test_a_craft_that_moves_has_no_sector_and_is_named_if_it_says_nothing(page, fleet):
     def moving(reply):
         reply["craft"][0] |= {"moves": True, "watch_unsaid": True}

@@ -78,6 +78,7 @@ def test_an_older_map_is_unchanged_by_later_fuses():
     np.testing.assert_array_equal(got.mean, wanted.mean)
 
 
+@pytest.mark.long
 def test_velocities_do_not_depend_on_which_maps_and_periods_were_asked_before():
     fleet, rng, fuser, maps = Fleet(3), np.random.default_rng(0), model.Fuser(), []
     seconds = [*range(0, 60, 6), *range(60, 3000, 280)]

@@ -31,6 +31,7 @@ def flows(body):
     return np.count_nonzero((records["id"] >= FIRST_PIECE) & (records["vessels"] >= 6))
 
 
+@pytest.mark.long
 def test_a_lane_with_heavy_tails_keeps_one_pattern_and_its_id_for_a_year():
     ids = set()
     for body in maps((24 * day, 2, [LANE]) for day in range(0, 365, 30)):
@@ -39,6 +40,7 @@ def test_a_lane_with_heavy_tails_keeps_one_pattern_and_its_id_for_a_year():
     assert [len(listed) for listed in ids] == [1]
 
 
+@pytest.mark.long
 def test_without_the_wasserstein_weight_its_tails_become_flows(monkeypatch):
     monkeypatch.setattr(prior, "log_weight", lambda distance2: distance2 - np.inf)
     assert flows(*maps([(0, 24, [LANE])])) > 1

@@ -57,6 +57,7 @@ def test_vessels_in_sight_count_once_towards_the_listing_when_a_stream_is_absorb
 
 
 @pytest.mark.parametrize("seed", range(12 if FULL else 1))
+@pytest.mark.long
 def test_twelve_crossing_lanes_in_one_sector_are_listed_as_the_oldest_are_replaced(seed):
     fleet = Fleet(1)
     next(scenes.twelve_lanes(fleet, np.random.default_rng(seed)))

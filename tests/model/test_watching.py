@@ -93,6 +93,7 @@ def test_craft_that_take_turns_count_the_lane_once(shift_s, seed):
     assert vessels(turns) == pytest.approx(vessels(alone), rel=0.1)
 
 
+@pytest.mark.long
 def test_craft_that_share_a_lane_and_their_nights_off_count_all_of_it():
     alone, shared = Fleet(), Fleet()
     for day in range(12):
@@ -165,6 +166,7 @@ def test_craft_that_shared_a_lane_and_are_laid_up_do_not_thin_its_long_run(days_
     assert vessels(shared)[1] == pytest.approx(vessels(alone)[1], rel=0.1)
 
 
+@pytest.mark.long
 def test_the_last_pulses_of_a_lane_that_has_since_closed_go_to_no_other():
     rng, fleets = np.random.default_rng(0), (Fleet(), Fleet())
     closing = lane(rng, HERE, 6, (-0.6, 1.2), 60, an_hour=120, length_m=12_000)
@@ -210,6 +212,7 @@ def days_at(fleet, craft, middle, days):
 
 
 @pytest.mark.parametrize("days", [1, 4])
+@pytest.mark.long
 def test_a_craft_that_has_moved_to_other_water_no_longer_watches_the_first(days):
     right, moved = (
         days_at(days_at(Fleet(), "first", HERE, [0]), craft, THERE, range(1, days + 1))
@@ -262,6 +265,7 @@ def test_a_craft_that_moves_counts_as_a_new_craft_in_its_new_water(how):
         assert found == pytest.approx(true, rel=0.15)
 
 
+@pytest.mark.long
 def test_craft_that_swap_their_water_count_each_lane_once():
     right, swapped = Fleet(), Fleet()
     for day in 0, 1:

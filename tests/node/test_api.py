@@ -132,6 +132,7 @@ def test_many_points_get_the_answers_of_single_ones_in_both_encodings(fleet, cra
     ]
 
 
+@pytest.mark.long
 def test_scattered_points_keep_their_order_however_many_ask_at_once(fleet, craft):
     for lane in range(4):
         x, y = [20_000 + 20 * i for i in range(40)], [3000 + 4000 * lane] * 40

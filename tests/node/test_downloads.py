@@ -68,6 +68,7 @@ def test_unsent_answers_hold_no_map_and_only_large_ones_are_refused_past_the_lim
     uvloop.run(scenario())
 
 
+@pytest.mark.long
 def test_a_download_ends_only_when_its_caller_stops_taking_parts(monkeypatch):
     monkeypatch.setattr(downloads, "_LONGEST_PAUSE_S", 1.0)
     taken = []

@@ -3,6 +3,7 @@ import time
 from importlib.metadata import version
 from pathlib import Path
 
+import pytest
 from calls import Caller, rows
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -39,6 +40,7 @@ def test_a_vessel_that_another_craft_counts_ends_a_sensors_silence(fleet):
     assert scrape(craft)["wakemap_sensor_silent_seconds"].value < time.monotonic() - began
 
 
+@pytest.mark.long
 def test_a_feed_that_saves_nothing_and_has_heard_nothing_shows_as_such(fleet):
     craft = Caller(fleet.running, 2)
     news = {"source": "deaf", "backlog": 9, "stalled_s": 70}

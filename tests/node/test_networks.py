@@ -69,6 +69,7 @@ def test_names_that_resolve_late_and_then_all_change(lan):
     assert lan.joins(*moved) == 30
 
 
+@pytest.mark.long
 def test_both_families(lan):
     assign(lan, V4, V6)
     hosts = *V4[:2], V6[2]
@@ -135,6 +136,7 @@ def test_a_craft_that_cannot_join_says_why(lan):
     assert "10.7.0.3:7403: no answer" in refusal[1]["error"]
 
 
+@pytest.mark.long
 def test_the_defaults_leave_ros_2_its_ports(lan):
     need("ddsperf")
 

@@ -160,6 +160,7 @@ def test_a_token_outlasts_a_restore_from_copies_that_have_every_batch(make_fleet
 
 
 @pytest.mark.parametrize("path", ["/v1/grid.csv", "/v1/flows"])
+@pytest.mark.long
 def test_a_bare_file_says_which_version_it_shows(make_fleet, path):
     craft = Caller(make_fleet(3).running, 0)
     craft.save(rows())

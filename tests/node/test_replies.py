@@ -20,6 +20,7 @@ def test_a_counted_batch_is_not_called_invalid(fleet):
     assert other.write("PUT", f"/v1/feeds/{feed}/batches/1", b"{")[1]["state"] == "pending"
 
 
+@pytest.mark.long
 def test_another_craft_repeats_a_call_of_an_earlier_boot_and_takes_a_retired_crafts(make_fleet):
     fleet = make_fleet(4)
     craft, other = Caller(fleet.running), Caller(fleet.running, 1)
@@ -56,6 +57,7 @@ def test_another_craft_calls_no_batch_invalid_that_it_cannot_place(fleet):
         assert "belongs to craft-000" in reply["error"]
 
 
+@pytest.mark.long
 def test_another_craft_does_not_call_a_batch_invalid_that_has_only_just_stalled(tmp_path):
     with LocalFleet(tmp_path, 4) as fleet:
         craft, other = Caller(fleet.running), Caller(fleet.running, 1)

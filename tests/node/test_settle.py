@@ -1,3 +1,4 @@
+import pytest
 from calls import Caller, rows
 from click.testing import CliRunner
 
@@ -5,6 +6,7 @@ from wakemap.cli.settle import command
 from wakemap.lab.launcher import LocalFleet
 
 
+@pytest.mark.long
 def test_the_command_returns_once_nothing_is_held_back(tmp_path):
     with LocalFleet(tmp_path, 3) as fleet:
         craft = Caller(fleet.running, 1)

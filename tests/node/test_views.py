@@ -293,6 +293,7 @@ def test_events_wait_for_the_next_snapshot_where_a_fuse_is_too_slow(fused, monke
     uvloop.run(scenario())
 
 
+@pytest.mark.long
 def test_a_watched_craft_keeps_up_with_a_reader_when_its_fuses_wait_for_a_processor(monkeypatch):
     """Each fuse takes a little longer than an operator's pace allows, and next to no CPU."""
     monkeypatch.setattr(views, "_AHEAD_FOR_S", 60)

@@ -36,6 +36,7 @@ def test_a_call_whose_predecessor_never_comes_is_refused_and_changes_nothing(fle
     assert second["n"] == first["n"] + 1
 
 
+@pytest.mark.long
 def test_a_call_that_skips_a_gap_counts_once_even_if_the_gap_is_filled_later(make_fleet):
     craft = Caller(make_fleet(3).running)
     feed = craft.feed()
@@ -45,6 +46,7 @@ def test_a_call_that_skips_a_gap_counts_once_even_if_the_gap_is_filled_later(mak
     assert (status["batches"], status["repeats"], status["measurements"]) == (4, 0, 10)
 
 
+@pytest.mark.long
 def test_the_client_saves_all_around_an_invalid_batch(make_fleet):
     fleet = make_fleet(3)
     columns = {name: np.array(column) for name, column in rows(200 * 50).items()}
@@ -56,6 +58,7 @@ def test_the_client_saves_all_around_an_invalid_batch(make_fleet):
     assert Caller(fleet.running).status()["measurements"] == 200 * 49
 
 
+@pytest.mark.long
 def test_a_window_that_a_crash_leaves_in_doubt_counts_once(make_fleet):
     fleet = make_fleet(3)
     with Sensor.of_fleet(fleet.folder) as sensor:

@@ -153,6 +153,7 @@ def heard(net, name, count, **options):
         return feed.rows(count), said + feed.stderr.read()
 
 
+@pytest.mark.long
 def test_live_json_is_read_for_its_sentences_or_counted_as_skipped(net):
     assert_the_eight_rows(heard(net, "more/wrapped.jsonl", 8)[0])
     _, said = heard(net, "more/decoded.jsonl", 0)
@@ -160,6 +161,7 @@ def test_live_json_is_read_for_its_sentences_or_counted_as_skipped(net):
 
 
 @pytest.mark.skipif(not FAKETIME, reason="libfaketime is not installed")
+@pytest.mark.long
 def test_an_unset_clock_is_named_and_gives_way_to_a_base_station(net):
     fake = ["FAKETIME=@1970-01-01 00:00:40", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     clock = ["env", f"LD_PRELOAD={FAKETIME}", *fake]

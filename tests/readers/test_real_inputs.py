@@ -152,6 +152,7 @@ def fed(make_fleet, name, area):
     return summary, run("patterns"), lines
 
 
+@pytest.mark.long
 def test_a_lane_across_the_date_line_is_whole(make_fleet):
     summary, patterns, lines = fed(make_fleet, "date-line.csv", Area(180, -16.5))
     assert "Broke" not in summary

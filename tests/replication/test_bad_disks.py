@@ -26,6 +26,7 @@ def test_a_fleet_of_slow_disks_still_saves(fsync_s):
     assert all(saves_within(s, host, span_s) >= 3 for host in s.hosts[:3])
 
 
+@pytest.mark.long
 def test_slow_keepers_are_replaced_and_used_again_once_they_are_mended():
     s = Script(7)
     for keeper in s.keepers:

@@ -90,6 +90,7 @@ def test_every_save_beside_a_backlog_takes_at_most_200_ms():
         fleet.clock.run(0.95)
 
 
+@pytest.mark.long
 def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
     fleet = with_backlog()
     heard, began = overheard(fleet), fleet.clock.now

@@ -112,6 +112,7 @@ def garble(s, liar, random):
 
 @seeded(int(os.environ.get("FUZZ_FLEETS", 25)))
 @given(st.randoms(use_true_random=True), st.integers(0, 3))
+@pytest.mark.long
 def test_damaged_messages_neither_crash_a_craft_nor_spread(random, liar):
     s = Script()
     stop_checking(s)

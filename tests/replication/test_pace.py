@@ -33,6 +33,7 @@ def fleet():
     return fleet
 
 
+@pytest.mark.long
 def test_a_batch_reaches_all_within_a_second_on_few_pulls(fleet):
     assert 5 < pulls(fleet, 5) < 8
     for _ in range(10):

@@ -32,6 +32,7 @@ def star(hub, leaves, **weather):
 
 
 @pytest.mark.parametrize("seed", [*range(60), *ONCE_LATE] if FULL else [7021])
+@pytest.mark.long
 def test_everything_spreads_in_every_tangle(seed):
     tangles.weather_one(seed)
 
@@ -140,6 +141,7 @@ def test_a_new_craft_is_the_only_link():
 
 
 @pytest.mark.parametrize("size", [30, pytest.param(90, marks=pytest.mark.long)])
+@pytest.mark.long
 def test_a_hub_that_has_restarted_serves_all(size):
     fleet = Tangle("d" * size)
     fleet.busy = [1]
