@@ -94,7 +94,10 @@ def trial(world, craft, motion, faults, rule, seed):
         sent_bytes += len(model.diff(old, published[name]))
     fused, seconds = model.Fuser().fuse(fine).during("all"), rows.t[-1]
     moving = np.hypot(rows.vx, rows.vy) >= KNOT_M_S
-    weights, true = hearing.Hearing(Area()).hear(rows, None, rows.t + np.inf) * moving / seconds, Counter()
+    weights, true = (
+        hearing.Hearing(Area()).hear(rows, None, rows.t + np.inf) * moving / seconds,
+        Counter(),
+    )
     for square, weight in zip(hearing.squares_of(rows).tolist(), weights, strict=True):
         true[square] += weight
     test = test[np.hypot(test.vx, test.vy) >= KNOT_M_S]
