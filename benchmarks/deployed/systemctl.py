@@ -76,7 +76,7 @@ class Unit:
         return f"""
             install -d -o {user} -g {user} -m {unit["StateDirectoryMode"]} {state}
             mount --bind {state} {state}
-            for place in / /etc /opt /usr/local /var /run; do
+            for place in / /etc /opt /usr/local /var /var/lib /run; do
                 mount --rbind $place $place; mount -o remount,bind,ro $place
             done
             for place in /home /root; do mount -t tmpfs -o ro,mode=0 none $place; done
