@@ -11,6 +11,7 @@ from contextlib import ExitStack
 
 import pytest
 from calls import Caller, eventually, rows
+from tools import need
 
 from wakemap.fleet import Running
 
@@ -23,6 +24,7 @@ class Machines(ExitStack):
 
     def __init__(self, folder):
         super().__init__()
+        need("ip", "nsenter")
         if os.geteuid() or subprocess.run("unshare -n -m true", shell=True).returncode:
             pytest.skip("network namespaces need root")
         self.folder, self.fleet, self.craft = folder, folder / "fleet", {}

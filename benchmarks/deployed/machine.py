@@ -37,6 +37,7 @@ class Machine:
         programs = self.disk / "usr/local/bin"
         programs.mkdir()
         shutil.copy(Path(__file__).with_name("systemctl.py"), programs / "systemctl")
+        shutil.copy(Path(__file__).parents[2] / "tests/admin/system_calls.py", programs)
         (self.disk / "data").mkdir()  # A craft tells a copy by its inodes, so these are real ones.
         script += [f"mount --bind {self.disk}/data /var/lib", f"mount --bind {self.home} /root"]
         spaces = "--net", "--mount", "--uts", "--pid", "--mount-proc", "--kill-child"

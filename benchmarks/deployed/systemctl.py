@@ -6,28 +6,16 @@ families and system calls, and restarts it. It leaves out the rules on devices, 
 A unit's log is /var/log/NAME.log, which has a line `ended with STATUS` for each end.
 """
 
-import ctypes
 import fcntl
 import os
 import re
 import signal
-import socket
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-KILL_PROCESS, ALLOW, EQUALS = 0x80000000, 0x7FFF0000, 4  # From seccomp.h.
-
-
-class Comparison(ctypes.Structure):
-    _fields_ = (("argument", ctypes.c_uint), ("op", ctypes.c_int), ("to", ctypes.c_uint64 * 2))
-
-
-def system_calls(group):
-    listing = subprocess.check_output(["systemd-analyze", "syscall-filter", group], text=True)
-    for name in re.findall(r"^ +([@\w-]+)$", listing, re.MULTILINE):
-        yield from system_calls(name) if name.startswith("@") else [name]
+from system_calls import restrict
 
 
 class Unit:
@@ -89,20 +77,7 @@ class Unit:
         """
 
     def confine(self, *command):
-        seccomp = ctypes.CDLL("libseccomp.so.2")
-        seccomp.seccomp_init.restype = ctypes.c_void_p
-        rules = ctypes.c_void_p(seccomp.seccomp_init(KILL_PROCESS))
-
-        def allow(call, only=None):
-            number = seccomp.seccomp_syscall_resolve_name(call.encode())
-            seccomp.seccomp_rule_add_array(rules, ALLOW, number, only is not None, only)
-
-        for call in set(system_calls(self.settings["SystemCallFilter"])) - {"socket"}:
-            allow(call)
-        for family in self.settings["RestrictAddressFamilies"].split():
-            allow("socket", ctypes.byref(Comparison(0, EQUALS, (getattr(socket, family), 0))))
-        if seccomp.seccomp_load(rules):
-            sys.exit("cannot filter system calls")
+        restrict(self.settings["SystemCallFilter"], self.settings["RestrictAddressFamilies"])
         os.execv(command[0], command)
 
 

@@ -154,7 +154,8 @@ class Harbour:
             raise
         first, *others = map(self.answers, self.boats)
         differing = {key for other in others for key in first if other[key] != first[key]}
-        require(not differing, f"{stage}: craft differ in {sorted(differing)}")
+        shown = {key: [str(found[key])[:200] for found in (first, *others)] for key in differing}
+        require(not differing, f"{stage}: craft differ: {shown}")
         require(first["all patterns"] and any(first["all points"]), f"{stage}: the map is empty")
         vessels = sum(pattern["vessels"] for pattern in first["all patterns"])
         print(

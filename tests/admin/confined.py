@@ -4,47 +4,22 @@ FOLDER stands for the root of the unit's own paths. This must be root in a mount
 own. A setting that is not known here is an error, so that none is left out unseen.
 """
 
-import ctypes
 import grp
 import os
 import pwd
 import resource
 import shlex
-import socket
 import subprocess
 import sys
 from pathlib import Path
 from string import Template
 
+from system_calls import restrict
+
 import wakemap
 
-ALLOW, KILL_PROCESS, NO_SUCH_FAMILY, EQUAL = 0x7FFF0000, 0x80000000, 0x50000 | 97, 4
 DEVICES = "null", "zero", "full", "random", "urandom"
 NO_RESTRICTION = {"Type", "Restart", "RestartSec", "StateDirectoryMode"}
-
-
-class Comparison(ctypes.Structure):
-    _fields_ = [("argument", ctypes.c_uint), ("how", ctypes.c_int), ("to", ctypes.c_uint64 * 2)]
-
-
-def calls(name):
-    if not name.startswith("@"):
-        return {name}
-    listed = subprocess.check_output(["systemd-analyze", "syscall-filter", name], text=True)
-    words = (line.strip() for line in listed.splitlines()[1:])
-    return set().union(*(calls(word) for word in words if word and not word.startswith("#")))
-
-
-def load_filter(default, rules):
-    seccomp = ctypes.CDLL("libseccomp.so.2")
-    seccomp.seccomp_init.restype = ctypes.c_void_p
-    context = ctypes.c_void_p(seccomp.seccomp_init(ctypes.c_uint32(default)))
-    for action, call, first in rules:
-        if (number := seccomp.seccomp_syscall_resolve_name(call.encode())) >= 0:
-            test = first is not None and ctypes.byref(Comparison(0, EQUAL, (first, 0)))
-            rule = ctypes.c_uint32(action), number, int(bool(test)), test or None
-            assert not seccomp.seccomp_rule_add_array(context, *rule)
-    assert not seccomp.seccomp_load(context)  # It also sets no_new_privs.
 
 
 def mount(*arguments, keep=()):
@@ -85,8 +60,7 @@ def main(unit, root):
     state = root / "var/lib" / take("StateDirectory")
     state.mkdir(parents=True, exist_ok=True)
     subprocess.run(["chown", "-R", str(user.pw_uid), root], check=True)
-    allowed = set().union(*map(calls, ["@default", *take("SystemCallFilter").split()]))
-    families = {getattr(socket, name) for name in take("RestrictAddressFamilies").split()}
+    filters = take("SystemCallFilter"), take("RestrictAddressFamilies")
 
     assert [take(name) for name in ("PrivateTmp", "ProtectHome")] == ["yes"] * 2
     program = sys.prefix, sys.base_prefix, Path(wakemap.__file__).parents[1]
@@ -108,8 +82,7 @@ def main(unit, root):
     os.setgroups(groups)
     os.setgid(user.pw_gid)
     os.setuid(user.pw_uid)
-    load_filter(ALLOW, [(NO_SUCH_FAMILY, "socket", f) for f in {*range(64)} - families])
-    load_filter(KILL_PROCESS, [(ALLOW, call, None) for call in allowed])
+    restrict(*filters)
     command = [sys.executable, "-m", "wakemap", *arguments]
     os.execve(sys.executable, command, environment | {"HOME": str(root / "var/lib/wakemap")})
 
