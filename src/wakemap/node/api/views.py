@@ -115,7 +115,8 @@ class Snapshot:
     def totals(self) -> model.Totals | None:
         if not self.is_whole:
             return None
-        return sum(map(model.totals, self.bodies.values()), model.Totals())
+        # In one order at every craft, or the last digits would depend on which body came first.
+        return sum(map(model.totals, sorted(self.bodies.values())), model.Totals())
 
     def batches(self) -> int:
         earlier = (its["batches"] for its in self.fields["finished"].values())
