@@ -17,6 +17,7 @@ from wakemap import model
 from wakemap.batch import Batch
 from wakemap.node.adoption import Adoption
 from wakemap.node.bodies import check
+from wakemap.node.budget import Budget
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
 from wakemap.replication import Face, Fold, Folded, home, owner
 
@@ -51,10 +52,15 @@ class _Learning:
 
 class Learners:
     def __init__(
-        self, craft: Face, records: Mapping[str, bytes], write: Write, adoption: Adoption
+        self,
+        craft: Face,
+        records: Mapping[str, bytes],
+        write: Write,
+        adoption: Adoption,
+        budget: Budget | None = None,
     ) -> None:
         """`records` are the ledger's, as this boot found them."""
-        self._craft, self._adoption = craft, adoption
+        self._craft, self._adoption, self._budget = craft, adoption, budget
         self._log = BatchLog(records, write)
         self._head, self._piece, self._retired = _Learning(), _Learning(), _Learning()
         self._has_folded = False
@@ -101,7 +107,10 @@ class Learners:
         else:  # A retired craft's call in doubt. That craft has heard of no later discard.
             head, hint = self._retired, model.Hint(generation=model.generation(fold.fine))
             fine = head.fold(fold.fine, batch, hint)
-        body = model.publish(fold.body, fine)
+        if self._budget:
+            body = self._budget.publish(fold.body, fine, self._craft.real_now)
+        else:
+            body = model.publish(fold.body, fine)
         check(fold.body, body, model.measurements(fine))
         if piece == fold.fine:  # The head has nothing else.
             return Folded(body, fine, fine)

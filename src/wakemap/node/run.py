@@ -12,6 +12,7 @@ import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 
 import uvloop
 from aiohttp import web
@@ -29,6 +30,7 @@ from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.views import Views
 from wakemap.node.api.water import Water
 from wakemap.node.api.writes import Writes
+from wakemap.node.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
 from wakemap.node.land import Land
@@ -147,7 +149,9 @@ def assemble(
 ) -> web.Application:
     craft, records, tokens = driver.craft, driver.take_records(), Tokens(bundle.token_secret)
     views = Views(craft, tokens, Land(bundle.coastline, bundle.area))
-    learners = Learners(craft, records, driver.write, Adoption(craft, views))
+    bytes_s = FLEET_BYTES_PER_KBIT * options.radio_kbit / (1 + len(craft.others))
+    budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
+    learners = Learners(craft, records, driver.write, Adoption(craft, views), budget)
     last_discard = LastDiscard(craft, {} if copied else records, driver.write)
     water = Water(craft, views)
     driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.note

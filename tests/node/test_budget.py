@@ -1,0 +1,36 @@
+from random import Random
+
+from wakemap import model
+from wakemap.lab.air import area_for
+from wakemap.lab.worlds import make_world
+from wakemap.node.budget import Budget
+
+
+def fines(seconds, generation=lambda second: 0):
+    learner, world = model.Learner(), make_world("fields4", 1, area_for(4), 4)
+    for second, ((_, batch, _),) in enumerate(world.traffic([0], 1.7e9, range(seconds))):
+        yield second, learner.fold(batch, model.Hint(generation=generation(second)))
+
+
+def test_reviews_keep_to_the_rate_and_counts_never_wait():
+    budget, body, reviews = Budget(3, 0, Random(1)), b"", []
+    for second, fine in fines(400):
+        before, body = body, budget.publish(body, fine, second)
+        assert model.measurements(body) == model.measurements(fine)
+        if body != model.publish(before, fine, 0):
+            assert sum(reviews) <= 3 * second
+            reviews.append(len(model.diff(before, body)))
+    assert len(reviews) > 2 and len(model.components(body))
+
+
+def test_craft_that_start_together_take_turns():
+    *_, (_, fine) = fines(10)
+    budgets, counted = [Budget(3, 0, Random(n)) for n in range(100)], model.publish(b"", fine, 0)
+    for second in range(10, 60, 10):
+        assert 8 < sum(budget.publish(b"", fine, second) != counted for budget in budgets) < 35
+
+
+def test_a_discard_does_not_wait_for_credit():
+    budget, body = Budget(1e-6, 0, Random(1)), b""
+    for second, fine in fines(4, lambda second: second // 2):
+        assert model.generation(body := budget.publish(body, fine, second)) == second // 2
