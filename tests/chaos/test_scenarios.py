@@ -18,6 +18,7 @@ ON_RADIOS = "bridged", "sunk-origin", "retire", "bad-disks-in-power-cut", "mix"
 RADIOS = replace(PLAN, range_km=5, loss=0.02)
 LONG = {name: (name, PLAN) for name in reversed(SCENARIOS)}  # The longest are last.
 LONG |= {f"{name}-on-radios": (name, RADIOS) for name in ON_RADIOS}
+LONG["sorties"] = "sorties", replace(RADIOS, craft=12, world="patrol", seconds=10)
 CASES = [pytest.param(*case, id=id_, marks=pytest.mark.long) for id_, case in LONG.items()]
 CASES += [
     pytest.param("lost-origin", Plan(FEWEST_CRAFT), id="small-lost-origin", marks=pytest.mark.long),

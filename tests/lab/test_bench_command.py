@@ -7,11 +7,19 @@ import sys
 import pytest
 from calls import Caller, eventually, rows
 
+PROGRAM = "-m", "wakemap"
+SHORT_SORTIES = """
+from dataclasses import replace
+from wakemap import cli
+from wakemap.lab.worlds import KINDS
+KINDS["patrol"] = replace(KINDS["patrol"], cycle_s=70)
+cli.main()
+"""
 SHORT = ("--size-km", "5", "--world", "fields4", "--operators", "2")
 
 
 def wakemap(*arguments, input=""):
-    command = [sys.executable, "-m", "wakemap", *map(str, arguments)]
+    command = [sys.executable, *PROGRAM, *map(str, arguments)]
     return subprocess.run(command, input=input, capture_output=True, text=True, timeout=300)
 
 
@@ -53,6 +61,18 @@ def test_a_cold_start_of_moving_craft_of_which_one_is_always_off():
     run = report_of(*SHORT, "--craft", 6, "--range-km", 8, "--loss", 0.02, *events)[0]["wakemap"]
     assert (run["returns"]["count"], run["verdict"]["craft"]) == (1, 5)
     assert run["phases"]["warm"]["freshness"]["misses"] == 0
+
+
+@pytest.mark.long
+def test_a_craft_is_off_at_its_dock_and_is_timed_from_its_take_off(monkeypatch):
+    monkeypatch.setitem(globals(), "PROGRAM", ("-c", SHORT_SORTIES))
+    events = "--world", "patrol", "--range-km", 8, "--seconds", 19
+    report, text = report_of(*SHORT, "--craft", 7, *events)
+    run, docked = report["wakemap"], len(report["plan"]["docked"])
+    assert docked >= 2 and run["verdict"]["craft"] == 7 - docked - 1  # Two land, and one takes off.
+    assert run["current"]["take-off"]["count"] == run["returns"]["count"] == 1
+    assert 0 < run["current"]["take-off"]["max_ms"] < 30_000 and "take-off   current" in text
+    assert run["phases"]["warm"]["freshness"]["misses"] == 0 and run["batches"]["saved"] > 60
 
 
 @pytest.mark.long

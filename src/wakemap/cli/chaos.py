@@ -25,7 +25,11 @@ def _listing() -> str:
 @click.argument("names", metavar="[SCENARIO]...", nargs=-1, type=click.Choice(list(SCENARIOS)))
 @count("--craft", FEWEST_CRAFT, None, "The size of each scenario's fleet.", default=Plan.craft)
 @count(
-    "--seconds", 1, None, "Of long-partition, mix, a round, or a --fleet run.", default=Plan.seconds
+    "--seconds",
+    1,
+    None,
+    "Of long-partition, mix, sorties, a round, or a --fleet run.",
+    default=Plan.seconds,
 )
 @count("--restarts", 2, None, "How many the scenario `restarts` makes.", default=Plan.restarts)
 @count("--rounds", 1, None, "Of quarter-off, or cuts of many-cuts.", default=Plan.rounds)

@@ -25,6 +25,7 @@ from wakemap.area import Area, Floats
 from wakemap.errors import WakemapError
 from wakemap.lab.network import CLONE_NEWNET, NAMESPACE, PrivateNetwork, call_kernel, run_tool
 from wakemap.lab.worlds import World
+from wakemap.lab.worlds.flows import Ints
 from wakemap.replication import QUORUM
 
 INTERFACE = "radio"
@@ -40,14 +41,33 @@ def area_for(craft: int) -> Area:
     return Area(width_m=side_m, height_m=side_m)
 
 
+def groups(places: Floats, range_m: float) -> Ints:
+    """A number for each craft, which it shares with all that a chain of radios joins it to."""
+    return connected_components(cdist(places, places) <= range_m)[1]
+
+
+def _faults(places: Floats, range_m: float) -> tuple[int, int]:
+    """How many groups there are, and how many craft reach too few others to save."""
+    reached = (cdist(places, places) <= range_m).sum(axis=1) - 1
+    return len(set(groups(places, range_m))), int((reached < min(QUORUM, len(places) - 1)).sum())
+
+
+def gathered(places: Floats, range_m: float, craft: Sequence[int]) -> Floats:
+    """All drawn towards their centre, just so far that these craft can work as one fleet."""
+    while _faults(places[list(craft)], range_m) > (1, 0):
+        places = places + (places.mean(axis=0) - places) / 20
+    return places
+
+
 def places_in(world: World, seed: int, range_km: float) -> Floats:
-    """Each craft at a random place in its sector. Refuses a fleet that could not work."""
+    """Each craft at a random place in its sector. Refuses craft that stand and could not work."""
     places = world.sectors.scatter(np.random.default_rng(seed))
-    near = cdist(places, places) <= range_km * 1000
-    groups, lonely = connected_components(near)[0], (near.sum(axis=1) < 3).sum()
-    if groups > 1 or lonely:
+    if world.patrols:
+        return gathered(places, range_km * 1000, range(len(places)))
+    parts, lonely = _faults(places, range_km * 1000)
+    if parts > 1 or lonely:
         raise WakemapError(
-            f"At a range of {range_km:g} km these craft form {groups} groups, and {lonely} reach"
+            f"At a range of {range_km:g} km these craft form {parts} groups, and {lonely} reach"
             " fewer than the two that a save needs. Give a longer range, or another --seed."
         )
     return places
@@ -213,7 +233,15 @@ class Air:
             self._connect()
 
     def move(self, places: Floats) -> None:
-        self._change(places=places)
+        """Of the first stations. One that was added stays where it is."""
+        with self._turn:
+            self._change(places=np.vstack([places, self.places[len(places) :]]))
+
+    def gather(self, craft: Sequence[int], places: Floats | None = None) -> bool:
+        """Brings these craft within reach of each other. Whether any were not, at these places."""
+        places = self.places if places is None else places
+        self.move(near := gathered(places, self._range_m, craft))
+        return near is not places
 
     def cut(self, pairs: Iterable[tuple[str, str]]) -> None:
         """Each pair's second no longer hears its first, in place of the last cut."""

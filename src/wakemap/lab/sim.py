@@ -27,7 +27,6 @@ from wakemap.lab.worlds import World
 from wakemap.replication import round_of, stream_named
 
 _CRAFT_PER_PROCESS = 75
-_QUEUE_BATCHES = 64
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 _MAX_LEAD_S = 2
 """When unpaced, how many of the world's seconds one process may be ahead of another."""
@@ -50,6 +49,8 @@ class Pace:
     """In real time, the sensors are switched on one by one over this span."""
     every_s: int = 1
     """Each sensor sends only one scan in so many."""
+    queue: int = 64
+    """The most batches that a sensor holds while its craft cannot save."""
     drain_s: float = 30.0
     """How long the sensors go on retrying after the last batch."""
     first_second: int = 0
@@ -260,7 +261,7 @@ class _Sensors:
             for i in self._share.craft:
                 api, key = running.craft[i].api, running.sensor_key
                 self._sensors[i] = await stack.enter_async_context(
-                    AsyncSensor(http, api, key, max_queue=_QUEUE_BATCHES, on_attempt=self._attempt)
+                    AsyncSensor(http, api, key, max_queue=pace.queue, on_attempt=self._attempt)
                 )
             started_s, self._start_t = await self._link.ready()
             gap_s = pace.ramp_s / len(running.craft)

@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 
 import numpy as np
@@ -13,6 +12,7 @@ from wakemap.lab.bench.plan import Plan
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.network import PrivateNetwork
 from wakemap.lab.sim import Simulation
+from wakemap.lab.sorties import Sorties
 from wakemap.lab.worker import sleep_until
 from wakemap.lab.worlds import World
 from wakemap.lab.worlds.flows import Ints
@@ -41,7 +41,7 @@ class Events:
     ) -> None:
         self._plan, self._world, self._fleet, self._network = plan, world, fleet, network
         self._sim, self._say = sim, say
-        self.off: deque[int] = deque()
+        self.off: list[int] = []
         self.returns: list[tuple[int, float]] = []
         """Each craft that was started again, and when."""
         self.stranded: set[int] = set()
@@ -50,19 +50,19 @@ class Events:
         """When the ending was complete, if there is one."""
         self.on_started: Callable[[], None] = lambda: None
 
-    def planned(self) -> Iterator[Coroutine[None, None, None]]:
+    def planned(self, sorties: Sorties | None) -> Iterator[Coroutine[None, None, None]]:
         plan = self._plan
         if plan.kill:
             yield self._kill()
         if plan.off:
             yield self._recharge()
-        if self._world.patrols and isinstance(self._network, Air):
-            yield self._fly(self._network)
+        if sorties and isinstance(self._network, Air):
+            yield self._fly(self._network, sorties)
         elif plan.speed_m_s and isinstance(self._network, Air):
             yield self._move(self._network)
         if (plan.partition_s or plan.starts_parted) and self._network:
             yield self._part(self._network)
-        if plan.ending:
+        if plan.ending or sorties:
             yield self._end()
 
     async def _until(self, at_s: float) -> float:
@@ -75,8 +75,9 @@ class Events:
         started = (i for i in craft if self._fleet.running.craft[i].pid)
         await asyncio.gather(*(asyncio.to_thread(self._fleet.kill, i) for i in started))
 
-    async def _start(self, count: int, at_s: float) -> None:
-        now_s, craft = await self._until(at_s), [self.off.popleft() for _ in range(count)]
+    async def _start(self, craft: list[int], at_s: float) -> None:
+        now_s = await self._until(at_s)
+        self.off[:] = [index for index in self.off if index not in craft]
         self.returns += [(index, now_s) for index in craft]
         await asyncio.gather(*(asyncio.to_thread(self._fleet.start, i) for i in craft))
         await asyncio.to_thread(self.on_started)
@@ -89,7 +90,7 @@ class Events:
         if plan.restart_after_s is None:
             self._sim.silence(plan.victims)
         else:
-            await self._start(len(self.off), plan.kill_s + plan.restart_after_s)
+            await self._start(plan.victims, plan.kill_s + plan.restart_after_s)
             self._say("Restarted them.")
 
     async def _recharge(self) -> None:
@@ -100,14 +101,14 @@ class Events:
         await self._stop(first)
         self._say(f"Switched {len(first)} craft off.")
         for at_s, leaving in later:
-            await self._start(1, at_s)
+            await self._start(self.off[:1], at_s)
             self._sim.hold([*self.off, leaving])
             await self._stop([leaving])
         await self._until(self._plan.total_s)
         self._sim.silence(self.off)
 
     async def _end(self) -> None:
-        """A heal is the partition's own."""
+        """A heal is the partition's own. Craft out of touch gather, so that all can agree."""
         plan = self._plan
         await self._until(plan.total_s)
         if plan.ending == "landing":
@@ -119,14 +120,22 @@ class Events:
             off = [*self.off]
             self.off.clear()
             await asyncio.to_thread(self._fleet.start_all, off)
-        self.ended_s = time.monotonic()
+        gathered = False
+        if plan.flies and isinstance(self._network, Air):
+            self._sim.silence(self.off)
+            running = [craft for craft in range(plan.craft) if craft not in self.off]
+            gathered = await asyncio.to_thread(self._network.gather, running)
+        if plan.ending or gathered:
+            self.ended_s = time.monotonic()
 
-    async def _fly(self, air: Air) -> None:
-        """Each radio goes where the world has its craft. One at its dock stays on the air."""
-        for second in range(self._plan.total_s):
+    async def _fly(self, air: Air, sorties: Sorties) -> None:
+        """Each radio goes where the world has its craft. At its dock, a craft loses power."""
+        for second, (places, on) in enumerate(zip(sorties.places, sorties.on, strict=True)):
             await self._until(second)
-            await asyncio.to_thread(air.move, self._world.places(self._sim.world_seconds)[0])
-            self.stranded |= air.stranded([*{*range(self._plan.craft)} - {*self.off}])
+            await self._stop([i for i in np.flatnonzero(~on).tolist() if i not in self.off])
+            await asyncio.to_thread(air.move, places)
+            if leaving := [craft for craft in self.off if on[craft]]:
+                await self._start(leaving, second)
 
     async def _move(self, air: Air) -> None:
         """Each craft heads for a random place in its sector, and then for another."""

@@ -89,6 +89,8 @@ class Phase(Struct, kw_only=True):
     """Saved ones."""
     refused: int
     """Batches that were refused at least once, by a craft or by their sensor's full queue."""
+    out_of_touch: int = 0
+    """Batches that no other figure has, since their craft was off or alone within 30 s of them."""
     radio: Radio
     radio_cross_check: Radio | None
     freshness: Latency
@@ -119,6 +121,8 @@ class Run(Struct, kw_only=True):
     """The busiest craft's worst ten seconds of the 30 after it."""
     returns: Latency | None = None
     """From each restart until the craft has saved a batch."""
+    current: dict[str, Latency] = {}
+    """From each `take-off`, and each `meeting`, until the craft has what the others had then."""
     sampled_craft: int
     watched_craft: int
     failed_scrapes: int

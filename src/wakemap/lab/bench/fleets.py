@@ -32,6 +32,7 @@ from wakemap.lab.oracle import Reply
 from wakemap.lab.rivals.fleet import RivalFleet, require_nats
 from wakemap.lab.rivals.radios import RADIO_KINDS
 from wakemap.lab.shared_air import make_air
+from wakemap.lab.sorties import Sorties
 from wakemap.lab.worlds import World, make_world
 from wakemap.lab.worlds.flows import Ints
 from wakemap.replication.state.registers import Summary
@@ -57,6 +58,12 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
             " Linux, the programs `ip` and `nft`, and either root or unprivileged user namespaces."
         )
     world = make_world(plan.world, plan.seed, area, plan.craft)
+    sorties = Sorties(world, plan.total_s, (plan.range_km or 0) * 1e3) if plan.flies else None
+    if sorties:
+        docked, docking = (np.flatnonzero(~on) for on in (sorties.on[0], sorties.on.all(axis=0)))
+        plan = msgspec.structs.replace(
+            plan, docked=(*docked.tolist(),), docking=(*docking.tolist(),)
+        )
     if plan.age_s:
         say(f"Ageing {plan.craft} craft by {plan.age_h:g} hours, unless that is in the cache.")
     sides = np.isin(range(plan.craft), plan.shifts[0]).astype(int) if plan.off else halves(world)
@@ -70,13 +77,16 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
             if links and plan.starts_parted:
                 part(links, fleet, sides)
             if plan.apart_s:
-                fleet.form([i for i in range(plan.craft) if i not in plan.shifts[0]])
+                running = [i for i in range(plan.craft) if i not in plan.shifts[0]]
+                if air and sorties:
+                    air.gather(running)
+                fleet.form(running)
             elif not plan.cold_start:
                 fleet.form()
             fleet.running.save(fleet.folder)
             if links and plan.reach_km:
                 links.cut(out_of_reach(list(map(host, fleet.running.craft)), world, plan.reach_km))
-            subject = Subject(fleet.running, links, fleet.pids, fleet, before)
+            subject = Subject(fleet.running, links, fleet.pids, fleet, before, sorties=sorties)
             return _report(subject, plan, world, say)
 
     say(f"Starting {plan.craft} craft.")

@@ -2,17 +2,28 @@
 
 A time is taken when the event reaches this machine, on the clock that timed the submit. So a slow
 path or a busy harness can only make freshness look worse.
+
+Of craft that move, a batch is timed to those that are in touch with its origin from 30 s before it
+until 30 s after. A craft that takes off, or meets others, is timed until it is current.
 """
 
 import asyncio
 import math
 import time
-from collections.abc import Mapping, Sequence
+from bisect import bisect
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 
+import numpy as np
+
+from wakemap.area import Floats
 from wakemap.client import AsyncOperator, session
 from wakemap.fleet import Running
 from wakemap.lab.sim import Outcome
+from wakemap.lab.sorties import Sorties
 from wakemap.lab.worker import Link, Worker, background
+from wakemap.replication import QUORUM
 
 Place = tuple[str, int]
 """A batch's stream and `n`."""
@@ -20,6 +31,7 @@ Place = tuple[str, int]
 _CRAFT_PER_PROCESS = 250
 _GATHER_S = 0.4
 _OVERLAP_S = 3.0
+_IN_TOUCH_S = 30
 
 
 class Freshness:
@@ -35,16 +47,23 @@ class Freshness:
         watched: Sequence[int],
         sampled: Sequence[int],
         before: Mapping[str, int],
+        sorties: Sorties | None = None,
     ) -> None:
+        self.started_s = 0.0
+        self._watched, self._sorties = list(watched), sorties
         self.sampled = frozenset(sampled)
         self._filtered = len(sampled) < len(watched)
         self._streams: set[str] = set()
-        self._arrivals: list[dict[Place, float]] = []
+        self._arrivals = Arrivals(len(running.craft), {}).at_s
         count = math.ceil(len(watched) / _CRAFT_PER_PROCESS)
         self._workers = [
-            Worker(_watch, running, watched[i::count], before, on_message=self._arrivals.append)
-            for i in range(count)
+            Worker(_watch, running, share, before, on_message=partial(self._take, share))
+            for share in (self._watched[i::count] for i in range(count))
         ]
+
+    def _take(self, craft: list[int], arrivals: dict[Place, Floats]) -> None:
+        for place, at_s in arrivals.items():
+            self._arrivals[place][craft] = at_s
 
     def start(self) -> None:
         for worker in self._workers:
@@ -70,9 +89,36 @@ class Freshness:
             return math.inf
         return self.arrived_s(outcome) - outcome.due_s
 
+    def audience(self, outcome: Outcome) -> list[int]:
+        """The craft that the batch must reach. None, if too few are in touch to save it."""
+        if self._sorties is None:
+            return self._watched
+        at_s = outcome.due_s - self.started_s
+        near = self._sorties.in_touch(outcome.craft, at_s - _IN_TOUCH_S, at_s + _IN_TOUCH_S)
+        return np.flatnonzero(near).tolist() if near.sum() > QUORUM else []
+
     def arrived_s(self, saved: Outcome) -> float:
-        place = saved.receipt.stream, saved.receipt.n
-        return max(arrivals.get(place, math.inf) for arrivals in self._arrivals)
+        at_s = self._arrivals[saved.receipt.stream, saved.receipt.n]
+        return float(at_s[self.audience(saved)].max(initial=-math.inf))
+
+    def until_current_s(
+        self, outcomes: Iterable[Outcome], sorties: Sorties, joins: list[list[int]]
+    ) -> list[float]:
+        """From each such second, until its craft reflects all that any in touch with it did."""
+        by_origin = defaultdict[int, list[Floats]](list)
+        for o in sorted(outcomes, key=lambda o: -o.settled_s):
+            if o.craft in self.sampled and o.receipt.state == "saved":
+                by_origin[o.craft].append(self._arrivals[o.receipt.stream, o.receipt.n])
+        # A later batch stands for the earlier ones, whose stream may have left the version.
+        origins = [np.minimum.accumulate(rows)[::-1] for rows in by_origin.values()]
+        found = []
+        for second, craft in joins:
+            near = sorties.in_touch(craft, second, second + _IN_TOUCH_S)
+            if near.sum() > 1:
+                at_s = self.started_s + second
+                held = ((times, bisect(times[:, near].min(axis=1), at_s)) for times in origins)
+                found.append(max([at_s, *(times[n - 1, craft] for times, n in held if n)]) - at_s)
+        return found
 
     def close(self) -> None:
         for worker in self._workers:
@@ -80,23 +126,21 @@ class Freshness:
 
 
 class Arrivals:
-    """When each batch had reached all of `craft` craft."""
+    """When each batch reached each of `craft` craft."""
 
     def __init__(self, craft: int, before: Mapping[str, int]) -> None:
-        self.at_all_s: dict[Place, float] = {}
+        self.at_s = defaultdict[Place, Floats](partial(np.full, craft, math.inf))
         self._held = [dict(before) for _ in range(craft)]
-        self._holders: dict[Place, int] = {}
+
+    @property
+    def at_all_s(self) -> dict[Place, float]:
+        return {place: s for place, at_s in self.at_s.items() if (s := at_s.max()) < math.inf}
 
     def advance(self, craft: int, version: Mapping[str, int], now_s: float) -> None:
-        held, holders = self._held[craft], self._holders
+        held = self._held[craft]
         for stream, newest in version.items():
             for n in range(held.get(stream, 0) + 1, newest + 1):
-                held[stream] = n
-                place = stream, n
-                if (count := holders.pop(place, 0) + 1) == len(self._held):
-                    self.at_all_s[place] = now_s
-                else:
-                    holders[place] = count
+                held[stream], self.at_s[stream, n][craft] = n, now_s
 
 
 async def _watch(
@@ -131,4 +175,4 @@ async def _watch(
         while (stream := await link.receive()) is not None:
             streams.append(stream)
             grown.set()
-    link.send(arrivals.at_all_s)
+    link.send(arrivals.at_s)

@@ -23,6 +23,7 @@ from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.network import PrivateNetwork
 from wakemap.lab.oracle import AGREED_FOR_S, Oracle, Reply
 from wakemap.lab.sim import Outcome, Simulation
+from wakemap.lab.sorties import Sorties
 from wakemap.lab.sums import Expected
 from wakemap.lab.worker import Worker
 from wakemap.lab.worlds import World
@@ -48,6 +49,7 @@ class Subject:
     """A status with all that it has saved so far, where no craft need hold or show all that."""
     rival: bool = False
     """It has no map to ask for, and no `/metrics`."""
+    sorties: Sorties | None = None
 
 
 class Measurement:
@@ -70,7 +72,7 @@ class Measurement:
         oracle.may_hold_back = bool(plan.range_km) or subject.fleet is None
         with contextlib.ExitStack() as stack:
             self._freshness = Freshness(
-                running, plan.survivors, plan.sampled, oracle.before["version"]
+                running, plan.watched, plan.sampled, oracle.before["version"], subject.sorties
             )
             stack.callback(self._freshness.close)
             askers = self._askers(stack)
@@ -89,7 +91,7 @@ class Measurement:
                 self._meters.count_from(born_s)
                 lead_s = born_s - time.monotonic()
             start_t = ageing.START_T + plan.past_s if plan.age_s else None
-            self._started_s = sim.start(lead_s, start_t).started_s
+            self._started_s = self._freshness.started_s = sim.start(lead_s, start_t).started_s
             for asker in askers:
                 asker.send(self._started_s)
             say(f"Sending {plan.total_s} s of traffic.")
@@ -141,8 +143,9 @@ class Measurement:
             ended_s=max(oracle.agreed_s - ended_s, 0) if ended_s else None,
             ending_kbit_s=self._worst_kbit_s(ended_s) if ended_s else None,
             returns=Latency.of(starmap(self._until_saved_s, returns)) if returns else None,
+            current=self._current(subject.sorties) if subject.sorties else {},
             sampled_craft=len(plan.sampled),
-            watched_craft=len(plan.survivors),
+            watched_craft=len(plan.watched),
             failed_scrapes=self._meters.failed_scrapes,
             verdict=verdict,
             largest_resident_mb=float(np.fmax.reduce([*peaks_mb, resident_bytes / MB])),
@@ -193,7 +196,7 @@ class Measurement:
                 return (), []
             events = Events(self._plan, self._world, subject.fleet, subject.network, sim, say)
             events.on_started = self._share_cores
-            for event in events.planned():
+            for event in events.planned(subject.sorties):
                 group.create_task(event)
         self._ended_s, self._stranded = events.ended_s, events.stranded
         return events.off, events.returns
@@ -208,6 +211,14 @@ class Measurement:
         saved = (o for o in before if o.receipt.state == "saved")
         return max(map(freshness.arrived_s, saved), default=math.inf) - healed_s
 
+    def _current(self, sorties: Sorties) -> dict[str, Latency]:
+        joins = {"take-off": sorties.take_offs(), "meeting": sorties.meetings()}
+        return {
+            name: Latency.of(self._freshness.until_current_s(self._outcomes, sorties, some))
+            for name, some in joins.items()
+            if some
+        }
+
     def _until_saved_s(self, craft: int, since_s: float) -> float:
         own = (o for o in self._outcomes if o.craft == craft and o.receipt.state == "saved")
         return min((o.settled_s for o in own if o.settled_s > since_s), default=math.inf) - since_s
@@ -216,8 +227,9 @@ class Measurement:
         span = self._started_s + from_s, self._started_s + until_s
         due = [o for o in self._outcomes if span[0] <= o.due_s < span[1]]
         saved_rows = sum(o.rows for o in due if o.receipt.state == "saved")
-        victims, freshness, meters = set(self._plan.victims), self._freshness, self._meters
-        due = [o for o in due if o.craft not in victims]
+        watched, freshness, meters = set(self._plan.watched), self._freshness, self._meters
+        offered = sum(o.craft in watched for o in due)
+        due = [o for o in due if o.craft in watched and freshness.audience(o)]
         queries = [q for q in self._queries if span[0] <= q.due_s < span[1]]
         sources = {"kernel": meters.kernel, "metrics": meters.reported}
         counted = {
@@ -231,6 +243,7 @@ class Measurement:
             until_s=until_s,
             measurements_per_s=saved_rows / (until_s - from_s),
             refused=sum(o.refused for o in due),
+            out_of_touch=offered - len(due),
             radio=radios[0] if radios else Radio.of("metrics", meters.reported, *span),
             radio_cross_check=radios[1] if len(radios) > 1 else None,
             freshness=Latency.of(freshness.of(o) for o in due if o.craft in freshness.sampled),

@@ -9,6 +9,7 @@ import msgspec
 from wakemap.errors import WakemapError
 from wakemap.lab.bench.ageing import PARTING_S
 from wakemap.lab.sim import Pace
+from wakemap.lab.worlds import KINDS
 
 OVERLOAD = 10
 RECOVERY_S = 15
@@ -62,6 +63,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Between a sensor's batches."""
     maps: bool = True
     """Whether the check goes on, once the counts agree, to settle and to compare the maps."""
+    docked: tuple[int, ...] = ()
+    docking: tuple[int, ...] = ()
+    """Of craft that move on radios: those that are off at first, and all that ever are."""
 
     def __post_init__(self) -> None:
         if math.isnan(
@@ -85,9 +89,17 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             raise WakemapError("--cold-start is for a new fleet: leave out --age.")
         if self.ending == "heal" and not (self.partition_s or self.apart_s):
             raise WakemapError("Nothing is parted, so nothing can heal: add --partition.")
-        if self.apart_s and not (self.age_s and bool(self.off) != (self.ending == "heal")):
+        if self.flies and (self.off or self.kill or self.speed_m_s or self.overload_s):
+            raise WakemapError(
+                f"The craft of the world {self.world} move and land by themselves: leave out"
+                " --off, --kill, --speed and --overload."
+            )
+        if len(self.docking) == self.craft:
+            raise WakemapError("Operators need a craft that stays on: give fewer --seconds.")
+        some_off = bool(self.off) or self.flies
+        if self.apart_s and not (self.age_s and some_off != (self.ending == "heal")):
             raise WakemapError("--apart needs --age, and either --off or --ending heal.")
-        if self.ending == "return" and not self.off:
+        if self.ending == "return" and not some_off:
             raise WakemapError("No craft is off, so none can return: add --off.")
         if self.speed_m_s and not self.range_km:
             raise WakemapError("Only radios notice movement: add --range-km.")
@@ -106,6 +118,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
                 raise WakemapError("The restart would come after the traffic: add --seconds.")
 
     @property
+    def flies(self) -> bool:
+        """Whether the world moves the radios, and switches craft off at their docks."""
+        return bool(self.range_km) and KINDS[self.world].motion != "stand"
+
+    @property
     def age_s(self) -> int:
         return round(self.age_h * 3600)
 
@@ -116,13 +133,13 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def starts_parted(self) -> bool:
-        return bool(self.apart_s) and not self.off
+        return bool(self.apart_s) and not (self.off or self.flies)
 
     @property
     def eventful(self) -> bool:
         """Whether it does more to the fleet than send traffic."""
         faults = self.kill, self.reach_km, self.off, self.partition_s, self.ending
-        return any((*faults, self.speed_m_s, self.cold_start))
+        return any((*faults, self.speed_m_s, self.flies, self.cold_start))
 
     @property
     def pace(self) -> Pace:
@@ -130,6 +147,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             seconds=self.total_s,
             ramp_s=self.ramp_s,
             every_s=self.every_s,
+            queue=self.total_s if self.flies else Pace().queue,
             load=OVERLOAD,
             load_from_s=self.seconds,
             load_until_s=self.seconds + self.overload_s,
@@ -176,7 +194,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def victims(self) -> list[int]:
-        """The craft that are down at some time. They are neither watched nor timed."""
+        """The craft that are down at some time. Unless they fly, they are not watched or timed."""
+        if self.flies:
+            return list(self.docking)
         first, later = self.shifts
         count = len({*first, *(craft for _, craft in later)})
         return self._shuffled()[: count or round(self.kill * self.craft)]
@@ -187,6 +207,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
         Half of the others stay on throughout, so that there are some to watch.
         """
+        if self.flies:
+            return list(self.docked), []
         order, off = self._shuffled(), round(self.off * self.craft)
         turns = itertools.cycle(order[: max((self.craft + off) // 2, off + 1)])
         times_s = range(self.warm_up_s, self.total_s - AFTER_KILL_S, self.swap_every_s)
@@ -196,11 +218,16 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def survivors(self) -> list[int]:
         """In random order, so that any first few are a fair sample."""
-        return self._shuffled()[len(self.victims) :]
+        victims = set(self.victims)
+        return [craft for craft in self._shuffled() if craft not in victims]
+
+    @property
+    def watched(self) -> list[int]:
+        return self._shuffled() if self.flies else self.survivors
 
     @property
     def sampled(self) -> list[int]:
-        return self.survivors[: self.sample or _WATCHED_UPDATES_PER_S // self.craft]
+        return self.watched[: self.sample or _WATCHED_UPDATES_PER_S // self.craft]
 
     def _shuffled(self) -> list[int]:
         return random.Random(self.seed).sample(range(self.craft), self.craft)

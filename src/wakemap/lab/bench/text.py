@@ -50,6 +50,7 @@ def headline(report: Report) -> str:
         *([f"one channel of {plan.kbit:g} kbit/s"] if plan.kbit else []),
         *([f"moving at {plan.speed_m_s:g} m/s"] if plan.speed_m_s else []),
         *([f"{len(plan.shifts[0])} off, swapped every {plan.swap_every_s} s"] if plan.off else []),
+        *([f"{len(plan.docked)} at their docks"] if plan.flies else []),
         *(["all started at once"] if plan.cold_start else []),
         *([f"{len(plan.victims)} killed"] if plan.kill else []),
         *(["restarted"] if plan.restart_after_s is not None else []),
@@ -71,9 +72,14 @@ def headline(report: Report) -> str:
         lines.append(_line("caught up", f"{_number(run.caught_up_s)} s after the partition"))
     if run.ended_s is not None:
         took = f"identical after {_number(run.ended_s)} s"
-        lines.append(_line(str(plan.ending), f"{took}, worst 10 s {run.ending_kbit_s:.0f} kbit/s"))
+        lines.append(
+            _line(plan.ending or "gathered", f"{took}, worst 10 s {run.ending_kbit_s:.0f} kbit/s")
+        )
     if run.returns:
         lines.append(_line("returns", f"first save {_latency(run.returns)}"))
+    lines += [_line(event, f"current {_latency(its)}") for event, its in run.current.items()]
+    if unsaved := [f"{n:,} {state}" for state, n in run.batches.items() if state != "saved"]:
+        lines.append(_line("not saved", ", ".join(unsaved)))
     if run.failed_scrapes and run.phases["warm"].radio.source == "metrics":
         lines.append(_line("gaps", f"{run.failed_scrapes} requests for /metrics had no answer"))
     if run.accuracy:
@@ -100,6 +106,9 @@ def _phase(phase: Phase) -> list[str]:
         "freshness": _latency(phase.freshness),
         **({"in reach": _latency(some)} if some and some.count < phase.freshness.count else {}),
         **({"as read": _latency(phase.read_freshness)} if phase.read_freshness.count else {}),
+        **(
+            {"not timed": f"{n} batches of craft out of touch"} if (n := phase.out_of_touch) else {}
+        ),
         "save": _latency(phase.save),
         **{
             t: _latency(phase.queries[kind])

@@ -26,7 +26,6 @@ from wakemap.lab.chaos.trial import Plan, recorded
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.shared_air import make_air
 from wakemap.lab.worker import SPAWN
-from wakemap.lab.worlds import make_world
 
 RECORD_FILE = "record.jsonl.gz"
 _CRAFT_PER_CORE = 4
@@ -57,8 +56,9 @@ async def _perform(
     async with recorded(fleet.running, plan, scenario.pace, fleet.folder / RECORD_FILE) as trial:
         stage = Stage(fleet, trial, means, air)
         await stage.expect("recover", stage.living)
-        await asyncio.sleep(2)
-        await scenario.play(stage)
+        async with stage.moving(plan.make_world(plan.area, scenario.docks)):
+            await asyncio.sleep(2)
+            await scenario.play(stage)
         await trial.settle()
         stage.note_crashes()
         stage.note_tracebacks()
@@ -67,8 +67,7 @@ async def _perform(
 def _radios(plan: Plan, means: Means) -> Air | None:
     if not plan.range_km:
         return None
-    world = make_world(plan.world, plan.seed, plan.area, plan.craft)
-    places = places_in(world, plan.seed, plan.range_km)
+    places = places_in(plan.make_world(plan.area), plan.seed, plan.range_km)
     return make_air(means.network(), places, plan.range_km * 1e3, plan.loss, plan.kbit)
 
 

@@ -20,6 +20,7 @@ from wakemap.lab.chaos.means import CannotRun, Means, Network
 from wakemap.lab.chaos.record import Figure, MarkKind
 from wakemap.lab.chaos.trial import Trial
 from wakemap.lab.launcher import LocalFleet
+from wakemap.lab.worlds import World
 
 Craft = Sequence[int]
 
@@ -140,6 +141,23 @@ class Stage:
             (a, b) for a, host in enumerate(hosts) for b in map(hosts.index, reach.get(host, ()))
         }
         return lambda a, b: (a, b) in heard and (b, a) in heard
+
+    @asynccontextmanager
+    async def moving(self, world: World) -> AsyncIterator[None]:
+        """Radios go where the world has their craft. Where that would part the running craft, all
+        are drawn together until it does not, since only a scenario may cut a link."""
+
+        async def follow(air: Air) -> None:
+            while True:
+                places = air.places.copy()
+                places[: self.plan.craft] = world.places(self.trial.sim.world_seconds)[0]
+                await asyncio.to_thread(air.gather, self.others(list(self.down)), places)
+                await asyncio.sleep(1)
+
+        following = self.trial.spawn(follow(self._air)) if self._air and world.patrols else None
+        yield
+        if following:
+            following.cancel()
 
     def host(self, craft: int) -> str:
         return self.fleet.running.craft[craft].peer.rpartition(":")[0]

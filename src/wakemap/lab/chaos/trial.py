@@ -58,6 +58,10 @@ class Plan:
     def area(self) -> Area:
         return area_for(self.craft if self.range_km else max(self.craft, 30))
 
+    def make_world(self, area: Area, docks: bool = False) -> World:
+        """Without `docks` none lands, as for the sensors: a running craft is expected to save."""
+        return make_world(self.world, self.seed, area, self.craft, **{} if docks else {"off": 0})
+
 
 class Trial:
     """Craft are named by their position in `running.craft`."""
@@ -250,9 +254,7 @@ async def recorded(running: Running, plan: Plan, pace: Pace, path: Path) -> Asyn
         tag = outcome.craft, outcome.second
         witness.offer(tag, outcome.craft, outcome.rows, outcome.submitted_s)
 
-    # Every craft is expected to save. Only a scenario may switch one off, and so none docks.
-    drawn = make_world(plan.world, plan.seed, running.area, plan.craft, off=0)
-    world = cast(World, UnevenWorld(drawn))
+    world = cast(World, UnevenWorld(plan.make_world(running.area)))
     async with AsyncExitStack() as stack:
         http = await stack.enter_async_context(session(running.ca))
         before = await _at_rest(http, running)

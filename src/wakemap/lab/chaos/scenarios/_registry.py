@@ -19,14 +19,16 @@ class Scenario:
     play: Play
     needs: tuple[Need, ...]
     pace: Pace
+    docks: bool
+    """It switches craft off at their docks. In any other, craft that move never land."""
 
 
 SCENARIOS: dict[str, Scenario] = {}
 
 
-def scenario(*needs: Need, pace: Pace = USUAL_PACE) -> Callable[[Play], Play]:
+def scenario(*needs: Need, pace: Pace = USUAL_PACE, docks: bool = False) -> Callable[[Play], Play]:
     def register(play: Play) -> Play:
-        SCENARIOS[play.__name__.replace("_", "-")] = Scenario(play, needs, pace)
+        SCENARIOS[play.__name__.replace("_", "-")] = Scenario(play, needs, pace, docks)
         return play
 
     return register

@@ -1,4 +1,4 @@
-"""A fleet at work: a quarter of it is always off, to recharge."""
+"""A fleet at work: a part of it is always off, to recharge."""
 
 from asyncio import sleep
 from collections import deque
@@ -93,3 +93,23 @@ async def quarter_off(stage: Stage) -> None:
     stage.trial.hold_inputs(())
     stage.start(off)
     await stage.expect("recover", stage.living)
+
+
+@scenario(docks=True)
+async def sorties(stage: Stage) -> None:
+    """For --seconds, each craft loses power at its dock, and boots as it leaves. Then all boot."""
+    world, sim = stage.plan.make_world(stage.plan.area, docks=True), stage.trial.sim
+    if not world.patrols:
+        raise CannotRun("needs craft that move, as with --world patrol")
+    for _ in range(stage.plan.seconds):
+        on = world.places(sim.world_seconds)[1]
+        docked = {craft for craft in stage.living if not on[craft]}
+        stage.trial.hold_inputs(sorted(docked))
+        if landing := sorted(docked - stage.down):
+            stage.kill(landing)
+        if leaving := sorted(stage.down - docked):
+            stage.trial.spawn(stage.restart(leaving))
+        await sleep(1)
+    await _pause(stage, "with craft at their docks", set())
+    stage.trial.hold_inputs(())
+    await stage.restart(sorted(stage.down))
