@@ -78,7 +78,7 @@ def test_programs_trust_the_craft_that_serve_and_nothing_else(served, command, f
     assert dict(zip(RIGHT, (code == 0 for code in codes), strict=True)) == RIGHT
 
 
-@pytest.mark.skipif(not shutil.which("javac"), reason="needs a JDK")
+@pytest.mark.skipif(not all(map(shutil.which, ["java", "javac"])), reason="needs a JDK")
 def test_java_trusts_the_craft_that_serve_and_nothing_else(served, tmp_path):
     folder, urls = served
     (tmp_path / "Ask.java").write_text(JAVA)
