@@ -12,10 +12,11 @@ LAYERS = [
     {"feeder", "export", "admin"},
     {"client", "readers"},
     {"node"},
+    {"questions"},
     {"replication", "model"},
     {"fleet", "kernels"},
     {"credentials", "gis"},
-    {"rivals"},
+    {"rivals", "replies", "tracks"},
     {"batch", "roster", "velocities"},
     {"area", "errors"},
 ]
@@ -46,7 +47,7 @@ def test_imports_point_down():
 
 
 def test_the_cores_do_no_io():
-    cores = [(path.name, name) for path, part, name in imports() if DEPTH[part] == DEPTH["model"]]
+    cores = [(path.name, name) for path, part, name in imports() if part in (*FACES, "questions")]
     assert cores
     assert not [(file, name) for file, name in cores if name[0] in IO_MODULES]
 

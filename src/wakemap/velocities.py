@@ -16,6 +16,14 @@ MAX_CELLS_ACROSS = 200
 """Each way, in one call for densities."""
 
 
+def frame(data: Any, columns: Sequence[str] | None = None) -> Any:
+    try:
+        import pandas
+    except ImportError:
+        raise WakemapError("a data frame needs pandas: pip install pandas") from None
+    return pandas.DataFrame(data, columns=columns)
+
+
 @dataclass(frozen=True, slots=True)
 class Densities:
     """What is known of the water at some points, with or without traffic, in the points' shape."""
@@ -107,11 +115,7 @@ class Velocities:
 
     def to_frame(self) -> Any:
         """A pandas data frame with a row for each candidate."""
-        try:
-            import pandas
-        except ImportError:
-            raise WakemapError("a data frame needs pandas: pip install pandas") from None
-        return pandas.DataFrame(self.columns())
+        return frame(self.columns())
 
     def heaviest(self) -> "Velocities":
         """One candidate a point, in the points' shape; NaN where the fleet knows nothing."""

@@ -12,13 +12,14 @@ import msgspec
 import numpy as np
 
 from wakemap.area import Area
-from wakemap.cli import _score_text
+from wakemap.cli import _question_scores, _score_text
 from wakemap.cli._options import FILE, Number, Pair, count, duration
-from wakemap.lab.accuracy import ahead, holdout
+from wakemap.lab.accuracy import ahead, forecasts, gates, holdout, oddness
 from wakemap.lab.accuracy.central import central_rmse
-from wakemap.lab.accuracy.live import learn_live, run_live
+from wakemap.lab.accuracy.live import learn_live, run_live, taught
 from wakemap.lab.accuracy.trial import run_offline
 from wakemap.lab.worlds import KINDS, make_world
+from wakemap.tracks import Tracks
 
 _CORES = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
 
@@ -45,6 +46,8 @@ class _Options:
     centre: tuple[float, float] | None
     daily: bool
     ahead: bool
+    forecast: bool
+    gates: bool
     step_minutes: int | None
     waterways: tuple[tuple[str, tuple[float, float]], ...]
     fleet: bool
@@ -70,7 +73,7 @@ class _Options:
     multiple=True,
     help="When to score, in the world's time. Repeatable. [default: 300]",
 )
-@count("--craft", 3, 1000, "[default: 300; --fleet 30; --ahead 12]")
+@count("--craft", 3, 1000, "[default: 300; --fleet 30; --ahead 12; --forecast or --gates 9]")
 @click.option(
     "--size-km",
     type=Number(2, 200),
@@ -106,6 +109,14 @@ class _Options:
     is_flag=True,
     help="Feed the file in steps, and score the present against the half hour after each.",
 )
+@click.option(
+    "--forecast",
+    is_flag=True,
+    help="Score real craft's forecasts and oddness, on the vessels of the file that are held out.",
+)
+@click.option(
+    "--gates", is_flag=True, help="Score real craft's gates and zones, by a count of their rows."
+)
 @count("--step-minutes", 1, None, "[default: 180; less for a short file]")
 @click.option(
     "--waterway",
@@ -124,8 +135,14 @@ class _Options:
 @click.option("--json", "as_json", is_flag=True, help="One JSON object a run.")
 def command(**given: Any) -> None:
     """Score the map on simulated worlds (by default, one of every kind) or on a file."""
-    given["craft"] = given["craft"] or (12 if given["ahead"] else 30 if given["fleet"] else 300)
+    asks = given["forecast"] or given["gates"]
+    usual = 9 if asks else 12 if given["ahead"] else 30 if given["fleet"] else 300
+    given["craft"] = given["craft"] or usual
     options = _Options(**given)
+    if asks and any((not options.file, options.ahead, options.daily, options.waterways)):
+        raise click.UsageError(
+            "--forecast and --gates need --file, and take no --ahead, --daily or --waterway"
+        )
     if options.fleet and options.restart_s:
         raise click.UsageError("--restart does not go with --fleet; `wakemap chaos` restarts craft")
     if options.real_time and not options.fleet:
@@ -141,7 +158,8 @@ def command(**given: Any) -> None:
             raise click.UsageError(
                 "--file takes no KIND, --seconds, --set, --restart or --real-time"
             )
-        (_score_ahead if options.ahead else _score_file)(options.file, options)
+        score = _score_questions if asks else _score_ahead if options.ahead else _score_file
+        score(options.file, options)
     elif options.centre or options.daily or options.waterways or options.ahead:
         raise click.UsageError("--ahead, --centre, --daily or --waterway needs --file")
     else:
@@ -185,6 +203,27 @@ def _score_ahead(path: Path, options: _Options) -> None:
         click.echo(msgspec.json.encode({"steps": steps, "summary": ahead.summary(steps)}))
     else:
         click.echo(_score_text.ahead_lines(steps))
+
+
+def _score_questions(path: Path, options: _Options) -> None:
+    rows, area = holdout.load(path, 1000 * (options.size_km or 40), options.centre)
+    splits = []
+    for seed in options.seeds or range(5):
+        training, scores = holdout.Split.of(rows, area, seed).training, dict[str, Any](seed=seed)
+        is_known = np.isin(np.asarray(rows.track), np.asarray(training.track))
+        known, test = Tracks(training), Tracks(rows[~is_known])
+        with taught(training, area, options.craft) as operator:
+            if options.forecast:
+                scores["forecast"] = forecasts.score(operator, known, test)
+                scores["oddness"] = oddness.score(operator, test)
+            if options.gates:
+                scores["gates"] = gates.gates(operator, known)
+                scores["zones"] = gates.zones(operator, known)
+        splits.append(scores)
+    if options.as_json:
+        click.echo(msgspec.json.Encoder().encode_lines(splits), nl=False)
+    else:
+        _question_scores.print_table(splits)
 
 
 def _score_file(path: Path, options: _Options) -> None:

@@ -1,19 +1,15 @@
 """`wakemap velocity`: the traffic to expect at some points."""
 
 import math
-import re
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import Any
 
 import click
-import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from wakemap.area import KNOT_M_S, MARGIN_M, Area
-from wakemap.cli import _ask, _health
-from wakemap.cli._options import Pair
+from wakemap.area import KNOT_M_S
+from wakemap.cli import _ask, _health, _places
 from wakemap.client._operator import Period, with_period
 from wakemap.gis import NOT_WATCHED
 
@@ -21,14 +17,9 @@ _HEADER = ("Point", "Pattern", "Share", "Speed", "Course", "One vessel (95%)", "
 _WATER_HEADER = ("Point", "Vessels per km²", "Watched for", "Last watched (UTC)")
 _RARE = 0.01
 _UNKNOWN_PAST_DEG = 60
-_ANGLE = r"(\d{1,3})°\s*([0-5]?\d(?:\.\d+)?)['\u2032]?\s*"
-_AS_PRINTED = re.compile(rf"(?<![\d.-]){_ANGLE}([NS])[\s,]*{_ANGLE}([EW])")
-Point = tuple[float, float]
 
 
-# A western longitude starts with a minus, and must not be taken for an option.
-@click.command(context_settings={"ignore_unknown_options": True})
-@click.argument("words", metavar="[LON,LAT]...", nargs=-1)
+@_places.command("[LON,LAT]...")
 @click.option("--lon", type=float, help="Degrees east, with --lat.")
 @click.option("--lat", type=float, help="Degrees north.")
 @click.option("--x", type=float, help="Metres east of the area's south-west corner, with --y.")
@@ -37,7 +28,7 @@ Point = tuple[float, float]
 @_ask.time_options
 @_ask.json_option
 def command(
-    words: Sequence[str],
+    places: dict[str, list[float]],
     target: _ask.Target,
     period: Period,
     at: float | None,
@@ -55,16 +46,15 @@ def command(
     Margins are 95%: how far one vessel strays, and how well the average is known. A course is
     unknown where one vessel's strays by over 60°, or the average might point the other way.
     """
-    degrees = _degrees(words, click.get_current_context())
     points = {name: [value] for name, value in named.items() if value is not None}
-    if degrees and not points:
-        points = {"lon": [lon for lon, _ in degrees], "lat": [lat for _, lat in degrees]}
-    elif degrees or set(points) not in ({"x", "y"}, {"lon", "lat"}):
+    if places["lon"] and not points:
+        points = places
+    elif places["lon"] or set(points) not in ({"x", "y"}, {"lon", "lat"}):
         raise click.UsageError("give points as LON,LAT, or one as --lon and --lat, or --x and --y")
     with target.operator() as operator:
         reply = operator.read(with_period("/v1/velocity", period, at), points)
         if "lon" in points and not all(reply["points"]):
-            _warn_if_swapped(msgspec.convert(operator.status()["area"], Area), **points)
+            _places.warn_if_swapped(operator, **points)
         if as_json:
             _ask.print_json(reply)
         else:
@@ -100,29 +90,6 @@ def _water(density: float, watched_s: float, last_t: float | None) -> list[str]:
         return [NOT_WATCHED, "", ""]
     ago = _health.age(max(time.time() - last_t, 0))
     return [f"{density:.2f}", _health.age(watched_s), f"{_ask.utc(last_t)} ({ago} ago)"]
-
-
-def _warn_if_swapped(area: Area, lon: Sequence[float], lat: Sequence[float]) -> None:
-    def near(east: Sequence[float], north: Sequence[float]) -> NDArray[np.bool_]:
-        return area.distance_m(*area.to_xy(east, north)) <= MARGIN_M
-
-    if (~near(lon, lat) & near(lat, lon)).any():
-        centre = f"{area.lon:g},{area.lat:g}"
-        click.echo(f"The longitude comes first: this area's centre is {centre}.", err=True)
-
-
-def _degrees(words: Sequence[str], context: click.Context) -> list[Point]:
-    """A shell may have split a position of the map's in two."""
-
-    def decimal(match: re.Match[str]) -> str:
-        lat, lon = (
-            (int(whole) + float(minutes) / 60) * (-1 if side in "SW" else 1)
-            for whole, minutes, side in (match.group(1, 2, 3), match.group(4, 5, 6))
-        )
-        return f" {lon},{lat} "
-
-    pairs = re.sub(r"\s*,\s*", ",", _AS_PRINTED.sub(decimal, " ".join(words))).split()
-    return [Pair().convert(pair, None, context) for pair in pairs]
 
 
 def _rows(

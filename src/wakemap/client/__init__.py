@@ -6,6 +6,7 @@ from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, se
 from wakemap.client._operator import AsyncOperator, is_finished, reflects
 from wakemap.client._sensor import AsyncSensor, Receipt, repeat
 from wakemap.client._target import Role, Target
+from wakemap.replies import Forecasts, Gate, Matches, Zone
 from wakemap.velocities import Densities, Velocities
 
 __all__ = [
@@ -15,6 +16,9 @@ __all__ = [
     "ClientError",
     "Densities",
     "Endpoint",
+    "Forecasts",
+    "Gate",
+    "Matches",
     "NotSaved",
     "Operator",
     "Receipt",
@@ -24,6 +28,7 @@ __all__ = [
     "Target",
     "Unavailable",
     "Velocities",
+    "Zone",
     "body_of",
     "is_finished",
     "reflects",

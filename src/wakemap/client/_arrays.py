@@ -70,7 +70,7 @@ class Table:
     @classmethod
     def of(cls, data: Any, watch: Mapping[str, Any] | None = None) -> "Table":
         """From a mapping, a data frame or a structured array."""
-        names = set() if data is None else _names(data)
+        names = set() if data is None else names_of(data)
         if watch is None and isinstance(data, Mapping) and isinstance(data.get("watch"), Mapping):
             watch, names = data["watch"], names - {"watch"}
         if watch is None:
@@ -101,7 +101,7 @@ class Table:
             yield {name: its[start : start + MAX_ROWS] for name, its in columns.items()} | said
 
 
-def _names(data: Any) -> set[Any]:
+def names_of(data: Any) -> set[Any]:
     if names := getattr(getattr(data, "dtype", None), "names", None):
         return set(names)
     if hasattr(data, "columns") or hasattr(data, "keys"):

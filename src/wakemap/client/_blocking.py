@@ -25,6 +25,8 @@ from wakemap.client._http import ClientError, session
 from wakemap.client._operator import AsyncOperator, Period, Reply, Time
 from wakemap.client._sensor import AsyncSensor, Receipt
 from wakemap.client._target import Target
+from wakemap.replies import Forecasts, Gate, Matches, Zone
+from wakemap.tracks import SECONDS
 from wakemap.velocities import MAX_POINTS, Velocities
 
 T = TypeVar("T")
@@ -309,6 +311,30 @@ class Operator(_Threaded):
             part = {name: column[start : start + MAX_POINTS] for name, column in flat.items()}
             replies.append(self._run(self._operator.velocity(period, at=at, **part)))
         return Velocities.of(arrays[0].shape, replies)
+
+    def forecast(
+        self,
+        rows: Any,
+        seconds: ArrayLike = SECONDS,
+        period: Period = "present",
+        *,
+        at: Time = None,
+    ) -> Forecasts:
+        """Where each vessel will be, so many seconds after its last row. `rows` are as a `Sensor`
+        takes them, and of any number of vessels. Without `track`, each row is a vessel."""
+        return self._run(self._operator.forecast(rows, seconds, period, at=at))
+
+    def match(self, rows: Any, period: Period = "present", *, at: Time = None) -> Matches:
+        """Which pattern each vessel follows at its last row, and how odd it is."""
+        return self._run(self._operator.match(rows, period, at=at))
+
+    def gate(self, period: Period = "present", *, at: Time = None, **line: ArrayLike) -> Gate:
+        """The vessels an hour that cross a line: `x=, y=` or `lon=, lat=`."""
+        return self._run(self._operator.gate(period, at=at, **line))
+
+    def zone(self, period: Period = "present", *, at: Time = None, **corners: ArrayLike) -> Zone:
+        """The vessels under way in a polygon: `x=, y=` or `lon=, lat=`."""
+        return self._run(self._operator.zone(period, at=at, **corners))
 
     def watch(self, streams: Iterable[str] = ()) -> Iterator[dict[str, int]]:
         """Yields `{stream: batches}` for the streams that advanced. Later reads reflect each."""

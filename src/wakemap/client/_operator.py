@@ -11,9 +11,13 @@ from urllib.parse import quote, urlencode
 import aiohttp
 import msgspec
 import numpy as np
+from numpy.typing import ArrayLike
 
+from wakemap.client import _vessels
 from wakemap.client._arrays import unix_seconds
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode, pauses_s
+from wakemap.replies import Forecasts, Gate, Matches, Zone
+from wakemap.tracks import SECONDS
 
 _TOKENS_PER_READ = 32
 _MAX_EVENT_BYTES = 1 << 22
@@ -169,6 +173,38 @@ class AsyncOperator:
         """At one point: `x=, y=` or `lon=, lat=`."""
         place = {name: float(value) for name, value in point.items()}
         return await self.read(with_period("/v1/velocity", period, at, **place))
+
+    async def forecast(
+        self,
+        rows: Any,
+        seconds: ArrayLike = SECONDS,
+        period: Period = "present",
+        *,
+        at: Time = None,
+    ) -> Forecasts:
+        """Where each vessel will be, so many seconds after its last row."""
+        path, times = with_period("/v1/forecast", period, at), {"seconds": np.ravel(seconds)}
+        return msgspec.convert(await self._of_vessels(path, rows, times), Forecasts)
+
+    async def match(self, rows: Any, period: Period = "present", *, at: Time = None) -> Matches:
+        """Which pattern each vessel follows at its last row, and how odd it is."""
+        path = with_period("/v1/match", period, at)
+        return msgspec.convert(await self._of_vessels(path, rows, {}), Matches)
+
+    async def _of_vessels(self, path: str, rows: Any, more: dict[str, Any]) -> Reply:
+        """The last read's fields, with the vessels of all."""
+        replies = [await self.read(path, body | more) for body in _vessels.bodies(rows)]
+        return replies[-1] | {"vessels": [each for reply in replies for each in reply["vessels"]]}
+
+    async def gate(self, period: Period = "present", *, at: Time = None, **line: ArrayLike) -> Gate:
+        """The vessels an hour that cross a line: `x=, y=` or `lon=, lat=`."""
+        return msgspec.convert(await self.read(with_period("/v1/gate", period, at), line), Gate)
+
+    async def zone(
+        self, period: Period = "present", *, at: Time = None, **corners: ArrayLike
+    ) -> Zone:
+        """The vessels under way in a polygon: `x=, y=` or `lon=, lat=`."""
+        return msgspec.convert(await self.read(with_period("/v1/zone", period, at), corners), Zone)
 
     async def include(self, *tokens: str) -> None:
         """Makes later reads reflect these tokens too: of saves, or of another session."""

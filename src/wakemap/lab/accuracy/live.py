@@ -56,10 +56,22 @@ def learn_live(
     """The map of each period after each file, which is shared out as `wakemap feed` does."""
     with _fleet(area, craft) as (running, operator):
         for rows in files:
-            operator.include(*asyncio.run(_send(running, share_out(rows, craft))))
-            while operator.status()["holding_back"]:
-                time.sleep(0.5)
+            _teach(running, operator, rows)
             yield from (from_operator(operator, period) for period in periods)
+
+
+@contextlib.contextmanager
+def taught(rows: Batch, area: Area, craft: int) -> Iterator[Operator]:
+    """An operator of a new fleet that has learned these rows."""
+    with _fleet(area, craft) as (running, operator):
+        _teach(running, operator, rows)
+        yield operator
+
+
+def _teach(running: Running, operator: Operator, rows: Batch) -> None:
+    operator.include(*asyncio.run(_send(running, share_out(rows, len(running.craft)))))
+    while operator.status()["holding_back"]:
+        time.sleep(0.5)
 
 
 @contextlib.contextmanager

@@ -118,11 +118,12 @@ def remarks(body: dict[str, Any]) -> dict[str, Any]:
     return said
 
 
-def _batch(rows: Rows, area: Area, max_rows: int) -> Batch:
+def checked(rows: Rows, area: Area, max_rows: int) -> Batch:
+    """The rows alone."""
     columns = columns_of(rows, max_rows)
     t, vx, vy = columns["t"], columns["vx"], columns["vy"]
     _check_times(t)
-    x, y = _placed(columns, area)
+    x, y = placed(columns, area)
     with np.errstate(over="ignore"):
         require(np.hypot(vx, vy) <= MAX_SPEED_M_S, f"moves faster than {MAX_SPEED_M_S:g} m/s")
     if (seconds := columns.get("seconds")) is not None:
@@ -130,10 +131,16 @@ def _batch(rows: Rows, area: Area, max_rows: int) -> Batch:
     if (age_s := columns.get("age_s")) is not None:
         require(age_s >= 0, "has an `age_s` below 0")
     track = None if rows.track is None else np.array(list(map(_track_number, rows.track)))
-    newest = int(t.argmax())
-    newest_age_s = None if age_s is None else float(age_s[newest])
-    watch = _watch(rows.watch, area, float(t[newest]), newest_age_s) if rows.watch else None
-    return Batch(t, x, y, vx, vy, track, watch, age_s, seconds, time.time())
+    return Batch(t, x, y, vx, vy, track, None, age_s, seconds, time.time())
+
+
+def _batch(rows: Rows, area: Area, max_rows: int) -> Batch:
+    batch = checked(rows, area, max_rows)
+    if not rows.watch:
+        return batch
+    newest = int(batch.t.argmax())
+    newest_age_s = None if batch.age_s is None else float(batch.age_s[newest])
+    return replace(batch, watch=_watch(rows.watch, area, float(batch.t[newest]), newest_age_s))
 
 
 def _since(batch: Batch, discarded_s_ago: float) -> Batch:
@@ -148,7 +155,7 @@ def _since(batch: Batch, discarded_s_ago: float) -> Batch:
     return batch
 
 
-def _placed(columns: dict[str, Floats], area: Area) -> tuple[Floats, Floats]:
+def placed(columns: dict[str, Floats], area: Area) -> tuple[Floats, Floats]:
     x, y = metres(columns, area)
     with np.errstate(over="ignore"):
         require(area.distance_m(x, y) <= MARGIN_M, _TOO_FAR)
@@ -193,15 +200,19 @@ def _water(said: Watched, area: Area) -> Water:
     if said.squares:
         return _squares(said.squares, area)
     xs, ys = _corners(said.polygon or Positions(), area, "the `polygon`", r"'s corner \1")
-    corners = list(zip(xs, ys, strict=True))
+    shape = polygon(list(zip(xs, ys, strict=True)), MAX_CORNERS)
+    return Polygon(*zip(*shape.exterior.coords[:-1], strict=True))
+
+
+def polygon(corners: list[tuple[float, float]], most: int) -> shapely.Polygon:
     if corners[1:] and corners[0] == corners[-1]:  # Closed, as in GeoJSON.
-        corners.pop()
-    if not 3 <= len(corners) <= MAX_CORNERS:
-        raise Refusal(422, f"the `polygon` has {len(corners)} corners; give 3 to {MAX_CORNERS}")
+        corners = corners[:-1]
+    if not 3 <= len(corners) <= most:
+        raise Refusal(422, f"the `polygon` has {len(corners)} corners; give 3 to {most}")
     if not ((shape := shapely.Polygon(corners)).is_valid and shape.area >= 1):
         why = "the `polygon` crosses itself, or holds no water; give its corners in order"
         raise Refusal(422, why)
-    return Polygon(*zip(*corners, strict=True))
+    return shape
 
 
 def _squares(said: WatchedSquares, area: Area) -> Squares:
@@ -219,7 +230,7 @@ def _squares(said: WatchedSquares, area: Area) -> Squares:
 def _corners(said: Positions, area: Area, what: str, each: str) -> tuple[list[float], list[float]]:
     """An error calls them `what`. For one of them it adds `each`, in which \\1 is its number."""
     try:
-        x, y = _placed(columns_of(said, 1 << 20), area)
+        x, y = placed(columns_of(said, 1 << 20), area)
     except Refusal as refusal:
         why = str(refusal.fields["error"])
         why, named = re.subn(r"^row (\d+)", what + each, why)

@@ -61,7 +61,7 @@ class Reads:
         self._loss_with = monitor.loss_with
         self._progress: overview.Progress | None = None
         self._tokens = tokens
-        self._views = views
+        self._views, self.in_worker = views, views.in_worker
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
         self._downloads = Downloads(views)
@@ -133,16 +133,16 @@ class Reads:
         self._require_ready()
         self._views.expire()
 
-    def _require_room(self, request: web.Request) -> None:
+    def require_room(self, request: web.Request) -> None:
         """Also before any costly step, or refusals alone would keep sensors waiting."""
         if self._answering[request.match_info.route] >= _MAX_ANSWERING:
             raise Refusal(429, "too many reads are waiting; retry later, or ask another craft")
 
     @asynccontextmanager
-    async def _turn(self, request: web.Request, query: inputs.MapQuery) -> AsyncIterator[Maps]:
+    async def turn(self, request: web.Request, query: inputs.MapQuery) -> AsyncIterator[Maps]:
         """Each call has its own queue, so slow readers of long replies keep no others out."""
         await self._admit(request)
-        self._require_room(request)
+        self.require_room(request)
         self._answering[call := request.match_info.route] += 1
         try:
             async with self._held.maps(query.hold, _tokens_of(request)) as maps:
@@ -150,14 +150,14 @@ class Reads:
         finally:
             self._answering[call] -= 1
 
-    async def _from_map(
+    async def from_map(
         self, request: web.Request, query: inputs.MapQuery, answer: Answer
     ) -> web.Response:
         def work(snapshot: Snapshot, fused: model.FleetMap) -> bytes:
             fields = snapshot.fields | query.fields()
             return http.encode(request, answer(fields, query.view(fused), snapshot.roster))
 
-        async with self._turn(request, query) as maps:
+        async with self.turn(request, query) as maps:
             kind = (request.match_info.route, query.period) if query.at is None else None
             return reply(request, await maps.with_map(work, kind))
 
@@ -220,7 +220,7 @@ class Reads:
             total = other + sum(pattern.measurements for pattern in listed)
             return shapes.Patterns(**fields, patterns=listed, other=other, measurements=total)
 
-        return await self._from_map(request, inputs.query(request, inputs.MapQuery), answer)
+        return await self.from_map(request, inputs.query(request, inputs.MapQuery), answer)
 
     async def pattern(self, request: web.Request) -> web.Response:
         """One pattern, also by an id that was merged into it."""
@@ -234,7 +234,7 @@ class Reads:
             describer = answers.Describer(self._area, roster, fleet_map)
             return shapes.OnePattern(**fields, pattern=describer.pattern(found))
 
-        return await self._from_map(request, inputs.query(request, inputs.MapQuery), answer)
+        return await self.from_map(request, inputs.query(request, inputs.MapQuery), answer)
 
     async def velocity(self, request: web.Request) -> web.Response:
         """The traffic at x and y, or at lon and lat."""
@@ -249,12 +249,12 @@ class Reads:
             water = {name: its for name, (its,) in answers.water(fleet_map, x, y).items()}
             return shapes.Point(**fields, **water, density=found.densities[0], candidates=listed)
 
-        return await self._from_map(request, query, answer)
+        return await self.from_map(request, query, answer)
 
     async def velocities(self, request: web.Request) -> web.StreamResponse:
         """The traffic at up to 10,000 points."""
         query = inputs.query(request, inputs.MapQuery)
-        self._require_room(request)
+        self.require_room(request)
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
 
         def listed(part: answers.Rounded) -> list[Any]:
@@ -263,7 +263,7 @@ class Reads:
             return [msgspec.Raw(columns.json_lists(part))]
 
         async with (
-            self._turn(request, query) as maps,
+            self.turn(request, query) as maps,
             self._downloads.solved(maps, query, x, y, _POINTS_IN_PART) as (fields, parts),
         ):
             densities = [density for part in parts for density in part.densities]
@@ -288,7 +288,7 @@ class Reads:
             return {"densities": densities} | answers.water(fleet_map, x, y)
 
         found = defaultdict[str, list[Any]](list)
-        async with self._turn(request, query) as maps:
+        async with self.turn(request, query) as maps:
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
             step = _CELLS_AT_ONCE // len(lon)
             for first in range(0, len(lat), step):  # Other reads get their turn in between.
@@ -305,7 +305,7 @@ class Reads:
     async def grid(self, request: web.Request) -> web.StreamResponse:
         """The velocity grid: `wakemap export`'s CSV, a parallel at a time."""
         query = inputs.query(request, inputs.MapQuery)
-        self._require_room(request)
+        self.require_room(request)
 
         def axes(_: Snapshot, fused: model.FleetMap) -> tuple[Floats, Floats]:
             patterns = fused.during("all").patterns
@@ -320,7 +320,7 @@ class Reads:
             arrays = Velocities.of((1, len(lon)), [lists | {"densities": found.densities}])
             return gis.Grid(lon, lat[row : row + 1], arrays).csv(self._area, header=not row)
 
-        async with self._turn(request, query) as maps, AsyncExitStack() as stack:
+        async with self.turn(request, query) as maps, AsyncExitStack() as stack:
             lon, lat = await maps.with_map(axes)
             solved = self._downloads.solved(maps, query, *self._on_grid(lon, lat), len(lon))
             fields, parts = await stack.enter_async_context(solved)
@@ -338,7 +338,7 @@ class Reads:
         """Each pattern's flow lines; a bare file with `Accept: application/geo+json`."""
         query = inputs.query(request, inputs.MapQuery)
         period = query.period or "present"
-        async with self._turn(request, query) as maps:
+        async with self.turn(request, query) as maps:
             if query.hold or query.at is not None:
                 _, flows = await self._draw(maps, query)
             else:

@@ -12,11 +12,13 @@ from wakemap.node.api.http import OPERATOR, SENSOR, Handler
 from wakemap.node.api.inputs import Decree, MapQuery, PointQuery, Query
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.openapi import Call
+from wakemap.node.api.questions import Outlook, Questions, Vessels
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
 from wakemap.node.api.water import Covered, Listener, Owners, Sample, Water
 from wakemap.node.api.writes import Writes
 from wakemap.replication import Face
+from wakemap.replies import Forecasts, Gate, Matches, Zone
 
 _STATIC = Path(__file__).parents[1] / "static"
 _GEOJSON = "application/geo+json"
@@ -107,7 +109,7 @@ def application(
     metrics: Metrics,
 ) -> web.Application:
     fleet, patterns, flows = map(_compressed, (reads.fleet, reads.patterns, reads.flows))
-    density = _compressed(reads.density)
+    density, ask = _compressed(reads.density), Questions(bundle.area, reads)
     batch, pattern = "/v1/feeds/{feed}/batches/{number}", "/v1/patterns/{id}"
     calls = [
         Call(f"PUT {batch}", "putBatch", writes.put_batch, _WRITE, shapes.Saved, body=Rows),
@@ -134,6 +136,10 @@ def application(
             MapQuery,
             inputs.Positions,
         ),
+        Call("POST /v1/forecast", "forecast", ask.forecast, _READ, Forecasts, MapQuery, Outlook),
+        Call("POST /v1/match", "match", ask.match, _READ, Matches, MapQuery, Vessels),
+        Call("POST /v1/gate", "gate", ask.gate, _READ, Gate, MapQuery, inputs.Positions),
+        Call("POST /v1/zone", "zone", ask.zone, _READ, Zone, MapQuery, inputs.Positions),
         Call("GET /v1/density", "getDensity", density, _READ, shapes.Cells, inputs.DensityQuery),
         Call("GET /v1/flows", "getFlows", flows, _READ, shapes.Flows, MapQuery),
         Call("GET /v1/grid.csv", "getGrid", reads.grid, _READ, "text/csv", MapQuery),

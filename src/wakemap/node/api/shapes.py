@@ -6,18 +6,22 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from wakemap import model
 from wakemap.area import Area
-from wakemap.model import Period
+from wakemap.replies import (
+    Count,
+    FinishedByCraft,
+    MapRead,
+    Matrix,
+    Pair,
+    Read,
+    Share,
+    Speed,
+    Time,
+    Version,
+)
 
-Count = Annotated[int, Meta(ge=0)]
-Share = Annotated[float, Meta(ge=0, le=1)]
-Time = Annotated[float, Meta(description="Unix seconds.")]
-Speed = Annotated[float, Meta(ge=0, description="Metres a second.")]
 Course = Annotated[float, Meta(ge=0, le=360, description="Degrees true.")]
 Density = Annotated[float, Meta(ge=0, description="Moving vessels per square kilometre.")]
 WatchedS = Annotated[float, Meta(ge=0, description="Seconds of watching, of all sensors together.")]
-Pair = tuple[float, float]
-Matrix = tuple[Pair, Pair]
-Version = Annotated[dict[str, int], Meta(description="Batches counted, by stream.")]
 State = Literal["active", "dormant", "unlisted"]
 
 
@@ -91,31 +95,11 @@ class Health(Struct):
     ready: bool
 
 
-class Finished(Struct):
-    """Every saved batch of a craft's streams from rounds before `before` is counted."""
-
-    before: Count
-    batches: Count
-
-
-FinishedByCraft = Annotated[
-    dict[str, Finished], Meta(description="A stream's name is CRAFT-ID.ROUND, or of round 0.")
-]
-
-
 class Event(Struct):
     """The entries that advanced."""
 
     version: Version
     finished: FinishedByCraft | UnsetType = UNSET
-
-
-class Read(Struct):
-    version: Version
-    finished: FinishedByCraft
-    repeats: Annotated[Count, Meta(description="Calls that those two count a second time.")]
-    token: Annotated[str, Meta(description="The version, compact and opaque: a Wakemap-Token.")]
-    digest: Annotated[str, Meta(description="Equal exactly when craft hold the same summaries.")]
 
 
 class Status(Read):
@@ -219,13 +203,6 @@ class Pattern(Struct):
     course: Course
     first_seen: Time
     last_seen: Time
-
-
-class MapRead(Read, kw_only=True):
-    """With `at`, the present's patterns are as busy as is usual at that time of the week."""
-
-    period: Period
-    at: Time | UnsetType = UNSET
 
 
 class Patterns(MapRead):

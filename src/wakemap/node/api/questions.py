@@ -1,0 +1,157 @@
+"""The calls that ask about vessels, a line or a polygon: their bodies, and their handlers."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from itertools import pairwise
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
+
+import shapely
+from aiohttp import web
+from msgspec import Raw
+
+from wakemap import questions, replies
+from wakemap.area import Area, Floats
+from wakemap.model import FleetMap
+from wakemap.node.api import batches, http, inputs
+from wakemap.node.api.http import Refusal, read_body, reply
+from wakemap.node.api.inputs import MapQuery, Positions
+from wakemap.node.api.reads import Reads
+from wakemap.tracks import FARTHEST_S, MAX_TIMES, MAX_VESSELS, SECONDS, Tracks
+from wakemap.velocities import MAX_POINTS
+
+_MAX_LINE_POINTS, _MAX_CORNERS = 32, 256
+_VESSELS_AT_ONCE = 100
+"""Other reads get their turn in between."""
+
+Names = list[int | str]
+_Body = TypeVar("_Body")
+
+
+class Vessels(Positions):
+    """Some vessels' last reports, as a batch's columns and in any order: up to 10,000 rows of
+    1,000 vessels. Without `track`, each row is a vessel, and `t` may be left out."""
+
+    vx: list[float]
+    vy: list[float]
+    t: list[float] | None = None
+    track: Names | None = None
+
+
+class Outlook(Vessels):
+    """As for `/v1/match`, with 1 to 20 rising `seconds` after each last report, up to 1,200."""
+
+    seconds: tuple[float, ...] = SECONDS
+
+
+@contextmanager
+def _as_400() -> Iterator[None]:
+    """These calls answer a wrong value with 400, where a batch gets 422."""
+    try:
+        yield
+    except Refusal as refusal:
+        refusal.status = 400 if refusal.status == 422 else refusal.status
+        raise
+
+
+class Questions:
+    def __init__(self, area: Area, reads: Reads) -> None:
+        self._area, self._reads = area, reads
+        self._made = WeakKeyDictionary[FleetMap, dict[type, Any]]()
+
+    async def forecast(self, request: web.Request) -> web.Response:
+        """Where some vessels will be."""
+        query, body = await self._given(request, Outlook)
+        rising = all(a < b <= FARTHEST_S for a, b in pairwise([0, *body.seconds]))
+        if not (rising and 1 <= len(body.seconds) <= MAX_TIMES):
+            why = f"give 1 to {MAX_TIMES} rising `seconds`, above 0 and up to {FARTHEST_S}"
+            raise Refusal(400, why)
+        names, tracks = self._tracks(body)
+
+        def answer(fleet_map: FleetMap, some: slice) -> list[replies.Forecast]:
+            sea = self._once(questions.Sea, fleet_map)
+            return questions.forecast(sea, self._area, names[some], tracks[some], body.seconds)
+
+        whole = partial(replies.Forecasts, seconds=list(body.seconds))
+        return await self._in_parts(request, query, len(names), answer, whole)
+
+    async def match(self, request: web.Request) -> web.Response:
+        """Which pattern each of some vessels follows, and how odd it is."""
+        query, body = await self._given(request, Vessels)
+        names, tracks = self._tracks(body)
+
+        def answer(fleet_map: FleetMap, some: slice) -> list[replies.Match]:
+            passes = self._once(questions.Passes, fleet_map)
+            return questions.match(fleet_map, passes, names[some], tracks[some])
+
+        return await self._in_parts(request, query, len(names), answer, replies.Matches)
+
+    async def gate(self, request: web.Request) -> web.Response:
+        """How many vessels an hour cross a line of 2 to 32 points."""
+        query, body = await self._given(request, Positions)
+        if not 2 <= len(points := self._points(body)) <= _MAX_LINE_POINTS:
+            raise Refusal(400, f"a line has 2 to {_MAX_LINE_POINTS} points, not {len(points)}")
+        if (line := shapely.LineString(points)).length < 1:
+            raise Refusal(400, "the line is under a metre long; give points that differ")
+
+        def answer(fields: dict[str, Any], fleet_map: FleetMap, _: object) -> replies.Gate:
+            return replies.Gate(**fields, **questions.gate(fleet_map, line))
+
+        return await self._reads.from_map(request, query, answer)
+
+    async def zone(self, request: web.Request) -> web.Response:
+        """How many vessels are under way in a polygon of 3 to 256 corners."""
+        query, body = await self._given(request, Positions)
+        with _as_400():
+            water = batches.polygon(self._points(body), _MAX_CORNERS)
+
+        def answer(fields: dict[str, Any], fleet_map: FleetMap, _: object) -> replies.Zone:
+            return replies.Zone(**fields, **questions.zone(fleet_map, water))
+
+        return await self._reads.from_map(request, query, answer)
+
+    async def _given(self, request: web.Request, kind: type[_Body]) -> tuple[MapQuery, _Body]:
+        self._reads.require_room(request)
+        return inputs.query(request, MapQuery), await read_body(request, kind)
+
+    @_as_400()
+    def _points(self, body: Positions) -> list[tuple[float, float]]:
+        x, y = batches.placed(inputs.columns_of(body, MAX_POINTS), self._area)
+        return list(zip(x.tolist(), y.tolist(), strict=True))
+
+    @_as_400()
+    def _tracks(self, body: Vessels) -> tuple[Names, Floats]:
+        if body.t is None and body.track is not None:
+            raise Refusal(400, "rows with a `track` need a `t`, to tell which is the last")
+        columns = {name: getattr(body, name) for name in Vessels.__struct_fields__}
+        columns["t"] = [0] * len(body.vx) if body.t is None else body.t
+        tracks = Tracks(batches.checked(batches.Rows(**columns), self._area, MAX_POINTS))
+        if len(first := tracks.first_rows.tolist()) > MAX_VESSELS:
+            raise Refusal(413, f"{len(first):,} vessels; send at most {MAX_VESSELS:,} in one call")
+        names = [body.track[row] for row in first] if body.track else first
+        return names, tracks.up_to(tracks.last_rows)
+
+    def _once(self, kind: type, fleet_map: FleetMap) -> Any:
+        """What is made of a map's cells lasts as long as the map."""
+        made = self._made.setdefault(fleet_map, {})
+        return made[kind] if kind in made else made.setdefault(kind, kind(fleet_map.cells))
+
+    async def _in_parts(
+        self,
+        request: web.Request,
+        query: MapQuery,
+        count: int,
+        answer: Callable[[FleetMap, slice], list[Any]],
+        whole: Callable[..., replies.MapRead],
+    ) -> web.Response:
+        def encoded(some: slice) -> list[Raw]:
+            return [Raw(http.encode(request, each)) for each in answer(fleet_map, some)]
+
+        vessels: list[Raw] = []
+        async with self._reads.turn(request, query) as maps:
+            snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
+            for first in range(0, count, _VESSELS_AT_ONCE):
+                some = slice(first, first + _VESSELS_AT_ONCE)
+                vessels += await self._reads.in_worker(partial(encoded, some))
+        return reply(request, whole(**snapshot.fields, **query.fields(), vessels=vessels))

@@ -1,0 +1,169 @@
+"""The replies whose types a craft and the Python client share. Their docstrings are in
+`/openapi.json`."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from wakemap.velocities import frame
+
+Count = Annotated[int, Meta(ge=0)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+Time = Annotated[float, Meta(description="Unix seconds.")]
+Speed = Annotated[float, Meta(ge=0, description="Metres a second.")]
+Pair = tuple[float, float]
+Matrix = tuple[Pair, Pair]
+Version = Annotated[dict[str, int], Meta(description="Batches counted, by stream.")]
+Margin = Annotated[Pair, Meta(description="A 95% range: low and high.")]
+Track = Annotated[int | str, Meta(description="As it was given, or else the number of its row.")]
+Kind = Literal["map", "straight", "other"]
+Reason = Literal["wrong_way", "too_fast", "off_lane", "stopped", "misfit"]
+
+
+class Finished(Struct):
+    """Every saved batch of a craft's streams from rounds before `before` is counted."""
+
+    before: Count
+    batches: Count
+
+
+FinishedByCraft = Annotated[
+    dict[str, Finished], Meta(description="A stream's name is CRAFT-ID.ROUND, or of round 0.")
+]
+
+
+class Read(Struct):
+    version: Version
+    finished: FinishedByCraft
+    repeats: Annotated[Count, Meta(description="Calls that those two count a second time.")]
+    token: Annotated[str, Meta(description="The version, compact and opaque: a Wakemap-Token.")]
+    digest: Annotated[str, Meta(description="Equal exactly when craft hold the same summaries.")]
+
+
+class MapRead(Read, kw_only=True):
+    """With `at`, the present's patterns are as busy as is usual at that time of the week."""
+
+    period: Literal["present", "all"]
+    at: Time | UnsetType = UNSET
+
+
+class Places(Struct):
+    """One for each of the `seconds`."""
+
+    x: list[float]
+    y: list[float]
+    lon: list[float]
+    lat: list[float]
+
+
+class Path(Places):
+    """A way that the vessel may go: with the traffic of the `map`, `straight` on, or any `other`.
+    `cov` has the covariance of its place at each time, in square metres east and north."""
+
+    weight: Share
+    kind: Kind
+    cov: list[Matrix]
+
+
+class Forecast(Places):
+    """The best single guess, which need not lie on a path. `paths` come heaviest first, and at
+    each time they are a mixture of Gaussians."""
+
+    track: Track
+    paths: list[Path]
+
+
+class Forecasts(MapRead):
+    """`seconds` count from each vessel's last report."""
+
+    seconds: list[float]
+    vessels: list[Forecast]
+
+    def to_frame(self) -> Any:
+        """A pandas data frame of the best guesses, with a row for each track and time."""
+        rows = [
+            (its.track, *row)
+            for its in self.vessels
+            for row in zip(self.seconds, its.x, its.y, its.lon, its.lat, strict=True)
+        ]
+        return frame(rows, ["track", "seconds", "x", "y", "lon", "lat"])
+
+    def paths(self) -> Any:
+        """Likewise, with a row for each track, path and time."""
+        rows = [
+            (vessel.track, number, its.kind, its.weight, *row, *cov[0], cov[1][1])
+            for vessel in self.vessels
+            for number, its in enumerate(vessel.paths)
+            for *row, cov in zip(self.seconds, its.x, its.y, its.lon, its.lat, its.cov, strict=True)
+        ]
+        names = ["track", "path", "kind", "weight", "seconds", "x", "y", "lon", "lat"]
+        return frame(rows, [*names, "cov_xx", "cov_xy", "cov_yy"])
+
+
+class Following(Struct):
+    """`pattern` is null for none. Weights only rank: on a fork's trunk they are too sure."""
+
+    pattern: str | None
+    weight: Share
+
+
+class Match(Struct):
+    """`rarity` is about the share of ordinary voyages that ever look this odd, and 1 until the
+    track has four reports. Under 0.1 it has a `reason`, and a `text` with the evidence."""
+
+    track: Track
+    patterns: list[Following]
+    rarity: Share
+    reason: Reason | None
+    text: str | None
+
+
+class Matches(MapRead):
+    vessels: list[Match]
+
+    def to_frame(self) -> Any:
+        """A pandas data frame with a row for each track, and its likeliest pattern."""
+        rows = [
+            (its.track, first.pattern, first.weight, its.rarity, its.reason, its.text)
+            for its in self.vessels
+            for first in its.patterns[:1]
+        ]
+        return frame(rows, ["track", "pattern", "weight", "rarity", "reason", "text"])
+
+
+class Crossings(Struct):
+    pattern: str | None
+    rightward: float
+    leftward: float
+    speed: Speed
+
+
+class Margins(Struct):
+    rightward: Margin
+    leftward: Margin
+
+
+class Gate(MapRead):
+    """The vessels an hour that cross the line to each side, as seen from its first point. They are
+    those of the share of it that was ever `watched`."""
+
+    rightward: float
+    leftward: float
+    margins: Margins
+    patterns: list[Crossings]
+    watched: Share
+
+
+class Occupants(Struct):
+    pattern: str | None
+    vessels: float
+    speed: Speed
+
+
+class Zone(MapRead):
+    """The vessels under way in the share of the polygon that was ever `watched`."""
+
+    vessels: float
+    margin: Margin
+    patterns: list[Occupants]
+    watched: Share
