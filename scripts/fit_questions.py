@@ -33,11 +33,12 @@ from wakemap.tracks import Tracks, speeds
 ROOT = Path(__file__).parents[1]
 AIS, CACHE = ROOT.parent / "shared/ais", ROOT / "build/fit_questions"
 DAY_S, HIDDEN_UNITS = 86_400, 24
+BENDS = {"straight": 0, "arcs": 1, "bends": 5}
 
 
 class Case(NamedTuple):
     traffic: str
-    """`week`, `hour`, `estuary`, `arcs`, `straight`, or a kind of world."""
+    """`week`, `hour`, `estuary`, one of BENDS, or a kind of world."""
     seed: int
     taught: str = "most"
     """Which rows the fleet learns from: see `split`."""
@@ -64,10 +65,14 @@ TUNING = {
     Case("estuary", 101): 1500,
     Case("estuary", 102, "few"): 700,
     Case("arcs", 101): 500,
+    Case("bends", 103, craft=3): 1000,
     Case("straight", 102): 700,
+    Case("straight", 104, craft=3): 700,
     Case("mixed", 101, craft=60): 800,
     Case("mixed", 101, craft=60, asked="noisy"): 400,
-    Case("mixed", 101, craft=60, asked="strangers"): 500,
+    Case("mixed", 101, craft=60, asked="strangers"): 1000,
+    Case("lanes", 101, craft=60, asked="strangers"): 1000,
+    Case("harbour", 101, craft=60, asked="strangers"): 1000,
     Case("harbour", 101, craft=60): 800,
     Case("lanes", 101, craft=60): 600,
 }
@@ -77,7 +82,7 @@ REPORT = [
     Case("week", 0, "first days"),
     *(Case("week", 0, craft=9, asked=asked) for asked in ("backward", "hour")),
     *(Case("week", 1, taught) for taught in ("few", "slow", "fast", "two hours")),
-    *(Case(traffic, 1) for traffic in ("hour", "estuary", "arcs", "straight")),
+    *(Case(traffic, 1) for traffic in ("hour", "estuary", *BENDS)),
     *(Case(kind, 1, craft=60) for kind in ("lanes", "forks", "fields4", "harbour")),
     *(Case("lanes", 1, craft=60, asked=asked) for asked in ("noisy", "strangers")),
 ]
@@ -139,11 +144,10 @@ def learn(traffic, seed, taught, craft):
             for index, batch, _ in scans:
                 bodies[index] = model.publish(bodies[index], learners[index].fold(batch))
         return bodies, None, an_hour_later(made)
-    if traffic in ("arcs", "straight"):
+    if traffic in BENDS:
         rng = np.random.default_rng(seed)
         arcs = [voyages.random_arc(rng, 30_000, 10) for _ in range(8)]
-        if traffic == "straight":
-            arcs = [voyages.Arc(**vars(arc) | {"turn": 0}) for arc in arcs]
+        arcs = [voyages.Arc(**vars(arc) | {"turn": BENDS[traffic] * arc.turn}) for arc in arcs]
         rows = as_rows(np.vstack([arc.voyages(rng, 4 * 3600, 30) for arc in arcs]))
     else:
         rows = Estuary(seed).reports(3) if traffic == "estuary" else ais(traffic)

@@ -42,6 +42,13 @@ READS = [key for key, operation in OPERATIONS.items() if "Token" in str(operatio
 PUT_BATCH = "PUT", "/v1/feeds/{feed}/batches/{number}"
 BATCH = {"t": [1767600000.25], "x": [1200], "y": [31000.5], "vx": [4], "vy": [-0.7], "track": [17]}
 POINTS = {"x": [4000, 100], "y": [4000, 7900]}
+QUESTIONS = {
+    "/v1/velocity": POINTS,
+    "/v1/forecast": BATCH | {"x": [3000], "y": [4000]},
+    "/v1/match": BATCH | {"x": [3000], "y": [4000]},
+    "/v1/gate": POINTS,
+    "/v1/zone": {"x": [3000, 5000, 4000], "y": [3000, 3000, 5000]},
+}
 MSGPACK = "application/msgpack"
 
 
@@ -77,8 +84,8 @@ class Caller:
             key = next((self.keys[kind] for kinds in operation["security"] for kind in kinds), "")
         url = self.fleet.running.craft[craft].api + route.format(**self.names | names)
         headers = {"Authorization": f"Bearer {key}", **dict(headers)}
-        if route == "/v1/velocity" and method == "POST":
-            body = body or POINTS
+        if method == "POST":
+            body = body or QUESTIONS.get(route)
         url += "?" + names.get("query", "x=4000&y=4000" * (route == "/v1/velocity" and not body))
         encode = msgspec.msgpack.encode if MSGPACK in headers.values() else json.dumps
         data = body if isinstance(body, bytes | None) else encode(body)
@@ -168,6 +175,7 @@ async def bad_calls(call):
     await call.expect(422, "GET", "/v1/velocity", query="x=1")
     feed = await call.feed()
     posts = [("POST", f"/v1/{name}") for name in ("velocity", "water", "covered")]
+    posts += [("POST", route) for route in QUESTIONS.keys() - {"/v1/velocity"}]
     for key in PUT_BATCH, *posts, ("PUT", "/v1/roster"):
         for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, {"x": "west"}):
             await call.expect(status, *key, body, feed=feed)

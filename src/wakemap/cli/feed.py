@@ -5,7 +5,7 @@ import math
 import signal
 from collections.abc import Sequence
 from contextlib import closing
-from datetime import UTC, datetime
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -14,43 +14,19 @@ import click
 
 from wakemap import client
 from wakemap.area import MARGIN_M
-from wakemap.cli import _ask
+from wakemap.cli import _ask, _reading
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
-from wakemap.cli._options import FOLDER, POSITIVE, Pair, duration
+from wakemap.cli._options import FOLDER, POSITIVE, duration
 from wakemap.feeder.courier import Fleet, Tally
 from wakemap.feeder.delivery import FileDelivery
 from wakemap.feeder.ledger import default_folder
 from wakemap.feeder.relay import Relay, Stop
-from wakemap.readers import FileOptions, Reading, TableOptions, ais, nmea, ports, read_file, table
+from wakemap.readers import FileOptions, Reading, nmea, ports, read_file
 from wakemap.readers.live import LiveSource, is_live
-from wakemap.readers.motion import SPEED_UNITS_M_S
 from wakemap.readers.tracks import Tracker
 
 _LAST_BATCHES_S = 8.0
 """How long a live feed that is told to stop goes on saving."""
-
-
-def _columns(_ctx: Any, _param: Any, pairs: Sequence[str]) -> dict[str, str]:
-    split = [pair.partition("=") for pair in pairs]
-    if not all(field and name for field, _, name in split):
-        raise click.BadParameter("write FIELD=NAME, such as lat=Breite")
-    return {field.strip().lower(): name.strip() for field, _, name in split}
-
-
-def _time_format(_ctx: Any, _param: Any, form: str | None) -> str | None:
-    if form is not None and "%" not in form and form not in table.TIME_FORMATS:
-        raise click.BadParameter(f"give {', '.join(table.TIME_FORMATS)} or a strptime pattern")
-    return form
-
-
-def _start_time(_ctx: Any, _param: Any, text: str | None) -> float | None:
-    if text is None:
-        return None
-    try:
-        moment = datetime.fromisoformat(text)
-    except ValueError:
-        raise click.BadParameter("write it as 2024-01-31T12:00:00Z") from None
-    return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
 
 
 def _finite(_ctx: Any, _param: Any, number: float | None) -> float | None:
@@ -59,60 +35,16 @@ def _finite(_ctx: Any, _param: Any, number: float | None) -> float | None:
     return number
 
 
-def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
-    if place is not None and not ais.is_position(*place):
-        raise click.BadParameter("that is no place on Earth; the longitude comes first")
-    return place
-
-
 @click.command()
 @click.argument("source")
 @_ask.options("sensor", required=False)
 @click.option("--dry-run", is_flag=True, help="Send nothing; print what is read, as CSV.")
-@click.option(
-    "--column",
-    "columns",
-    multiple=True,
-    metavar="FIELD=NAME",
-    callback=_columns,
-    help=f"The table's column for a field: {', '.join(table.FIELDS)}. May be repeated.",
-)
-@click.option(
-    "--time-format",
-    metavar="FORMAT",
-    callback=_time_format,
-    help=f"{', '.join(table.TIME_FORMATS)}, or a strptime pattern.",
-)
-@click.option("--speed-unit", type=click.Choice(list(SPEED_UNITS_M_S)), help="Of a table's speeds.")
-@click.option("--raw-ais", is_flag=True, help="The table is in 1/600,000 degree, and in tenths.")
-@click.option(
-    "--positions-only", is_flag=True, help="Work a table's velocities out from its tracks."
-)
-@click.option(
-    "--negative-course",
-    type=click.Choice(table.NEGATIVE_COURSES),
-    help="Add 409.6 as in AIS exports, add 360, or skip the row.",
-)
-@click.option(
-    "--start-time", metavar="UTC", callback=_start_time, help="When a log without times began."
-)
-@click.option(
-    "--radar-at",
-    type=Pair(),
-    metavar="LON,LAT",
-    callback=_place,
-    help="Where a radar stands that does not move.",
-)
+@_reading.options
 @click.option(
     "--range-m",
     type=click.FloatRange(1, MARGIN_M),
     callback=_finite,
     help="How far the craft's radar or camera sees. By default, as far as its targets show.",
-)
-@click.option(
-    "--radar-reference",
-    type=click.Choice(["true", "relative"]),
-    help="Of a radar's bearings and courses, where it does not say.",
 )
 @click.option(
     "--baud",
@@ -146,9 +78,6 @@ def command(
     source: str,
     target: _ask.Target | None,
     dry_run: bool,
-    start_time: float | None,
-    radar_at: tuple[float, float] | None,
-    radar_reference: str | None,
     range_m: float | None,
     baud: int,
     senders: Sequence[str],
@@ -158,7 +87,7 @@ def command(
     patience_s: float,
     state_dir: Path,
     as_json: bool,
-    **table_options: Any,
+    options: FileOptions,
 ) -> None:
     """Send a file, or a live source, to a running fleet.
 
@@ -171,9 +100,7 @@ def command(
     """
     if target is None and not dry_run:
         raise click.UsageError("say where the fleet is (--fleet DIR or --api URL), or --dry-run")
-    options = FileOptions(
-        TableOptions(**table_options), start_time, radar_at, radar_reference, baud
-    )
+    options = replace(options, baud=baud)
     summary = Summary(source, None if dry_run else Tally())
     try:
         with closing(Display(summary)) as display:
@@ -181,7 +108,7 @@ def command(
                 display.say(f"Reading {source}.")
             if is_live(source):
                 live = LiveSource(source, options, senders, join_senders)
-                asyncio.run(_live(live, target, state_dir, range_m, radar_at, patience_s, display))
+                asyncio.run(_live(live, target, state_dir, range_m, options.radar_at, patience_s, display))
             else:
                 tally = summary.tally or Tally()
                 delivery = FileDelivery(

@@ -11,7 +11,7 @@ import numpy as np
 from wakemap import replies
 from wakemap.cli import _ask, _health, _places, _reading
 from wakemap.cli._options import FILE, Number
-from wakemap.readers import FileOptions, read_file
+from wakemap.readers import FileOptions
 from wakemap.tracks import FARTHEST_S, SECONDS
 
 _HEADER = "Track", "Minutes", "Way", "Chance", "Position", "Within (90%)"
@@ -57,8 +57,7 @@ def command(
         raise click.UsageError("give one LON,LAT with --knots and --course, or else --file")
     with target.operator() as operator:
         if file:
-            area = _places.area_of(operator)
-            rows = read_file(file, area, options).reports.in_area(area).columns()
+            rows = _reading.vessels(file, _places.area_of(operator), options).columns()
         else:
             _places.warn_if_swapped(operator, **places)
             rows = {"speed_kn": [knots], "course": [course], **places}

@@ -9,7 +9,7 @@ import numpy as np
 
 from wakemap.cli import _ask, _health, _places, _reading
 from wakemap.cli._options import FILE, Number
-from wakemap.readers import FileOptions, read_file
+from wakemap.readers import FileOptions
 from wakemap.tracks import MAX_VESSELS, Tracks, columns
 
 _HEADER = "Rarity", "Track", "UTC", "Position", "Pattern", "Reason"
@@ -38,7 +38,7 @@ def command(
     oddest: dict[int, dict[str, Any]] = {}
     with target.operator() as operator:
         area = _places.area_of(operator)
-        tracks = Tracks(read_file(file, area, options).reports.in_area(area))
+        tracks = Tracks(_reading.vessels(file, area, options))
         rows = np.flatnonzero((voyage := tracks.voyages()) >= 0)
         for some in np.split(rows, range(MAX_VESSELS, len(rows), MAX_VESSELS)):
             reply = operator.match(columns(tracks.up_to(some)), **when)

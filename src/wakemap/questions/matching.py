@@ -50,7 +50,7 @@ class Passes:
         speed = np.sqrt(dot(velocity, velocity) + across) + 1e-9
         spread = ellipses.of(cells.root[:, :2]) + ROUND * (_BLUR_M**2 + (0.1 * cells.size_m) ** 2)
         by, sailed_m = ellipses.whitener(spread), cells.seconds * speed
-        sheer = np.sqrt(across / speed**2 + 0.03)
+        sheer = np.sqrt(across / speed**2 + 0.005)
         surge = np.sqrt(along + 0.2**2 + (0.08 * speed) ** 2)
         slow = _above((speed - _SLOW_M_S) / np.sqrt(along + 0.01)) ** 2
         columns = *cells.mean.T[:2], *by, *way, sailed_m, speed, sheer, surge, slow

@@ -37,6 +37,10 @@ class Sailed(NamedTuple):
     stopped: Array
     pace: Array
     """Its speed over that of the traffic that it follows."""
+    swerve: Array
+    """How far its course is from that traffic's, in about radians."""
+    spread: Array
+    """How far that traffic's own courses differ."""
 
 
 class Sea:
@@ -84,7 +88,8 @@ class Sea:
             if not step:
                 pace = np.where(follows, speed / usual_m_s, 1).clip(1 / _MOST_PACE, _MOST_PACE)
                 speed /= pace
-            usual += to_port(usual) * helm.sheer * (sheer - 0.5) * across / usual_m_s.clip(1)
+            swerve, spread = follows * length(usual / usual_m_s - course), across / usual_m_s.clip(1)
+            usual += to_port(usual) * helm.sheer * (sheer - 0.5) * spread
             course += follows * (helm.rudder * (usual / usual_m_s - course))
             usual_m_s = (usual_m_s + helm.surge * (surge - 0.5) * along).clip(_STEERAGE_M_S)
             speed += follows * (helm.throttle * (usual_m_s - speed))
@@ -97,7 +102,7 @@ class Sea:
             before, velocity = velocity, ~stopped * pace * wish
             moved = moved + STEP_S / 2 * (before + velocity)
             wish = np.where(follows & ~stopped, gain * (wish + turn * to_port(wish)), wish)
-            log.append((*moved, odds, stopped, pace))
+            log.append((*moved, odds, stopped, pace, swerve, spread))
         return Sailed(*np.array(log).reshape(steps, -1, len(tracks), PARTICLES).swapaxes(0, 1))
 
     def _choose(self, place: Array, wish: Array, pick: Array) -> tuple[Array, Array, Array]:

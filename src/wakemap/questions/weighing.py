@@ -40,7 +40,7 @@ class Mixture(NamedTuple):
 
 
 def guesses(sea: Sea, tracks: Floats, seconds: Floats) -> Guesses:
-    steps = seconds[:, None, None] / STEP_S
+    steps = seconds.clip(1e-3)[:, None, None] / STEP_S
     sailed, whole = sea.sail(tracks, int(np.ceil(steps.max()))), np.ceil(steps).astype(int).ravel()
 
     def then(values: Array) -> Array:
@@ -69,6 +69,9 @@ def guesses(sea: Sea, tracks: Floats, seconds: Floats) -> Guesses:
         so_far(evidence),
         so_far(sailed.stopped),
         so_far(np.log(sailed.pace.astype(float))),
+        np.log(so_far(np.maximum.accumulate(sailed.swerve)) + 0.02) + 1.5,
+        np.log(so_far(sailed.swerve[:1] + 0 * odds) + 0.02) + 2,
+        np.log(so_far(sailed.spread) + 0.02) + 2,
         1 - followed,
         *(np.arcsinh(4 * dot(moved - straight, each) / run_m) for each in _bearings(tracks)),
     ]

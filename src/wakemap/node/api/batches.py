@@ -164,7 +164,7 @@ def placed(columns: dict[str, Floats], area: Area) -> tuple[Floats, Floats]:
 
 def _check_times(t: Floats) -> None:
     require(t >= 0, "has a `t` below 0; give Unix seconds, not a time relative to now")
-    unit = float(t[(t > LATEST_T).argmax()]) / LATEST_T
+    unit = next(iter(t[t > LATEST_T]), 0) / LATEST_T
     likely = "milliseconds" if unit <= 1e3 else "microseconds" if unit <= 1e6 else "nanoseconds"
     require(t <= LATEST_T, f"has a `t` past the year 2100; give Unix seconds, not {likely}")
 

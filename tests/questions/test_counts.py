@@ -1,0 +1,67 @@
+import numpy as np
+import pytest
+from ordered_traffic import EAST, SPAN_S, WEST, watched_batches
+from shapely import LineString, Polygon, box
+
+from wakemap.questions import gate, zone
+
+X, Y, TRACK = np.hstack([(batch.x, batch.y, batch.track) for batch in watched_batches()])
+ACROSS_BOTH = [(5100, 4000), (5100, 1000)]
+"""Southwards, so eastbound vessels cross it to the left."""
+
+
+def crossings_an_hour(arc):
+    own = abs(Y - arc.middle.imag) < 500
+    return len(set(TRACK[own & (X < 5100)]) & set(TRACK[own & (X > 5100)])) * 3600 / SPAN_S
+
+
+def test_a_gate_counts_each_direction_and_each_pattern(lanes):
+    found = gate(lanes, LineString(ACROSS_BOTH))
+    for side, arc, own in zip(
+        ("leftward", "rightward"), (EAST, WEST), found["patterns"], strict=False
+    ):
+        (low, high), truth = getattr(found["margins"], side), crossings_an_hour(arc)
+        assert found[side] == pytest.approx(truth, rel=0.05)
+        assert 0.6 * truth < low < truth < high < 1.5 * truth
+        assert found[side] == pytest.approx(sum(getattr(p, side) for p in found["patterns"]), 1e-4)
+        assert own.speed == pytest.approx(arc.speed_m_s, rel=0.03)
+    assert found["watched"] == 1
+
+
+def test_a_gate_has_the_same_traffic_if_it_is_bent_and_the_reverse_if_it_is_turned(lanes):
+    plain, turned = (gate(lanes, LineString(line)) for line in (ACROSS_BOTH, ACROSS_BOTH[::-1]))
+    bent = gate(lanes, LineString([(5100, 4000), (5900, 3000), (5900, 3000), (4300, 1000)]))
+    for side, other in ("rightward", "leftward"), ("leftward", "rightward"):
+        assert turned[other] == pytest.approx(plain[side], rel=1e-4)
+        assert bent[side] == pytest.approx(plain[side], rel=0.06)
+
+
+@pytest.mark.parametrize(("west", "east", "error"), [(2300, 7700, 0.02), (4950, 5250, 0.1)])
+def test_a_zone_has_the_vessels_that_were_in_it(lanes, west, east, error):
+    truth = np.sum((west < X) & (east > X) & (Y < 2500)) * 20 / SPAN_S
+    found = zone(lanes, box(west, 1000, east, 2500))
+    assert found["vessels"] == pytest.approx(truth, rel=error)
+    assert found["margin"][0] < truth < found["margin"][1] < 1.4 * truth
+    assert found["patterns"][0].speed == pytest.approx(EAST.speed_m_s, rel=0.03)
+
+
+def test_the_parts_of_the_area_add_up_to_the_patterns_vessels(lanes):
+    whole = box(0, 0, 10_000, 12_000)
+    bite = Polygon([(0, 0), (7000, 2000), (2000, 3000), (6000, 7000), (0, 12_000)])
+    listed = {pattern.id: pytest.approx(pattern.vessels, abs=1e-3) for pattern in lanes.patterns}
+    found = zone(lanes, whole)
+    assert {each.pattern: each.vessels for each in found["patterns"] if each.pattern} == listed
+    parts = zone(lanes, bite)["vessels"] + zone(lanes, whole - bite)["vessels"]
+    assert parts == pytest.approx(found["vessels"], rel=0.005)
+
+
+def test_water_that_was_not_watched_is_not_taken_for_empty(lanes, empty):
+    quiet, half, unseen = (box(x, 10_500, x + 2000, 11_500) for x in (4000, 9000, 20_000))
+    found = [zone(lanes, each) for each in (quiet, half, unseen)] + [zone(empty, quiet)]
+    assert [each["watched"] for each in found] == pytest.approx([1, 0.5, 0, 0], abs=0.05)
+    assert [each["vessels"] for each in found] == [0] * 4
+    highs = [each["margin"][1] for each in found]
+    assert highs[0] < 0.5 < highs[1] < 100 < highs[2] == highs[3]
+    found = gate(lanes, LineString([(10_100, 1000), (10_100, 4000)]))
+    assert (found["watched"], found["rightward"], found["patterns"]) == (0, 0, [])
+    assert found["margins"].rightward[1] > 1000

@@ -1,0 +1,47 @@
+import numpy as np
+import pytest
+from ordered_traffic import BEND, EAST, WEST, reports
+
+from wakemap import questions
+
+
+def match(fleet_map, *tracks):
+    passes = questions.Passes(fleet_map.cells)
+    return questions.match(fleet_map, passes, [0] * len(tracks), np.vstack(tracks))
+
+
+def test_an_ordinary_vessel_is_on_its_lanes_pattern_and_not_odd(lanes):
+    for arc in EAST, WEST, BEND:
+        (found,) = match(lanes, reports(arc, 500, pace=1.05, aside_m=60))
+        assert found.patterns[0].weight > 0.9
+        speed_m_s = lanes.resolve(found.patterns[0].pattern).speed_m_s
+        assert speed_m_s == pytest.approx(arc.speed_m_s, abs=0.3)
+        assert (found.rarity, found.reason, found.text) == (1, None, None)
+
+
+@pytest.mark.parametrize(
+    ("reason", "fault"),
+    [
+        ("wrong_way", {"pace": -1}),
+        ("too_fast", {"pace": 2}),
+        ("stopped", {"pace": 0}),
+        ("off_lane", {"aside_m": -1200}),
+    ],
+)
+def test_a_fault_in_a_tidy_lane_is_rare_and_has_its_reason(lanes, reason, fault):
+    odd = reports(EAST, 0, **fault)
+    found, _ = match(lanes, odd, reports(EAST, 100))
+    assert found.rarity < 0.01 and found.reason == reason and ": 0 of " in found.text
+    assert [found] == match(lanes, odd)
+
+
+def test_three_reports_or_one_wild_one_raise_no_alarm(lanes):
+    short, wild = reports(EAST, 0, pace=-1)[:, [2, 2, 2, 3, 4]], reports(EAST, 0)
+    wild[0, -1, 3:] = -40, 30
+    assert [each.reason for each in match(lanes, short, wild)] == [None, None]
+
+
+def test_nothing_is_odd_where_the_map_knows_nothing(lanes, empty):
+    for found in *match(empty, reports(EAST, 0)), *match(lanes, reports(EAST, 0, 3, -30_000)):
+        assert [(each.pattern, each.weight) for each in found.patterns] == [(None, 1)]
+        assert found.rarity == 1
