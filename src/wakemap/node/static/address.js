@@ -1,6 +1,7 @@
-// What the address's fragment holds: `view`, `pattern`, `at`, `period` and `density`.
-// A key is taken out at once.
+// What the address's fragment holds: `view`, `pattern`, `at`, `period`, `hour` and `density`; and a
+// `gate`, a `zone`, or a `vessel` with how it is `sailing`. A key is taken out at once.
 
+const A_MONDAY_T = Date.UTC(2024, 0, 1) / 1000;
 const fragment = location.hash.slice(1);
 const held = new URLSearchParams(fragment.includes("=") ? fragment : { key: fragment });
 const query = new URLSearchParams(location.search);
@@ -12,10 +13,10 @@ const written = (mark, entries) => (String(entries) && mark) + String(entries).r
 export const address = {
   get: (name) => held.get(name) || null,
 
-  /** A list of `length` numbers, or null. */
+  /** A list of numbers, or null. With a `length`, it has so many. */
   numbers(name, length) {
     const values = (held.get(name) ?? "").split(",").map(parseFloat);
-    return values.length === length && values.every((value) => Math.abs(value) <= 720) ? values : null;
+    return values.length === (length ?? values.length) && values.every((value) => Math.abs(value) <= 720) ? values : null;
   },
 
   /** Null removes the entry. Numbers are degrees. */
@@ -36,5 +37,11 @@ export const address = {
 };
 
 export const period = () => (address.get("period") === "all" ? "all" : "present");
+
+/** The chosen hour of the week, from Monday 00:00 UTC, or null. */
+export const hour = () => (period() === "present" && /^\d{1,3}$/.test(address.get("hour")) ? address.get("hour") % 168 : null);
+
+/** The query that asks for the chosen time. An hour is asked for by its middle. */
+export const when = () => (hour() === null ? `period=${period()}` : `at=${A_MONDAY_T + 3600 * (hour() + 0.5)}`);
 
 addEventListener("hashchange", () => location.reload());

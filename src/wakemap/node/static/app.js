@@ -1,6 +1,6 @@
 // The map's main loop: ask the craft once a second, and hand each answer to the part that shows it.
 
-import { address, period } from "./address.js";
+import { address, hour, period, when } from "./address.js";
 import { makeChart } from "./chart.js";
 import { Coastline } from "./coastline.js";
 import { byId, el, patch } from "./dom.js";
@@ -11,6 +11,7 @@ import { Legend } from "./legend.js";
 import { Link } from "./link.js";
 import { Probe } from "./probe.js";
 import { Session } from "./session.js";
+import { hourOfWeek } from "./units.js";
 import { Water } from "./water.js";
 
 const POLL_MS = 1000;
@@ -120,11 +121,26 @@ function setNight(night) {
   view?.map.fire("repaint");
 }
 
+/** `chosen` is a period, or `hour` for that of the slider. */
+function setTime(chosen) {
+  address.set("period", chosen === "all" ? chosen : null);
+  address.set("hour", chosen === "hour" ? byId("hour").value : null);
+  byId("hours").hidden = chosen !== "hour";
+  nameHour();
+  view?.refresh();
+  view?.probe.askAfresh();
+  hurry();
+}
+
+function nameHour() {
+  byId("hour-name").value = byId("hour").ariaValueText = hourOfWeek(byId("hour").valueAsNumber);
+}
+
 async function download(path, ending, type) {
-  const name = `wakemap-${period()}.${ending}`;
+  const name = `wakemap-${hour() === null ? period() : `hour-${hour()}`}.${ending}`;
   announce(`Preparing ${name}`);
   try {
-    const href = URL.createObjectURL(await (await session.readAside(`${path}?period=${period()}`, type)).blob());
+    const href = URL.createObjectURL(await (await session.readAside(`${path}?${when()}`, type)).blob());
     Object.assign(el("a"), { href, download: name }).click();
     URL.revokeObjectURL(href);
   } catch (error) {
@@ -141,11 +157,12 @@ byId("night").onclick = () => {
   setNight(night);
 };
 choice("tabs", "patterns", (tab) => (document.body.dataset.tab = tab));
-choice("period", period(), (chosen) => {
-  address.set("period", chosen === "all" ? chosen : null);
-  view?.refresh();
-  view?.probe.askAfresh();
-  hurry();
+byId("hour").value = hour() ?? (24 * (new Date().getUTCDay() + 6) + new Date().getUTCHours()) % 168;
+byId("hour").oninput = nameHour;
+byId("hour").onchange = () => setTime("hour");
+choice("period", hour() === null ? period() : "hour", (chosen) => {
+  if (view && chosen === "hour" && !address.get("density")) byId("density").click();
+  setTime(chosen);
 });
 byId("geojson").onclick = () => download("v1/flows", "geojson", "application/geo+json");
 byId("csv").onclick = () => download("v1/grid.csv", "csv", "text/csv");

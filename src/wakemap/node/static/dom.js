@@ -12,6 +12,10 @@ export function el(tag, className, ...children) {
 /** A list hears its buttons' clicks, and tells them apart by `value`. */
 export const button = (value, ...children) => Object.assign(el("button", "", ...children), { value });
 
+export const row = (tag, className, ...cells) => el("tr", className, ...cells.map((cell) => el(tag, "", cell)));
+
+export const note = (text) => el("p", "quiet", text);
+
 /** Sets an element's children, changing only what differs: focus, scrolling and clicks survive. */
 export function patch(parent, ...children) {
   children.forEach((child, n) => {

@@ -1,7 +1,10 @@
-// The traffic at one clicked point: each pattern's share, speed, course and their margins.
+// The click panel. It has each pattern's share, speed, course and their margins at one point, or
+// else the answer to a sketch.
 
-import { address, period } from "./address.js";
-import { arrow, button, byId, el, patch } from "./dom.js";
+import { address, period, when } from "./address.js";
+import { arrow, button, byId, el, note, patch, row } from "./dom.js";
+import { Sketch } from "./sketch.js";
+import { tallies } from "./tallies.js";
 import { age, course, courseOf, density, knots, margins, moment, near, percent, position } from "./units.js";
 
 const RARE = 0.01;
@@ -11,6 +14,7 @@ export class Probe {
   #session;
   #legend;
   #fleet;
+  #sketch;
   #at = null;
   #pin = L.marker([0, 0], { icon: L.divIcon({ className: "pin", iconSize: [18, 18] }), interactive: false, keyboard: false });
 
@@ -18,8 +22,10 @@ export class Probe {
     this.#session = session;
     this.#legend = legend;
     this.#fleet = fleet;
+    this.#sketch = new Sketch(map, session, () => this.#showSketch());
     const dodge = () => this.#at && document.body.classList.toggle("east", map.latLngToContainerPoint(this.#at).x > map.getSize().x - 400);
     const open = (clicked) => {
+      if (this.#sketch.kind) return this.#sketch.add(clicked);
       // The point is the one that is printed, so `wakemap velocity` gives the same answer for that text.
       const [lat, lng] = [clicked.lat, clicked.lng].map((deg) => Math.round(deg * 6000) / 6000);
       this.#at = L.latLng(lat, lng);
@@ -36,13 +42,29 @@ export class Probe {
     byId("probe-close").onclick = () => this.close();
     byId("probe-body").onclick = ({ target }) => target.value && legend.pick(target.value);
     byId("probe-body").onscroll = hintAtMore;
-    if (address.numbers("at", 2)) open(L.latLng(address.numbers("at", 2)));
+    byId("ask").onclick = ({ target }) => {
+      byId("ask").hidePopover();
+      if (target.value) this.#sketch.begin(target.value);
+    };
+    if (this.#sketch.kind) this.#showSketch();
+    else if (address.numbers("at", 2)) open(L.latLng(address.numbers("at", 2)));
   }
 
   close() {
+    this.#sketch.begin(null);
+  }
+
+  #showSketch() {
+    const { kind } = this.#sketch;
     address.set("at", (this.#at = null));
     this.#pin.remove();
-    byId("probe").hidden = true;
+    document.body.classList.toggle("sketching", Boolean(kind));
+    byId("probe").hidden = !kind;
+    byId("vessel").hidden = kind !== "vessel";
+    byId("undo").hidden = !kind || kind === "vessel";
+    if (!kind) return;
+    patch(byId("probe-at"), this.#sketch.title);
+    this.askAfresh();
   }
 
   /** For another point or period, of which the last answer says nothing. */
@@ -52,23 +74,36 @@ export class Probe {
   }
 
   async refresh() {
-    const [at, asked, body] = [this.#at, period(), byId("probe-body")];
-    if (!at) return;
+    const [at, asked, body] = [this.#at, when(), byId("probe-body")];
+    if (!at && !this.#sketch.kind) return;
     let content;
     try {
-      const query = new URLSearchParams({ lon: near(at.lng, 0), lat: at.lat, period: period() });
-      const reply = await this.#session.read(`v1/velocity?${query}`, () => at === this.#at);
-      if (!reply) return;
-      content = this.#answer(reply);
+      content = await (at ? this.#ofPoint(at) : this.#ofSketch(this.#sketch));
     } catch (error) {
       content = [note(error.status ? error.message : "The craft does not answer.")];
     }
-    if (at !== this.#at || asked !== period()) return;
+    if (!content || at !== this.#at || asked !== when()) return;
     const selected = !getSelection().isCollapsed && body.querySelector("table") && getSelection().containsNode(body, true);
     byId("probe-held").hidden = !selected;
     if (!selected) patch(body, ...content);
     hintAtMore();
   }
+
+  async #ofPoint(at) {
+    const reply = await this.#session.read(`v1/velocity?lon=${near(at.lng, 0)}&lat=${at.lat}&${when()}`, () => at === this.#at);
+    return reply && this.#answer(reply);
+  }
+
+  async #ofSketch(sketch) {
+    if (sketch.hint) return [el("p", "", sketch.hint)];
+    const reply = await sketch.read();
+    return reply && tallies[sketch.kind](reply, this.#who, sketch);
+  }
+
+  #who = (pattern, courseDeg) => {
+    const { title = pattern, colour = "var(--quiet)" } = this.#legend.look(pattern) ?? {};
+    return el("span", "who", arrow(colour, courseDeg), pattern ? button(pattern, title) : "No pattern");
+  };
 
   #answer({ candidates, density: perKm2, watched_s: watchedS, last_watched: lastT }) {
     if (!watchedS) {
@@ -88,13 +123,11 @@ export class Probe {
     const bodies = common.map(({ pattern, weight, vx, vy, cov, mean_cov: meanCov }) => {
       const [vessel, mean] = [margins(vx, vy, cov), margins(vx, vy, meanCov)];
       const deg = vessel.turnDeg > UNKNOWN_PAST_DEG || mean.speed > Math.hypot(vx, vy) ? null : courseOf(vx, vy);
-      const { title = pattern, colour = "var(--quiet)" } = this.#legend.look(pattern) ?? {};
-      const who = el("span", "who", arrow(colour, deg), pattern ? button(pattern, title) : "No pattern");
       const within = (what, { speed, turnDeg }) => row("td", "quiet", what, "", `±${knots(speed)}`, deg === null ? "" : `±${turnDeg}°`);
       return el(
         "tbody",
         "",
-        row("td", "", who, percent(weight), knots(Math.hypot(vx, vy)), deg === null ? "unknown" : course(deg)),
+        row("td", "", this.#who(pattern, deg), percent(weight), knots(Math.hypot(vx, vy)), deg === null ? "unknown" : course(deg)),
         within("One vessel", vessel),
         within("The average", mean),
       );
@@ -113,7 +146,3 @@ function hintAtMore() {
   const { scrollTop, clientHeight, scrollHeight } = byId("probe-body");
   byId("probe-more").hidden = scrollTop + clientHeight > scrollHeight - 4;
 }
-
-const row = (tag, className, ...cells) => el("tr", className, ...cells.map((cell) => el(tag, "", cell)));
-
-const note = (text) => el("p", "quiet", text);

@@ -36,9 +36,9 @@ export class Session {
     return reply;
   }
 
-  /** A long reply. It waits in no queue, so the screen stays live meanwhile. */
-  readAside(path, type) {
-    return this.#fetch(path, type, LONG_TIMEOUT_MS);
+  /** A long reply, to a GET or to a POST of `question`. It waits in no queue, so the screen stays live meanwhile. */
+  readAside(path, type, question) {
+    return this.#fetch(path, type, LONG_TIMEOUT_MS, question && { method: "POST", body: JSON.stringify(question) });
   }
 
   /** Whether the craft answers reads, yet lacks what this screen has already shown. */
@@ -63,13 +63,13 @@ export class Session {
   }
 
   /** It gives up only when nothing has come for `timeoutMs`. */
-  async #fetch(path, type, timeoutMs) {
+  async #fetch(path, type, timeoutMs, post) {
     const headers = { Accept: type, Authorization: `Bearer ${sessionStorage.operatorKey}` };
     if (sessionStorage.token) headers["Wakemap-Token"] = sessionStorage.token;
     const call = new AbortController();
     const wait = () => setTimeout(() => call.abort(new Error("The craft has stopped answering.")), timeoutMs);
     let timer = wait();
-    const response = await fetch(path, { headers, signal: call.signal, cache: "no-store" }).catch(() => {
+    const response = await fetch(path, { ...post, headers, signal: call.signal, cache: "no-store" }).catch(() => {
       throw new Error("The craft does not answer.");
     });
     const { ok, status, body } = response;

@@ -2,6 +2,7 @@
 
 export const NAUTICAL_MILE_M = 1852;
 const NAMED = 8;
+const DAYS = ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"];
 
 const pad = (value, width) => String(value).padStart(width, "0");
 
@@ -20,6 +21,8 @@ export const percent = (share) => (share && share < 0.005 ? "<1%" : `${Math.roun
 export const names = (all) => all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` and ${all.length - NAMED} more` : "");
 
 export const clock = (date) => date.toISOString().slice(11, 19);
+
+export const hourOfWeek = (hour) => `${DAYS[Math.floor(hour / 24)]} ${pad(hour % 24, 2)}–${pad((hour % 24) + 1, 2)} UTC`;
 
 export const moment = (unixS) => {
   const date = new Date(unixS * 1000);

@@ -1,7 +1,7 @@
 // The water in view: hatched where nobody has watched, dotted where that was long ago, and shaded
 // by the density of its traffic if that is switched on.
 
-import { address, period } from "./address.js";
+import { address, hour, period, when } from "./address.js";
 import { byId, el, paint, patch } from "./dom.js";
 import { Sheet, label } from "./sheet.js";
 import { age, density, near } from "./units.js";
@@ -12,6 +12,7 @@ const CELL_PX = 10;
 const MOST_ACROSS = 120;
 const HATCH_PX = 11;
 const DECADES = 2; // The shades span a hundredfold of density.
+const PEAK = 2; // About the busiest hour's traffic, over the long run's.
 const LABEL_EVERY_PX = 60;
 // A page takes only a thirtieth of its craft's time for this.
 const REST_MS = { least: 3000, most: 30_000, perMsRead: 30 };
@@ -49,12 +50,16 @@ export class Water {
     const east = west + Math.min(view.getEast() - view.getWest(), 359);
     const box = { west, east, south: Math.max(view.getSouth(), -90), north: Math.min(view.getNorth(), 90) };
     const [columns, rows] = [size.x, size.y].map((px) => Math.min(MOST_ACROSS, Math.ceil(px / CELL_PX)));
-    const query = String(new URLSearchParams({ ...box, columns, rows, period: period() }));
+    const [cells, asked] = [new URLSearchParams({ ...box, columns, rows }), when()];
+    const query = `${cells}&${asked}`;
+    const read = async (time) => (await this.#session.readAside(`v1/density?${cells}&${time}`, "application/json")).json();
     const beganMs = performance.now();
     if (this.#reading || !(columns * rows) || (query === this.#asked.query && beganMs < this.#asked.nextMs)) return;
     this.#reading = true;
     try {
-      this.#grid = { ...(await (await this.#session.readAside(`v1/density?${query}`, "application/json")).json()), box };
+      // All hours share one scale, or the quietest would be as dark as the busiest.
+      const [grid, usual] = await Promise.all([read(asked), hour() === null ? null : read("period=all")]);
+      this.#grid = { ...grid, box, most: (usual ? PEAK : 1) * (usual ?? grid).densities.reduce((a, b) => Math.max(a, b)) };
     } catch {
       this.#grid = null; // Or water that has since been watched, or gone stale, would not show it.
     }
@@ -84,7 +89,7 @@ export class Water {
   }
 
   #mostDense() {
-    return this.#grid?.period === period() ? this.#grid.densities.reduce((a, b) => Math.max(a, b)) : 0;
+    return this.#grid?.period === period() ? this.#grid.most : 0;
   }
 
   /** Each cell's index and `[left, top, width, height]`. */

@@ -1,0 +1,152 @@
+// A question that is drawn on the map: a gate, a zone, or a vessel. The click panel shows its answer.
+
+import { address, when } from "./address.js";
+import { byId, el, paint } from "./dom.js";
+import { Sheet, label } from "./sheet.js";
+import { NAUTICAL_MILE_M, courseOf, near } from "./units.js";
+
+const KINDS = {
+  gate: { title: "Gate", least: 2, most: 32, hint: "Click the map for each end of a line." },
+  zone: { title: "Zone", least: 3, most: 256, hint: "Click the map for each corner, at least three." },
+  vessel: { title: "Vessel", least: 1, most: 1, hint: "Click the map where the vessel is." },
+};
+const KNOT_M_S = NAUTICAL_MILE_M / 3600;
+const STEPS = 10;
+const DEVIATIONS_90 = Math.sqrt(2 * Math.log(10));
+const REST_MS = { least: 2000, perMsRead: 30 };
+export const LEAST_CHANCE = 0.05;
+
+export class Sketch {
+  /** A key of KINDS, or null. */
+  kind = null;
+  #map;
+  #session;
+  #sheet;
+  #changed;
+  #pins = [];
+  #asked = {};
+  #fields = [...byId("vessel").elements];
+
+  constructor(map, session, changed) {
+    [this.#map, this.#session, this.#changed] = [map, session, changed];
+    this.#sheet = new Sheet(map, "sketch", 460, (context, sheet) => this.#draw(context, sheet));
+    byId("vessel").onchange = () => this.#edited();
+    byId("undo").onclick = () => {
+      this.#pins.pop()?.remove();
+      this.#edited();
+    };
+    this.kind = Object.keys(KINDS).find((kind) => address.numbers(kind)) ?? null;
+    const degrees = address.numbers(this.kind)?.slice(0, 2 * KINDS[this.kind].most) ?? [];
+    while (degrees.length > 1) this.#pin(degrees.splice(0, 2));
+    address.numbers("sailing", 3)?.forEach((value, n) => (this.#fields[n].value = value));
+  }
+
+  get title() {
+    return KINDS[this.kind].title;
+  }
+
+  /** What is left to do before it can be asked, if anything. */
+  get hint() {
+    if (this.#pins.length < KINDS[this.kind].least) return KINDS[this.kind].hint;
+    return this.kind === "vessel" && this.#fields.find((field) => !field.validity.valid)?.title;
+  }
+
+  get #points() {
+    return this.#pins.map((pin) => pin.getLatLng());
+  }
+
+  /** The course that crosses the line between its ends squarely, to the right. */
+  get rightwardDeg() {
+    const [first, last] = [0, -1].map((end) => this.#map.project(this.#points.at(end)));
+    return courseOf(first.y - last.y, first.x - last.x);
+  }
+
+  /** Begins one of that kind, or with null only ends this one. */
+  begin(kind) {
+    for (const pin of this.#pins.splice(0)) pin.remove();
+    this.kind = kind;
+    this.#edited();
+  }
+
+  /** A vessel starts out as the heaviest traffic there sails. A further click moves it. */
+  async add(point) {
+    const isNewVessel = this.kind === "vessel" && !this.#pins.length;
+    if (this.#pins.length === KINDS[this.kind].most) this.#pins.pop().remove();
+    this.#pin(point);
+    this.#edited();
+    if (!isNewVessel) return;
+    const [sailing, query] = [address.get("sailing"), `lon=${near(point.lng, 0)}&lat=${point.lat}&${when()}`];
+    const usual = (await this.#session.read(`v1/velocity?${query}`).catch(() => null))?.candidates[0];
+    if (!usual || sailing !== address.get("sailing")) return;
+    this.#fields[0].value = (Math.hypot(usual.vx, usual.vy) / KNOT_M_S).toFixed(1);
+    this.#fields[1].value = Math.round(courseOf(usual.vx, usual.vy) + 360) % 360;
+    this.#edited();
+  }
+
+  /** The craft's reply, or null if the question has changed meanwhile. The same one is asked again only after a rest. */
+  async read() {
+    const [path, body] = [`v1/${this.kind === "vessel" ? "forecast" : this.kind}?${when()}`, this.#body()];
+    const [key, beganMs] = [path + JSON.stringify(body), performance.now()];
+    if (key !== this.#asked.key) this.#asked = { key, nextMs: 0 };
+    const asked = this.#asked;
+    if (beganMs >= asked.nextMs) {
+      asked.nextMs = Infinity;
+      asked.coming = this.#session.readAside(path, "application/json", body).then((response) => response.json());
+      asked.reply = await asked.coming.catch(() => null);
+      asked.nextMs = performance.now() + Math.max(REST_MS.least, asked.reply ? Math.min(performance.now() - beganMs, 1000) * REST_MS.perMsRead : 0);
+      this.#sheet.redraw();
+    }
+    await asked.coming.catch(() => {});
+    return asked === this.#asked ? asked.coming : null;
+  }
+
+  #body() {
+    const places = { lon: this.#points.map(({ lng }) => near(lng, 0)), lat: this.#points.map(({ lat }) => lat) };
+    if (this.kind !== "vessel") return places;
+    const [knots, courseDeg, minutes] = this.#fields.map((field) => field.valueAsNumber);
+    const [vx, vy] = [Math.sin, Math.cos].map((part) => [knots * KNOT_M_S * part((courseDeg * Math.PI) / 180)]);
+    return { ...places, vx, vy, seconds: Array.from({ length: STEPS }, (_, n) => (60 * minutes * (n + 1)) / STEPS) };
+  }
+
+  #pin(point) {
+    const pin = L.marker(point, { icon: L.divIcon({ className: "pin movable", iconSize: [18, 18] }), draggable: true, keyboard: false });
+    this.#pins.push(pin.on({ drag: () => this.#sheet.redraw(), dragend: () => this.#edited() }).addTo(this.#map));
+  }
+
+  #edited() {
+    const degrees = this.#points.flatMap(({ lat, lng }) => [lat, lng]);
+    for (const kind in KINDS) address.set(kind, kind === this.kind && degrees.length ? degrees : null);
+    address.set("sailing", address.get("vessel") && String(this.#fields.map(({ value }) => value)));
+    this.#asked = {};
+    this.#sheet.redraw();
+    this.#changed();
+  }
+
+  #draw(context, sheet) {
+    const [ink, halo] = ["--text", "--water"].map(paint);
+    const corners = this.#points.map(({ lat, lng }) => sheet.point(lng, lat));
+    const trace = (points, lineWidth, globalAlpha) => {
+      context.beginPath();
+      for (const { x, y } of points) context.lineTo(x, y);
+      Object.assign(context, { strokeStyle: ink, fillStyle: ink, lineWidth, globalAlpha }).stroke();
+    };
+    trace(this.kind === "zone" ? [...corners, ...corners.slice(0, 1)] : corners, 2.5, 1);
+    if (this.kind === "zone") Object.assign(context, { globalAlpha: 0.08 }).fill();
+    const vessel = this.kind === "vessel" && this.#asked.reply?.vessels[0];
+    if (!vessel) return;
+
+    const along = ({ lon, lat }) => [corners[0], ...lon.map((east, n) => sheet.point(east, lat[n]))];
+    const metrePx = 100 / this.#map.distance(...[0, 100].map((px) => this.#map.containerPointToLatLng(corners[0].add([px, 0]))));
+    for (const path of vessel.paths.filter(({ weight }) => weight >= LEAST_CHANCE)) {
+      if (path.kind !== "other") trace(along(path), 1 + 4 * path.weight, 0.45);
+      const [[[xx, xy], [, yy]], { x, y }] = [path.cov.at(-1), along(path).at(-1)];
+      const radii = [1, -1].map((sign) => DEVIATIONS_90 * metrePx * Math.sqrt((xx + yy + sign * Math.hypot(xx - yy, 2 * xy)) / 2));
+      context.beginPath();
+      context.ellipse(x, y, ...radii, -Math.atan2(2 * xy, xx - yy) / 2, 0, 2 * Math.PI);
+      Object.assign(context, { globalAlpha: 0.06 + 0.3 * path.weight }).fill();
+    }
+    for (const point of along(vessel).slice(1)) trace([point, point.add([0.01, 0])], 6, 1);
+    const end = along(vessel).at(-1);
+    label(context, `${this.#asked.reply.seconds.at(-1) / 60} min`, end.x, end.y - 13, ink, halo);
+  }
+}

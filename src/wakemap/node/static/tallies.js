@@ -1,0 +1,48 @@
+// The answers to a sketch, for the click panel. `who(pattern, courseDeg)` makes a pattern's label.
+
+import { arrow, el, note, row } from "./dom.js";
+import { LEAST_CHANCE } from "./sketch.js";
+import { knots, percent, position } from "./units.js";
+
+const RARE = 0.01;
+const WAYS = { map: "With the traffic", straight: "Straight on", other: "Any other way" };
+
+const figure = (value) => String(value >= 100 ? Math.round(value) : Number((Math.round(value * 1000) / 1000).toPrecision(3)));
+
+const range = (margin) => margin.map(figure).join("–");
+
+/** `sides` have each column's heading, field and margin. */
+function counts(reply, sides, who, meaning) {
+  if (!reply.watched) return [el("p", "", el("strong", "", "Not watched. "), "No sensor has looked here, so it is not known to be empty.")];
+  const figures = (own) => sides.map(([, field]) => figure(own[field]));
+  const total = (own) => sides.reduce((sum, [, field]) => sum + own[field], 0);
+  const common = reply.patterns.filter((own) => total(own) >= RARE * total(reply));
+  const table = el(
+    "table",
+    "tally",
+    el("thead", "", row("th", "", "Pattern", ...sides.map(([heading]) => heading), "Speed")),
+    el("tbody", "", row("td", "", "All traffic", ...figures(reply), ""), row("td", "quiet", "95% margin", ...sides.map(([, , margin]) => range(margin)), "")),
+    ...common.map((own) => el("tbody", "", row("td", "", who(own.pattern, null), ...figures(own), knots(own.speed)))),
+  );
+  const partly = el("p", "", el("strong", "", `Only ${percent(reply.watched)} of it was watched. `), "The rest may have more traffic.");
+  return [...(reply.watched < 0.995 ? [partly] : []), table, note(meaning)];
+}
+
+export const tallies = {
+  gate(reply, who, { rightwardDeg }) {
+    const side = (field, deg) => [Object.assign(el("span", "side", arrow("inherit", deg), "an hour"), { title: field }), field, reply.margins[field]];
+    return counts(reply, [side("rightward", rightwardDeg), side("leftward", rightwardDeg + 180)], who, "The vessels that cross the line each way.");
+  },
+
+  zone: (reply, who) => counts(reply, [["Vessels", "vessels", reply.margin]], who, "The vessels under way in it, on average."),
+
+  vessel({ vessels: [vessel], seconds }) {
+    const end = ({ lon, lat }) => position({ lng: lon.at(-1), lat: lat.at(-1) });
+    const rows = vessel.paths.filter(({ weight }) => weight >= LEAST_CHANCE).map((path) => row("td", "quiet", WAYS[path.kind], percent(path.weight), end(path)));
+    return [
+      el("p", "", `In ${seconds.at(-1) / 60} min, near `, el("strong", "", end(vessel))),
+      el("table", "tally", ...rows),
+      note("Dots are the best guess. Each way that it may go has an ellipse that holds it nine times in ten."),
+    ];
+  },
+};

@@ -1,0 +1,98 @@
+"""Gates, zones and vessels that an operator draws, and the hours of the week."""
+
+import re
+
+import numpy as np
+import pytest
+from map_screen import PHONE, on_screen, open_map, shows
+from playwright.sync_api import expect
+from watched_water import BUSY, UNWATCHED, watched_water
+
+INK = np.array([0x16, 0x23, 0x2E])
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    """Its lane has 4 vessels a kilometre, at 5 m/s."""
+    with watched_water(tmp_path_factory.mktemp("asking")) as (fleet, _):
+        yield fleet
+
+
+def ask(page, question, *points):
+    page.get_by_role("button", name="Ask").click()
+    page.get_by_role("button", name=question).click()
+    for point in points:
+        page.mouse.click(*on_screen(page, *point))
+
+
+def totals(page):
+    cells = page.locator("#probe tr", has_text="All traffic").locator("td")
+    expect(cells.first).to_be_visible()
+    return [float(text) for text in cells.all_inner_texts()[1:-1]]
+
+
+def test_a_gate_counts_each_way_and_goes_with_the_address(page, fleet):
+    open_map(page, fleet)
+    ask(page, "cross a line", (4000, 5000), (4000, 3200))
+    assert totals(page) == pytest.approx([0, 72], abs=5)
+    turned = page.locator("[title=leftward] .arrow").evaluate("arrow => arrow.style.rotate")
+    assert int(turned.removesuffix("deg")) % 360 == 90
+    page.reload()
+    assert totals(page) == pytest.approx([0, 72], abs=5)
+    assert shows(page, (4000, 4700), INK, 12)
+    page.keyboard.press("Escape")
+    assert "gate" not in page.url and not shows(page, (4000, 4700), INK, 12)
+    page.mouse.click(*on_screen(page, *BUSY))
+    expect(page.locator("#probe")).to_contain_text("One vessel")
+
+
+def test_a_zone_can_be_mended_and_says_what_was_not_watched(page, fleet):
+    open_map(page, fleet)
+    ask(page, "in a zone", (2000, 3200), (5000, 3200), (2000, 5000), (5000, 5000))
+    expect(page.locator("#probe")).to_contain_text("crosses itself")
+    page.get_by_role("button", name="Undo").click()
+    assert totals(page) == pytest.approx([4 * 3 * 1000 / 1800], rel=0.1)
+    page.mouse.move(*on_screen(page, 2000, 5000))
+    page.mouse.down()
+    page.mouse.move(*on_screen(page, 2000, 7500), steps=3)
+    page.mouse.up()
+    expect(page.locator("#probe")).to_contain_text(re.compile(r"Only 8\d% of it was watched"))
+    ask(page, "cross a line", UNWATCHED, (7000, 7000))
+    expect(page.locator("#probe-body")).to_have_text(re.compile(r"^Not watched\.\D*$"))
+
+
+def test_a_dropped_vessel_sails_with_the_traffic_until_it_is_told_otherwise(page, fleet):
+    open_map(page, fleet)
+    ask(page, "Where will a vessel be", BUSY)
+    expect(page.get_by_label("Course", exact=True)).to_have_value(re.compile("89|90|91"))
+    expect(page.locator("#probe")).to_contain_text("With the traffic")
+    assert shows(page, (5000, 4000), INK, 20) and not shows(page, (6000, 4000), INK, 20)
+    page.get_by_label("Minutes").fill("30")
+    page.keyboard.press("Tab")
+    expect(page.locator("#probe")).to_contain_text("1 to 20")
+    page.get_by_label("Minutes").fill("15")
+    page.keyboard.press("Tab")
+    page.reload()
+    expect(page.locator("#probe")).to_contain_text("In 15 min")
+    assert shows(page, (6500, 4000), INK, 30)
+
+
+def test_every_read_follows_the_hour_on_a_phone_at_night(page, fleet):
+    page.set_viewport_size(PHONE)
+    page.emulate_media(color_scheme="dark")
+    open_map(page, fleet)
+    page.get_by_role("button", name="Hour").click()
+    tuesday_at_half_past_eight = "at=1704184200"
+    with page.expect_request(re.compile(f"density.*{tuesday_at_half_past_eight}")):
+        page.get_by_label("Hour of the week").fill("32")
+    page.reload()
+    expect(page.locator("#hour-name")).to_have_text(re.compile("Tue 08.09 UTC"))
+    expect(page.locator("#water-key")).to_contain_text("vessels per km²")
+    ask(page, "cross a line")
+    box = page.locator("#map").bounding_box()
+    with page.expect_request(re.compile(f"gate.*{tuesday_at_half_past_eight}")):
+        for down in 0.42, 0.58:
+            page.mouse.click(box["width"] / 2, box["y"] + box["height"] * down)
+    assert totals(page) == pytest.approx([0, 72], abs=10)
+    expect(page.locator("#probe table")).to_be_in_viewport(ratio=1)
+    assert page.evaluate("document.documentElement.scrollWidth") == PHONE["width"]
