@@ -17,8 +17,9 @@ from wakemap.area import MARGIN_M
 from wakemap.cli import _ask, _reading
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
 from wakemap.cli._options import FOLDER, POSITIVE, duration
-from wakemap.feeder.courier import Fleet, Tally
+from wakemap.feeder.courier import Tally
 from wakemap.feeder.delivery import FileDelivery
+from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import default_folder
 from wakemap.feeder.relay import Relay, Stop
 from wakemap.readers import FileOptions, Reading, nmea, ports, read_file
@@ -108,7 +109,9 @@ def command(
                 display.say(f"Reading {source}.")
             if is_live(source):
                 live = LiveSource(source, options, senders, join_senders)
-                asyncio.run(_live(live, target, state_dir, range_m, options.radar_at, patience_s, display))
+                asyncio.run(
+                    _live(live, target, state_dir, range_m, options.radar_at, patience_s, display)
+                )
             else:
                 tally = summary.tally or Tally()
                 delivery = FileDelivery(
@@ -140,7 +143,7 @@ def _file(
         if running:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, running.cancel)
         async with client.session(fleet.target.ca) as http:
-            await delivery.run(http, fleet, reading)
+            await delivery.run(replace(fleet, http=http), reading)
 
     summary = display.summary
     fleet = asyncio.run(find(target)) if target else None

@@ -88,7 +88,8 @@ class Sea:
             if not step:
                 pace = np.where(follows, speed / usual_m_s, 1).clip(1 / _MOST_PACE, _MOST_PACE)
                 speed /= pace
-            swerve, spread = follows * length(usual / usual_m_s - course), across / usual_m_s.clip(1)
+            swerve = follows * length(usual / usual_m_s - course)
+            spread = across / usual_m_s.clip(1)
             usual += to_port(usual) * helm.sheer * (sheer - 0.5) * spread
             course += follows * (helm.rudder * (usual / usual_m_s - course))
             usual_m_s = (usual_m_s + helm.surge * (surge - 0.5) * along).clip(_STEERAGE_M_S)
