@@ -176,8 +176,8 @@ async def bad_calls(call):
     await call.expect(404, "GET", "/static/{file}", file="never.js")
     await call.expect(422, "GET", "/v1/velocity", query="x=1")
     feed = await call.feed()
-    posts += [("POST", route) for route in QUESTIONS.keys() - {"/v1/velocity"}]
     posts = [("POST", f"/v1/{name}") for name in ("velocity", "water", "covered", "counted")]
+    posts += [("POST", route) for route in QUESTIONS.keys() - {"/v1/velocity"}]
     for key in PUT_BATCH, *posts, ("PUT", "/v1/roster"):
         for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, {"x": "west"}):
             await call.expect(status, *key, body, feed=feed)

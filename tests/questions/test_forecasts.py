@@ -29,7 +29,7 @@ def test_a_vessel_is_expected_to_follow_the_bend_at_its_own_pace(lanes):
 def test_other_vessels_beat_dead_reckoning_and_mostly_lie_in_their_regions(lanes, arcs, most):
     parts = [batch.columns() for batch in watched_batches(1, arcs)]
     rows = Batch(**{name: np.concatenate([part[name] for part in parts]) for name in parts[0]})
-    trial = Trial.of(Tracks(rows), 200)
+    trial = Trial.of(Tracks(rows), 1000)
     found, start = forecast(lanes, trial.reports, SECONDS), trial.reports[:, -1, 1:3].T[:, None]
     best = np.transpose([(each.x, each.y) for each in found], (1, 2, 0)) - start
     ratios = np.divide(trial.medians_m(best), trial.medians_m(trial.reckoned))

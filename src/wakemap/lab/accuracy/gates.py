@@ -34,7 +34,7 @@ class CountScore(msgspec.Struct):
         if not rows:
             return cls(0)
         truth, found, low, high = np.transpose(rows)
-        error = found / truth.clip(1e-9) - 1
+        error = found / truth - 1
         medians = np.median([abs(error), error, (high - low) / 2 / found.clip(1e-9)], axis=1)
         return cls(len(rows), *np.r_[medians, ((low <= truth) & (truth <= high)).mean()].tolist())
 
@@ -53,7 +53,7 @@ def gates(operator: Operator, tracks: Tracks) -> CountScore:
             left, right = np.bincount(start[through].imag > 0, minlength=2) / hours
             rows.append((right, gate.rightward, *gate.margins.rightward))
             rows.append((left, gate.leftward, *gate.margins.leftward))
-    return CountScore.of(rows)
+    return CountScore.of([row for row in rows if row[0]])  # No error is a share of nothing.
 
 
 def zones(operator: Operator, tracks: Tracks) -> CountScore:
