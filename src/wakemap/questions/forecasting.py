@@ -21,6 +21,8 @@ _BRANCHES = 6
 _KINDS: list[replies.Kind] = ["map"] * _BRANCHES
 _KINDS += ["straight", "other"]
 _LEAST_WEIGHT = 0.002
+_CAUTION = 1.2
+"""On variances, since other traffic strays more than that to which the network was fitted."""
 _NETWORK = list(map(np.array, astuple(FITTED.network)))
 
 
@@ -67,8 +69,8 @@ def _paths(found: Guesses, mixture: Mixture) -> Mixture:
     share = (weight[..., None] + 1e-30) * member
     total = share.sum(axis=2)
     share /= total[:, :, None].clip(1e-300)
-    moments = np.concatenate([moved, cov + ellipses.outer(moved)]).transpose(1, 2, 0, 3) @ share
-    mean, second = np.split(moments.transpose(2, 0, 1, 3), [2])
+    moments = np.concatenate([moved, _CAUTION * cov + ellipses.outer(moved)])
+    mean, second = np.split((moments.transpose(1, 2, 0, 3) @ share).transpose(2, 0, 1, 3), [2])
     total = total.mean(axis=0)
     total *= total >= _LEAST_WEIGHT
     total = (total / total.sum(axis=1, keepdims=True)).round(6)

@@ -114,6 +114,7 @@ def weighed(found: Guesses, network: Sequence[Array], xp: Any = np) -> Mixture:
     straight, mean = found.moved[..., STRAIGHT, None], found.moved[..., OTHER, None]
     to_mean = to_mean * (np.arange(OTHER + 1) != STRAIGHT)
     moved = (found.moved + to_mean * mean + to_straight * straight) / (1 + to_mean + to_straight)
-    (x, y), round_m2 = moved * along, (across * found.run_m) ** 2 + _LEAST_M**2
+    x, y = moved * along.clip(max=2)
+    round_m2 = (across.clip(max=2) * found.run_m) ** 2 + _LEAST_M**2
     cov = xp.stack([x * x + round_m2, x * y, y * y + round_m2])
     return Mixture(odds / odds.sum(axis=-1, keepdims=True), moved, cov)
