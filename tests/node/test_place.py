@@ -140,18 +140,22 @@ def test_a_copy_is_noticed_that_was_written_in_place_and_removed_newer_files(tmp
     assert not boot(data)
 
 
-@pytest.mark.xfail(reason="the power cut has brought the copy's canary back", strict=True)
-def test_a_copy_from_just_before_a_power_cut_is_noticed_in_place(tmp_path, monkeypatch):
-    data, backup = tmp_path / "data", tmp_path / "backup"
-
-    def copy_and_keep_no_more_renames():
-        shutil.copytree(data, backup)
-        monkeypatch.setattr(PlacedStore, "_replace", lambda *_, **__: None)
-
-    boot(data, copy_and_keep_no_more_renames)
-    monkeypatch.undo()
-    sh("cp -a backup/. data", tmp_path)
-    assert boot(data)
+@pytest.mark.parametrize("put_back", [False, True])
+def test_a_copy_from_just_before_a_power_cut_is_noticed_in_place(tmp_path, monkeypatch, put_back):
+    """The cut undoes all that has happened to the canaries' names since the folder was synced."""
+    data = tmp_path / "data"
+    keep = "rm -rf synced; mkdir synced; ln data/ledger.canary-* synced"
+    monkeypatch.setattr(place, "sync", lambda _: sh(keep, tmp_path))
+    store = PlacedStore(data, "fleet/0")
+    store.commit({"state": b"used"})
+    shutil.copytree(data, tmp_path / "backup")
+    time.sleep(0.02)
+    store.commit({"saved/1": b"1"})
+    store._close()
+    sh("rm data/ledger.canary-*; ln synced/* data", tmp_path)
+    if put_back:
+        sh("cp -a backup/. data", tmp_path)
+    assert boot(data) == put_back
 
 
 @pytest.fixture

@@ -3,7 +3,8 @@
 Each commit names one empty file of the folder, its *canary*, by what copying a file cannot keep.
 The canary of the commit before is then replaced. So a copy lacks its canary, or has another file
 in its place, however it was put back. `chown`, `chmod` and a move within the file system change no
-canary. They are made well ahead, in a ring, so that a power cut takes none that is named.
+canary. They are made well ahead, in a ring, so that a power cut takes none that is named. Nor does
+it bring one back from before a batch that was called saved.
 
 A rollback that brings the canary back too leaves nothing to tell: an image of the device, for one.
 Whoever makes one adds the file `restored`.
@@ -27,6 +28,8 @@ from wakemap.node.storage.store import Store
 
 _RECORD = "place/canary"
 _RING = 64
+_SAVED = "saved/"
+"""Begins the records after which a batch is called saved."""
 _BOUND = "ledger.placed"
 """The ledger has named a canary, so one that names none is older than its folder."""
 _RESTORED = "restored"
@@ -125,7 +128,8 @@ class PlacedStore(Store):
         outdated = {} if self._bound else dict.fromkeys(migrate.PLACE_RECORDS, b"")
         super().commit({**records, **outdated, _RECORD: msgpack.encode((turn, identity))})
         self._turn = turn
-        self._replace(range(last, turn), durably=turn % (_RING // 2) == 0)
+        confirms = any(key.startswith(_SAVED) for key in records)
+        self._replace(range(last, turn), durably=confirms or turn % (_RING // 2) == 0)
         if not self._bound:
             self._bound = True
             with suppress(OSError):  # What stays is removed after the next boot.
