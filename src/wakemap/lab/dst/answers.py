@@ -28,7 +28,7 @@ class Answer:
     """Those whose batches are only counted. They may share batches with any other."""
     unmapped_rows: int = 0
     holding_back: set[int] = field(default_factory=set)
-    """The craft that have an unsettled head, and all their heads on the map."""
+    """The craft that have an unsettled head."""
     token: dict[int, int] = field(default_factory=dict)
     digest: tuple[tuple[int, int, int], ...] = ()
 
@@ -55,6 +55,11 @@ def has_lost_a_page(craft: Craft, origin: int, fleet: Collection[Craft]) -> bool
     return False
 
 
+def pieces_in(records: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Those that a disk may drop, once it has too many."""
+    return {key: data for key, data in records.items() if key.startswith("cold/")}
+
+
 def answer(craft: Craft) -> Answer:
     read = Answer()
     for origin, reading in sorted(craft.face.readings.items()):
@@ -65,7 +70,7 @@ def answer(craft: Craft) -> Answer:
         read.mapped += [head.body for head in reading.mapped]
         read.unmapped += [head.body for head in reading.heads if head not in reading.mapped]
         read.unmapped_rows += reading.unmapped_rows
-        if not reading.unmapped_rows and not all(head.settled for head in reading.heads):
+        if not all(head.settled for head in reading.heads):
             read.holding_back.add(origin)
         read.token |= reading.token
         read.digest += tuple((head.stream, head.epoch, head.mark) for head in reading.heads)

@@ -5,13 +5,13 @@ which batches have been written to which disk. It knows nothing of the protocol.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from functools import reduce
 from operator import or_
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import Answer, answer, beyond_comparing, has_lost_a_page
+from wakemap.lab.dst.answers import Answer, answer, beyond_comparing, has_lost_a_page, pieces_in
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication import Craft, FeedId, Outcome, State, owner, round_of, stream_name
@@ -33,6 +33,7 @@ class Call:
     batch: int
     feed: FeedId
     number: int
+    skips: bool = False
     taken: tuple[Craft, float] | None = None
     """By which process, and when."""
     outcome: Outcome | None = None
@@ -72,9 +73,14 @@ class Checker:
         """Each loss, restore, second copy and theft since the last `renew`."""
         self._had_bad_disks = False
         self.pieces_may_be_dropped = False
-        """The disks keep so few that a fork may stay unmended."""
-        self.has_untold_rollback = False
-        """One of those was an image or a second copy, or a craft has stood in for another."""
+        """The disks keep so few that all three may drop one."""
+        self._pieces: dict[Disk, dict[str, bytes]] = {}
+        self._dropped = 0
+        """The batches of which some disk has dropped a piece."""
+        self.rolled_back: set[int] = set()
+        """The craft that have had an image or a second copy, or for which another has stood in."""
+        self._forgone: defaultdict[Disk, int] = defaultdict(int)
+        """The batches that reads have lost, for want of a page."""
         self.calls: list[Call] = []
         self.folded = self.refolded = 0
         """The batches that some history of their craft has summed, and those that several have."""
@@ -141,15 +147,15 @@ class Checker:
                     raise Violation(f"{outcome.state}, yet written: {call}")
 
     def _on_unknown(self, host: Host, call: Call) -> None:
-        if not self.cannot_compare(host, [owner(call.feed.stream)]):
+        if not self.cannot_compare(host, owner(call.feed.stream)):
             raise Violation(f"unknown, although its feed is on record: {call}")
 
-    def cannot_compare(self, host: Host, origins: Iterable[int]) -> bool:
-        """Whether many bad disks have taken a page that it needs for one of these craft."""
+    def cannot_compare(self, host: Host, origin: int) -> bool:
+        """Whether many bad disks have taken a page that it needs for that craft."""
         if self.bad_disks <= SURVIVED or (craft := host.craft) is None:
             return False
         fleet = [o.craft for o in self._hosts if o.craft and o.me not in self.retired]
-        return any(has_lost_a_page(craft, origin, fleet) for origin in origins)
+        return has_lost_a_page(craft, origin, fleet)
 
     def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
         origin, bit = owner(call.feed.stream), 1 << call.batch
@@ -157,9 +163,10 @@ class Checker:
         if len(holders) < _DISKS or (host.me == origin and origin not in holders):
             raise Violation(f"saved on too few disks, {holders}: {call}")
         self.saved[origin] |= bit
-        self.has_untold_rollback |= host.me != origin
         if host.me == origin:
             host.disk.vouched |= bit
+        else:
+            self.rolled_back.add(origin)
         places = self._places[outcome.stream]
         if outcome.placed and self._placed.setdefault((outcome.stream, outcome.n), bit) != bit:
             raise Violation(f"two batches in one place: {call}")
@@ -182,6 +189,15 @@ class Checker:
                 self._on_disks[count] |= new & (self._on_disks[count - 1] if count else -1)
         host.disk.held |= found
         self.held[host.me] |= found
+        if self.pieces_may_be_dropped:
+            self._note_dropped(host.disk)
+
+    def _note_dropped(self, disk: Disk) -> None:
+        before = self._pieces.get(disk, {})
+        self._pieces[disk] = pieces = pieces_in(disk.records)
+        dropped = toy.found_in(before[key] for key in before.keys() - pieces.keys())
+        disk.kept &= ~dropped
+        self._dropped |= dropped
 
     def on_boot(self, host: Host) -> None:
         if host.disk not in self._witnesses and (host.disk.copied or not host.disk.records):
@@ -204,16 +220,29 @@ class Checker:
             self._on_change(host, process, answer(craft))
         if craft.ready:
             if process.answered is not process.read:
-                if not self.cannot_compare(host, craft.replica.aside):
-                    _check_rise(host, process.answered, process.read)
+                _check_rise(host, process.answered, process.read, self._forgo(host, process))
                 process.answered = process.read
-            lacking = host.disk.vouched & ~process.counted
-            if lacking and self.cannot_compare(host, craft.replica.aside):
-                host.disk.vouched &= process.counted
-            elif lacking:
+            if lacking := host.disk.vouched & ~process.counted:
                 raise Violation(f"backwards: {host} has forgotten batches {toy.listed(lacking)}")
             if lacking := self.saved[host.me] & ~process.counted:
                 self._check_excuse(host, craft, lacking)
+
+    def _forgo(self, host: Host, process: _Process) -> set[int]:
+        """Reads may lose the batches of a head that is set aside for a lost page, and each once.
+
+        Returns the craft of which they have lost some.
+        """
+        lost = (counted(process.answered) | host.disk.vouched) & ~process.counted
+        origins, excused = set[int](), 0
+        for origin, heads in process.craft.replica.aside.items() if lost else ():
+            if self.cannot_compare(host, origin):
+                origins.add(origin)
+                excused |= reduce(or_, (toy.batches(head.body) for head in heads))
+        if unexcused := lost & (self._forgone[host.disk] | ~excused):
+            raise Violation(f"backwards: {host} no longer counts batches {toy.listed(unexcused)}")
+        self._forgone[host.disk] |= lost
+        host.disk.vouched &= ~lost
+        return origins
 
     def _on_change(self, host: Host, process: _Process, read: Answer) -> None:
         self._check_sums(host, read)
@@ -280,10 +309,11 @@ class Checker:
         if lacking := due & ~now_counted:
             raise Violation(f"backwards: {host} answers a token without {toy.listed(lacking)}")
         all_can_be_asked = self.bad_disks + len(self.retired) <= SURVIVED
-        is_sure = (self._is_unscathed or all_can_be_asked) and not self.has_untold_rollback
+        is_sure = self._is_unscathed or all_can_be_asked
         for stream, places in self._places.items():
             is_finished = round_of(stream) < read.finished.get(owner(stream), (0, 0))[0]
-            if stream in read.version or (is_finished and is_sure):
+            is_named = is_finished and is_sure and owner(stream) not in self.rolled_back
+            if is_named or stream in read.version:
                 last = read.version.get(stream, max(places))
                 named = reduce(or_, (its for n, its in places.items() if n <= last), 0)
                 if lacking := named & ~now_counted:
@@ -307,9 +337,11 @@ class Checker:
         if lost := owed & ~counted(read):
             return f"lost: batches {toy.listed(lost)}"
         kept = reduce(or_, (host.disk.kept for host in back), 0)
-        for its in () if self.pieces_may_be_dropped else self._sent_to.values():
-            has_all_pieces = not its & counted(read) & (~kept | self.refolded)
-            if (is_whole or has_all_pieces) and (off := its & owed & ~mapped(read)):
+        for its in self._sent_to.values():
+            pieceless = its & counted(read) & (~kept | self.refolded)
+            if is_whole:
+                pieceless &= self._dropped
+            if not pieceless and (off := its & owed & ~mapped(read)):
                 return f"off the map: batches {toy.listed(off)}"
         if finely and is_whole and any(map(toy.is_rough, read.mapped)):
             return "coarse"
@@ -319,15 +351,13 @@ class Checker:
         return ""
 
 
-def _check_rise(host: Host, before: Answer, after: Answer) -> None:
+def _check_rise(host: Host, before: Answer, after: Answer, excused: Collection[int]) -> None:
     """An entry may leave `version` only for `finished`."""
-    if lost := counted(before) & ~counted(after):
-        raise Violation(f"backwards: {host} no longer counts batches {toy.listed(lost)}")
     for craft, (round_, batches) in before.finished.items():
         now_round, now_batches = after.finished.get(craft, (0, 0))
-        if now_round < round_ or now_batches < batches:
+        if (now_round < round_ or now_batches < batches) and craft not in excused:
             raise Violation(f"backwards: `finished` of craft {craft} has fallen at {host}")
     for stream, n in before.version.items():
         is_finished = round_of(stream) < after.finished.get(owner(stream), (0, 0))[0]
-        if after.version.get(stream, n if is_finished else 0) < n:
+        if after.version.get(stream, n if is_finished else 0) < n and owner(stream) not in excused:
             raise Violation(f"backwards: {stream_name(stream)} has fallen at {host}")

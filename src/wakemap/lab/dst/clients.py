@@ -10,6 +10,7 @@ from wakemap.lab.dst.checker import SURVIVED, Call, Checker, counted
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import Clock
 from wakemap.replication import OUT_OF_TURN, Craft, FeedId, Outcome, State
+from wakemap.replication.saving.calls import UNLISTED
 
 _TIMEOUT_S = 2.5
 _RETRY_S = 0.25
@@ -27,7 +28,7 @@ def put(host: Host, checker: Checker, call: Call, done: Callable[[Outcome], None
     def submit(craft: Craft) -> None:
         call.taken = craft, host.now
         checker.on_call(call)
-        craft.submit(call.feed, call.number, call.batch, reply)
+        craft.submit(call.feed, call.number, call.batch, reply, skips=call.skips)
 
     host.step(submit)
     return call
@@ -40,6 +41,8 @@ class _Feed:
     """The batches, by number."""
     waiting: dict[int, int] = field(default_factory=dict)
     """Those that are not decided."""
+    skips: bool = False
+    """The first of those waits for no earlier call."""
 
     @property
     def next_number(self) -> int:
@@ -61,6 +64,10 @@ class Sensor:
         """The most calls at once on a feed."""
         self.is_loyal = False
         """It stays on a feed that has said `pending`, and so on those of earlier boots."""
+        self.skips = False
+        """As the real client does, on any feed that has said `pending`."""
+        self.unlisted: set[int] = set()
+        """The batches that were last told to wait for a page."""
         self.stand_in: Host | None = None
         """Another craft, which is also asked about its calls once its own is retired."""
         self.feed_churn = 0.0
@@ -158,7 +165,8 @@ class Sensor:
             self._request(feed, number, _RETRY_S)
             return
         self._clock.after(_TIMEOUT_S, partial(on, None))
-        self._sent.append(call := Call(batch, feed.id, number))
+        skips = feed.skips and number == min(feed.waiting)
+        self._sent.append(call := Call(batch, feed.id, number, skips))
         put(host, self._checker, call, lambda outcome: self._reply(partial(on, outcome)))
         if self._random.random() < self.mishaps:
             recent = self._sent[-self._random.choice((1, 5, len(self._sent))) :]
@@ -172,13 +180,13 @@ class Sensor:
     def _on_outcome(self, feed: _Feed, number: int, outcome: Outcome | None) -> None:
         """No reply means the same as `pending`. Only many bad disks can lose a predecessor."""
         state, leaves = outcome.state if outcome else State.PENDING, False
+        (self.unlisted.add if outcome == UNLISTED else self.unlisted.discard)(feed.waiting[number])
         if state in (State.PENDING, State.REFUSED):
-            leaves = state == State.PENDING and not self.is_loyal
-            self._request(feed, number, _RETRY_S)
+            leaves = outcome == UNLISTED or (state == State.PENDING and not self.is_loyal)
             is_stuck = outcome == OUT_OF_TURN and number == min(feed.waiting)
-            if is_stuck and self._checker.bad_disks > SURVIVED:
-                for earlier in range(1, number):
-                    self._replay(Call(feed.sent[earlier], feed.id, earlier))
+            feed.skips |= is_stuck and self._checker.bad_disks > SURVIVED
+            feed.skips |= state == State.PENDING and self.skips
+            self._request(feed, number, _RETRY_S)
         else:
             del self._attempts[batch := feed.waiting.pop(number)]
             leaves = state != State.SAVED or self._random.random() < self.feed_churn

@@ -103,7 +103,8 @@ class Fleet:
         kind = "a copy" if backup.copied else "an image" if backup.records else "an empty disk"
         self.clock.log(f"{host} gets {kind}")
         self.checker.bad_disks += 1
-        self.checker.has_untold_rollback |= bool(backup.records) and not backup.copied
+        if backup.records and not backup.copied:
+            self.checker.rolled_back.add(host.me)
         host.disk = backup.copy()
 
     def restore_files(self, host: Host, backup: Disk) -> None:
@@ -129,7 +130,7 @@ class Fleet:
         settings = replace(host.settings, address=next(self._addresses))
         copy = self._new_host(settings, backup.copy())
         self.checker.bad_disks += 1
-        self.checker.has_untold_rollback = True
+        self.checker.rolled_back.add(host.me)
         self.clock.log(f"{copy} is a second copy")
         self.boot(copy)
         return copy
@@ -197,12 +198,12 @@ class Fleet:
         self.network.set_weather(CALM)
         self.network.drops = None
 
-    def disagreements(self, hosts: Collection[Host]) -> list[str]:
+    def disagreements(self, hosts: Collection[Host], excused: Collection[int] = ()) -> list[str]:
         """The batches that wait at these, and the differences between those that answer."""
         faults = [
             f"{host} has not decided batches {undecided[:5]}"
             for host in hosts
-            if (undecided := self.sensors[host.me].undecided)
+            if (undecided := [b for b in self.sensors[host.me].undecided if b not in excused])
         ]
         ready = [(h, answer(h.craft).digest) for h in hosts if h.craft and h.craft.ready]
         return faults + [

@@ -13,7 +13,7 @@ from random import Random
 from unittest.mock import patch
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import answer
+from wakemap.lab.dst.answers import answer, has_lost_a_page
 from wakemap.lab.dst.checker import SURVIVED, Violation, counted, mapped
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.faults import RECHARGE_S, Faults
@@ -21,7 +21,7 @@ from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import InRange, Trace
-from wakemap.replication import MOST_IN_FLIGHT
+from wakemap.replication import MOST_IN_FLIGHT, owner
 from wakemap.replication.state import cold
 
 _FRESH_SAVE_S = 5.0
@@ -95,6 +95,7 @@ class Storm:
         sensor.parallel_feeds = choose((1, 1, 3))
         sensor.in_flight = choose((1, 4, MOST_IN_FLIGHT))
         sensor.is_loyal = choose((False, False, True))
+        sensor.skips = choose((False, True))
         sensor.feed_churn = choose((0.0, 0.0, 0.1, 1.0))
         sensor.mishaps = choose((0.0, 0.03, 0.2))
         self.faults.repeat(choose((0.15, 0.5, 1.0, 8.0)), sensor.submit)
@@ -119,11 +120,18 @@ class Storm:
                 fleet.sensors[host.me].submit()
 
         def faults() -> list[str]:
-            return [f for group in groups for f in fleet.disagreements(group) + _accusals(group)]
+            found = (fleet.disagreements(g, self._unlisted(g)) + _accusals(g) for g in groups)
+            return [fault for its in found for fault in its]
 
         if not self._clock.run_until(lambda: not faults(), CONVERGE_S):
             crafts = [[host.me for host in group] for group in groups]
             raise Violation(f"no progress in a lull of {crafts}: " + "; ".join(faults()))
+
+    def _unlisted(self, group: list[Host]) -> set[int]:
+        """The calls that were told to wait for a page, if indeed none of these craft has it."""
+        crafts = [host.craft for host in group if host.craft]
+        lacking = (craft for craft in crafts if has_lost_a_page(craft, craft.me, crafts))
+        return {batch for craft in lacking for batch in self.fleet.sensors[craft.me].unlisted}
 
     def _groups(self) -> list[list[Host]]:
         """Of founders that run once, joined by links that work both ways and that one end knows."""
@@ -155,10 +163,7 @@ class Storm:
             fleet.boot(host)
         fleet.announce_roster(random.choice(fleet.serving))
         fleet.settle()
-        may_follow_a_mend = fleet.network.in_range and fleet.checker.bad_disks > SURVIVED
-        fleet.save(
-            *fleet.serving, within_s=_ANSWER_ON_AIR_S if may_follow_a_mend else _FRESH_SAVE_S
-        )
+        fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
         fleet.settle(finely=True)
         self._check_tokens()
         answer_s = _ANSWER_ON_AIR_S if fleet.network.in_range else _ANSWER_S
@@ -178,8 +183,9 @@ class Storm:
             may_be_lost = checker.bad_disks > SURVIVED and reader.due & ~there
             if self._is_answered(reader, host, 1.0 if may_be_lost else CONVERGE_S):
                 continue
-            origins = range(len(self.fleet.sensors))
-            if not (may_be_lost or checker.cannot_compare(host, origins)):
+            lacking = host.craft.lacks(reader.token) if host.craft else {}
+            is_unlisted = lacking and all(checker.cannot_compare(host, owner(s)) for s in lacking)
+            if not (may_be_lost or is_unlisted):
                 raise Violation(f"no progress: {host} does not answer an earlier token")
             reader.token, reader.due = {}, 0
 

@@ -33,7 +33,6 @@ _CODEC = replace(
     patch=lambda _, delta: delta and delta.ljust(_TALLY.size, b"\0"),
     rows=lambda body: _total([body])[0],
     add=_add,
-    coarsen=lambda _, piece: piece,
 )
 
 

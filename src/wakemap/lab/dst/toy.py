@@ -18,8 +18,8 @@ from wakemap.replication import Codec, Folded
 from wakemap.roster import Roster
 
 _WORD = 8
-_FINE, _ROUGH, _COARSENED = b"\xf7\xc1\x9dF", b"\xf7\xc1\x9dR", b"\xf7\xc1\x9dC"
-_RUNS = re.compile(b"(?:\xf7\xc1\x9d[FRC]\0...)+", re.DOTALL)
+_FINE, _ROUGH = b"\xf7\xc1\x9dF", b"\xf7\xc1\x9dR"
+_RUNS = re.compile(b"(?:\xf7\xc1\x9d[FR]\0...)+", re.DOTALL)
 _MAX_BODY_BYTES = 1 << 21
 
 
@@ -75,26 +75,13 @@ def listed(some: int) -> list[int]:
     return [batch for batch in range(some.bit_length()) if some >> batch & 1][:8]
 
 
-def _coarsen(_: bytes, piece: bytes) -> bytes:
-    return piece.replace(_FINE, _COARSENED)
-
-
-def _guess(old: bytes) -> bytes:
-    """As with the model, an empty difference does not mean that nothing has changed."""
-    return old and old + _COARSENED + ((int.from_bytes(old[-4:]) + 1) % (1 << 24)).to_bytes(4)
-
-
 def _diff(old: bytes, new: bytes, padding: int = 0) -> bytes:
-    if old and new == _guess(old):
-        return b""
     shared = len(old) if new.startswith(old) else 0
     delta = len(old) - shared, new[shared:]
     return msgpack.encode((*delta, bytes(padding)) if padding else delta)
 
 
 def _patch(old: bytes, delta: bytes) -> bytes:
-    if not delta:
-        return _guess(old)
     dropped, added = astuple(msgpack.decode(delta, type=_Delta))
     length = len(old) - dropped + len(added)
     if not 0 <= dropped <= len(old) or length % _WORD or length > _MAX_BODY_BYTES:
@@ -109,7 +96,6 @@ CODEC = Codec(
     msgpack.Decoder(Roster).decode,
     lambda body: rows_in(batches(body)),
     b"".join,
-    _coarsen,
 )
 
 
