@@ -58,6 +58,4 @@ def test_a_restore_on_radios_keeps_all_vessel_time(tmp_path):
     (result,) = runs.play(["restore"], plan, tmp_path, jobs=1)
     if result.not_run:
         pytest.skip(result.not_run)
-    assert result.broken.keys() <= {"exact statistics"}, "\n".join(text.details(result))
-    if result.broken:
-        pytest.xfail("on radios a mend adds coarse pieces, which lack their last rows' time")
+    assert not result.broken, "\n".join(text.details(result))

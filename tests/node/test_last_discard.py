@@ -5,8 +5,12 @@ from math import inf
 from types import SimpleNamespace
 
 import pytest
+from calls import rows
 
+from wakemap.area import Area
+from wakemap.batch import ONLY_COUNTED
 from wakemap.node import kernel
+from wakemap.node.api import batches
 from wakemap.node.last_discard import LastDiscard
 from wakemap.roster import Roster
 
@@ -86,8 +90,13 @@ def test_the_command_itself_dates_it_while_the_craft_catches_up(machine):
     assert machine.age_after(5) == 5
 
 
-@pytest.mark.xfail(reason="no clock spans the reboot: see journal/late-discards.md", strict=True)
-def test_a_discard_takes_a_backlog_after_a_reboot_that_loses_the_time(machine):
+@pytest.mark.parametrize(("sensor_lost_s", "taken"), [(0, [True, False]), (1e9, [False, False])])
+def test_after_a_reboot_that_loses_the_time_the_sensor_dates_it_unless_that_lost_it_too(
+    machine, sensor_lost_s, taken
+):
     machine.hear()
+    heard_t = machine.t - sensor_lost_s
     machine.reboot(by_wall_s=-1e9)
-    assert machine.age_after(5) < inf
+    backlog = rows(2) | {"t": [heard_t - 5, heard_t + 5], "age_s": [910, 900], "track": [1, 1]}
+    batch = batches.read(backlog, Area(), 200, machine.discard.age_s)
+    assert (batch.track == ONLY_COUNTED).tolist() == taken

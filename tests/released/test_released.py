@@ -1,15 +1,18 @@
 """Every release's fleet folder, as record.py stored it, opens whole in today's code."""
 
+import asyncio
 import json
 import subprocess
 import sys
 import tarfile
 from pathlib import Path
 
+import aiohttp
 import pytest
 from calls import Caller, rows
 from released.record import POINT
 
+from wakemap.client import AsyncSensor
 from wakemap.lab.launcher import LocalFleet
 
 HERE = Path(__file__).parent
@@ -63,13 +66,26 @@ def assert_its_authority_adds_a_craft(folder, craft):
     assert len(craft.get("/v1/fleet")[1]["craft"]) == before + 1
 
 
-@pytest.mark.xfail(reason="it cannot be told from a call in doubt, and is folded", strict=True)
 def test_a_call_that_an_earlier_release_called_absent_is_never_counted(tmp_path):
     said = json.loads((unpacked(HERE / "doubts/0.6.0.tar.xz", tmp_path) / "said.json").read_text())
     with LocalFleet(tmp_path) as fleet:
         call = said["absent"]
         craft = Caller(fleet.running, call["craft"])
-        assert craft.put(call["feed"], call["number"], rows())[1]["state"] != "saved"
+        for _ in range(2):
+            status, reply = craft.put(call["feed"], call["number"], rows())
+            assert (status, reply["state"], reply["counted"]) == (410, "unknown", False)
+        assert asyncio.run(resumed(fleet.running, call)).state == "saved"
+        assert craft.put(call["feed"], call["number"], rows())[0] == 410
+
+
+async def resumed(running, call):
+    """As a sensor does that never got that release's reply."""
+    api = running.craft[call["craft"]].api
+    async with (
+        aiohttp.ClientSession() as http,
+        AsyncSensor(http, api, running.sensor_key) as sensor,
+    ):
+        return await (await sensor.resume(rows(), call["feed"], call["number"]))
 
 
 @pytest.mark.parametrize("archive", sorted(HERE.glob("doubts/*")), ids=lambda path: path.name)

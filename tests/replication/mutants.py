@@ -8,6 +8,7 @@ import inspect
 import sys
 import textwrap
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from math import inf
@@ -20,6 +21,7 @@ from replication import test_admission as admission
 from replication import test_copies as copies
 from replication import test_hand_over as hand_over
 from replication import test_links as links
+from replication import test_migrate as migrate
 from replication import test_reads as reads
 from replication import test_restores as restores
 from replication import test_saves as saves
@@ -29,8 +31,9 @@ from replication.script import all_in_range
 
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.saving import guests, mending, origin, placement
+from wakemap.replication.saving import guests, mending, origin, placement, recovery
 from wakemap.replication.saving.bequest import Bequeathing
+from wakemap.replication.saving.fetching import Fetching
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.mending import Mending
@@ -145,6 +148,22 @@ def only_published(answer):
         return structs.replace(answer(self, craft, call), tips=tips)
 
     return named
+
+
+def without_lost_pages(review):
+    def forgetful(self):
+        review(self)
+        self._since = {n: at for n, at in self._since.items() if n not in self._replica.lost}
+
+    return forgetful
+
+
+def without_ends(find):
+    def heedless(*args):
+        with suppress(heads.Ended):
+            return find(*args)
+
+    return heedless
 
 
 def by_round(_):
@@ -350,6 +369,66 @@ MUTANTS = {
         "_pieces",
         without_heads,
         links.test_a_boot_that_goes_on_after_a_mend_has_taken_its_first_batches_is_mended_again,
+    ),
+    "a mend opens pages": Swap(
+        mending,
+        "_MOST_LINKS",
+        value(0),
+        partial(
+            links.test_a_copy_that_goes_on_after_a_mend_is_added_to_boots_in_a_page,
+            flights=2,
+        ),
+    ),
+    "a coarse head is mended alone": Swap(
+        Mending,
+        "_mend",
+        lambda mend: lambda *args: mend(*args) or True,
+        links.test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended,
+    ),
+    "a lasting fork finishes rounds": Swap(
+        Writer,
+        "_is_whole",
+        lambda whole: lambda self, base: len(self._replica.heads(0)) < 2 and whole(self, base),
+        with_patches(links.test_a_fork_that_cannot_be_mended_leaves_version_bounded),
+    ),
+    "a lost page stays wanted": Swap(
+        Fetching,
+        "_review_wants",
+        without_lost_pages,
+        links.test_a_head_that_is_set_aside_spreads_once_an_old_disk_brings_its_lost_page_back,
+    ),
+    "a feed that format 5 had ended takes no call": Swap(
+        heads,
+        "find",
+        without_ends,
+        lambda: [*map(migrate.test_an_upgrade_loses_and_doubles_nothing, migrate.STORMS)],
+    ),
+    "a retired craft's feed takes one window": Swap(
+        Writer,
+        "_has_outstayed",
+        always(False),
+        hand_over.test_a_retired_craft_s_feed_takes_one_window_of_new_numbers_and_any_repeat,
+    ),
+    "a feed shows a disk to be old": Swap(
+        Recovery,
+        "on_call",
+        always(None),
+        partial(
+            reads.test_an_image_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart,
+            sign="feed",
+        ),
+    ),
+    "a sensor that is ahead holds up reads": Swap(
+        Recovery,
+        "_lacks",
+        always(False),
+        reads.test_a_sensor_that_is_rightly_ahead_of_an_image_holds_up_reads,
+    ),
+    "keepers get time after a power cut": Swap(
+        recovery,
+        "_BOOTING_S",
+        value(0),
+        partial(reads.test_after_a_power_cut_an_image_awaits_keepers_that_are_slow_to_boot, None),
     ),
     "a mend waits for fine bodies": Swap(
         Mending,

@@ -55,11 +55,11 @@ class Script(Fleet):
         assert self.clock.run_until(opened, within_s)
         return feeds[0]
 
-    def send(self, feed, number, host=None):
+    def send(self, feed, number, host=None, skips=False):
         """Makes the call. A feed and number always carry the same batch."""
         if (feed, number) not in self._batch_at:
             self._batch_at[feed, number] = next(self.batches)
-        call = Call(self._batch_at[feed, number], feed, number)
+        call = Call(self._batch_at[feed, number], feed, number, skips)
         return put(host or self.origin, self.checker, call, lambda _: None)
 
     def put(self, feed, number, host=None):

@@ -117,7 +117,8 @@ def test_two_running_copies_refuse_reads_until_one_is_stopped_and_say_so():
         s.wait(0.25)
         assert not (s.origin.craft.ready and s.twin.craft.ready)
     s.sink(s.twin)
-    assert s.ready(s.origin, within_s=8)
+    s.wait(1)  # The copy's last card may still be on its way.
+    assert s.ready(s.origin, within_s=7)
     for _ in range(40):
         s.wait(0.25)
         assert s.origin.craft.ready

@@ -288,3 +288,15 @@ def test_rosters_of_two_folders_both_hold_at_every_craft():
     for host in (s.origin, s.others[-1]):
         roster = host.craft.face.roster
         assert (roster.retired, roster.generation(0)) == ({s.others[0].me}, 1)
+
+
+def test_a_retired_craft_s_feed_takes_one_window_of_new_numbers_and_any_repeat():
+    s = Script(5)
+    s.sink(s.origin)
+    s.retire_all([s.origin], told=(other := s.keepers[0]))
+    assert {s.decide(s.feed, number, other) for number in range(2, 34)} == {"saved"}
+    assert "is retired; open a new feed" in s.send(s.feed, 34, other).outcome.why
+    assert s.put(s.feed, 1, other) == "saved"
+    s.end(batches=33)
+    s.send(s.feed, 34, other, skips=True)
+    s.end(batches=34)

@@ -1,12 +1,15 @@
 """A ledger reads back what was put, whether it wrote wholes or only the saves between them."""
 
+from dataclasses import replace
 from random import Random
 
+from replication import heads
 from replication.script import Script
 
 from wakemap.lab.dst import toy
 from wakemap.replication import Effects
-from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.saving.ledger import Held, Ledger
+from wakemap.replication.wire import Advance
 
 
 def test_every_boot_finds_the_last_head_and_piece_and_the_records_stay_few():
@@ -31,3 +34,11 @@ def test_every_boot_finds_the_last_head_and_piece_and_the_records_stay_few():
 
 def folded(head):
     return [int.from_bytes(head.body[at + 4 : at + 8]) for at in range(0, len(head.body), 8)]
+
+
+def test_an_empty_difference_may_change_a_piece():
+    """The model's codec spends no byte on the change that it expects."""
+    codec = replace(toy.CODEC, patch=lambda old, d: toy.CODEC.patch(old, d) if d else old * 2)
+    head = heads.first(7).settle()
+    advance = Advance((heads.step(head, 1),), b"", b"", settled=True)
+    assert Held(head, head.body).after(codec, advance).piece == head.body * 2

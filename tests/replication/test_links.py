@@ -9,10 +9,11 @@ from msgspec import structs
 from replication.script import LINKS, Script, all_in_range
 
 from wakemap.lab.dst import toy
+from wakemap.lab.dst.hosts import Disk
 from wakemap.replication import Effects, Summary, round_of
-from wakemap.replication.saving import keeper, origin
+from wakemap.replication.saving import keeper, origin, writer
 from wakemap.replication.state import cold as cold_module
-from wakemap.replication.state import heads, links
+from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.streams import new_stream
@@ -329,19 +330,15 @@ def test_an_image_that_keeps_writing_hears_of_its_greater_head_and_leaves_the_fi
     assert feed.stream not in {head.stream for head in reading.heads}
 
 
-def test_on_radios_keepers_get_coarse_pieces_and_the_origin_mends_from_its_fine_ones():
-    def coarsen(_, fine):
-        return b"".join(
-            toy.fold(b"", b"", b"", batch).body for batch in toy.listed(toy.batches(fine))
-        )
-
-    s = Script(7, all_in_range, codec=replace(toy.CODEC, coarsen=coarsen))
+@pytest.mark.parametrize("mender", ["origin", "another"])
+def test_on_radios_a_mend_has_every_batch_in_full(mender):
+    s = Script(7, all_in_range)
     image, first = s.backup(s.origin), s.hosts[1:4]
     s.on_island(first)
     s.partition(first)
     s.put_back({s.origin: image}, as_images=True)
     s.fly(2, 3)
-    s.restart(s.origin)
+    s.restart(s.origin) if mender == "origin" else s.sink(s.origin)
     s.end(batches=8)
     s.settle(finely=True)
 
@@ -383,11 +380,8 @@ def test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_
     assert {s.put(s.feed, 2) for _ in range(4)} <= {"pending", "refused"}
 
 
-@pytest.mark.parametrize(
-    "most", [512, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="`version` is full"))]
-)
-def test_a_disk_that_stays_in_doubt_for_a_whole_window_finishes_no_round(most, monkeypatch):
-    monkeypatch.setattr(links, "MOST_UNFINISHED", most)
+def test_a_disk_that_stays_in_doubt_for_any_number_of_boots_finishes_no_round(monkeypatch):
+    monkeypatch.setattr(writer, "_MOST_UNFINISHED", 2)
     s = with_short_window(7)
     unheard = s.on_island(s.hosts[1:4])
     s.partition(s.hosts[1:4])
@@ -399,3 +393,99 @@ def test_a_disk_that_stays_in_doubt_for_a_whole_window_finishes_no_round(most, m
     s.end(batches=10)
     s.fly(1, 1)
     assert len(s.hosts[5].craft.face.readings[0].version) == 1
+
+
+def forget(s, kind, hosts):
+    """They lose all pages (`p`), or all pieces."""
+    s.stop(*hosts)
+    for host in hosts:
+        records = host.disk.records.items()
+        prefixes = tuple(f"cold/{letter:x}" for letter in kind.encode())
+        kept = {key: data for key, data in records if not key.startswith(prefixes)}
+        s.restore(host, replace(host.disk, records=kept, kept=0))
+    s.start(*hosts)
+
+
+@pytest.mark.parametrize("flights", range(4))
+def test_a_copy_that_goes_on_after_a_mend_is_added_to_boots_in_a_page(flights):
+    """Two running copies: one mends with the other's first batch, and the other goes on."""
+    s = with_short_window(9)
+    s.fly(3, 1)
+    s.settle()
+    messenger, *far = s.hosts[5:]
+    twin = s.clone(s.origin, Disk())
+    s.partition([twin, messenger, *far])
+    s.lose_disks(messenger, *far)
+    feed = s.fresh(1, twin)
+    s.wait(8)
+    s.partition([twin, *far])
+    assert s.clock.run_until(lambda: s.counted(s.origin) == 5, 20)
+    assert s.clock.run_until(lambda: len(s.origin.craft.face.readings[0].heads) == 1, 20)
+    assert s.decide(feed, 2, twin) == "saved"
+    s.sink(twin)
+    s.fly(flights, 1)
+    s.end(batches=6 + flights)
+
+
+def forked_for_good(s):
+    """Two histories share a batch, and every piece is lost."""
+    image, first, second = s.backup(s.origin), s.hosts[1:3], s.hosts[3:5]
+    for island, apart in (first, second), (second, first):
+        s.partition([s.origin, *island], apart)
+        s.put_back({s.origin: image}, as_images=True)
+        s.fly(2, 1)
+        s.wait(40)  # Until its keepers have let the first of those heads go.
+    forget(s, "oh", s.hosts)
+    s.end(batches=5, on_the_map=3)
+
+
+def test_a_fork_that_cannot_be_mended_leaves_version_bounded(monkeypatch):
+    monkeypatch.setattr(writer, "_MOST_UNFINISHED", 2)
+    forked_for_good(s := with_short_window(5))
+    for _ in range(20):
+        s.fly(1, 1)
+        assert len(s.origin.craft.face.readings[0].version) <= 10
+
+
+def test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended():
+    forked_for_good(s := Script(6))
+    s.on_island(s.hosts[1:3])
+    s.stop(s.origin)
+    s.mend()
+    assert s.clock.run_until(lambda: s.counted(s.hosts[5]) == 6, 5)
+    s.lose_disks(*s.hosts[:3])
+    s.settle(finely=True)
+
+
+def test_a_repeat_that_only_a_page_out_of_reach_can_tell_waits_and_says_why():
+    s = with_short_window(6)
+    s.fly(6, 1)
+    s.copies()
+    s.partition(island := s.hosts[:3])
+    forget(s, "p", island)
+    s.fresh()
+    s.wait(60)
+    assert "no craft in reach lists" in s.send(s.feed, 2).outcome.why
+    s.mend()
+    assert s.decide(s.feed, 1) == s.decide(s.feed, 2) == "saved"
+    s.end(batches=9)
+
+
+def test_a_head_that_is_set_aside_spreads_once_an_old_disk_brings_its_lost_page_back():
+    s = with_short_window(8)
+    s.fly(1, 1)
+    image, side, spare = s.backup(s.origin), s.hosts[1:3], s.hosts[7]
+    s.on_island(side)
+    s.wait(8)
+    s.partition(side)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(6, 1)
+    s.wait(20)
+    old = s.backup(spare)
+    forget(s, "p", s.hosts)
+    s.mend()
+    s.wait(60)
+    assert {s.counted(host) for host in s.hosts} == {8}
+    s.stop(*s.hosts[3:7], s.origin)
+    s.put_back({spare: old}, as_images=True)
+    assert s.clock.run_until(lambda: {s.counted(host) for host in (*side, spare)} == {9}, 30)

@@ -12,7 +12,7 @@ from msgspec import msgpack
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Clock, Network
-from wakemap.replication import Folded, Settings, Whole, migrate, owner
+from wakemap.replication import ENDED, Folded, Settings, Whole, migrate, owner
 
 STORMS = msgpack.decode(lzma.decompress((Path(__file__).parent / "format5/storms.xz").read_bytes()))
 AMENDED = 1 << 29
@@ -62,22 +62,31 @@ def upgraded(storm, clock):
 def test_an_upgrade_loses_and_doubles_nothing(seed):
     storm, clock = STORMS[seed], Clock(seed)
     hosts, batch_of = upgraded(storm, clock), [call[0] for call in storm["calls"]]
-    attempts, told, outcomes = {}, defaultdict(set), {}
+    attempts, told, outcomes, ended = {}, defaultdict(set), {}, set()
     for attempt, (_, *feed, number, state) in enumerate(storm["calls"]):
         attempts[call := (migrate.feed(*feed), number)] = attempt
         told[call].add(state)
+    call_of = [(migrate.feed(*feed), number) for _, *feed, number, _ in storm["calls"]]
 
     def repeat(call):
         def answer(outcome):
             outcomes[call] = outcome.state
+            if outcome == ENDED:
+                ended.add(call)
             if outcome.state in ("pending", "refused"):
                 clock.after(0.5, lambda: repeat(call))
 
         host = hosts.get(owner(call[0].stream)) or hosts[min(hosts)]
         host.step(lambda craft: craft.submit(*call, attempts[call], answer))
 
+    def has_ended(feed):
+        """A later boot has saved in its stream."""
+        later = (other for (other, _), states in told.items() if "saved" in states)
+        return any(o.stream == feed.stream and o.serial >> 24 > feed.serial >> 24 for o in later)
+
     for call, states in told.items():
-        if "saved" in states or not states & {"absent", "unknown", "invalid"}:
+        finals = {"unknown", "invalid"} | (set() if has_ended(call[0]) else {"absent"})
+        if "saved" in states or not states & finals:
             clock.after(3 * clock.random.random(), lambda call=call: repeat(call))
     clock.run(50)
     assert "saved" in outcomes.values()
@@ -89,3 +98,5 @@ def test_an_upgrade_loses_and_doubles_nothing(seed):
         assert host.craft.ready
         assert len(mapped) == len({*mapped}) == sum(its.batches for its in readings)
         assert saved <= {*mapped}
+        counted = {i for its in readings for h in its.heads for i in attempts_in(h.body)}
+        assert not ended & {call_of[attempt] for attempt in counted}

@@ -78,6 +78,27 @@ def test_an_image_learns_from_its_keepers_what_they_have_not_published():
     assert not s.checker.excused_reads
 
 
+@LINKS
+def test_after_a_power_cut_an_image_awaits_keepers_that_are_slow_to_boot(in_range):
+    s = Script(8, in_range)
+    image = s.backup(s.origin)
+    assert s.put(s.feed, 2) == "saved"
+    s.stop(*s.hosts)
+    s.restore(s.origin, image)
+    s.start(s.origin, *s.others)
+    assert not s.ready(s.origin, within_s=6)
+    s.start(*s.keepers)
+    s.end(batches=2)
+    assert not s.checker.excused_reads
+
+
+def test_after_a_power_cut_keepers_that_stay_off_cost_only_seconds():
+    s = Script(8)
+    s.stop(*s.hosts)
+    s.start(s.origin, *s.others)
+    assert s.ready(s.origin, within_s=10)
+
+
 def test_after_a_power_cut_an_image_fools_no_token_while_its_keepers_are_slow_to_boot():
     s = Script(8)
     image = s.backup(s.origin)
@@ -176,7 +197,7 @@ def test_a_lost_disk_awaits_a_batch_that_a_craft_told_of_before_it_went_off():
     s.end(batches=2)
 
 
-@pytest.mark.parametrize("sign", ["token", "boots", "batch"])
+@pytest.mark.parametrize("sign", ["token", "boots", "batch", "feed"])
 def test_an_image_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart(sign):
     s = Script(6)
     image = s.backup(s.origin)
@@ -185,8 +206,13 @@ def test_an_image_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restar
     if sign == "batch":
         assert s.put(s.feed, 2) == "saved"
         s.settle()
-    saved_on_an_island(s)
+    if sign == "feed":
+        s.partition([s.origin, *s.others[:2]])
+        s.restart(s.origin)
+    feed = saved_on_an_island(s)
     s.put_back({s.origin: image}, as_images=True)
+    if sign == "feed":
+        s.send(feed, 1)
     if sign == "token":
         assert not s.read(s.origin, s.reader)
     s.wait(2)
@@ -194,6 +220,35 @@ def test_an_image_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restar
     s.restart(s.origin)
     assert not s.ready(s.origin)
     s.end(batches=3 if sign == "batch" else 2)
+
+
+def test_a_sensor_that_is_rightly_ahead_of_an_image_holds_up_reads():
+    s = Script(8)
+    image = s.backup(s.origin)
+    s.partition([s.origin, *s.keepers])
+    assert s.put(s.feed, 2) == "saved"
+    s.partition(s.keepers)
+    s.put_back({s.origin: image}, as_images=True)
+    s.send(s.feed, 3)
+    assert not s.ready(s.origin, within_s=10)
+    assert {*s.awaited(s.origin)} == {*s.keepers}
+    s.partition([s.others[0]])
+    s.wait(20)
+    assert s.awaited(s.origin) == [s.others[0]]
+    assert s.decide(s.feed, 3) == "saved"
+    s.end(batches=3)
+    assert not s.checker.excused_reads
+
+
+@pytest.mark.parametrize(("numbers", "off"), [([9], 1), ([4, 3, 2], 3)])
+def test_a_number_left_out_or_calls_in_flight_make_no_image_of_an_intact_disk(numbers, off):
+    s = Script(8)
+    s.stop(*s.keepers[:off])
+    s.restart(s.origin)
+    assert s.ready(s.origin)
+    for number in numbers:
+        s.send(s.feed, number)
+    assert s.ready(s.origin)
 
 
 def test_a_sensor_that_is_ahead_of_an_image_goes_on_and_its_token_holds_up_reads():

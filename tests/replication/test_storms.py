@@ -7,7 +7,6 @@ import sys
 import pytest
 from sizes import FULL
 
-from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.storm import Storm
 
 
@@ -16,18 +15,9 @@ def simulate(seeds, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
-OPEN = {383: "off the map: batches", 61299: "has not decided batches"}
-"""How each open fault shows. A change to the core moves them to other seeds."""
-
-
-@pytest.mark.parametrize("seed", sorted({*range(510), *OPEN}) if FULL else range(8))
+@pytest.mark.parametrize("seed", range(510 if FULL else 8))
 def test_every_promise_holds_in_every_storm(seed):
-    try:
-        Storm(seed).run()
-    except Violation as violation:
-        if seed in OPEN and OPEN[seed] in str(violation):
-            pytest.xfail(OPEN[seed])
-        raise
+    Storm(seed).run()
 
 
 def test_a_range_of_seeds_is_summed_up():

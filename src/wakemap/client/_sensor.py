@@ -270,7 +270,7 @@ class AsyncSensor:
             doubted, job.in_doubt = job.in_doubt, True
             attempt = await self._call("PUT", path, job.body_now(), job.tag)
             self.replies[state := _state(attempt)] += 1
-            if state == "absent":  # Only a craft of an earlier release says so.
+            if state == "absent":  # An earlier release has ended its feed.
                 return None
             job.is_refused = state in ("refused", "unreachable")
             if job.is_refused:
@@ -393,6 +393,8 @@ def _state(attempt: Attempt) -> str:
     if not attempt.status:
         return "no reply" if attempt.connected else "unreachable"
     said = attempt.reply.get("state")
+    if said == "unknown" and attempt.reply.get("counted") is False:
+        return "absent"
     if said == _STATES_BY_STATUS.get(attempt.status, ""):
         return said
     if attempt.status in (400, 404, 413, 422):

@@ -11,7 +11,7 @@ log = logging.getLogger(__name__)
 
 
 def codec_of(open_roster: Callable[[bytes], Roster]) -> Codec:
-    return Codec(model.diff, model.patch, open_roster, model.measurements, add, model.publish)
+    return Codec(model.diff, model.patch, open_roster, model.measurements, add)
 
 
 def check(old: bytes, new: bytes, rows: int) -> None:

@@ -1,6 +1,8 @@
 """When this craft heard of its last discard, which takes what its feeds still held then.
 
-The machine's uptime dates it, and after a reboot the wall clock, unless that has plainly gone back.
+The machine's uptime dates it. After a reboot its wall clock does, or the sensor's if that one has
+plainly gone back.
+
 A craft whose disk may be old cannot tell news of a discard from one that it once knew, so until it
 has caught up only the command itself dates one. Where nothing does, a backlog is learned: a second
 discard mends that mistake, and nothing would mend the other.
@@ -45,9 +47,11 @@ class LastDiscard:
         if self._heard is not heard:
             self._write(_RECORD, msgpack.encode(self._heard))
 
-    def age_s(self) -> float:
+    def age_s(self, sensor_t: float = -inf) -> float:
+        """`sensor_t` is the present, by the sensor's clock."""
         self.note()
         heard, uptime_s = self._heard or _Heard(0), kernel.uptime()
         if heard.boot == kernel.BOOT:
             return uptime_s - heard.uptime_s
-        return by_wall_s if (by_wall_s := time.time() - heard.t) >= uptime_s else inf
+        ages_s = (now - heard.t for now in (time.time(), sensor_t))
+        return next((age_s for age_s in ages_s if age_s >= uptime_s), inf)

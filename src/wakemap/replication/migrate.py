@@ -184,7 +184,8 @@ class _Old(Struct, frozen=True):
         least = min(named)[0] if len(table) == _FEED_TABLE_SIZE else FeedId(0, 0)
         is_all = stream > least.stream or (n > 0 and n == sum(batches for _, batches in feeds))
         known_from = 0 if is_all else least.serial if stream == least.stream else _ALL_FEEDS
-        return Link(stream, n, rows, feeds, term=term, known_from=known_from)
+        open_from = feed(stream, self.data.since, 0).serial if stream == self.key else _ALL_FEEDS
+        return Link(stream, n, rows, feeds, term=term, known_from=known_from, open_from=open_from)
 
 
 def chained(

@@ -18,6 +18,7 @@ from wakemap.node.health import Monitor
 from wakemap.node.last_discard import LastDiscard
 from wakemap.node.learners import Learners
 from wakemap.replication import (
+    ENDED,
     MOST_IN_FLIGHT,
     OVERLOADED,
     Craft,
@@ -120,7 +121,8 @@ class Writes:
         if outcome.state != State.SAVED:
             waits = outcome.state in (State.PENDING, State.REFUSED)
             why = outcome.why + self._monitor.trouble * waits
-            raise Refusal(_STATUS[outcome.state], why, state=outcome.state)
+            sure = {"counted": False} if outcome == ENDED else {}
+            raise Refusal(_STATUS[outcome.state], why, state=outcome.state, **sure)
         place = {"stream": stream_name(outcome.stream), "n": outcome.n if outcome.placed else None}
         token = self._tokens.token({outcome.stream: outcome.n})
         return reply(request, {"state": outcome.state, **place, "token": token, **remarks})
@@ -141,7 +143,7 @@ class Writes:
         """The number is judged before the body: an earlier call may have counted that."""
         try:
             body, area = await read_body(request, dict[str, Any]), self._bundle.area
-            batch = batches.read(body, area, self._max_rows, self._last_discard.age_s())
+            batch = batches.read(body, area, self._max_rows, self._last_discard.age_s)
             remarks |= batches.remarks(body)
         except Refusal as refusal:
             outcome: Outcome = await self._ask(

@@ -37,6 +37,18 @@ RETIRED_FEED = Outcome(
     State.PENDING, "this feed's craft is retired; retry this call, and go on with a new feed"
 )
 UNKNOWN = Outcome(State.UNKNOWN, "this feed is too old to tell; do not send the batch again")
+ENDED = Outcome(
+    State.UNKNOWN,
+    "an earlier release ended this feed without the batch; send it on a new feed, unless you have",
+)
+UNLISTED = Outcome(
+    State.PENDING,
+    "no craft in reach lists this feed's calls; retry this call, and go on with a new feed",
+)
+OUTSTAYED = Outcome(
+    State.REFUSED,
+    "this feed's craft is retired; open a new feed, or add ?skip=true if this call is a repeat",
+)
 OVERLOADED = Outcome(State.REFUSED, "the craft is overloaded; retry this call later")
 QUEUED = Outcome(State.REFUSED, "earlier batches still wait for their keepers; retry later")
 ALONE = Outcome(State.REFUSED, "no links join this craft to two others; retry this call later")

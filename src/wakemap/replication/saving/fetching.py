@@ -2,7 +2,8 @@
 
 It asks neighbours first, and then the whole fleet by its card. Whoever has one shows it on its own
 card for as long as it is wanted, with the pages before it. Many have the same page, so each waits a
-random time first. A page that no craft shows, though all are heard, is given up.
+random time first. A page that no craft shows, though all are heard, is given up. It stays wanted,
+since an old disk may bring it back.
 """
 
 from collections.abc import Iterable, Iterator
@@ -84,10 +85,11 @@ class Fetching(Part):
 
     def _review_wants(self) -> None:
         now, cold, missing = self._io.now, self._ledger.cold, self._replica.missing
-        if any(name in cold.items for name in chain(self._replica.lost, *missing.values())):
+        pages = self._replica.lost.union(*missing.values())
+        if any(name in cold.items for name in pages):
             self._replica.compare_again()
         cold.looked_for = {n: at for n, at in cold.looked_for.items() if now - at < _LOOKED_FOR_S}
-        wanted = sorted(chain(cold.looked_for, *missing.values(), *self._mending.wanted.values()))
+        wanted = sorted(chain(cold.looked_for, pages, *self._mending.wanted.values()))
         before = self._since
         self._since = {name: before.get(name, now) for name in wanted if name not in cold.items}
         if self._since.keys() - before.keys():

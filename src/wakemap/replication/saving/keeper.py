@@ -135,7 +135,8 @@ class Keeper(Part):
         forked = {craft for craft, keys in replica.head_keys.items() if len(keys) > 1}
         apart = max(len(self._members.roster.names) // _WARDS, 1)
         in_use = {*forked, *replica.missing, *map(craft_of, self._ledger.cold.looked_for)}
-        self._ledger.cold.trim(in_use, lambda craft: not (me - craft) % apart)
+        latest = {name for held in self._ledger.held.values() for name in held.pieces}
+        self._ledger.cold.trim(in_use, lambda craft: not (me - craft) % apart, latest)
 
     def _look_for_pages(self) -> None:
         cold, before, self._complete = self._ledger.cold, self._complete, set()

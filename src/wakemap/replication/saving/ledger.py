@@ -1,6 +1,6 @@
 """What a craft must find on its disk after a crash, as records by key.
 
-    state       the epoch of its last card, whether it doubts its disk, and who has handed over
+    state       its `Standing`
     roster      the newest signed roster
     held/S      a head of stream S, as its origin or a keeper, with that boot's piece
     held/S/I    the I-th save after it. Each shows that the one before is published
@@ -40,6 +40,10 @@ class Standing(Struct, frozen=True):
     """It has taken a round far ahead since that began. See `origin`."""
     handed_over: frozenset[int] = frozenset()
     """The retired craft of which this disk has all. See `estate`."""
+    last_round: int = 0
+    """The greatest that it has named."""
+    keepers: frozenset[int] = frozenset()
+    """Those of its last save. An image is likeliest to learn its age from them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,8 +62,6 @@ class Held:
     advances: tuple[wire.Advance, ...] = ()
     calls: tuple[Call, ...] = ()
     """Of this save, in the order of folding. Only its writer knows them."""
-    fine_piece: bytes = b""
-    """Likewise, where `piece` is a coarse one."""
 
     def after(self, codec: Codec, advance: wire.Advance) -> "Held | None":
         """None if it starts from something that this copy lacks."""
@@ -98,8 +100,6 @@ class _Record(Struct, array_like=True):
     pieces: tuple[bytes, ...]
     holders: frozenset[int]
     calls: tuple[Call, ...]
-    fine_piece: bytes | None
-    """A difference."""
 
 
 class _Whole(_Record, tag=0):
@@ -160,7 +160,6 @@ class Ledger:
 
     def _read(self, stream: int, record: _Whole | _Advance) -> None:
         held: Held | None
-        before = b"" if isinstance(record, _Whole) else self.held[stream].fine_piece
         if isinstance(record, _Whole):
             held = Held(self._codec.read_summary(record.whole), unpacked(self._codec, record.piece))
         elif (held := self.held[stream].after(self._codec, record.advance)) and held.base:
@@ -168,10 +167,7 @@ class Ledger:
             self._advances[stream] += 1
         else:
             raise ValueError(f"a save that does not follow held/{stream}")
-        change = record.fine_piece
-        fine_piece = b"" if change is None else self._codec.patch(before, change)
-        held = replace(held, pieces=record.pieces, holders=record.holders, fine_piece=fine_piece)
-        self.held[stream] = held
+        self.held[stream] = held = replace(held, pieces=record.pieces, holders=record.holders)
         first = held.head.tips[0].batches + 1 - len(record.calls)
         self.places |= {call: (stream, n) for n, call in enumerate(record.calls, first)}
 
@@ -190,7 +186,7 @@ class Ledger:
         head, last, codec = held.head, held.head.counts.links[-1], self._codec
         pieces: dict[bytes, Callable[[], bytes]] = {}
         if held.piece:
-            pieces[own_name(last)] = partial(codec.diff, b"", held.fine_piece or held.piece)
+            pieces[own_name(last)] = partial(codec.diff, b"", held.piece)
         if head.exact is not None and last.stream == head.stream:
             pieces[head_name(last.tip)] = lambda: msgpack.encode(codec.whole(head.settle()))
         return pieces
@@ -213,19 +209,14 @@ class Ledger:
             return
         if self._advances[stream] == _MOST_ADVANCES:
             self._write_whole(old)
-        fine_piece = self._change(old.fine_piece, new.fine_piece)
-        record = _Advance(new.pieces, new.holders, new.calls, fine_piece, new.advances[-1])
+        record = _Advance(new.pieces, new.holders, new.calls, new.advances[-1])
         self._io.write(f"held/{stream}/{self._advances[stream]:02}", msgpack.encode(record))
         self._advances[stream] += 1
 
     def _write_whole(self, held: Held) -> None:
         whole, piece = self._codec.whole(held.head), packed(self._codec, held.piece)
-        fine_piece = self._change(b"", held.fine_piece)
-        record = _Whole(held.pieces, held.holders, held.calls, fine_piece, whole, piece)
+        record = _Whole(held.pieces, held.holders, held.calls, whole, piece)
         self._write(held.head.stream, msgpack.encode(record))
-
-    def _change(self, old: bytes, new: bytes) -> bytes | None:
-        return self._codec.diff(old, new) if new else None
 
     def _write(self, stream: int, value: bytes) -> None:
         self._io.write(f"held/{stream}", value)

@@ -2,12 +2,12 @@
 
 1. A mend adds parts that share no call and make the whole: heads whose fine bodies are at hand, and
    pieces. It tries each head as the start, also the last of an earlier boot, and then pieces
-   alone. Else it waits, perhaps for ever.
+   alone. It opens pages until one of these could do. Else it waits, perhaps for ever.
 2. It is saved like any head, under a new name.
 3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does, and then
    the next two that are heard. It waits for all other writers to be quiet.
 4. If no craft settles a head though all are heard, its fine body is lost. The coarse one then takes
-   its place, also in a mend of that head alone.
+   its place. If the whole cannot be made, that head is mended alone.
 """
 
 from collections.abc import Callable
@@ -23,13 +23,14 @@ from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing, head_name, own_name
-from wakemap.replication.state.links import Calls, Chain, Link, union
+from wakemap.replication.state.links import Calls, Chain, Link, depth_of, union
 from wakemap.replication.state.registers import HandedOver, Summary, Whole
 from wakemap.replication.state.streams import epoch_of, home
 
 _QUIET_S = 2.0
 _TRY_EVERY_S = 1.0
 _MENDERS = 3
+_MOST_LINKS = 256  # No disk keeps the pieces of more boots of one craft.
 _TURN_S = 12.0  # For a head to settle, pieces to come, and the mend to spread.
 _ALL_HEARD_FOR_S = 20.0  # Whoever has a fine body has settled it by then.
 _COARSE_AFTER_S = 3600.0
@@ -121,7 +122,10 @@ class Mending(Part):
             return
         self._tried[craft], self.wanted[craft] = (now, state), set()
         with suppress(ValueError):
-            self._mend(craft, found, [head.settle() for head in usable])
+            if self._mend(craft, found, usable):
+                return
+            if coarse := next((head for head in usable if head.exact is None), None):
+                self._mend(craft, (coarse,), [coarse])
 
     def _quiet_s(self, head: Summary) -> float:
         """For ever, if it was made here: this craft would be busy otherwise."""
@@ -140,21 +144,21 @@ class Mending(Part):
         is_late = self._quiet_s(head) > _COARSE_AFTER_S
         return head.exact is not None or is_late or self._is_lost(head)
 
-    def _mend(self, craft: int, found: tuple[Summary, ...], fine: list[Summary]) -> None:
+    def _mend(
+        self, craft: int, found: tuple[Summary, ...], usable: list[Summary], depth: float = inf
+    ) -> bool:
+        """False if it must wait. What it waits for is then `wanted`."""
         cold, chains = self._ledger.cold, [*map(self._codec.chain, found)]
-        whole = union(parts := heads.opened(cold, chains))
-        used = {
-            name: self._ledger.piece(name)
-            for name in (head_name(k.tip) for k in whole.links.values())
-        }
-        wholes = (msgpack.decode(data, type=Whole) for data in used.values() if data)
-        usable = sorted(
-            [*fine, *map(self._codec.read_summary, wholes)], key=lambda h: -h.counts.batches
-        )
+        whole = union(parts := heads.opened(cold, chains, depth))
+        names = (head_name(link.tip) for link in whole.links.values())
+        earlier = {name: self._ledger.piece(name) for name in names}
+        wholes = (msgpack.decode(data, type=Whole) for data in earlier.values() if data)
+        starts = [*map(Summary.settle, usable), *map(self._codec.read_summary, wholes)]
+        starts.sort(key=lambda head: -head.counts.batches)
         wanted = set[bytes]()
-        for start in (*usable, None):
+        for start in (*starts, None):
             try:
-                total = self._sum(chains, [start, *usable] if start else [])
+                total = self._sum(chains, [start, *starts] if start else [], depth)
             except Missing as page:
                 wanted.add(page.name)
                 continue
@@ -162,18 +166,24 @@ class Mending(Part):
                 continue
             if not total.lacking:
                 self._save(craft, found, whole, heads.totals(chains, parts, whole), total)
-                return
+                return True
             wanted |= total.lacking | total.blocks
-        if not wanted or self._has_waited(found):  # These are large, and seldom needed.
-            wanted |= {name for name, data in used.items() if not data}
-        self.wanted[craft] = wanted
+        self.wanted[craft] |= wanted
+        has_waited = self._has_waited(found)
+        if has_waited or not wanted:  # These are large, and seldom needed.
+            self.wanted[craft] |= {name for name, data in earlier.items() if not data}
+        if wanted or not (has_waited and whole.page) or len(whole.links) > _MOST_LINKS:
+            return False
+        self.wanted[craft].add(whole.page.name)
+        depth = depth_of(whole.page) - 1
+        return whole.page.name in cold.items and self._mend(craft, found, usable, depth)
 
     def _has_waited(self, found: tuple[Summary, ...]) -> bool:
         return min(map(self._quiet_s, found)) > _TURN_S
 
-    def _sum(self, chains: list[Chain], usable: list[Summary]) -> _Sum | None:
+    def _sum(self, chains: list[Chain], usable: list[Summary], depth: float) -> _Sum | None:
         """From the first head on. None if no piece could make it whole."""
-        parts = heads.opened(self._ledger.cold, [*chains, *map(self._codec.chain, usable)])
+        parts = heads.opened(self._ledger.cold, [*chains, *map(self._codec.chain, usable)], depth)
         whole, total = union(parts[: len(chains)]), _Sum()
         for head, part in zip(usable, parts[len(chains) :], strict=True):
             is_within = union([whole, part]).places == whole.places

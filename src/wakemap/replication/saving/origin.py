@@ -10,12 +10,13 @@ skips rounds too, since the craft may still run, unaware.
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
 from wakemap.replication.effects import Fold
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.calls import UNKNOWN, Outcome, State, Submission
+from wakemap.replication.saving.calls import ENDED, UNKNOWN, Outcome, State, Submission
 from wakemap.replication.saving.mending import Mending
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
@@ -59,13 +60,15 @@ class Origin(Part):
     def _new_stream(self, craft: int) -> int:
         known = *self._replica.heads(craft), *(held.head for held in self._ledger.of(craft))
         above = max([self._rounds.get(craft, 0), *(round_of(head.stream) for head in known)])
-        state, skips = self._ledger.state, craft in self._members.roster.retired
-        if craft == self._members.me and state.call is not None and not state.has_skipped:
-            self._ledger.put_state(replace(state, has_skipped=True))
-            skips = True
+        state, is_own = self._ledger.state, craft == self._members.me
+        is_doubted = is_own and state.call is not None
+        skips = (is_doubted and not state.has_skipped) or craft in self._members.roster.retired
         if skips and above < _LAST_SKIP:
             above += _UNHEARD_ROUNDS
         self._rounds[craft] = above + 1
+        if is_own:
+            last_round = max(state.last_round, above + 1)
+            self._ledger.put_state(replace(state, has_skipped=is_doubted, last_round=last_round))
         return new_stream(craft, above, self._io.random)
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
@@ -80,39 +83,38 @@ class Origin(Part):
         can_save = bool(self._opening) and self._placement.can_save(me) and self._may_write
         since = self._io.now - self._reach.patience_s
         while self._opening and (can_save or self._opening[0][0] < since):
-            self._opening.pop(0)[1](self._writer(me).open_feed() if can_save else None)
+            _, done = self._opening.pop(0)
+            if can_save:  # A feed of a round that the disk lacks would show it to be old.
+                self._io.when_durable(partial(done, self._writer(me).open_feed()))
+            else:
+                done(None)
 
     def submit(self, batch: Submission) -> None:
-        found = self._recalled(batch.call)
-        if isinstance(found, Outcome):
-            batch.done(found)
+        if recalled := self._recalled(batch.call):
+            batch.done(recalled)
         else:
-            batch.call = found
-            self._writer(owner(found.stream)).submit(batch)
+            self._writer(owner(batch.call.stream)).submit(batch)
 
-    def _recalled(self, call: Call) -> Call | Outcome:
-        """Only this disk may know how a feed of format 5 ended. A call past its end goes by
-        another serial, since any other craft would take it for a repeat."""
-        if (
-            call.serial < FIRST_OLD_SERIAL
-            or self._writer(owner(call.stream)).verdict(call) != UNKNOWN
-        ):
-            return call
+    def _recalled(self, call: Call) -> Outcome | None:
+        """Only this disk may know how a feed of format 5 ended."""
+        if call.serial < FIRST_OLD_SERIAL:
+            return None
+        if self._writer(owner(call.stream)).verdict(call) != UNKNOWN:
+            return None
         for old in self._ledger.old_feeds:
             if old.stream == call.stream and old.serial <= call.serial < old.until:
                 if old.serial == call.serial and call.number <= old.batches:
                     return Outcome(State.SAVED, "", old.stream, old.n, call.number == old.batches)
-                return call._replace(serial=call.serial - FIRST_OLD_SERIAL)
-        return call
+                return ENDED
+        return None
 
     def verdict(self, call: Call) -> Outcome | None:
         """Another craft's reads must have its call. That is sure once a later boot has it."""
         craft = owner(call.stream)
         if craft == self._members.me or craft in self._members.roster.retired:
-            found = self._recalled(call)
-            return found if isinstance(found, Outcome) else self._writer(craft).verdict(found)
+            return self._recalled(call) or self._writer(craft).verdict(call)
         for head in self._replica.heads(craft):
-            with suppress(Missing, heads.Forgotten):
+            with suppress(Missing, heads.Forgotten, heads.Ended):
                 link = heads.find(self._ledger.cold, head, call)
                 if link and link.stream not in {tip.stream for tip in head.tips}:
                     return saved(link, call)

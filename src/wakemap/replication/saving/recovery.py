@@ -7,8 +7,12 @@ It answers once it has pulled all that was in transit when it went down, and has
 *witnesses* what they hold: the craft in reach whose news does not come by gossip. An intact disk
 needs no more, since it has every batch that it called saved.
 
-If its disk is missing or a copy, or a card, a head or a token shows it to be old, it also calls the
-`roll`. And it answers nothing while a head that it may have shown is set aside.
+If its disk is missing or a copy, or a card, a head, a feed or a token shows it to be old, it also
+calls the `roll`. And it answers nothing while a head that it may have shown is set aside.
+
+Two hints of an image are too weak for that, and only make it await two of its last keepers. After a
+power cut those may just be slower to boot, and get a few seconds. A sensor that is ahead of the
+disk may just have left a number out, and they get as long as that gap stays.
 """
 
 from collections import deque
@@ -22,10 +26,12 @@ from wakemap.replication import wire
 from wakemap.replication.members.members import HEARTBEAT_S
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import remember
+from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.saving.roll import Roll
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing, craft_of
-from wakemap.replication.state.links import Tip
+from wakemap.replication.state.links import FIRST_OLD_SERIAL, Call, Tip
 from wakemap.replication.state.registers import (
     Answer,
     Card,
@@ -34,7 +40,7 @@ from wakemap.replication.state.registers import (
     Unwritten,
     epoch_after,
 )
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import owner, round_of
 
 _IN_TRANSIT_S = 0.9  # The time in which gossip reaches every craft: see `pace`.
 _ALL_NEWCOMERS_S = 1.3  # Longer than gossip takes, so no neighbour still has more to send.
@@ -43,6 +49,8 @@ _ASKED_AT_ONCE = 32
 _ASK_EVERY_S = 0.2  # Two ticks: reads wait for these answers.
 _NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each other at once.
 _RIVALS_WITHIN_S = 20.0
+_BOOTING_S = 8.0  # By which craft that got power together have all started.
+_MOST_GAPS = 256  # Only a bound on memory.
 
 
 class Recovery(Part):
@@ -71,16 +79,27 @@ class Recovery(Part):
         self._inquired = False
         self._called = False
         """Whether a roll call began in this boot."""
+        self._last_keepers = ledger.state.keepers
+        """Until two of them have been heard."""
+        self._keepers_due_at = -inf
+        self._first_round = self._last_round() + 1
+        self._gaps: dict[tuple[int, int], Call] = {}
+        """By feed of an earlier boot, the call before the first that this disk lacked."""
+        self._is_overtaken = False
+        """By a sensor, while those keepers are unheard."""
         if copied or ledger.is_lost:
             self._call_roll()
 
     @property
     def ready(self) -> bool:
-        return self._inquired and not (self._roll.is_open or self._replica.withheld)
+        waits = self._roll.is_open or self._replica.withheld or self._is_overtaken
+        return self._inquired and not waits
 
     def on_pulled(self, extent: wire.Extent, asked_at: float) -> None:
         if self._pulled_at < inf or extent == wire.Extent.NEARLY_ALL:
             return
+        if extent == wire.Extent.ALL_OF_A_NEWCOMER:
+            self._keepers_due_at = self._booted_at + _BOOTING_S
         if extent == wire.Extent.PART:
             self._partial_pull_at = self._io.now
         elif extent == wire.Extent.ALL or asked_at - self._partial_pull_at > _ALL_NEWCOMERS_S:
@@ -105,6 +124,43 @@ class Recovery(Part):
         """One roll call in a boot answers them all: what it names may be lost for good."""
         if not self._called:
             self.on_own_tips([tip])
+
+    def on_call(self, call: Call) -> None:
+        if self._called or owner(call.stream) != self._members.me:
+            return
+        if round_of(call.stream) >= self._first_round:
+            if call.serial < FIRST_OLD_SERIAL and round_of(call.stream) > self._last_round():
+                self._call_roll()
+        elif self._last_keepers and self._lacks(call):
+            before = call._replace(number=call.number - 1)
+            gap = min(before, self._gaps.get(call[:2], before))
+            remember(self._gaps, call[:2], gap, _MOST_GAPS)
+            self._review_keepers()
+
+    def _last_round(self) -> int:
+        held = self._ledger.of(self._members.me)
+        return max([self._ledger.state.last_round, *(round_of(its.head.stream) for its in held)])
+
+    def _lacks(self, call: Call) -> bool:
+        """False if it cannot tell."""
+        cold, held = self._ledger.cold, self._ledger.of(self._members.me)
+        try:
+            return call.number > 0 and not any(heads.find(cold, its.head, call) for its in held)
+        except (Missing, heads.Forgotten, heads.Ended):
+            return False
+
+    def _review_keepers(self) -> list[int]:
+        """Returns those that it awaits. One that is out of reach is heard through gossip."""
+        members, serving = self._members, self._members.others & self._last_keepers
+        unheard = [
+            craft
+            for craft in sorted(serving - self._testified)
+            if members.is_silent(craft) or not members.sure_of(craft, silent=False)
+        ]
+        if not unheard or len(serving) - len(unheard) >= QUORUM:
+            self._last_keepers, unheard = frozenset(), []
+        self._is_overtaken = bool(unheard) and any(map(self._lacks, self._gaps.values()))
+        return unheard if self._is_overtaken or self._io.now < self._keepers_due_at else []
 
     def on_answer(self, craft: int, answer: Answer) -> None:
         if answer.nonce == self._inquiry.nonce and craft not in self._testified:
@@ -132,8 +188,10 @@ class Recovery(Part):
         self._show_unwritten()
         if now - self._introduced_at > _NEW_CARD_EVERY_S:
             self._introduce(filter(self._members.may_not_know_me, self._overlay.links))
+        self._ask(keepers := self._review_keepers())
         if not self._inquired:
             self._inquire()
+            self._inquired &= not keepers
         self._roll.tick()
         if self._inquired:
             self._roll.end_if_all_are_heard()
@@ -182,16 +240,21 @@ class Recovery(Part):
         ]
         self._inquired = self._pulled_at < inf and not self._witnesses
         is_many = len(self._witnesses) > _ASKED_AT_ONCE and not self._reach.short_range
-        if is_many and now - self._pulled_at < HEARTBEAT_S + _IN_TRANSIT_S:
-            return
-        for craft in self._witnesses:
+        if not is_many or now - self._pulled_at >= HEARTBEAT_S + _IN_TRANSIT_S:
+            self._ask(self._witnesses)
+
+    def _ask(self, witnesses: list[int]) -> None:
+        now, peers = self._io.now, self._peers
+        for craft in witnesses:
             if now - self._asked_at.get(craft, -inf) > _ASK_EVERY_S + peers.timeout_for(craft):
                 self._asked_at[craft] = now
                 peers.ask(craft, wire.Notes((self._inquiry,)))
 
     def awaited(self) -> list[int]:
         """Those that must be started or retired. All that run will answer by themselves."""
-        absent = self._roll.absent if self._roll.is_open and self.caught_up else []
+        absent = sorted(self._last_keepers & self._members.others) if self._is_overtaken else []
+        if self._roll.is_open and self.caught_up:
+            absent = self._roll.absent
         return [*filter(self._members.is_silent, absent)]
 
     def waiting_for(self) -> list[str]:

@@ -235,6 +235,9 @@ class Saves(Part):
         head: Summary = tail.held.head
         if owner(head.key) == self._members.me:
             self.last_holders = frozenset(tail.holders)
+            keepers = self.last_holders.union(tail.asked) - {self._members.me}
+            if keepers != self._ledger.state.keepers:
+                self._ledger.put_state(replace(self._ledger.state, keepers=keepers))
         self._take(tail)
         for craft in sorted({*tail.holders, *tail.asked} - {self._members.me}):
             if craft in self._members.others and self._reach.reaches(craft):

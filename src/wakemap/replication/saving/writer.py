@@ -40,7 +40,10 @@ _MOST_AWAITING = 4 * MAX_QUEUED  # Repeats too. Only a bound on memory.
 _MOST_PLACES = 4096  # An hour of batches.
 _TURN_S = 2.0  # For which a call waits for the one before it.
 _GUESTS_TURN_S = 0.5  # That one may be in a history that is out of reach.
+_MOST_UNFINISHED = 512  # A month of boots, and 7 kB of a head.
 _HEAVIEST_LINK = 288  # Some 280 feeds, or a thousand guests in a row.
+_DOUBTS = calls.UNLISTED, calls.PENDING, calls.UNKNOWN, calls.ENDED
+"""Of what several heads say about a call, the first holds."""
 
 
 @dataclass(slots=True)
@@ -77,8 +80,8 @@ class Writer(Part):
         self._queue: list[Submission] = []
         self._awaiting: list[Submission] = []
         """Those that some head here has."""
-        self._moved: dict[tuple[int, int], None] = {}
-        """The feeds of other boots whose sensors have been told so."""
+        self._moved: dict[tuple[int, int], int] = {}
+        """The feeds of other boots whose sensors have been told so, and at which number."""
 
     def open_feed(self) -> FeedId:
         if not (self._round or self._saves.is_busy(self._craft)):
@@ -97,12 +100,20 @@ class Writer(Part):
         elif batch.instead:
             waits = any(other.call == batch.call for other in self._queue)
             batch.done(calls.PENDING if waits else batch.instead)
+        elif self._has_outstayed(batch):
+            batch.done(calls.OUTSTAYED)
         elif self._io.disk_is_slow:
             batch.done(calls.SLOW_DISK)
         elif len(self._queue) >= MAX_QUEUED:
             batch.done(calls.OVERLOADED)
         else:
             self._queue.append(batch)
+
+    def _has_outstayed(self, batch: Submission) -> bool:
+        """Whether it cannot have been in flight when its sensor was told of the retirement."""
+        told_at = self._moved.get(batch.call[:2], batch.call.number)
+        is_fresh = batch.call.number >= told_at + calls.MOST_IN_FLIGHT and not batch.skips
+        return is_fresh and self._craft != self._members.me
 
     def _await(self, batch: Submission) -> None:
         if len(self._awaiting) < _MOST_AWAITING:
@@ -120,20 +131,22 @@ class Writer(Part):
         doubts = [doubt for head in self._heads() if (doubt := self._doubt(head, call))]
         if not doubts or self._is_held(call):
             return None
-        return calls.PENDING if calls.PENDING in doubts else calls.UNKNOWN
+        return min(doubts, key=_DOUBTS.index)
 
     def _doubt(self, head: Summary, call: Call) -> Outcome | None:
-        """What to say if it cannot tell whether that head has the call."""
+        """What to say in place of folding the call, if that head forbids it or cannot tell."""
         try:
             heads.find(self._ledger.cold, head, call)
         except heads.Forgotten:
             return calls.UNKNOWN
+        except heads.Ended:
+            return calls.ENDED if self._replica.knows(head) else calls.PENDING
         except Missing as missing:
             is_too_old = depth_of(head.chain.page) - depth_of(missing.page) >= MOST_PAGES
             if is_too_old or missing.name in self._replica.lost:
                 return calls.UNKNOWN
             self._ledger.cold.looked_for[missing.name] = self._io.now
-            return calls.PENDING
+            return calls.UNLISTED
         return None
 
     def _heads(self) -> list[Summary]:
@@ -144,7 +157,7 @@ class Writer(Part):
 
     def _find(self, among: Iterable[Summary], call: Call) -> Link | None:
         for head in among:
-            with suppress(Missing, heads.Forgotten):
+            with suppress(Missing, heads.Forgotten, heads.Ended):
                 if link := heads.find(self._ledger.cold, head, call):
                     return link
         return None
@@ -202,7 +215,7 @@ class Writer(Part):
         if self._saves.is_busy(self._craft) or not self._placement.can_save(self._craft):
             return False
         base = self._base()
-        piece = (base.fine_piece or base.piece) if base.head.stream == self._stream else b""
+        piece = base.piece if base.head.stream == self._stream else b""
         self._round = _Round(base, base.head, piece or b"")
         return True
 
@@ -239,19 +252,29 @@ class Writer(Part):
         round_.steps.append(step)
         self._ledger.cold.derive(old.chain, head.chain)
         remember(self._ledger.places, call, (head.stream, head.tips[0].batches), _MOST_PLACES)
+        is_news = call.stream != self._stream and call[:2] not in self._moved
+        if is_news:
+            remember(self._moved, call[:2], call.number, _MOST_PLACES)
         if self._craft != self._members.me:  # Each time, since these count as that craft's.
             batch.done(calls.RETIRED_FEED)
-        elif call.stream == self._stream or call[:2] in self._moved:
-            self._await(batch)
-        else:
-            remember(self._moved, call[:2], None, _MOST_PLACES)
+        elif is_news:
             batch.done(calls.OLD_FEED)
+        else:
+            self._await(batch)
 
     def _is_whole(self, base: Summary) -> bool:
-        """Whether it has no reason to think that its craft has saved more."""
-        others = (head for head in self._replica.heads(self._craft) if head.name != base.name)
-        is_sure = self._craft == self._members.me and self._ledger.state.call is None
-        return is_sure and not any(others) and self._craft not in self._replica.aside
+        """Whether it has no reason to think that its craft has saved more.
+
+        A head that can never be mended must not let `version` grow for ever. Gossip has long
+        carried it everywhere.
+        """
+        members, replica = self._members, self._replica
+        if self._craft != members.me or self._ledger.state.call is not None:
+            return False
+        if len(base.chain.unfinished) > _MOST_UNFINISHED:
+            return True
+        others = (head for head in replica.heads(self._craft) if head.name != base.name)
+        return not any(others) and self._craft not in replica.aside
 
     def _save(self, round_: _Round) -> None:
         base, head, diff = round_.base, round_.head, self._codec.diff
@@ -259,8 +282,6 @@ class Writer(Part):
         follows = None if old.stream == head.stream else (old.stream, old.epoch)
         before, earlier = (b"", ()) if follows else (base.piece or b"", base.advances)
         piece = round_.piece
-        if piece and self._reach.short_range:  # A young fine body changes by 100 bytes a batch.
-            piece = self._codec.coarsen(before, piece)
         if old.chain.links:
             change = None if piece == before else diff(before, piece)
             fine = diff(old.exact or b"", head.fine or b"")
@@ -273,7 +294,6 @@ class Writer(Part):
             base=old.public() if advances else None,
             advances=advances,
             calls=tuple(round_.calls),
-            fine_piece=b"" if piece == round_.piece else round_.piece,
         )
         self._ledger.hold(held)
         self._saves.start(held)

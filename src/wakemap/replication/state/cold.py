@@ -115,9 +115,12 @@ class Cold:
             for name, data in pages.items():
                 self.put(name, data)
 
-    def trim(self, in_use: Container[int], is_ward: Callable[[int], bool]) -> None:
-        """Spares the pages of craft whose heads are being compared. Guests go first if a block
-        has them; then the oldest of the craft that has most, so that it pushes out no other's."""
+    def trim(
+        self, in_use: Container[int], is_ward: Callable[[int], bool], latest: Container[bytes]
+    ) -> None:
+        """Spares the pages of craft whose heads are being compared, and the pieces of the `latest`
+        saves. Guests go first if a block has them; then the oldest of the craft that has most, so
+        that it pushes out no other's."""
         if self._trimmed == self.serial:
             return
         pages, spared = Counter[int](), False
@@ -128,7 +131,7 @@ class Cold:
                     spared = True
                 else:
                     self._drop(name)
-        pieces = [name for name in self.items if not is_page(name)]
+        pieces = [name for name in self.items if not (is_page(name) or name in latest)]
         spare = (name for name in pieces if any(map(self.items.__contains__, _blocks_around(name))))
         for name in [*islice(spare, max(len(pieces) - MOST_PIECES, 0))]:
             self._drop(name)

@@ -9,6 +9,7 @@ Whatever else needs a page that is not at hand raises `Missing`.
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from math import inf
 from operator import attrgetter
 
 from wakemap.replication.state.cold import MOST_PAGES, Cold, Missing
@@ -51,6 +52,10 @@ class Forgotten(Exception):
     """Format 5 kept no record of this feed."""
 
 
+class Ended(Exception):
+    """Format 5 had ended this feed without the call."""
+
+
 def links_since(cold: Cold, chain: Chain, round_: int) -> Iterator[Link]:
     """All that speak of that round or a later one, and some more. The newest come first."""
     yield from reversed(chain.links)
@@ -89,14 +94,19 @@ def find(cold: Cold, head: Summary, call: Call) -> Link | None:
             origin = link
     if is_forgotten(call, origin, head.chain.ended):
         raise Forgotten
+    if origin and call.serial < origin.open_from:
+        raise Ended
     return None
 
 
-def opened(cold: Cold, chains: Sequence[Chain]) -> list[Calls]:
-    """With pages unsealed until at most one is left, of which each holds all or nothing."""
+def opened(cold: Cold, chains: Sequence[Chain], depth: float = inf) -> list[Calls]:
+    """With pages unsealed until at most one is left, of which each holds all or nothing.
+
+    That one is no deeper than `depth`.
+    """
     pages = [chain.page for chain in chains]
     links = [chain.links for chain in chains]
-    while page := _next_to_open(pages, links):
+    while page := _next_to_open(pages, links, depth):
         earlier, more = cold.leaves(page)
         links = [more + its if own == page else its for own, its in zip(pages, links, strict=True)]
         pages = [earlier if own == page else own for own in pages]
@@ -106,12 +116,15 @@ def opened(cold: Cold, chains: Sequence[Chain]) -> list[Calls]:
     ]
 
 
-def _next_to_open(pages: list[Page | None], links: list[tuple[Link, ...]]) -> Page | None:
+def _next_to_open(
+    pages: list[Page | None], links: list[tuple[Link, ...]], depth: float
+) -> Page | None:
     if (deepest := max(pages, key=depth_of)) is None:
         return None
     loose = (link for page, its in zip(pages, links, strict=True) if not page for link in its)
     may_meet = any(link.term or min(link.rounds) <= deepest.top for link in loose)
-    return deepest if may_meet or {*pages} - {deepest, None} else None
+    is_needed = may_meet or depth_of(deepest) > depth or {*pages} - {deepest, None}
+    return deepest if is_needed else None
 
 
 @dataclass(slots=True)

@@ -28,7 +28,6 @@ from wakemap.replication.state.streams import Count, Stream, owner, round_of
 
 WINDOW = 432
 """The weight of the links that a head carries at most: 48 usual boots. A page takes two thirds."""
-MOST_UNFINISHED = 512  # A month of boots in doubt, and 7 kB of a head.
 REPEAT = -1
 """In place of the rows of a guest that another link of its chain counts."""
 LAST_TERM = 1 << 62
@@ -84,6 +83,8 @@ class Link(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     term: Number = 0
     known_from: Number = 0
     """Format 5 forgot the feeds below this serial."""
+    open_from: Number = 0
+    """It had ended those below this one, and may have told their sensors to use another."""
 
     @property
     def tip(self) -> Tip:
@@ -195,9 +196,6 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         return replace(chain, stream=stream, links=links, tips=()).finished(before)
 
     def finished(self, before: int) -> "Chain":
-        """Or more, if it would otherwise list too many."""
-        if len(self.unfinished) > MOST_UNFINISHED:
-            before = max(before, round_of(self.unfinished[-MOST_UNFINISHED - 1][0]) + 1)
         unfinished = tuple(its for its in self.unfinished if round_of(its[0]) >= before)
         return replace(self, before=before, unfinished=unfinished)
 
