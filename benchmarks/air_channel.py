@@ -211,7 +211,7 @@ class Air:
         roster = Roster(1, tuple(map(str, range(size))))
         diff, patch, rows = map(lru_cache(1 << 14), (model.diff, model.patch, model.measurements))
         add = itemgetter(0)  # So that a mended head stays on its tape.
-        self.codec = Codec(diff, patch, lambda _: roster, rows, add, self.publish)
+        self.codec = Codec(diff, patch, lambda _: roster, rows, add)
         self.seen, self.saved, self.seconds = defaultdict(list), [], []
         self.sent = defaultdict(lambda: [0] * size)
         self.sensing, self.changed_at, self.refused_at = False, 0, 0

@@ -3,7 +3,14 @@ from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects, Fold, Folded
 from wakemap.replication.face import Face
 from wakemap.replication.saving.bequest import HEIRS
-from wakemap.replication.saving.calls import MOST_IN_FLIGHT, OUT_OF_TURN, OVERLOADED, Outcome, State
+from wakemap.replication.saving.calls import (
+    ENDED,
+    MOST_IN_FLIGHT,
+    OUT_OF_TURN,
+    OVERLOADED,
+    Outcome,
+    State,
+)
 from wakemap.replication.saving.ledger import provisioned
 from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.spread.pace import TICK_S
@@ -33,6 +40,7 @@ from wakemap.replication.state.streams import (
 from wakemap.replication.wire import ON_AIR, VERSION
 
 __all__ = [
+    "ENDED",
     "HEIRS",
     "MOST_IN_FLIGHT",
     "ON_AIR",

@@ -171,6 +171,7 @@ class Craft:
         One that `skips` does not wait for the call before it.
         """
         call, answer = Call(*feed, number), self._waiting(done)
+        self._recovery.on_call(call)
         self._origin.submit(Submission(call, rows, answer, self.io.now, instead, skips))
 
     def verdict(self, feed: FeedId, number: int) -> Outcome | None:

@@ -259,8 +259,6 @@ class Codec:
     """How many measurements a body counts."""
     add: Callable[[list[bytes]], bytes]
     """One body from several that share no call. As a rule the first is the largest."""
-    coarsen: Callable[[bytes, bytes], bytes] = lambda coarse, fine: fine
-    """From a coarse body and a later fine one, to the next coarse one."""
     window: int = WINDOW
     """The same in the whole fleet. A simulation shrinks it, to reach pages sooner."""
 
