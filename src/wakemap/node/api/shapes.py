@@ -34,7 +34,10 @@ class Behind(Error):
 
 
 class Unsaved(Error):
+    """With `unknown`, `counted` is false if the call is not counted and never will be."""
+
     state: Literal["pending", "refused", "unknown", "invalid"]
+    counted: bool | UnsetType = UNSET
 
 
 class Saved(Struct):
