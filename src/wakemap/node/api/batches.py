@@ -2,6 +2,7 @@
 
 import re
 import time
+from collections.abc import Callable
 from dataclasses import replace
 from hashlib import blake2b
 from math import inf
@@ -88,7 +89,12 @@ class Rows(Positions):
     watch: Watched | None = None
 
 
-def read(body: dict[str, Any], area: Area, max_rows: int, discarded_s_ago: float = inf) -> Batch:
+def read(
+    body: dict[str, Any],
+    area: Area,
+    max_rows: int,
+    discard_age_s: Callable[[float], float] = lambda sensor_t: inf,
+) -> Batch:
     try:
         rows = msgspec.convert(body, Rows)
     except msgspec.ValidationError as error:
@@ -97,7 +103,7 @@ def read(body: dict[str, Any], area: Area, max_rows: int, discarded_s_ago: float
     if any(isinstance(value, list) and value for value in body.values()):
         if missing := [name for name in ("t", "vx", "vy") if name not in body]:
             raise Refusal(422, f"the rows have no `{missing[0]}`")
-        return _since(_batch(rows, area, max_rows), discarded_s_ago)
+        return _since(_batch(rows, area, max_rows), discard_age_s)
     if not rows.watch:
         raise Refusal(422, "a batch needs at least one row, or a `watch`")
     if rows.watch.t is None:  # It ends now, or as long ago as it says.
@@ -105,7 +111,7 @@ def read(body: dict[str, Any], area: Area, max_rows: int, discarded_s_ago: float
         watch = _watch(rows.watch, area, max(time.time() - age_s, 0), age_s)
     else:
         watch = _watch(rows.watch, area, rows.watch.t, None)
-    return _since(Batch.empty(watch, time.time()), discarded_s_ago)
+    return _since(Batch.empty(watch, time.time()), discard_age_s)
 
 
 def remarks(body: dict[str, Any]) -> dict[str, Any]:
@@ -136,8 +142,10 @@ def _batch(rows: Rows, area: Area, max_rows: int) -> Batch:
     return Batch(t, x, y, vx, vy, track, watch, age_s, seconds, time.time())
 
 
-def _since(batch: Batch, discarded_s_ago: float) -> Batch:
+def _since(batch: Batch, discard_age_s: Callable[[float], float]) -> Batch:
     """Rows from before a discard are only counted, and that time was not watched."""
+    sensor_t = -inf if batch.age_s is None else (batch.t + batch.age_s).max(initial=-inf)
+    discarded_s_ago = discard_age_s(sensor_t)
     if batch.age_s is not None and (early := batch.age_s > discarded_s_ago).any():
         if batch.track is None:  # Its rows cannot be told apart, so it goes whole.
             return replace(batch, track=np.full(len(batch), ONLY_COUNTED), watch=None)
