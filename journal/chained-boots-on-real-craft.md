@@ -35,4 +35,4 @@ An image cannot be made of a folder, so the scenarios rename the real folder asi
 
 `wakemap chaos restore --craft 12 --range-km 5 --loss 0.02` broke `exact statistics` in two runs of two. In the first, the mended heads held 15,066 s where the rows
 had 16,075. With fine pieces on the radios it kept every promise in two of two. A coarse body lacks the rows since its last review, and a mend makes that
-final. Fine pieces cost the channel 92 kbit/s in place of 71, so this is open. Sending the fine piece once, as its boot settles, has not been tried.
+final. Fine pieces cost the channel 92 kbit/s in place of 71, which [proved to be the worst case](the-last-losses.md#pieces-are-fine-on-radios-too). They are now always fine.

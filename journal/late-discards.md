@@ -149,4 +149,4 @@ the first fold after that, and nothing ever moves back. The retained rows, the a
 | Each discard still has an id, and its generation is reserved | Two folders can give one generation twice. The second must still take effect when its craft hears |
 
 I first meant to refuse a batch whose backlog nothing dates. But a craft that has ever been discarded cannot date any backlog after a reboot that loses the time, so each
-power cut would have stopped its feed for good. Such rows are learned, as before, and that stays a known issue.
+power cut would have stopped its feed for good. Such rows are learned, unless [the sensor's clock dates them](the-last-losses.md#a-discard-and-a-reboot-without-a-clock).

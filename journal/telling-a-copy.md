@@ -31,6 +31,5 @@ A file is named by its inode's generation, its btrfs subvolume, and its times of
 ## What is left
 
 A rollback that brings the canary back too leaves nothing to tell: an image of the device, a ZFS rollback, a volume that was not mounted for a while,
-or `cp -a` where the file system has neither generations nor births. So does a power cut that undoes the last few replacements, followed by a
-copy from those very seconds that is written in place. 0.6.0 caught some of those by the time of the last change, which is what `chown -R` tripped.
-Its test went with that rule.
+or `cp -a` where the file system has neither generations nor births. At first so did a power cut that undid the last few replacements, followed by a
+copy from those very seconds that was written in place. [A sync before each `saved`](the-last-losses.md#images-that-060-noticed) ended that.

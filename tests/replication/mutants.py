@@ -190,10 +190,7 @@ MUTANTS = {
         Writer,
         "_exact",
         always(None),
-        partial(
-            links.test_a_craft_that_was_off_for_many_pages_fetches_them_before_it_answers,
-            in_range=all_in_range,
-        ),
+        links.test_a_reboot_leaves_nothing_to_mend,
     ),
     "a call that a head has is not folded": Swap(
         Writer,

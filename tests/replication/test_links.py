@@ -96,6 +96,13 @@ def test_a_boot_costs_gossip_under_20_bytes_more_than_a_batch():
     assert len(codec.whole(structs.replace(head, body=b"")).data) < 1000
 
 
+def test_a_reboot_leaves_nothing_to_mend():
+    s = Script(4)
+    s.restart(s.origin)
+    s.fresh()
+    assert [toy.size(head.body) for head in s.origin.craft.face.readings[0].heads] == [2]
+
+
 def with_short_window(size, in_range=None):
     """A head then carries three boots, and a page has two."""
     return Script(size, in_range, codec=replace(toy.CODEC, window=27))
