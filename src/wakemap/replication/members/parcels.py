@@ -270,7 +270,7 @@ class Parcels:
         else:
             sharing = {key, *(other for other in self._under_way() if other[0] == key[0])}
             window = max(window // len(sharing), 1)
-        lost = any(burst.awaited and burst.over_at <= now for burst in parcel.bursts)
+        lost = {index for burst in parcel.bursts if burst.over_at <= now for index in burst.awaited}
         parcel.bursts = [burst for burst in parcel.bursts if burst.awaited and burst.over_at > now]
         awaited = set[int]().union(*(burst.awaited for burst in parcel.bursts))
         missing = sorted({*range(parcel.last + 1)}.difference(parcel.fragments, awaited))
@@ -279,6 +279,6 @@ class Parcels:
             return
         parcel.active_at = now
         parcel.bursts.append(_Burst({*missing[:room]}))
-        copies = room // len(missing) if lost and window > 2 * USUAL_WINDOW else 1
+        copies = room // len(missing) if lost >= {*missing} and window > 2 * USUAL_WINDOW else 1
         for _ in range(min(max(copies, 1), _MOST_COPIES)):
             self.send(key[0], wire.Fetch(key[1], missing[:room], window))
