@@ -20,8 +20,16 @@ The file has 163,756 usable rows, counted without wakemap. After every stage, ea
 | 1 | 37 | 55,999 | 32, 11.65 | 38, 12.01 |
 | 2 | 36 | 50,678 | 32, 12.00 | 34, 12.00 |
 | 3 | 39 | 66,637 | 28, 11.52 | 32, 11.62 |
+| 4 | Not printed | 59,074 | 32, 12.04 | Failed: `totals` differed |
+| 5 | 36 | 55,597 | 31, 11.62 | 30, 11.99 |
+| 6 | 32 | 56,633 | 34, 11.95 | 30, 12.00 |
+| 7, with `totals` in one order | 31 | 60,701 | 31, 11.64 | 34, 12.06 |
 
-So craft agree with each other, but the list of patterns depends on the faults: the same rows gave 28 to 38, and more after each restore. The cause was not sought.
+So craft agree with each other, but the list of patterns depends on the faults: the same rows gave 28 to 38. The first three runs
+suggested that restores split patterns, and the later ones did not bear that out.
+
+In run 4, craft with one digest and the same map gave different `totals`, and the run ended there. The values were not kept. Each craft added its
+bodies in the order of their arrival, which can change the last digits, so that is the likely cause. They are now added in one order, and the check prints what differs.
 
 A wrong guess: the first count took a row with speed 0 and no course as usable. `feed` skips those 5,366 rows, and says so.
 
@@ -39,8 +47,9 @@ All 63 outside scripts of the groups `saved`, `stuck` and `answers` passed at fi
 
 The older fault scripts read three keepers out of a feed's id. They now ask the craft for its two. Where one keeper had to stay up, one still does.
 
-One of them found a fault. Rows of shared AIS may now count twice, so `ais_restart_doubles.py` holds `vessels` to its old bound of 3 s in 70, or 4.3%.
-With a counting craft restarted every 70 s, `vessels` was up to 14% too high. That is open.
+One of them fails. Rows of shared AIS may now count twice, so `ais_restart_doubles.py` holds `vessels` to its old bound of 3 s in 70, or 4.3%.
+On a steady lane of 20 vessels that two feeds hear, `vessels` is 20% too high after 70 s, and 6% after seven minutes. The script's restarts
+were blamed first, wrongly: without them it is 18% and 9%. That is open.
 
 ## Quicker tests
 
