@@ -7,13 +7,13 @@ stop    the inputs stop; then the fleet is told to settle
 heal    they stop as a ten-minute partition heals
 cut     they stop with a power cut, and all boot again
 land    they stop as a quarter of the craft go off
-back    they stop as a quarter return from 20 minutes off
+back    they stop as a quarter return from 25 minutes off
 empty   traffic goes on as one craft boots with an empty disk
 shift   a quarter is off, then another; 20 s later the power is cut, and a third stays off
 
 The statistics are the real model's, recorded from a few sectors and reused. Time apart is put on
-the disks, not run. Clocks differ and drift, and frames leave a little late. Encryption and
-handshakes are sent at their size. With --kbit, frames collide as in `wakemap.lab.channel`.
+the disks, not run. Clocks differ and drift, and frames leave a little late. The cipher's
+bytes are counted. With --kbit, frames collide as in `wakemap.lab.channel`.
 """
 
 import gc
@@ -33,6 +33,8 @@ from scipy.sparse.csgraph import connected_components
 from wakemap.lab.bench import ageing
 from wakemap.replication import Craft, Effects, Settings, provisioned
 from wakemap.replication.state.landmarks import EVERY
+
+MOTIONS = click.Choice(["stand", "patrol"])
 
 
 def install(air, apart_s=0, running=(0, 1)):
@@ -97,11 +99,13 @@ def phase(air, name, span_s):
     """Runs, and returns a function that reports once the batches have had time to spread."""
     channel = air.channel
     began, first, copies, lost = air.clock.now, len(air.seconds), channel.copies, channel.lost
+    on_air_s = np.array([station.on_air_s for station in channel.stations])
     air.clock.run(span_s)
+    duty = max([station.on_air_s for station in channel.stations] - on_air_s) / span_s
     load, loss = account(air, first), (channel.lost - lost) / (channel.copies - copies)
 
     def report():
-        up = [node for node in air.nodes if node.craft and node.booted_at < max(began - 20, 3)]
+        up = [node for node in air.nodes if node.craft and node.booted_at < max(began - 30, 3)]
         saved = [save for save in air.saved if began <= save[0] < began + span_s]
         fresh = [
             max(next((t for m, t in air.seen[s, node.me] if m >= n), 99 + at) for node in up) - at
@@ -113,7 +117,8 @@ def phase(air, name, span_s):
         share = len(saved) * air.o["every"] / span_s / sum(bool(n.craft) for n in air.nodes)
         click.echo(
             f"{name}: fresh {fresh[0]:.2f}, p99 {fresh[1]:.2f} s; save {saves[0] * 1e3:.0f},"
-            f" p99 {saves[1] * 1e3:.0f} ms; {share:.0%} saved; loss {loss:.0%}; {load}"
+            f" p99 {saves[1] * 1e3:.0f} ms; {share:.0%} saved; loss {loss:.0%};"
+            f" on the air {duty:.1%}; {load}"
         )
 
     return report
@@ -151,29 +156,26 @@ def agree(air, name, most_s, settled=False):
 def trace(air, every_s):
     if air.seconds:
         up = [node.craft for node in air.nodes if node.craft]
-        near = [n for craft in up for n in craft._radio._neighbours.by_bit.values()]
-        lacks = sum(len(craft._radio._wants.lacks) for craft in up) / len(up)
-        streams = {
-            key: s.epoch >> 32 for craft in up[::9] for key, s in craft.replica.summaries.items()
-        }
+        lacks = [len(craft._radio._wants.lacks) for craft in up]
         click.echo(
-            f"{air.clock.now:.0f} s: {len(streams)} heads, {sum(streams.values())} boots,"
-            f" {sum(craft.ready for craft in up)} ready, {lacks:.1f} lacks,"
-            f" {np.mean([n.mirror is None for n in near]):.0%} unmirrored,"
-            f" {np.mean([n.lost for n in near]):.0%} lost,"
-            f" loss {np.mean([craft._radio._airtime.loss for craft in up]):.0%};"
-            f" {account(air, -every_s)}"
+            f"{air.clock.now:.0f} s: {sum(craft.ready for craft in up)} of {len(up)} ready,"
+            f" {np.mean(lacks):.1f} lacks, most {max(lacks)}; {account(air, -every_s)}"
         )
     air.clock.after(every_s, partial(trace, air, every_s))
 
 
-def fly(air, off, every_s):
-    """One craft returns, and another loses its power."""
-    off.append(air.clock.random.choice([node for node in air.nodes if node.craft]))
-    off[-1].save_checkpoint()
-    off[-1].craft = None
-    off.pop(0).boot()
-    air.clock.after(every_s, partial(fly, air, off, every_s))
+def fly(air, returns):
+    """Craft that land lose their power, and those that take off boot. Notes when they answer."""
+    _, on = air.patrols.at(air.age_s + air.clock.now)
+    for node in air.nodes:
+        if on[node.me] and not node.craft:
+            node.boot()
+            returns[node] = None
+        elif not on[node.me]:
+            node.craft = None
+        elif returns.get(node, 0) is None and node.craft.ready:
+            returns[node] = round(air.clock.now - node.booted_at)
+    air.clock.after(1, partial(fly, air, returns))
 
 
 def shift(air, cut, span_s):
@@ -202,7 +204,9 @@ def run(air, scenario, o):
     if o["trace"]:
         trace(air, o["trace"])
     quarter = random.sample(nodes, len(nodes) // 4)
-    off = quarter if scenario in ("back", "shift") or o["off"] else []
+    off, returns = quarter if scenario in ("back", "shift") else [], {}
+    if air.patrols:
+        off = [node for node, on in zip(nodes, air.patrols.at(air.age_s)[1], strict=True) if not on]
     if scenario == "heal":
         air.part((air.places[:, 0] < np.median(air.places[:, 0])).astype(int))
         install(air, 600)
@@ -216,22 +220,23 @@ def run(air, scenario, o):
     if scenario == "cold":
         air.sensing = True
         reports = [phase(air, f"{at} to {at + 10} s", 10) for at in range(0, o["seconds"], 10)]
-        air.clock.run(5)
+        air.clock.run(o["stay"])
         click.echo(f"last refusal at {air.refused_at:.0f} s")
         return [report() for report in reports]
+    if air.patrols:
+        air.clock.after(2, partial(fly, air, returns))
     air.clock.run(o["boot"])
     air.sensing = True
     for node in nodes if scenario == "cut" else ():
         air.clock.after(random.uniform(0, o["warm_up"]), node.save_checkpoint)
     air.clock.run(o["warm_up"])
     if scenario == "steady":
-        if off:
-            fly(air, off, 1200 / len(off))
         report = phase(air, "steady", o["seconds"])
-        air.clock.run(4)
+        air.clock.run(o["stay"])
+        for node, took_s in returns.items():
+            since_s = air.clock.now - node.booted_at
+            click.echo(f"back: {f'after {took_s}' if took_s else f'not in {since_s:.0f}'} s")
         return report()
-    for node in nodes if scenario in ("heal", "land", "stop") else ():
-        node.craft._radio._airtime.newcomer_at = -np.inf  # They stand for craft long in service.
     if scenario == "empty":
         return fill(air, random.choice(nodes))
     if scenario == "shift":
@@ -260,9 +265,13 @@ def run(air, scenario, o):
 @click.option("--kbit", default=0, help="The channel's rate. 0 has no air time or collisions.")
 @click.option("--kbit-from", default=0, help="The second from which that holds.")
 @click.option("--jitter-ms", default=1.0, help="The mean of the delay before a frame is sent.")
-@click.option("--speed", default=0.0, help="Of every craft within its sector, m/s.")
-@click.option("--off", is_flag=True, help="A quarter of the craft are off, 20 minutes at a time.")
-@click.option("--off-s", default=1200, help="For which the first quarter has been off.")
+@click.option("--radio-kbit", default=0, help="What the craft are told. The default is --kbit.")
+@click.option("--duty", type=float, help="The share of an hour for which a craft may send.")
+@click.option("--detail", default=3.0, help="A stream's budget of detail, bytes a second.")
+@click.option("--km", type=(float, float), help="The area. The default has sectors of 2.3 km.")
+@click.option("--motion", type=MOTIONS, default="stand", help="Of a patrol, a third are off.")
+@click.option("--bodies", type=MOTIONS, help="Whose statistics to use. The default is --motion.")
+@click.option("--off-s", default=1500, help="For which those that return have been off.")
 @click.option("--after", default=12, help="Seconds of traffic after the power cut of `shift`.")
 @click.option("--every", default=1, help="Seconds between a sensor's batches.")
 @click.option("--boot", default=18, help="Seconds before the traffic.")
@@ -272,7 +281,7 @@ def run(air, scenario, o):
 @click.option("--trace", default=0, help="Print the state and the load every so many seconds.")
 @click.option("--seed", default=1)
 @click.option("--cache", type=Path, required=True, help="A folder for the recordings.")
-@click.option("--set", "changes", multiple=True, help="A constant to change: relay.WORTH_SENDING=1")
+@click.option("--set", "changes", multiple=True, help="A constant to change: relay.WORTH=1")
 def main(scenario, changes, **o):
     for name, value in (change.split("=") for change in changes):
         module, constant = name.split(".")

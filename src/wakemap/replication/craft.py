@@ -32,6 +32,7 @@ from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.speed import Speed
 from wakemap.replication.spread import Spread
+from wakemap.replication.spread.airtime import Radio
 from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.pull import Pulling
@@ -80,6 +81,11 @@ class Settings:
     """Of the machine's present boot, unless a person has named the machine."""
     copied: bool = False
     """Its disk is a copy, or has lost a part, and so may be old."""
+    radio_kbit: float = 300.0
+    duty: float | None = None
+    """The share of any hour for which its radio may send."""
+    frame_overhead_bytes: int = 46
+    """What IP, UDP and the cipher add to each frame."""
 
 
 class Craft:
@@ -122,11 +128,13 @@ class Craft:
         self.face = Face(shared, overlay, recovery, saves)
         self._spreads: list[Spread] = []
         on_exchanged, self._direct = self._on_exchanged, settings.direct
+        self._short_range = settings.short_range
         if settings.direct:
             self._pulling = Pulling(shared, overlay, on_exchanged)
             self._spreads.append(self._pulling)
         if settings.short_range:
-            self._radio = Broadcasting(shared, on_exchanged, self._on_letter, self._able)
+            radio = Radio(settings.radio_kbit, settings.duty, settings.frame_overhead_bytes)
+            self._radio = Broadcasting(shared, radio, on_exchanged, self._on_letter, self._able)
             self._spreads.append(self._radio)
         replica.offer(roster)
         self._stirred_at = io.now
@@ -186,6 +194,9 @@ class Craft:
         return answer
 
     def take_fold(self) -> Fold | None:
+        """On a full radio, batches wait so that several share a save."""
+        if self._short_range and self.io.now < self._radio.next_save_at:
+            return None
         return self._origin.take_fold()
 
     def take_advanced(self) -> set[int]:
@@ -289,10 +300,10 @@ class Craft:
                 roster = self.replica.entries[ROSTER_KEY].whole(self._codec)
                 self.peers.parcels.send(address, wire.Push(roster))
 
-    def receive_frame(self, craft: int, source: str, frame: bytes, vouched: bool) -> None:
-        """Takes a broadcast of an authenticated craft. `vouched`: it has a tag for this one."""
+    def receive_frame(self, craft: int, source: str, frame: bytes) -> None:
+        """Takes a broadcast of an authenticated craft. Raises ValueError if it is malformed."""
         if craft != self.me and not self.members.roster.retired & {craft, self.me}:
-            self._radio.on_frame(craft, wire.ON_AIR + source, frame, vouched)
+            self._radio.on_frame(craft, wire.ON_AIR + source, frame)
 
     def _on_exchanged(self, extent: wire.Extent, asked_at: float) -> None:
         if extent != wire.Extent.PART:

@@ -57,8 +57,8 @@ class Effects:
         """For ages that come from elsewhere. It goes on while the craft is starved or suspended."""
         self.random = random
         self.datagrams: list[tuple[str, bytes]] = []
-        self.frames: list[tuple[bytes, list[int]]] = []
-        """To broadcast, each with the craft that need a pairwise tag on it."""
+        self.frames: list[bytes] = []
+        """To broadcast."""
         self.before_commit: Callable[[], None] = lambda: None
         """May add records that are not worth a commit of their own."""
         self.commit_s = 0.0
@@ -95,7 +95,7 @@ class Effects:
         datagrams, self.datagrams = self.datagrams, []
         return datagrams
 
-    def take_frames(self) -> list[tuple[bytes, list[int]]]:
+    def take_frames(self) -> list[bytes]:
         frames, self.frames = self.frames, []
         return frames
 

@@ -149,8 +149,8 @@ class Host:
             frames = frames[: clock.random.randint(0, len(frames))] if frames else []
         for address, datagram in datagrams:
             self._network.send(self.me, self.address, address.removeprefix(ON_AIR), datagram)
-        for frame, audience in frames:
-            self._network.broadcast(self.me, self.address, frame, audience)
+        for frame in frames:
+            self._network.broadcast(self.me, self.address, frame)
         if (records := craft.io.take_commit()) is not None:
             self._commit = records
             self._later(self._write_s(), self._finish_commit)
@@ -230,7 +230,7 @@ class Host:
         receive = Craft.receive if self.settings.direct else Craft.receive_aside
         self.step(lambda craft: receive(craft, sender, address, datagram))
 
-    def _receive_frame(self, sender: int, source: str, frame: bytes, vouched: bool) -> None:
+    def _receive_frame(self, sender: int, source: str, frame: bytes) -> None:
         def receive(craft: Craft) -> None:
             """As the radio's link does, it keeps frames from and for a retired craft unread."""
             if craft.face.retired:
@@ -238,7 +238,7 @@ class Host:
             elif sender in craft.face.roster.retired:
                 craft.io.datagrams.append((ON_AIR + source, craft.farewell()))
             else:
-                craft.receive_frame(sender, source, frame, vouched)
+                craft.receive_frame(sender, source, frame)
 
         self.step(receive)
 

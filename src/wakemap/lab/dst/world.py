@@ -89,7 +89,7 @@ class Network:
         self.in_range = in_range
         self.craft_at: dict[str, int] = {}
         self.receivers: dict[str, Receiver] = {}
-        self.radios: dict[str, Callable[[int, str, bytes, bool], None]] = {}
+        self.radios: dict[str, Receiver] = {}
         self.weather = CALM
         self.wires: Links | None = None
         self.air: Links | None = None
@@ -145,20 +145,20 @@ class Network:
         weather = self._weather(self.wires, source, target)
         self._carry(source, target, len(datagram), messages, weather, arrive)
 
-    def broadcast(self, craft: int, source: str, frame: bytes, audience: list[int]) -> None:
+    def broadcast(self, craft: int, source: str, frame: bytes) -> None:
         """Each craft in range loses it by itself. A letter that is to be lost takes its frame."""
 
-        def arrive(target: str, vouched: bool) -> None:
+        def arrive(target: str) -> None:
             if radio := self.radios.get(target):
-                radio(craft, source, frame, vouched)
+                radio(craft, source, frame)
 
-        parts = frames.decode(frame)[3] if self.drops or self.log_messages else []
+        parts = frames.decode(frame)[1] if self.drops or self.log_messages else []
         letters = [part for part in parts if isinstance(part, frames.Letter)]
         for target in self.radios:
             if target != source and (weather := self._weather(self.air, source, target)):
                 reader = self.craft_at[target]
                 messages = [wire.decode(part.message) for part in letters if reader in part.to]
-                then = partial(arrive, target, reader in audience)
+                then = partial(arrive, target)
                 self._carry(source, target, len(frame), messages, weather, then)
 
     def _weather(self, links: Links | None, source: str, target: str) -> Weather | None:

@@ -21,6 +21,7 @@ from wakemap.replication.wire import Pong
 
 HEARTBEAT_S = 3.0  # Over a sensor's period, so a working craft's batches stand in for it.
 SILENT_AFTER_S = 8.0  # Two heartbeats missed, and their time to spread.
+_BRISK_BEAT_S = 0.35  # Where the radios' beat is longer, both of those stretch with it.
 _NOTES_EVERY_S = 0.3  # Each change of a card costs the whole fleet, so changes share one.
 _SPONSORS = 3  # One more than the bad disks that are survived.
 _BACKLOG_S = 1.5  # What comes within this of a silence's end may have waited on the way.
@@ -54,6 +55,7 @@ class Members:
         self.notes_changed = False
         self._rings: dict[int, list[int]] = {}
         self._listed = 0
+        self._stretch = 1.0
         self._back_at: dict[int, float] = {}
         """For each craft that is not silent, when its silence was seen to end."""
         self._looked_at = self._listening_since = self._unheard_at = io.now
@@ -165,17 +167,21 @@ class Members:
         """The craft that are on another machine, or may be."""
         return self.unplaced().union(self._elsewhere, self._clones)
 
+    def on_beat(self, beat_s: float) -> None:
+        """That of this fleet's radios, at which its news travels."""
+        self._stretch = max(beat_s / _BRISK_BEAT_S, 1.0)
+
     def silent_s(self, craft: int) -> float:
         """How long ago the last news of it came, directly or by relay."""
         heard_at = self._replica.heard_at
         return self._io.now - heard_at[craft] if craft < len(heard_at) else inf
 
     def is_silent(self, craft: int) -> bool:
-        return self.silent_s(craft) >= SILENT_AFTER_S
+        return self.silent_s(craft) >= SILENT_AFTER_S * self._stretch
 
     def silent(self, after_s: float = SILENT_AFTER_S) -> list[int]:
         """All that `is_silent`, without two calls for each."""
-        since, heard_at = self._io.now - after_s, self._replica.heard_at
+        since, heard_at = self._io.now - after_s * self._stretch, self._replica.heard_at
         known = len(heard_at)
         return [craft for craft in self.others if craft >= known or heard_at[craft] <= since]
 
@@ -186,13 +192,13 @@ class Members:
         if now - self._looked_at > _PAUSE_S:
             return False
         if silent:
-            return now - self._listening_since > SILENT_AFTER_S
+            return now - self._listening_since > SILENT_AFTER_S * self._stretch
         return self.is_fresh(craft, self._replica.heard_at[craft])
 
     def is_fresh(self, craft: int, came_at: float) -> bool:
         """Whether news of it that came then was made just before, and was no backlog."""
         back_at = self._listening_since if craft == self.me else self._back_at.get(craft, inf)
-        return came_at > back_at + _BACKLOG_S
+        return came_at > back_at + _BACKLOG_S * self._stretch
 
     def _note_returns(self, now: float) -> None:
         before = self._back_at
@@ -239,6 +245,6 @@ class Members:
         notes_due = self.notes_changed and now - self._card_changed_at > _NOTES_EVERY_S
         if notes_due or card.presence.listed != self._listed:
             self.show(card.epoch, card.presence)
-        elif self.silent_s(self.me) > HEARTBEAT_S:
+        elif self.silent_s(self.me) > HEARTBEAT_S * self._stretch:
             self._card = replace(card, n=card.n + 1)
             self._replica.offer(self._card)

@@ -1,7 +1,8 @@
 """Sends to other craft, and judges which of them answer.
 
-Only a reply counts as a sign of life, so a link that works one way is down. No rule of safety
-depends on these judgements: a wrong one costs time.
+Only a reply counts as a sign of life, so a link that works one way is down. On a radio nobody is
+pinged, since a neighbour's frames say whether it hears this craft. No rule of safety depends on
+these judgements: a wrong one costs time.
 """
 
 from dataclasses import dataclass, field
@@ -16,10 +17,7 @@ from wakemap.replication.members.paths import Paths, Times
 
 _UP_FOR_S = 6.0  # Two checks.
 _CHECK_EVERY_S = 3.0  # Only for a craft that is watched, and has answered nothing else.
-_CHECK_ON_AIR_EVERY_S = 2.2
-"""A neighbour sends its vector sooner than that."""
 _DOWN_AFTER_S = 0.7  # Short, so that a keeper is replaced within a save's 2 s.
-_DOWN_ON_AIR_AFTER_S = 1.6  # There a ping and its reply may each wait for a frame.
 _DOWN_AFTER_MISSES = 6  # With a tenth lost each way, seven in a row are 1 in 100,000.
 _NARROW_PATIENCE = 4.0
 _NARROW_RTT_S = 0.005  # A ping and its reply take longer on any narrow radio.
@@ -182,7 +180,7 @@ class Peers:
         return self._ask(craft, peer, message)
 
     def _ask(self, craft: int, peer: _Peer, message: wire.Message) -> int | None:
-        if not peer.down and craft not in self._awaited:
+        if not peer.down and craft not in self._awaited and self.is_linked(craft):
             peer.asked_at, peer.misses = self._io.now, 0
             self._awaited[craft] = peer
         return self.parcels.send_numbered(peer.address, message)
@@ -196,7 +194,7 @@ class Peers:
     def probe(self, craft: int, every_s: float) -> bool:
         """Pings once, unless it did so lately."""
         peer = self._peers.get(craft)
-        if peer is None or self._io.now - peer.pinged_at < every_s:
+        if peer is None or self._io.now - peer.pinged_at < every_s or not self.is_linked(craft):
             return False
         peer.pinged_at = self._io.now
         self.parcels.send(peer.address, self.ping())
@@ -224,10 +222,10 @@ class Peers:
     def watch(self, craft: int) -> None:
         """Keeps the judgement of a craft current, for as long as this is called."""
         peer = self._peers.get(craft)
-        if peer is None or craft in self._awaited:
+        if peer is None or craft in self._awaited or not self.is_linked(craft):
             return
         peer.wanted_at = self._io.now
-        check_s = _CHECK_EVERY_S * self.patience if self.is_linked(craft) else _CHECK_ON_AIR_EVERY_S
+        check_s = _CHECK_EVERY_S * self.patience
         if peer.down:
             self.probe(craft, 1 + 4 * self.rtt_s)
         elif self._io.now - peer.answered_at > check_s or (
@@ -282,6 +280,16 @@ class Peers:
             self.up[craft] = peer
             self.changes += 1
 
+    def on_air(self, craft: int, address: str, able: bool) -> None:
+        """A frame of a neighbour that hears this craft."""
+        self.heard(craft, address)
+        self.on_pong(craft, wire.Pong(None, able))
+
+    def off_air(self, craft: int, address: str) -> None:
+        """That neighbour has fallen quiet, or does not hear this craft."""
+        if (peer := self.up.get(craft)) and peer.address == address:
+            self._put_down(craft, peer)
+
     def on_fragment(self, craft: int, address: str, fragment: wire.Fragment) -> bytes | None:
         """The whole message, once this completes it."""
         if fragment.index >= fragment.unasked:
@@ -326,7 +334,8 @@ class Peers:
         for craft in [
             c
             for c in quiet
-            if now - self.up[c].answered_at > up_for_s + 4 * (self.rtt_s + self.rtt_to(c))
+            if self.is_linked(c)
+            and now - self.up[c].answered_at > up_for_s + 4 * (self.rtt_s + self.rtt_to(c))
         ]:
             del self.up[craft]
             self.changes += 1
@@ -341,19 +350,19 @@ class Peers:
             if now - peer.asked_at > self.timeout_for(craft) + peer.misses * apart_s:
                 self._miss(craft, peer)
 
+    def _put_down(self, craft: int, peer: _Peer) -> None:
+        peer.down, peer.samples_s, peer.least = True, [], (0.0, -inf)
+        self._awaited.pop(craft, None)
+        self.up.pop(craft, None)
+        self.changes += 1
+        self._use(craft, self._listed.get(craft, peer.address))
+
     def _miss(self, craft: int, peer: _Peer) -> None:
         # Misses count ticks, so a pause of this craft condemns nobody.
         now = self._io.now
         peer.misses += 1
-        patience_s = (
-            _DOWN_AFTER_S * self.patience if self.is_linked(craft) else _DOWN_ON_AIR_AFTER_S
-        )
-        if peer.misses > _DOWN_AFTER_MISSES and now - peer.asked_at > patience_s:
-            peer.down, peer.samples_s, peer.least = True, [], (0.0, -inf)
-            del self._awaited[craft]
-            self.up.pop(craft, None)
-            self.changes += 1
-            self._use(craft, self._listed.get(craft, peer.address))
+        if peer.misses > _DOWN_AFTER_MISSES and now - peer.asked_at > _DOWN_AFTER_S * self.patience:
+            self._put_down(craft, peer)
             return
         self.probe(craft, 0.0)
         self._ping_listed(craft)

@@ -1,218 +1,208 @@
-"""Notices what the neighbours have and this craft lacks, and asks one of them for it.
+"""Notes what the neighbours have and this craft lacks, and asks one of them for it.
 
-All prefer the same helpers, so one answer serves several. Asking waits for what may still be on
-its way, and what needs a whole summary is seldom asked for while the channel is full. Steps and
-leaps are shortcuts: where they keep failing, it asks for the whole.
+A craft follows where a register is even while it is far behind on it. It can then read brief
+records, and keeps their steps until its leap comes. Where it cannot read them, it asks for the full
+names of those that it doubts. Steps and leaps are shortcuts: where they do not fit, it asks for
+the whole.
 """
 
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
-from itertools import accumulate, pairwise
 from math import inf
 
-from wakemap.kernels import rice
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
-from wakemap.replication.spread.airtime import ROOMY_LOAD, Airtime
+from wakemap.replication.spread.airtime import Airtime
+from wakemap.replication.spread.frames import Draft, Version
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
-from wakemap.replication.spread.vectors import Vector
-from wakemap.replication.state.landmarks import EVERY
-from wakemap.replication.state.replica import LOGGED_STEPS, Entry, Replica
-from wakemap.replication.state.streams import FIRST_STREAM_KEY
+from wakemap.replication.spread.records import Record, pack_rows, place, unpack_rows
+from wakemap.replication.spread.relay import NOWHERE
+from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
-PATIENCE_S = 0.15  # A relayed step follows its vector within a beat, and most within half of one.
-RETRY_S = 0.3  # An ask and its answer. At 0.6 s, 15% loss made freshness 3.6 s, not 2.2.
-_FAR_PATIENCE_S = 0.3  # One beat more: a leap that is on its way would be sent twice.
-_FAR_RETRY_S = 1.0  # A leap may wait for the helper's airtime, of which it saves up a second.
-_MOST_NEAR = 150  # At two bytes each, asks then take a quarter of a frame.
-_MOST_NEAR_WHEN_FULL = 3  # Enough for the gaps that loss makes. A backlog's would only queue.
-_MOST_FAR = 24  # Of day-old leaps, a few frames: what helpers can answer before the next beat.
-_WHOLES_IN_A_JAM = 10  # Awaited at once: a second of the channel.
-_FEW_LACKS = 12  # In a jam, three asks in four fail. So few are repeated soon, room or not.
-_TRIES_IN_A_JAM = 3  # Of one helper for a whole. A second one would send it again.
-_FAR_WHEN_FULL_S = 5.0  # Between such asks. Saves alone can keep a channel full.
-_STEPS_TRIES = 7  # At 30% loss each way, all of them fail once in a hundred times.
-_SHORTCUTS_FOR_S = 12.0  # Of asking in vain. Then it is no loss that keeps them from working.
-_CROWDED_SHARE = 0.1
-"""Of that time, which counts where a channel lacks room: an answer may wait there, or collide."""
-_PIECES_TRIES = 4  # Without one more piece. Then their sender no longer has them, or has gone.
-# Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
-# If the helper lacks the steps from there, another may have them; but not at a fourth try.
-# One that is far behind gives the low bits of a landmark's number instead, or has none.
-_LOW, _EARLIER, _INSISTS, _NOWHERE, _LANDMARK = 255, 256, 512, 1024, 1280
-_NO_EPOCH = -1
-
-
-@dataclass(slots=True)
-class _Begun:
-    """A part that some pieces have come of."""
-
-    sender: Neighbour
-    blob: int
-    missing: list[int]
-    tries: int = 0
+_UNKNOWN = (0, 0)
+_MOST_NEAR, _MOST_DOUBTS = 48, 96  # In one frame.
+MOST_FAR = 32  # Leaps and wholes that are awaited at once.
+_TRIES = 8  # Of one neighbour. It may have lost what it had; if not, it will list that again.
+_STEPS_TRIES = 2  # Then a leap will do.
+_MISFITS = 2  # The first may have been an answer to another craft.
+_EARLY_RUNS = 32
+_SURE_BEATS = 8  # For so long after it has moved, a register is where this craft thinks.
+_ALL_DOUBTED_BEATS = 12
 
 
 @dataclass(slots=True)
 class _Lack:
-    version: tuple[int, int]
-    since: float
     due_at: float
-    tries: int = 0
-    is_whole: bool = False
-    """Whether it last asked for a whole summary."""
-    in_vain_s: float = 0.0
-    helpers: set[int] = field(default_factory=set)
-    """Those that were asked, since any leap that did not fit."""
-    begun: _Begun | None = None
-    ceiling: int | None = None
-    """The last count that a leap may start from, once one has not fitted."""
+    goal: Version = _UNKNOWN
+    holders: dict[Neighbour, Version] = field(default_factory=dict)
+    tries: dict[Neighbour, int] = field(default_factory=dict)
+    asked: tuple[Neighbour, float] | None = None
+    misfits: int = 0
+    ceiling: float = inf
+    """The last count that a leap may start from."""
+    early: dict[Version, Sequence[bytes]] = field(default_factory=dict)
+    """Steps that came before those that they follow."""
 
 
-class Wants:
-    def __init__(self, neighbours: Neighbours, replica: Replica, me: int) -> None:
-        self._me = me
-        self._neighbours = neighbours
-        self._replica = replica
+class Wants(Part):
+    def __init__(self, shared: Shared, neighbours: Neighbours, airtime: Airtime) -> None:
+        super().__init__(shared)
+        self._neighbours, self._airtime = neighbours, airtime
         self.lacks: dict[int, _Lack] = {}
-        """By key."""
-        self._far_at = -inf
+        self.moved_at: dict[int, float] = {}
+        """When a register last moved, here or at a neighbour. These two are by key."""
+        self._doubts: dict[int, Neighbour] = {}
+        self._all_doubted_at = -inf
 
-    def behind(self, neighbour: Neighbour, mirror: Vector) -> list[int]:
-        """The slots of its vector in which it is ahead."""
-        replica = self._replica
-        if mirror is neighbour.mirror:
-            neighbour.match(replica, mirror)
-        own_slots = (
-            neighbour.own_slots if mirror is neighbour.mirror else replica.paired(mirror.keys)[0]
-        )
-        return mirror.ahead_of(replica, own_slots)
+    def known(self, key: int) -> Version:
+        """The newest version that it has heard of."""
+        entry, lack = self._replica.entries.get(key), self.lacks.get(key)
+        held = (entry.epoch, entry.mark) if entry else _UNKNOWN
+        return max(held, lack.goal) if lack else held
 
-    def on_vector(self, neighbour: Neighbour, mirror: Vector, now: float) -> None:
-        lacks, keys = self.lacks, mirror.keys
-        for slot in self.behind(neighbour, mirror):
-            if keys[slot] not in lacks:
-                version = mirror.epochs[slot], mirror.marks[slot]
-                lacks[keys[slot]] = _Lack(version, now, now + PATIENCE_S)
+    def near_holders(self, key: int) -> int:
+        """The neighbours that have what it lacked, or can ask the same craft for it."""
+        served = 0
+        for holder in lack.holders if (lack := self.lacks.get(key)) else ():
+            served |= holder.reach
+        return served
 
-    def on_gap(self, entry: Entry, mark: int, now: float) -> None:
-        self.lacks.setdefault(entry.key, _Lack((entry.epoch, mark), now, now))
+    def on_version(self, sender: Neighbour, key: int, version: Version) -> _Lack | None:
+        """The sender holds that."""
+        now, lack = self._io.now, self.lacks.get(key)
+        if not self._replica.lacks(key, *version) or sender.is_deaf_to(self._members.me):
+            if lack:
+                lack.holders.pop(sender, None)
+            return None
+        if lack is None:  # What has just moved may still be on its way.
+            lack = self.lacks[key] = _Lack(now + self._airtime.beat_s * self._is_sure(key))
+        if version > lack.goal:
+            lack.goal, self.moved_at[key] = version, now
+        lack.holders[sender] = version
+        return lack
+
+    def on_early(self, sender: Neighbour, record: Record) -> None:
+        """Steps that do not start from what it holds."""
+        if lack := self.on_version(sender, record.key, record.end):
+            remember(lack.early, (record.epoch, record.mark), record.steps, _EARLY_RUNS)
+            lack.due_at, entry = self._io.now, self._replica.entries.get(record.key)
+            if entry and record.mark <= entry.mark:
+                self.on_misfit(sender, entry, entry.n + 1)
+
+    def take_early(self, entry: Entry) -> None:
+        if lack := self.lacks.get(entry.key):
+            for start in sorted(lack.early):
+                if start <= (entry.epoch, entry.mark):
+                    self._replica.offer_steps(entry, *start, lack.early.pop(start))
+            lack.tries, lack.asked, lack.misfits, lack.ceiling = {}, None, 0, inf
 
     def on_misfit(self, sender: Neighbour, entry: Entry, base: int) -> None:
-        """The first such leap may have been for another craft. After that, they lack a landmark."""
+        """What starts from that count is of no use here."""
         lack = self.lacks.get(entry.key)
-        if lack and sender.craft in lack.helpers and base <= entry.n:
-            lack.ceiling = entry.n if lack.ceiling is None else min(lack.ceiling, base - 1)
-            lack.due_at, lack.helpers = 0, set()
+        if lack and lack.asked and lack.asked[0] is sender:
+            lack.asked, lack.misfits = None, lack.misfits + 1
+            lack.ceiling = min(lack.ceiling, base - 1)
 
-    def on_piece(
-        self, sender: Neighbour, key: int, blob: int, missing: list[int], now: float
-    ) -> None:
-        """It stays with the part that is nearest to its end, for as long as pieces come."""
-        lack = self.lacks.get(key)
-        if lack is None or sender.is_deaf_to(self._me):
+    def _is_sure(self, key: int) -> bool:
+        return self._io.now - self.moved_at.get(key, -inf) < _SURE_BEATS * self._airtime.beat_s
+
+    def on_unread(self, sender: Neighbour, seeming: list[Record]) -> None:
+        """Some of these are not what they seem."""
+        now = self._io.now
+        if self._members.me not in sender.hears:
             return
-        begun = lack.begun
-        if begun is None or begun.blob == blob or len(missing) < len(begun.missing):
-            lack.begun = _Begun(sender, blob, missing) if missing else None
-            lack.due_at = now + RETRY_S
+        keys = [
+            key
+            for key, epoch, mark, steps in seeming
+            if not self._is_sure(key)
+            and (steps or (key not in self.lacks and (epoch, mark) != self.known(key)))
+        ]
+        is_due = now - self._all_doubted_at > _ALL_DOUBTED_BEATS * self._airtime.beat_s
+        if is_due and not keys and not any(record.key in self.lacks for record in seeming):
+            keys, self._all_doubted_at = [record.key for record in seeming], now
+            for key in keys:
+                self.moved_at.pop(key, None)
+        self._doubts |= dict.fromkeys(keys, sender)
 
-    def due(
-        self, now: float, caught_up: bool, airtime: Airtime
-    ) -> list[frames.Wants | frames.Missing]:
-        is_tail = airtime.jammed and len(self.lacks) <= _FEW_LACKS
-        spare, jammed = airtime.spare or is_tail, airtime.jammed
-        orderly = self._neighbours.in_range_of_each_other() if jammed else []
-        awaited = sum(lack.is_whole and now < lack.due_at for lack in self.lacks.values())
-        wholes = _WHOLES_IN_A_JAM - awaited if jammed else inf
-        asks: list[frames.Wants | frames.Missing] = []
-        asked: defaultdict[int, dict[int, int]] = defaultdict(dict)
-        helpers = sorted(self._neighbours.by_bit.values(), key=Neighbour.as_helper)
-        near = _MOST_NEAR if spare else _MOST_NEAR_WHEN_FULL
-        far = _MOST_FAR if spare or not caught_up else int(now - self._far_at > _FAR_WHEN_FULL_S)
-        far_patience_s = _FAR_PATIENCE_S * caught_up
-        for key, lack in list(self.lacks.items()):
-            if not self._replica.lacks(key, *lack.version):
+    def is_hungry(self) -> bool:
+        """Whether it has much to ask for, and awaits little."""
+        awaited = sum(lack.asked is not None for lack in self.lacks.values())
+        return awaited <= MOST_FAR // 2 <= len(self.lacks) + len(self._doubts) - awaited
+
+    def ask(self, draft: Draft, coming: set[int]) -> None:
+        """But not for what is `coming` in pieces."""
+        doubts: defaultdict[int, list[tuple[int]]] = defaultdict(list)
+        for key in [key for key in self._doubts if not self._is_sure(key)][:_MOST_DOUBTS]:
+            doubts[self._doubts[key].craft].append((place(key),))
+        self._doubts = {}
+        for craft, rows in doubts.items():
+            draft.add(frames.Which(craft, pack_rows(sorted(rows))))
+        for craft, wanted in self._wanted(coming).items():
+            draft.add(frames.Wants(craft, pack_rows(sorted(wanted))))
+
+    def _wanted(self, coming: set[int]) -> dict[int, list[tuple[int, int, int]]]:
+        now, due, room = self._io.now, [], {False: _MOST_NEAR, True: MOST_FAR}
+        for key, lack in [*self.lacks.items()]:
+            if not self._review(key, lack):
                 del self.lacks[key]
-                continue
-            if now < lack.due_at or not (near or far):
-                continue
-            entry = self._replica.entries.get(key)
-            able = [n for n in helpers if n.is_ahead(key, entry)]
-            if not able:
-                del self.lacks[key]
-                continue
-            if (begun := lack.begun) and begun.tries < _PIECES_TRIES:
-                if near:
-                    near, begun.tries = near - 1, begun.tries + 1
-                    lack.due_at = now + (2 * RETRY_S if spare else _FAR_RETRY_S)
-                    missing = begun.missing[: frames.MOST_MISSING]
-                    asks.append(frames.Missing(begun.sender.craft, begun.blob, missing))
-                continue
-            lack.begun, able = None, [n for n in able if self._me in n.hears] or able
-            able = [n for n in able if n in orderly] or able
-            if not caught_up:  # It needs more than one helper can send. Other newcomers pick alike.
-                able.sort(key=lambda n: hash((key, n.craft)))
-            turn = lack.tries // _TRIES_IN_A_JAM if jammed and lack.is_whole else lack.tries
-            helper = able[turn % len(able)]
-            place = _place(entry, helper.version(key), lack, lack.tries > 2 or not caught_up)
-            is_far, is_whole = place >= _NOWHERE, place == _NOWHERE and key >= FIRST_STREAM_KEY
-            if is_whole and wholes <= 0:
-                continue
-            if not (far if is_far else near) or (is_far and now - lack.since < far_patience_s):
-                lack.due_at = now + _FAR_PATIENCE_S
-                continue
-            asked[helper.craft][helper.their_slots[key]] = place
-            near, far = near - (not is_far), far - is_far
-            lack.is_whole, wholes = is_whole, wholes - is_whole
-            lack.tries, self._far_at = lack.tries + 1, now if is_far else self._far_at
-            lack.helpers.add(helper.craft)
-            far_retry_s = 2 * RETRY_S if is_tail and not is_whole else _FAR_RETRY_S
-            retry_s = far_retry_s if is_far else RETRY_S
-            lack.in_vain_s += retry_s * (1 if helper.beacon.load <= ROOMY_LOAD else _CROWDED_SHARE)
-            lack.due_at = now + retry_s * (1 if spare else 3)
-        return asks + [frames.Wants(craft, _pack(places)) for craft, places in asked.items()]
+            elif key in coming or lack.asked:
+                room[self._is_far(key, lack)] -= 1
+            elif now >= lack.due_at:
+                due.append((key, lack))
+        wanted = defaultdict(list)
+        for key, lack in due:
+            is_far = self._is_far(key, lack)
+            if room[is_far] > 0 and (helper := self._helper(lack, is_far)):
+                insists = is_far or sum(lack.tries.values()) >= _STEPS_TRIES
+                start = self._start(key, lack, is_far)
+                wanted[helper.craft].append((place(key), start - NOWHERE, int(insists)))
+                lack.asked, lack.tries[helper] = (helper, now), lack.tries.get(helper, 0) + 1
+                room[is_far] -= 1
+        return wanted
 
-    def read(self, wants: frames.Wants) -> list[tuple[Entry, tuple[int, int]]]:
-        """What is asked of this craft, each from where. Without an epoch, steps will not do."""
-        gaps, places = rice.unpack(wants.data, 2)
-        slots, found = self._replica.slots, []
-        for slot, place in zip(accumulate(gaps), places, strict=True):
-            if not 0 < slot <= len(slots) or self._replica.keys[slot] != slots[slot - 1].key:
-                continue  # It asks an earlier boot, or for a head that has been dropped.
-            entry = slots[slot - 1]
-            if place >= _NOWHERE:
-                number = _unfolded(place, entry.n // EVERY) * (place >= _LANDMARK)
-                found.append((entry, (_NO_EPOCH, 2 * EVERY * number)))
-                continue
-            starts = ((epoch, mark) for epoch, mark, _ in reversed(entry.log))
-            fits = (
-                s
-                for s in starts
-                if s[1] & _LOW | _EARLIER * (s[0] != entry.epoch) == place & ~_INSISTS
-            )
-            start = next(fits, None)
-            if start or place >= _INSISTS:
-                found.append((entry, start or (_NO_EPOCH, _unfolded(place, entry.mark))))
-        return found
+    def _review(self, key: int, lack: _Lack) -> bool:
+        """Whether any neighbour is still taken to have more."""
+        if lack.asked and lack.asked[0].has_failed(lack.asked[1], self._io.now):
+            lack.asked = None
+        lack.holders = {
+            holder: version
+            for holder, version in lack.holders.items()
+            if holder in self._neighbours
+            and self._replica.lacks(key, *version)
+            and not holder.is_deaf_to(self._members.me)
+            and (lack.asked or lack.tries.get(holder, 0) < _TRIES)
+        }
+        lack.goal = max(lack.holders.values(), default=_UNKNOWN)
+        return bool(lack.holders)
 
+    def _helper(self, lack: _Lack, is_far: bool) -> Neighbour | None:
+        """The nearest, whose frames collide least here. A second would send a leap once more."""
+        now, turn = self._io.now, 3 if is_far else 1
+        return min(
+            (holder for holder in lack.holders if self._members.me in holder.hears),
+            key=lambda n: (n.is_quiet(now), lack.tries.get(n, 0) // turn, -n.reach.bit_count()),
+            default=None,
+        )
 
-def _unfolded(place: int, most: int) -> int:
-    """The greatest number with those low bits."""
-    return max(most - (most - place & _LOW), 0)
+    def _is_far(self, key: int, lack: _Lack) -> bool:
+        entry = self._replica.entries.get(key)
+        return not entry or lack.misfits > 0 or not 0 < lack.goal[1] - entry.mark <= 2 * LOGGED_STEPS
 
+    def _start(self, key: int, lack: _Lack, is_far: bool) -> int:
+        entry = self._replica.entries.get(key)
+        if not entry or lack.misfits > _MISFITS or lack.goal[1] <= entry.mark:
+            return NOWHERE
+        if not is_far:
+            return entry.mark if entry.is_stream or entry.epoch == lack.goal[0] else NOWHERE
+        return 2 * entry.landmarks.before(int(min(entry.n, lack.ceiling))) or NOWHERE
 
-def _place(entry: Entry | None, theirs: tuple[int, int], lack: _Lack, insists: bool) -> int:
-    if entry is None or lack.in_vain_s >= _SHORTCUTS_FOR_S:
-        return _NOWHERE
-    mark, earlier = theirs[1], entry.epoch != theirs[0]
-    ambiguous = earlier and lack.tries >= _STEPS_TRIES  # Its low bits may name another epoch's.
-    if 0 <= mark - entry.mark <= 2 * LOGGED_STEPS and lack.ceiling is None and not ambiguous:
-        return entry.mark & _LOW | _EARLIER * earlier | _INSISTS * insists
-    base = entry.landmarks.before(entry.n if lack.ceiling is None else lack.ceiling)
-    in_sight = base and 0 <= (mark >> 1) - base < _LOW // 2 * EVERY
-    return _LANDMARK | base // EVERY & _LOW if in_sight else _NOWHERE
-
-
-def _pack(places: dict[int, int]) -> bytes:
-    slots = sorted(places)
-    return rice.pack([b - a for a, b in pairwise((0, *slots))], [places[slot] for slot in slots])
+    def read(self, wants: frames.Wants) -> list[tuple[Entry, int, bool]]:
+        """What is asked of this craft, from which mark, and whether the asker insists."""
+        entries, rows = self._replica.entries, unpack_rows(wants.data, 3)
+        return [
+            (entry, start + NOWHERE, bool(insists))
+            for its, start, insists in rows
+            if (entry := entries.get(place(its)))
+        ]

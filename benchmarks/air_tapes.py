@@ -1,0 +1,59 @@
+"""For `air_model.py`: the real model's bodies, recorded from a few sectors and reused."""
+
+import math
+import os
+import pickle
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from wakemap import model
+from wakemap.lab.air import area_for
+from wakemap.lab.bench import ageing
+from wakemap.lab.worlds import make_world
+
+SECTORS = range(1, 48, 3)
+REPORT_HZ = 2.5, 3.5
+"""Of each vessel. Batches then have about 150 rows, and are uneven."""
+FIRST_DEBT_S = 100
+
+
+def cached(make, cache, *arguments):
+    path = Path(cache, "-".join(map(str, ("tapes", *arguments))) + ".pickle")
+    if not path.exists():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        (draft := path.with_suffix(f".{os.getpid()}")).write_bytes(pickle.dumps(make(*arguments)))
+        draft.replace(path)
+    return pickle.loads(path.read_bytes())
+
+
+def fine_bodies(motion, age_s, span_s):
+    """For each of the sectors: at that age, and after each later batch."""
+    world = make_world("fields12", 5, area_for(48), 48, motion=motion, off=0, report_hz=REPORT_HZ)
+    aged = ageing.age(world, SECTORS, age_s) if age_s else {}
+    learners = {
+        s: model.Learner.restore(aged[s].learner) if aged else model.Learner() for s in SECTORS
+    }
+    made = {s: [aged[s].fine if aged else b""] for s in SECTORS}
+    for scans in world.traffic(SECTORS, ageing.START_T, range(age_s, age_s + span_s)):
+        for sector, batch, _ in scans:
+            made[sector].append(learners[sector].fold(batch))
+    return [its for its in made.values() if len(its) > 0.9 * span_s]
+
+
+def with_coarse(cache, motion, age_s, span_s, detail_bytes_s):
+    made, random = [], Random(0)
+    for fines in cached(fine_bodies, cache, motion, age_s, span_s):
+        tape = [(model.publish(b"", fines[0]), fines[0])]
+        allowance = -random.random() * FIRST_DEBT_S * detail_bytes_s
+        for fine in fines[1:]:
+            coarse = model.publish(tape[-1][0], fine, math.inf if allowance > 0 else 0)
+            allowance += detail_bytes_s - len(model.diff(tape[-1][0], coarse))
+            tape.append((coarse, fine))
+        made.append(tape)
+    return made
+
+
+def tapes(span_s, motion, detail_bytes_s, cache, age_s):
+    """Pairs of a coarse body, under that budget of detail, and its fine one."""
+    return cached(partial(with_coarse, cache), cache, motion, age_s, span_s, detail_bytes_s)

@@ -1,0 +1,150 @@
+"""Parts that do not fit a frame.
+
+Such a part is cut into *cells*, and a piece has as many in a row as the frame has room for. Pieces
+of one part add up, whoever sends them. A reader that needs the part asks for the cells that it
+lacks, since the next sending of a register may be of another version.
+"""
+
+import zlib
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from wakemap.replication.spread import frames
+from wakemap.replication.spread.frames import Draft, Missing, Piece
+from wakemap.replication.spread.neighbours import Neighbour
+
+_CELL_BYTES = 32
+_ASKED_CELLS = 384  # Ten frames.
+_TRIES = 6  # Without one more piece. Then their sender no longer has them, or has gone.
+_MOST_PARTS = 64  # Three for each neighbour on a busy channel.
+_MOST_BYTES = 8 << 20  # Only a bound on memory.
+_KEPT_S = 30.0
+
+
+def _every_cell(size: int) -> int:
+    return (1 << -(-size // _CELL_BYTES)) - 1
+
+
+def _lowest(bits: int) -> int:
+    return (bits & -bits).bit_length() - 1
+
+
+@dataclass(slots=True)
+class _Cut:
+    label: Piece
+    data: bytes
+    due: int
+    """A bit for each cell."""
+    active_at: float
+
+
+class Outbox:
+    def __init__(self) -> None:
+        self._cut: dict[int, _Cut] = {}
+
+    @property
+    def has_more(self) -> bool:
+        return any(cut.due for cut in self._cut.values())
+
+    def is_sending(self, blob: int, since: float) -> bool:
+        return (cut := self._cut.get(blob)) is not None and (cut.due > 0 or cut.active_at > since)
+
+    def add(
+        self,
+        part: frames.Part,
+        now: float,
+        to: list[int],
+        version: tuple[int, int, int] | None = None,
+    ) -> int:
+        """Returns its checksum. Of a part that has gone before, one cell goes, as a reminder."""
+        blob = zlib.crc32(data := frames.encode_part(part))
+        cut = self._cut.pop(blob, None)
+        due = cut.due or 1 if cut else _every_cell(len(data))
+        kept = [its for its in self._cut.items() if now - its[1].active_at < _KEPT_S]
+        self._cut = dict(kept[1 - _MOST_PARTS :])
+        self._cut[blob] = _Cut(Piece(blob, len(data), 0, b"", to, version), data, due, now)
+        return blob
+
+    def on_missing(self, missing: Missing) -> None:
+        if (cut := self._cut.get(missing.blob)) and missing.first * _CELL_BYTES < len(cut.data):
+            cut.due |= int.from_bytes(missing.cells) << missing.first & _every_cell(len(cut.data))
+
+    def fill(self, draft: Draft, now: float) -> None:
+        for cut in sorted(self._cut.values(), key=lambda cut: not cut.label.to):
+            label = cut.label
+            while cut.due:
+                room = (draft.room - len(frames.encode_part(label)) - 5) // _CELL_BYTES
+                if room <= 0:
+                    return
+                first = _lowest(cut.due)
+                count = min(_lowest(~(cut.due >> first)), room)
+                data = cut.data[first * _CELL_BYTES : (first + count) * _CELL_BYTES]
+                draft.add(Piece(label.blob, label.size, first, data, label.to, label.version))
+                cut.due, cut.active_at = cut.due >> first + count << first + count, now
+
+
+@dataclass(slots=True)
+class _Begun:
+    label: Piece
+    missing: int
+    sender: Neighbour
+    active_at: float
+    tries: int = 0
+    data: bytearray = field(default_factory=bytearray)
+
+
+class Inbox:
+    def __init__(self, me: int, lacks: Callable[[int, int, int], bool]) -> None:
+        self._me, self._lacks = me, lacks
+        self._begun: dict[tuple[int, int], _Begun] = {}
+
+    def _is_needed(self, piece: Piece) -> bool:
+        return self._lacks(*piece.version) if piece.version else self._me in piece.to
+
+    def coming(self) -> set[int]:
+        """The keys of the registers whose pieces it is fetching."""
+        return {begun.label.version[0] for begun in self._fetched() if begun.label.version}
+
+    def _fetched(self) -> list[_Begun]:
+        """Of one register's parts, only that which is nearest to its end."""
+        chosen: dict[object, _Begun] = {}
+        for name, begun in sorted(self._begun.items(), key=lambda its: its[1].missing.bit_count()):
+            if not self._is_needed(label := begun.label):
+                del self._begun[name]
+            elif begun.tries < _TRIES and self._me in begun.sender.hears:
+                chosen.setdefault(label.version[0] if label.version else name, begun)
+        return [*chosen.values()]
+
+    def add(self, sender: Neighbour, piece: Piece, now: float) -> frames.Part | None:
+        """The part, once this completes it."""
+        start, name = piece.first * _CELL_BYTES, (piece.blob, piece.size)
+        if start + len(piece.data) > piece.size:
+            raise ValueError("a piece beyond its part")
+        if not self._is_needed(piece):
+            return None
+        begun = self._begun.pop(name, None) or _Begun(
+            piece, _every_cell(piece.size), sender, now, data=bytearray(piece.size)
+        )
+        begun.data[start : start + len(piece.data)] = piece.data
+        begun.missing &= ~(_every_cell(len(piece.data)) << piece.first)
+        if self._me in sender.hears:
+            begun.sender, begun.active_at, begun.tries = sender, now, 0
+        if not begun.missing:
+            data = bytes(begun.data)
+            if zlib.crc32(data) != piece.blob or isinstance(part := frames.decode_part(data), Piece):
+                raise ValueError("pieces that make no part")
+            return part
+        self._begun[name] = begun
+        while len(self._begun) > _MOST_PARTS or sum(size for _, size in self._begun) > _MOST_BYTES:
+            del self._begun[next(iter(self._begun))]
+        return None
+
+    def ask(self, draft: Draft, now: float, leaving: int) -> None:
+        self._begun = {k: its for k, its in self._begun.items() if now - its.active_at < _KEPT_S}
+        for begun in self._fetched():
+            if begun.sender.has_failed(begun.active_at, now, asked=begun.tries > 0):
+                first = _lowest(begun.missing)
+                cells = begun.missing >> first & (1 << _ASKED_CELLS) - 1
+                data = cells.to_bytes((cells.bit_length() + 7) // 8)
+                if draft.add(Missing(begun.sender.craft, begun.label.blob, first, data), leaving):
+                    begun.active_at, begun.tries = now, begun.tries + 1
