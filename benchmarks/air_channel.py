@@ -23,6 +23,7 @@ from wakemap.roster import Roster
 
 TAPE_S = 2200
 FSYNC_S, FOLD_S = 0.002, 0.006
+LONG = {}
 DRIFT = 50e-6  # Of a cheap crystal, either way.
 
 
@@ -207,7 +208,9 @@ def kind(part):
     if isinstance(part, frames.Letter):
         return type(wire.decode(part.message)).__name__
     if isinstance(part, frames.Piece):
-        return "Piece" if part.version else "long letters"
+        if not (part.version or part.first):
+            LONG[part.blob] = "long " + part.data[1:2].hex() + part.data[len(frames.encode_part(part.to)) + 3 :][:1].hex()
+        return "Piece" if part.version else LONG.get(part.blob, "long")
     if isinstance(part, frames.Entire):
         return "Entire" if part.whole.key >> 17 else "card"
     return type(part).__name__

@@ -81,8 +81,7 @@ class Broadcasting(Part):
         if everyone := self._neighbours.all:
             served = self._served | self._wants.near_holders(entry.key)
             self._relay.on_change(entry, NOWHERE if epoch < 0 else mark, everyone & ~served)
-            if records.may_be_brief(entry.key):
-                self._wants.moved_at[entry.key] = self._io.now
+            self._wants.moved_at[entry.key] = self._io.now
             if entry.is_stream and entry.craft != self._members.me:
                 self._flowing.pop(entry, None)
                 self._flowing[entry] = self._io.now
@@ -161,8 +160,9 @@ class Broadcasting(Part):
         self._letters.fill(draft, now, 3 * beat_s, _SPREADING_BYTES)
         self._inbox.ask(draft, now, _LONG_BYTES)
         self._wants.ask(draft, self._inbox.coming())
-        if is_beat:
-            self._listings.fill(draft, self._outbox, beat_s, self._relay.is_named_in_full)
+        for part in self._listings.due(beat_s) if is_beat else ():
+            if not draft.add(part, _LONG_BYTES):
+                self._outbox.add(part, now, [neighbour.craft for neighbour in self._neighbours])
         self._relay.fill_short(draft, _LONG_BYTES)
         self._relay.fill_long(draft)
         self._frames += 1

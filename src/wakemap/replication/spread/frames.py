@@ -48,6 +48,8 @@ class Hail(_Part, tag=1):
     """The sender has just booted, and takes only a listing that echoes this."""
 
     nonce: Serial
+    listed: Annotated[bytes, Meta(max_length=256)]
+    """A bit for each block of which it has one."""
 
 
 class Brief(_Part, tag=2):

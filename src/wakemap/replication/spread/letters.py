@@ -5,8 +5,6 @@ acknowledgement name their version by a checksum. What finds no room is dropped,
 tries again as on a direct link.
 """
 
-from math import inf
-
 from msgspec import Raw
 
 from wakemap.replication import wire
@@ -18,12 +16,13 @@ from wakemap.replication.spread.records import CHECK_BYTES, check, pack_crafts, 
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import home
 
-_SHARED_ADVANCES = 2  # A keeper that missed one save still reads the common letter.
-_SHORT_TRIES = 2  # A keeper that has not heard of this boot cannot read a short save.
+_SHARED_BYTES = 250  # A keeper that missed a few saves still reads the common letter.
+_LONG_EVERY_TRIES = 3  # A keeper that has not heard of this boot cannot read a short save.
 _LOWS = 128
 _ACK_COPIES = 2  # The second costs six bytes, and spares a fifth of all repeats of a save.
 _MOST_ACKS = 32
 _LONG_BYTES = 500
+_SLOWEST_BYTES_S = 300  # A craft's share of a full channel.
 _SENT = 64  # A hub relays the saves of all its leaves.
 _Name = tuple[int, int, int]
 """A stream, an epoch and a count."""
@@ -47,8 +46,8 @@ class Letters:
         """How often each is yet to go."""
         self._sent: dict[bytes, tuple[_Name, int]] = {}
         """By checksum, with its tries."""
-        self._long: dict[int, int] = {}
-        """By reader: its letter that goes in pieces, until it answers."""
+        self._long: dict[int, tuple[int, float]] = {}
+        """By reader: its letter that goes in pieces, and by when. An answer ends that."""
 
     def is_first(self, append: wire.Append) -> bool:
         return check(_name(append)) not in self._sent
@@ -60,7 +59,11 @@ class Letters:
             self._appends.setdefault(_name(message), {})[craft] = message
         elif isinstance(message, wire.Kept) and (its := check(_name(message))) in self._acks:
             self._acks[its] = _ACK_COPIES
-        elif craft not in (to := self._waiting.setdefault(wire.encode(message), [])):
+        else:
+            self._wait(craft, wire.encode(message))
+
+    def _wait(self, craft: int, message: bytes) -> None:
+        if craft not in (to := self._waiting.setdefault(message, [])):
             to.append(craft)
 
     def open(
@@ -81,7 +84,7 @@ class Letters:
             if isinstance(message, wire.Append):
                 its = check(_name(message))
                 remember(self._acks, its, self._acks.get(its, 0), _SENT)
-            elif isinstance(message, wire.Kept):
+            elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes):
                 self._long.pop(craft, None)
         return messages
 
@@ -93,7 +96,7 @@ class Letters:
             if appends:
                 _, tries = self._sent.get(check(name), (name, 0))
                 remember(self._sent, check(name), (name, tries + 1), _SENT)
-                self._merge(draft, appends, tries < _SHORT_TRIES, leaving)
+                self._merge(draft, appends, (tries + 1) % _LONG_EVERY_TRIES > 0, leaving)
         waiting, self._waiting, self._appends = self._waiting, {}, {}
         for message, to in waiting.items():
             if len(message) > _LONG_BYTES:
@@ -101,29 +104,27 @@ class Letters:
             elif not draft.add(frames.Letter(to, Raw(message)), leaving):
                 remember(self._waiting, message, to, _SENT)
 
-    def _send_long(self, message: bytes, to: list[int], now: float, since: float = -inf) -> None:
+    def _send_long(self, message: bytes, to: list[int], now: float, since: float) -> None:
         """One at a time to each. Else a keeper that is behind would get one with every save."""
-        if to := [c for c in to if not self._outbox.is_sending(self._long.get(c, -1), since)]:
+        awaited = {craft: blob for craft, (blob, at) in self._long.items() if at > since}
+        if to := [c for c in to if c not in awaited or not self._outbox.remind(awaited[c])]:
             blob = self._outbox.add(frames.Letter(to, Raw(message)), now, to)
-            self._long |= dict.fromkeys(to, blob)
+            self._long |= dict.fromkeys(to, (blob, now + len(message) / _SLOWEST_BYTES_S))
 
     def _merge(
         self, draft: Draft, appends: dict[int, wire.Append], may_be_short: bool, leaving: int
     ) -> None:
         """Keepers that missed a save share a letter. One far behind must not hold it up."""
-        ranked = sorted(appends, key=lambda k: (_is_afresh(appends[k]), len(appends[k].advances)))
-        first = appends[ranked[0]]
-        most = max(_SHARED_ADVANCES, len(first.advances))
-        alike = (keeper for keeper in ranked if _is_afresh(appends[keeper]) == _is_afresh(first))
-        close = [keeper for keeper in alike if len(appends[keeper].advances) <= most]
-        shared, head = appends[close[-1]], self._replica.summaries.get(home(self._me))
-        is_usual = head and shared == wire.Append(*head.name[:2], shared.n, shared.advances)
-        save = frames.Save(
-            pack_crafts(close), shared.n % _LOWS, check(_name(shared)), shared.advances
-        )
-        is_short = may_be_short and is_usual and not _is_afresh(shared)
-        if not (is_short and draft.add(save, leaving)):
-            self._waiting[wire.encode(shared)] = close
-        for keeper in ranked[len(close) :]:
-            if keeper not in (to := self._waiting.setdefault(wire.encode(appends[keeper]), [])):
-                to.append(keeper)
+        encoded = {keeper: wire.encode(append) for keeper, append in appends.items()}
+        ranked = sorted(appends, key=lambda keeper: len(encoded[keeper]))
+        most = len(encoded[ranked[0]]) + _SHARED_BYTES
+        if close := [k for k in ranked if len(encoded[k]) <= most and not _is_afresh(appends[k])]:
+            shared, head = appends[close[-1]], self._replica.summaries.get(home(self._me))
+            is_usual = head and shared == wire.Append(*head.name[:2], shared.n, shared.advances)
+            name = shared.n % _LOWS, check(_name(shared))
+            save = frames.Save(pack_crafts(close), *name, shared.advances)
+            encoded |= dict.fromkeys(close, encoded[close[-1]])
+            if may_be_short and is_usual and draft.add(save, leaving):
+                ranked = [keeper for keeper in ranked if keeper not in close]
+        for keeper in ranked:
+            self._wait(keeper, encoded[keeper])

@@ -6,24 +6,22 @@ Until its first answer, it takes only listings that echo its own nonce. Any othe
 """
 
 from collections import defaultdict
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import OnExchanged, frames, records
-from wakemap.replication.spread.frames import Draft
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
-from wakemap.replication.spread.pieces import Outbox
 from wakemap.replication.spread.records import Record
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state.replica import Entry
 
 _BLOCK = 32
-_LEAST_BYTES, _MOST_BYTES = 10, 60
-"""For each beat. The most is for a newcomer, a lone bridge, or a fleet whose batches have stopped."""
-_STOPPED_BEATS = 4
+_LEAST_BYTES, _MOST_BYTES, _HAILED_BYTES = 10, 60, 120
+"""For each beat. The most is for a lone bridge, or a fleet whose batches have stopped."""
+_STOPPED_BEATS, _JUST_LEAPT_BEATS = 4, 3
+_NEAR_MARKS = 16
 _MOST_ECHOES = 24
 _NEWCOMERS_WAIT_BEATS = 6  # To hear whether any neighbour has caught up.
 
@@ -44,45 +42,49 @@ class Listings(Part):
         self._booted_at = shared.io.now
         self.nonce: int | None = shared.io.random.getrandbits(32)
         self._turn, self._credit = self.nonce, 0.0
-        self._echoes: dict[int, None] = {}
+        self._hails: dict[int, int] = {}
+        """By nonce, since its last listing."""
         self._targets: dict[int, _Target] = {}
         self._blocks = 1
 
     def on_hail(self, hail: frames.Hail) -> None:
-        remember(self._echoes, hail.nonce, None, _MOST_ECHOES)
+        remember(self._hails, hail.nonce, int.from_bytes(hail.listed), _MOST_ECHOES)
 
-    def fill(
-        self, draft: Draft, outbox: Outbox, beat_s: float, in_full: Callable[[Entry], bool]
-    ) -> None:
+    def due(self, beat_s: float) -> list[frames.Hail | frames.Listing]:
         """On each beat."""
+        parts: list[frames.Hail | frames.Listing] = []
         if self.nonce is not None and len(self._targets) < self._blocks:
-            draft.add(frames.Hail(self.nonce))
-        if not self._neighbours.all:
-            return
-        have_stopped = self._io.now - self._replica.stepped_at > _STOPPED_BEATS * beat_s
-        ways = min(neighbour.reach.bit_count() for neighbour in self._neighbours)
-        need = 1 if self._echoes or have_stopped else 1 / ways**2
-        self._credit = min(self._credit, 0) + max(_MOST_BYTES * need, _LEAST_BYTES)
-        if self._credit > 0:
-            listing = self._next(in_full)
-            self._credit -= len(frames.encode_part(listing.records))
-            if not draft.add(listing, frames.ROOM_BYTES // 3):
-                outbox.add(listing, self._io.now, [n.craft for n in self._neighbours])
+            listed = sum(1 << block for block in self._targets)
+            parts.append(frames.Hail(self.nonce, listed.to_bytes((listed.bit_length() + 7) // 8)))
+        if self._neighbours.all:
+            have_stopped = self._io.now - self._replica.stepped_at > _STOPPED_BEATS * beat_s
+            ways = 1 if have_stopped else min(n.reach.bit_count() for n in self._neighbours)
+            earned = _HAILED_BYTES if self._hails else max(_MOST_BYTES / ways**2, _LEAST_BYTES)
+            self._credit = min(self._credit, 0) + earned
+            if self._credit > 0:
+                parts.append(listing := self._next(self._io.now - _JUST_LEAPT_BEATS * beat_s))
+                self._credit -= len(frames.encode_part(listing.records))
+        return parts
 
-    def _next(self, in_full: Callable[[Entry], bool]) -> frames.Listing:
-        entries = self._replica.entries.values()
-        last = max(entry.craft for entry in entries) // _BLOCK
-        self._turn = block = (self._turn + 1) % (last + 1)
+    def _next(self, lately: float) -> frames.Listing:
+        entries, hails, self._hails = self._replica.entries.values(), self._hails, {}
+        blocks = 1 + max(entry.craft for entry in entries) // _BLOCK
+        turns = [(self._turn + later) % blocks for later in range(1, blocks + 1)]
+        needed = (turn for turn in turns if any(~listed >> turn & 1 for listed in hails.values()))
+        self._turn = next(needed, turns[0])
         forms = defaultdict(list)
         for entry in entries:
-            if entry.craft // _BLOCK == block:
+            if entry.craft // _BLOCK == self._turn:
                 record = Record(entry.key, entry.epoch, entry.mark)
-                epoch, mark = self._wants.known(entry.key)
-                is_far = epoch != entry.epoch or mark - entry.mark > 2 * records.MOST_BRIEF_STEPS
-                forms[is_far or in_full(entry)].append(record)
-        parts = [(records.named if full else records.brief)(its) for full, its in forms.items()]
-        echoes, self._echoes = [*self._echoes], {}
-        return frames.Listing(block, last, parts, echoes)
+                forms[record.may_be_brief and self._is_expected(entry, lately)].append(record)
+        parts = [(records.brief if its else records.named)(forms[its]) for its in sorted(forms)]
+        return frames.Listing(self._turn, blocks - 1, parts, [*hails])
+
+    def _is_expected(self, entry: Entry, lately: float) -> bool:
+        """Whether its neighbours will look for it near this version."""
+        epoch, mark = self._wants.known(entry.key)
+        has_leapt = not entry.log and self._wants.moved_at.get(entry.key, lately) > lately
+        return epoch == entry.epoch and mark - entry.mark <= _NEAR_MARKS and not has_leapt
 
     def on_listing(self, sender: Neighbour, listing: frames.Listing, listed: list[Record]) -> None:
         now, is_a_veteran = self._io.now, sender.head.caught_up

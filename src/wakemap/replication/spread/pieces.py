@@ -46,8 +46,11 @@ class Outbox:
     def has_more(self) -> bool:
         return any(cut.due for cut in self._cut.values())
 
-    def is_sending(self, blob: int, since: float) -> bool:
-        return (cut := self._cut.get(blob)) is not None and (cut.due > 0 or cut.active_at > since)
+    def remind(self, blob: int) -> bool:
+        """Whether it still has that part. One cell then goes, and its readers ask for the rest."""
+        if cut := self._cut.get(blob):
+            cut.due = cut.due or 1
+        return cut is not None
 
     def add(
         self,

@@ -19,7 +19,7 @@ from wakemap.replication.state.registers import USUAL_STEP
 from wakemap.replication.state.streams import COUNTS, FIRST_STREAM_KEY, LAST_KEY
 
 CHECK_BYTES = 6
-MOST_BRIEF_STEPS = 8
+_MOST_BRIEF_STEPS = 20
 _LOWS = 64  # Sixteen batches either way.
 
 
@@ -30,6 +30,11 @@ class Record(NamedTuple):
     steps: Sequence[bytes] = ()
 
     @property
+    def may_be_brief(self) -> bool:
+        """A second head's key is long, and its readers may have dropped that head."""
+        return self.key >> 16 <= FIRST_STREAM_KEY >> 16 and len(self.steps) <= _MOST_BRIEF_STEPS
+
+    @property
     def end(self) -> Version:
         """The sender has at least this."""
         are_batches = self.steps and not any(step[0] for step in self.steps)
@@ -38,11 +43,6 @@ class Record(NamedTuple):
 
 def check(names: object) -> bytes:
     return blake2b(msgpack.encode(names), digest_size=CHECK_BYTES).digest()
-
-
-def may_be_brief(key: int) -> bool:
-    """A second head's key is long, and its readers may have dropped that head."""
-    return key >> 16 <= FIRST_STREAM_KEY >> 16
 
 
 def place(key: int) -> int:

@@ -6,7 +6,6 @@ notice, and ask (see `wants`). An answer is steps; else a leap from a landmark; 
 """
 
 from dataclasses import dataclass
-from math import inf
 
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import frames, records, runs
@@ -29,8 +28,6 @@ _FOLLOWING_BYTES = 600
 """Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
 _GROUP = 40  # Of brief records. One that its reader cannot place spoils them all.
 _BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 2, 12, 150
-_NAMED_BEATS = 8
-"""For so long after a leap or a boot, a neighbour may not know where the register is."""
 
 
 @dataclass(slots=True)
@@ -52,7 +49,6 @@ class Relay(Part):
         self._asked: dict[Entry, _Debt] = {}
         self._shown: dict[Entry, bool] = {}
         """The registers whose version alone is to go, and whether by its full name."""
-        self._leapt_at: dict[int, float] = {}
 
     @property
     def has_more(self) -> bool:
@@ -81,10 +77,6 @@ class Relay(Part):
     def show(self, entry: Entry, in_full: bool) -> None:
         self._shown[entry] = in_full or self._shown.get(entry, False)
 
-    def is_named_in_full(self, entry: Entry) -> bool:
-        since = self._io.now - _NAMED_BEATS * self._airtime.beat_s
-        return not records.may_be_brief(entry.key) or self._leapt_at.get(entry.key, -inf) > since
-
     def owed_bytes(self) -> int:
         """About so many, once all that is no longer worth sending has been dropped."""
         neighbours, entries, size = self._neighbours, self._replica.entries, 0
@@ -111,17 +103,18 @@ class Relay(Part):
                 if entry in chosen and chosen[entry][0].mark <= debt.start:
                     del debts[entry]
                 elif record := self._steps(entry, debt.start):
-                    in_full = len(record.steps) > records.MOST_BRIEF_STEPS
-                    in_full = in_full or self.is_named_in_full(entry) or bool(self._shown.get(entry))
+                    is_usual = record.epoch == entry.epoch and record.may_be_brief
+                    in_full = self._shown.get(entry) or not is_usual
                     size = sum(map(len, record.steps)) + (_NAME_BYTES if in_full else _BRIEF_BYTES)
                     if size <= min(room, _SHORT_BYTES):
                         chosen[entry], room = (record, in_full), room - size
                         del debts[entry]
         for entry in [*self._shown]:
             if room > 0:
-                in_full = self._shown.pop(entry) or self.is_named_in_full(entry)
+                record = Record(entry.key, entry.epoch, entry.mark)
+                in_full = self._shown.pop(entry) or not record.may_be_brief
                 if self._replica.entries.get(entry.key) is entry:
-                    chosen.setdefault(entry, (Record(entry.key, entry.epoch, entry.mark), in_full))
+                    chosen.setdefault(entry, (record, in_full))
                 room -= _NAME_BYTES if in_full else _BRIEF_BYTES
         brief = [record for record, in_full in chosen.values() if not in_full]
         parts: list[frames.Part] = [
@@ -150,8 +143,6 @@ class Relay(Part):
     def _steps(self, entry: Entry, start: int) -> Record | None:
         """Marks rise along a log, also from one epoch into the next."""
         epoch = next((epoch for epoch, mark, _ in reversed(entry.log) if mark == start), None)
-        if epoch != entry.epoch and records.may_be_brief(entry.key) and entry in self._news:
-            self._leapt_at[entry.key] = self._io.now
         if epoch is None:
             return None
         return Record(entry.key, epoch, start, entry.steps_from(epoch, start) or ())

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.recent import remember
+from wakemap.replication.recent import remember, since
 from wakemap.replication.spread import frames
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.frames import Draft, Version
@@ -137,6 +137,8 @@ class Wants(Part):
         for key in [key for key in self._doubts if not self._is_sure(key)][:_MOST_DOUBTS]:
             doubts[self._doubts[key].craft].append((place(key),))
         self._doubts = {}
+        if len(self.moved_at) > 2 * len(self._replica.entries) + len(self.lacks):
+            self.moved_at = since(self.moved_at, self._io.now - _SURE_BEATS * self._airtime.beat_s)
         for craft, rows in doubts.items():
             draft.add(frames.Which(craft, pack_rows(sorted(rows))))
         for craft, wanted in self._wanted(coming).items():
