@@ -27,22 +27,30 @@ from random import Random
 import click
 import numpy as np
 from air_channel import Air, share_work
+from msgspec import msgpack
 from msgspec.structs import replace
 from scipy.sparse.csgraph import connected_components
+from scipy.spatial.distance import cdist
 
 from wakemap.lab.bench import ageing
 from wakemap.replication import Craft, Effects, Settings, provisioned
+from wakemap.replication.saving.placement import KEEPERS
 from wakemap.replication.state.landmarks import EVERY
 
 MOTIONS = click.Choice(["stand", "patrol"])
+
+
+def holders(places):
+    """For each craft, itself and its keepers."""
+    return [away_m.argsort()[: 1 + KEEPERS].tolist() for away_m in cdist(places, places) - np.eye(len(places))]
 
 
 def install(air, apart_s=0, running=(0, 1)):
     """Each side's disks hold its own streams as they are `apart_s` later, if it was running."""
     random, first = Random(air.o["seed"]), air.age_s * (air.tapes is air.young)
     blank = dict.fromkeys(range(len(air.nodes)), ageing.Aged(1, b"", b"", b""))
-    heads, together = ageing.heads(blank, Random(0)), ageing.holders(air.places)
-    parted = ageing.holders(air.places + 1e6 * air.sides[:, None])
+    heads, together = ageing.heads(blank, Random(0)), holders(air.places)
+    parted = holders(air.places + 1e6 * air.sides[:, None])
     starts = [first + random.randrange(EVERY) for _ in air.nodes]
 
     @cache
@@ -68,6 +76,7 @@ def install(air, apart_s=0, running=(0, 1)):
             if air.sides[node.me] == side:
                 its = [head for head, near in held if node.me in near]
                 node.records = ageing.ledger(node.me, its, air.codec, b"")
+                node.records["keepers"] = msgpack.encode(parted[node.me][1:])
                 node.checkpoint = checkpoint
 
 

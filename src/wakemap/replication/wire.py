@@ -31,6 +31,8 @@ ON_AIR = "air "
 MAX_REGISTERS = 1 << 17
 FRAGMENT_BYTES = 1196
 """With its headers, a fragment fits the 1,280 bytes that every IPv6 path carries."""
+LONG_BYTES = 500
+"""On a radio, a longer message goes in pieces."""
 MAX_FRAGMENTS = 2048
 WIDEST_WINDOW = 32  # Of fragments. A third of a socket's stock buffer.
 AWAITED_PULLS = 4  # On one link. A reply to any of them is taken.
@@ -163,7 +165,8 @@ class Kept(_AboutVersion, tag=8):
 
 
 class NeedWhole(_AboutVersion, tag=9):
-    pass
+    is_final: bool = False
+    """The save was given afresh, and even that did not fit."""
 
 
 class Published(_AboutVersion, tag=10):

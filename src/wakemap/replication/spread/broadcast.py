@@ -29,6 +29,7 @@ STRAY = 0.15
 """Of a beat. Else two senders who cannot hear each other could collide for minutes on end."""
 SAVE_BEATS, _MOST_SAVE_PAUSE_S = 4.4, 4.0
 """Saves are so many beats apart, counting only what a beat has beyond the shortest."""
+_ACQUAINTED_BEATS = 10
 OVERDUE_BEATS = 2.0
 TIMEOUT_BEATS = 1.25
 BACKLOG_BYTES = 400  # These are worth a frame of their own.
@@ -67,6 +68,9 @@ class Broadcasting(Part):
         self._beat_at = now + shared.io.random.random() * SHORTEST_BEAT_S
         self._is_pressed = False
         self.next_save_at = now
+        slack_s = radio.beat_s(len(shared.members.others) + 1) - SHORTEST_BEAT_S
+        self._acquainted_at = now + min(_ACQUAINTED_BEATS * slack_s, 2 * _MOST_SAVE_PAUSE_S)
+        """Until then it chooses no keepers, so that it finds those of its last boot."""
         shared.replica.on_step, shared.peers.parcels.on_air = self._on_change, self._post
 
     @property
@@ -96,7 +100,9 @@ class Broadcasting(Part):
         self._letters.post(neighbour.craft, message)
         if isinstance(message, wire.Append):
             if owner(message.stream) == self._members.me and self._letters.is_first(message):
-                self._beat_at, self.next_save_at = now, now + self._save_pause_s
+                stray_s = STRAY * self._airtime.beat_s * self._io.random.random()
+                self._beat_at = min(self._beat_at, now + stray_s)
+                self.next_save_at = now + self._save_pause_s
         elif not isinstance(message, wire.Kept | wire.Published):
             self._look_soon(is_pressed=True)
 
@@ -157,6 +163,9 @@ class Broadcasting(Part):
         if is_beat:
             self._list_neighbours(draft)
             self._show_overdue()
+            for craft, append in self._letters.take_early():
+                if address := self._peers.address(craft):
+                    self._deliver(craft, address, append)
         self._letters.fill(draft, now, 3 * beat_s, _SPREADING_BYTES)
         self._inbox.ask(draft, now, _LONG_BYTES)
         self._wants.ask(draft, self._inbox.coming())
@@ -164,7 +173,10 @@ class Broadcasting(Part):
             if not draft.add(part, _LONG_BYTES):
                 self._outbox.add(part, now, [neighbour.craft for neighbour in self._neighbours])
         self._relay.fill_short(draft, _LONG_BYTES)
+        if self._frames % 2:  # So that neither starves the other.
+            self._outbox.fill(draft, now, with_letters=True)
         self._relay.fill_long(draft)
+        self._outbox.fill(draft, now, with_letters=True)
         self._frames += 1
         has_more, load = self._relay.has_more or self._outbox.has_more, self._airtime.load(now)
         head = frames.Head(self._frames, caught_up, self._able(), has_more, load, beat_s)
@@ -202,7 +214,7 @@ class Broadcasting(Part):
                 self._on_part(sender, part)
         finally:
             self._served = 0
-        if self._members.me in sender.hears:
+        if self._members.me in sender.hears and now >= self._acquainted_at:
             self._peers.on_air(craft, address, head.able)
         else:
             self._peers.off_air(craft, address)

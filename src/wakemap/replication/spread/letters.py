@@ -14,14 +14,14 @@ from wakemap.replication.spread.frames import Draft
 from wakemap.replication.spread.pieces import Outbox
 from wakemap.replication.spread.records import CHECK_BYTES, check, pack_crafts, unpack_crafts
 from wakemap.replication.state.replica import Replica
-from wakemap.replication.state.streams import home
+from wakemap.replication.state.streams import home, owner
 
 _SHARED_BYTES = 250  # A keeper that missed a few saves still reads the common letter.
 _LONG_EVERY_TRIES = 3  # A keeper that has not heard of this boot cannot read a short save.
 _LOWS = 128
 _ACK_COPIES = 2  # The second costs six bytes, and spares a fifth of all repeats of a save.
+_EARLY_BEATS = 6
 _MOST_ACKS = 32
-_LONG_BYTES = 500
 _SLOWEST_BYTES_S = 300  # A craft's share of a full channel.
 _SENT = 64  # A hub relays the saves of all its leaves.
 _Name = tuple[int, int, int]
@@ -48,6 +48,8 @@ class Letters:
         """By checksum, with its tries."""
         self._long: dict[int, tuple[int, float]] = {}
         """By reader: its letter that goes in pieces, and by when. An answer ends that."""
+        self._early: dict[int, tuple[wire.Append, int]] = {}
+        """By sender, with the beats for which each may still wait."""
 
     def is_first(self, append: wire.Append) -> bool:
         return check(_name(append)) not in self._sent
@@ -82,11 +84,27 @@ class Letters:
                 messages = [wire.Append(*name, part.advances)] * (check(name) == part.check)
         for message in messages:
             if isinstance(message, wire.Append):
+                if self._is_early(message):
+                    remember(self._early, craft, (message, _EARLY_BEATS), _SENT)
+                    return []
                 its = check(_name(message))
                 remember(self._acks, its, self._acks.get(its, 0), _SENT)
             elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes):
                 self._long.pop(craft, None)
         return messages
+
+    def _is_early(self, append: wire.Append) -> bool:
+        """It builds on steps that have yet to come. Refusing it would bring the whole."""
+        if not _is_afresh(append):
+            return False
+        held = self._replica.summaries.get(home(owner(append.stream)))
+        return held is not None and held.n < append.n - len(append.advances[-1].steps)
+
+    def take_early(self) -> list[tuple[int, wire.Append]]:
+        """On each beat: those that need wait no longer, with their senders."""
+        early = self._early
+        self._early = {c: (a, n - 1) for c, (a, n) in early.items() if n and self._is_early(a)}
+        return [(craft, append) for craft, (append, _) in early.items() if craft not in self._early]
 
     def fill(self, draft: Draft, now: float, patience_s: float, leaving: int) -> None:
         if acks := [its for its, copies in self._acks.items() if copies][:_MOST_ACKS]:
@@ -99,7 +117,7 @@ class Letters:
                 self._merge(draft, appends, (tries + 1) % _LONG_EVERY_TRIES > 0, leaving)
         waiting, self._waiting, self._appends = self._waiting, {}, {}
         for message, to in waiting.items():
-            if len(message) > _LONG_BYTES:
+            if len(message) > wire.LONG_BYTES:
                 self._send_long(message, to, now, now - patience_s)
             elif not draft.add(frames.Letter(to, Raw(message)), leaving):
                 remember(self._waiting, message, to, _SENT)

@@ -9,6 +9,7 @@ from wakemap.replication.spread import frames
 _QUIET_BEATS, _GONE_BEATS = 8, 24  # At half lost, a live link is that quiet every 512 frames.
 _LISTED_WITHIN_BEATS = 20  # By a neighbour that hears this craft, also through loss.
 _ANSWER_BEATS, _BACKLOG_BEATS, _CROSSING_S = 1.3, 6, 0.15
+POWER = 1
 _MOST_MISSED = 3  # More than so many in a row were out of range, as a rule.
 _MOST_NEIGHBOURS = 256  # Only a bound on memory: a channel is full long before.
 _MOST_WORTHS = 2048  # The same.
@@ -92,7 +93,7 @@ class Neighbours:
         if (worth := self._worths.get(needy)) is None:
             if len(self._worths) > _MOST_WORTHS:
                 self._worths.clear()
-            shares = (1 / (1 + (n.reach & ~needy).bit_count()) for n in self if n.bit & needy)
+            shares = (1 / (1 + (n.reach & ~needy).bit_count()) ** POWER for n in self if n.bit & needy)
             worth = self._worths[needy] = sum(shares)
         return worth
 

@@ -72,10 +72,11 @@ class Outbox:
         if (cut := self._cut.get(missing.blob)) and missing.first * _CELL_BYTES < len(cut.data):
             cut.due |= int.from_bytes(missing.cells) << missing.first & _every_cell(len(cut.data))
 
-    def fill(self, draft: Draft, now: float) -> None:
-        for cut in sorted(self._cut.values(), key=lambda cut: not cut.label.to):
+    def fill(self, draft: Draft, now: float, with_letters: bool) -> None:
+        """With those, or else with registers."""
+        for cut in self._cut.values():
             label = cut.label
-            while cut.due:
+            while cut.due and bool(label.to) == with_letters:
                 room = (draft.room - len(frames.encode_part(label)) - 5) // _CELL_BYTES
                 if room <= 0:
                     return
@@ -114,7 +115,7 @@ class Inbox:
         for name, begun in sorted(self._begun.items(), key=lambda its: its[1].missing.bit_count()):
             if not self._is_needed(label := begun.label):
                 del self._begun[name]
-            elif begun.tries < _TRIES and self._me in begun.sender.hears:
+            elif begun.missing and begun.tries < _TRIES and self._me in begun.sender.hears:
                 chosen.setdefault(label.version[0] if label.version else name, begun)
         return [*chosen.values()]
 
@@ -128,19 +129,21 @@ class Inbox:
         begun = self._begun.pop(name, None) or _Begun(
             piece, _every_cell(piece.size), sender, now, data=bytearray(piece.size)
         )
+        self._begun[name], was_missing = begun, begun.missing
+        while len(self._begun) > _MOST_PARTS or sum(size for _, size in self._begun) > _MOST_BYTES:
+            del self._begun[next(iter(self._begun))]
         begun.data[start : start + len(piece.data)] = piece.data
         begun.missing &= ~(_every_cell(len(piece.data)) << piece.first)
         if self._me in sender.hears:
             begun.sender, begun.active_at, begun.tries = sender, now, 0
-        if not begun.missing:
-            data = bytes(begun.data)
-            if zlib.crc32(data) != piece.blob or isinstance(part := frames.decode_part(data), Piece):
-                raise ValueError("pieces that make no part")
-            return part
-        self._begun[name] = begun
-        while len(self._begun) > _MOST_PARTS or sum(size for _, size in self._begun) > _MOST_BYTES:
-            del self._begun[next(iter(self._begun))]
-        return None
+        is_reminder = start + len(piece.data) <= _CELL_BYTES
+        if begun.missing or not (was_missing or is_reminder):
+            return None
+        data = bytes(begun.data)
+        if zlib.crc32(data) != piece.blob or isinstance(part := frames.decode_part(data), Piece):
+            del self._begun[name]
+            raise ValueError("pieces that make no part")
+        return part
 
     def ask(self, draft: Draft, now: float, leaving: int) -> None:
         self._begun = {k: its for k, its in self._begun.items() if now - its.active_at < _KEPT_S}

@@ -9,6 +9,7 @@ ever applied to a version that was guessed.
 from collections.abc import Callable, Iterable, Sequence
 from hashlib import blake2b
 from itertools import accumulate, islice, pairwise
+from statistics import mode
 from typing import NamedTuple
 
 from msgspec import msgpack
@@ -75,17 +76,21 @@ def unpack_crafts(data: bytes) -> frozenset[int]:
 
 
 def _pack(records: list[Record], name: Callable[[Record], tuple[int, ...]]) -> bytes:
-    """An index, and then the steps. The usual ones go without their first byte."""
+    """An index, in which the commonest count and size take a bit, and then the steps. The usual
+    ones go without their first byte."""
     steps = [step for record in records for step in record.steps]
     parts = [step.removeprefix(USUAL_STEP) for step in steps]
-    rows = ((place(record.key), len(record.steps), *name(record)) for record in records)
+    count, size = mode(len(record.steps) for record in records), mode(map(len, parts or [b""]))
+    rows = ((place(record.key), len(record.steps) ^ count, *name(record)) for record in records)
+    sizes = [len(part) ^ size for part in parts]
     unusual = [index for index, step in enumerate(steps) if step[0]]
-    return pack_rows(rows, [*map(len, parts)], unusual) + b"".join(parts)
+    return pack_rows(rows, sizes, [count, size, *unusual]) + b"".join(parts)
 
 
 def unpack(data: bytes, width: int) -> list[tuple[int, list[int], list[bytes]]]:
     """Each record's key, the numbers of its name, and its steps."""
-    *columns, sizes, unusual, (at,) = rice.unpack(data, width + 4, tight=True, sized=True)
+    *columns, sizes, (count, size, *unusual), (at,) = rice.unpack(data, width + 4, True, True)
+    columns[1], sizes = [its ^ count for its in columns[1]], [its ^ size for its in sizes]
     if at + sum(sizes) != len(data) or sum(columns[1]) != len(sizes):
         raise ValueError("steps of the wrong length")
     whole, spans = {*unusual}, enumerate(pairwise(accumulate(sizes, initial=at)))

@@ -126,7 +126,7 @@ class Relay(Part):
             draft.add(part)
 
     def fill_long(self, draft: Draft) -> None:
-        self._outbox.fill(draft, self._io.now)
+        self._outbox.fill(draft, self._io.now, with_letters=False)
         for debts in (self._asked, self._news):
             for entry, debt in [*debts.items()]:
                 if draft.room < _LEAP_BYTES:
@@ -138,7 +138,7 @@ class Relay(Part):
                 self.on_copy(entry, debt.start, self._neighbours.all)
                 if not draft.add(part):
                     self._outbox.add(part, self._io.now, [], (entry.key, entry.epoch, entry.mark))
-                    self._outbox.fill(draft, self._io.now)
+                    self._outbox.fill(draft, self._io.now, with_letters=False)
 
     def _steps(self, entry: Entry, start: int) -> Record | None:
         """Marks rise along a log, also from one epoch into the next."""
