@@ -209,7 +209,11 @@ def kind(part):
         return type(wire.decode(part.message)).__name__
     if isinstance(part, frames.Piece):
         if not (part.version or part.first):
-            LONG[part.blob] = "long " + part.data[1:2].hex() + part.data[len(frames.encode_part(part.to)) + 3 :][:1].hex()
+            LONG[part.blob] = (
+                "long "
+                + part.data[1:2].hex()
+                + part.data[len(frames.encode_part(part.to)) + 3 :][:1].hex()
+            )
         return "Piece" if part.version else LONG.get(part.blob, "long")
     if isinstance(part, frames.Entire):
         return "Entire" if part.whole.key >> 17 else "card"

@@ -34,6 +34,7 @@ from scipy.spatial.distance import cdist
 
 from wakemap.lab.bench import ageing
 from wakemap.replication import Craft, Effects, Settings, provisioned
+from wakemap.replication.saving.ledger import Standing
 from wakemap.replication.saving.placement import KEEPERS
 from wakemap.replication.state.landmarks import EVERY
 
@@ -42,7 +43,10 @@ MOTIONS = click.Choice(["stand", "patrol"])
 
 def holders(places):
     """For each craft, itself and its keepers."""
-    return [away_m.argsort()[: 1 + KEEPERS].tolist() for away_m in cdist(places, places) - np.eye(len(places))]
+    return [
+        away_m.argsort()[: 1 + KEEPERS].tolist()
+        for away_m in cdist(places, places) - np.eye(len(places))
+    ]
 
 
 def install(air, apart_s=0, running=(0, 1)):
@@ -76,7 +80,9 @@ def install(air, apart_s=0, running=(0, 1)):
             if air.sides[node.me] == side:
                 its = [head for head, near in held if node.me in near]
                 node.records = ageing.ledger(node.me, its, air.codec, b"")
-                node.records["keepers"] = msgpack.encode(parted[node.me][1:])
+                standing = msgpack.decode(node.records["state"], type=Standing)
+                keepers = frozenset(parted[node.me][1:])
+                node.records["state"] = msgpack.encode(replace(standing, keepers=keepers))
                 node.checkpoint = checkpoint
 
 

@@ -1,10 +1,10 @@
 """Radios of short range: what reaches whom, at what cost, and what a neighbour cannot do."""
 
-import dataclasses
+from dataclasses import replace
 from random import Random
+from unittest.mock import patch
 
 import pytest
-from msgspec import Raw
 from replication import heads
 from replication.test_fleet_life import load
 
@@ -14,11 +14,16 @@ from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.flights import sectors
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
-from wakemap.replication.spread import airtime, frames
+from wakemap.replication.spread import frames
+
+BACKLOG_KBIT = 2000
 
 
-def chain(size, reach=3, seed=0):
+def chain(size, reach=3, seed=0, **radio):
     fleet = Fleet(size, seed, in_range=lambda a, b: abs(a - b) <= reach)
+    for host in fleet.hosts if radio else ():
+        host.settings = replace(host.settings, **radio)
+        fleet.restart(host)
     fleet.settle()
     load(fleet, 3)
     fleet.settle()
@@ -29,9 +34,9 @@ def overheard(fleet):
     """A list that gains each frame with its sender."""
     heard, broadcast = [], fleet.network.broadcast
 
-    def listen(craft, source, frame, audience):
+    def listen(craft, source, frame):
         heard.append((craft, frame))
-        broadcast(craft, source, frame, audience)
+        broadcast(craft, source, frame)
 
     fleet.network.broadcast = listen
     return heard
@@ -59,7 +64,7 @@ def test_most_craft_do_not_pass_a_step_on():
     heard = overheard(fleet)
     load(fleet, 5)
     one_step = len(toy.CODEC.diff(b"", toy.word(1))) + 1.5
-    sent = sum(len(frames.decode(frame)[2]) for _, frame in heard)
+    sent = sum(len(p.data) for p in parts_of(heard) if isinstance(p, frames.Brief | frames.Named))
     assert 0.1 < sent / (36 * 36 * 5 * one_step) < 0.45
 
 
@@ -76,7 +81,7 @@ def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
 
 
 def with_backlog():
-    fleet = chain(10, reach=4)
+    fleet = chain(10, reach=4, radio_kbit=BACKLOG_KBIT)
     fleet.clock.run(25)
     heads.plant(fleet, fleet.hosts[0], [heads.first(c, 1000).settle() for c in range(100, 500)])
     return fleet
@@ -98,23 +103,10 @@ def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
         fleet.save(*fleet.hosts, within_s=0.4)  # Its replies wait for a beat, backlog or not.
         fleet.save(host, within_s=0.4)
         fleet.clock.run(0.4)
-    channel = sum(len(frame) + airtime.HEADER_BYTES for craft, frame in heard if craft <= 8)
-    assert 0.3 < channel / (fleet.clock.now - began) / airtime.LIMIT_BYTES_S < 1.15
+    channel = sum(len(frame) + 46 for craft, frame in heard if craft <= 8)
+    assert 0.3 < 8e-3 * channel / (fleet.clock.now - began) / (BACKLOG_KBIT / 2) < 1.15
     far = fleet.hosts[9].craft.replica.summaries
     assert fleet.clock.run_until(lambda: len(far) == 410, 60)
-
-
-@pytest.mark.parametrize("vouched", [True, False])
-def test_a_letter_counts_only_with_its_pairwise_tag(vouched):
-    fleet = chain(4)
-    heard, reader = overheard(fleet), fleet.hosts[1]
-    ping = frames.encode_part(frames.Letter([1], Raw(wire.encode(wire.Ping(77)))))
-    frame, source = frames.encode(0, 0, b"", [ping]), fleet.hosts[0].address
-    reader.step(lambda craft: craft.receive_frame(0, source, frame, vouched))
-    fleet.clock.run(0.1)
-    parts = [part for _, frame in heard for part in frames.decode(frame)[3]]
-    letters = [wire.decode(part.message) for part in parts if isinstance(part, frames.Letter)]
-    assert (wire.Pong(77, True, 1) in letters) == vouched
 
 
 def test_damaged_frames_are_refused_or_harmless_to_the_next():
@@ -124,9 +116,9 @@ def test_damaged_frames_are_refused_or_harmless_to_the_next():
     fleet.checker.on_step = lambda *_: None
     refused = 0
     for craft, frame in [(c, bytearray(f)) for c, f in heard if c != 4] * 10:
-        frame[random.randrange(4, len(frame))] = random.randrange(256)
+        frame[random.randrange(len(frame))] = random.randrange(256)
         try:
-            reader.craft.receive_frame(craft, "elsewhere", bytes(frame), False)
+            reader.craft.receive_frame(craft, "elsewhere", bytes(frame))
         except ValueError:
             refused += 1
     assert refused
@@ -138,7 +130,7 @@ def test_a_gap_that_grows_past_the_log_and_into_another_boot_is_repaired():
     fleet = chain(6, reach=5)
     deaf, origin = fleet.hosts[5], fleet.hosts[0]
     wants = deaf.craft._radio._wants
-    wants.due, due = (lambda *_: []), wants.due
+    wants.ask, ask = (lambda *_: None), wants.ask
     deaf.craft.replica.offer_steps, offer = (lambda *_: False), deaf.craft.replica.offer_steps
     deaf.craft.replica.offer_whole, offer_whole = (lambda _: None), deaf.craft.replica.offer_whole
     fleet.save(origin)
@@ -146,13 +138,13 @@ def test_a_gap_that_grows_past_the_log_and_into_another_boot_is_repaired():
     fleet.restart(origin)
     for _ in range(128):  # The low bits of its mark come round again.
         fleet.save(origin, within_s=15)
-    wants.due, deaf.craft.replica.offer_steps = due, offer
+    wants.ask, deaf.craft.replica.offer_steps = ask, offer
     deaf.craft.replica.offer_whole = offer_whole
     assert spreads(fleet, 8)
 
 
 def parts_of(heard):
-    return [part for _, frame in heard for part in frames.decode(frame)[3]]
+    return [part for _, frame in heard for part in frames.decode(frame)[1]]
 
 
 def letters_of(heard):
@@ -164,7 +156,7 @@ def test_steady_batches_go_short_and_their_acknowledgements_add_no_frames():
     load(fleet, 2)
     heard = overheard(fleet)
     load(fleet, 10)
-    assert sum(isinstance(part, frames.Batch) for part in parts_of(heard)) == 70
+    assert sum(isinstance(part, frames.Save) for part in parts_of(heard)) == 70
     assert not any(isinstance(message, wire.Append) for message in letters_of(heard))
     assert len(heard) < 70 * 5
 
@@ -182,47 +174,41 @@ def test_a_keeper_that_fell_far_behind_is_not_sent_the_whole(seed):
     fleet = chain(6, reach=5, seed=seed)
     origin = fleet.hosts[0]
     keeper = fleet.hosts[min(origin.craft.face.keepers)]
-    fleet.network.drops = lambda _, to, sent: to == keeper.address and isinstance(sent, wire.Append)
-    keeper.craft._radio._letters._heard.clear()
-    load(fleet, wire.MAX_ADVANCES + 2, [origin])
+    with patch.object(keeper.craft._keeper, "on_save"):
+        load(fleet, wire.MAX_ADVANCES + 2, [origin])
     assert all(kept.head.n <= 3 for kept in keeper.craft._ledger.of(0))
-    fleet.network.drops, heard = None, overheard(fleet)
+    heard = overheard(fleet)
     load(fleet, 6, [origin])
     assert not any(isinstance(message, wire.Keep) for message in letters_of(heard))
     (kept,), (own,) = (host.craft._ledger.of(0) for host in (keeper, origin))
     assert (kept.head, kept.piece) == (own.head, own.piece)
 
 
-def test_only_the_pieces_that_some_reader_lacks_are_sent_again():
-    part = frames.encode_part(frames.Snapshot(1, Random(1).randbytes(5000), b""))
-    pieces = frames.decode(frames.encode(0, 0, b"", [*frames.pieces(part)]))[3]
-    readers = frames.Assembly(), frames.Assembly()
-    for reader, lost in zip(readers, (1, 3), strict=True):
-        assert not any(reader.add("a", piece) for piece in pieces if piece.index != lost)
-    again = [*frames.pieces(part, [reader.held("a") for reader in readers])]
-    again = frames.decode(frames.encode(0, 0, b"", again))[3]
-    assert [piece.index for piece in again] == [1, 3]
-    assert frames.encode_part(readers[0].add("a", again[0])) == part
-
-
 def test_a_newcomer_does_not_await_what_its_neighbour_has_lost():
     fleet = chain(4)
     newcomer, neighbour = fleet.hosts[:2]
-    fleet.restart(newcomer)
-    radio = newcomer.craft._radio
-    assert fleet.clock.run_until(lambda: radio._target, 10)
-    its, vector, *rest = radio._target
-    marks = vector.marks[:]
-    marks[vector.keys.index(neighbour.me)] += 1000
-    radio._target = its, dataclasses.replace(vector, marks=marks), *rest
+    fleet.partition([newcomer, neighbour])
+    neighbour.disk_full = True
+    with patch.object(neighbour.craft._radio._relay, "fill_long"):
+        heads.plant(fleet, neighbour, [heads.first(9, 6000).settle()])
+        fleet.restart(newcomer)
+        fleet.clock.run(3)
+        assert not newcomer.craft.ready
+    neighbour.crash()
+    neighbour.disk_full = False
+    fleet.boot(neighbour)
     assert fleet.clock.run_until(lambda: newcomer.craft.ready, 10)
 
 
-def test_a_quiet_channel_soon_forgets_a_spell_of_loss():
-    air = airtime.Airtime(0.0)
-    for frame in range(1, 200):
-        air.on_heard(50, 1, frame / 8)
-    assert air.loss > 0.4
-    for frame in range(200, 300):
-        air.on_heard(50, 0, frame / 8)
-    assert air.loss < airtime.LOSSY_FROM
+def test_recorded_frames_do_not_tell_a_craft_that_it_has_caught_up():
+    fleet = chain(4)
+    heard, reader = overheard(fleet), fleet.hosts[0]
+    fleet.restart(reader)
+    fleet.settle()
+    fleet.partition([reader])
+    fleet.restart(reader)
+    for craft, frame in [its for its in heard if its[0]] * 5:
+        reader.step(lambda core, its=(craft, str(craft), frame): core.receive_frame(*its))
+        fleet.clock.run(0.1)
+    assert reader.craft.face.in_reach
+    assert reader.craft.face.waiting_for() == ["a full exchange with another craft"]

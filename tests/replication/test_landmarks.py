@@ -1,6 +1,7 @@
 """Catching up by a difference from an earlier version."""
 
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from replication.heads import advanced, plant, versions
@@ -10,6 +11,7 @@ from replication.test_fleet_life import load
 
 from wakemap.lab.dst import toy
 from wakemap.replication.spread import frames
+from wakemap.replication.spread.pieces import Inbox
 from wakemap.replication.state import landmarks
 from wakemap.replication.state.landmarks import EVERY, Landmarks
 from wakemap.replication.state.streams import FIRST_STREAM_KEY
@@ -49,12 +51,12 @@ def catching_up(fleet):
     """The kinds of part by which the long stream travels until all have everything."""
     heard = overheard(fleet)
     assert spreads(fleet, 12)
-    parts = [part for _, frame in heard for part in frames.decode(frame)[3]]
+    parts = [part for _, frame in heard for part in frames.decode(frame)[1]]
     wholes = [p for p in parts if isinstance(p, frames.Entire) and p.whole.n > 2 * EVERY]
     kinds = {frames.Entire for p in wholes if p.whole.key >= FIRST_STREAM_KEY}
     kinds |= {frames.Leap for p in parts if isinstance(p, frames.Leap)}
-    assembly = frames.Assembly()
-    joined = (assembly.add("any", p) for p in parts if isinstance(p, frames.Piece))
+    inbox, sender = Inbox(0, lambda *_: True), Mock(hears=())
+    joined = (inbox.add(sender, p, 0) for p in parts if isinstance(p, frames.Piece))
     return kinds | {type(p) for p in joined if isinstance(p, frames.Entire | frames.Leap)}
 
 

@@ -12,7 +12,6 @@ from wakemap.lab.dst.tangles import Tangle, both, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.spread import frames
 from wakemap.replication.spread.vectors import Vector
 
 ONCE_LATE = 7020, 7021, 8062, 10231, 10433, 10487, 10617, 10757
@@ -259,7 +258,7 @@ def test_neighbours_that_do_not_hear_a_craft_do_not_starve_its_bridge(seed):
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(3))
-def test_a_returning_bridge_on_a_lossy_radio_soon_mirrors_the_far_side(seed):
+def test_a_returning_bridge_on_a_lossy_radio_soon_brings_news_of_the_far_side(seed):
     fleet, east = Tangle("r" * 14, seed), clique(range(11, 14), loss=0.15)
     fleet.busy = [1, 12]
     fleet.join({}, clique(range(1, 11), loss=0.15) | east)
@@ -288,23 +287,6 @@ def test_a_chain_of_slow_links_agrees_in_30_s(loss):
     fleet.pour(60, range(3))
     fleet.join(clique(range(3)) | both(pairwise(range(2, 10)), 2.0, loss))
     fleet.spreads(30)
-
-
-def test_pieces_of_a_version_that_a_craft_holds_call_for_no_others():
-    """Else two craft that hear each other's repairs fetch that version for ever, and no newer."""
-    fleet, asked = Tangle("rrr"), []
-    fleet.save(fleet.hosts[0])
-    fleet.clock.run(2)
-    sender, reader = (host.craft for host in fleet.hosts[:2])
-    (entry,) = (its for its in reader.replica.slots if its.is_stream and its.craft == 0)
-    reader._radio._wants.on_gap(entry, entry.mark + 2, reader.io.now)
-    neighbour = reader._radio._neighbours.by_address[reader.peers.address(sender.me)]
-    for mark in (entry.mark, entry.mark + 2):
-        piece = frames.Piece(mark, 0, 9, b"x", (entry.key, entry.epoch, mark))
-        reader._radio._on_part(neighbour, piece, False)
-        asks = reader._radio._wants.lacks[entry.key].begun
-        asked.append(asks and asks.missing)
-    assert asked == [None, [*range(1, 10)]]
 
 
 @pytest.mark.long

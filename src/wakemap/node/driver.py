@@ -162,7 +162,7 @@ class Driver:
             elif self._direct:
                 self._direct.sessions.send(address, message, time.monotonic(), farewell)
         if io.frames and self._radio:
-            for frame, _ in io.take_frames():
+            for frame in io.take_frames():
                 self._radio.group.broadcast(frame, time.monotonic())
 
     def _set_timer(self) -> None:
@@ -232,7 +232,7 @@ class Driver:
         self._io.now = self.clock.now()
         for sender, source, frame in radio.receive(now):
             try:
-                craft.receive_frame(sender, source, frame, True)
+                craft.receive_frame(sender, source, frame)
             except Exception as error:
                 radio.reject(source, error, now)
 

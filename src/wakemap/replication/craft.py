@@ -32,7 +32,7 @@ from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.speed import Speed
 from wakemap.replication.spread import Spread
-from wakemap.replication.spread.airtime import Radio
+from wakemap.replication.spread.airtime import Airtime, Radio
 from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.pull import Pulling
@@ -125,7 +125,9 @@ class Craft:
         presence = Presence(settings.address if settings.direct else "", settings.machine)
         self._recovery = recovery = Recovery(shared, presence, overlay, roll, settings.copied)
         keeper.on_own_head = lambda head: recovery.on_own_tips(head.tips)
-        self.face = Face(shared, overlay, recovery, saves)
+        radio = Radio(settings.radio_kbit, settings.duty, settings.frame_overhead_bytes)
+        self._airtime = airtime = Airtime(radio, io.now)
+        self.face = Face(shared, overlay, recovery, saves, airtime)
         self._spreads: list[Spread] = []
         on_exchanged, self._direct = self._on_exchanged, settings.direct
         self._short_range = settings.short_range
@@ -133,8 +135,7 @@ class Craft:
             self._pulling = Pulling(shared, overlay, on_exchanged)
             self._spreads.append(self._pulling)
         if settings.short_range:
-            radio = Radio(settings.radio_kbit, settings.duty, settings.frame_overhead_bytes)
-            self._radio = Broadcasting(shared, radio, on_exchanged, self._on_letter, self._able)
+            self._radio = Broadcasting(shared, airtime, on_exchanged, self._on_letter, self._able)
             self._spreads.append(self._radio)
         replica.offer(roster)
         self._stirred_at = io.now
@@ -305,6 +306,10 @@ class Craft:
         """Takes a broadcast of an authenticated craft. Raises ValueError if it is malformed."""
         if craft != self.me and not self.members.roster.retired & {craft, self.me}:
             self._radio.on_frame(craft, wire.ON_AIR + source, frame)
+
+    def take_air(self, size_bytes: int) -> bool:
+        """Whether the radio may send a packet of the links' own. If so, that is counted."""
+        return self._airtime.take(self.io.now, size_bytes)
 
     def _on_exchanged(self, extent: wire.Extent, asked_at: float) -> None:
         if extent != wire.Extent.PART:

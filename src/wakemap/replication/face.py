@@ -8,6 +8,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
+from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.state.heads import Reading
 from wakemap.replication.state.links import Tip
 from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary
@@ -31,9 +32,12 @@ class _Readings(Mapping[int, Reading]):
 
 
 class Face(Part):
-    def __init__(self, shared: Shared, overlay: Overlay, recovery: Recovery, saves: Saves) -> None:
+    def __init__(
+        self, shared: Shared, overlay: Overlay, recovery: Recovery, saves: Saves, airtime: Airtime
+    ) -> None:
         super().__init__(shared)
         self._overlay, self._recovery, self._saves = overlay, recovery, saves
+        self._airtime = airtime
         self.me, self.booted_at = shared.members.me, shared.io.now
         self.level_at = shared.io.now
         """It holds all that some neighbour had then."""
@@ -115,6 +119,11 @@ class Face(Part):
         """Those that it pulls from, or hears by radio."""
         heard = (other for other in self._peers.up if not self._peers.is_linked(other))
         return [*self._overlay.links, *heard]
+
+    @property
+    def on_air_s(self) -> float:
+        """For how long its radio has sent in this boot, by its stated rate."""
+        return self._airtime.on_air_s
 
     @property
     def rtt_s(self) -> float:

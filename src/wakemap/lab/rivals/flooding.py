@@ -8,22 +8,23 @@ import runpy
 from math import inf
 from unittest.mock import patch
 
-from wakemap.replication.spread import airtime, broadcast
+from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.relay import Relay
 from wakemap.replication.state.replica import Entry
 
+_owe = Relay.on_change
 
-class Flooding(Relay):
-    def on_change(self, entry: Entry, epoch: int, mark: int) -> None:
-        self.served = 0
-        super().on_change(entry, epoch, mark)
+
+def _owe_everyone(relay: Relay, entry: Entry, start: int, _: int) -> None:
+    _owe(relay, entry, start, -1)
 
 
 if __name__ == "__main__":
     with (
-        patch.object(broadcast, "Relay", Flooding),
+        patch.object(Relay, "on_change", _owe_everyone),
+        patch.object(Relay, "on_copy", lambda *_: None),
         patch.object(Neighbours, "worth", lambda *_: inf),
-        patch.object(airtime, "LIMIT_BYTES_S", 1e7),
+        patch.object(Airtime, "has_room", lambda *_: True),
     ):
         runpy.run_module("wakemap", run_name="__main__")

@@ -66,7 +66,8 @@ class Keeper(Part):
         is_held = bool(new) or self._holds(name)
         if is_held and save.relay:
             self._saves.hurry(name[0])
-        reply = wire.Kept(*name) if is_held else wire.NeedWhole(*name)
+        is_afresh = isinstance(save, wire.Append) and any(its.afresh for its in save.advances)
+        reply = wire.Kept(*name) if is_held else wire.NeedWhole(*name, is_afresh)
         self._io.when_durable(partial(self._peers.parcels.send, address, reply))
         if is_held and not new and self._saves.is_published(name[0]):
             self._peers.parcels.send(address, wire.Published(*name))
@@ -90,18 +91,28 @@ class Keeper(Part):
         for first in reversed(range(len(advances))):
             n -= len(advances[first].steps)
             stream, epoch = advances[first].follows or (append.stream, append.epoch)
-            public = self._replica.head(stream)
+            public = self._published(stream, n)
             for held in (self._ledger.held.get(stream), public and Held(public)):
                 held = held if held and held.head.name == (stream, epoch, n) else None
                 for advance in advances[first:]:
                     held = held and held.after(self._codec, advance)
                 if held and held.head.name == (append.stream, append.epoch, append.n):
                     yield held
-        head = self._replica.head(append.stream)
+        head = self._published(append.stream, append.n)
         if advances and advances[-1].afresh and head and head.version == (append.epoch, append.n):
             if not head.settled:  # The others have published it meanwhile.
                 head = structs.replace(head, fine=self._codec.patch(head.body, advances[-1].fine))
             yield Held(head, unpacked(self._codec, advances[-1].piece))
+
+    def _published(self, stream: int, n: int) -> Summary | None:
+        """At that count, if it can tell. On a radio, later saves overtake a long one."""
+        head = self._replica.head(stream)
+        if head and head.n > n:
+            entry = self._replica.entries[head.key]
+            head = entry.landmarks.at(self._codec, entry.landmarks.before(n))
+            for step in (head and entry.steps_from(head.epoch, head.mark)) or ():
+                head = self._codec.after(head, step) if head and head.n < n else head
+        return head
 
     def on_own_published(self, head: Summary) -> None:
         self._ledger.put_published(head)

@@ -1,9 +1,9 @@
 """Chooses the keepers to which this craft sends its saves, and says when a save has enough disks.
 
 Keepers are craft in reach, off this craft's machine and off each other's where possible. They stay
-for as long as they answer, and slow disks come last. Nothing depends on who they are, so they can
-change between any two tries. One rule is for safety: a save's three disks lie on one machine only
-if the whole fleet does.
+for as long as they answer, on radios also through a boot, and slow disks come last. Nothing depends
+on who they are, so they can change between any two tries. One rule is for safety: a save's three
+disks lie on one machine only if the whole fleet does.
 """
 
 from collections import Counter
@@ -44,7 +44,9 @@ class Placement(Part):
     def _choose(self) -> tuple[int, ...]:
         peers, members, reach = self._peers, self._members, self._reach
         eligible = members.admitted
-        order = [c for c in dict.fromkeys([*self._keepers, *members.ring(_RING)]) if c in eligible]
+        former = sorted(self._ledger.state.keepers) if reach.short_range else ()
+        preferred = dict.fromkeys([*self._keepers, *former, *members.ring(_RING)])
+        order = [craft for craft in preferred if craft in eligible]
         order.sort(key=reach.is_slow)
         for is_likely in (reach.reaches, peers.up.__contains__, lambda c: not members.is_silent(c)):
             for craft in self._spread(filter(is_likely, order)):

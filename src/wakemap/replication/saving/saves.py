@@ -24,7 +24,7 @@ from wakemap.replication.state.streams import owner
 _MOST_REMEMBERED = 256  # Of streams and keepers. One that is forgotten costs a round trip.
 _WHOLE = 2
 """After so many misfits a keeper is sent the whole head, and after one the last save afresh."""
-_BEATS_OF_A_TRY = 3
+_HEEDED_WAITS = 2.5
 _TRIES_WITH_ONE = 2
 _SPARE_S = 30.0  # Between long messages to a keeper that keeps falling behind.
 _GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
@@ -36,6 +36,8 @@ class _Tail:
     holders: set[int]
     due_at: float = inf
     """Of the next try. There is none before this disk has it."""
+    heeds_until: float = inf
+    """A keeper leaves it to an origin that it hears by radio. Its help would fill a slow channel."""
     tries: int = 0
     asked: dict[int, str | None] = field(default_factory=dict)
     """Each keeper, and at which address."""
@@ -72,6 +74,7 @@ class Saves(Part):
     def _on_durable(self, tail: _Tail, after_s: float) -> None:
         if not tail.is_published:
             tail.due_at = min(tail.due_at, self._io.now + after_s)
+            tail.heeds_until = min(tail.heeds_until, self._io.now + _HEEDED_WAITS * after_s)
         self._go_on(tail)
 
     def is_busy(self, craft: int) -> bool:
@@ -100,6 +103,8 @@ class Saves(Part):
         if self._placement.are_enough(tail.holders, origin):
             self._publish(tail)
             return
+        if not tail.tries and now < tail.heeds_until and self._is_heard(origin):
+            return
         keepers = {*self._placement.keepers()}
         if not (tail.tries and self._needs_relay(tail)):  # Else one may have lost it since.
             keepers -= tail.holders
@@ -109,13 +114,13 @@ class Saves(Part):
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
             timeouts_s = sorted(map(self._peers.timeout_for, keepers))
-            retry_s = timeouts_s[len(keepers) // 2]
-            if self._reach.short_range:  # Its round trips are timed seldom, and may be stale.
-                retry_s = min(retry_s, _BEATS_OF_A_TRY * self._peers.least_timeout_s)
-            retry_s *= 1 + tail.tries / 4
+            retry_s = timeouts_s[len(keepers) // 2] * (1 + tail.tries / 4)
             tail.due_at, tail.tries = now + min(retry_s, self._reach.patience_s), tail.tries + 1
         for keeper in sorted(keepers):
             self._ask(tail, keeper)
+
+    def _is_heard(self, craft: int) -> bool:
+        return craft in self._peers.up and not self._peers.is_linked(craft)
 
     def _likeliest(self, tail: _Tail, keepers: set[int]) -> set[int]:
         """One, if that makes enough. A craft that relays for many would fill its link otherwise."""
@@ -142,7 +147,10 @@ class Saves(Part):
         if its_stream == stream and is_awaited(address, parcel):
             return
         message = self._message(tail, keeper)
-        is_long = len(wire.encode(message)) > wire.FRAGMENT_BYTES
+        is_linked = self._peers.is_linked(keeper)
+        is_long = len(wire.encode(message)) > (
+            wire.FRAGMENT_BYTES if is_linked else wire.LONG_BYTES
+        )
         if is_long and its_stream != stream and parcels.is_held(address, parcel):
             return
         is_due = self._io.now > self._long_at.get(keeper, -inf) + _SPARE_S
@@ -150,6 +158,7 @@ class Saves(Part):
             return
         if (parcel := self._peers.ask(keeper, message)) is not None:
             remember(self._parcels, keeper, (stream, parcel), _MOST_REMEMBERED)
+        if is_long:
             remember(self._long_at, keeper, self._io.now, _MOST_REMEMBERED)
 
     def _is_spare(self, tail: _Tail, keeper: int) -> bool:
@@ -202,8 +211,8 @@ class Saves(Part):
     def on_need_whole(self, craft: int, need: wire.NeedWhole) -> None:
         """On a radio it first gets what the coarse body lacks: a round trip, for fewer bytes."""
         key, tail = (need.stream, craft), self._current(need)
-        if (misfits := self._misfits[key]) < _WHOLE:
-            misfits = misfits + 1 if self._reach.short_range and (tail or not misfits) else _WHOLE
+        misfits = _WHOLE if need.is_final or not self._reach.short_range else 1
+        if self._misfits[key] < misfits:
             remember(self._misfits, key, misfits, _MOST_REMEMBERED)
             self._on_answered(craft, need.stream)
             if tail:

@@ -14,7 +14,7 @@ SHORTEST_BEAT_S, _LONGEST_BEAT_S = 0.25, 3.0
 _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
 _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
-_FAIR, _BUSY, _PEAK = 0.35, 0.5, 0.4
+_FAIR, _BUSY, _PEAK = 0.3, 0.4, 0.4
 _QUIET = 0.12
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
 _HOUR_S, _SAVED_SHARE = 3600.0, 0.1
@@ -39,11 +39,11 @@ class Radio:
 
 class Airtime:
     def __init__(self, radio: Radio, now: float) -> None:
-        self._radio = radio
+        self.radio = radio
         self.usual_beat_s = self.beat_s = SHORTEST_BEAT_S
         """The second is longer while debts hold its frames back. Every timeout follows it."""
         self._share = _FAIR
-        self._load = self._worst_load = 0.0
+        self.on_air_s = self._load = self._worst_load = 0.0
         self._load_at = self._peak_until = self._fair_until = self._duty_until = now
 
     def load(self, now: float) -> float:
@@ -61,16 +61,23 @@ class Airtime:
         fair_at = now if self.has_room(now) else self._fair_until
         return max(fair_at, self._peak_until, self._duty_until)
 
+    def take(self, now: float, packet_bytes: int) -> bool:
+        """For a rare packet beside the frames, which only the duty cycle holds back."""
+        if has_duty := now >= self._duty_until - self.usual_beat_s:
+            self.on_sent(now, packet_bytes)
+        return has_duty
+
     def on_heard(self, now: float, frame_bytes: int, missed: int) -> None:
         """The sender's frames that were missed took their time too."""
-        self._count(now, self._radio.span_s(frame_bytes) * (1 + missed))
+        self._count(now, self.radio.span_s(frame_bytes) * (1 + missed))
 
     def on_sent(self, now: float, frame_bytes: int) -> None:
-        span_s = self._radio.span_s(frame_bytes)
+        span_s = self.radio.span_s(frame_bytes)
+        self.on_air_s += span_s
         self._peak_until = now + span_s / _PEAK
         since = min(max(self._fair_until, now - self.usual_beat_s), now)
         self._fair_until = since + span_s / self._share
-        if duty := self._radio.duty:
+        if duty := self.radio.duty:
             since = max(self._duty_until, now - _SAVED_SHARE * _HOUR_S)
             self._duty_until = since + span_s / (duty * (1 - _SAVED_SHARE))
         self._count(now, span_s)
@@ -82,5 +89,5 @@ class Airtime:
 
     def review(self, fleet: int, crowd: int, worst_load: float) -> None:
         """`crowd` is the most senders on any channel that this craft loads."""
-        self.usual_beat_s = self._radio.beat_s(fleet, crowd)
+        self.usual_beat_s = self.radio.beat_s(fleet, crowd)
         self._share, self._worst_load = _FAIR / crowd, worst_load

@@ -12,7 +12,7 @@ from math import inf
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import OnExchanged, frames, records, runs
-from wakemap.replication.spread.airtime import SHORTEST_BEAT_S, Airtime, Radio
+from wakemap.replication.spread.airtime import SHORTEST_BEAT_S, Airtime
 from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.listings import Listings
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
@@ -27,7 +27,7 @@ from wakemap.replication.state.streams import owner
 
 STRAY = 0.15
 """Of a beat. Else two senders who cannot hear each other could collide for minutes on end."""
-SAVE_BEATS, _MOST_SAVE_PAUSE_S = 4.4, 4.0
+SAVE_BEATS, _MOST_SAVE_PAUSE_S = 5.5, 4.0
 """Saves are so many beats apart, counting only what a beat has beyond the shortest."""
 _ACQUAINTED_BEATS = 10
 OVERDUE_BEATS = 2.0
@@ -45,15 +45,15 @@ class Broadcasting(Part):
     def __init__(
         self,
         shared: Shared,
-        radio: Radio,
+        airtime: Airtime,
         on_exchanged: OnExchanged,
         deliver: Deliver,
         able: Callable[[], bool],
     ) -> None:
         super().__init__(shared)
         now, me = shared.io.now, shared.members.me
-        self._radio, self._deliver, self._able = radio, deliver, able
-        self._neighbours, self._airtime = Neighbours(), Airtime(radio, now)
+        self._deliver, self._able = deliver, able
+        self._neighbours, self._airtime = Neighbours(), airtime
         self._outbox, self._inbox = Outbox(), Inbox(me, shared.replica.lacks)
         self._letters = Letters(me, shared.replica, self._outbox)
         self._relay = Relay(shared, self._neighbours, self._airtime, self._outbox)
@@ -68,7 +68,7 @@ class Broadcasting(Part):
         self._beat_at = now + shared.io.random.random() * SHORTEST_BEAT_S
         self._is_pressed = False
         self.next_save_at = now
-        slack_s = radio.beat_s(len(shared.members.others) + 1) - SHORTEST_BEAT_S
+        slack_s = airtime.radio.beat_s(len(shared.members.others) + 1) - SHORTEST_BEAT_S
         self._acquainted_at = now + min(_ACQUAINTED_BEATS * slack_s, 2 * _MOST_SAVE_PAUSE_S)
         """Until then it chooses no keepers, so that it finds those of its last boot."""
         shared.replica.on_step, shared.peers.parcels.on_air = self._on_change, self._post
@@ -145,7 +145,7 @@ class Broadcasting(Part):
         loads = (n.head.load for n in neighbours if not n.is_quiet(now, beats=2))
         self._airtime.review(fleet, neighbours.crowd, max(loads, default=0))
         self._peers.least_timeout_s = TIMEOUT_BEATS * self._airtime.beat_s
-        self._members.on_beat(self._radio.beat_s(fleet))
+        self._members.on_beat(self._airtime.radio.beat_s(fleet))
         self._listings.review()
 
     def _is_worth_a_frame(self) -> bool:
@@ -193,11 +193,14 @@ class Broadcasting(Part):
 
     def _show_overdue(self) -> None:
         """It says where it is on a stream whose next steps are late. Whoever has them answers."""
-        since = self._io.now - max(self._save_pause_s, 1) - OVERDUE_BEATS * self._airtime.beat_s
+        since = self._overdue_since(OVERDUE_BEATS)
         while self._flowing and self._flowing[entry := next(iter(self._flowing))] < since:
             del self._flowing[entry]
-            if entry.key not in self._wants.lacks:
+            if entry.key not in self._wants.lacks and self._airtime.has_room(self._io.now):
                 self._relay.show(entry, in_full=False)
+
+    def _overdue_since(self, beats: float) -> float:
+        return self._io.now - max(self._save_pause_s, 1) - beats * self._airtime.beat_s
 
     # Receiving.
 
@@ -228,12 +231,16 @@ class Broadcasting(Part):
                 self._on_records(sender, part)
             case frames.Save() | frames.Acks() | frames.Letter():
                 self._served = 0
+                if isinstance(part, frames.Acks):
+                    self._relay.saved_at = self._io.now
                 for message in self._letters.open(sender.craft, part):
                     self._deliver(sender.craft, sender.address, message)
             case frames.Wants() if part.craft == me:
                 for entry, start, insists in self._wants.read(part):
                     self._relay.on_asked(entry, start, sender.bit, insists)
                 self._look_soon(is_pressed=True)
+            case frames.Wants():
+                self._wants.on_overheard(part)
             case frames.Listing():
                 groups = [self._on_records(sender, group) for group in part.records]
                 if all(groups):
@@ -293,6 +300,8 @@ class Broadcasting(Part):
         elif not self._wants.on_version(sender, key, (epoch, mark)) and entry:
             if held == (epoch, mark):
                 self._relay.on_copy(entry, NOWHERE, sender.bit)
+                if self._flowing.get(entry, inf) < self._overdue_since(OVERDUE_BEATS / 2):
+                    del self._flowing[entry]  # The answer to that neighbour will do.
             elif self._io.now - self._wants.moved_at.get(key, -inf) > self._airtime.beat_s:
                 self._relay.on_behind(entry, epoch, mark, sender.bit)
 

@@ -12,15 +12,18 @@ from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import OnExchanged, frames, records
+from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.records import Record
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state.replica import Entry
 
 _BLOCK = 32
-_LEAST_BYTES, _MOST_BYTES, _HAILED_BYTES = 10, 60, 120
-"""For each beat. The most is for a lone bridge, or a fleet whose batches have stopped."""
-_STOPPED_BEATS, _JUST_LEAPT_BEATS = 4, 3
+_LEAST_BYTES, _USUAL_BYTES, _MOST_BYTES = 8, 60, 150
+"""For each beat. The least is while batches flow, unless it is a lone bridge. The most is for a
+newcomer, and after a backlog."""
+_STOPPED_BEATS, _JUST_LEAPT_BEATS, _BACKLOG_BEATS = 4, 3, 16
+_SPARE_LOAD = 0.3
 _NEAR_MARKS = 16
 _MOST_ECHOES = 24
 _NEWCOMERS_WAIT_BEATS = 6  # To hear whether any neighbour has caught up.
@@ -50,21 +53,28 @@ class Listings(Part):
     def on_hail(self, hail: frames.Hail) -> None:
         remember(self._hails, hail.nonce, int.from_bytes(hail.listed), _MOST_ECHOES)
 
-    def due(self, beat_s: float) -> list[frames.Hail | frames.Listing]:
+    def due(self, airtime: Airtime) -> list[frames.Hail | frames.Listing]:
         """On each beat."""
         parts: list[frames.Hail | frames.Listing] = []
+        now = self._io.now
+        if self._neighbours.all:
+            self._credit = min(self._credit, 0) + self._bytes_a_beat(airtime)
+            while self._credit > 0 and len(parts) < self._blocks:
+                parts.append(listing := self._next(now - _JUST_LEAPT_BEATS * airtime.beat_s))
+                self._credit -= len(frames.encode_part(listing.records))
         if self.nonce is not None and len(self._targets) < self._blocks:
             listed = sum(1 << block for block in self._targets)
             parts.append(frames.Hail(self.nonce, listed.to_bytes((listed.bit_length() + 7) // 8)))
-        if self._neighbours.all:
-            have_stopped = self._io.now - self._replica.stepped_at > _STOPPED_BEATS * beat_s
-            ways = 1 if have_stopped else min(n.reach.bit_count() for n in self._neighbours)
-            earned = _HAILED_BYTES if self._hails else max(_MOST_BYTES / ways**2, _LEAST_BYTES)
-            self._credit = min(self._credit, 0) + earned
-            if self._credit > 0:
-                parts.append(listing := self._next(self._io.now - _JUST_LEAPT_BEATS * beat_s))
-                self._credit -= len(frames.encode_part(listing.records))
         return parts
+
+    def _bytes_a_beat(self, airtime: Airtime) -> float:
+        now, replica = self._io.now, self._replica
+        have_stopped = now - replica.stepped_at > _STOPPED_BEATS * airtime.beat_s
+        is_spare = have_stopped and airtime.load(now) < _SPARE_LOAD
+        if self._hails or (is_spare and now - replica.leapt_at < _BACKLOG_BEATS * airtime.beat_s):
+            return _MOST_BYTES
+        ways = 1 if is_spare else min(n.reach.bit_count() for n in self._neighbours)
+        return max(_USUAL_BYTES / ways**2, _LEAST_BYTES)
 
     def _next(self, lately: float) -> frames.Listing:
         entries, hails, self._hails = self._replica.entries.values(), self._hails, {}
@@ -92,7 +102,9 @@ class Listings(Part):
             return
         if not is_a_veteran and (
             now - self._booted_at < _NEWCOMERS_WAIT_BEATS * sender.head.beat_s
-            or any(n.head.caught_up and not n.is_deaf_to(self._members.me) for n in self._neighbours)
+            or any(
+                n.head.caught_up and not n.is_deaf_to(self._members.me) for n in self._neighbours
+            )
         ):
             return
         self._blocks = listing.last + 1

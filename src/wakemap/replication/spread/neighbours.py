@@ -1,4 +1,4 @@
-"""Who is in radio range, and whom each of them hears. A set of them is an integer, a bit for each."""
+"""Who is in radio range, and whom each of them hears. A set of them has a bit for each."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -9,7 +9,6 @@ from wakemap.replication.spread import frames
 _QUIET_BEATS, _GONE_BEATS = 8, 24  # At half lost, a live link is that quiet every 512 frames.
 _LISTED_WITHIN_BEATS = 20  # By a neighbour that hears this craft, also through loss.
 _ANSWER_BEATS, _BACKLOG_BEATS, _CROSSING_S = 1.3, 6, 0.15
-POWER = 1
 _MOST_MISSED = 3  # More than so many in a row were out of range, as a rule.
 _MOST_NEIGHBOURS = 256  # Only a bound on memory: a channel is full long before.
 _MOST_WORTHS = 2048  # The same.
@@ -32,7 +31,7 @@ class Neighbour:
         return now - self.heard_at > beats * self.head.beat_s
 
     def has_failed(self, since: float, now: float, asked: bool = True) -> bool:
-        """Whether what it owed since then is no longer to be expected. An ask takes time to come."""
+        """Whether what it owed since then is no longer to be expected. An ask takes time."""
         if self.head.has_more:
             return now - since > _BACKLOG_BEATS * self.head.beat_s
         has_spoken = self.heard_at >= since + _CROSSING_S * asked
@@ -93,7 +92,7 @@ class Neighbours:
         if (worth := self._worths.get(needy)) is None:
             if len(self._worths) > _MOST_WORTHS:
                 self._worths.clear()
-            shares = (1 / (1 + (n.reach & ~needy).bit_count()) ** POWER for n in self if n.bit & needy)
+            shares = (1 / (1 + (n.reach & ~needy).bit_count()) for n in self if n.bit & needy)
             worth = self._worths[needy] = sum(shares)
         return worth
 

@@ -6,6 +6,7 @@ notice, and ask (see `wants`). An answer is steps; else a leap from a landmark; 
 """
 
 from dataclasses import dataclass
+from math import inf
 
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import frames, records, runs
@@ -19,13 +20,14 @@ from wakemap.replication.state.replica import Entry
 
 NOWHERE = -1
 """The mark of one that needs the whole."""
-WORTH, WORTH_A_LEAP = 0.7, 1.5
+WORTH, WORTH_A_LEAP = 0.8, 1.5
 """The least `Neighbours.worth` of those that lack a change. A leap is of use to fewer of them."""
 _PUSHED_BYTES = 400  # A longer leap or whole is only named, and goes if it is asked for.
 _SHORT_BYTES = 200
 _SLIGHT_BYTES = 24  # These cost less than asking for them would.
 _FOLLOWING_BYTES = 600
 """Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
+_FLOWING_BEATS = 4
 _GROUP = 40  # Of brief records. One that its reader cannot place spoils them all.
 _BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 2, 12, 150
 
@@ -49,6 +51,8 @@ class Relay(Part):
         self._asked: dict[Entry, _Debt] = {}
         self._shown: dict[Entry, bool] = {}
         """The registers whose version alone is to go, and whether by its full name."""
+        self.saved_at = -inf
+        """When a neighbour last acknowledged a save. Steps may be of a backlog."""
 
     @property
     def has_more(self) -> bool:
@@ -126,9 +130,11 @@ class Relay(Part):
             draft.add(part)
 
     def fill_long(self, draft: Draft) -> None:
+        """Those that serve the most go first, so that the others are served meanwhile."""
+        worth = self._neighbours.worth
         self._outbox.fill(draft, self._io.now, with_letters=False)
         for debts in (self._asked, self._news):
-            for entry, debt in [*debts.items()]:
+            for entry, debt in sorted(debts.items(), key=lambda its: -worth(its[1].needy)):
                 if draft.room < _LEAP_BYTES:
                     return
                 del debts[entry]
@@ -160,12 +166,14 @@ class Relay(Part):
         return part if len(frames.encode_part(part)) <= _PUSHED_BYTES else None
 
     def _leap(self, entry: Entry, start: int) -> frames.Leap | frames.Entire:
-        """It ends at the newest landmark if steps can follow it. Its readers can then serve all
-        that are less far behind with steps, and will need only steps themselves."""
+        """While batches flow, it ends at the newest landmark, and steps follow. Its readers can
+        then serve with steps all that are less far behind, and will need only steps themselves."""
         codec, held = self._codec, entry.landmarks
         if start < entry.mark and (base := held.at(codec, held.before(start >> 1))):
             goal, steps = held.newest, [step for *_, step in entry.since_landmark()]
-            if not goal or goal.n == base.n or not 0 < sum(map(len, steps)) < _FOLLOWING_BYTES:
+            do_flow = self._io.now - self.saved_at < _FLOWING_BEATS * self._airtime.beat_s
+            are_few = 0 < sum(map(len, steps)) < _FOLLOWING_BYTES
+            if not (goal and goal.n > base.n and do_flow and are_few):
                 goal, steps = entry.register, []
             data = landmarks.leap(codec, base, goal)
             if steps or len(data) < _SHORT_BYTES or len(data) < len(entry.whole(codec).data):

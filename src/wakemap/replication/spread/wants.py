@@ -39,6 +39,8 @@ class _Lack:
     holders: dict[Neighbour, Version] = field(default_factory=dict)
     tries: dict[Neighbour, int] = field(default_factory=dict)
     asked: tuple[Neighbour, float] | None = None
+    has_overheard: bool = False
+    """Since it last asked."""
     misfits: int = 0
     ceiling: float = inf
     """The last count that a leap may start from."""
@@ -119,12 +121,21 @@ class Wants(Part):
             if not self._is_sure(key)
             and (steps or (key not in self.lacks and (epoch, mark) != self.known(key)))
         ]
-        is_due = now - self._all_doubted_at > _ALL_DOUBTED_BEATS * self._airtime.beat_s
+        beats = _ALL_DOUBTED_BEATS if self.lacks else _ALL_DOUBTED_BEATS / 3
+        is_due = now - self._all_doubted_at > beats * self._airtime.beat_s
         if is_due and not keys and not any(record.key in self.lacks for record in seeming):
             keys, self._all_doubted_at = [record.key for record in seeming], now
             for key in keys:
                 self.moved_at.pop(key, None)
         self._doubts |= dict.fromkeys(keys, sender)
+
+    def on_overheard(self, wants: frames.Wants) -> None:
+        """The answer to a neighbour's ask may do for this craft too."""
+        helper = next((n for n in self._neighbours if n.craft == wants.craft), None)
+        for its, *_ in unpack_rows(wants.data, 3) if self.lacks else ():
+            lack = self.lacks.get(place(its))
+            if helper and lack and not (lack.asked or lack.has_overheard):
+                lack.asked, lack.has_overheard = (helper, self._io.now), True
 
     def is_hungry(self) -> bool:
         """Whether it has much to ask for, and awaits little."""
@@ -161,6 +172,7 @@ class Wants(Part):
                 start = self._start(key, lack, is_far)
                 wanted[helper.craft].append((place(key), start - NOWHERE, int(insists)))
                 lack.asked, lack.tries[helper] = (helper, now), lack.tries.get(helper, 0) + 1
+                lack.has_overheard = False
                 room[is_far] -= 1
         return wanted
 
@@ -180,17 +192,19 @@ class Wants(Part):
         return bool(lack.holders)
 
     def _helper(self, lack: _Lack, is_far: bool) -> Neighbour | None:
-        """The nearest, whose frames collide least here. A second would send a leap once more."""
+        """All prefer the same, so that one answer serves several. A second may repeat a leap."""
         now, turn = self._io.now, 3 if is_far else 1
         return min(
             (holder for holder in lack.holders if self._members.me in holder.hears),
-            key=lambda n: (n.is_quiet(now), lack.tries.get(n, 0) // turn, -n.reach.bit_count()),
+            key=lambda n: (n.is_quiet(now), lack.tries.get(n, 0) // turn, -len(n.hears), n.craft),
             default=None,
         )
 
     def _is_far(self, key: int, lack: _Lack) -> bool:
         entry = self._replica.entries.get(key)
-        return not entry or lack.misfits > 0 or not 0 < lack.goal[1] - entry.mark <= 2 * LOGGED_STEPS
+        return (
+            not entry or lack.misfits > 0 or not 0 < lack.goal[1] - entry.mark <= 2 * LOGGED_STEPS
+        )
 
     def _start(self, key: int, lack: _Lack, is_far: bool) -> int:
         entry = self._replica.entries.get(key)

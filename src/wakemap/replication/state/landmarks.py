@@ -18,6 +18,7 @@ EVERY = 64
 MOST = 48
 """50 minutes at full rate, which is longer than a drone recharges."""
 _WINDOW = -12  # Raw deflate over 4 KB, which holds a full table of feeds.
+_ONLY_BATCHES, _RISE_BYTES = b"\xff", 2  # No deflated head begins so.
 _MOST_HEAD_BYTES = 1 << 16  # Only a bound on what a malformed leap can inflate to.
 
 Hops = tuple[tuple[int, bytes], ...]
@@ -36,6 +37,8 @@ def leap(codec: Codec, base: Summary, goal: Summary) -> bytes:
     head = _head(codec, goal)
     packer = zlib.compressobj(wbits=_WINDOW, memLevel=4, zdict=_head(codec, base))
     packed = packer.compress(head) + packer.flush()
+    if goal == replace(base, n=goal.n, body=goal.body) and 0 < goal.n - base.n < 256**_RISE_BYTES:
+        packed = _ONLY_BATCHES + (goal.n - base.n).to_bytes(_RISE_BYTES)
     return packed + codec.diff(base.body, goal.body) + _check(head, goal.body)
 
 
@@ -43,8 +46,12 @@ def after_leap(codec: Codec, base: Summary, data: bytes) -> Summary | None:
     """None if it was made from another base."""
     unpacker = zlib.decompressobj(_WINDOW, zdict=_head(codec, base))
     try:
-        head = unpacker.decompress(data[:-4], _MOST_HEAD_BYTES)
-        body = codec.patch(base.body, unpacker.unused_data)
+        if data.startswith(_ONLY_BATCHES):
+            rise, change = data[1 : 1 + _RISE_BYTES], data[1 + _RISE_BYTES : -4]
+            head = _head(codec, replace(base, n=base.n + int.from_bytes(rise)))
+        else:
+            head, change = unpacker.decompress(data[:-4], _MOST_HEAD_BYTES), unpacker.unused_data
+        body = codec.patch(base.body, change)
     except (zlib.error, ValueError):
         return None
     if _check(head, body) != data[-4:]:

@@ -1,0 +1,125 @@
+"""What a radio's frames hold, and how much of the air they may take."""
+
+from random import Random
+
+import pytest
+from replication import heads
+from replication.test_broadcast import chain, overheard, spreads
+from replication.test_fleet_life import load
+
+from wakemap.lab.channel import HALOW
+from wakemap.lab.dst.world import Weather
+from wakemap.replication import home
+from wakemap.replication.spread import frames, records
+from wakemap.replication.spread.neighbours import Neighbour
+from wakemap.replication.spread.pieces import Inbox, Outbox
+from wakemap.replication.spread.records import Record
+
+SOME = [
+    Record(home(3), 5 << 32 | 77, 1000, [b"\0ab", b"\0", b"\4x"]),
+    Record(home(299), 1 << 32, 1 << 40, []),
+    Record(7, 9, 2, [b"\0"]),
+]
+LONG = frames.Named(Random(1).randbytes(5000))
+SENDER = Neighbour(1, "", 1, 0, 0, frames.Head(0, True, True, False, 0, 0.25), frozenset([0]))
+
+
+def test_records_come_back_as_they_were_named():
+    assert records.read_named(records.named(SOME)) == SOME
+
+
+@pytest.mark.parametrize(
+    ("epochs", "marks", "is_read"),
+    [(0, 0, True), (0, -28, True), (0, 30, True), (0, -64, False), (64, 0, False), (1, 0, False)],
+)
+def test_brief_records_count_only_where_every_version_is_near(epochs, marks, is_read):
+    known = {record.key: (record.epoch, record.mark) for record in SOME}
+    known[home(3)] = SOME[0].epoch + epochs, SOME[0].mark + marks
+    found, fits = records.read_brief(records.brief(SOME), known.get)
+    assert fits == is_read == (found == SOME)
+
+
+def test_a_craft_that_is_a_whole_turn_of_the_low_bits_behind_takes_no_wrong_step():
+    fleet = chain(5, reach=4)
+    fleet.partition(fleet.hosts[4:])
+    for _ in range(32):
+        fleet.save(fleet.hosts[0])
+    fleet.clock.run(1)
+    fleet.mend()
+    for _ in range(3):
+        fleet.save(fleet.hosts[0])
+    assert spreads(fleet, 8)
+    fleet.settle()
+
+
+def sent_by(outbox):
+    pieces = []
+    while outbox.has_more:
+        outbox.fill(draft := frames.Draft(), 0, with_letters=False)
+        pieces += map(frames.decode_part, draft.parts)
+    return pieces
+
+
+def asks_of(inbox):
+    inbox.ask(draft := frames.Draft(), 1, 0)
+    return [*map(frames.decode_part, draft.parts)]
+
+
+def test_only_the_pieces_that_some_reader_lacks_are_sent_again():
+    outbox, readers = Outbox(), [Inbox(0, lambda *_: True) for _ in "ab"]
+    outbox.add(LONG, 0, [], (home(1), 1, 2))
+    pieces = sent_by(outbox)
+    for reader, lost in zip(readers, (1, 3), strict=True):
+        assert not any(reader.add(SENDER, piece, 0) for piece in pieces if piece != pieces[lost])
+        outbox.on_missing(*asks_of(reader))
+    assert (again := sent_by(outbox)) == [pieces[1], pieces[3]]
+    assert readers[0].add(SENDER, again[0], 1) == LONG
+
+
+@pytest.mark.parametrize("is_lacked", [True, False])
+def test_pieces_of_a_version_that_a_craft_holds_call_for_no_others(is_lacked):
+    """Else two craft that hear each other's repairs fetch that version for ever, and no newer."""
+    outbox, inbox = Outbox(), Inbox(0, lambda *_: is_lacked)
+    outbox.add(LONG, 0, [], (home(1), 1, 2))
+    inbox.add(SENDER, sent_by(outbox)[0], 0)
+    assert bool(asks_of(inbox)) == is_lacked
+
+
+def on_air_s(heard, crafts, kbit=300):
+    sizes = (len(frame) + 46 + HALOW.header_bytes for craft, frame in heard if craft in crafts)
+    return sum(HALOW.lasts_s(size, kbit) for size in sizes)
+
+
+def test_on_a_channel_in_use_loss_adds_no_frames():
+    counts = []
+    for loss in (0, 0.4):
+        fleet = chain(8, reach=7, radio_kbit=100)
+        fleet.network.set_weather(Weather(loss=loss))
+        heard = overheard(fleet)
+        load(fleet, 20)
+        counts.append(len(heard))
+    assert counts[1] <= 1.1 * counts[0]
+
+
+def test_craft_that_all_have_a_backlog_leave_a_third_of_the_channel_free():
+    fleet = chain(8, reach=7)
+    for host in fleet.hosts:
+        own = range(100 + 20 * host.me, 120 + 20 * host.me)
+        heads.plant(fleet, host, [heads.first(craft, 2000).settle() for craft in own])
+    heard = overheard(fleet)
+    fleet.clock.run(10)
+    assert 3 < on_air_s(heard, range(8)) < 6.7
+
+
+def test_a_craft_keeps_its_duty_cycle_from_its_boot_on_and_refuses_what_it_cannot_save():
+    fleet = chain(4, duty=0.01)
+    fleet.restart(fleet.hosts[0])
+    heard, began = overheard(fleet), fleet.clock.now
+    fleet.sensors[0].parallel_feeds = 6
+    for _ in range(1500):
+        fleet.sensors[0].submit()
+    for span_s in (10, 30):
+        fleet.clock.run(span_s)
+        assert 0.007 < on_air_s(heard, [0]) / (fleet.clock.now - began) <= 0.01
+    states = {str(call.outcome.state) for call in fleet.checker.calls if call.outcome}
+    assert {"saved", "refused"} <= states
