@@ -10,6 +10,8 @@
 from dataclasses import dataclass
 from math import exp
 
+from wakemap.replication.spread.frames import ROOM_BYTES
+
 SHORTEST_BEAT_S, _LONGEST_BEAT_S = 0.25, 3.0
 _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
@@ -18,7 +20,7 @@ _FAIR, _BUSY, _PEAK = 0.3, 0.4, 0.4
 _QUIET = 0.12
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
 _HOUR_S, _SAVED_SHARE = 3600.0, 0.1
-"""Of an hour's duty, so much may be saved up. A boot begins with none."""
+"""Of an hour's duty, so much may be saved up. A boot begins a frame in debt."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,7 +46,8 @@ class Airtime:
         """The second is longer while debts hold its frames back. Every timeout follows it."""
         self._share = _FAIR
         self.on_air_s = self._load = self._worst_load = 0.0
-        self._load_at = self._peak_until = self._fair_until = self._duty_until = now
+        self._load_at = self._peak_until = self._fair_until = now
+        self._duty_until = now + (radio.span_s(ROOM_BYTES) / radio.duty if radio.duty else 0)
 
     def load(self, now: float) -> float:
         """The share of about the last second in which it heard or sent a frame."""

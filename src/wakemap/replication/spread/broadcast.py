@@ -169,7 +169,7 @@ class Broadcasting(Part):
         self._letters.fill(draft, now, 3 * beat_s, _SPREADING_BYTES)
         self._inbox.ask(draft, now, _LONG_BYTES)
         self._wants.ask(draft, self._inbox.coming())
-        for part in self._listings.due(beat_s) if is_beat else ():
+        for part in self._listings.due(self._airtime) if is_beat else ():
             if not draft.add(part, _LONG_BYTES):
                 self._outbox.add(part, now, [neighbour.craft for neighbour in self._neighbours])
         self._relay.fill_short(draft, _LONG_BYTES)
