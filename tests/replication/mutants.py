@@ -19,6 +19,7 @@ import pytest
 from msgspec import structs
 from replication import test_admission as admission
 from replication import test_copies as copies
+from replication import test_frames as frames
 from replication import test_hand_over as hand_over
 from replication import test_links as links
 from replication import test_migrate as migrate
@@ -43,8 +44,8 @@ from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.writer import Writer
+from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.spread.pull import Pulling
-from wakemap.replication.spread.relay import Relay
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import is_page
 from wakemap.replication.state.links import Calls
@@ -597,10 +598,10 @@ MUTANTS = {
         always(None),
         partial(tangles.test_gateways_that_met_by_radio_use_their_direct_link, tangles.EDGE),
     ),
-    "an ask that has not moved stands": Mutant(
-        Relay._review_asks,
-        "item.shown[asker.bit]",
-        "(-1, 0)",
-        lambda: [*map(tangles.test_a_radio_that_was_twice_out_of_range_catches_up, range(5))],
+    "a name that is guessed is checked": Mutant(
+        Broadcasting._on_records,
+        "if not is_read:",
+        "if False:",
+        frames.test_a_craft_that_is_a_whole_turn_of_the_low_bits_behind_takes_no_wrong_step,
     ),
 }
