@@ -88,6 +88,8 @@ def test_an_old_fleet_goes_on_from_its_bodies_and_ends_with_a_power_cut(tmp_path
     ("options", "why"),
     [
         (["--loss", 0.1], "add --range-km"),
+        (["--duty", 2.8], "add --range-km"),
+        (["--range-km", 5, "--world", "patrol", "--off", 0.2], "land by themselves"),
         (["--speed", 10], "add --range-km"),
         (["--range-km", 0.5], "Give a longer range"),
     ],

@@ -27,7 +27,7 @@ class End:
 
     def boot(self):
         on_letter, write = lambda *letter: self.letters.append(letter), self.records.__setitem__
-        core = Core(lambda: self.roster, self.tell, on_letter, self.heirs.add, write)
+        core = Core(lambda: self.roster, self.tell, on_letter, self.heirs.add, write, bool)
         self.group = Group(self.bundle, core, self.records, self.emit, 300, self.air.random)
 
     def emit(self, packet):

@@ -1,8 +1,10 @@
 """Real craft with `--radio`: they need no route or seed, say why they hear nobody, and retire."""
 
+import re
 import subprocess
 import time
 
+import numpy as np
 import pytest
 from calls import eventually, rows
 from machines import Machines
@@ -153,6 +155,29 @@ def test_cloned_radios_name_their_shared_address(lan):
     assert lan.at_hub(lambda: between.save(rows(5)))["state"] == "saved"
     for twin in (1, 2):
         lan.says(twin, "share an address? It has 10.9.0.2, and hears 10.9.0.1")
+
+
+@pytest.mark.long
+def test_a_craft_keeps_to_its_duty_and_says_why_it_refuses(lan):
+    fit(lan, 0, 1, 2)
+    began, caller = time.monotonic(), lan.caller(HOSTS[0])
+    lan.start(0, options=[*RADIO, "--radio-kbit", "150", "--duty", "1"])
+    lan.start(1, 2, options=[*RADIO, "--radio-kbit", "150"])
+    assert lan.joins(*HOSTS) == 15
+    feed, random = lan.at_hub(caller.feed), np.random.default_rng(1)
+
+    def send(number):
+        (x, y), (vx, vy) = random.uniform(0, 30_000, (2, 200)), random.normal(0, 5, (2, 200))
+        batch = rows(200, x=x.tolist(), y=y.tolist(), vx=vx.tolist(), vy=vy.tolist())
+        return lan.at_hub(lambda: caller.write("PUT", f"/v1/feeds/{feed}/batches/{number}", batch))
+
+    status, reply, _ = next(r for r in map(send, range(1, 30)) if r[1]["state"] == "refused")
+    assert status in (429, 503) and "--duty" in reply["error"]
+    assert 0.003 < lan.at_hub(caller.status)["on_air"] <= 0.01
+    metrics = lan.at_hub(lambda: caller.get("/metrics"))[1].decode()
+    on_air_s = float(re.search(r"^wakemap_on_air_seconds_total (.*)", metrics, re.M)[1])
+    sent_bytes = float(re.search(r'^wakemap_radio_bytes_total.*"sent"} (.*)', metrics, re.M)[1])
+    assert sent_bytes * 8 / 150_000 < on_air_s <= 0.01 * (time.monotonic() - began)
 
 
 def test_a_second_radio_is_refused(lan):

@@ -55,3 +55,21 @@ def duration(name: str, kind: click.ParamType, meaning: str, default: int | None
     return click.option(
         name, parameter, type=kind, default=default, metavar="SECONDS", help=meaning
     )
+
+
+def radio(rate_default: str) -> Decorator:
+    """Adds `--radio-kbit` and `--duty`."""
+    rate = click.option(
+        "--radio-kbit",
+        type=Number(1, 100_000),
+        metavar="N",
+        help="The rate at which a craft takes its radio to broadcast. Too low is safe, and the true"
+        f" one gives the freshest answers.  [default: {rate_default}]",
+    )
+    duty = click.option(
+        "--duty",
+        type=Number(0, 100, min_open=True),
+        metavar="PERCENT",
+        help="A craft sends for at most this share of any hour. It then refuses batches.",
+    )
+    return lambda command: rate(duty(command))

@@ -3,14 +3,16 @@
 import asyncio
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import click
 
-from wakemap.cli._options import Command, Decorator, Number, count, share
+from wakemap.cli._options import Command, Decorator, Number, count, radio, share
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.oracle import Oracle
 from wakemap.lab.worlds import KINDS
+from wakemap.node.links.group import USUAL_KBIT
 
 _SIMULATED_FILE = "simulated.txt"
 
@@ -63,9 +65,14 @@ def radios(command: Command) -> Command:
         metavar="N",
         help="The radios share one channel of this rate, on which their frames collide.",
     )
-    return range_km(loss(kbit(command)))
+    told = radio(f"{USUAL_KBIT}, or a lower --kbit")
+    return range_km(loss(kbit(told(command))))
 
 
-def check_radios(range_km: float | None, loss: float, kbit: float | None) -> None:
-    if (loss or kbit) and not range_km:
-        raise click.UsageError(f"--{'loss' if loss else 'kbit'} is that of radios: add --range-km")
+def check_radios(options: dict[str, Any]) -> None:
+    """Also tells craft the rate of a channel that is slower than they would assume."""
+    given = [name for name in ("loss", "kbit", "radio_kbit", "duty") if options[name]]
+    if given and not options["range_km"]:
+        raise click.UsageError(f"--{given[0].replace('_', '-')} is that of radios: add --range-km")
+    if not options["radio_kbit"] and (options["kbit"] or USUAL_KBIT) < USUAL_KBIT:
+        options["radio_kbit"] = options["kbit"]

@@ -134,7 +134,7 @@ def command(
 
     It fails if any count is wrong, or if any two craft differ.
     """
-    _world.check_radios(options["range_km"], options["loss"], options["kbit"])
+    _world.check_radios(options)
     events = "age_h", "ending", "kill", "reach_km", "range_km", "off", "cold_start", "partition_s"
     if fleet and (craft or size_km or rivals or keep or any(map(options.get, events))):
         raise click.UsageError(

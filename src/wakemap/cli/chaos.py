@@ -62,8 +62,8 @@ def command(
     """
     if sum(map(bool, (names, fleet, check))) > 1:
         raise click.UsageError("give scenarios, --fleet or --check, but only one of them")
+    _world.check_radios(options)
     plan = Plan(**options)
-    _world.check_radios(plan.range_km, plan.loss, plan.kbit)
     if plan.range_km and (fleet or check):
         raise click.UsageError("--range-km needs a new fleet: leave out --fleet and --check")
     if check:

@@ -3,7 +3,9 @@ from typing import Any
 import click
 
 from wakemap.batch import MAX_ROWS
+from wakemap.cli import _options
 from wakemap.cli._options import FILE, FOLDER, count
+from wakemap.node.links.group import USUAL_KBIT
 from wakemap.node.run import Options, run
 
 
@@ -23,6 +25,7 @@ from wakemap.node.run import Options, run
     help="A radio of short range that relays nothing. It is the only link, unless --advertise or"
     " --seed is given.",
 )
+@_options.radio(str(USUAL_KBIT))
 @click.option("--machine", help="Craft on one machine share this name.  [default: the host name]")
 @click.option(
     "--tls",
@@ -40,7 +43,7 @@ from wakemap.node.run import Options, run
     is_flag=True,
     help="Give each pattern's vessels in /metrics. Each scrape then costs as much as a read.",
 )
-def command(radio: tuple[str, ...], **options: Any) -> None:
+def command(radio: tuple[str, ...], radio_kbit: float | None, **options: Any) -> None:
     """Run one craft from its bundle.
 
     It listens on all interfaces if the bundle names a host, and on loopback if not. Beyond loopback
@@ -49,4 +52,6 @@ def command(radio: tuple[str, ...], **options: Any) -> None:
     if radio[1:]:
         why = "a craft has one radio; to join two channels, link two craft directly with --seed"
         raise click.BadParameter(why, param_hint="--radio")
-    run(Options(radio=radio[0] if radio else None, radio_kbit=300, **options))
+    if not radio and (radio_kbit or options["duty"]):
+        click.echo("Warning: without --radio, --radio-kbit and --duty limit nothing.", err=True)
+    run(Options(radio=radio[0] if radio else None, radio_kbit=radio_kbit or USUAL_KBIT, **options))

@@ -68,6 +68,7 @@ def _summary(status: dict[str, Any]) -> dict[str, str]:
         "Digest": status["digest"],
         "Unreachable": _names(status["unreachable"]),
         "Retired": _names(status["retired"]),
+        **({"On the air": f"{share:.2%} of the time"} if (share := status.get("on_air")) else {}),
     }
 
 

@@ -116,6 +116,8 @@ class LocalFleet:
         coastline: Path | None = None,
         air: Air | None = None,
         idle: bool = False,
+        radio_kbit: float | None = None,
+        duty: float | None = None,
     ) -> None:
         self.folder = Path(folder).resolve()
         if (self.folder / FLEET_FILE).exists():
@@ -132,6 +134,8 @@ class LocalFleet:
             raise WakemapError(f"the fleet in {folder} has another area, which cannot be changed")
         self._cuttable, self._air, self._idle = cuttable, air, idle
         self._coastline = coastline
+        told = ("--radio-kbit", radio_kbit), ("--duty", duty)
+        self._options = [word for name, value in told if value for word in (name, str(value))]
         self._processes: dict[int, Forked | subprocess.Popen[bytes]] = {}
         self._cleanup = ExitStack()
 
@@ -191,6 +195,8 @@ class LocalFleet:
 
     def _describe(self, block: int, craft: int) -> RunningCraft:
         described = _describe(self._authority, block, craft)
+        at = described.command.index("--peer")
+        described.command[at:at] = self._options
         if self._cuttable:
             at = described.command.index("wakemap")
             described.command[at : at + 1] = ["wakemap.cli._cuttable", str(self._cuts)]

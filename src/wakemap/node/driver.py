@@ -78,6 +78,7 @@ class Driver:
                 lambda craft, letter: core.receive_aside(craft, str(craft), letter),
                 lambda craft: core.bequeathing.heard(str(craft)),
                 self.write,
+                core.take_air,
             )
             radio.join(calls, store.records)
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()

@@ -7,6 +7,7 @@ and those of an unsound one change about once a minute at most.
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 from statistics import median_low
 
@@ -17,6 +18,7 @@ _REVIEW_EVERY_S = 5.0
 _NOTABLE_LOSS = 0.2  # Below it, repeats hide the loss.
 _NOTABLE_BEHIND_S = 8  # As long as makes a craft unreachable.
 _NOTABLE_SILENCE_S = 60  # A moving vessel reports at least every 30 s.
+_DUTY_REVIEWS, _NOTABLE_DUTY = 6, 0.7  # The core spends nine tenths of it, in lumps.
 _CHANGE_EVERY_S, _CHANGES_AT_ONCE = 60.0, 6
 
 
@@ -30,12 +32,14 @@ def _doubled(seconds: float, least: int) -> int:
 
 
 class Monitor:
-    def __init__(self, driver: Driver, api: str) -> None:
+    def __init__(self, driver: Driver, api: str, duty: float | None = None) -> None:
         self._driver, self._site = driver, Site(api)
         self.receiver_silent_s: Callable[[], float | None] = lambda: None
         self._shown: Health | None = None
         self._may_change_at = -math.inf
         self._losses: dict[int, float] = {}
+        self._duty = duty
+        self._on_air_s = deque([0.0], maxlen=_DUTY_REVIEWS)
 
     @property
     def loss(self) -> float:
@@ -62,11 +66,17 @@ class Monitor:
     def trouble(self) -> str:
         """Sentences to end a refusal with."""
         lossy = f". Its links lose {self.loss:.0%} of packets" * (self.loss >= _NOTABLE_LOSS)
-        return lossy + self._driver.why_alone
+        sent_s = self._driver.craft.on_air_s - self._on_air_s[0]
+        share = sent_s / (max(len(self._on_air_s) - 1, 1) * _REVIEW_EVERY_S)
+        is_spent = self._duty is not None and share > _NOTABLE_DUTY * self._duty
+        return (
+            lossy + ". Its radio sends all that --duty allows" * is_spent + self._driver.why_alone
+        )
 
     async def run(self) -> None:
         while True:
             now = time.monotonic()
+            self._on_air_s.append(self._driver.craft.on_air_s)
             ports = self._driver.ports
             self._losses = {c: loss for p in ports for c, loss in p.losses(now).items()}
             if (health := self.health) != self._shown and now >= self._may_change_at:

@@ -38,7 +38,7 @@ from wakemap.node.last_discard import LastDiscard
 from wakemap.node.learners import Learners
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
-from wakemap.node.links.radio import Radio
+from wakemap.node.links.radio import FRAME_OVERHEAD_BYTES, Radio
 from wakemap.node.storage.journal import Damaged
 from wakemap.node.storage.place import PlacedStore
 from wakemap.replication import Face, Settings
@@ -58,6 +58,8 @@ class Options:
     seeds: tuple[str, ...]
     radio: str | None
     radio_kbit: float
+    duty: float | None
+    """In per cent."""
     machine: str | None
     tls: Path | None
     coastline: Path | None
@@ -192,6 +194,9 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         confined,
         None if options.machine else kernel.BOOT,
         copied=store.is_copy,
+        radio_kbit=options.radio_kbit,
+        duty=options.duty and options.duty / 100,
+        frame_overhead_bytes=FRAME_OVERHEAD_BYTES,
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)
@@ -201,7 +206,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         return [radio.trouble(), *of_link] if radio else of_link
 
     scheme, named = ("https", bundle.host or api[0]) if tls else ("http", api[0])
-    monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}")
+    monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}", settings.duty)
     app = assemble(options, bundle, driver, monitor, settings.copied)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):

@@ -70,7 +70,15 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
 
     def measure(name: str, links: PrivateNetwork | Air | None) -> Report:
         air = links if isinstance(links, Air) else None
-        fleet = LocalFleet(folder / name, plan.craft, area, air=air, idle=True)
+        fleet = LocalFleet(
+            folder / name,
+            plan.craft,
+            area,
+            air=air,
+            idle=True,
+            radio_kbit=plan.radio_kbit,
+            duty=plan.duty,
+        )
         places = air.places if air else world.sectors.centres
         before = _status(_age(fleet.folder, plan, world, places, sides))
         with fleet:

@@ -47,6 +47,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     loss: float = 0
     kbit: float | None = None
     """With it, the radios share one channel of this rate."""
+    radio_kbit: float | None = None
+    duty: float | None = None
+    """These two are options of each craft."""
     speed_m_s: float = 0
     off: float = 0
     """The share of the craft that is off, from halfway through the warm-up."""

@@ -48,6 +48,8 @@ def headline(report: Report) -> str:
         *([f"reach {plan.reach_km:g} km"] if plan.reach_km else []),
         *([f"range {plan.range_km:g} km, loss {plan.loss:.0%}"] if plan.range_km else []),
         *([f"one channel of {plan.kbit:g} kbit/s"] if plan.kbit else []),
+        *([f"craft told {plan.radio_kbit:g} kbit/s"] if plan.radio_kbit else []),
+        *([f"duty {plan.duty:g}%"] if plan.duty else []),
         *([f"moving at {plan.speed_m_s:g} m/s"] if plan.speed_m_s else []),
         *([f"{len(plan.shifts[0])} off, swapped every {plan.swap_every_s} s"] if plan.off else []),
         *([f"{len(plan.docked)} at their docks"] if plan.flies else []),

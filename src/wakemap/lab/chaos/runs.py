@@ -80,7 +80,9 @@ def _play(name: str, plan: Plan, folder: Path) -> Result:
             for need in scenario.needs:
                 need(means)
             air = _radios(plan, means)
-            with LocalFleet(folder, plan.craft, plan.area, air=air) as fleet:
+            with LocalFleet(
+                folder, plan.craft, plan.area, air=air, radio_kbit=plan.radio_kbit, duty=plan.duty
+            ) as fleet:
                 uvloop.run(_perform(scenario, plan, fleet, means, air))
         except ExceptionGroup as group:
             raise group.exceptions[0] from None

@@ -53,6 +53,9 @@ class Plan:
     loss: float = 0
     kbit: float | None = None
     """With it, the radios share one channel of this rate."""
+    radio_kbit: float | None = None
+    duty: float | None = None
+    """These two are options of each craft."""
 
     @property
     def area(self) -> Area:

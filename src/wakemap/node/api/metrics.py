@@ -110,6 +110,7 @@ class Metrics(Collector):
         rejected = sum(port.rejected for port in driver.ports)
         for name, meaning, count in (
             ("rejected_messages", "Malformed or unauthenticated messages", rejected),
+            ("on_air_seconds", "Time that the radio has sent, at --radio-kbit", craft.on_air_s),
             ("disk_errors", "Writes that failed", driver.disk_errors),
             ("model_failures", "Batches that were only counted", self._learners.failures),
             ("fuse_seconds", "Time spent fusing", self._views.fuse_s),

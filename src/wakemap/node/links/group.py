@@ -42,12 +42,13 @@ from wakemap.replication import SignedRoster, remember
 from wakemap.roster import Roster
 
 _PAGE_BYTES = 1000
+_HEADERS_BYTES = 90  # What UDP, IP, the link and its preamble add to a packet.
 _REPORT_EVERY, _REPORT_BYTES = 8, 3
 _REPORTED_LOSS = 0.7  # The edge of every radio's range is lossy.
 _MOST_BOOTS = 16_384  # Three days of a fleet in which a craft lands every 15 s.
 _MOST_IN_RANGE, _MOST_ROSTERS = 256, 16
 # Times are for 300 kbit/s, and longer on a slower radio.
-_USUAL_KBIT = 300
+USUAL_KBIT = 300
 _ASK_APART_S = 0.5, 1.5
 _ROSTER_APART_S = 2.0
 # Each is a number a second, and a burst. Each costs under 0.3% of the time on the air.
@@ -99,6 +100,8 @@ class Core(NamedTuple):
     on_heir: Callable[[int], None]
     """Told of each craft to which this one, being retired, can now write."""
     write: Callable[[str, bytes], None]
+    take_air: Callable[[int], bool]
+    """Whether the duty has room for asides of this size. The core counts its frames itself."""
 
 
 class Group:
@@ -124,7 +127,7 @@ class Group:
         self._pairs: dict[bytes, _Pair] = {}
         """These three are by the boot's name, the last heard last."""
         self._pages: dict[tuple[int, int], dict[int, bytes]] = {}
-        self._slow = max(_USUAL_KBIT / kbit, 1)
+        self._slow = max(USUAL_KBIT / kbit, 1)
         self._asks, self._to_members, self._to_shut_out, self._hand_over = (
             Pace(per_s / self._slow, burst)
             for per_s, burst in (_ASKS, _BYTES_TO_MEMBERS, _BYTES_TO_SHUT_OUT, _HAND_OVER_BYTES)
@@ -144,10 +147,10 @@ class Group:
         """To or from a retired craft, once that has asked and been answered."""
         pace = self._to_shut_out if self._roster(now).shuts_out(craft) else self._hand_over
         pairs = [pair for name, pair in self._pairs.items() if craft_of(name) == craft]
-        if pairs and pace.take(now, len(letter) + 3 * ENVELOPE_BYTES):  # With IP's and its own.
+        if pairs and pace.take(now, len(letter) + _HEADERS_BYTES):
             nonce = self._asides.take()
             aside = msgpack.encode(_Letter(pairs[-1].outward.seal(nonce, letter)))
-            self._emit(self._packet(self._aside_key, nonce, aside))
+            self._emit_asides(self._packet(self._aside_key, nonce, aside))
 
     def receive(self, packet: bytes, now: float) -> tuple[int, str, bytes] | None:
         """A new frame, after its craft and its boot's name. Raises ValueError for a stranger's."""
@@ -194,6 +197,12 @@ class Group:
     def _packet(self, key: Key, nonce: bytes, content: bytes) -> bytes:
         return self._mask.flip(nonce + key.seal(nonce, content))
 
+    def _emit_asides(self, *packets: bytes) -> None:
+        """All or none, since a roster is of no use without its last page."""
+        if packets and self._core.take_air(sum(len(packet) + _HEADERS_BYTES for packet in packets)):
+            for packet in packets:
+                self._emit(packet)
+
     def _signed(self, nonce: bytes, said: _Hello | _Page) -> bytes:
         bundle, content = self._bundle, msgpack.encode(said)
         signed = credentials.sign(bundle.private_key, b"aside", nonce + content)
@@ -220,7 +229,7 @@ class Group:
         if now >= self._ask_at and self._asks.take(now):
             self._ask_at = now + self._random.uniform(*_ASK_APART_S) * self._slow
             hello = _Hello(name, self._public, self._ring.scope, None)
-            self._emit(self._signed(self._asides.take(), hello))
+            self._emit_asides(self._signed(self._asides.take(), hello))
 
     def _on_aside(self, nonce: bytes, aside: _Signed | _Letter, now: float) -> None:
         name, craft = nonce[:NAME_BYTES], craft_of(nonce)
@@ -292,8 +301,7 @@ class Group:
         pace = self._to_shut_out if roster.shuts_out(craft) else self._to_members
         if pace.take(now, sum(map(len, packets))):
             self._roster_at = now + _ROSTER_APART_S * self._slow if tells else self._roster_at
-            for packet in packets:
-                self._emit(packet)
+            self._emit_asides(*packets)
 
     def _roster_pages(self) -> list[bytes]:
         signed = self._core.roster().signed
