@@ -27,7 +27,7 @@ authority's signature may exclude a craft.
 ## How it is passed on
 
 TLS could have carried it, over broadcasts. That takes five flights, 1.7 kB and state at both ends. A signed question and a signed answer
-take 253 and 294 bytes, and a lost one is just asked again. HPKE would seal the key as well, but would add a signature and 48 bytes to each
+take about 260 and 300 bytes, and a lost one is just asked again. HPKE would seal the key as well, but would add a signature and 48 bytes to each
 letter of a hand-over. So each boot has one X25519 key, and a pair's secret seals both the fleet key and the letters.
 
 The roster goes under the key that every bundle gives, since a retired craft may read it anyway. One sending thus serves all in range.
@@ -71,6 +71,16 @@ the few that it holds. A hint of one byte was dropped for that.
 There a handshake costs nothing that matters, and the attacker may be anywhere on the internet. The fleet key would give up all
 three of the above, and let a recording from a false address redirect a craft's replies. So two envelopes remain. They share the window
 against replays and the count of losses.
+
+## What a second reading found
+
+A model that had not written the code found no leak of a key and no repeated nonce, but three ways to keep a craft from the others. Each has a test.
+
+| Fault | Mend |
+|---|---|
+| A craft that was off met only craft added since. It took them for another fleet, and they saw that it was behind and left the asking to it | An added craft also asks those that are behind |
+| One frame of a stolen craft, under a member's name with the highest counter, silenced that member even under the next key | The windows against replays end with the key |
+| An outsider who repeated one cut packet drew every question to a boot that had ended | After twelve questions in vain, every other one is to all in range. Choosing the name at random would not do, since an outsider can offer any number |
 
 ## Smaller findings
 

@@ -11,6 +11,7 @@ from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle
 from wakemap.node.bodies import codec_of
+from wakemap.node.links.envelope import Nonces
 from wakemap.node.links.group import Core, Group
 
 BEAT_S = 0.7
@@ -259,3 +260,48 @@ def test_a_retirement_in_a_lossy_crowd_takes_two_seconds_of_a_narrow_channel(tmp
     assert air.aside_bytes() * 8 < 2 * 300_000
     air.loss = 0
     assert sum(len(air.shout(end)) for end in air.ends) == 25 * 24
+
+
+def test_frames_under_a_members_name_do_not_silence_it_past_the_retirement(air):
+    member, stolen = air.ends[1], air.ends[4]
+    air.run(3)
+    counter = int.from_bytes(air.sent[1][1][2:10])  # The member's, which is sent in the clear.
+    stolen.group._frames = Nonces(1, (counter | 0xFFFF_FFFF) - 1)
+    air.shout(stolen)
+    air.ends.remove(stolen)
+    air.retire(4, *air.ends)
+    air.run(60)
+    assert air.shout(member) == [0, 2, 3]
+
+
+def test_a_craft_that_was_off_joins_craft_that_were_added_meanwhile(air):
+    off = air.ends[0]
+    air.retire(4)
+    air.ends = [off]
+    for _ in range(2):
+        air.fleet.provision(added := air.fleet.add(None, None))
+        air.ends.append(End(air, air.bundle(added)))
+    air.run(60)
+    assert off.roster.roster.retired == {4}
+    assert air.shout(off) == [5, 6]
+
+
+def test_one_damaged_packet_in_five_seconds_keeps_no_craft_from_a_retirement(air):
+    behind, stolen = air.ends[0], air.ends.pop()
+    air.shout(air.ends[1])
+    damaged = air.sent[-1][1][:18]
+    air.ends[1].boot()
+    air.in_range = lambda sender, end: sender is not None or end is behind
+    began = air.now
+    for _ in range(60):  # Uses up its burst of questions.
+        air.replay([(None, damaged)])
+        air.now += 1.5
+    air.retire(4, *air.ends[1:4])
+    for beat in range(60):
+        air.now = began + 90.01 + beat / 2
+        if beat % 10 == 0:
+            air.replay([(None, damaged)])
+        for end in air.ends:
+            air.now += 0.09
+            air.shout(end)
+    assert air.shout(stolen) == []

@@ -9,7 +9,8 @@ nothing else. An *aside* is under a key that every bundle gives, which keeps out
     letter   Sealed for a pair. What a retired craft hands over, and its receipts
 
 A craft asks whoever sends a frame that it cannot open. Signatures cover the nonce, and a hello
-names the boot that it is for, so a recorded one gets no answer.
+names the boot that it is for, so a recorded one gets no answer. But anybody can fake such a frame.
+So after many questions in vain, every other one is to all that have another key.
 
 Only a receiver sees a loss. So every eighth frame begins with a craft that is badly heard, and how.
 """
@@ -51,8 +52,10 @@ _MOST_IN_RANGE, _MOST_ROSTERS = 256, 16
 USUAL_KBIT = 300
 _ASK_APART_S = 0.5, 1.5
 _ROSTER_APART_S = 2.0
+_ASKS_IN_VAIN = 12  # With a third of all packets lost, one craft in a thousand gets so far.
 # Each is a number a second, and a burst. Each costs under 0.3% of the time on the air.
 _ASKS = 0.2, 30
+_BYTES_TO_ANYONE = 30, 10_000  # Apart, since a question to all may be a recording.
 _BYTES_TO_MEMBERS = 100, 40_000
 _BYTES_TO_SHUT_OUT = 30, 20_000
 _HAND_OVER_BYTES = 3000, 6000  # A twelfth of the channel, while it lasts.
@@ -62,6 +65,7 @@ class _Hello(Struct, array_like=True, tag=0):
     to: bytes
     public: bytes
     scope: bytes
+    mark: bytes
     answer: bytes | None
 
 
@@ -128,10 +132,11 @@ class Group:
         """These three are by the boot's name, the last heard last."""
         self._pages: dict[tuple[int, int], dict[int, bytes]] = {}
         self._slow = max(USUAL_KBIT / kbit, 1)
-        self._asks, self._to_members, self._to_shut_out, self._hand_over = (
-            Pace(per_s / self._slow, burst)
-            for per_s, burst in (_ASKS, _BYTES_TO_MEMBERS, _BYTES_TO_SHUT_OUT, _HAND_OVER_BYTES)
+        limits = _ASKS, _BYTES_TO_ANYONE, _BYTES_TO_MEMBERS, _BYTES_TO_SHUT_OUT, _HAND_OVER_BYTES
+        self._asks, self._to_anyone, self._to_members, self._to_shut_out, self._hand_over = (
+            Pace(per_s / self._slow, burst) for per_s, burst in limits
         )
+        self._unanswered = 0
         self._ask_at = self._roster_at = -inf
         self._reports: list[bytes] = []
 
@@ -164,9 +169,11 @@ class Group:
         if (aside := self._aside_key.open(nonce, sealed)) is not None:
             self._on_aside(nonce, _decode_aside(aside), now)
         elif all(key.open(nonce, sealed) is None for key in self._ring.dropped):
-            if craft >= len(roster.names):  # If it was added since, it asks this craft.
+            if craft >= len(roster.names) and self._bundle.craft not in roster.handing_over:
                 raise ValueError("it belongs to another fleet, or runs another release of wakemap")
             self._on_unread(nonce[:NAME_BYTES], roster, now)
+        elif self._ring.keys and self._bundle.craft >= (roster.founders or inf):
+            self._on_unread(nonce[:NAME_BYTES], roster, now)  # It may take this for a stranger.
         return None
 
     def losses(self, now: float) -> dict[int, float]:
@@ -191,7 +198,8 @@ class Group:
     def _roster(self, now: float) -> Roster:
         """Asked for at each packet, so that none passes under a key that a retirement has ended."""
         roster = self._core.roster().roster
-        self._ring.follow(roster.retired, now)
+        if self._ring.follow(roster.retired, now):
+            self._frames_seen.clear()  # The retired craft may have run others' counters ahead.
         return roster
 
     def _packet(self, key: Key, nonce: bytes, content: bytes) -> bytes:
@@ -219,7 +227,7 @@ class Group:
 
     def _on_unread(self, name: bytes, roster: Roster, now: float) -> None:
         me = self._bundle.craft
-        if craft_of(name) in roster.retired or roster.shuts_out(me):
+        if roster.shuts_out(craft_of(name)) or roster.shuts_out(me):
             return
         self._ring.expect()
         if me not in roster.retired or name not in self._pairs:
@@ -228,8 +236,13 @@ class Group:
     def _ask(self, name: bytes, now: float) -> None:
         if now >= self._ask_at and self._asks.take(now):
             self._ask_at = now + self._random.uniform(*_ASK_APART_S) * self._slow
-            hello = _Hello(name, self._public, self._ring.scope, None)
-            self._emit_asides(self._signed(self._asides.take(), hello))
+            self._unanswered += 1
+            to_all = self._unanswered > _ASKS_IN_VAIN and self._unanswered % 2
+            self._emit_asides(self._hello(self._asides.take(), b"" if to_all else name, None))
+
+    def _hello(self, nonce: bytes, to: bytes, answer: bytes | None) -> bytes:
+        ring = self._ring
+        return self._signed(nonce, _Hello(to, self._public, ring.scope, ring.mark, answer))
 
     def _on_aside(self, nonce: bytes, aside: _Signed | _Letter, now: float) -> None:
         name, craft = nonce[:NAME_BYTES], craft_of(nonce)
@@ -242,7 +255,7 @@ class Group:
             return
         said = _decode_content(aside.content)
         mine = self._frames.last[:NAME_BYTES], self._asides.last[:NAME_BYTES]
-        if isinstance(said, _Hello) and said.to not in mine:
+        if isinstance(said, _Hello) and said.to and said.to not in mine:
             return
         signer, public = self._bundle.open_certificate(aside.certificate)
         if signer != craft or len(aside.signature) != SIGNATURE_BYTES:
@@ -275,30 +288,34 @@ class Group:
         if (craft if asks else me) in roster.handing_over:
             remember(self._pairs, name, pair, _MOST_IN_RANGE)
         if hello.answer is None:
-            self._answer(name, hello.scope, pair, now)
-        elif me in roster.retired:
+            self._answer(name, hello, pair, now)
+            return
+        if craft not in roster.retired:
+            self._unanswered = 0
+        if me in roster.retired:
             self._core.on_heir(craft)
         elif hello.scope == self._ring.scope and craft not in roster.retired:
             if (secret := pair.inward.open(nonce, hello.answer)) is None:
                 raise ValueError("its answer holds no key")
             self._ring.add(secret)
 
-    def _answer(self, name: bytes, scope: bytes, pair: _Pair, now: float) -> None:
+    def _answer(self, name: bytes, hello: _Hello, pair: _Pair, now: float) -> None:
         """Of two rosters, the one with more retired craft goes first. The other's holder then has
         their join, and sends that back if it is more."""
         ring, roster, craft = self._ring, self._roster(now), craft_of(name)
-        if scope > ring.scope and craft not in roster.retired:
-            self._ask(name, now)
-            return
-        if not ring.keys and self._bundle.craft not in roster.retired:
-            return  # The roster alone would silence the asker too.
-        tells = scope != ring.scope and now >= self._roster_at
+        is_behind = hello.scope > ring.scope and craft not in roster.retired
+        # From a member that awaits its key, the roster would only silence the asker too.
+        may_tell = bool(ring.keys) or self._bundle.craft in roster.retired
+        tells = may_tell and not is_behind and hello.scope != ring.scope and now >= self._roster_at
         packets = self._roster_pages() if tells else []
-        if ring.keys:
+        if is_behind:
+            packets.append(self._hello(self._asides.take(), name, None))
+        elif ring.keys and hello.mark != ring.mark:
             nonce, secret = self._asides.take(), ring.keys[0].secret
             answer = b"" if craft in roster.retired else pair.outward.seal(nonce, secret)
-            packets.append(self._signed(nonce, _Hello(name, self._public, ring.scope, answer)))
-        pace = self._to_shut_out if roster.shuts_out(craft) else self._to_members
+            packets.append(self._hello(nonce, name, answer))
+        pace = self._to_members if hello.to else self._to_anyone
+        pace = self._to_shut_out if roster.shuts_out(craft) else pace
         if pace.take(now, sum(map(len, packets))):
             self._roster_at = now + _ROSTER_APART_S * self._slow if tells else self._roster_at
             self._emit_asides(*packets)

@@ -40,9 +40,15 @@ class Keyring:
         self.dropped: list[Key] = []
         """They only tell that a frame's sender is behind, and has no key worth asking for."""
 
-    def follow(self, retired: frozenset[int], now: float) -> None:
+    @property
+    def mark(self) -> bytes:
+        """Tells whether two craft send under one key."""
+        return sha256(b"mark" + self.keys[0].secret).digest()[:8] if self.keys else b""
+
+    def follow(self, retired: frozenset[int], now: float) -> bool:
+        """Whether that ends its keys."""
         if retired is self._retired or retired == self._retired:
-            return
+            return False
         listed = b"".join(craft.to_bytes(2) for craft in sorted(retired))
         self.scope = len(retired).to_bytes(2) + sha256(listed).digest()[:16]
         self.dropped = [] if self._me in retired else [*self.keys, *self.dropped][:_MOST_KEYS]
@@ -51,6 +57,7 @@ class Keyring:
         self._draw_at = now + self._random.uniform(0, _DRAW_WITHIN_S)
         if self._stored[_SECRET_BYTES:] == self.scope:
             self.add(self._stored[:_SECRET_BYTES])
+        return True
 
     def add(self, secret: bytes) -> None:
         if not self.scope or self._me in self._retired:
