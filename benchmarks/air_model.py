@@ -5,6 +5,7 @@ steady  traffic, on a fleet that is already up
 cold    a new fleet starts, with its traffic
 stop    the inputs stop; then the fleet is told to settle
 heal    they stop as a ten-minute partition heals
+part    the same, but the ten minutes are run, so that no craft has booted meanwhile
 cut     they stop with a power cut, and all boot again
 land    they stop as a quarter of the craft go off
 back    they stop as a quarter return from 25 minutes off
@@ -174,6 +175,7 @@ def trace(air, every_s):
         lacks = [len(craft._radio._wants.lacks) for craft in up]
         click.echo(
             f"{air.clock.now:.0f} s: {sum(craft.ready for craft in up)} of {len(up)} ready,"
+            f" {sum(craft._recovery.caught_up for craft in up)} caught up,"
             f" {np.mean(lacks):.1f} lacks, most {max(lacks)}; {account(air, -every_s)}"
         )
     air.clock.after(every_s, partial(trace, air, every_s))
@@ -222,8 +224,9 @@ def run(air, scenario, o):
     off, returns = quarter if scenario in ("back", "shift") else [], {}
     if air.patrols:
         off = [node for node, on in zip(nodes, air.patrols.at(air.age_s)[1], strict=True) if not on]
+    west = (air.places[:, 0] < np.median(air.places[:, 0])).astype(int)
     if scenario == "heal":
-        air.part((air.places[:, 0] < np.median(air.places[:, 0])).astype(int))
+        air.part(west)
         install(air, 600)
     elif off:
         air.part(np.array([node in off for node in nodes], int))
@@ -252,6 +255,9 @@ def run(air, scenario, o):
             since_s = air.clock.now - node.booted_at
             click.echo(f"back: {f'after {took_s}' if took_s else f'not in {since_s:.0f}'} s")
         return report()
+    if scenario == "part":
+        air.part(west)
+        air.clock.run(600)
     if scenario == "empty":
         return fill(air, random.choice(nodes))
     if scenario == "shift":
@@ -271,7 +277,7 @@ def run(air, scenario, o):
 @click.command(help=__doc__)
 @click.argument(
     "scenario",
-    type=click.Choice(["steady", "cold", "stop", "heal", "cut", "land", "back", "empty", "shift"]),
+    type=click.Choice(["steady", "cold", "stop", "heal", "part", "cut", "land", "back", "empty", "shift"]),
 )
 @click.option("--age", default=24.0, help="Hours in service, but for `cold`.")
 @click.option("--craft", default=300)
@@ -286,6 +292,7 @@ def run(air, scenario, o):
 @click.option("--km", type=(float, float), help="The area. The default has sectors of 2.3 km.")
 @click.option("--motion", type=MOTIONS, default="stand", help="Of a patrol, a third are off.")
 @click.option("--bodies", type=MOTIONS, help="Whose statistics to use. The default is --motion.")
+@click.option("--first-boot", is_flag=True, help="Saves are those of craft that never rebooted.")
 @click.option("--off-s", default=1500, help="For which those that return have been off.")
 @click.option("--after", default=12, help="Seconds of traffic after the power cut of `shift`.")
 @click.option("--every", default=1, help="Seconds between a sensor's batches.")

@@ -3,7 +3,7 @@
 1. A frame goes on each *beat*. The beat is longer on a slow radio, and among many craft.
 2. A craft has its share of `_FAIR` of the channel. In debt to that, it sends nothing, so that all
    in range together cannot jam.
-3. It may borrow, up to `_PEAK`, only while neither it nor any neighbour hears a `_BUSY` channel.
+3. It may borrow, up to `_PEAK`, only while other craft make no channel in its range `_BUSY`.
 4. Nothing borrows from a duty cycle.
 """
 
@@ -16,7 +16,7 @@ SHORTEST_BEAT_S, _LONGEST_BEAT_S = 0.25, 3.0
 _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
 _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
-_FAIR, _BUSY, _PEAK = 0.3, 0.4, 0.4
+_FAIR, _BUSY, _PEAK = 0.3, 0.4, 0.3
 _QUIET = 0.12
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
 _HOUR_S, _SAVED_SHARE = 3600.0, 0.1
@@ -45,19 +45,23 @@ class Airtime:
         self.usual_beat_s = self.beat_s = SHORTEST_BEAT_S
         """The second is longer while debts hold its frames back. Every timeout follows it."""
         self._share = _FAIR
-        self.on_air_s = self._load = self._worst_load = 0.0
+        self.on_air_s = self._load = self._own_load = self._worst_load = 0.0
         self._load_at = self._peak_until = self._fair_until = now
         self._duty_until = now + (radio.span_s(ROOM_BYTES) / radio.duty if radio.duty else 0)
 
     def load(self, now: float) -> float:
         """The share of about the last second in which it heard or sent a frame."""
-        return self._load * exp((self._load_at - now) / max(self.usual_beat_s, 1))
+        return self._load * self._kept(now)
+
+    def _kept(self, now: float) -> float:
+        return exp((self._load_at - now) / max(self.usual_beat_s, 1))
 
     def is_quiet(self, now: float) -> bool:
         return max(self.load(now), self._worst_load) < _QUIET
 
     def has_room(self, now: float) -> bool:
-        return max(self.load(now), self._worst_load) < _BUSY
+        """Its own frames do not count: one sender alone does not collide."""
+        return max(self.load(now), self._worst_load) - self._own_load * self._kept(now) < _BUSY
 
     def free_at(self, now: float) -> float:
         """No frame may go sooner."""
@@ -83,12 +87,14 @@ class Airtime:
         if duty := self.radio.duty:
             since = max(self._duty_until, now - _SAVED_SHARE * _HOUR_S)
             self._duty_until = since + span_s / (duty * (1 - _SAVED_SHARE))
-        self._count(now, span_s)
+        self._count(now, span_s, is_own=True)
         pause_s = min(max(self.free_at(now) - now, self.usual_beat_s), _LONGEST_BEAT_S)
         self.beat_s = max(self.beat_s + (pause_s - self.beat_s) / 4, self.usual_beat_s)
 
-    def _count(self, now: float, span_s: float) -> None:
-        self._load, self._load_at = self.load(now) + span_s / max(self.usual_beat_s, 1), now
+    def _count(self, now: float, span_s: float, is_own: bool = False) -> None:
+        kept, share = self._kept(now), span_s / max(self.usual_beat_s, 1)
+        self._load, self._load_at = self._load * kept + share, now
+        self._own_load = self._own_load * kept + share * is_own
 
     def review(self, fleet: int, crowd: int, worst_load: float) -> None:
         """`crowd` is the most senders on any channel that this craft loads."""

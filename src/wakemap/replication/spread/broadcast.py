@@ -114,6 +114,7 @@ class Broadcasting(Part):
     def tick(self, caught_up: bool, ready: bool) -> None:
         now, airtime = self._io.now, self._airtime
         self._tick_at, is_beat = now + TICK_S * 1.3, now >= self._beat_at
+        self._wants.caught_up = caught_up
         if ready:
             self._listings.nonce = None
         if is_beat or not ready:
@@ -140,7 +141,7 @@ class Broadcasting(Part):
         for neighbour in neighbours:
             if neighbour.is_quiet(now):
                 self._peers.off_air(neighbour.craft, neighbour.address)
-        neighbours.expire(now)
+        neighbours.expire(self._members.me, now)
         fleet = len(self._members.others) + 1
         loads = (n.head.load for n in neighbours if not n.is_quiet(now, beats=2))
         self._airtime.review(fleet, neighbours.crowd, max(loads, default=0))

@@ -15,7 +15,7 @@ from wakemap.replication.spread import OnExchanged, frames, records
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.records import Record
-from wakemap.replication.spread.wants import Wants
+from wakemap.replication.spread.wants import MOST_FAR, Wants
 from wakemap.replication.state.replica import Entry
 
 _BLOCK = 32
@@ -62,7 +62,8 @@ class Listings(Part):
             while self._credit > 0 and len(parts) < self._blocks:
                 parts.append(listing := self._next(now - _JUST_LEAPT_BEATS * airtime.beat_s))
                 self._credit -= len(frames.encode_part(listing.records))
-        if self.nonce is not None and len(self._targets) < self._blocks:
+        is_busy = len(self._wants.lacks) > 2 * MOST_FAR
+        if self.nonce is not None and len(self._targets) < self._blocks and not is_busy:
             listed = sum(1 << block for block in self._targets)
             parts.append(frames.Hail(self.nonce, listed.to_bytes((listed.bit_length() + 7) // 8)))
         return parts
@@ -70,10 +71,13 @@ class Listings(Part):
     def _bytes_a_beat(self, airtime: Airtime) -> float:
         now, replica = self._io.now, self._replica
         have_stopped = now - replica.stepped_at > _STOPPED_BEATS * airtime.beat_s
-        is_spare = have_stopped and airtime.load(now) < _SPARE_LOAD
-        if self._hails or (is_spare and now - replica.leapt_at < _BACKLOG_BEATS * airtime.beat_s):
+        has_room = airtime.load(now) < _SPARE_LOAD
+        if self._hails:
+            return _MOST_BYTES if has_room else _USUAL_BYTES
+        is_spare = have_stopped and has_room
+        if is_spare and now - replica.leapt_at < _BACKLOG_BEATS * airtime.beat_s:
             return _MOST_BYTES
-        ways = 1 if is_spare else min(n.reach.bit_count() for n in self._neighbours)
+        ways = 1 if is_spare else self._neighbours.fewest_ways
         return max(_USUAL_BYTES / ways**2, _LEAST_BYTES)
 
     def _next(self, lately: float) -> frames.Listing:

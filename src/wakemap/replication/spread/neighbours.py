@@ -45,7 +45,7 @@ class Neighbour:
 class Neighbours:
     def __init__(self) -> None:
         self.by_address: dict[str, Neighbour] = {}
-        self.all = 0
+        self.all = self._away = 0
         self.changed = False
         """Since this craft last said whom it hears."""
         self._worths: dict[int, float] = {}
@@ -82,17 +82,26 @@ class Neighbours:
             neighbour.hears = hears
             self._review(changed=False)
 
-    def expire(self, now: float) -> None:
+    def expire(self, me: int, now: float) -> None:
         for gone in [neighbour for neighbour in self if neighbour.is_quiet(now, _GONE_BEATS)]:
             del self.by_address[gone.address]
             self._review(changed=True)
+        away = sum(n.bit for n in self if n.is_quiet(now) or n.is_deaf_to(me))
+        if away != self._away:
+            self._away, self._worths = away, {}
+
+    @property
+    def fewest_ways(self) -> int:
+        """The fewest of its neighbours that any one of them is in range of, itself among them."""
+        return min((n.reach.bit_count() for n in self if not n.bit & self._away), default=1)
 
     def worth(self, needy: int) -> float:
         """Of serving these. Each counts as one over those that could, so a lone bridge counts 1."""
         if (worth := self._worths.get(needy)) is None:
             if len(self._worths) > _MOST_WORTHS:
                 self._worths.clear()
-            shares = (1 / (1 + (n.reach & ~needy).bit_count()) for n in self if n.bit & needy)
+            here = (n for n in self if n.bit & needy & ~self._away)
+            shares = (1 / (1 + (n.reach & ~needy).bit_count()) for n in here)
             worth = self._worths[needy] = sum(shares)
         return worth
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from math import inf
 
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames, records, runs
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.frames import Draft
@@ -28,6 +29,7 @@ _SLIGHT_BYTES = 24  # These cost less than asking for them would.
 _FOLLOWING_BYTES = 600
 """Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
 _FLOWING_BEATS = 4
+_MOST_CUT = 32
 _GROUP = 40  # Of brief records. One that its reader cannot place spoils them all.
 _BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 2, 12, 150
 
@@ -51,6 +53,8 @@ class Relay(Part):
         self._asked: dict[Entry, _Debt] = {}
         self._shown: dict[Entry, bool] = {}
         """The registers whose version alone is to go, and whether by its full name."""
+        self._cut: dict[int, tuple[int, frames.Version, int]] = {}
+        """By key, of the last part that went in pieces: its start, its end and its checksum."""
         self.saved_at = -inf
         """When a neighbour last acknowledged a save. Steps may be of a backlog."""
 
@@ -138,13 +142,26 @@ class Relay(Part):
                 if draft.room < _LEAP_BYTES:
                     return
                 del debts[entry]
+                if self._remind(entry, debt.start):
+                    self._outbox.fill(draft, self._io.now, with_letters=False)
+                    continue
                 if not (part := self._long_part(entry, debt, debts is self._asked)):
                     self.show(entry, in_full=True)
                     continue
                 self.on_copy(entry, debt.start, self._neighbours.all)
                 if not draft.add(part):
-                    self._outbox.add(part, self._io.now, [], (entry.key, entry.epoch, entry.mark))
+                    version = entry.epoch, entry.mark
+                    blob = self._outbox.add(part, self._io.now, [], (entry.key, *version))
+                    remember(self._cut, entry.key, (debt.start, version, blob), _MOST_CUT)
                     self._outbox.fill(draft, self._io.now, with_letters=False)
+
+    def _remind(self, entry: Entry, start: int) -> bool:
+        """Of a part that went in pieces, if steps lead on from it. Its readers have most of it."""
+        if not (cut := self._cut.get(entry.key)):
+            return False
+        its_start, (epoch, mark), blob = cut
+        is_of_use = its_start <= start < mark and entry.steps_from(epoch, mark) is not None
+        return is_of_use and self._outbox.remind(blob)
 
     def _steps(self, entry: Entry, start: int) -> Record | None:
         """Marks rise along a log, also from one epoch into the next."""
@@ -160,7 +177,7 @@ class Relay(Part):
             return records.named([record]) if is_less else self._leap(entry, debt.start)
         if debt.insists:
             return self._leap(entry, debt.start)
-        if not is_asked and entry.is_stream and self._neighbours.worth(debt.needy) < WORTH_A_LEAP:
+        if entry.is_stream and (is_asked or self._neighbours.worth(debt.needy) < WORTH_A_LEAP):
             return None
         part = self._leap(entry, debt.start)
         return part if len(frames.encode_part(part)) <= _PUSHED_BYTES else None

@@ -25,6 +25,7 @@ _UNKNOWN = (0, 0)
 _MOST_NEAR, _MOST_DOUBTS = 48, 96  # In one frame.
 MOST_FAR = 32  # Leaps and wholes that are awaited at once.
 _TRIES = 8  # Of one neighbour. It may have lost what it had; if not, it will list that again.
+_QUEUED_SHARE = 0.75
 _STEPS_TRIES = 2  # Then a leap will do.
 _MISFITS = 2  # The first may have been an answer to another craft.
 _EARLY_RUNS = 32
@@ -37,7 +38,7 @@ class _Lack:
     due_at: float
     goal: Version = _UNKNOWN
     holders: dict[Neighbour, Version] = field(default_factory=dict)
-    tries: dict[Neighbour, int] = field(default_factory=dict)
+    tries: dict[Neighbour, float] = field(default_factory=dict)
     asked: tuple[Neighbour, float] | None = None
     has_overheard: bool = False
     """Since it last asked."""
@@ -57,6 +58,9 @@ class Wants(Part):
         """When a register last moved, here or at a neighbour. These two are by key."""
         self._doubts: dict[int, Neighbour] = {}
         self._all_doubted_at = -inf
+        self.caught_up = False
+        self._tutor: Neighbour | None = None
+        """A newcomer's backlog comes from its nearest veteran alone, so that none of it collides."""
 
     def known(self, key: int) -> Version:
         """The newest version that it has heard of."""
@@ -164,7 +168,10 @@ class Wants(Part):
                 room[self._is_far(key, lack)] -= 1
             elif now >= lack.due_at:
                 due.append((key, lack))
-        wanted = defaultdict(list)
+        wanted, me = defaultdict(list), self._members.me
+        near = (n for n in self._neighbours if me in n.hears and not n.is_quiet(now))
+        veterans = (n for n in near if n.head.caught_up and len(self.lacks) > MOST_FAR)
+        self._tutor = max(veterans, key=lambda n: 2 * n.reach.bit_count() - len(n.hears), default=None)
         for key, lack in due:
             is_far = self._is_far(key, lack)
             if room[is_far] > 0 and (helper := self._helper(lack, is_far)):
@@ -179,7 +186,9 @@ class Wants(Part):
     def _review(self, key: int, lack: _Lack) -> bool:
         """Whether any neighbour is still taken to have more."""
         if lack.asked and lack.asked[0].has_failed(lack.asked[1], self._io.now):
-            lack.asked = None
+            (helper, _), lack.asked = lack.asked, None
+            if helper.head.has_more and helper in lack.tries:  # The answer may be in its queue.
+                lack.tries[helper] -= _QUEUED_SHARE
         lack.holders = {
             holder: version
             for holder, version in lack.holders.items()
@@ -194,6 +203,8 @@ class Wants(Part):
     def _helper(self, lack: _Lack, is_far: bool) -> Neighbour | None:
         """All prefer the same, so that one answer serves several. A second may repeat a leap."""
         now, turn = self._io.now, 3 if is_far else 1
+        if is_far and not self.caught_up and sum(lack.tries.values()) < turn and self._tutor:
+            return self._tutor
         return min(
             (holder for holder in lack.holders if self._members.me in holder.hears),
             key=lambda n: (n.is_quiet(now), lack.tries.get(n, 0) // turn, -len(n.hears), n.craft),
