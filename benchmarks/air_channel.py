@@ -123,8 +123,6 @@ class Node(Sensor):
             coarse = air.publish(body, fine)
         if piece is None:
             return Folded(coarse, fine, young[1][1])
-        if air.o["first_boot"]:
-            return Folded(coarse, fine, fine)
         self.piece_at = air.o["every"] + (self.piece_at if piece else 0)
         return Folded(coarse, fine, young[self.piece_at][1])
 

@@ -277,7 +277,9 @@ def run(air, scenario, o):
 @click.command(help=__doc__)
 @click.argument(
     "scenario",
-    type=click.Choice(["steady", "cold", "stop", "heal", "part", "cut", "land", "back", "empty", "shift"]),
+    type=click.Choice(
+        ["steady", "cold", "stop", "heal", "part", "cut", "land", "back", "empty", "shift"]
+    ),
 )
 @click.option("--age", default=24.0, help="Hours in service, but for `cold`.")
 @click.option("--craft", default=300)
@@ -292,7 +294,6 @@ def run(air, scenario, o):
 @click.option("--km", type=(float, float), help="The area. The default has sectors of 2.3 km.")
 @click.option("--motion", type=MOTIONS, default="stand", help="Of a patrol, a third are off.")
 @click.option("--bodies", type=MOTIONS, help="Whose statistics to use. The default is --motion.")
-@click.option("--first-boot", is_flag=True, help="Saves are those of craft that never rebooted.")
 @click.option("--off-s", default=1500, help="For which those that return have been off.")
 @click.option("--after", default=12, help="Seconds of traffic after the power cut of `shift`.")
 @click.option("--every", default=1, help="Seconds between a sensor's batches.")

@@ -272,7 +272,7 @@ def test_a_returning_bridge_on_a_lossy_radio_soon_brings_news_of_the_far_side(se
 @pytest.mark.long
 @pytest.mark.parametrize(("loss", "busy"), [(0.3, ()), (0.15, range(8)), (0.3, range(8))])
 def test_long_summaries_cross_a_lossy_radio_also_while_they_change(loss, busy):
-    fleet = Tangle("r" * 8, whole_bytes=11_000)
+    fleet = Tangle("r" * 8, whole_bytes=11_000, radio_kbit=1000)
     fleet.join({}, clique(range(4)) | clique(range(4, 8)))
     fleet.pour(150, range(8))
     fleet.busy = busy

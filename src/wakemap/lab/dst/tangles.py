@@ -46,7 +46,12 @@ class Tangle(Fleet):
     """`kinds` has a letter for each craft. All have met, and then get the links of `join`."""
 
     def __init__(
-        self, kinds: str, seed: int = 0, whole_bytes: int = 0, trace: Trace | None = None
+        self,
+        kinds: str,
+        seed: int = 0,
+        whole_bytes: int = 0,
+        trace: Trace | None = None,
+        radio_kbit: float = 300,
     ) -> None:
         super().__init__(len(kinds), seed, trace)
         self.busy: Collection[int] = ()
@@ -55,6 +60,7 @@ class Tangle(Fleet):
         for host, kind in zip(self.hosts, kinds, strict=True):
             host.crash()
             host.settings = replace(host.settings, short_range=kind != DIRECT, direct=kind != RADIO)
+            host.settings = replace(host.settings, radio_kbit=radio_kbit)
             host.codec = toy.bulky(whole_bytes)
         for host in self.hosts:
             self.boot(host)

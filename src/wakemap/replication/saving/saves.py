@@ -24,7 +24,7 @@ from wakemap.replication.state.streams import owner
 _MOST_REMEMBERED = 256  # Of streams and keepers. One that is forgotten costs a round trip.
 _WHOLE = 2
 """After so many misfits a keeper is sent the whole head, and after one the last save afresh."""
-_HEEDED_WAITS = 2.5
+_HEEDED_WAITS = 12
 _TRIES_WITH_ONE = 2
 _SPARE_S = 30.0  # Between long messages to a keeper that keeps falling behind.
 _GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
@@ -37,7 +37,7 @@ class _Tail:
     due_at: float = inf
     """Of the next try. There is none before this disk has it."""
     heeds_until: float = inf
-    """A keeper leaves it to an origin that it hears by radio. Its help would fill a slow channel."""
+    """So long, a keeper leaves it to an origin that is delayed. Its help would add to the load."""
     tries: int = 0
     asked: dict[int, str | None] = field(default_factory=dict)
     """Each keeper, and at which address."""
@@ -103,7 +103,7 @@ class Saves(Part):
         if self._placement.are_enough(tail.holders, origin):
             self._publish(tail)
             return
-        if not tail.tries and now < tail.heeds_until and self._is_heard(origin):
+        if not tail.tries and now < tail.heeds_until and self._is_delayed(origin):
             return
         keepers = {*self._placement.keepers()}
         if not (tail.tries and self._needs_relay(tail)):  # Else one may have lost it since.
@@ -119,8 +119,9 @@ class Saves(Part):
         for keeper in sorted(keepers):
             self._ask(tail, keeper)
 
-    def _is_heard(self, craft: int) -> bool:
-        return craft in self._peers.up and not self._peers.is_linked(craft)
+    def _is_delayed(self, craft: int) -> bool:
+        """It lives, and only the radio holds it up."""
+        return self._peers.air_is_loaded and not self._members.is_silent(craft)
 
     def _likeliest(self, tail: _Tail, keepers: set[int]) -> set[int]:
         """One, if that makes enough. A craft that relays for many would fill its link otherwise."""

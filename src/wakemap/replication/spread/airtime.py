@@ -17,7 +17,7 @@ _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
 _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
 _FAIR, _BUSY, _PEAK = 0.3, 0.4, 0.3
-_QUIET = 0.12
+_QUIET, _LOADED = 0.12, 0.25
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
 _HOUR_S, _SAVED_SHARE = 3600.0, 0.1
 """Of an hour's duty, so much may be saved up. A boot begins a frame in debt."""
@@ -58,6 +58,9 @@ class Airtime:
 
     def is_quiet(self, now: float) -> bool:
         return max(self.load(now), self._worst_load) < _QUIET
+
+    def is_loaded(self, now: float) -> bool:
+        return max(self.load(now), self._worst_load) > _LOADED
 
     def has_room(self, now: float) -> bool:
         """Its own frames do not count: one sender alone does not collide."""

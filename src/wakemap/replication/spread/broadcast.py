@@ -11,7 +11,7 @@ from math import inf
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.spread import OnExchanged, frames, records, runs
+from wakemap.replication.spread import OnExchanged, frames, records, runs, trails
 from wakemap.replication.spread.airtime import SHORTEST_BEAT_S, Airtime
 from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.listings import Listings
@@ -146,6 +146,7 @@ class Broadcasting(Part):
         loads = (n.head.load for n in neighbours if not n.is_quiet(now, beats=2))
         self._airtime.review(fleet, neighbours.crowd, max(loads, default=0))
         self._peers.least_timeout_s = TIMEOUT_BEATS * self._airtime.beat_s
+        self._peers.air_is_loaded = self._airtime.is_loaded(now)
         self._members.on_beat(self._airtime.radio.beat_s(fleet))
         self._listings.review()
 
@@ -259,14 +260,8 @@ class Broadcasting(Part):
             case frames.Missing() if part.craft == me:
                 self._outbox.on_missing(part)
                 self._look_soon()
-            case frames.Entire(whole):
-                was_lacked = replica.lacks(whole.key, whole.epoch, whole.mark)
-                replica.offer_whole(whole)
-                if known := replica.entries.get(whole.key):
-                    if (known.epoch, known.mark) == (whole.epoch, whole.mark):
-                        self._relay.on_copy(known, NOWHERE, self._served)
-                    if was_lacked:
-                        self._wants.take_early(known)
+            case frames.Entire():
+                self._on_entire(part)
             case frames.Leap() if (known := replica.entries.get(part.key)) and known.is_stream:
                 self._on_leap(sender, known, part)
             case frames.Piece():
@@ -305,6 +300,18 @@ class Broadcasting(Part):
                     del self._flowing[entry]  # The answer to that neighbour will do.
             elif self._io.now - self._wants.moved_at.get(key, -inf) > self._airtime.beat_s:
                 self._relay.on_behind(entry, epoch, mark, sender.bit)
+
+    def _on_entire(self, entire: frames.Entire) -> None:
+        whole = entire.whole
+        was_lacked = self._replica.lacks(whole.key, whole.epoch, whole.mark)
+        self._replica.offer_whole(whole)
+        entry = self._replica.entries.get(whole.key)
+        if entry and (entry.epoch, entry.mark) == (whole.epoch, whole.mark):
+            self._relay.on_copy(entry, NOWHERE, self._served)
+            for _, steps in runs.unpack(entire.trail, 1):
+                trails.extend_log(entry, whole, [(whole.epoch, whole.mark - 2 * len(steps), steps)])
+        if entry and was_lacked:
+            self._wants.take_early(entry)
 
     def _on_leap(self, sender: Neighbour, entry: Entry, leap: frames.Leap) -> None:
         n = leap.base + leap.rise

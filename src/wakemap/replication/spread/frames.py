@@ -100,6 +100,8 @@ class Leap(_Part, tag=7):
 
 class Entire(_Part, tag=8):
     whole: Whole
+    trail: bytes = b""
+    """One run, of the last batches that led to it: see `trails`."""
 
 
 class Letter(_Part, tag=9):
@@ -116,6 +118,8 @@ class Save(_Part, tag=10):
     low: Count
     check: bytes
     advances: Annotated[list[wire.Advance], Meta(max_length=wire.MAX_ADVANCES)]
+    is_first_boot: bool = False
+    """Each change of the piece is left out, since it is that of the fine body."""
 
 
 class Acks(_Part, tag=11):

@@ -6,6 +6,7 @@ tries again as on a direct link.
 """
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from wakemap.replication import wire
 from wakemap.replication.recent import remember
@@ -81,7 +82,10 @@ class Letters:
         elif self._me in unpack_crafts(part.to):
             if head := self._replica.summaries.get(home(craft)):
                 name = head.stream, head.epoch, head.n + (part.low - head.n) % _LOWS
-                messages = [wire.Append(*name, part.advances)] * (check(name) == part.check)
+                advances = part.advances
+                if part.is_first_boot:
+                    advances = [replace(its, piece=its.fine) for its in advances]
+                messages = [wire.Append(*name, advances)] * (check(name) == part.check)
         for message in messages:
             if isinstance(message, wire.Append):
                 if self._is_early(message):
@@ -141,6 +145,9 @@ class Letters:
             is_usual = head and shared == wire.Append(*head.name[:2], shared.n, shared.advances)
             name = shared.n % _LOWS, check(_name(shared))
             save = frames.Save(pack_crafts(close), *name, shared.advances)
+            if all(its.piece == its.fine for its in save.advances):
+                save.advances = [replace(its, piece=None) for its in save.advances]
+                save.is_first_boot = True
             encoded |= dict.fromkeys(close, encoded[close[-1]])
             if may_be_short and is_usual and draft.add(save, leaving):
                 ranked = [keeper for keeper in ranked if keeper not in close]

@@ -24,7 +24,7 @@ NOWHERE = -1
 WORTH, WORTH_A_LEAP = 0.8, 1.5
 """The least `Neighbours.worth` of those that lack a change. A leap is of use to fewer of them."""
 _PUSHED_BYTES = 400  # A longer leap or whole is only named, and goes if it is asked for.
-_SHORT_BYTES = 200
+_SHORT_BYTES, _TRAIL_BYTES = 200, 48
 _SLIGHT_BYTES = 24  # These cost less than asking for them would.
 _FOLLOWING_BYTES = 600
 """Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
@@ -196,4 +196,14 @@ class Relay(Part):
             if steps or len(data) < _SHORT_BYTES or len(data) < len(entry.whole(codec).data):
                 rest = runs.pack([(0, steps)])
                 return frames.Leap(entry.key, base.n, entry.n - base.n, data, rest)
-        return frames.Entire(entry.whole(codec))
+        return frames.Entire(entry.whole(codec), runs.pack([(0, _trail(entry))]))
+
+
+def _trail(entry: Entry) -> list[bytes]:
+    steps, room = list[bytes](), _TRAIL_BYTES * entry.is_stream
+    for epoch, mark, step in reversed(entry.log):
+        room -= len(step)
+        if room < 0 or (epoch, mark) != (entry.epoch, entry.mark - 2 * len(steps) - 2):
+            break
+        steps.append(step)
+    return steps[::-1]

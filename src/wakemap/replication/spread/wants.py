@@ -171,7 +171,9 @@ class Wants(Part):
         wanted, me = defaultdict(list), self._members.me
         near = (n for n in self._neighbours if me in n.hears and not n.is_quiet(now))
         veterans = (n for n in near if n.head.caught_up and len(self.lacks) > MOST_FAR)
-        self._tutor = max(veterans, key=lambda n: 2 * n.reach.bit_count() - len(n.hears), default=None)
+        self._tutor = max(
+            veterans, key=lambda n: 2 * n.reach.bit_count() - len(n.hears), default=None
+        )
         for key, lack in due:
             is_far = self._is_far(key, lack)
             if room[is_far] > 0 and (helper := self._helper(lack, is_far)):
