@@ -7,11 +7,19 @@ import sys
 import pytest
 from calls import Caller, eventually, rows
 
+PROGRAM = "-m", "wakemap"
+SHORT_SORTIES = """
+from dataclasses import replace
+from wakemap import cli
+from wakemap.lab.worlds import KINDS
+KINDS["patrol"] = replace(KINDS["patrol"], cycle_s=70)
+cli.main()
+"""
 SHORT = ("--size-km", "5", "--world", "fields4", "--operators", "2")
 
 
 def wakemap(*arguments, input=""):
-    command = [sys.executable, "-m", "wakemap", *map(str, arguments)]
+    command = [sys.executable, *PROGRAM, *map(str, arguments)]
     return subprocess.run(command, input=input, capture_output=True, text=True, timeout=300)
 
 
@@ -56,6 +64,18 @@ def test_a_cold_start_of_moving_craft_of_which_one_is_always_off():
 
 
 @pytest.mark.long
+def test_a_craft_is_off_at_its_dock_and_is_timed_from_its_take_off(monkeypatch):
+    monkeypatch.setitem(globals(), "PROGRAM", ("-c", SHORT_SORTIES))
+    events = "--world", "patrol", "--range-km", 8, "--seconds", 19
+    report, text = report_of(*SHORT, "--craft", 7, *events)
+    run, docked = report["wakemap"], len(report["plan"]["docked"])
+    assert docked >= 2 and run["verdict"]["craft"] == 7 - docked - 1  # Two land, and one takes off.
+    assert run["current"]["take-off"]["count"] == run["returns"]["count"] == 1
+    assert 0 < run["current"]["take-off"]["max_ms"] < 30_000 and "take-off   current" in text
+    assert run["phases"]["warm"]["freshness"]["misses"] == 0 and run["batches"]["saved"] > 60
+
+
+@pytest.mark.long
 def test_an_old_fleet_goes_on_from_its_bodies_and_ends_with_a_power_cut(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     events = "--age", 0.1, "--seconds", 3, "--ending", "power-cut"
@@ -68,6 +88,8 @@ def test_an_old_fleet_goes_on_from_its_bodies_and_ends_with_a_power_cut(tmp_path
     ("options", "why"),
     [
         (["--loss", 0.1], "add --range-km"),
+        (["--duty", 2.8], "add --range-km"),
+        (["--range-km", 5, "--world", "patrol", "--off", 0.2], "land by themselves"),
         (["--speed", 10], "add --range-km"),
         (["--range-km", 0.5], "Give a longer range"),
     ],

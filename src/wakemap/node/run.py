@@ -12,6 +12,7 @@ import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 
 import uvloop
 from aiohttp import web
@@ -29,6 +30,7 @@ from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.views import Views
 from wakemap.node.api.water import Water
 from wakemap.node.api.writes import Writes
+from wakemap.node.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
 from wakemap.node.land import Land
@@ -36,7 +38,7 @@ from wakemap.node.last_discard import LastDiscard
 from wakemap.node.learners import Learners
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
-from wakemap.node.links.radio import Radio
+from wakemap.node.links.radio import FRAME_OVERHEAD_BYTES, Radio
 from wakemap.node.storage.journal import Damaged
 from wakemap.node.storage.place import PlacedStore
 from wakemap.replication import Face, Settings
@@ -56,6 +58,8 @@ class Options:
     seeds: tuple[str, ...]
     radio: str | None
     radio_kbit: float
+    duty: float | None
+    """In per cent."""
     machine: str | None
     tls: Path | None
     coastline: Path | None
@@ -147,7 +151,9 @@ def assemble(
 ) -> web.Application:
     craft, records, tokens = driver.craft, driver.take_records(), Tokens(bundle.token_secret)
     views = Views(craft, tokens, Land(bundle.coastline, bundle.area))
-    learners = Learners(craft, records, driver.write, Adoption(craft, views))
+    bytes_s = FLEET_BYTES_PER_KBIT * options.radio_kbit / (1 + len(craft.others))
+    budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
+    learners = Learners(craft, records, driver.write, Adoption(craft, views), budget)
     last_discard = LastDiscard(craft, {} if copied else records, driver.write)
     water = Water(craft, views)
     driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.note
@@ -188,6 +194,9 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         confined,
         None if options.machine else kernel.BOOT,
         copied=store.is_copy,
+        radio_kbit=options.radio_kbit,
+        duty=options.duty and options.duty / 100,
+        frame_overhead_bytes=FRAME_OVERHEAD_BYTES,
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)
@@ -197,7 +206,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         return [radio.trouble(), *of_link] if radio else of_link
 
     scheme, named = ("https", bundle.host or api[0]) if tls else ("http", api[0])
-    monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}")
+    monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}", settings.duty)
     app = assemble(options, bundle, driver, monitor, settings.copied)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
