@@ -2,8 +2,8 @@
 
 A `Mix` is some hours of three lanes: one stays, one closes and one opens. Its `faults` say how the
 rows reach the fleet. Whatever they are, the lanes must read as they do when one craft gets the
-same rows in order, on a right clock. A sensor with a wrong clock is live, and gives its rows' ages.
-`python tests/mixes.py FIRST LAST` tries a range of seeds.
+same rows in order, on a right clock. Its sensors give their rows' ages, or are `silent`: they give
+neither ages nor a watch. `python tests/mixes.py FIRST LAST [silent]` tries a range of seeds.
 """
 
 import sys
@@ -39,7 +39,7 @@ class Sent:
 
 
 class Mix:
-    def __init__(self, seed):
+    def __init__(self, seed, silent=False):
         self.rng = rng = np.random.default_rng(seed)
         self.every_s, self.span_s = int(rng.choice([10, 20, 30, 60])), int(rng.choice([30, 60]))
         lanes = []
@@ -50,7 +50,8 @@ class Mix:
         self.rows, self.outage, self.turns = in_order(*lanes), (0, 0), []
         self.stated, self.neighbour = rng.random(2) < 0.5
         """Whether its sensors state their watch, and whether other craft keep the time."""
-        self.live = True
+        self.silent, self.live = silent, self.stated or not silent
+        """Unless it is live, it is sent far faster than real time."""
         self.faults, self.sent = [], []
         if self._has("outage", 0.2):
             start_t = START_T + rng.uniform(0.2, 1.9) * HOUR_S
@@ -116,6 +117,9 @@ class Mix:
         off_s = self.rng.choice(WRONG)
         for each in own:
             each.off_s = off_s
+        rivals = 2 * sum(len(each.rows) for each in own) > 0.8 * len(self.rows)
+        if self.silent and rivals and not self.neighbour:
+            self.faults.append("either clock")
         return f"second clock {off_s}"
 
     def _step(self):
@@ -161,12 +165,22 @@ class Mix:
         """A thin lane far away, whose clock is wrong."""
         rng = self.rng
         rows = in_order(lane(rng, 30_000 + 30_000j, 6, (rng.uniform(0.1, 2), HOURS), an_hour=10))
-        off_s, where = rng.choice(WRONG), rng.choice(["own", "other"])
+        kind = rng.choice([*WRONG, *["stopped", "random"] * self.silent])
+        where = rng.choice([*["same"] * self.silent, "own", "other"])
+        hosts = {each.at: each for each in self.sent if not each.sensor}
         before = len(self.sent)
         self._send(self._watched(rows), 2)
         for each in self.sent[before:]:
-            each.off_s, each.craft = off_s, where if where == "other" else self._on_duty(each.at)
-        return f"minority {off_s} {where}"
+            t, each.craft = each.rows[:, 0], where if where == "other" else self._on_duty(each.at)
+            if kind in ("stopped", "random"):
+                t[:] = rng.uniform(0, 4e9, len(t)) * (kind == "random")
+            else:
+                each.off_s = int(kind)
+            host = hosts.get(round(each.at))
+            if where == "same" and host and 3 * len(t) < len(host.rows) <= 200 - len(t):
+                own = each.rows + (each.off_s - host.off_s) * TIME
+                host.rows, each.rows = np.vstack([host.rows, own]), own[:0]
+        return f"minority {kind} {where}"
 
     def _far_row(self):
         each = self.sent[self.rng.integers(len(self.sent))]
@@ -181,6 +195,10 @@ class Mix:
                 sent.append(Sent(t - 0.5, np.array([[t - 1, 35_000, 1000, 0, 0, 1]]), 3, craft, t))
         for each in sorted(sent, key=lambda each: each.at):
             batch = batch_of(each.rows + each.off_s * TIME)
+            if self.silent:
+                fast_t = START_T + 30 * 24 * HOUR_S + 0.002 * (each.at - START_T)
+                fleet.add(each.craft, replace(batch, arrived_t=each.at if self.live else fast_t))
+                continue
             if self.live:
                 ages_s = (each.at - each.rows[:, 0]).clip(0)
                 batch = replace(batch, age_s=ages_s, arrived_t=each.at)
@@ -200,9 +218,9 @@ class Mix:
         found = described(self.folded())
         if [each[0] for each in found] != [each[0] for each in right]:
             return [f"states {[each[0] for each in found]}"]
-        errors = []
+        errors, dated = [], "either clock" not in self.faults
         for number, (own, true) in enumerate(zip(found, right, strict=True)):
-            for k, name in enumerate(("now", "all", "first", "last"), 1):
+            for k, name in enumerate(("now", "all", "first", "last")[: 4 if dated else 2], 1):
                 if abs(own[k] - true[k]) > (max(0.1 * true[k], 0.5) if k < 3 else 600):
                     shown = f"{own[k]:.1f} for {true[k]:.1f}" if k < 3 else own[k] - true[k]
                     errors.append(f"{name}[{number}] {shown}")
@@ -220,8 +238,9 @@ def described(fleet, south_of_m=20_000):
 
 
 def _tried(seed):
-    mix = Mix(seed)
-    setting = [f"{mix.every_s}/{mix.span_s} s", *["stated"] * int(mix.stated)]
+    mix = Mix(seed, "silent" in sys.argv)
+    kind = "live" if mix.silent else "stated"
+    setting = [f"{mix.every_s}/{mix.span_s} s", *[kind] * int(mix.stated)]
     return mix.faults, setting + ["neighbour"] * int(mix.neighbour), mix.errors()
 
 

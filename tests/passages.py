@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from wakemap import model
 from wakemap.batch import MAX_ROWS, Batch, Watch
@@ -33,6 +34,20 @@ def cut(rows, span_s=np.inf):
     """Batches of rows that are in order: as full as may be, within each `span_s`."""
     spans = np.split(rows, np.flatnonzero(np.diff(rows[:, 0] // span_s)) + 1)
     return [part for span in spans for part in np.array_split(span, -(-len(span) // MAX_ROWS))]
+
+
+CALLERS = "gives ages", "in real time", "replays"
+
+
+def calling(caller, now_t):
+    """For `Fleet.fold`. Only the first of the CALLERS says anything: a craft has its own clock."""
+    return {"arrived_t": now_t * (caller != "replays"), "age_s": 0 if "ages" in caller else None}
+
+
+def expect_misread(request, condition):
+    why = "A wrong clock in rows that come faster than real time cannot be told from their history."
+    if condition:
+        request.applymarker(pytest.mark.xfail(reason=why, raises=AssertionError, strict=True))
 
 
 def batch_of(rows, ids=True):

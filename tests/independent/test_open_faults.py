@@ -64,7 +64,6 @@ def vessels_on_the_lane(fleet, period="present"):
     return sum(each["vessels"] for each in patterns if abs(each["centre"]["y"] - MIDDLE) < 1000)
 
 
-@open_fault("a polygon that moves loses its outline")
 def test_a_drone_whose_camera_sees_a_wedge_counts_the_lane_that_it_patrols(make_fleet):
     fleet = make_fleet(3)
     with wakemap.Sensor.of_fleet(fleet.folder) as sensor:
@@ -77,7 +76,6 @@ def test_a_drone_whose_camera_sees_a_wedge_counts_the_lane_that_it_patrols(make_
     assert vessels_on_the_lane(fleet) == pytest.approx(VESSELS, rel=0.1)
 
 
-@open_fault("the assumed watch is added to the stated one")
 def test_a_sensor_that_states_its_watch_apart_from_its_rows_counts_its_vessels(make_fleet):
     fleet, disc = make_fleet(3), {"x": WEST + LENGTH / 2, "y": MIDDLE, "range_m": 8500}
     with wakemap.Sensor.of_fleet(fleet.folder) as sensor:
@@ -87,7 +85,6 @@ def test_a_sensor_that_states_its_watch_apart_from_its_rows_counts_its_vessels(m
     assert vessels_on_the_lane(fleet) == pytest.approx(VESSELS, rel=0.1)
 
 
-@open_fault("files of other water and hours bend each other's vessels")
 def test_a_later_file_from_two_far_receivers_leaves_the_lane_between_them_alone(make_fleet):
     fleet, next_day = make_fleet(3), HOUR[::2] + 86_400
     feed(fleet, "lane", lane(HOUR))

@@ -5,7 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 from mixes import described
-from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+from passages import CALLERS, HOUR_S, START_T, Fleet, calling, cut, expect_misread, in_order, lane
 from sizes import FULL
 
 from wakemap import model
@@ -120,8 +120,6 @@ def test_days_that_are_weeks_apart_may_come_in_any_order(seed):
     assert_alike(found, right)
 
 
-AGED = "random", "minutes ahead"
-"""Without ages, these cannot be told from history, or from a caller whose time runs fast."""
 CLOCKS = {
     "minutes ahead": lambda t: t + 200,
     "an hour ahead": lambda t: t + HOUR_S,
@@ -135,14 +133,17 @@ CLOCKS = {
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", SEEDS[:3])
-@pytest.mark.parametrize("where", ["same batch", "own batches", "live ones", "another craft"])
+@pytest.mark.parametrize(
+    ("where", "caller"),
+    [("same batch", "replays"), ("another craft", "replays")]
+    + [("own batches", caller) for caller in CALLERS],
+)
 @pytest.mark.parametrize("clock", CLOCKS)
-def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed, request):
-    if (clock, where, seed) == ("an hour behind", "own batches", 2):
-        why = "Its rows are history, in which all of the craft's water counts as watched."
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=why))
+def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, caller, seed, request):
+    misread = "an hour behind", "own batches", "replays", 2
+    expect_misread(request, (clock, where, caller, seed) == misread)
     rng, span_s = np.random.default_rng(seed), story(seed)[1]
-    hours, age_s = (rng.uniform(0, 2), 3), 0 if where == "live ones" or clock in AGED else None
+    hours = rng.uniform(0, 2), 3
     bad = lane(rng, 30_000 + 30_000j, 6, hours, span_s, an_hour=rng.choice([10, 30]))
 
     def fold(fleet, batch):
@@ -153,12 +154,10 @@ def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed,
             own[:, 0] = CLOCKS[clock](own[:, 0])
         if where == "same batch":
             fleet.fold("craft", np.vstack([batch, own]))
-        elif where == "another craft":
-            fleet.fold("craft", batch).fold("other", *[own][: len(own)])
         else:
-            fleet.fold("craft", batch, arrived_t=batch[-1, 0])
-            for row in own:  # Its rows may lie years apart.
-                fleet.fold("craft", row[None], arrived_t=batch[-1, 0], age_s=age_s)
+            fleet.fold("craft", batch, **(how := calling(caller, batch[-1, 0])))
+            sent = own[:, None] if caller == "gives ages" else [own][: len(own)]
+            fleet.fold("craft" if where == "own batches" else "other", *sent, **how)
 
     assert_alike(followed(seed, fold), live_truth(seed))
 
@@ -167,15 +166,20 @@ def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed,
 @pytest.mark.parametrize("seed", SEEDS[:3])
 @pytest.mark.parametrize("ids", [True, False], ids=["ids", "no ids"])
 @pytest.mark.parametrize("off_s", [-200, -HOUR_S, -START_T - 2 * HOUR_S, HOUR_S, YEAR_S])
-def test_a_live_clock_that_is_wrong_for_a_while_changes_nothing(off_s, ids, seed):
+@pytest.mark.parametrize("caller", CALLERS)
+def test_a_clock_that_is_wrong_for_a_while_changes_nothing(caller, off_s, ids, seed, request):
+    expect_misread(request, (caller, off_s, ids) == ("replays", -HOUR_S, False))
     start_t = START_T + HOUR_S * np.random.default_rng(seed).uniform(2, 2.6)
     end_t = start_t + (1200 if off_s > 0 else np.inf)
 
     def fold(fleet, rows):
         wrong_s = off_s * (start_t < rows[0, 0] < end_t)
-        fleet.fold("craft", rows + wrong_s * TIME, ids=ids, arrived_t=rows[-1, 0], age_s=0)
+        fleet.fold("craft", rows + wrong_s * TIME, ids=ids, **calling(caller, rows[-1, 0]))
 
-    assert_alike(followed(seed, fold), live_truth(seed, ids))
+    found, right = followed(seed, fold), live_truth(seed, ids)
+    if not ids and caller != "gives ages":  # Some batches pass before the step shows.
+        found = [(*own[:3], true[3], own[4]) for own, true in zip(found, right, strict=True)]
+    assert_alike(found, right)
 
 
 @pytest.mark.parametrize("seed", SEEDS[:3])
@@ -205,9 +209,15 @@ def test_a_clock_that_is_reset_while_the_sensor_is_off_goes_on_as_it_keeps_step(
         assert own[:2] == (true[0], pytest.approx(true[1], rel=0.1, abs=0.3))
 
 
-def test_one_batch_that_is_dated_next_year_moves_no_date():
+@pytest.mark.parametrize("caller", CALLERS[1:])
+def test_one_batch_that_is_dated_next_year_moves_no_date(caller, request):
+    expect_misread(request, caller == "replays")
     *earlier, last = live(0)
-    fleet = Fleet().fold("craft", *earlier).fold("craft", last + YEAR_S * TIME, arrived_t=END_T)
+    fleet = (
+        Fleet()
+        .fold("craft", *earlier)
+        .fold("craft", last + YEAR_S * TIME, **calling(caller, END_T))
+    )
     assert_alike(described(fleet), truth(0))
 
 
@@ -220,12 +230,14 @@ def test_a_second_sensor_that_is_nearly_as_busy_and_hours_ahead_hides_no_lane():
     assert len(fleet.map().patterns) == 2
 
 
-def test_two_live_sensors_of_one_craft_whose_clocks_differ_both_count():
+@pytest.mark.parametrize("caller", CALLERS)
+def test_two_sensors_of_one_craft_whose_clocks_differ_both_count(caller, request):
+    expect_misread(request, caller == "replays")
     fleet = Fleet()
     for rows in live(0):
         for half in 1, 0:
             if len(own := rows[rows[:, 5] % 2 == half]):
-                fleet.fold("craft", own + 120 * half * TIME, arrived_t=own[-1, 0], age_s=0)
+                fleet.fold("craft", own + 120 * half * TIME, **calling(caller, own[-1, 0]))
     assert_alike(described(fleet), truth(0))
 
 

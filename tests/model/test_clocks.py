@@ -5,7 +5,18 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from mixes import TIME, Mix
-from passages import HOUR_S, START_T, Fleet, batch_of, cut, in_order, lane
+from passages import (
+    CALLERS,
+    HOUR_S,
+    START_T,
+    Fleet,
+    batch_of,
+    calling,
+    cut,
+    expect_misread,
+    in_order,
+    lane,
+)
 from sizes import FULL
 
 from wakemap import model
@@ -13,6 +24,8 @@ from wakemap.batch import Batch, Disc
 
 HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
 YEAR_S, WATER = 365 * DAY_S, Disc(HERE.real, HERE.imag, 2000)
+MISREAD = 13, 16, 41, 46
+"""Of the silent mixes. `python tests/mixes.py 0 60 silent` says how."""
 
 
 def minutes(seed, middle, hours, an_hour=120, velocity=6):
@@ -26,10 +39,15 @@ def south_first(fleet):
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(60 if FULL else 8))
-def test_any_mix_of_sensors_orders_reliefs_and_clocks_reads_as_the_rows_in_order(seed, request):
-    # Its lanes all end well within the stated range, which is then cut.
-    request.applymarker(pytest.mark.xfail(seed == 24, reason="open", strict=True))
+def test_any_mix_of_sensors_orders_reliefs_and_clocks_reads_as_the_rows_in_order(seed):
     assert not Mix(seed).errors()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(60 if FULL else 8))
+def test_any_mix_reads_so_from_callers_that_say_nothing(seed, request):
+    expect_misread(request, seed in MISREAD)
+    assert not Mix(seed, silent=True).errors()
 
 
 def test_a_lone_sensor_that_comes_back_in_1970_faster_than_real_time_is_the_present():
@@ -40,7 +58,11 @@ def test_a_lone_sensor_that_comes_back_in_1970_faster_than_real_time_is_the_pres
 
 
 @pytest.mark.parametrize("off_s", [HOUR_S, 5 * HOUR_S, 300 * DAY_S, -5 * HOUR_S])
-def test_a_second_live_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the_same_lane(off_s):
+@pytest.mark.parametrize("caller", CALLERS)
+def test_a_second_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the_same_lane(
+    caller, off_s, request
+):
+    expect_misread(request, (caller, off_s) == ("replays", HOUR_S))
     right, wrong, pairs = (
         Fleet(),
         Fleet(),
@@ -49,7 +71,7 @@ def test_a_second_live_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the
     for own, other in zip(*(each[-85:] for each in pairs), strict=True):
         right.fold("craft", own, other)
         for rows, wrong_s in (own, 0), (other, off_s):
-            wrong.fold("craft", rows + wrong_s * TIME, arrived_t=rows[-1, 0], age_s=0)
+            wrong.fold("craft", rows + wrong_s * TIME, **calling(caller, rows[-1, 0]))
     for period in "present", "all":
         (true,), (found,) = right.map(period).patterns, wrong.map(period).patterns
         assert found.vessels == pytest.approx(true.vessels, rel=0.1)
@@ -196,20 +218,24 @@ def test_a_file_that_reaches_its_craft_some_batches_apart_gives_none_a_lag(every
 
 
 @pytest.mark.parametrize("off_s", [-HOUR_S, -3 * DAY_S, -START_T + 1000])
-def test_a_live_clock_that_began_behind_and_is_put_right_leaves_no_wrong_date(off_s):
+@pytest.mark.parametrize("caller", CALLERS[:2])
+def test_a_clock_that_began_behind_and_is_put_right_leaves_no_wrong_date(caller, off_s):
     fleet = Fleet()
     for minute, rows in enumerate(minutes(0, HERE, (0, 1))):
-        fleet.fold("craft", rows + off_s * (minute < 20) * TIME, arrived_t=rows[-1, 0], age_s=0)
+        for craft in ("east", "west") * (caller != "gives ages"):
+            fleet.fold(craft, np.array([[rows[-1, 0], 35_000, 1000, 0, 0, 1]]))
+        fleet.fold("craft", rows + off_s * (minute < 20) * TIME, **calling(caller, rows[-1, 0]))
     assert fleet.map().patterns[0].first_seen == pytest.approx(START_T, abs=600)
 
 
-def test_a_thin_sensor_on_another_clock_does_not_watch_through_the_outage_of_both():
+@pytest.mark.parametrize("caller", CALLERS[1:])
+def test_a_thin_sensor_on_another_clock_does_not_watch_through_the_outage_of_both(caller):
     right, wrong = Fleet(), Fleet()
     for rows in minutes(0, HERE, (0, 5), 240):
         if not START_T + HOUR_S < rows[0, 0] < START_T + 4 * HOUR_S:
             boat = np.array([[rows[-1, 0], HERE.real, HERE.imag + 500, 0, 0, 1]])
             right.fold("craft", rows, boat)
-            wrong.fold("craft", rows, boat + HOUR_S * 10 * TIME, arrived_t=rows[-1, 0])
+            wrong.fold("craft", rows, boat + HOUR_S * 10 * TIME, **calling(caller, rows[-1, 0]))
     (true,), (found,) = (fleet.map("all").patterns for fleet in (right, wrong))
     assert found.vessels == pytest.approx(true.vessels, rel=0.1)
 
@@ -251,6 +277,16 @@ def test_a_craft_whose_own_clock_is_wrong_dates_its_rows_by_its_neighbours(off_s
         assert found.vessels == pytest.approx(true.vessels, rel=0.05)
         assert found.last_seen == pytest.approx(true.last_seen, abs=60)
     assert model.sector(wrong.fine["craft"]).last_t == pytest.approx(START_T + HOUR_S, abs=60)
+
+
+def test_a_craft_whose_clock_steps_back_beside_one_other_live_stream_keeps_the_time():
+    fleet = Fleet()
+    for t in START_T + np.arange(0, 600, 20):
+        boat, off_s = np.array([[t, 35_000, 1000, 0, 0, 1]]), -HOUR_S * (t > START_T + 300)
+        fleet.fold("other", boat, arrived_t=t, age_s=0)
+        batch = replace(batch_of(boat + off_s * TIME), arrived_t=t + off_s)
+        fleet.add("craft", batch, age_s=0, steady_s=t - START_T + 5)
+        assert model.sector(fleet.fine["craft"]).last_t == pytest.approx(t, abs=30)
 
 
 @pytest.mark.parametrize("clock_t", [500, START_T - YEAR_S, START_T + YEAR_S])

@@ -8,6 +8,7 @@ from itertools import islice
 
 import numpy as np
 import pytest
+from passages import CALLERS, expect_misread
 from sizes import FULL
 
 from wakemap import model
@@ -234,13 +235,15 @@ def sail_live(sea, lanes, hours, offs_s):
 @pytest.mark.long
 @pytest.mark.parametrize("off_s", [-2 * HOUR_S, 12 * HOUR_S, -3 * DAY_S, 365 * DAY_S])
 @pytest.mark.parametrize("good_hours", [0, 1])
-def test_a_live_feed_with_a_wrong_clock_hides_no_lane(off_s, good_hours):
+@pytest.mark.parametrize("in_real_time", [True, False])
+def test_a_live_feed_with_a_wrong_clock_hides_no_lane(in_real_time, off_s, good_hours, request):
+    expect_misread(request, not in_real_time and (off_s > 0 or not good_hours))
     right, sea, lanes = Sea(), Sea(), [LANE, CROSSING]
-    right.in_real_time = sea.in_real_time = True
+    right.in_real_time = sea.in_real_time = in_real_time
     for hours, wrong_s in [(1, 0)] * good_hours + [(0.5, off_s), (1, off_s), (0.2, 0)]:
         true = [p.vessels for p in sail_live(right, lanes, hours, (0, 0)).map().patterns]
         found = [p.vessels for p in sail_live(sea, lanes, hours, (wrong_s, 0)).map().patterns]
-        assert sorted(found) == pytest.approx(sorted(true), rel=0.1)
+        assert sorted(found) == pytest.approx(sorted(true), rel=0.05)
         assert len(found) == 2
 
 
@@ -259,7 +262,7 @@ def test_time_that_nobody_watched_changes_nothing(gap_s):
 
 
 @pytest.mark.parametrize("off_s", [2 * HOUR_S, -3 * DAY_S])
-def test_a_wrong_clock_does_not_age_a_young_map(off_s):
+def test_a_wrong_clock_does_not_age_a_young_map(off_s, request):
     seas, rows = [Sea(), Sea()], LANE.voyages(np.random.default_rng(0), 1200, 10)
     for sea, wrong_s in zip(seas, (0, off_s), strict=True):
         for step in range(100, 110):
@@ -268,6 +271,8 @@ def test_a_wrong_clock_does_not_age_a_young_map(off_s):
             sea.fold("east", due[due[:, 1] >= 6000])
     assert seas[1].answered() == seas[0].answered()
     assert seas[1].ask(LANE)[1:] == pytest.approx(seas[0].ask(LANE)[1:], rel=0.01)
+    expect_misread(request, True)  # Where the two craft meet, each seems to relieve the other.
+    assert seas[1].ask(LANE)[1:] == pytest.approx(seas[0].ask(LANE)[1:])
 
 
 def test_an_outage_does_not_age_a_young_map():
@@ -302,10 +307,13 @@ def test_vessels_that_another_craft_takes_over_are_counted_once():
 
 @pytest.mark.long
 @pytest.mark.parametrize("off_s", [-2 * HOUR_S, -3 * DAY_S, 1000 - START_T])
-def test_a_new_live_stream_whose_clock_is_behind_counts_the_vessels_once(off_s):
+@pytest.mark.parametrize("caller", CALLERS)
+def test_a_new_stream_whose_clock_is_behind_counts_the_vessels_once(caller, off_s, request):
+    expect_misread(request, caller == "replays" and off_s >= -3 * DAY_S)
     seas = [Sea().sail([LANE, CROSSING], 2, 300) for _ in range(2)]
     for sea in seas:
-        sea.names[0], sea.in_real_time, sea.live = "west again", True, True
+        sea.names[0], sea.in_real_time = "west again", caller != "replays"
+        sea.live = caller == "gives ages"
     for hours in (0.2, 1, 2):
         for sea, wrong_s in zip(seas, (0, off_s), strict=True):
             sea.sail([LANE, CROSSING], hours, 120, lambda rows, s=wrong_s: rows + s * TIME)
@@ -322,10 +330,12 @@ def test_past_changes_of_speed_are_mostly_taken_out_of_a_vessels_spread():
     assert 0.05 * 6 < np.sqrt(np.trace(now)) < 0.12 * 6 < 0.17 * 6 < np.sqrt(np.trace(ever))
 
 
-def test_a_batch_dated_next_year_costs_no_accuracy():
+@pytest.mark.parametrize("in_real_time", [True, False])
+def test_a_batch_dated_next_year_costs_no_accuracy(in_real_time, request):
+    expect_misread(request, not in_real_time)
     seas = [Sea().sail([LANE, CROSSING], 1, 300) for _ in range(2)]
     for sea, off_s in zip(seas, (0, 365 * DAY_S), strict=True):
-        sea.in_real_time = True
+        sea.in_real_time = in_real_time
         sea.sail([LANE, CROSSING], 1 / 60, 60, lambda rows, off_s=off_s: rows + off_s * TIME)
     for _ in range(2):
         good, bad = ([(p.vessels, p.speed_m_s) for p in sea.map().patterns] for sea in seas)

@@ -125,7 +125,7 @@ def test_rows_far_below_a_step_of_rounding_add_up_through_any_number_of_breaks(s
     after = pieces[pieces["count"].argmax()]
     assert (after["adopted"], after["first_t"]) == (77, before["first_t"])
     assert bodies.tag(after).startswith(bodies.tag(before)[:10])
-    assert bodies.header(body)["since_t"] == pytest.approx(since_t, abs=10)
+    assert bodies.header(body)["since_t"] == since_t
 
 
 def test_an_absorbed_stream_gives_the_map_of_both_and_a_discarded_one_is_only_counted():

@@ -5,6 +5,7 @@ from functools import cache
 
 import numpy as np
 import pytest
+import shapely
 from passages import HOUR_S, START_T, Fleet, batch_of, in_order, lane
 
 from wakemap import model
@@ -14,6 +15,7 @@ from wakemap.model.publish import body as bodies
 HERE, LENGTH_M, SCAN_S = 20_000 + 20_000j, 9000, 10
 DISC = Disc(HERE.real, HERE.imag, 2000)
 TIME = np.eye(6)[0]
+SPINS = pytest.mark.xfail(strict=True, reason="Merged stays lose the tip that stays on the lane.")
 NO_ROWS = np.zeros((0, 6))
 
 
@@ -291,13 +293,36 @@ def test_an_empty_batch_counts_a_step_and_no_row():
     assert model.Fuser().fuse({"craft": body}).watched([DISC.x], [DISC.y])[0].tolist() == [30]
 
 
-@pytest.mark.xfail(strict=True, reason="A polygon that moves loses its corners.")
 def test_a_polygon_that_moves_with_a_lane_along_its_edge_gives_the_lane_s_vessels():
     fleet, y = Fleet(), tuple((HERE.imag + np.array([-300, -300, 4000, 4000])).tolist())
     for rows, t in scans():
         x = patrol(t).x + 500 * np.array([-1, 1, 1, -1])
         fleet.watch("craft", rows, t, SCAN_S, Polygon(tuple(x.tolist()), y))
     assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("turn_s", [np.inf, pytest.param(40, marks=SPINS)], ids=["ahead", "spins"])
+def test_a_camera_that_turns_gives_the_lane_s_vessels_and_keeps_one_outline(turn_s):
+    fleet, wedge = Fleet(), np.array([0, 3000 - 1200j, 3000 + 1200j])
+    for rows, t in scans():
+        way = np.sign(patrol(t + 1).x - patrol(t).x) * np.exp(1j * t / turn_s)
+        z = complex(patrol(t).x, patrol(t).y) + way * wedge
+        seen = shapely.contains_xy(shapely.Polygon(np.c_[z.real, z.imag]), *rows.T[1:3])
+        fleet.watch("craft", rows[seen], t, SCAN_S, Polygon(tuple(z.real), tuple(z.imag)))
+    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
+    assert len(bodies.watched(fleet.fine["craft"]).corners) == 3
+    fleet.fine["craft"] = model.Learner().absorb(fleet.fine["craft"])
+    assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
+
+
+def test_water_that_lies_between_two_rows_of_pixels_is_watched_by_each_craft_that_states_it():
+    fleet, x = Fleet(), tuple((HERE.real + np.array([-5000, 5000, 5000, -5000])).tolist())
+    strip = Polygon(x, tuple((HERE.imag + np.array([-60, -60, 60, 60])).tolist()))
+    for rows, t in scans(0.5):
+        narrow = rows - 0.8 * (rows[:, 2:3] - HERE.imag) * np.eye(6)[2]
+        fleet.watch(str(t > START_T + 900), narrow, t, SCAN_S, strip)
+    assert vessels(fleet) == pytest.approx(true_vessels(hours=0.5), rel=0.05)
 
 
 def test_two_files_of_the_same_hour_in_other_water_give_the_whole_lane():

@@ -20,7 +20,7 @@ from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.seating import Seating
 from wakemap.model.learn.tracks import Tracks
-from wakemap.model.learn.weights import LEAST_S, MOST_S, Weigher
+from wakemap.model.learn.weights import LEAST_S, MOST_S, MOST_STATED_S, Weigher
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses
 from wakemap.model.publish.body import REST, STRAY
@@ -31,7 +31,7 @@ from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
-STATE_FORMAT = 5
+STATE_FORMAT = 6
 NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel are soon merged.
 _RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
@@ -121,6 +121,10 @@ class Learner:
         if not batch:
             return statistics.body(self._movable)
         scene = statistics.admit(batch, Outside(hint.fleet_t, hint.clock_error_s))
+        if scene.moved:
+            start, end, by_s = scene.moved
+            for dates in memory.tracks.atoms["first_t"], memory.tracks.atoms["last_t"]:
+                dates[(dates >= start) & (dates <= end)] += by_s
         if not len(batch := scene.batch):
             statistics.cover(batch, batch.t, statistics.usual_s)
             statistics.date(np.zeros(0, np.int64))
@@ -148,12 +152,15 @@ class Learner:
         """The vessel time of each row, and the usual time between a vessel's rows."""
         batch, memory = scene.batch, self._memory
         if batch.seconds is not None:
-            seconds = batch.seconds.clip(LEAST_S, MOST_S)
+            seconds = batch.seconds.clip(LEAST_S, MOST_STATED_S)
             return seconds, float(seconds.mean())
         if batch.track is not None:
             scan_s = batch.watch.seconds if batch.watch else 0
             seconds = memory.weigher.weigh(batch.t, batch.track, scene.unbroken, scan_s)
-            return seconds.clip(max=scene.most_s.clip(LEAST_S)), memory.weigher.usual_s
+            if scene.swept.any():  # A camera that pans may never see a vessel twice in a row.
+                scan_s *= len(np.unique(batch.track)) / len(batch)
+                seconds[scene.swept] = min(max(scan_s, memory.weigher.steady_s), MOST_S)
+            return seconds, memory.weigher.usual_s
         usual_s = min(memory.tracks.interval_s, MOST_S)
         unwatched = batch.t - gaps_s < scene.unbroken[0] - LEAST_S
         return np.where(unwatched, gaps_s.clip(max=usual_s), gaps_s), usual_s

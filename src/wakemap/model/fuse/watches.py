@@ -18,6 +18,12 @@ PIXEL_M = stays.TILE_M / PIXELS
 _CENTRES = (np.indices((PIXELS, PIXELS)).reshape(2, 1, -1) + 0.5) * PIXEL_M
 
 
+def exposures(table: stays.Table, now: Floats | float) -> Floats:
+    """(3, n): the seconds of each stay in all, and faded as now and as recently."""
+    faded = stays.share_faded(table["start"], table["end"], now, pulses.MEMORY_S[:, None])
+    return np.vstack([table["seconds"], table["seconds"] * faded])
+
+
 class Watch:
     def __init__(self, body: bytes) -> None:
         head = bodies.header(body)
@@ -32,6 +38,7 @@ class Watch:
         """Whether it has any others."""
         self.ago_s, self.share = self._of_components(body)
         self._wanted: Ints | None = None
+        self._at: Floats | None = None
         self._reached = b""
         self._sheets: list[tuple[int, Ints, Floats]] = []
 
@@ -39,26 +46,31 @@ class Watch:
         """Its other stays, sampled in those of some tiles that they reach. For each sensor: the
         tiles, and (3, tiles, pixels) the seconds watched in all, now and recently."""
         if wanted is not self._wanted and self.drawn:
-            drawn = self.stays.take(~self.boxed)
-            tiles = wanted[drawn.reaches(wanted).any(axis=1)]
+            tiles = wanted[self.stays.take(~self.boxed).reaches(wanted).any(axis=1)]
             if tiles.tobytes() != self._reached:
-                self._reached, self._sheets = tiles.tobytes(), self._sampled(drawn, tiles)
+                self._reached, self._sheets = tiles.tobytes(), self._sampled(tiles)
         self._wanted = wanted
         return self._sheets
 
-    def _sampled(self, drawn: stays.Stays, tiles: Ints) -> list[tuple[int, Ints, Floats]]:
-        table, sheets = drawn.table, []
-        x, y = (stays.tile_corners(tiles)[:, :, None] + _CENTRES).reshape(2, -1)
-        point, stay, share = drawn.covering(x, y)
-        faded = stays.share_faded(table["start"], table["end"], self.now, pulses.MEMORY_S[:, None])
-        weights = np.vstack([table["seconds"], table["seconds"] * faded])[:, stay] * share
-        for sensor in sorted(set(table["sensor"].tolist())):
-            own = table["sensor"][stay] == sensor
-            sums = np.array([np.bincount(point, each * own, len(x)) for each in weights], float)
-            sums = sums.reshape(3, len(tiles), PIXELS**2)
-            held = sums[0].any(axis=1)
-            sheets.append((int(sensor), tiles[held], sums[:, held]))
-        return sheets
+    def at(self, probes: stays.Places) -> Floats:
+        """(sensors, 3, *probes.shape): the same exactly, at the probes of its own cells."""
+        if self._at is None:
+            self._at = self._exposures(probes.real, probes.imag)
+        return self._at
+
+    def _exposures(self, x: Floats, y: Floats) -> Floats:
+        sums, drawn = np.zeros((3, 3, x.size)), self.stays.take(~self.boxed)
+        if self.drawn and x.size:
+            point, stay, share = drawn.covering(x.ravel(), y.ravel())
+            at = drawn.table["sensor"].astype(np.int64)[stay] * x.size + point
+            for k, each in enumerate(exposures(drawn.table, self.now)):
+                sums[:, k] = np.bincount(at, each[stay] * share, 3 * x.size).reshape(3, -1)
+        return sums.reshape(3, 3, *x.shape)
+
+    def _sampled(self, tiles: Ints) -> list[tuple[int, Ints, Floats]]:
+        sums = self._exposures(*stays.tile_corners(tiles)[:, :, None] + _CENTRES)
+        held = enumerate(sums[:, 0].sum(axis=2) > 0)
+        return [(sensor, tiles[own], sums[sensor][:, own]) for sensor, own in held if own.any()]
 
     def _of_components(self, body: bytes) -> tuple[Floats, Floats]:
         """(2, c): for how long it has watched each one's water since that was first and last seen.
@@ -125,7 +137,7 @@ class Watches:
         corners = [watch.stays.corners for watch in self.each]
         table = np.frombuffer(bytearray(b"".join(map(np.ndarray.tobytes, tables))), stays.STAY)
         stream = np.arange(len(tables)).repeat(list(map(len, tables)))
-        table["mark"] += 4096 * stream * (table["shape"] == stays.POLYGON)
+        table["mark"] += 4096 * len(stays.TURNS) * stream * (table["shape"] == stays.POLYGON)
         joined = np.concatenate([np.zeros((0, 3)), *corners])
         joined[:, 0] += 4096 * np.arange(len(tables)).repeat(list(map(len, corners)))
         boxed = np.concatenate([np.zeros(0, bool), *(watch.boxed for watch in self.each)])

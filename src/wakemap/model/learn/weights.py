@@ -18,12 +18,15 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.settings.learn import GAP_S
 
 LEAST_S, MOST_S = 0.02, 120.0  # A repeated row keeps some weight, and none stands for kilometres.
+MOST_STATED_S = 3600.0
+"""Of a row whose sensor gives its weight."""
 FIRST_S = 1.0
 """Until there is such a batch."""
 MAX_TRACKS = 8192  # Forty full batches of ids that all differ.
 MAX_SPANS = 16
 """Of a track. Beyond that the farthest from its newest row is forgotten."""
 
+_STEADY_ROWS = 100
 _ALWAYS = np.array([[-np.inf], [np.inf]])
 
 Paid = list[float]
@@ -36,6 +39,8 @@ class Weigher(msgspec.Struct):
     known: dict[int, Paid] = {}
     """The others, in order of their last row."""
     usual_s: float = FIRST_S
+    steady_s: float = FIRST_S
+    """The same over many batches."""
 
     def weigh(
         self, t: Floats, track: Ints, unbroken: Floats = _ALWAYS, scan_s: float = 0
@@ -60,6 +65,9 @@ class Weigher(msgspec.Struct):
         seconds[order] = weights
         if (follows := seconds > 0).any():
             self.usual_s = float(seconds[follows].clip(LEAST_S).mean())
+            self.steady_s += (self.usual_s - self.steady_s) / (
+                1 + _STEADY_ROWS / int(follows.sum())
+            )
         for paid, now in firsts:
             if (at := bisect_left(paid, now)) % 2 == 0 and paid[at : at + 1] == [now]:
                 paid[at] = max([now - self.usual_s, *paid[max(at - 1, 0) : at]])

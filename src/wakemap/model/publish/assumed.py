@@ -79,7 +79,7 @@ class _Spell(msgspec.Struct, array_like=True):
         if self.saw_them_leave and not glimpse:
             return t - self.end <= settings.QUIET_S
         missed = settings.MISSED_ROWS / max(self.vessels[0], 1e-9)
-        longest_s = max(settings.SLACK_S, self.usual_s * max(missed, settings.SPEED_REPORTS))
+        longest_s = max(settings.OUTAGE_S, self.usual_s * max(missed, settings.SPEED_REPORTS))
         steady = self.end - self.first_t >= settings.STEADY_REPORTS * self.usual_s
         return t - self.end <= (min(longest_s, settings.GAP_S) if steady else settings.GAP_S)
 
@@ -129,6 +129,17 @@ class Assumed(msgspec.Struct):
             watched.append(self._insert(spell))
         self.roving.follow(batch, seconds, usual_s)
         return watched
+
+    def shift(self, start: float, end: float, by_s: float) -> Span | None:
+        """Moves the one spell that meets a span, if it lies within it. Returns where it lay."""
+        met = [spell for spell in self.spells if spell.first_t <= end and start <= spell.end]
+        if len(met) != 1 or (spell := met[0]).first_t < start or end < spell.end:
+            return None
+        self.spells.remove(spell)
+        span = spell.first_t, spell.end
+        spell.first_t, spell.end = spell.first_t + by_s, spell.end + by_s
+        self._insert(spell)
+        return span
 
     def absorb(self, table: Table, vessels: float, saw_them_leave: bool) -> list[Span]:
         """Adds the stays of a body that had so many vessels recently. Returns as `add` does."""

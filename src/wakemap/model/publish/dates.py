@@ -1,10 +1,13 @@
 """Dates each row once, as it comes, and keeps the stream's time.
 
-A live row is dated by its age and the craft's clock. Any other keeps its `t`, unless that cannot
-be: it lies ahead of a clock that the fleet confirms or keeps step far behind it, is of an era of
-unset clocks, or stands still. Such rows go on from the stream's time.
+A row with an age is dated by that and the craft's clock. Any other keeps its `t`, unless its
+caller has a *lag*: it keeps step with the present, but well apart from it. Such a caller is live,
+so its lag is added. That takes three batches to show, or one if the time cannot be (far ahead, or
+of an era of unset clocks) or if the same vessels sail on. A clock that stands is taken to go on.
 
-That time is the latest date, but it comes back from a leap that later rows show to be wrong.
+The present is the craft's clock, if the fleet or the stream has confirmed it, and else the date of
+the last batch. The stream's time is the latest date, but it comes back from a leap that later rows
+show to be wrong.
 """
 
 from collections import Counter
@@ -17,9 +20,10 @@ from msgspec import structs
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
+from wakemap.model.publish import stays
 from wakemap.model.settings import present as settings
 
-_MOST_SOURCES = 64
+_MOST_SOURCES, _MOST_LAGS = 64, 8
 
 
 class Outside(NamedTuple):
@@ -33,18 +37,11 @@ class _Sensor(msgspec.Struct, array_like=True):
     last_t: float = -1.0
     """By its own clock."""
     shift_s: float = 0.0
-    lag: tuple[float, float] = 0.0, 0.0
-    """By how much it has been behind the craft's clock, and since when."""
+    """What its ages add to its times."""
     pace_s: float = 1.0
     """Between a vessel's reports, while it last ran."""
     repeats: dict[int, int] = {}
     """How often each track has been measured at `last_t`, until that is too often."""
-
-    def keeps_step(self, t: float, clock: float) -> bool:
-        """Whether it has been equally far off the craft's clock for a while."""
-        if abs(clock - t - self.lag[0]) > settings.STEP_S / 2:
-            self.lag = clock - t, clock
-        return clock - self.lag[1] >= settings.STEP_S
 
     def stands(self, batch: Batch, t: float) -> bool:
         """Whether its clock does, given a batch that has just one time."""
@@ -59,20 +56,53 @@ class _Sensor(msgspec.Struct, array_like=True):
         return False
 
 
+class _Lag(msgspec.Struct, array_like=True):
+    """By how much some batches lay behind the present."""
+
+    least_s: float
+    most_s: float
+    since_t: float
+    """The time of the first."""
+    batches: int = 0
+    shift_s: float = 0.0
+    """What is added to their times, once they have shown themselves to be live."""
+
+    def keeps_step(self, t: float, lag_s: float) -> bool:
+        self.least_s, self.most_s = min(self.least_s, lag_s), max(self.most_s, lag_s)
+        self.batches, unsteady_s = self.batches + 1, self.most_s - self.least_s
+        proof_s = 2 * settings.SLACK_S + unsteady_s / settings.UNSTEADY
+        return self.batches >= settings.STEADY_BATCHES and t - self.since_t >= proof_s
+
+
 class Clock(msgspec.Struct):
     now: float = -1.0
     live: bool = False
     """Whether `now` is by a craft's clock."""
     leap: tuple[float, float] = -1.0, -1.0
     """From when to when `now` last leapt."""
+    gap: tuple[float, float] = np.inf, np.inf
+    """The same, even if it has come back."""
     behind: tuple[float, float, float] | None = None
     """Of the earlier rows that have come since `now` moved: the first and last date, and when the
     first came."""
     sensors: dict[str, _Sensor] = {}
+    lags: list[_Lag] = []
+    """The latest last."""
+    misdated: tuple[float, float, float] | None = None
+    """If the last batch has shown a great lag: the span of its caller's earlier ones, and that."""
+    on_time: bool = False
+    """Whether its rows have been at the craft's clock, and have not outrun it."""
+    last_t: float = -1.0
+    rows: int = 0
+    """The date and the size of the last batch."""
+    heard: list[float] = []
+    """The times of the last few batches without a watch."""
+    sailing: Floats = msgspec.field(default_factory=lambda: np.zeros((6, 0)))
+    """The track, date, x, y, vx and vy of the rows that last moved `now` on."""
 
     def date(self, batch: Batch, outside: Outside, usual_s: float) -> Batch:
         """The batch with its dates in place of its times."""
-        watch, t = batch.watch, batch.t
+        watch, t, self.misdated = batch.watch, batch.t.clip(0, settings.LATEST_T), None
         name = "+" + watch.source if watch else ""
         sensor = self.sensors[name] = self.sensors.pop(name, _Sensor())
         if len(self.sensors) > _MOST_SOURCES:
@@ -81,7 +111,7 @@ class Clock(msgspec.Struct):
         if not batch.arrived_t or clock < settings.UNSET_T:
             clock = 0.0
         if not watch:
-            t = _gathered(t)
+            t = self._gathered(t)
         every = np.append(t, watch.t) if watch else t
         ages_s = np.full(len(every), np.nan)
         if batch.age_s is not None:
@@ -93,12 +123,31 @@ class Clock(msgspec.Struct):
         else:
             dates = self._by_time(sensor, batch, every, clock, outside.fleet_t, usual_s)
         dates = dates.clip(0, settings.LATEST_T)
-        self._advance(float(dates.min()), float(dates.max()), clock, batch.arrived_t, live)
+        self.last_t, self.rows = float(dates.max()), len(t)
+        if abs(self.last_t - clock) < settings.STEP_S or self.last_t > clock + settings.GAP_S:
+            self.on_time = self.last_t < clock + settings.STEP_S
+        if self.last_t > self.now and batch.track is not None and not live:
+            motion = dates[: len(t)], batch.x, batch.y, batch.vx, batch.vy
+            self.sailing = np.array([batch.track, *motion], float)
+        self._advance(float(dates.min()), self.last_t, clock, batch.arrived_t, live)
         dated = watch and structs.replace(watch, t=float(dates[-1]))
         return replace(batch, t=dates[: len(t)], watch=dated)
 
     def absorb(self, now: float) -> None:
         self.now = max(self.now, float(now))
+
+    def _gathered(self, t: Floats) -> Floats:
+        """A few rows that lie far apart from a batch of a few moments are dated with it. One that
+        lies days from any other of the last few batches is dated now."""
+        heard, self.heard = [*self.heard, self.now], [*self.heard[-_MOST_LAGS:], float(t.max())]
+        if len(t) >= settings.MAJORITY_ROWS and np.ptp(t) <= settings.THIN_S:
+            return t
+        middle = np.sort(t)[len(t) // 2]
+        deviation_s = np.median(off_s := np.abs(t - middle))
+        if len(t) >= settings.MAJORITY_ROWS and deviation_s <= settings.THIN_S:
+            return np.where(off_s > max(settings.THIN_S, settings.FENCE * deviation_s), middle, t)
+        near = np.abs(t[:, None] - np.append(t, heard)) < settings.DOUBTED_S
+        return np.where((near.sum(axis=1) == 1) & (self.now > 0), self.now, t)
 
     def _by_time(
         self, sensor: _Sensor, batch: Batch, t: Floats, clock: float, fleet_t: int, usual_s: float
@@ -110,28 +159,75 @@ class Clock(msgspec.Struct):
             turns = _turns(batch)
             turns = np.append(turns, turns.max())[: len(t)]  # The watch ends with the last.
             return max(self.now, fleet_t) + sensor.pace_s * (1 + turns)
-        known_t = max(self.now, fleet_t)
         if not sensor.repeats or last_t != sensor.last_t:
             sensor.pace_s = usual_s
-        confirmed = min(abs(self.now - clock), abs(fleet_t - clock)) < settings.GAP_S
+        sensor.last_t, known_t = last_t, max(self.now, fleet_t)
+        confirmed = clock > 0 and (self.on_time or abs(fleet_t - clock) < settings.GAP_S)
+        presents = (clock,) if confirmed else (self.last_t, known_t)
+
+        def misfit_s(shift_s: float) -> float:
+            return min(max(first_t + shift_s - now, now - last_t - shift_s) for now in presents)
+
+        known = min(self.lags, key=lambda lag: misfit_s(lag.shift_s), default=None)
+        unset = last_t < settings.UNSET_T < known_t
+        most_s = settings.LATE_S if confirmed and not _is_filed(batch) else settings.GAP_S
+        most_s = settings.QUIET_S if unset and not confirmed else most_s
+        if known and misfit_s(known.shift_s) < min(misfit_s(0), most_s):
+            self.lags.append(self.lags.pop(self.lags.index(known)))
+            return t + known.shift_s
+
         most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
-        possible = confirmed or 0 < self.now <= clock
-        ahead = clock and possible and first_t > max(clock, known_t) + most_s
-        astray = abs(fleet_t - clock) < settings.GAP_S and abs(last_t - clock) > settings.LATE_S
-        behind = False
-        if clock and astray and sensor.keeps_step(last_t, clock):
-            ahead = last_t > clock
-            # Beside live rows of its own, they may be a backlog.
-            behind = not ahead and (sensor.shift_s > 0 or self.now <= clock - settings.STEP_S)
-        if not (ahead or behind or last_t < settings.UNSET_T < known_t):
-            if not sensor.shift_s:
-                sensor.last_t = last_t
+        ahead = (confirmed or 0 < self.now <= clock) and first_t > max(clock, known_t) + most_s
+        if unset or ahead:
+            shift_s = clock - last_t if confirmed else known_t + usual_s - first_t
+        elif _is_filed(batch) or abs(last_t - (clock if confirmed else fleet_t)) < settings.THIN_S:
             return t
-        turned = (ahead and sensor.shift_s > 0) or (behind and sensor.shift_s < 0)
-        if turned or not sensor.shift_s or abs(first_t - sensor.last_t) > settings.QUIET_S:
-            sensor.shift_s = clock - last_t if clock and confirmed else known_t + usual_s - first_t
-        sensor.last_t = last_t
-        return t + sensor.shift_s
+        elif self.gap[0] - settings.GAP_S < last_t < (self.gap[1] if confirmed else self.now):
+            return t  # A backlog, or the leap was wrong.
+        else:
+            sure = confirmed or abs(fleet_t - self.last_t) < settings.STEP_S
+            shift_s = self._sailed_s(batch) or self._lag_s(t, presents[0], sure)
+        if shift_s:
+            self.lags = [*self.lags[1 - _MOST_LAGS :], _Lag(shift_s, shift_s, last_t, 1, shift_s)]
+        if abs(shift_s) > settings.LATE_S:
+            self.misdated = first_t - settings.EPISODE_S, last_t, shift_s
+        return t + shift_s
+
+    def _sailed_s(self, batch: Batch) -> float:
+        """How far a clock has stepped back, if the vessels that were last seen sail on."""
+        track, *motion = self.sailing
+        if batch.track is None or batch.t.max(initial=0) > self.now - settings.LATE_S:
+            return 0
+        _, new, old = np.intersect1d(batch.track.astype(float), track, return_indices=True)
+        t, x, y, vx, vy = np.array(motion)[:, old]
+        took_s = (batch.x[new] - x + 1j * (batch.y[new] - y)) / (vx + 1j * vy + 1e-9)
+        on = (np.hypot(vx, vy) > 1) & (abs(took_s - settings.THIN_S / 2) < settings.THIN_S)
+        if 2 * on.sum() <= len(on):
+            return 0
+        return float(np.median((t + took_s.real - batch.t[new])[on]))
+
+    def _lag_s(self, t: Floats, present_t: float, sure: bool) -> float:
+        """That of a batch's caller, once it has kept step for long enough. A small one may be that
+        of a backlog or a slow link, and full batches keep step with one another by chance.
+        Rows that lead a present which is not `sure` may be the fresh ones, unless they are few."""
+        lag_s = present_t - (last_t := float(t.max()))
+        ahead_s = settings.LATE_S if 2 * len(t) < self.rows else settings.BACKLOG_S
+        small = -(settings.THIN_S if sure else ahead_s) < lag_s < settings.LATE_S
+        if small or (len(t) >= settings.FULL_ROWS and not sure):
+            return 0
+        near = (lag for lag in self.lags if abs(lag.least_s - lag_s) < settings.STEP_S)
+        if (own := next(near, None)) is None:
+            if len(self.lags) >= _MOST_LAGS:
+                self.lags.remove(min(self.lags, key=lambda lag: bool(lag.shift_s)))
+            drifted = -settings.LATE_S < lag_s < 0 and t.min() < self.last_t + settings.THIN_S
+            if not drifted:
+                self.lags.append(_Lag(lag_s, lag_s, last_t, 1))
+            return 0
+        if not own.keeps_step(last_t, lag_s):
+            return 0
+        self.lags.remove(own)
+        self.now = min(self.now, present_t)
+        return own.least_s
 
     def _advance(
         self, first_t: float, last_t: float, clock: float, came_t: float, live: bool
@@ -141,6 +237,7 @@ class Clock(msgspec.Struct):
             if first_t > now + gap_s:  # A leap back to where it was shows that both times go on.
                 again = self.leap[0] < 0 and abs(first_t - self.leap[1]) < gap_s
                 self.leap = (-1.0, -1.0) if again else (max(now, 0.0), first_t)
+                self.gap = self.gap if again or now < 0 else (now, first_t)
             if last_t > now:
                 self.now, self.live, self.behind = last_t, live, None
             return
@@ -156,7 +253,7 @@ class Clock(msgspec.Struct):
         as if there had been no leap, or have long outlasted a short one."""
         (began_t, ended_t, began_at), (left_t, landed_t) = self.behind or (0, 0, 0), self.leap
         run_s, real_s, lasted_s = ended_t - began_t, came_t - began_at, self.now - landed_t
-        if real_s > settings.STEP_S and abs(run_s / real_s - 1) < 0.25:
+        if real_s > settings.STEP_S and abs(run_s / real_s - 1) < settings.UNSTEADY:
             return True
         if left_t < 0:
             return False
@@ -167,6 +264,12 @@ class Clock(msgspec.Struct):
         )
 
 
+def _is_filed(batch: Batch) -> bool:
+    """A live sensor sends what it has, and soon."""
+    named = batch.watch and stays.is_file(stays.source_number(batch.watch.source))
+    return bool(named or (len(batch) and np.ptp(batch.t) > settings.STEP_S))
+
+
 def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:
     """Calls take uneven times, so the sensor's own clock is followed while it keeps step."""
     shift_s, last_t = float(np.nanmedian(dates - t)), float(t.max())
@@ -175,16 +278,6 @@ def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:
         sensor.shift_s = shift_s if abs(shift_s) > settings.SLACK_S else 0.0
     sensor.last_t, shifted = last_t, t + sensor.shift_s
     return np.where(np.abs(shifted - dates) > settings.STEP_S, dates, shifted)
-
-
-def _gathered(t: Floats) -> Floats:
-    """A few rows that lie far apart from a batch of a few moments are dated with it."""
-    if len(t) < settings.MAJORITY_ROWS or np.ptp(t) <= settings.STEP_S / 2:
-        return t
-    middle = np.sort(t)[len(t) // 2]
-    deviation_s = np.median(off_s := np.abs(t - middle))
-    far = off_s > max(settings.STEP_S / 2, settings.FENCE * deviation_s)
-    return np.where(far & (deviation_s <= settings.THIN_S), middle, t)
 
 
 def _turns(batch: Batch) -> Floats:

@@ -20,6 +20,9 @@ class FleetTime:
         steady clock if it is live."""
         self._steady_s = 0.0
         self._ahead_s: float | None = None
+        """How far the fleet's time is ahead of the steady clock, if the craft's is wrong."""
+        self._agreed_s: float | None = None
+        """The same of the time that it last went by. That settles a tie."""
 
     def of(self, replica: Mapping[Any, bytes], own: Hashable, steady_s: float = 0) -> int:
         """The median of the other streams that are going on, or zero. `steady_s` is a reading of
@@ -42,7 +45,9 @@ class FleetTime:
         if votes:
             if clock_t > settings.UNSET_T:
                 votes.append(own_s)
-            ahead_s = min(median_low(votes), median_high(votes), key=lambda s: abs(s - own_s))
+            was_s = own_s if self._agreed_s is None else self._agreed_s
+            ahead_s = min(median_low(votes), median_high(votes), key=lambda s: abs(s - was_s))
+            self._agreed_s = ahead_s
             if abs(ahead_s - own_s) < settings.STEP_S:
                 self._ahead_s = None
             elif self._ahead_s is None or abs(ahead_s - self._ahead_s) > settings.STEP_S:

@@ -10,13 +10,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.batch import SQUARE_M, Polygon
+from wakemap.batch import SQUARE_M
 from wakemap.model.publish import stays
-from wakemap.model.publish.stays import BOX, DISC, POLYGON, STAY, Stays, Table
+from wakemap.model.publish.stays import BOX, DISC, POLYGON, STAY, Places, Stays, Table
 from wakemap.model.settings import present as settings
 
 STAYS_OF_A_SQUARE = 4
-_MOST_SQUARES, _MOST_SLENDER = 3800, 12
+_MOST_SQUARES, _ROUNDED = 3800, 1 / 32
 _KIND = ["sensor", "shape", "source", "mark"]
 _SPREAD = "xx", "xy", "yy"
 _SQUARE = ["shape", "source", "x", "y"]
@@ -24,18 +24,22 @@ _SQUARE = ["shape", "source", "x", "y"]
 
 class Kept(msgspec.Struct):
     table: Table = msgspec.field(default_factory=lambda: np.zeros(0, STAY))
-    polygons: dict[int, Polygon] = {}
+    outlines: dict[int, Places] = {}
 
     def stays(self) -> Stays:
-        corners = [(k, *xy) for k, p in self.polygons.items() for xy in zip(p.x, p.y, strict=True)]
+        corners = [(k, z.real, z.imag) for k in sorted(self.outlines) for z in self.outlines[k]]
         return Stays(self.table.copy(), np.reshape(corners, (-1, 3)))
 
-    def extend(self, stay: Table) -> None:
-        """Adds one DISC or POLYGON, to the latest stay that it continues if there is one."""
+    def extend(self, stay: Table, outline: Places | None = None, moves: bool = False) -> None:
+        """Adds one disc, or polygon, to the latest stay that it continues if there is one. Only a
+        polygon that `moves` may differ from that by more than a body's rounding."""
+        leeway = 1.0 if moves or outline is None else _ROUNDED
+        if outline is not None:
+            stay[["shape", "mark"]] = POLYGON, self._mark(outline, leeway * settings.TURNED)
         table, (new,) = self.table, stay
         near = (table[_KIND] == new[_KIND]) & continues(table, new["start"], new["end"])
-        near &= np.abs(table["rx"] - new["rx"]) <= settings.RANGE_CHANGE * new["rx"]
-        reach_m = settings.MOVED * np.sqrt(new["rx"] ** 2 + new["xx"] + new["yy"])
+        near &= np.abs(table["rx"] - new["rx"]) <= leeway * settings.RANGE_CHANGE * new["rx"]
+        reach_m = leeway * settings.MOVED * np.sqrt(new["rx"] ** 2 + new["xx"] + new["yy"])
         near &= np.hypot(table["x"] - new["x"], table["y"] - new["y"]) <= reach_m
         near &= np.abs([table[k] - new[k] for k in _SPREAD]).max(axis=0) <= 2 * reach_m**2
         if near.any():
@@ -49,22 +53,22 @@ class Kept(msgspec.Struct):
         """Adds the stays of other batches."""
         squares, had_any = its.table[its.table["shape"] == BOX], len(self.table) > 0
         for stay in its.table[its.table["shape"] != BOX].reshape(-1, 1):
-            if stay["shape"] == POLYGON:
-                x, y = its.corners[its.corners[:, 0] == stay["mark"], 1:].T.tolist()
-                stay["mark"] = self.number(Polygon(tuple(x), tuple(y)))
-            self.extend(stay)
+            number, turn = stays.outlines_of(stay)
+            x, y = its.corners[its.corners[:, 0] == number, 1:].T
+            self.extend(stay, (x + 1j * y) * turn if stay["shape"] == POLYGON else None)
         self.table = np.r_[self.table, squares]
         self.bound(squares if had_any else None)
 
-    def number(self, polygon: Polygon) -> int:
-        """Corners that differ only by a body's rounding are the same."""
-        corners = np.array([polygon.x, polygon.y])
-        for number, known in self.polygons.items():
-            if len(known.x) == len(polygon.x) and np.abs(corners - [known.x, known.y]).max() <= 4:
-                return number
-        number = min(set(range(len(self.polygons) + 1)) - self.polygons.keys())
-        self.polygons[number] = polygon
-        return number
+    def _mark(self, outline: Places, leeway: float) -> int:
+        """That of a known outline, if one can be turned so as to fit."""
+        for number, known in self.outlines.items():
+            if len(known) == len(outline):
+                misfit = np.abs(np.outer(stays.TURNS, known) - outline).max(axis=1)
+                if misfit.min() <= leeway:
+                    return number * len(stays.TURNS) + int(misfit.argmin())
+        number = min(set(range(len(self.outlines) + 1)) - self.outlines.keys())
+        self.outlines[number] = outline
+        return number * len(stays.TURNS)
 
     def bound(self, crowded: Table | None = None) -> None:
         """`crowded` are squares that may have too many stays."""
@@ -77,21 +81,32 @@ class Kept(msgspec.Struct):
         table[["shape", "mark", "rx", "ry"]][oldest] = DISC, 0, radius, radius
         while len(at := np.flatnonzero(self.table["shape"] != BOX)) > settings.MOST_STAYS:
             self._merge_cheapest(at[: 2 * settings.MOST_STAYS])
-        used = self.table["mark"][self.table["shape"] == POLYGON]
-        self.polygons = {number: own for number, own in self.polygons.items() if number in used}
+        used = stays.outlines_of(self.table[self.table["shape"] == POLYGON])[0]
+        self.outlines = {number: own for number, own in self.outlines.items() if number in used}
 
     def _merge_cheapest(self, among: NDArray[np.intp]) -> None:
         """The last stay takes the place that this frees, so that all others keep theirs."""
         table, own = self.table, self.table[among]
         costs = _costs(own)
         a, b = among[list(np.unravel_index(costs.argmin(), costs.shape))]
-        if table[a][["shape", "mark"]] != table[b][["shape", "mark"]]:
-            for k in a, b:
-                if table["shape"][k] == POLYGON:
-                    as_disc(table[k : k + 1], self.polygons[int(table["mark"][k])])
-        a, b = sorted((a, b), key=lambda k: table["end"][k], reverse=True)
+        a, b = sorted((a, b), key=lambda k: table["seconds"][k], reverse=True)
+        self._reshape(table[b], table["shape"][a], table["mark"][a])
         table[a] = _merged(table[a].item(), table[b].item())
+        if table["shape"][a] == POLYGON and stays.is_blurred(table[a : a + 1]):
+            self._reshape(table[a], DISC, 0)
         table[b], self.table = table[-1], table[:-1]
+
+    def _reshape(self, stay: np.void, shape: float, mark: float) -> None:
+        """Gives it another outline, and keeps its area."""
+        if shape != BOX:
+            stay["rx"] *= np.sqrt(self._area(stay["shape"], stay["mark"]) / self._area(shape, mark))
+            stay["shape"], stay["mark"], stay["ry"] = shape, mark, stay["rx"]
+
+    def _area(self, shape: float, mark: float) -> float:
+        if shape == DISC:
+            return np.pi
+        outline = self.outlines[int(mark) // len(stays.TURNS)]
+        return float(abs((outline.conj() @ np.roll(outline, 1)).imag)) / 2 + 1e-9
 
 
 def continues(table: Table, start: float, end: float) -> NDArray[np.bool_]:
@@ -99,31 +114,12 @@ def continues(table: Table, start: float, end: float) -> NDArray[np.bool_]:
     return (table["end"] + settings.PAUSE_S >= start) & (table["start"] - settings.PAUSE_S <= end)
 
 
-def as_disc(stay: Table, polygon: Polygon) -> None:
-    """Gives a stay a disc as wide as the polygon, whose centre moves so as to keep its spread, and
-    whose seconds are more by as much as its area is less."""
-    first = np.array([polygon.x[0], polygon.y[0]])
-    a = np.array([polygon.x, polygon.y]) - first[:, None]
-    b = np.roll(a, -1, axis=1)
-    twice = a[0] * b[1] - a[1] * b[0]
-    area = twice.sum() / 2 or 1e-9
-    mean = (a + b) @ twice / 6 / area
-    second = ((a + b) * twice @ (a + b).T + a * twice @ a.T + b * twice @ b.T) / 24 / area
-    values, vectors = np.linalg.eigh(second - np.outer(mean, mean))
-    whole = abs(area) / np.pi
-    radius = np.sqrt(np.clip(4 * values[0], whole / _MOST_SLENDER, whole))
-    (xx, xy), (_, yy) = vectors * (values - radius**2 / 4).clip(0) @ vectors.T
-    stay["seconds"] *= whole / radius**2
-    stay[["shape", "mark", "rx", "ry"]] = DISC, 0, radius, radius
-    stay[["x", "y", "xx", "xy", "yy"]] = *(mean + first), xx, xy, yy
-
-
 def _merged(a: tuple[float, ...], b: tuple[float, ...]) -> tuple[float, ...]:
     """Of two stays with one shape. It keeps the product of their area and their seconds."""
     sensor, shape, source, start, end, seconds, x, y, rx, ry, xx, xy, yy, *marks = a
     times = min(start, b[3]), max(end, b[4]), seconds + b[5]
-    if shape != DISC:
-        return sensor, shape, source, *times, *a[6:]
+    if shape == BOX:
+        return sensor, shape, source, *times, *(a if end >= b[4] else b)[6:]
     own, other = seconds * rx * rx + 1e-9, b[5] * b[8] * b[8] + 1e-9
     p, dx, dy = other / (own + other), b[6] - x, b[7] - y
     rx = ry = ((own + other) / (times[2] + 1e-9)) ** 0.5
@@ -141,7 +137,9 @@ def _costs(table: Table) -> Floats:
     start, end, seconds = table["start"], table["end"], table["seconds"] + 1e-6
     size2 = np.add.outer(area := table["rx"] * table["ry"] + 1e4, area) / 2
     away = (apart("x") ** 2 + apart("y") ** 2 + 4 * apart("rx") ** 2) / size2
-    away += (apart("shape") != 0) | (table["shape"] == POLYGON) & (apart("mark") != 0)
+    number, turn = stays.outlines_of(table)
+    unlike = np.not_equal.outer(number, number) + abs(turn[:, None] - turn) ** 2
+    away += np.where(apart("shape") != 0, 1, unlike * (table["shape"] == POLYGON))
     first, last = np.minimum.outer(start, start), np.maximum.outer(end, end)
     now = np.median(end) if end.max() - np.sort(end)[-2] > settings.QUIET_S else end.max()
     ages = np.log1p(np.abs(now - np.array([start, end])) / settings.MEMORY_S[0])

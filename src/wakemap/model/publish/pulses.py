@@ -104,7 +104,7 @@ class Pulses(msgspec.Struct):
         self._fade(ids, t, seconds.clip(max=apart_s), seconds, now)
         late_s = now - t.max() if sensor == stays.ASSUMED else 0
         latest = ids[~(t <= self.seen[ids, 0, 1])]
-        self.late_s[latest] = late_s if settings.STEP_S < late_s < settings.LATE_S else 0
+        self.late_s[latest] = late_s if settings.PAUSE_S < late_s < settings.LATE_S else 0
         pauses.note(self.seen, ids, t, t, watched)
 
     def move(self, ends: Ints, times: Floats, seconds: Floats, watched: Spans, now: float) -> None:
@@ -175,6 +175,12 @@ class Pulses(msgspec.Struct):
         self.seen[:, 0, 1] = self.seen[:, 0, 1].clip(max=now)
         self.seen[:, 1:][self.seen[:, 1:, 1] > now] = np.nan
 
+    def shift(self, start: float, end: float, by_s: float) -> None:
+        """Moves all that was dated in a span, near which there is nothing else."""
+        self.blocks[(self.blocks > start - _BLOCK_S) & (self.blocks <= end)] += by_s
+        self.seen[(self.seen >= start) & (self.seen <= end)] += by_s
+        self.seen = pauses.of_all([self.seen], Spans([0, settings.LATEST_T]))
+
     def patience_s(self, passes: Ints, watched: Spans) -> Floats:
         """By id. Strays are no flow, and have no history."""
         history_s, ids = np.zeros((2, len(passes))), np.flatnonzero(self.seconds.any(axis=0))
@@ -218,7 +224,7 @@ class Pulses(msgspec.Struct):
 
     def _trail_s(self, ids: Ints) -> Floats:
         """A source that is late may also be polled seldom."""
-        return np.where(self.late_s[ids] > 0, self.late_s[ids] + settings.POLL_S, 0)
+        return self.late_s[ids] + np.minimum(2 * self.late_s[ids], settings.POLL_S)
 
     def _fade(self, ids: Ints, t: Floats, spans_s: Floats, seconds: Floats, now: float) -> None:
         starts = t // _BLOCK_S * _BLOCK_S

@@ -85,6 +85,8 @@ class Roving(msgspec.Struct):
         if window.vessels < settings.SHIFT_VESSELS or length_s > settings.GAP_S:
             return
         change = -length_s / settings.SHIFT_S
+        if self.anchor and window.end <= self.anchor.end:  # A second sensor, which trails.
+            change -= 1
         if self.anchor is None or not 0 < window.end - self.anchor.end < settings.EPISODE_S:
             self.anchor = window
         elif window.has_shifted_from(self.anchor):

@@ -40,6 +40,13 @@ class Spans(msgspec.Struct):
         self.seconds += sum(b - a for a, b in new)
         return new
 
+    def shift(self, start: float, end: float, by_s: float) -> None:
+        """Moves the spans that end between two times."""
+        spans, self.edges = list(zip(self.edges[::2], self.edges[1::2], strict=True)), []
+        for a, b in spans:
+            self.seconds -= b - a
+            self.add(*((a + by_s, b + by_s) if start <= b <= end else (a, b)))
+
     def since(self, t: Any) -> Any:
         """The seconds from each time on."""
         if len(self.edges) <= 2:

@@ -1,17 +1,19 @@
 """The stays of the sensors that say what they watched.
 
 A source's second counts once, however often it is stated. Each square of AIS has stays of its own.
+A source that has sent only empty batches lends its watch to the rows that come without one.
 """
 
 import msgspec
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Batch, Disc, Polygon, Squares, Watch, Water
 from wakemap.model.publish import merging, stays
 from wakemap.model.publish.spans import Spans
-from wakemap.model.publish.stays import BOX, DISC, POLYGON, Stays, Table
+from wakemap.model.publish.stays import BOX, DISC, Places, Stays, Table
 from wakemap.model.settings import present as settings
 
 _MOST_SOURCES, _MOST_TILES, _RINGS, _MOST_LISTENED_S = 64, 16, 100, 255
@@ -23,6 +25,8 @@ class _Source(msgspec.Struct):
     rings: Floats = msgspec.field(default_factory=lambda: np.zeros((8, _RINGS + 1)))
     """Its rows, by their bearing and by their distance as a share of the stated range."""
     graded_t: float = 0.0
+    has_rows: bool = False
+    """Whether any have come together with its watch."""
     tiles: list[tuple[Water, Spans]] = []
     """Of files, which may cover the same hours in other water. The latest come first."""
 
@@ -38,6 +42,17 @@ class Stated(msgspec.Struct):
     sources: dict[int, _Source] = {}
     """In the order of their latest watches."""
 
+    def lent(self, batch: Batch) -> Watch | None:
+        """For rows without a watch: that of a source which sends no rows, carried on up to them."""
+        for own in reversed(self.sources.values()):
+            if own.last and not own.has_rows:
+                since_s = float(batch.t.max()) - own.last.t
+                soon = abs(since_s) <= settings.PAUSE_S + own.last.seconds
+                if soon and _holds(own.last.water, batch).mean() > 0.5:
+                    since_s = max(since_s, 0)
+                    return structs.replace(own.last, t=own.last.t + since_s, seconds=since_s)
+        return None
+
     def add(self, watch: Watch, batch: Batch) -> tuple[NDArray[np.bool_], Floats]:
         """Returns which rows lie in its water, and (2, n) the unbroken watch around each."""
         number, water = stays.source_number(watch.source), watch.water
@@ -47,32 +62,28 @@ class Stated(msgspec.Struct):
         span, sensor = (watch.t - watch.seconds, watch.t), stays.AIS if watch.ais else stays.RADAR
         spans = own.spans_of(water) if stays.is_file(number) else own.spans
         new = spans.add(*span, settings.JITTER_S) if watch.seconds else []
+        inside = _holds(water, batch)
         if isinstance(water, Squares):
-            centres = _centres(np.array(water.column), np.array(water.row))
-            inside = np.isin(_centres(batch.x // SQUARE_M, batch.y // SQUARE_M), centres)
-            self._add_squares(stays.one(*span, sensor=sensor, source=number), centres, water)
+            self._add_squares(stays.one(*span, sensor=sensor, source=number), water)
             own.graded_t = own.graded_t if water.grades is None else watch.t
         else:
-            inside, moved = _within(own, watch, water, batch), self.is_moving(watch)
-            if moved and watch.seconds > settings.STEP_S:  # No sensor moves in such strides.
-                new, moved = [span], False
+            if (moves := self.is_moving(watch)) and watch.seconds > settings.STEP_S:
+                new = [span]  # No sensor moves in such strides.
             for part in new:
-                self._add_shape(stays.one(*part, sensor=sensor, source=number), water, moved)
+                self._add_shape(stays.one(*part, sensor=sensor, source=number), water, moves)
+        if isinstance(water, Disc):
+            inside = _ranged(own, watch, water, batch)
         if watch.t > own.graded_t + settings.OWNED_S:
             self.kept.table["mark"][self._squares_of(number)] = 0
-        own.last = watch
+        own.last, own.has_rows = watch, own.has_rows or bool(batch.watch and len(batch))
         return inside, spans.around(batch.t)
 
-    def in_sight_s(self, watch: Watch, batch: Batch) -> Floats:
-        """The most that each row stands for: its share of this watch, if a polygon has just come
-        over it."""
+    def swept(self, watch: Watch, batch: Batch) -> NDArray[np.bool_]:
+        """Whether a polygon that moves has only just come over each row."""
         own = self.sources.get(stays.source_number(watch.source), _Source())
-        if not (own.last and isinstance(own.last.water, Polygon) and self.is_moving(watch)):
-            return np.full(len(batch), np.inf)
-        before = _within(own, own.last, own.last.water, batch)
-        ids = np.arange(len(batch)) if batch.track is None else batch.track
-        _, track, rows = np.unique(ids, return_inverse=True, return_counts=True)
-        return np.where(before, np.inf, watch.seconds / rows[track])
+        if own.last and isinstance(own.last.water, Polygon) and self.is_moving(watch):
+            return ~_holds(own.last.water, batch)
+        return np.zeros(len(batch), bool)
 
     def is_moving(self, watch: Watch) -> bool:
         """Whether this watch is of other water than its source's last, and of no file."""
@@ -90,25 +101,24 @@ class Stated(msgspec.Struct):
                 every.table["rx"][discs] *= share
         return every
 
-    def _add_shape(self, stay: Table, water: Disc | Polygon, moved: bool) -> None:
+    def _add_shape(self, stay: Table, water: Disc | Polygon, moves: bool) -> None:
         if isinstance(water, Disc):
-            stay[["x", "y", "rx", "ry"]] = water.x, water.y, water.range_m, water.range_m
-        elif moved and water not in self.kept.polygons.values():
-            merging.as_disc(stay, water)
+            centre, radius, outline = complex(water.x, water.y), water.range_m, None
         else:
-            (x0, x1), (y0, y1) = ((min(each), max(each)) for each in (water.x, water.y))
-            stay[["x", "y"]] = (x0 + x1) / 2, (y0 + y1) / 2
-            stay[["rx", "ry"]] = (x1 - x0) / 2 + 16, (y1 - y0) / 2 + 16
-            stay[["shape", "mark"]] = POLYGON, self.kept.number(water)
-        self.kept.extend(stay)
+            centre = complex((corners := _corners(water)).mean())
+            radius = max(float(np.abs(corners - centre).max()), 1)
+            outline = (corners - centre) / radius
+        stay[["x", "y", "rx", "ry"]] = centre.real, centre.imag, radius, radius
+        self.kept.extend(stay, outline, moves)
 
     def _squares_of(self, source: float) -> NDArray[np.intp]:
         table = self.kept.table
         return np.flatnonzero((table["shape"] == BOX) & (table["source"] == source))
 
-    def _add_squares(self, like: Table, centres: NDArray[np.complex128], water: Squares) -> None:
+    def _add_squares(self, like: Table, water: Squares) -> None:
         """`like` has the watch's source and time."""
         table, (start, end, source) = self.kept.table, like[["start", "end", "source"]].item()
+        centres = _centres(np.array(water.column), np.array(water.row))
         (centres, first), mine = np.unique(centres, return_index=True), self._squares_of(source)
         if water.grades is not None:
             table["mark"][mine] = 0
@@ -144,20 +154,29 @@ class Stated(msgspec.Struct):
             self.kept.bound(table[at[fresh & crowded]])
 
 
-def _within(own: _Source, watch: Watch, water: Disc | Polygon, batch: Batch) -> NDArray[np.bool_]:
-    """Noise may take a row a little outside. A disc that moves had its earlier rows in sight on
-    its way."""
+def _holds(water: Water, batch: Batch) -> NDArray[np.bool_]:
+    """Whether each row lies in the water. Noise may take it a little outside."""
     z = batch.x + 1j * batch.y
-    if isinstance(water, Polygon):
-        corners = np.column_stack([np.zeros(len(water.x)), water.x, water.y])
-        inside = stays.in_polygons(corners, np.zeros(len(z)), batch.x, batch.y)
-        if not inside.all():
-            ends = corners[:, 1] + 1j * corners[:, 2]
-            sides, off = np.roll(ends, 1) - ends + 1e-6, z[~inside, None] - ends
-            off -= sides * (off / sides).real.clip(0, 1)
-            inside[~inside] = np.abs(off).min(axis=1) <= settings.NOISE_M
-        return inside
-    centre, last = complex(water.x, water.y), own.last
+    if isinstance(water, Disc):
+        return np.less_equal(abs(z - complex(water.x, water.y)), water.range_m + settings.NOISE_M)
+    if isinstance(water, Squares):
+        centres = _centres(np.array(water.column), np.array(water.row))
+        return np.isin(_centres(batch.x // SQUARE_M, batch.y // SQUARE_M), centres)
+    off = z[:, None] - (corners := _corners(water))
+    turns = np.angle(off * np.roll(off, 1, axis=1).conj()).sum(axis=1)
+    sides = np.roll(corners, 1) - corners + 1e-6
+    beside_m = np.abs(off - sides * (off / sides).real.clip(0, 1)).min(axis=1)
+    return np.logical_or(np.abs(turns) > np.pi, beside_m <= settings.NOISE_M)
+
+
+def _corners(polygon: Polygon) -> Places:
+    return np.array(polygon.x) + 1j * np.array(polygon.y)
+
+
+def _ranged(own: _Source, watch: Watch, water: Disc, batch: Batch) -> NDArray[np.bool_]:
+    """Counts the rows into their rings, and returns which are in range. A disc that moves had its
+    earlier rows in sight on its way."""
+    z, centre, last = batch.x + 1j * batch.y, complex(water.x, water.y), own.last
     distance_m = np.abs(z - centre)
     follows = last and 0 < watch.t - last.t < watch.seconds + settings.JITTER_S
     if last and follows and isinstance(last.water, Disc):
@@ -170,20 +189,18 @@ def _within(own: _Source, watch: Watch, water: Disc | Polygon, batch: Batch) -> 
     return distance_m <= water.range_m + settings.NOISE_M
 
 
-def _reach(by_bearing: Floats) -> float:
-    """The share of a stated range within which its rows lie, if they end well short of it. They
-    must do so on two sides, since a lane may end by itself."""
-    least, rings = int(settings.LEAST_REACH * _RINGS), by_bearing[:, :_RINGS].sum(axis=0)
-    if rings[-3:].sum() >= settings.EDGE_ROWS:
-        return 1
-    beyond = rings[::-1].cumsum()[::-1]
-    edge = int(np.count_nonzero(beyond >= settings.EDGE_ROWS))
-    while edge > least and 2 * rings[edge - 1] < rings[edge - 6 : edge - 1].mean():
-        edge -= 1
-    sides = by_bearing[:, edge - 2 : edge].any(axis=1)
+def _reach(rings: Floats) -> float:
+    """The share of a stated range at which its rows end, on each side by falling to under half.
+    They must end at the same distance on two sides, since a lane may end by itself."""
+    before = np.lib.stride_tricks.sliding_window_view(rings[:, : _RINGS - 1], 5, axis=1).sum(axis=2)
+    full = (before >= settings.EDGE_ROWS) & (10 * rings[:, 5:_RINGS] >= before)
+    edge = int((ends := (full * np.arange(6, _RINGS + 1)).max(axis=1)).max())
+    sides = ends >= edge - 1
     apart = any((sides & np.roll(sides, by)).any() for by in (2, 3, 4))
-    return edge / _RINGS if edge > least and apart and rings[edge - 10 : edge].all() else 1
+    short = settings.LEAST_REACH * _RINGS < edge < _RINGS - 2
+    beyond = rings[:, edge + 5 :].sum() >= settings.EDGE_ROWS + rings[:, edge - 1].sum() / 20
+    return edge / _RINGS if short and apart and not beyond else 1
 
 
-def _centres(column: Floats, row: Floats) -> NDArray[np.complex128]:
+def _centres(column: Floats, row: Floats) -> Places:
     return np.asarray(column + 0.5 + 1j * (row + 0.5), complex) * SQUARE_M

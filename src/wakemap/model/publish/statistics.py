@@ -169,6 +169,9 @@ class Statistics:
         state = self._state
         self._was_t = state.watching.clock.now
         scene = state.watching.admit(batch, outside, state.usual_s)
+        if scene.moved:
+            state.pulse.shift(*scene.moved)
+            self._was_t = state.watching.clock.now
         self.count(len(batch) - len(scene.batch))
         return scene
 

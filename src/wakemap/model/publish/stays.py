@@ -3,7 +3,7 @@
 The origin keeps a table of STAY, and a body has the same table in small integers. The water is
 
     DISC      of radius rx, whose centre was spread around (x, y) with covariance (xx, xy, yy)
-    POLYGON   that of the corners whose number is `mark`
+    POLYGON   the same, but with an *outline* in units of rx. `mark` has its number and its turn
     BOX       of half sides (rx, ry): a square of AIS, or the rows of a caller that says nothing
     LULL      a BOX that such a caller, with `mark` eighths of a vessel in sight, may have watched
 """
@@ -41,17 +41,21 @@ LIMITS = {
     "xx": _SIZE,  # In a body, these three are the Cholesky factor.
     "xy": _PLACE,
     "yy": _SIZE,
-    "mark": (0, 4095),  # Of an owned square, its grade.
+    "mark": (0, 8191),  # Of an owned square, its grade.
     "listening_t": _TIME,  # Of an owned square, since when its sensor has listened.
 }
 CORNER_LIMITS = (0, 4095), _PLACE, _PLACE
 STAY = np.dtype([(name, "<f8") for name in LIMITS])
 TILE_M = 2048.0
+TURNS = np.exp(2j * np.pi * np.arange(64) / 64).round(12)
 
 Table = NDArray[np.void]
+Places = NDArray[np.complex128]
+"""Each is x + iy."""
 
 _DUTY_STEPS = 64
 _STEP_M, _BOX_STEP_M, _SPREAD_STEP_M = 8.0, 512.0, 32.0
+_CORNER_STEPS = np.array([1, 1024, 1024])
 _RINGS = (np.arange(5) + 0.5) / 5
 _LIMITS = np.transpose(list(LIMITS.values()))
 
@@ -59,7 +63,7 @@ _LIMITS = np.transpose(list(LIMITS.values()))
 class Stays(NamedTuple):
     table: Table
     corners: Floats
-    """(n, 3): each corner's polygon, x and y, in order."""
+    """(n, 3): each corner's outline, x and y, in order."""
 
     @classmethod
     def restored(cls, numbers: Ints, corners: Ints) -> "Stays":
@@ -68,10 +72,10 @@ class Stays(NamedTuple):
         table["end"] = np.maximum(table["end"], table["start"] + 1)
         table["seconds"] = (table["end"] - table["start"]) * 2 ** (-table["seconds"] / _DUTY_STEPS)
         columns(table)[:, 6:10] *= _steps_m(table)
-        table["ry"] = np.where(table["shape"] == DISC, table["rx"], table["ry"])
+        table["ry"] = np.where(table["shape"] < BOX, table["rx"], table["ry"])
         a, b, c = columns(table)[:, 10:13].T * _SPREAD_STEP_M
         table["xx"], table["xy"], table["yy"] = a * a, a * b, b * b + c * c
-        return cls(table, corners * np.array([1, _STEP_M, _STEP_M]))
+        return cls(table, corners / _CORNER_STEPS)
 
     def rounded(self) -> tuple[Ints, Ints]:
         table = self.table.copy()
@@ -80,12 +84,12 @@ class Stays(NamedTuple):
         duty = table["seconds"].clip(1e-9) / (table["end"] - table["start"])
         table["seconds"] = -_DUTY_STEPS * np.log2(duty)
         columns(table)[:, 6:10] /= _steps_m(table)
-        table["ry"] *= table["shape"] != DISC
+        table["ry"] *= table["shape"] >= BOX
         a = np.sqrt(table["xx"].clip(0) + 1e-3)
         b = table["xy"] / a
         columns(table)[:, 10:13] = np.transpose([a, b, np.sqrt((table["yy"] - b * b).clip(0))])
         columns(table)[:, 10:13] /= _SPREAD_STEP_M
-        corners = np.rint(self.corners / (1, _STEP_M, _STEP_M)).clip(*_PLACE)
+        corners = np.rint(self.corners * _CORNER_STEPS).clip(*_PLACE)
         return np.rint(columns(table)).clip(*_LIMITS).astype(np.int64), corners.astype(np.int64)
 
     def take(self, which: Any) -> "Stays":
@@ -110,14 +114,23 @@ class Stays(NamedTuple):
         shape = table["shape"][stay]
         if (at := shape == DISC).any():
             share[at] = _in_discs(table, stay[at], east[at], north[at])
-        if not at.all():
+        if (at := shape == POLYGON).any():
+            share[at] = self._in_polygons(table[stay[at]], east[at] + 1j * north[at])
+        if (at := shape >= BOX).any():
             rx, ry = table["rx"][stay], table["ry"][stay]
-            share[~at] = ((east >= -rx) & (east < rx) & (north >= -ry) & (north < ry))[~at]
-        if (at := (shape == POLYGON) & (share > 0)).any():
-            share[at] = in_polygons(
-                self.corners, table["mark"][stay[at]], x[point[at]], y[point[at]]
-            )
+            share[at] = ((east >= -rx) & (east < rx) & (north >= -ry) & (north < ry))[at]
         return point[share > 0], stay[share > 0], share[share > 0]
+
+    def _in_polygons(self, table: Table, z: Places) -> Floats:
+        """A moving centre sweeps evenly along its longer axis, on a few lines side by side."""
+        along, across, angle = _axes(table)
+        turn, radius = np.exp(-1j * angle), table["rx"].clip(1)
+        half, wide = np.sqrt(3 * np.array([along + 1e-6, across])) / radius
+        lines = 2j * _RINGS - 1j if wide.any() else [0]
+        number, its_turn = outlines_of(table)
+        swept = (self.corners, number, turn * its_turn, half)
+        share: Floats = np.mean([_swept(z * turn / radius + k * wide, *swept) for k in lines], 0)
+        return share.round(4)
 
 
 def one(start: float, end: float, **fields: float) -> Table:
@@ -178,26 +191,45 @@ def share_faded(start: Any, end: Any, now: Any, memory_s: Any) -> Floats:
     return share
 
 
-def in_polygons(corners: Floats, number: Floats, x: Floats, y: Floats) -> NDArray[np.bool_]:
-    """Whether each point lies in the polygon of its `number`, by the parity of its crossings."""
+def _axes(table: Table) -> tuple[Floats, Floats, Floats]:
+    """Of the centres' spread: the greater variance, the lesser, and the angle of the first."""
+    xx, xy, yy = table["xx"], table["xy"], table["yy"]
+    excess = np.hypot(xx - yy, 2 * xy)
+    return (xx + yy + excess) / 2, (xx + yy - excess).clip(0) / 2, np.arctan2(2 * xy, xx - yy) / 2
+
+
+def outlines_of(table: Table) -> tuple[Ints, Places]:
+    """Each polygon's number, and the factor that turns it."""
+    number, turn = np.divmod(table["mark"].astype(np.int64), len(TURNS))
+    return number, TURNS[turn]
+
+
+def is_blurred(table: Table) -> NDArray[np.bool_]:
+    """Whether each has moved so far in every direction that its outline no longer matters."""
+    return np.greater(_axes(table)[1], (table["rx"] / 3) ** 2)
+
+
+def _swept(z: Places, corners: Floats, number: Ints, turn: Places, half: Floats) -> Floats:
+    """The share of each line, from z - half to z + half, that lies in its turned outline."""
     corners = corners[corners[:, 0].argsort(kind="stable")]
     point, at = matches(corners[:, 0], number)
     last = np.append(np.diff(corners[:, 0]) != 0, True)[at]
     following = np.where(last, corners[:, 0].searchsorted(corners[at, 0]), at + 1)
-    ax, ay = corners[at, 1] - x[point], corners[at, 2] - y[point]
-    bx, by = corners[following, 1] - x[point], corners[following, 2] - y[point]
-    crosses = ((ay > 0) != (by > 0)) & ((ax * by > ay * bx) == (by > ay))
-    return np.bincount(point, crosses, len(x)) % 2 == 1
+    places = corners[:, 1] + 1j * corners[:, 2]
+    a, b = places[np.array([at, following])] * turn[point] - z[point]
+    crosses = (a.imag > 0) != (b.imag > 0)
+    a, b, point = a[crosses], b[crosses], point[crosses]
+    met = (a.real - a.imag * (b - a).real / (b - a).imag).clip(-half[point], half[point])
+    return np.abs(np.bincount(point, np.where(a.imag > 0, met, -met), len(z))) / (2 * half)
 
 
 def _in_discs(table: Table, stay: Ints, east: Floats, north: Floats) -> Floats:
     """A moving centre sweeps evenly along its longer axis. The variance that is left makes the
     disc a mixture of sizes, whose mean area is its own."""
-    r2, xx, xy, yy = table["rx"] ** 2, table["xx"], table["xy"], table["yy"]
-    if not (xx + yy)[stay].any():
+    r2, (most, left, angle) = table["rx"] ** 2, _axes(table)
+    if not most[stay].any():
         return (east * east + north * north <= r2[stay]).astype(float)
-    excess, angle = np.hypot(xx - yy, 2 * xy), np.arctan2(2 * xy, xx - yy) / 2
-    left = ((xx + yy - excess) / 2).clip(0)
+    excess = most - left
     ramp = np.sqrt(12 * left * r2)
     inner, outer = (r2 - ramp).clip(0), np.where(ramp < r2, r2 + ramp, 1.5 * r2 + 6 * left + 1e-6)
     cos, sin, half_m = np.cos(angle)[stay], np.sin(angle)[stay], np.sqrt(3 * excess + 1e-6)[stay]

@@ -29,8 +29,10 @@ class Scene(NamedTuple):
     """Which of the batch's rows these are."""
     unbroken: Floats
     """(2, n): no row stands for any time outside these two, since that was not watched."""
-    most_s: Floats
-    """Nor for longer than this."""
+    swept: NDArray[np.bool_]
+    """Whether each was out of sight until this watch."""
+    moved: tuple[float, float, float] | None
+    """If this batch has shown its caller's lag: the span of the few before it, and that lag."""
 
 
 class Watching(msgspec.Struct):
@@ -42,27 +44,29 @@ class Watching(msgspec.Struct):
 
     def admit(self, batch: Batch, outside: Outside, usual_s: float) -> Scene:
         """Dates a batch, and takes note of its watch."""
-        batch = self.clock.date(batch, outside, usual_s)
-        if (watch := batch.watch) is None:
+        batch, moved = self.clock.date(batch, outside, usual_s), None
+        if self.clock.misdated and (span := self.assumed.shift(*self.clock.misdated)):
+            self.spans.shift(*(moved := (*span, self.clock.misdated[2])))
+        if (watch := batch.watch or self.stated.lent(batch)) is None:
             unbroken = np.array([self.assumed.resumed_t(batch.t), np.full(len(batch), np.inf)])
-            most_s = np.full(len(batch), np.inf)
+            swept = np.zeros(len(batch), bool)
             moves, inside = self.assumed.roving.moves, np.ones(len(batch), bool)
         else:
             moves = self.stated.is_moving(watch) and not watch.ais
-            most_s = self.stated.in_sight_s(watch, batch)
+            swept = self.stated.swept(watch, batch)
             inside, unbroken = self.stated.add(watch, batch)
+            unbroken[0, swept] = watch.t - watch.seconds
+            inside, batch = inside | (batch.watch is None), replace(batch, watch=watch)
             usual_s = max(usual_s, min(watch.seconds, settings.PAUSE_S))
         if moves:  # A vessel that was missed for long has been out of sight.
             longest_s = settings.MISSED_SCANS * usual_s
             unbroken = unbroken.clip(batch.t - longest_s, batch.t + longest_s)
         if not inside.all():
             batch, unbroken = batch[inside], unbroken[:, inside]
-        if watch is None or batch.track is None:
-            return Scene(batch, inside, unbroken, most_s[inside])
-        if watch.source:
+        if watch and watch.source and batch.track is not None:
             mixed = stays.source_number(watch.source) * _MIXING % (1 << 62)
             batch = replace(batch, track=batch.track ^ mixed)
-        return Scene(batch, inside, unbroken, most_s[inside])
+        return Scene(batch, inside, unbroken, swept[inside], moved)
 
     def cover(self, batch: Batch, seconds: Floats, usual_s: float) -> list[Span]:
         """Once a scene's rows are weighed. Returns the times that it adds to those watched."""

@@ -8,8 +8,8 @@ Those of traffic were chosen by `wakemap score --ahead`: see journal/scoring-the
 MOST_STAYS = 64
 """Of a stream's discs and polygons. With half, a lone craft's exposure is twice as far off
 after a day."""
-MOVED, RANGE_CHANGE = 0.5, 0.2
-"""A new stay begins once the centre, or the range, is off by this share of the range,"""
+MOVED, RANGE_CHANGE, TURNED = 0.5, 0.2, 0.08
+"""A new stay begins once the centre, the range or a corner is off by this share of the range,"""
 PAUSE_S = 30
 """or after so long a break."""
 JITTER_S = 0.9
@@ -17,7 +17,7 @@ JITTER_S = 0.9
 NOISE_M = 20.0
 """A row so far outside its water is still in it."""
 LEAST_REACH, EDGE_ROWS = 0.65, 10
-"""A range is cut to where so many rows lie beyond, unless that leaves less than this share."""
+"""A range is cut to no less than this share. It takes so many rows to show an edge."""
 MISSED_SCANS = 7
 """A moving sensor that has missed a vessel so often has had it out of sight."""
 OWNED_S = 30
@@ -27,8 +27,8 @@ OWNED_S = 30
 
 GAP_S = 300
 """It watches through a gap in its rows up to this long. AIS may be silent for 180 s."""
-MISSED_ROWS, STEADY_REPORTS = 30, 10
-"""But not through one that misses so many rows, once its vessels have reported so often."""
+OUTAGE_S, MISSED_ROWS, STEADY_REPORTS = 15, 30, 10
+"""But not through one so long that misses so many rows, once its vessels have reported so often."""
 QUIET_S = 12 * 3600
 """Water may lie empty for a night. So long it watches on, if it saw its vessels leave."""
 FEW_VESSELS, FEW_SHARE = 2.0, 0.25
@@ -59,7 +59,12 @@ SHIFTS, SHIFT_S = 3.0, 600
 SLACK_S = 10
 """Times that differ by less are the same."""
 STEP_S = 120
-"""Clocks that differ by less agree. Rows that keep step with real time for so long are live."""
+"""Clocks that differ by less agree."""
+STEADY_BATCHES, UNSTEADY = 3, 0.25
+"""So many batches keep step with the present, if their pace is off by no more than this share."""
+BACKLOG_S, FULL_ROWS = 7200, 180
+"""With no clock to go by, rows that keep step ahead of others by less than the first may be fresh
+ones beside a backlog. Batches of so many rows may be those of two files."""
 UNSET_T, LATEST_T = 1e9, 2.0**39
 """In 2001. Clocks that have not been set begin in 1970, 1980 or 2000."""
 DOUBTED_S = 8 * 86_400

@@ -14,14 +14,12 @@ from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
 from wakemap.model.fuse.present.assumed import Assumed
 from wakemap.model.fuse.present.traffic import Traffic
-from wakemap.model.fuse.watches import PIXEL_M, PIXELS
+from wakemap.model.fuse.watches import PIXEL_M, PIXELS, exposures
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, stays
 from wakemap.model.publish.stays import AIS, ASSUMED, RADAR
 from wakemap.model.settings import present as settings
 
-_PROBES = np.sqrt(1.5) * np.array([[-1], [0], [1]])
-"""Three points along a cell's longer axis have the spread of its rows."""
 _MEMORY_S = pulses.MEMORY_S[:, None]
 
 
@@ -53,6 +51,8 @@ class Exposure:
         drawn, stream = watches.drawn
         roves = np.isin(cells.stream, stream[drawn.table["sensor"] == ASSUMED])
         by_sensor, sheets_t, own, stated = self._sampled(tiles, roves)
+        if len(missed := np.flatnonzero((own[0] <= 0) & (assumed.own < 0))):
+            by_sensor[..., missed], sheets_t[missed], own[:, missed] = self._exact(missed)
         own_t = watches.now[cells.stream]
         self.now: Floats = np.maximum(np.maximum(own_t, sheets_t), assumed.now)
         self.left = np.exp((own_t - self.now) / _MEMORY_S)
@@ -102,16 +102,30 @@ class Exposure:
         seconds += np.bincount(point, share * drawn.table["seconds"][stay], len(x))
         return seconds, np.where(seconds > 0, last_t, np.nan)
 
+    def _exact(self, at: Ints) -> tuple[Floats, Floats, Floats]:
+        """As `_sampled`, for cells whose water is so narrow that no pixel's centre lies in it."""
+        (drawn, stream), cells = self._watches.drawn, self._cells
+        point, stay, share = drawn.covering(cells.x[at], cells.y[at])
+        own, now = drawn.table[stay], self._watches.now[stream[stay]]
+        np.maximum.at(latest := np.full(len(at), -np.inf), point, now)
+        seconds, sums = share * exposures(own, now), np.zeros((len(at), 4, 3))
+        np.add.at(sums[:, 3], point, (seconds * (stream[stay] == cells.stream[at][point])).T)
+        seconds[1:] *= np.exp((now - latest[point]) / _MEMORY_S)
+        np.add.at(sums, (point, own["sensor"].astype(np.int64)), seconds.T)
+        return sums[:, :3].transpose(1, 2, 0), latest, sums[:, 3].T
+
     def _sampled(
         self, tiles: Tiles, roves: NDArray[np.bool_]
     ) -> tuple[Floats, Floats, Floats, Floats]:
         """(sensors, 3, n) the fleet's exposure in the streams' sheets, and as of when. Then (3, n)
-        that of each cell's own stream, and the share of it in which only stated watches count."""
+        that of each cell's own stream, and the share of it in which only stated watches count.
+
+        A cell's own stream is taken exactly, and not at the pixel's centre."""
         cells, now, count = self._cells, self._watches.now, len(self._cells.x)
         by_sensor, latest = np.zeros((3, 3, count)), np.full(count, -np.inf)
         if not len(self._watches.drawn[1]):
             return by_sensor, latest, np.zeros((3, count)), np.zeros(count)
-        x, y = cells.x + _PROBES * cells.axis[0], cells.y + _PROBES * cells.axis[1]
+        x, y = cells.probes.real, cells.probes.imag
         column, row = np.floor(np.array([x, y]) / PIXEL_M).astype(np.int64) & PIXELS - 1
         wanted, tile = tiles.distinct(stays.tiles_of(x, y))
         pixel, stacks = column * PIXELS + row, self._watches.stacks(wanted)
@@ -119,17 +133,24 @@ class Exposure:
         for stream, place, _ in stacks.values():
             np.maximum.at(tile_t, place, now[stream])
 
-        own, fleet, seen = np.zeros((3, 3, count)), {}, np.ones(x.shape, bool)
+        edges = cells.stream.searchsorted(np.arange(1, len(now)))
+        pairs = zip(self._watches.each, np.split(cells.probes, edges, axis=1), strict=True)
+        own, fleet = np.concatenate([watch.at(probes) for watch, probes in pairs], axis=3), {}
+        sampled = np.zeros((3, 1, *x.shape), bool)
         for sensor, (stream, place, stack) in stacks.items():
             slots = np.zeros((len(now), len(wanted)), np.int64)
             slots[stream, place] = np.arange(1, len(place) + 1)
             slot = slots[cells.stream, tile]
-            own += (its := _pixels(stack, slot - 1, pixel) * (slot > 0))
-            seen &= its[0] >= settings.LEAST_SIGHT * its[0].max(axis=0)
+            its = _pixels(stack, slot - 1, pixel) * (slot > 0)
+            sampled[sensor] = its[0] > 0
+            error = (its - own[sensor]) * sampled[sensor]
+            error[1:] *= np.exp((now[cells.stream] - tile_t[tile]).clip(max=0) / _MEMORY_S[:, None])
             stack[1:] *= np.exp((now[stream] - tile_t[place]) / _MEMORY_S)[:, :, None]
             at = (place[:, None] * PIXELS**2 + np.arange(PIXELS**2)).ravel()
             sums = [np.bincount(at, each.ravel(), len(wanted) * PIXELS**2) for each in stack]
-            fleet[sensor] = _pixels(np.array(sums, float), tile, pixel)
+            fleet[sensor] = _pixels(np.array(sums, float), tile, pixel) - error
+        own *= sampled
+        seen = (own[:, 0] >= settings.LEAST_SIGHT * own[:, 0].max(axis=1)[:, None]).all(axis=0)
         seconds = sum((each[0] for each in fleet.values()), np.zeros(x.shape))
         stated = np.zeros(x.shape, bool)
         if ASSUMED in fleet:
@@ -142,7 +163,7 @@ class Exposure:
         for sensor, each in fleet.items():
             each[1:] *= left
             by_sensor[sensor] = np.einsum("kpn,pn->kn", each, weights)
-        return by_sensor, latest, np.einsum("kpn,pn->kn", own, weights), stated.mean(axis=0)
+        return by_sensor, latest, np.einsum("skpn,pn->kn", own, weights), stated.mean(axis=0)
 
 
 def _pixels(sheets: Floats, tile: Ints, pixel: Ints) -> Floats:

@@ -10,8 +10,10 @@ from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.census import Census
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses
+from wakemap.model.publish.stays import Places
 
 _ROUNDING = 2 ** (0.6 / pulses.USUAL_STEPS)
+_PROBES = np.sqrt(2) * 1j * np.exp(2j * np.pi / 3 * np.arange(3))[:, None]
 
 
 class Traffic(NamedTuple):
@@ -22,7 +24,7 @@ class Traffic(NamedTuple):
     x: Floats  # (n,)
     y: Floats  # (n,)
     half_m: Floats  # (2, n) how far its rows reach from there, east and north
-    axis: Floats  # (2, n) their standard deviation along its longer axis
+    probes: Places  # (3, n) points with the mean and the covariance of its rows
     stated_s: Floats  # (n,) its vessel time as it was last sent
     seconds: Floats  # (n,) with what its component has gained since
     life: Floats  # (2, n) when its component was first and last seen
@@ -35,8 +37,8 @@ class Traffic(NamedTuple):
         x, y = cells["mean"][:, :2].T.astype(float)
         a, b, c = cells["root"][:, [0, 1, 1], [0, 0, 1]].T.astype(float)
         xx, xy, yy = a * a, a * b, b * b + c * c
-        longer = (xx + yy + np.hypot(xx - yy, 2 * xy)) / 2
-        angle = np.arctan2(2 * xy, xx - yy) / 2
+        excess, turn = np.hypot(xx - yy, 2 * xy), np.exp(0.5j * np.arctan2(2 * xy, xx - yy))
+        deviations = np.sqrt(np.array([xx + yy + excess, xx + yy - excess]).clip(0) / 2)
         watched_s = census.watches.seconds[census.stream]
         fuller = pulses.usual(records) * watched_s / census.sums[:, 0].clip(1e-9)
         fuller = np.where(fuller > _ROUNDING, fuller, 1)
@@ -49,7 +51,7 @@ class Traffic(NamedTuple):
             x,
             y,
             np.sqrt(3 * np.array([xx, yy])),
-            np.sqrt(longer) * np.array([np.cos(angle), np.sin(angle)]),
+            x + 1j * y + turn * (_PROBES.real * deviations[0] + 1j * _PROBES.imag * deviations[1]),
             stated_s,
             stated_s * fuller[component],
             np.array([records["first_t"], records["last_t"]], float)[:, component],
