@@ -139,9 +139,7 @@ CLOCKS = {
     + [("own batches", caller) for caller in CALLERS],
 )
 @pytest.mark.parametrize("clock", CLOCKS)
-def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, caller, seed, request):
-    misread = "an hour behind", "own batches", "replays", 2
-    expect_misread(request, (clock, where, caller, seed) == misread)
+def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, caller, seed):
     rng, span_s = np.random.default_rng(seed), story(seed)[1]
     hours = rng.uniform(0, 2), 3
     bad = lane(rng, 30_000 + 30_000j, 6, hours, span_s, an_hour=rng.choice([10, 30]))

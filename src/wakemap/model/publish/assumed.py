@@ -75,7 +75,7 @@ class _Spell(msgspec.Struct, array_like=True):
         """Whether it did, if its next rows come then."""
         if self.closed or self.duty < 1:
             return t - self.end <= settings.SLACK_S
-        glimpse = self.opening and self.end - self.first_t < settings.WINDOW_S
+        glimpse = self.opening and self.end - self.first_t < settings.STEP_S
         if self.saw_them_leave and not glimpse:
             return t - self.end <= settings.QUIET_S
         missed = settings.MISSED_ROWS / max(self.vessels[0], 1e-9)
@@ -131,14 +131,14 @@ class Assumed(msgspec.Struct):
         return watched
 
     def shift(self, start: float, end: float, by_s: float) -> Span | None:
-        """Moves the one spell that meets a span, if it lies within it. Returns where it lay."""
+        """Moves the spells that meet a span, if all lie within it. Returns where they lay."""
         met = [spell for spell in self.spells if spell.first_t <= end and start <= spell.end]
-        if len(met) != 1 or (spell := met[0]).first_t < start or end < spell.end:
+        if not met or (span := (met[0].first_t, met[-1].end))[0] < start or end < span[1]:
             return None
-        self.spells.remove(spell)
-        span = spell.first_t, spell.end
-        spell.first_t, spell.end = spell.first_t + by_s, spell.end + by_s
-        self._insert(spell)
+        self.spells = [spell for spell in self.spells if spell not in met]
+        for spell in met:
+            spell.first_t, spell.end = spell.first_t + by_s, spell.end + by_s
+            self._insert(spell)
         return span
 
     def absorb(self, table: Table, vessels: float, saw_them_leave: bool) -> list[Span]:
@@ -183,8 +183,9 @@ class Assumed(msgspec.Struct):
         return np.frombuffer(b"".join(row.tobytes() for row in rows), STAY)
 
     def _insert(self, spell: _Spell) -> Span:
-        spells, was, spell.opening = self.spells, Box(), not self.spells
+        spells, was = self.spells, Box()
         spells.insert(at := bisect_right(spells, spell.first_t, key=lambda own: own.first_t), spell)
+        spell.opening = at == 0
         if at and _joins(spells[at - 1], spell):
             was = spells[at - 1].box
             spells[at - 1].take(spells.pop(at))

@@ -56,21 +56,20 @@ class _Sensor(msgspec.Struct, array_like=True):
         return False
 
 
-class _Lag(msgspec.Struct, array_like=True):
+class _Trial(msgspec.Struct, array_like=True):
     """By how much some batches lay behind the present."""
 
     least_s: float
     most_s: float
     since_t: float
-    """The time of the first."""
-    batches: int = 0
-    shift_s: float = 0.0
-    """What is added to their times, once they have shown themselves to be live."""
+    last_t: float
+    """The times of the first and the last."""
+    batches: int = 1
 
     def keeps_step(self, t: float, lag_s: float) -> bool:
         self.least_s, self.most_s = min(self.least_s, lag_s), max(self.most_s, lag_s)
-        self.batches, unsteady_s = self.batches + 1, self.most_s - self.least_s
-        proof_s = 2 * settings.SLACK_S + unsteady_s / settings.UNSTEADY
+        self.batches, self.last_t = self.batches + 1, t
+        proof_s = 2 * settings.SLACK_S + (self.most_s - self.least_s) / settings.UNSTEADY
         return self.batches >= settings.STEADY_BATCHES and t - self.since_t >= proof_s
 
 
@@ -86,8 +85,9 @@ class Clock(msgspec.Struct):
     """Of the earlier rows that have come since `now` moved: the first and last date, and when the
     first came."""
     sensors: dict[str, _Sensor] = {}
-    lags: list[_Lag] = []
-    """The latest last."""
+    lags: list[float] = []
+    trials: list[_Trial] = []
+    """Those that callers have shown, and those that they may. The latest come last."""
     misdated: tuple[float, float, float] | None = None
     """If the last batch has shown a great lag: the span of its caller's earlier ones, and that."""
     on_time: bool = False
@@ -168,13 +168,13 @@ class Clock(msgspec.Struct):
         def misfit_s(shift_s: float) -> float:
             return min(max(first_t + shift_s - now, now - last_t - shift_s) for now in presents)
 
-        known = min(self.lags, key=lambda lag: misfit_s(lag.shift_s), default=None)
+        known = min(self.lags, key=misfit_s, default=0)
         unset = last_t < settings.UNSET_T < known_t
         most_s = settings.LATE_S if confirmed and not _is_filed(batch) else settings.GAP_S
         most_s = settings.QUIET_S if unset and not confirmed else most_s
-        if known and misfit_s(known.shift_s) < min(misfit_s(0), most_s):
+        if misfit_s(known) < min(misfit_s(0), most_s):
             self.lags.append(self.lags.pop(self.lags.index(known)))
-            return t + known.shift_s
+            return t + known
 
         most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
         ahead = (confirmed or 0 < self.now <= clock) and first_t > max(clock, known_t) + most_s
@@ -188,8 +188,8 @@ class Clock(msgspec.Struct):
             sure = confirmed or abs(fleet_t - self.last_t) < settings.STEP_S
             shift_s = self._sailed_s(batch) or self._lag_s(t, presents[0], sure)
         if shift_s:
-            self.lags = [*self.lags[1 - _MOST_LAGS :], _Lag(shift_s, shift_s, last_t, 1, shift_s)]
-        if abs(shift_s) > settings.LATE_S:
+            self.lags = [*self.lags[1 - _MOST_LAGS :], shift_s]
+        if abs(shift_s) > settings.LATE_S and not self.misdated:
             self.misdated = first_t - settings.EPISODE_S, last_t, shift_s
         return t + shift_s
 
@@ -211,23 +211,25 @@ class Clock(msgspec.Struct):
         of a backlog or a slow link, and full batches keep step with one another by chance.
         Rows that lead a present which is not `sure` may be the fresh ones, unless they are few."""
         lag_s = present_t - (last_t := float(t.max()))
-        ahead_s = settings.LATE_S if 2 * len(t) < self.rows else settings.BACKLOG_S
+        ahead_s = settings.LATE_S if 4 * len(t) < self.rows else settings.BACKLOG_S
         small = -(settings.THIN_S if sure else ahead_s) < lag_s < settings.LATE_S
         if small or (len(t) >= settings.FULL_ROWS and not sure):
             return 0
-        near = (lag for lag in self.lags if abs(lag.least_s - lag_s) < settings.STEP_S)
-        if (own := next(near, None)) is None:
-            if len(self.lags) >= _MOST_LAGS:
-                self.lags.remove(min(self.lags, key=lambda lag: bool(lag.shift_s)))
-            drifted = -settings.LATE_S < lag_s < 0 and t.min() < self.last_t + settings.THIN_S
-            if not drifted:
-                self.lags.append(_Lag(lag_s, lag_s, last_t, 1))
-            return 0
-        if not own.keeps_step(last_t, lag_s):
-            return 0
-        self.lags.remove(own)
-        self.now = min(self.now, present_t)
-        return own.least_s
+        near = (each for each in self.trials if abs(each.least_s - lag_s) < settings.STEP_S)
+        if own := next(near, None):
+            self.trials.remove(own)
+        if own and (lag_s > 0 or present_t < own.last_t):  # Or else its outages are regular.
+            if own.keeps_step(last_t, lag_s):
+                if abs(lag_s) > settings.LATE_S:
+                    self.misdated = own.since_t - settings.EPISODE_S, last_t, own.least_s
+                self.now = min(self.now, present_t)
+                return own.least_s
+        elif -settings.LATE_S < lag_s < 0 and t.min() < self.last_t + settings.THIN_S:
+            return 0  # It has drifted ahead, as a fast simulation does.
+        else:
+            own = _Trial(lag_s, lag_s, last_t, last_t)
+        self.trials = [*self.trials[1 - _MOST_LAGS :], own]
+        return 0
 
     def _advance(
         self, first_t: float, last_t: float, clock: float, came_t: float, live: bool

@@ -55,8 +55,11 @@ CELL_M, WIDTHS_M = 1024.0, (3000.0, 5500.0)
 REACH_M, REACH_CELLS = 600.0, 4.0
 """Footprints end at this distance plus a cell size, and so many more while tracks are few. A longer
 reach offers a thin pattern at more points, and makes each point weigh more cells."""
-CORE_PASSES, CORE_BLUR = 1.0, 0.25
-"""A cell with so many tracks has half of its density in its core, with this share of the blurs."""
+CORE_PASSES, BROAD_TAIL = 1.0, 0.5
+"""A cell with so many tracks has half of its density in its core. A broad field's has this share
+less, since its detail is chance."""
+CORE_REACH, CORE_BLUR = 3.0, 0.35
+"""A core ends so many deviations from its mean, and is blurred by so many steps of its grid."""
 END_M = 1000.0
 """A lane's footprints end this far past its last cell, once a vessel could have sailed so far."""
 LEAST_SHARE = 1e-4

@@ -150,7 +150,7 @@ class Posterior:
         found = [(near.labels[:0], near.labels[:0], near.rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
         speed = stored.polar(near.cells["mean"][:, 2:])[0]
-        cores = Cores.of(near)
+        cores = Cores(near)
         for tile in footprints.tiles(xy, near):
             labels = near.labels[tile.cells]
             starts = moments.starts(labels)

@@ -2,72 +2,98 @@
 
 A footprint has long tails, so that a vessel beside a lane is still offered that lane. As a density
 it would make lanes too wide, and smear them past their ends. So a cell's density is its footprint
-only while its tracks are few. The rest is its *core*, which has the cell's own moments:
+only while its tracks are few, and in part in a broad field. The rest is its *core*: the density of
+greatest entropy (Jaynes 1957) that lies within its square and has its mean and covariance,
 
-    peak exp(-v^2 - u^6)
+    exp(a + b x + c y + d x^2 + e x y + f y^2)
 
-where v runs across its course, and u along it. Traffic is even along a lane, so u has a flat top,
-and the cores of a lane's cells meet without a gap.
+A straight lane of Gaussian profile has that form in every square, however they cut it.
 
 A cell's rows crowd where it was watched most, and so do its moments. So at each point, its density
 is scaled by the cell's watched time over the point's.
 """
 
-import math
-from typing import NamedTuple
-
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.posterior.footprints import Near, Tile
+from wakemap.model.learn.moments import ORIGIN_M, Ints
 from wakemap.model.settings import posterior as settings
 
-_U_VARIANCE = math.gamma(3 / 6) / math.gamma(1 / 6)
-_VOLUME = math.sqrt(math.pi) * 2 * math.gamma(7 / 6)
 _MOST_SCALE = 2  # At the rim of the watched water, a tail is divided by next to nothing.
-_NIL = 50  # A greater exponent gives as little, and slowly.
+_NODES, _STEPS = 16, 5
+"""The points along each side at which a core is summed, and the steps of Newton's method."""
+_RIDGE = 3e-5
+"""Holds a core near its Gaussian. Rows at two opposite edges would else give it spikes there."""
 
 
-class Cores(NamedTuple):
-    centre: Floats  # (2, c)
-    u: Floats  # (2, c), its change with x and with y
-    v: Floats  # (2, c)
-    peak: Floats  # (c,), vessels a square metre
-    tail: Floats  # (c,), the share that is left to the footprint
-    watched_s: Floats  # (c,), or 0 if it cannot be set against a point's
+def _terms(x: Floats, y: Floats) -> Floats:
+    return np.stack([x, y, x * x, x * y, y * y], axis=-1)
 
-    @classmethod
-    def of(cls, near: Near) -> "Cores":
-        mean, root, size_m, passes, seconds = (
-            near.cells[name].astype(float)
-            for name in ("mean", "root", "size_m", "passes", "seconds")
-        )
-        ahead = stored.polar(mean[:, 2:])[1].T
-        left = np.array([-ahead[1], ahead[0]])
-        along = np.einsum("ic,cik->kc", ahead, root[:, :2, :2])
-        across = np.einsum("ic,cik->kc", left, root[:, :2, :2])
-        unseen_m = settings.CORE_BLUR * size_m / (1 + passes)
-        blur = ((settings.SIDEWAYS + settings.BROAD * near.broad**2) * unseen_m) ** 2
-        blur += settings.BLUR_M**2
-        v_variance, covariance = (across**2).sum(axis=0) + blur, (along * across).sum(axis=0)
-        shear = covariance / v_variance  # A lane that crosses its cell obliquely ends on a slant.
-        u_variance = (along**2).sum(axis=0) - shear * covariance
-        u_variance += blur + (settings.ONWARD * unseen_m) ** 2
-        u_m, v_m = np.sqrt(u_variance / _U_VARIANCE), np.sqrt(2 * v_variance)
-        tail = 1 / (1 + passes / settings.CORE_PASSES)
-        peak = (1 - tail) * seconds * near.rates / (_VOLUME * u_m * v_m)
-        return cls(mean.T[:2], (ahead - shear * left) / u_m, left / v_m, peak, tail, near.watched_s)
+
+_TERMS = _terms(*(np.indices((_NODES, _NODES)).reshape(2, -1) + 0.5) / _NODES - 0.5)
+_PRODUCTS = np.einsum("ni,nj->nij", _TERMS, _TERMS).reshape(len(_TERMS), -1)
+
+
+class Cores:
+    """A core is kept to a box: the part of its square that its rows reach. Places are in units of
+    that, from its middle. It is fitted when a point first falls into it."""
+
+    def __init__(self, near: Near) -> None:
+        mean, root, size_m = (near.cells[name].astype(float) for name in ("mean", "root", "size_m"))
+        mean, root = mean.T[:2], root[:, :2, :2]
+        reach_m = settings.CORE_REACH * np.sqrt((root**2).sum(axis=2).T + (size_m / 64) ** 2)
+        corner = mean - (mean - ORIGIN_M) % size_m
+        low, high = np.maximum(corner, mean - reach_m), np.minimum(corner + size_m, mean + reach_m)
+        self._near, self._middle, self._sides_m = near, (low + high) / 2, high - low
+        self._mean = (mean - self._middle) / self._sides_m
+        self._root = root / self._sides_m.T[:, :, None]
+        busy = near.cells["passes"] / (near.cells["passes"] + settings.CORE_PASSES)
+        self._share = busy * (1 - settings.BROAD_TAIL * near.broad)
+        self._fits = np.full((len(near.cells), 7), np.nan)
+        """The factors of the terms, their greatest sum, and the density there."""
 
     def density(self, tile: Tile, xy: Floats, watched_s: Floats | None) -> Floats:
         """Vessels a square metre, at each of a tile's points. It is 0 where nobody has watched."""
-        centre, *forms, peak, tail, cell_s = (column.take(tile.cells, axis=-1) for column in self)
-        u, v = (xy[tile.points] @ form - (centre * form).sum(axis=0) for form in forms)
-        u *= u
-        core = np.exp(-np.minimum(v * v + u * u * u, _NIL))
-        each = core * tile.fade * peak + tile.density * tail
+        near, cells = self._near, tile.cells
+        off_m = xy[tile.points].T[:, :, None] - self._middle[:, None, cells]
+        x, y = off_m / self._sides_m[:, None, cells]
+        inside = (np.minimum(x, y) >= -0.5) & (np.maximum(x, y) < 0.5)
+        own = cells[inside.nonzero()[1]]
+        if len(new := np.unique(own[np.isnan(self._fits[own, 0])])):
+            self._fits[new] = self._fitted(new)
+        fits, terms = self._fits[own], _terms(x[inside], y[inside])
+        core = fits[:, 6] * np.exp(((terms * fits[:, :5]).sum(axis=1) - fits[:, 5]).clip(-50, 1))
+        vessels = self._share[own] * near.cells["seconds"][own] * near.rates[own]
+        each = tile.density * (1 - self._share[cells])
+        each[inside] += core * vessels / self._sides_m[:, own].prod(axis=0)
         if watched_s is None:
             return each.sum(axis=1)
-        point_s = watched_s[tile.points]
+        point_s, cell_s = watched_s[tile.points], near.watched_s[cells]
         scale = (cell_s / point_s.clip(1e-9)[:, None]).clip(1 / _MOST_SCALE, _MOST_SCALE)
         return np.where(point_s > 0, (each * np.where(cell_s > 0, scale, 1)).sum(axis=1), 0)
+
+    def _fitted(self, at: Ints) -> Floats:
+        """From the Gaussian with the same moments, by damped steps."""
+        root, mean = self._root[at], self._mean[:, at].clip(-0.35, 0.35)
+        cov = root @ root.transpose(0, 2, 1) + np.eye(2) * (settings.CORE_BLUR / _NODES) ** 2
+        wanted, form = _terms(*mean), np.linalg.inv(cov)
+        wanted[:, 2:] += cov[:, [0, 0, 1], [0, 1, 1]]
+        linear, square = np.einsum("cij,jc->ci", form, mean), form[:, [0, 0, 1], [0, 1, 1]]
+        factors = gaussian = np.hstack([linear, square * (-0.5, -1, -0.5)])
+        for _ in range(_STEPS):
+            weights = _weights(factors)[0]
+            found = weights @ _TERMS
+            spread = (weights @ _PRODUCTS).reshape(-1, 5, 5) - found[:, :, None] * found[:, None]
+            miss = wanted - found - _RIDGE * (factors - gaussian)
+            step = np.linalg.solve(spread + _RIDGE * np.eye(5), miss[:, :, None])[:, :, 0]
+            factors = factors + step / (1 + np.sqrt(np.abs((step * miss).sum(axis=1))))[:, None]
+        weights, top = _weights(factors)
+        return np.column_stack([factors, top, weights.max(axis=1) * _NODES**2])
+
+
+def _weights(factors: Floats) -> tuple[Floats, Floats]:
+    """Each node's share of each core, and the greatest exponents."""
+    top = (exponents := factors @ _TERMS.T).max(axis=1, keepdims=True)
+    weights = np.exp((exponents - top).clip(-50))
+    return weights / weights.sum(axis=1, keepdims=True), top
