@@ -157,6 +157,7 @@ def test_traffic_in_no_pattern_is_offered_only_where_it_sailed_and_at_its_own_sp
     ]
     found = posterior(cells, 3600).velocity([2500, 2500], [500, 20_000])
     assert found.pattern.tolist() == [0, NO_PATTERN]
+    assert np.bincount(found.point, found.weight) == pytest.approx(1)
     np.testing.assert_allclose(found.mean[1], (5, 0), atol=0.3)
     assert inside(np.array([[-5.0, 0]]) - found.mean[1:], found.cov[1:]) == 1
 

@@ -72,6 +72,8 @@ def _reviewed(counted: bytes, fine: bytes, rows: rounding.Rows, pulse: bool) -> 
     if pulse:
         new = _rebased(new, bodies.rows(fine), rows)
     records = _records(bodies.components(guessed), new, pulse, head)
+    if _owns_water(fine):  # Hand-overs would leave all streams stale the same way.
+        records[list(_TRAFFIC)] = new[list(_TRAFFIC)]
     held, week = bodies.tables(fine), bodies.tables(guessed).hours
     if len(week) <= len(held.hours):
         fresh = held.hours.copy()
