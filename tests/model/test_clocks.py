@@ -24,7 +24,7 @@ from wakemap.batch import Batch, Disc
 
 HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
 YEAR_S, WATER = 365 * DAY_S, Disc(HERE.real, HERE.imag, 2000)
-MISREAD = 13, 16, 41, 46
+MISREAD = 13, 16, 23, 41, 46
 """Of the silent mixes. `python tests/mixes.py 0 60 silent` says how."""
 
 

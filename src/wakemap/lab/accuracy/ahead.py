@@ -21,7 +21,7 @@ AHEAD_S = 1800
 STEP_S = 3 * 3600
 WORSE_M_S = 2.0
 _FEWEST_STEPS = 8
-_GRID_M = 200.0
+_GRID_M, _GOLDEN = 200.0, (5**0.5 - 1) / 2
 _REACH_M = 1000.0
 """Density is summed this far around all of the file's traffic."""
 _SAME_WAY = np.pi / 4
@@ -77,7 +77,7 @@ class Trial:
     seconds: Floats
     """The vessel time that each moving row stands for."""
     water: Floats
-    """(n, 2): the middles of squares of _GRID_M."""
+    """(n, 2): a point in each square of _GRID_M. They are staggered, lest a lane pass between."""
 
     @classmethod
     def of(cls, rows: Batch, area: Area, step_s: float | None = None) -> "Trial":
@@ -157,6 +157,8 @@ def _water(moving: Batch, area: Area) -> Floats:
     inside = np.arange(_GRID_M / 2, _REACH_M, _GRID_M)
     corners = _REACH_M * np.unique(blocks[:, None, None] + around)
     middles = (corners[:, None, None] + inside + 1j * inside[:, None]).ravel()
+    column, row = np.array([middles.real, middles.imag]) // _GRID_M
+    middles += _GRID_M * (row * _GOLDEN % 1 - 0.5 + 1j * (column * _GOLDEN % 1 - 0.5))
     middles = middles[area.distance_m(middles.real, middles.imag) == 0]
     return np.column_stack([middles.real, middles.imag])
 

@@ -58,7 +58,7 @@ reach offers a thin pattern at more points, and makes each point weigh more cell
 CORE_PASSES, BROAD_TAIL = 1.0, 0.5
 """A cell with so many tracks has half of its density in its core. A broad field's has this share
 less, since its detail is chance."""
-CORE_REACH, CORE_BLUR = 3.0, 0.35
+CORE_REACH, CORE_BLUR = 3.0, 0.5
 """A core ends so many deviations from its mean, and is blurred by so many steps of its grid."""
 END_M = 1000.0
 """A lane's footprints end this far past its last cell, once a vessel could have sailed so far."""

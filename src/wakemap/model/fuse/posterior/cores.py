@@ -41,13 +41,16 @@ class Cores:
 
     def __init__(self, near: Near) -> None:
         mean, root, size_m = (near.cells[name].astype(float) for name in ("mean", "root", "size_m"))
-        mean, root = mean.T[:2], root[:, :2, :2]
-        reach_m = settings.CORE_REACH * np.sqrt((root**2).sum(axis=2).T + (size_m / 64) ** 2)
+        mean, cov = mean.T[:2], root[:, :2, :2] @ root[:, :2, :2].transpose(0, 2, 1)
+        (xx, xy), (_, yy) = cov.T
+        least = (xx + yy - np.hypot(xx - yy, 2 * xy)) / 2
+        cov += np.eye(2) * (settings.BLUR_M**2 / (1 + least / settings.BLUR_M**2))[:, None, None]
+        reach_m = settings.CORE_REACH * np.sqrt(cov.T[[0, 1], [0, 1]])
         corner = mean - (mean - ORIGIN_M) % size_m
         low, high = np.maximum(corner, mean - reach_m), np.minimum(corner + size_m, mean + reach_m)
         self._near, self._middle, self._sides_m = near, (low + high) / 2, high - low
         self._mean = (mean - self._middle) / self._sides_m
-        self._root = root / self._sides_m.T[:, :, None]
+        self._cov = cov / (self._sides_m * self._sides_m[:, None]).T
         busy = near.cells["passes"] / (near.cells["passes"] + settings.CORE_PASSES)
         self._share = busy * (1 - settings.BROAD_TAIL * near.broad)
         self._fits = np.full((len(near.cells), 7), np.nan)
@@ -75,8 +78,8 @@ class Cores:
 
     def _fitted(self, at: Ints) -> Floats:
         """From the Gaussian with the same moments, by damped steps."""
-        root, mean = self._root[at], self._mean[:, at].clip(-0.35, 0.35)
-        cov = root @ root.transpose(0, 2, 1) + np.eye(2) * (settings.CORE_BLUR / _NODES) ** 2
+        mean = self._mean[:, at].clip(-0.35, 0.35)
+        cov = self._cov[at] + np.eye(2) * (settings.CORE_BLUR / _NODES) ** 2
         wanted, form = _terms(*mean), np.linalg.inv(cov)
         wanted[:, 2:] += cov[:, [0, 0, 1], [0, 1, 1]]
         linear, square = np.einsum("cij,jc->ci", form, mean), form[:, [0, 0, 1], [0, 1, 1]]
