@@ -21,9 +21,7 @@ from wakemap.replication.spread import frames, records
 from wakemap.replication.state import landmarks
 from wakemap.roster import Roster
 
-TAPE_S = 2200
 FSYNC_S, FOLD_S = 0.002, 0.006
-LONG = {}
 DRIFT = 50e-6  # Of a cheap crystal, either way.
 
 
@@ -139,7 +137,7 @@ class Air:
         self.age_s, size = round(o["age"] * 3600), o["craft"]
         self.settings = Settings(0, "", 0, b"", short_range=True, direct=False, duty=o["duty"])
         self.settings = replace(self.settings, radio_kbit=o["radio_kbit"] or o["kbit"] or 300)
-        recorded = partial(tapes, TAPE_S, o["bodies"] or o["motion"], o["detail"], o["cache"])
+        recorded = partial(tapes, o["tape_s"], o["bodies"] or o["motion"], o["detail"], o["cache"])
         self.young = recorded(0)
         self.tapes = recorded(self.age_s) if self.age_s > 600 else self.young
         self.places_on_tape = {
@@ -208,13 +206,7 @@ def kind(part):
     if isinstance(part, frames.Letter):
         return type(wire.decode(part.message)).__name__
     if isinstance(part, frames.Piece):
-        if not (part.version or part.first):
-            LONG[part.blob] = (
-                "long "
-                + part.data[1:2].hex()
-                + part.data[len(frames.encode_part(part.to)) + 3 :][:1].hex()
-            )
-        return "Piece" if part.version else LONG.get(part.blob, "long")
+        return "Piece" if part.version else "long letters"
     if isinstance(part, frames.Entire):
         return "Entire" if part.whole.key >> 17 else "card"
     return type(part).__name__

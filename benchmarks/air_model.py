@@ -303,6 +303,7 @@ def run(air, scenario, o):
 @click.option("--stay", default=15, help="Seconds for which an agreement is watched.")
 @click.option("--trace", default=0, help="Print the state and the load every so many seconds.")
 @click.option("--seed", default=1)
+@click.option("--tape-s", default=2200, help="The length of the recordings.")
 @click.option("--cache", type=Path, required=True, help="A folder for the recordings.")
 @click.option("--set", "changes", multiple=True, help="A constant to change: relay.WORTH=1")
 def main(scenario, changes, **o):

@@ -1,6 +1,5 @@
 """For `air_model.py`: the real model's bodies, recorded from a few sectors and reused."""
 
-import math
 import os
 import pickle
 from functools import partial
@@ -11,11 +10,11 @@ from wakemap import model
 from wakemap.lab.air import area_for
 from wakemap.lab.bench import ageing
 from wakemap.lab.worlds import make_world
+from wakemap.node.budget import Budget
 
 SECTORS = range(1, 48, 3)
 REPORT_HZ = 2.5, 3.5
 """Of each vessel. Batches then have about 150 rows, and are uneven."""
-FIRST_DEBT_S = 100
 
 
 def cached(make, cache, *arguments):
@@ -45,11 +44,9 @@ def with_coarse(cache, motion, age_s, span_s, detail_bytes_s):
     made, random = [], Random(0)
     for fines in cached(fine_bodies, cache, motion, age_s, span_s):
         tape = [(model.publish(b"", fines[0]), fines[0])]
-        allowance = -random.random() * FIRST_DEBT_S * detail_bytes_s
-        for fine in fines[1:]:
-            coarse = model.publish(tape[-1][0], fine, math.inf if allowance > 0 else 0)
-            allowance += detail_bytes_s - len(model.diff(tape[-1][0], coarse))
-            tape.append((coarse, fine))
+        budget = Budget(detail_bytes_s, 0, random)
+        for second, fine in enumerate(fines[1:]):
+            tape.append((budget.publish(tape[-1][0], fine, second), fine))
         made.append(tape)
     return made
 

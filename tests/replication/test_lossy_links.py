@@ -160,22 +160,20 @@ def test_a_few_long_links_are_all_pulled_at_once_from_the_start():
 
 
 def test_a_keeper_that_is_behind_is_not_sent_a_whole_with_every_batch():
-    fleet, parcels = Tangle("dddd", whole_bytes=11_000), set()
-    unheard = {wire.Pull, wire.Append, wire.Fragment}
+    fleet, unheard, parcels = Tangle("dddd", whole_bytes=11_000), {wire.Pull, wire.Append}, set()
     fleet.pour(80, [0])
 
     def drops(source, target, message):
         if fleet.hosts[3].address not in (source, target):
             return False
-        if isinstance(message, wire.Fragment) and wire.Fragment not in unheard:
+        if isinstance(message, wire.Fragment):
             parcels.add(message.parcel)
         return type(message) in unheard
 
     fleet.network.drops = drops
     fleet.pour(30, [0])
-    fleet.clock.run(30)  # Until a long message to it is due again.
     fleet.join(clique(range(3), 0.2) | dict.fromkeys([(0, 3), (3, 0)], Weather(kbit=128)))
-    unheard -= {wire.Append, wire.Fragment}
+    unheard.remove(wire.Append)
     fleet.pour(100, [0])
     assert len(parcels) == 1
 

@@ -29,7 +29,7 @@ def columns(registers):
 @pytest.mark.parametrize("seed", range(20))
 def test_both_ends_hold_the_same_vector_through_every_kind_of_name(seed):
     random, registers = Random(seed), []
-    sent = received = Vector.empty(-1, counted=True)
+    sent = received = Vector.empty(-1)
     for _ in range(12):
         for slot, (key, epoch, mark) in enumerate(registers):
             later = key, epoch_after(max(epoch, 0), random), random.choice([0, mark, mark + 4])
@@ -38,8 +38,7 @@ def test_both_ends_hold_the_same_vector_through_every_kind_of_name(seed):
         registers += [any_register(random) for _ in range(3)]
         pull, sent = sent.pull_to(*columns(registers))
         received = received.after(pull)
-        for vector in received, Vector.unpacked(sent.tag, *sent.packed()):
-            assert [vector.keys, vector.epochs, vector.marks] == columns(registers)
+        assert [received.keys, received.epochs, received.marks] == columns(registers)
 
 
 def test_a_new_term_costs_under_six_bytes():

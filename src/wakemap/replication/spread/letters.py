@@ -80,12 +80,7 @@ class Letters:
         elif isinstance(part, frames.Letter):
             messages = [wire.decode(part.message)] if self._me in part.to else []
         elif self._me in unpack_crafts(part.to):
-            if head := self._replica.summaries.get(home(craft)):
-                name = head.stream, head.epoch, head.n + (part.low - head.n) % _LOWS
-                advances = part.advances
-                if part.is_first_boot:
-                    advances = [replace(its, piece=its.fine) for its in advances]
-                messages = [wire.Append(*name, advances)] * (check(name) == part.check)
+            messages = [*filter(None, [self._in_full(craft, part)])]
         for message in messages:
             if isinstance(message, wire.Append):
                 if self._is_early(message):
@@ -96,6 +91,14 @@ class Letters:
             elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes):
                 self._long.pop(craft, None)
         return messages
+
+    def _in_full(self, craft: int, save: frames.Save) -> wire.Append | None:
+        if not (head := self._replica.summaries.get(home(craft))):
+            return None
+        name, advances = (*head.name[:2], head.n + (save.low - head.n) % _LOWS), save.advances
+        if save.is_first_boot:
+            advances = [replace(its, piece=its.fine) for its in advances]
+        return wire.Append(*name, advances) if check(name) == save.check else None
 
     def _is_early(self, append: wire.Append) -> bool:
         """It builds on steps that have yet to come. Refusing it would bring the whole."""

@@ -2,7 +2,7 @@
 
 That finds whatever relaying has missed, so news crosses any two-way link in bounded time. It also
 tells a craft when it is level: once it holds, for each block, all that some neighbour has listed.
-Until its first answer, it takes only listings that echo its own nonce. Any other may be a recording.
+Until its first answer, it takes only listings that echo its own nonce. Others may be recordings.
 """
 
 from collections import defaultdict

@@ -4,16 +4,15 @@ A *run* is a register's rank in some list that both ends know, and consecutive s
 is a step without its usual first byte; an odd size says that the part is the whole step.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 from wakemap.kernels import rice
 from wakemap.replication.state.registers import USUAL_STEP
 
 Run = tuple[int, list[bytes]]
-_USUAL_OFFSETS = {0: 0, 2: 1}  # The next batch, or the one after it, in the fewest bits.
 
 
-def pack(runs: Iterable[Run], *more: list[int]) -> bytes:
+def pack(runs: Iterable[Run]) -> bytes:
     """The ranks must rise."""
     gaps, sizes, parts, before = [], [], [], 0
     for rank, steps in runs:
@@ -22,29 +21,13 @@ def pack(runs: Iterable[Run], *more: list[int]) -> bytes:
             before = rank
             parts.append(step if step[0] else step[1:])
             sizes.append(2 * len(step) + (1 if step[0] else -2))
-    return rice.pack(gaps, sizes, *more, tight=True) + b"".join(parts) if gaps else b""
+    return rice.pack(gaps, sizes, tight=True) + b"".join(parts) if gaps else b""
 
 
 def unpack(data: bytes, ranks: int) -> list[Run]:
-    return _runs(data, ranks, *rice.unpack(data, 2, tight=True, sized=True)) if data else []
-
-
-def pack_from(runs: list[tuple[int, int, list[bytes]]]) -> bytes:
-    """Each run also says how far beyond its register's mark in the list it starts."""
-    codes = [_USUAL_OFFSETS.get(offset, 2 * abs(offset) + (offset < 0)) for _, offset, _ in runs]
-    return pack(((rank, steps) for rank, _, steps in runs), codes)
-
-
-def unpack_from(data: bytes, ranks: int) -> Iterator[tuple[int, int, list[bytes]]]:
-    gaps, sizes, codes, index_bytes = rice.unpack(data, 3, tight=True, sized=True)
-    for (rank, steps), code in zip(
-        _runs(data, ranks, gaps, sizes, index_bytes), codes, strict=True
-    ):
-        yield rank, 2 * code if code < 2 else -(code >> 1) if code & 1 else code >> 1, steps
-
-
-def _runs(data: bytes, ranks: int, *columns: list[int]) -> list[Run]:
-    gaps, sizes, (end,) = columns
+    if not data:
+        return []
+    gaps, sizes, (end,) = rice.unpack(data, 2, tight=True, sized=True)
     if sum(gaps) >= ranks:
         raise ValueError("a step for no register")
     if end + sum([size >> 1 for size in sizes]) != len(data) or 1 in sizes:

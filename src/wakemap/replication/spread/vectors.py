@@ -3,24 +3,20 @@
 The asker numbers its registers by slot, and names a slot once for each key and epoch. After that a
 pull says only which counts left their pace. Slots are ranked with the recently changed first, so
 that dormant streams cost nothing. A vector's tag is a checksum over all the pulls that built it:
-equal tags mean equal vectors, whatever was lost or repeated on the way. A broadcast chain never
-forks, so there the tags just count on from a random start.
+equal tags mean equal vectors, whatever was lost or repeated on the way.
 """
 
 import zlib
 from array import array
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
-from itertools import compress, count, repeat
+from dataclasses import dataclass
 
 from wakemap.kernels import rice, scans
 from wakemap.replication import wire
 from wakemap.replication.spread import names as naming
 from wakemap.replication.state.replica import Replica
-from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
-_DORMANT_AFTER_PULLS = 16  # On radios, twice a slow sensor's period. A rank that moves costs bits.
-COUNTED_TAGS = 1 << 27  # With a frame's serial, four bytes. Two boots' chains then never meet.
+_DORMANT_AFTER_PULLS = 16  # A rank that moves costs bits.
 
 
 @dataclass(slots=True)
@@ -35,13 +31,12 @@ class Vector:
     """Pulls since each count last rose."""
     ranked: "array[int]"
     """Slots in the order that the pull which made this vector, and its reply, refer to."""
-    counted: bool = False
 
     @staticmethod
-    def empty(tag: int, counted: bool = False) -> "Vector":
+    def empty(tag: int) -> "Vector":
         """A negative tag stands for it. Slot 0 is never used."""
         none = array("q", [-1])
-        return Vector(tag, none, none, array("q", [0]), bytearray(1), array("i", [0]), counted)
+        return Vector(tag, none, none, array("q", [0]), bytearray(1), array("i", [0]))
 
     def pull_to(
         self,
@@ -73,34 +68,6 @@ class Vector:
         keys, epochs, marks = self.keys, self.epochs, self.marks
         return [s for s in slots if replica.lacks(keys[s], epochs[s], marks[s])]
 
-    def next_ranks(self) -> "array[int]":
-        """The slots, with those that changed lately first."""
-        return scans.rank(self.quiet, _DORMANT_AFTER_PULLS)
-
-    def next_places(self) -> list[int]:
-        """Each slot's place in `next_ranks`."""
-        ranks = self.next_ranks()
-        return sorted(range(len(ranks)), key=ranks.__getitem__)
-
-    def packed(self) -> tuple[bytes, bytes]:
-        """Cards' marks stand apart from streams', which are far greater."""
-        names = naming.pack(list(zip(count(), self.keys, self.epochs, repeat(False)))[1:], (), ())
-        kinds = ([(key >= FIRST_STREAM_KEY) == kind for key in self.keys] for kind in (0, 1))
-        marks = (list(compress(self.marks, kind)) for kind in kinds)
-        return names, rice.pack(*marks, self.quiet, tight=True)
-
-    @staticmethod
-    def unpacked(tag: int, names: bytes, columns: bytes) -> "Vector":
-        *kinds, quiet = rice.unpack(columns, 3, tight=True)
-        try:
-            vector = Vector.empty(tag, counted=True)._named(naming.unpack(names, (), ()))
-            marks = [kinds[key >= FIRST_STREAM_KEY].pop() for key in reversed(vector.keys)][::-1]
-        except IndexError:
-            raise ValueError("a vector with a gap in its slots") from None
-        if len(marks) != len(quiet) or max(marks) >> 49:
-            raise ValueError("a vector whose columns do not fit")
-        return replace(vector, tag=tag, marks=array("q", marks), quiet=bytearray(quiet))
-
     def _named(self, names: list[naming.Name]) -> "Vector":
         keys, epochs, marks, quiet = self.keys, self.epochs, self.marks[:], self.quiet[:]
         if names:
@@ -108,9 +75,9 @@ class Vector:
             scans.name(names, keys, epochs, marks, quiet)
             keys = self.keys if keys == self.keys else keys  # So that slots need no new pairing.
         ranked = scans.rank(quiet, _DORMANT_AFTER_PULLS)
-        return Vector(0, keys, epochs, marks, quiet, ranked, self.counted)
+        return Vector(0, keys, epochs, marks, quiet, ranked)
 
     def _risen(self, pull: wire.Pull, rises: Sequence[list[int]]) -> "Vector":
         scans.rise(self.ranked, self.marks, self.quiet, _DORMANT_AFTER_PULLS, *rises)
-        self.tag = (pull.base + 1) % COUNTED_TAGS if self.counted else zlib.crc32(wire.encode(pull))
+        self.tag = zlib.crc32(wire.encode(pull))
         return self

@@ -60,7 +60,7 @@ class Wants(Part):
         self._all_doubted_at = -inf
         self.caught_up = False
         self._tutor: Neighbour | None = None
-        """A newcomer's backlog comes from its nearest veteran alone, so that none of it collides."""
+        """A newcomer's backlog comes from its nearest veteran alone, so that it seldom collides."""
 
     def known(self, key: int) -> Version:
         """The newest version that it has heard of."""
