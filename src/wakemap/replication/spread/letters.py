@@ -6,6 +6,7 @@ tries again as on a direct link.
 """
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from wakemap.replication import wire
 from wakemap.replication.recent import remember
@@ -79,9 +80,7 @@ class Letters:
         elif isinstance(part, frames.Letter):
             messages = [wire.decode(part.message)] if self._me in part.to else []
         elif self._me in unpack_crafts(part.to):
-            if head := self._replica.summaries.get(home(craft)):
-                name = head.stream, head.epoch, head.n + (part.low - head.n) % _LOWS
-                messages = [wire.Append(*name, part.advances)] * (check(name) == part.check)
+            messages = [*filter(None, [self._in_full(craft, part)])]
         for message in messages:
             if isinstance(message, wire.Append):
                 if self._is_early(message):
@@ -92,6 +91,14 @@ class Letters:
             elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes):
                 self._long.pop(craft, None)
         return messages
+
+    def _in_full(self, craft: int, save: frames.Save) -> wire.Append | None:
+        if not (head := self._replica.summaries.get(home(craft))):
+            return None
+        name, advances = (*head.name[:2], head.n + (save.low - head.n) % _LOWS), save.advances
+        if save.is_first_boot:
+            advances = [replace(its, piece=its.fine) for its in advances]
+        return wire.Append(*name, advances) if check(name) == save.check else None
 
     def _is_early(self, append: wire.Append) -> bool:
         """It builds on steps that have yet to come. Refusing it would bring the whole."""
@@ -141,6 +148,9 @@ class Letters:
             is_usual = head and shared == wire.Append(*head.name[:2], shared.n, shared.advances)
             name = shared.n % _LOWS, check(_name(shared))
             save = frames.Save(pack_crafts(close), *name, shared.advances)
+            if all(its.piece == its.fine for its in save.advances):
+                save.advances = [replace(its, piece=None) for its in save.advances]
+                save.is_first_boot = True
             encoded |= dict.fromkeys(close, encoded[close[-1]])
             if may_be_short and is_usual and draft.add(save, leaving):
                 ranked = [keeper for keeper in ranked if keeper not in close]
