@@ -19,25 +19,20 @@ def run(model, *arguments):
     return subprocess.run(command, capture_output=True, text=True, check=True).stdout
 
 
-is_later = pytest.mark.xfail(reason="with HaLow's timing it takes 43 s", raises=AssertionError)
-
-
 @pytest.mark.parametrize(
     ("scenario", "most_s"),
     [
-        pytest.param("heal --kbit 500 --kbit-from 25 --stay 4", 40, marks=is_later),
-        ("empty --kbit 500 --craft 100", 75),
+        ("heal --kbit 500 --kbit-from 25 --stay 4 --tape-s 900", 30),
+        ("empty --kbit 500 --craft 100 --tape-s 400", 75),
     ],
 )
 def test_radios_whose_frames_collide_catch_up_in_30_s(scenario, most_s, tmp_path):
-    """Both miss 30 s. Far beyond `most_s` is no expected failure."""
+    """An empty disk misses 30 s. Beyond `most_s` is no expected failure."""
     said = run("air_model.py", *scenario.split(), "--cache", tmp_path)
     took = re.search(r"after (\d+) s", said)
-    if not took or int(took[1]) > 1.25 * most_s:
-        pytest.fail(said)
-    assert int(took[1]) <= most_s, said
+    assert took and int(took[1]) <= most_s, said
     if int(took[1]) > 30:
-        pytest.xfail(f"a third of all frames collide, and it takes {took[1]} s")
+        pytest.xfail(f"one neighbour sends all, within its share, in {took[1]} s")
 
 
 idles = pytest.mark.xfail(reason="each link idles between fetches", raises=AssertionError)
