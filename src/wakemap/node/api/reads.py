@@ -192,6 +192,7 @@ class Reads:
             unreachable=list(map(name, sorted(craft.silent()))),
             retired=list(map(name, sorted(craft.roster.retired))),
             holding_back=snapshot.holding_back,
+            on_air=craft.on_air_s / craft.age_s(craft.booted_at),
             totals=snapshot.totals,
         )
         await self._recall.wait(snapshot.changes)

@@ -117,6 +117,8 @@ class Status(Read):
     retired: list[str]
     holding_back: Count
     """Streams whose newest batches are not yet published in full."""
+    on_air: float
+    """The share of the time since its boot for which this craft's radio has sent. 0 without one."""
     totals: model.Totals | None
     """The sums of all published statistics, once no stream holds any back."""
 
