@@ -105,8 +105,6 @@ class Checker:
         self._placed: dict[tuple[int, int], int] = {}
         self._digests: dict[object, int] = {}
         self._processes: dict[Host, _Process] = {}
-        self._first_roster: dict[Disk, int] = {}
-        """How many craft it knew of when it first answered without an own batch."""
         self._witnesses: dict[Disk, list[tuple[Host, Disk, int]]] = {}
         """For a disk that its craft can tell from the last: who had what, at its first boot."""
 
@@ -277,7 +275,7 @@ class Checker:
 
     def _check_excuse(self, host: Host, craft: Craft, lacking: int) -> None:
         """A read lacks batches that another disk of its craft has saved."""
-        known = self._first_roster.setdefault(host.disk, len(craft.face.roster.names))
+        known = len(craft.face.roster.names)
         must_ask_all = self.bad_disks + len(self.retired) <= SURVIVED
         for other, disk, had in self._witnesses.get(host.disk, ()):
             stays = other.disk is disk and other in self._hosts and other.me not in self.retired

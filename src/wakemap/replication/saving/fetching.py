@@ -4,6 +4,9 @@ It asks neighbours first, and then the whole fleet by its card. Whoever has one 
 card for as long as it is wanted, with the pages before it. Many have the same page, so each waits a
 random time first. A page that no craft shows, though all are heard, is given up. It stays wanted,
 since an old disk may bring it back.
+
+A craft that was laid up only needs to know that its old heads are outdated. So on a radio it first
+asks neighbours for just the links of their tips.
 """
 
 from collections.abc import Iterable, Iterator
@@ -14,7 +17,7 @@ from math import inf
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.mending import Mending
-from wakemap.replication.state.cold import craft_of, is_page
+from wakemap.replication.state.cold import craft_of, is_link, is_page, link_name
 from wakemap.replication.state.registers import Card, Found, Pinned, Wanted
 
 _REVIEW_EVERY_S = 0.3
@@ -32,6 +35,8 @@ class Fetching(Part):
         self._mending = mending
         self._since: dict[bytes, float] = {}
         """What this craft wants."""
+        self._links_since: dict[bytes, float] = {}
+        """The links that would spare it pages."""
         self._asked: dict[int, tuple[bytes, ...]] = {}
         """By craft, what its card wants."""
         self._turns: dict[bytes, float] = {}
@@ -50,7 +55,7 @@ class Fetching(Part):
         for name in sorted(found.keys() & self._since.keys() - cold.items.keys()):
             with suppress(ValueError):  # A false page is ignored, since its card stays.
                 cold.put(name, found[name])
-                has_pages |= is_page(name)
+                has_pages |= is_page(name) or is_link(name)
                 for earlier in takewhile(found.__contains__, cold.earlier(name)):
                     cold.put(earlier, found[earlier])
         if has_pages:
@@ -63,9 +68,14 @@ class Fetching(Part):
     def _found(self, names: Iterable[bytes]) -> Iterator[Found]:
         room = _MOST_BYTES // (4 if self._reach.short_range else 1)
         for name in names:
-            if room > 0 and (data := self._ledger.piece(name)) is not None:
+            if room > 0 and (data := self._find(name)) is not None:
                 room -= len(data)
                 yield Found(name, data)
+
+    def _find(self, name: bytes) -> bytes | None:
+        if is_link(name) and (heads := self._replica.heads(craft_of(name))):
+            return self._ledger.cold.look_up(name, heads[0].chain.page)
+        return self._ledger.piece(name)
 
     def tick(self) -> None:
         now, members = self._io.now, self._members
@@ -75,6 +85,7 @@ class Fetching(Part):
         self._review_wants()
         late = now - self._reach.patience_s
         near = {name for name, at in self._since.items() if is_page(name) and at > late}
+        near.update(filter(is_link, self._since))
         self._ask_a_neighbour(sorted(near))
         shown = [name for name in self._since if name not in near][:_MOST_NAMES_SHOWN]
         asked = (names for craft, names in self._asked.items() if not members.is_silent(craft))
@@ -89,7 +100,13 @@ class Fetching(Part):
         if any(name in cold.items for name in pages):
             self._replica.compare_again()
         cold.looked_for = {n: at for n, at in cold.looked_for.items() if now - at < _LOOKED_FOR_S}
-        wanted = sorted(chain(cold.looked_for, pages, *self._mending.wanted.values()))
+        self._links_since = {name: self._links_since.get(name, now) for name in self._links()}
+        links = [
+            name for name, at in self._links_since.items() if now - at < self._reach.patience_s
+        ]
+        spared = {*map(craft_of, links)}
+        pages = {name for name in pages if craft_of(name) not in spared}
+        wanted = sorted(chain(cold.looked_for, links, pages, *self._mending.wanted.values()))
         before = self._since
         self._since = {name: before.get(name, now) for name in wanted if name not in cold.items}
         if self._since.keys() - before.keys():
@@ -99,6 +116,14 @@ class Fetching(Part):
         if self._members.all_heard_s > lost_after_s:
             late = (name for name, at in self._since.items() if now - at > lost_after_s)
             self._replica.give_up(filter(is_page, late))
+
+    def _links(self) -> Iterator[bytes]:
+        replica = self._replica
+        for craft in replica.missing if self._reach.short_range else ():
+            greatest, *others = *replica.heads(craft), *replica.aside.get(craft, ())
+            if page := greatest.chain.page:
+                names = (link_name(page, tip.stream) for head in others for tip in head.tips)
+                yield from (name for name in names if name not in self._ledger.cold)
 
     def _turn(self, name: bytes) -> float:
         is_rare = not is_page(name) or craft_of(name) == self._members.me

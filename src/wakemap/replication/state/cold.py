@@ -2,6 +2,7 @@
 
     page    sealed links: see `links`
     piece   the sum of a boot's own feeds, of one guest or of a block of them; a boot's last head
+    link    one link of the pages up to some page, which a neighbour has looked up. It is not stored
 
 A craft keeps the newest pages of every craft, and the earlier ones of itself and a few others. It
 keeps the newest pieces that it has made or been given. `saving.fetching` finds the rest.
@@ -15,14 +16,16 @@ from itertools import islice
 from msgspec import msgpack
 
 from wakemap.replication.effects import Effects
+from wakemap.replication.recent import remember
 from wakemap.replication.state.links import Call, Chain, Leaves, Link, Page, Tip, depth_of, name_of
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import owner, round_of
 
 MOST_PIECES = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
 NEWEST_PAGES = 16  # A month of such a craft.
 MOST_PAGES = 512  # Over two years.
 BLOCK, LEVELS = 8, 6
 """So many blocks of guests make the next, up to three days of them."""
+_MOST_LINKS = 4096  # Only a bound on memory.
 _RECORD = "cold/"
 _read_page: Callable[[bytes], Leaves] = lru_cache(64)(msgpack.Decoder(Leaves).decode)
 
@@ -47,6 +50,14 @@ def _blocks_around(name: bytes) -> Iterator[bytes]:
 
 def head_name(tip: Tip) -> bytes:
     return name_of(b"h", owner(tip.stream), msgpack.encode(tip))
+
+
+def link_name(page: Page, stream: int) -> bytes:
+    return b"l" + owner(stream).to_bytes(2) + (stream >> 16).to_bytes(6) + page.name[-5:]
+
+
+def is_link(name: bytes) -> bool:
+    return name.startswith(b"l")
 
 
 def craft_of(name: bytes) -> int:
@@ -78,10 +89,16 @@ class Cold:
         """Rises with each that is added."""
         self.looked_for: dict[bytes, float] = {}
         """Pages that a call, a token or an answer has needed, and when it last did."""
+        self.links: dict[bytes, Link] = {}
         self._trimmed = 0
 
+    def __contains__(self, name: bytes) -> bool:
+        return name in self.items or name in self.links
+
     def put(self, name: bytes, data: bytes) -> None:
-        if name in self.items:
+        if is_link(name):
+            remember(self.links, name, msgpack.decode(data, type=Link), _MOST_LINKS)
+        if name in self:
             return
         if is_page(name):
             if name != name_of(b"p", craft_of(name), data, int.from_bytes(name[3:6])):
@@ -105,6 +122,16 @@ class Cold:
             if not (page := _read_page(self.items[name]).earlier):
                 return
             yield (name := page.name)
+
+    def look_up(self, name: bytes, newest: Page | None) -> bytes | None:
+        """The link of that name, if the pages from `newest` back lead to it."""
+        stream, page, is_within = int.from_bytes(name[3:9] + name[1:3]), newest, False
+        while page and page.name in self.items and page.top >= round_of(stream):
+            is_within |= link_name(page, stream) == name
+            page, links = self.leaves(page)
+            if is_within and (found := [link for link in links if link.stream == stream]):
+                return msgpack.encode(found[0])
+        return None
 
     def derive(self, old: Chain, new: Chain) -> None:
         """Keeps the pages that were sealed from one chain on the way to the other."""

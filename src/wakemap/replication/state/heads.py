@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from math import inf
 from operator import attrgetter
 
-from wakemap.replication.state.cold import MOST_PAGES, Cold, Missing
+from wakemap.replication.state.cold import MOST_PAGES, Cold, Missing, link_name
 from wakemap.replication.state.links import (
     Call,
     Calls,
@@ -66,6 +66,8 @@ def links_since(cold: Cold, chain: Chain, round_: int) -> Iterator[Link]:
 
 
 def link_of(cold: Cold, head: Summary, stream: int) -> Link | None:
+    if (page := head.chain.page) and (known := cold.links.get(link_name(page, stream))):
+        return known
     links = links_since(cold, head.counts, round_of(stream))
     return next((link for link in links if link.stream == stream), None)
 
