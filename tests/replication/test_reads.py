@@ -328,3 +328,13 @@ def test_a_token_works_at_every_craft_after_many_boots():
     for host in s.hosts:
         reader.token, reader.due = token, due
         assert s.read(host, reader)
+
+
+def test_no_feed_is_opened_that_would_make_an_intact_disk_look_old():
+    s = Script(5)
+    s.restart(s.origin)
+    assert s.ready(s.origin)
+    s.origin.disk_full, feeds = True, []
+    s.origin.step(lambda craft: craft.open_feed(feeds.append))
+    s.wait(2.5)
+    assert feeds == [None]

@@ -43,6 +43,7 @@ class Origin(Part):
         self._booted_at = shared.io.now
         self._rounds: dict[int, int] = {}
         """By craft, the last that this process has named."""
+        self._written_round = 0
         self._writers: dict[int, Writer] = {}
         self._opening: list[tuple[float, Callable[[FeedId | None], None]]] = []
 
@@ -69,6 +70,7 @@ class Origin(Part):
         if is_own:
             last_round = max(state.last_round, above + 1)
             self._ledger.put_state(replace(state, has_skipped=is_doubted, last_round=last_round))
+            self._io.when_durable(partial(self._on_written, last_round))
         return new_stream(craft, above, self._io.random)
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
@@ -79,15 +81,20 @@ class Origin(Part):
             self._open_feeds()
 
     def _open_feeds(self) -> None:
-        me = self._members.me
-        can_save = bool(self._opening) and self._placement.can_save(me) and self._may_write
         since = self._io.now - self._reach.patience_s
-        while self._opening and (can_save or self._opening[0][0] < since):
-            _, done = self._opening.pop(0)
-            if can_save:  # A feed of a round that the disk lacks would show it to be old.
-                self._io.when_durable(partial(done, self._writer(me).open_feed()))
-            else:
-                done(None)
+        while self._opening and ((feed := self._new_feed()) or self._opening[0][0] < since):
+            self._opening.pop(0)[1](feed)
+
+    def _new_feed(self) -> FeedId | None:
+        """Not before the disk has its round, or the feed would later show that disk to be old."""
+        if not (self._placement.can_save(me := self._members.me) and self._may_write):
+            return None
+        feed = self._writer(me).open_feed()
+        return feed if round_of(feed.stream) <= self._written_round else None
+
+    def _on_written(self, round_: int) -> None:
+        self._written_round = round_
+        self._open_feeds()
 
     def submit(self, batch: Submission) -> None:
         if recalled := self._recalled(batch.call):
