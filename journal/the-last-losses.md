@@ -58,6 +58,9 @@ that the heal will decide. So it stays `pending`, and now says why. Fresh batche
 The storms' demand for progress in a partition was wrong for this call. They now excuse a call only if that was its last reply, and the checker itself finds a page
 of that craft on no disk of the group.
 
+The guess was right of another case, which fresh storm 70450 then showed. A call that only a head set aside held was taken to be on its way to `saved`, for ever. Such a head now
+holds no call as far as a writer is concerned, so the call is folded again, waits for the page, or is `unknown` once that is given up.
+
 ## Heads that are set aside
 
 A head that waits for a page is not passed on, and should not be: a craft that returns after a week has 300 of them, all outdated. It asks the whole fleet for the page, and
@@ -92,3 +95,9 @@ Any craft took new numbers on it for ever. But a new number cannot be told from 
 
 A row's `t` and `age_s` add up to the sensor's clock, which now dates the discard if the craft's own has gone back. If both have, nothing spans the reboot: a backlog from
 before the discard and one from after it are the same bytes.
+
+## A craft that was laid up
+
+After two days off, a craft needs pages to learn that each of its 300 old heads is outdated: about 700 bytes a craft for every two days, a round trip at a time. On a radio it now
+first asks a neighbour for the one link of each old tip. The question names the newest page of the new head, so the answer holds for any head with that page. It is 14 bytes, and the answer
+about 45. A true fork gets no answer, and fetches the pages a few seconds later. Direct links still fetch pages, which keeps more copies of them. This was not measured on a whole fleet.

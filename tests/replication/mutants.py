@@ -46,7 +46,7 @@ from wakemap.replication.saving.writer import Writer
 from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.spread.relay import Relay
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import is_page
+from wakemap.replication.state.cold import Cold, is_page
 from wakemap.replication.state.links import Calls
 from wakemap.replication.state.replica import Replica
 
@@ -387,6 +387,18 @@ MUTANTS = {
         "_is_whole",
         lambda whole: lambda self, base: len(self._replica.heads(0)) < 2 and whole(self, base),
         with_patches(links.test_a_fork_that_cannot_be_mended_leaves_version_bounded),
+    ),
+    "a head that is set aside holds no call": Swap(
+        Replica,
+        "is_aside",
+        always(False),
+        links.test_a_call_that_only_a_head_beyond_comparing_holds_does_not_stay_pending,
+    ),
+    "the pieces of the latest saves stay": Swap(
+        Cold,
+        "trim",
+        lambda trim: lambda self, in_use, is_ward, latest: trim(self, in_use, is_ward, ()),
+        with_patches(links.test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves),
     ),
     "a lost page stays wanted": Swap(
         Fetching,

@@ -509,3 +509,34 @@ def test_a_head_that_is_set_aside_spreads_once_an_old_disk_brings_its_lost_page_
     s.stop(*s.hosts[3:7], s.origin)
     s.put_back({spare: old}, as_images=True)
     assert s.clock.run_until(lambda: {s.counted(host) for host in (*side, spare)} == {9}, 30)
+
+
+def test_a_call_that_only_a_head_beyond_comparing_holds_does_not_stay_pending():
+    s = with_short_window(5)
+    image = s.backup(s.origin)
+    s.partition([s.origin])
+    assert s.put(s.feed, 2) == "pending"
+    with_the_call = s.backup(s.origin)
+    s.put_back({s.origin: image}, as_images=True)
+    s.mend()
+    s.fly(6, 1)
+    s.copies()
+    s.restore(s.origin, with_the_call)
+    forget(s, "p", s.hosts)
+    s.partition(s.hosts[:2])
+    s.wait(5)
+    s.mend()
+    assert s.decide(s.feed, 2, within_s=30) == "unknown"
+
+
+def test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves(monkeypatch):
+    monkeypatch.setattr(cold_module, "MOST_PIECES", 0)
+    s = Script(7)
+    image, island = s.backup(s.origin), s.hosts[1:4]
+    s.partition([s.origin, *island])
+    assert s.decide(s.feed, 2) == "saved"
+    s.partition(island)
+    s.put_back({s.origin: image}, as_images=True)
+    assert s.decide(s.feed, 3) == "saved"
+    s.wait(10)
+    s.end(batches=3)

@@ -81,12 +81,20 @@ class Fleet:
                 b.address in a.settings.seeds or a.craft.peers.address(b.me) == b.address
             )
 
+        def has_leads(craft: Craft) -> bool:
+            """A retired craft gets no more cards, so all that it has may be outdated."""
+            cards = craft.members.cards
+            if craft.face.retired:
+                addresses = {card.presence.address for card in cards.values()}
+                return any(other.address in addresses for other in self.serving)
+            return bool(cards.keys() - {host.me})
+
         others = (other for other in self.serving if other.me != host.me)
         return (
             host.craft is not None
             and not host.settings.short_range
             and not any(other.address in host.settings.seeds for other in self.serving)
-            and set(host.craft.members.cards) <= {host.me}
+            and not has_leads(host.craft)
             and not any(knows(host, other) or knows(other, host) for other in others)
         )
 

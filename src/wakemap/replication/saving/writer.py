@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -150,10 +151,11 @@ class Writer(Part):
         return None
 
     def _heads(self) -> list[Summary]:
-        """Published or not."""
+        """Published or not. One that is set aside may never be counted, so it holds no call."""
         held = (held.head for held in self._ledger.of(self._craft))
-        folding = [self._round.head] if self._round and self._round.steps else []
-        return [*folding, *held, *self._replica.heads(self._craft)]
+        folding = [self._round.head] if self._round and self._round.head.chain.links else []
+        counted = filterfalse(self._replica.is_aside, held)
+        return [*folding, *counted, *self._replica.heads(self._craft)]
 
     def _find(self, among: Iterable[Summary], call: Call) -> Link | None:
         for head in among:

@@ -180,8 +180,16 @@ class Replica:
 
     def knows(self, head: Summary) -> bool:
         """Whether that, or one that contains it, is published."""
-        held = *self.heads(craft := owner(head.key)), *self.aside.get(craft, ())
-        return any(its.name == head.name or self.contains(its, head) for its in held)
+        craft = owner(head.key)
+        return self._is_among(head, (*self.heads(craft), *self.aside.get(craft, ())))
+
+    def is_aside(self, head: Summary) -> bool:
+        """Whether it is published, but only in heads that wait for a page."""
+        aside = self.aside.get(craft := owner(head.key), ())
+        return self._is_among(head, aside) and not self._is_among(head, self.heads(craft))
+
+    def _is_among(self, head: Summary, others: Iterable[Summary]) -> bool:
+        return any(its.name == head.name or self.contains(its, head) for its in others)
 
     def reflects(self, tip: Tip) -> bool:
         """By name. Another craft's tip from before the pages that all keep is taken on trust."""
