@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -26,7 +27,7 @@ from wakemap.replication.recent import remember
 from wakemap.replication.saving import calls
 from wakemap.replication.saving.calls import Outcome, State, Submission
 from wakemap.replication.saving.guests import GuestPieces
-from wakemap.replication.saving.ledger import Held
+from wakemap.replication.saving.ledger import Held, usual_piece
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
@@ -150,10 +151,11 @@ class Writer(Part):
         return None
 
     def _heads(self) -> list[Summary]:
-        """Published or not."""
+        """Published or not. One that is set aside may never be counted, so it holds no call."""
         held = (held.head for held in self._ledger.of(self._craft))
-        folding = [self._round.head] if self._round and self._round.steps else []
-        return [*folding, *held, *self._replica.heads(self._craft)]
+        folding = [self._round.head] if self._round and self._round.head.chain.links else []
+        counted = filterfalse(self._replica.is_aside, held)
+        return [*folding, *counted, *self._replica.heads(self._craft)]
 
     def _find(self, among: Iterable[Summary], call: Call) -> Link | None:
         for head in among:
@@ -283,7 +285,7 @@ class Writer(Part):
         before, earlier = (b"", ()) if follows else (base.piece or b"", base.advances)
         piece = round_.piece
         if old.chain.links:
-            change = None if piece == before else diff(before, piece)
+            change = None if piece == usual_piece(head, before) else diff(before, piece)
             fine = diff(old.exact or b"", head.fine or b"")
             advance = wire.Advance(tuple(round_.steps), fine, change, old.settled, follows)
             advances = *earlier[1 - wire.MAX_ADVANCES :], advance
