@@ -67,7 +67,8 @@ class Peers:
         """The typical round trip, which one slow craft does not move."""
         self.least_timeout_s = 0.06
         """On radios, a reply may wait for a frame that goes anyway."""
-        self.air_is_loaded = False
+        self.air_load = 0.0
+        """The share of the time for which the busiest channel in its range is in use."""
         self._long_rtt_s = self._usual_least_s = 0.0
         self._sampled = False
         self._paths = Paths(self._times)

@@ -24,6 +24,7 @@ from wakemap.replication.state.streams import owner
 _MOST_REMEMBERED = 256  # Of streams and keepers. One that is forgotten costs a round trip.
 _WHOLE = 2
 """After so many misfits a keeper is sent the whole head, and after one the last save afresh."""
+_LOADED, _FULL = 0.25, 0.45  # Of a radio's time.
 _HEEDED_WAITS = 12
 _TRIES_WITH_ONE = 2
 _SPARE_S = 30.0  # Between long messages to a keeper that keeps falling behind.
@@ -121,7 +122,7 @@ class Saves(Part):
 
     def _is_delayed(self, craft: int) -> bool:
         """It lives, and only the radio holds it up."""
-        return self._peers.air_is_loaded and not self._members.is_silent(craft)
+        return self._peers.air_load > _LOADED and not self._members.is_silent(craft)
 
     def _likeliest(self, tail: _Tail, keepers: set[int]) -> set[int]:
         """One, if that makes enough. A craft that relays for many would fill its link otherwise."""
@@ -155,6 +156,7 @@ class Saves(Part):
         if is_long and its_stream != stream and parcels.is_held(address, parcel):
             return
         is_due = self._io.now > self._long_at.get(keeper, -inf) + _SPARE_S
+        is_due = is_due and self._peers.air_load < _FULL
         if is_long and not is_due and self._is_spare(tail, keeper):
             return
         if (parcel := self._peers.ask(keeper, message)) is not None:

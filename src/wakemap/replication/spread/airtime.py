@@ -17,7 +17,7 @@ _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
 _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
 _FAIR, _BUSY, _PEAK = 0.3, 0.4, 0.3
-_QUIET, _LOADED = 0.12, 0.25
+_QUIET = 0.12
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
 _HOUR_S, _SAVED_SHARE = 3600.0, 0.1
 """Of an hour's duty, so much may be saved up. A boot begins a frame in debt."""
@@ -56,15 +56,16 @@ class Airtime:
     def _kept(self, now: float) -> float:
         return exp((self._load_at - now) / max(self.usual_beat_s, 1))
 
-    def is_quiet(self, now: float) -> bool:
-        return max(self.load(now), self._worst_load) < _QUIET
+    def worst_load(self, now: float) -> float:
+        """Of its own channel and its neighbours'."""
+        return max(self.load(now), self._worst_load)
 
-    def is_loaded(self, now: float) -> bool:
-        return max(self.load(now), self._worst_load) > _LOADED
+    def is_quiet(self, now: float) -> bool:
+        return self.worst_load(now) < _QUIET
 
     def has_room(self, now: float) -> bool:
         """Its own frames do not count: one sender alone does not collide."""
-        return max(self.load(now), self._worst_load) - self._own_load * self._kept(now) < _BUSY
+        return self.worst_load(now) - self._own_load * self._kept(now) < _BUSY
 
     def free_at(self, now: float) -> float:
         """No frame may go sooner."""

@@ -29,13 +29,14 @@ STRAY = 0.15
 """Of a beat. Else two senders who cannot hear each other could collide for minutes on end."""
 SAVE_BEATS, _MOST_SAVE_PAUSE_S = 5.5, 4.0
 """Saves are so many beats apart, counting only what a beat has beyond the shortest."""
+_FULL_SAVE_PAUSES = 2  # On a full channel. Twice the batches take only a third more bytes.
 _ACQUAINTED_BEATS = 10
 OVERDUE_BEATS = 2.0
 TIMEOUT_BEATS = 1.25
 BACKLOG_BYTES = 400  # These are worth a frame of their own.
 HOLD_S = 0.1  # Before such a frame, in which another craft may send the same.
 _LIST_EVERY_BEATS = 12  # A change is told twice at once. This only mends the loss of both.
-_SPREADING_BYTES, _LONG_BYTES = 450, 200
+_SPREADING_BYTES, _LONG_BYTES = 550, 250
 """What letters and asks leave of a frame, and what short records leave of that."""
 
 Deliver = Callable[[int, str, wire.Message], None]
@@ -102,7 +103,8 @@ class Broadcasting(Part):
             if owner(message.stream) == self._members.me and self._letters.is_first(message):
                 stray_s = STRAY * self._airtime.beat_s * self._io.random.random()
                 self._beat_at = min(self._beat_at, now + stray_s)
-                self.next_save_at = now + self._save_pause_s
+                weight = 1 if self._airtime.has_room(now) else _FULL_SAVE_PAUSES
+                self.next_save_at = now + weight * self._save_pause_s
         elif not isinstance(message, wire.Kept | wire.Published):
             self._look_soon(is_pressed=True)
 
@@ -146,7 +148,7 @@ class Broadcasting(Part):
         loads = (n.head.load for n in neighbours if not n.is_quiet(now, beats=2))
         self._airtime.review(fleet, neighbours.crowd, max(loads, default=0))
         self._peers.least_timeout_s = TIMEOUT_BEATS * self._airtime.beat_s
-        self._peers.air_is_loaded = self._airtime.is_loaded(now)
+        self._peers.air_load = self._airtime.worst_load(now)
         self._members.on_beat(self._airtime.radio.beat_s(fleet))
         self._listings.review()
 
@@ -169,14 +171,13 @@ class Broadcasting(Part):
                 if address := self._peers.address(craft):
                     self._deliver(craft, address, append)
         self._letters.fill(draft, now, 3 * beat_s, _SPREADING_BYTES)
+        self._outbox.fill(draft, now, with_letters=True, leaving=_SPREADING_BYTES)
         self._inbox.ask(draft, now, _LONG_BYTES)
         self._wants.ask(draft, self._inbox.coming())
         for part in self._listings.due(self._airtime) if is_beat else ():
             if not draft.add(part, _LONG_BYTES):
                 self._outbox.add(part, now, [neighbour.craft for neighbour in self._neighbours])
         self._relay.fill_short(draft, _LONG_BYTES)
-        if self._frames % 2:  # So that neither starves the other.
-            self._outbox.fill(draft, now, with_letters=True)
         self._relay.fill_long(draft)
         self._outbox.fill(draft, now, with_letters=True)
         self._frames += 1

@@ -72,12 +72,12 @@ class Outbox:
         if (cut := self._cut.get(missing.blob)) and missing.first * _CELL_BYTES < len(cut.data):
             cut.due |= int.from_bytes(missing.cells) << missing.first & _every_cell(len(cut.data))
 
-    def fill(self, draft: Draft, now: float, with_letters: bool) -> None:
+    def fill(self, draft: Draft, now: float, with_letters: bool, leaving: int = 0) -> None:
         """With those, or else with registers."""
         for cut in self._cut.values():
             label = cut.label
             while cut.due and bool(label.to) == with_letters:
-                room = (draft.room - len(frames.encode_part(label)) - 5) // _CELL_BYTES
+                room = (draft.room - leaving - len(frames.encode_part(label)) - 5) // _CELL_BYTES
                 if room <= 0:
                     return
                 first = _lowest(cut.due)
