@@ -55,6 +55,13 @@ def test_the_parts_of_the_area_add_up_to_the_patterns_vessels(lanes):
     assert parts == pytest.approx(found["vessels"], rel=0.005)
 
 
+def test_a_little_watched_water_is_not_lost_in_a_vast_question(lanes):
+    vast, snug = (zone(lanes, box(-m, -m, m + 12e3, m + 12e3)) for m in (400e3, 0))
+    assert vast["vessels"] == snug["vessels"] > 0 and 0 < vast["watched"] < 0.005
+    long, short = (gate(lanes, LineString([(5100, 4000), (5100, y)])) for y in (-4e6, 1000))
+    assert long["leftward"] == short["leftward"] > 0 and 0 < long["watched"] < 0.005
+
+
 def test_water_that_was_not_watched_is_not_taken_for_empty(lanes, empty):
     quiet, half, unseen = (box(x, 10_500, x + 2000, 11_500) for x in (4000, 9000, 20_000))
     found = [zone(lanes, each) for each in (quiet, half, unseen)] + [zone(empty, quiet)]

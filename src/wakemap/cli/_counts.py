@@ -37,5 +37,6 @@ def print_counts(
             rows.append([label, *map(_figure, own), f"{speed / KNOT_M_S:.1f} kn"])
     _ask.print_table(["Pattern", *totals, "Speed"], rows, "<>" + ">" * len(totals))
     if reply.watched < 0.995:
-        click.echo(f"Only {reply.watched:.0%} of it was watched. The rest may have more traffic.")
+        share = f"Only {reply.watched:.0%}" if reply.watched >= 0.01 else "Under 1%"
+        click.echo(f"{share} of it was watched. The rest may have more traffic.")
     _ask.say_when(reply.at or None)

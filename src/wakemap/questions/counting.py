@@ -18,7 +18,7 @@ import shapely
 from wakemap import replies
 from wakemap.area import Floats
 from wakemap.model import FleetMap, MapCells
-from wakemap.questions.ellipses import dot, length, to_port
+from wakemap.questions.ellipses import Array, dot, length, to_port
 from wakemap.tracks import REST_M_S, Ints, speeds
 
 _HOUR_S = 3600
@@ -52,7 +52,7 @@ def gate(fleet_map: FleetMap, line: shapely.LineString) -> dict[str, Any]:
             speed[at] += (rate * length(velocity)).mean(axis=1)
 
     probes = shapely.line_interpolate_point(line, _evenly(_PROBES), normalized=True)
-    count = _Count(fleet_map, probes, np.ones(_PROBES))
+    count = _Count(fleet_map, line, speed > 0, probes, np.ones(_PROBES))
     right, left = (count.total(_HOUR_S * each, each, _HOUR_S) for each in (rightward, leftward))
     patterns = count.by_pattern([_HOUR_S * rightward, _HOUR_S * leftward], _HOUR_S * speed)
     return {
@@ -75,7 +75,7 @@ def zone(fleet_map: FleetMap, polygon: shapely.Polygon) -> dict[str, Any]:
         within = shapely.contains_xy(polygon, *place)
         inside[at], speed[at] = within.mean(axis=1), (within * length(velocity)).mean(axis=1)
 
-    count = _Count(fleet_map, *_probes(polygon))
+    count = _Count(fleet_map, polygon, inside > 0, *_probes(polygon))
     across_m = math.pi * polygon.area / polygon.length  # Cauchy's mean chord.
     vessels, margin = count.total(inside, speed / across_m, across_m / (4 * REST_M_S))
     return {
@@ -89,10 +89,17 @@ def zone(fleet_map: FleetMap, polygon: shapely.Polygon) -> dict[str, Any]:
 class _Count:
     """Sums over the cells of a map, in some water. A *gain* is what one vessel in a cell adds."""
 
-    def __init__(self, fleet_map: FleetMap, probes: Any, weights: Floats) -> None:
-        watched_s = fleet_map.watched(*shapely.get_coordinates(probes).T)[0]
+    def __init__(
+        self, fleet_map: FleetMap, water: Any, adds: Array, probes: Any, weights: Floats
+    ) -> None:
+        """`probes` lie evenly over the water, and may all miss a small sensor's. So it is also
+        probed beside the cells whose traffic `adds` to it, with the weight of half a probe."""
+        own = fleet_map.cells.mean[adds, :2][:: adds.sum() // _PROBES + 1]
+        beside = shapely.get_point(shapely.shortest_line(water, shapely.points(own)), 0)
+        weights = np.append(weights, np.full(len(own), weights.mean() / 2) / len(own))
+        watched_s = fleet_map.watched(*shapely.get_coordinates([*probes, *beside]).T)[0]
         self.watched = float(np.average(watched_s > 0, weights=weights))
-        self._watched_s = max(float(np.average(watched_s, weights=weights)), 1)
+        self._watched_s = max(np.average(watched_s, weights=weights) / (self.watched or 1), 1)
         self._map, self._vessels = fleet_map, fleet_map.cells.vessels * (self.watched > 0)
 
     def total(self, gain: Floats, passes: Floats, one_s: float) -> tuple[float, replies.Pair]:
