@@ -1,13 +1,12 @@
-"""Fits `src/wakemap/questions/fitted.json`, one part at a time. It needs `pip install cma jax`.
+"""Fits `src/wakemap/questions/fitted.json`, one part at a time. It needs `pip install jax`.
 
-    python scripts/fit_questions.py helm        then network, tails, and report
+    python scripts/fit_questions.py network        then tails, and report
 
 Each vessel of the AIS files is either for tuning or for the report, by its number. Tuning asks only
 about the first kind in the week's first four days, and the report only about the second in the last
 three. Invented traffic has other seeds for the report. No map has seen the rows that it is asked.
 """
 
-import multiprocessing
 import pickle
 from functools import cache
 from pathlib import Path
@@ -16,7 +15,7 @@ from typing import NamedTuple
 import click
 import msgspec
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from wakemap import model
 from wakemap.area import Area
@@ -26,13 +25,14 @@ from wakemap.lab.accuracy.forecasts import SECONDS, TEN_MINUTES, Trial
 from wakemap.lab.worlds import KINDS, make_world, voyages
 from wakemap.lab.worlds.estuary import START_T, Estuary
 from wakemap.questions import Passes, Sea, fitted, forecasting, matching, weighing
-from wakemap.questions.sailing import PARTICLES
 from wakemap.readers import share_out
 from wakemap.tracks import Tracks, speeds
 
 ROOT = Path(__file__).parents[1]
 AIS, CACHE = ROOT.parent / "shared/ais", ROOT / "build/fit_questions"
-DAY_S, HIDDEN_UNITS = 86_400, 24
+DAY_S, HIDDEN_UNITS = 86_400, 40
+FALSE_ALARMS = np.array([0.0005, 0.007, 0.002, 0.002, 0.001])
+"""By reason. Few go to the wrong way, since a harbour's counts hardly ever show it."""
 BENDS = {"straight": 0, "arcs": 1, "bends": 5}
 
 
@@ -50,10 +50,10 @@ class Case(NamedTuple):
 
 # With the number of questions of each.
 TUNING = {
-    Case("week", 101): 2500,
-    Case("week", 102, craft=30): 2500,
-    Case("week", 107, craft=9): 2500,
-    Case("week", 108, "last days", 30): 2500,
+    Case("week", 101): 5000,
+    Case("week", 102, craft=30): 5000,
+    Case("week", 107, craft=9): 5000,
+    Case("week", 108, "last days", 30): 5000,
     Case("week", 107, craft=9, asked="backward"): 1500,
     Case("week", 101, asked="hour"): 800,
     Case("week", 103, "few", asked="hour"): 800,
@@ -197,43 +197,14 @@ def trial(case, count, hard=False):
     return Trial(reports, moved)
 
 
-def guesses(case, asked, helm, seconds=SECONDS):
-    sea = Sea(prepared(case)[0].cells, helm)
+def guesses(case, asked):
+    sea = Sea(prepared(case)[0].cells)
     for some in np.array_split(np.arange(len(asked.reports)), len(asked.reports) // 100 + 1):
-        found = weighing.guesses(sea, asked.reports[some], seconds)
-        yield found, asked.moved[:, : len(seconds), some]
+        found = weighing.guesses(sea, asked.reports[some], SECONDS)
+        yield found, asked.moved[..., some]
 
 
-def helm_loss(helm):
-    """The particles' energy score on the roots of distances, over dead reckoning's."""
-    total = 0
-    for case, count in TUNING.items():
-        sums = np.zeros((2, 3))
-        for found, moved in guesses(case, trial(case, count // 5), helm, SECONDS[:3]):
-            miss = np.sqrt(np.hypot(*(found.moved - moved[..., None])))
-            spread = np.sqrt(np.sqrt(weighing.apart2(found.moved[..., :PARTICLES])))
-            own = miss[..., :PARTICLES].mean(axis=2) - spread.mean(axis=(2, 3)) / 2
-            sums += np.nansum([own, miss[..., weighing.STRAIGHT]], axis=2)
-        total += count * np.log(sums[0] / sums[1]) @ (0.2, 0.3, 0.5)
-    return total / sum(TUNING.values())
-
-
-def fit_helm(numbers):
-    import cma
-
-    def helm(logs):
-        return fitted.Helm(*rounded(astuple(numbers.helm) * np.exp(logs)))
-
-    print("From", helm_loss(numbers.helm))
-    search = cma.CMAEvolutionStrategy(np.zeros(len(astuple(numbers.helm))), 0.25, {"seed": 1})
-    with multiprocessing.get_context("fork").Pool(2) as pool:
-        for _ in range(20):
-            search.tell(tried := search.ask(), pool.map(helm_loss, map(helm, tried)))
-    print("To", helm_loss(helm(search.mean)))
-    return helm(search.mean)
-
-
-def fit_network(numbers, steps=12_000):
+def fit_network(steps=18_000):
     """By the likelihood of the true places."""
     import jax
     from jax.example_libraries import optimizers
@@ -248,7 +219,7 @@ def fit_network(numbers, steps=12_000):
 
     parts = []
     for case, count in TUNING.items():
-        for (moved, *others), truth in guesses(case, trial(case, count, True), numbers.helm):
+        for (moved, *others), truth in guesses(case, trial(case, count, True)):
             columns = moved.transpose(1, 2, 0, 3), *others, truth.transpose(1, 2, 0)
             parts.append([each[np.isfinite(truth[0])].astype("f4") for each in columns])
     columns, rng = list(map(np.concatenate, zip(*parts, strict=True))), np.random.default_rng(0)
@@ -269,8 +240,9 @@ def fit_network(numbers, steps=12_000):
     return fitted.Network(*(np.array(each, float).round(3).tolist() for each in weights(state)))
 
 
-def fit_tails(_):
-    """An exponential, through the surprises that one voyage in 20, and one in 400, reach."""
+def fit_tails():
+    """An exponential for each reason, through the surprise that one voyage in 20 reaches and that
+    which its share of FALSE_ALARMS does."""
     worst = []
     for case in list(TUNING)[:4]:
         fleet_map, _, tracks, _ = prepared(case)
@@ -282,8 +254,9 @@ def fit_tails(_):
         # So rare an event needs all the voyages that there are: only the last days are left out.
         early = tracks.table[rows[starts], 0] < ais("week").t.min() + 4 * DAY_S
         worst.append(np.maximum.reduceat(surprise, starts)[early])
-    common, rare = np.quantile(np.vstack(worst), (1 - 1 / 20, 1 - 1 / 400), axis=0)
-    return fitted.Tails(rounded(rare), rounded((rare - common) / np.log(20)))
+    common = np.quantile(np.vstack(worst), 0.95, axis=0)
+    limits = np.quantile(np.vstack(worst), 1 - FALSE_ALARMS, axis=0).diagonal()
+    return fitted.Tails(rounded(limits), rounded((limits - common) / np.log(0.05 / FALSE_ALARMS)))
 
 
 def rounded(values):
@@ -306,7 +279,7 @@ def report():
         print(f"{' '.join(map(str, case)):30} {len(found):5}", *(f"{v:5.2f}" for v in figures))
 
 
-FITS = {"helm": fit_helm, "network": fit_network, "tails": fit_tails}
+FITS = {"network": fit_network, "tails": fit_tails}
 
 
 @click.command(help=__doc__)
@@ -314,9 +287,8 @@ FITS = {"helm": fit_helm, "network": fit_network, "tails": fit_tails}
 def main(part):
     if part == "report":
         return report()
-    found = FITS[part](fitted.FITTED)
-    numbers = msgspec.json.decode(fitted.FILE.read_bytes(), type=fitted.Fitted)
-    fitted.FILE.write_bytes(msgspec.json.encode(replace(numbers, **{part: found})) + b"\n")
+    numbers = replace(fitted.FITTED, **{part: FITS[part]()})
+    fitted.FILE.write_bytes(msgspec.json.encode(numbers) + b"\n")
 
 
 if __name__ == "__main__":

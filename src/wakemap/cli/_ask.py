@@ -103,7 +103,7 @@ def options(role: Role, required: bool = True) -> Decorator:
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, in SI units.")
 
 
-def _unix_seconds(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
+def unix_seconds(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
     if text is None:
         return None
     if re.fullmatch(r"\d{9,}(\.\d*)?", text):
@@ -129,7 +129,7 @@ def time_options(command: Command) -> Command:
     @click.option(
         "--at",
         metavar="TIME",
-        callback=_unix_seconds,
+        callback=unix_seconds,
         help="The traffic that is usual at this time of the day and week: a date, such as "
         '"Monday 08:00", in UTC unless it has an offset, or Unix seconds.',
     )

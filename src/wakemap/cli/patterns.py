@@ -21,35 +21,64 @@ _HEADER = (
     "State",
     "Name",
 )
+_ALIGN = "<>>>><<<<<<"
 
 
 @click.command()
 @click.argument("pattern_id", metavar="[ID]", required=False)
+@click.option(
+    "--since",
+    metavar="TIME",
+    callback=_ask.unix_seconds,
+    help="Only those that are new since then, or that have run since then and are now dormant.",
+)
 @_ask.time_options
 @_ask.options("operator")
 @_ask.json_option
 def command(
-    pattern_id: str | None, period: str, at: float | None, target: _ask.Target, as_json: bool
+    pattern_id: str | None,
+    since: float | None,
+    period: str,
+    at: float | None,
+    target: _ask.Target,
+    as_json: bool,
 ) -> None:
     """List the traffic patterns, or the one that ID names or was merged into."""
+    if since is not None and (pattern_id or at is not None):
+        raise click.UsageError("--since takes no ID and no --at")
     with target.operator() as operator:
-        if pattern_id:
+        if since is not None:
+            reply = _changes(operator.patterns("all")["patterns"], since)
+        elif pattern_id:
             reply = operator.pattern(pattern_id, period, at=at)
         else:
             reply = operator.patterns(period, at=at)
         if as_json:
             _ask.print_json(reply)
+        elif since is not None:
+            rows = [[change, *_row(each)] for change, listed in reply.items() for each in listed]
+            _ask.print_table(("Change", *_HEADER), rows, "<" + _ALIGN)
+            click.echo(f"{len(reply['new'])} new and {len(reply['closed'])} closed.")
         else:
             _print(reply, pattern_id, reply["period"])
             _ask.say_when(at)
         _health.add_doubts(operator, as_json)
 
 
+def _changes(patterns: list[dict[str, Any]], since_t: float) -> dict[str, Any]:
+    """By their dates. Counts would mislead, since regrouping moves rows between patterns."""
+    dormant = [each for each in patterns if each["state"] == "dormant"]
+    return {
+        "new": [each for each in patterns if each["first_seen"] >= since_t],
+        "closed": [each for each in dormant if each["last_seen"] >= since_t],
+    }
+
+
 def _print(reply: dict[str, Any], pattern_id: str | None, period: str) -> None:
     patterns = [reply["pattern"]] if pattern_id else reply["patterns"]
     if patterns:
         by_size = sorted(patterns, key=lambda pattern: -pattern["measurements"])
-        _ask.print_table(_HEADER, map(_row, by_size), "<>>>><<<<<<")
+        _ask.print_table(_HEADER, map(_row, by_size), _ALIGN)
     else:
         click.echo("No patterns yet.")
     if not pattern_id:

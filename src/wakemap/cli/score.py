@@ -14,7 +14,7 @@ import numpy as np
 from wakemap.area import Area
 from wakemap.cli import _question_scores, _score_text
 from wakemap.cli._options import FILE, Number, Pair, count, duration
-from wakemap.lab.accuracy import ahead, forecasts, gates, holdout, oddness
+from wakemap.lab.accuracy import ahead, forecasts, gates, holdout, hourly, oddness
 from wakemap.lab.accuracy.central import central_rmse
 from wakemap.lab.accuracy.live import learn_live, run_live, taught
 from wakemap.lab.accuracy.trial import run_offline
@@ -48,6 +48,7 @@ class _Options:
     ahead: bool
     forecast: bool
     gates: bool
+    hours: bool
     step_minutes: int | None
     waterways: tuple[tuple[str, tuple[float, float]], ...]
     fleet: bool
@@ -73,7 +74,9 @@ class _Options:
     multiple=True,
     help="When to score, in the world's time. Repeatable. [default: 300]",
 )
-@count("--craft", 3, 1000, "[default: 300; --fleet 30; --ahead 12; --forecast or --gates 9]")
+@count(
+    "--craft", 3, 1000, "[default: 300; --fleet 30; --ahead or --hours 12; --forecast or --gates 9]"
+)
 @click.option(
     "--size-km",
     type=Number(2, 200),
@@ -117,6 +120,11 @@ class _Options:
 @click.option(
     "--gates", is_flag=True, help="Score real craft's gates and zones, by a count of their rows."
 )
+@click.option(
+    "--hours",
+    is_flag=True,
+    help="Hold out each day of the file in turn, and score `--at` on its hours.",
+)
 @count("--step-minutes", 1, None, "[default: 180; less for a short file]")
 @click.option(
     "--waterway",
@@ -136,13 +144,17 @@ class _Options:
 def command(**given: Any) -> None:
     """Score the map on simulated worlds (by default, one of every kind) or on a file."""
     asks = given["forecast"] or given["gates"]
-    usual = 9 if asks else 12 if given["ahead"] else 30 if given["fleet"] else 300
+    in_time = given["ahead"] or given["hours"]
+    usual = 9 if asks else 12 if in_time else 30 if given["fleet"] else 300
     given["craft"] = given["craft"] or usual
     options = _Options(**given)
     if asks and any((not options.file, options.ahead, options.daily, options.waterways)):
         raise click.UsageError(
             "--forecast and --gates need --file, and take no --ahead, --daily or --waterway"
         )
+    others = asks, options.ahead, options.daily, options.waterways, options.seeds, options.fleet
+    if options.hours and (any(others) or not options.file):
+        raise click.UsageError("--hours needs --file, and takes no --fleet, --seed or other score")
     if options.fleet and options.restart_s:
         raise click.UsageError("--restart does not go with --fleet; `wakemap chaos` restarts craft")
     if options.real_time and not options.fleet:
@@ -159,7 +171,7 @@ def command(**given: Any) -> None:
                 "--file takes no KIND, --seconds, --set, --restart or --real-time"
             )
         score = _score_questions if asks else _score_ahead if options.ahead else _score_file
-        score(options.file, options)
+        (_score_hours if options.hours else score)(options.file, options)
     elif options.centre or options.daily or options.waterways or options.ahead:
         raise click.UsageError("--ahead, --centre, --daily or --waterway needs --file")
     else:
@@ -203,6 +215,18 @@ def _score_ahead(path: Path, options: _Options) -> None:
         click.echo(msgspec.json.encode({"steps": steps, "summary": ahead.summary(steps)}))
     else:
         click.echo(_score_text.ahead_lines(steps))
+
+
+def _score_hours(path: Path, options: _Options) -> None:
+    rows, _ = holdout.load(path, 1000 * (options.size_km or 40), options.centre)
+    if not (score := hourly.score(rows, options.craft, options.processes)):
+        raise click.ClickException("--hours needs a file with vessel ids, of three days or more")
+    lines = (
+        f"{score.days} days, with {score.vessels:.1f} vessels under way on average.\n"
+        f"Error in an hour's vessels, RMS: {score.error:.2f} by the hour, and"
+        f" {score.long_run_error:.2f} by the long run."
+    )
+    click.echo(msgspec.json.encode(score) if options.as_json else lines)
 
 
 def _score_questions(path: Path, options: _Options) -> None:

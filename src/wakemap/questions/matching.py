@@ -28,8 +28,8 @@ _TEXTS = (
     "Stopped in a fairway: {} of {} passes here were slow.",
     "Its course and speed fit none of the traffic here.",
 )
-_PRIOR = 0.07
-"""The a above."""
+_PRIOR = np.array([[0.07], [0.5], [0.07], [0.07]])
+"""The a above, by reason."""
 _BLUR_M, _PASS_M, _NEARBY_M, _TILE_M = 90, 250, 1400, 1024
 """A pass is of a stretch so wide."""
 _UNDER_WAY_M_S, _SLOW_M_S = 2.5, 3.0

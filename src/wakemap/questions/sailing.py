@@ -15,9 +15,8 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.model import MapCells
-from wakemap.questions import ellipses
+from wakemap.questions import ellipses, helm
 from wakemap.questions.ellipses import ROUND, Array, dot, falloff, length, to_port, whitened
-from wakemap.questions.fitted import FITTED, Helm
 from wakemap.questions.shortlists import LISTED, Shortlists
 from wakemap.tracks import APART_S, speeds
 
@@ -46,20 +45,20 @@ class Sailed(NamedTuple):
 class Sea:
     """What the particles need of a map's cells. One more, of zeros, stands for no cell."""
 
-    def __init__(self, cells: MapCells, helm: Helm = FITTED.helm) -> None:
-        self._helm, place, velocity = helm, cells.mean.T[:2], cells.mean.T[2:]
+    def __init__(self, cells: MapCells) -> None:
+        place, velocity = cells.mean.T[:2], cells.mean.T[2:]
         cov = np.sum([column[:, None] * column for column in cells.root.T.copy()], axis=0)
         slope, way = _slope(cov), velocity / (length(velocity) + 1e-9)
         explained = [dot(slope[i], cov[2 + j]) for i, j in ((0, 0), (0, 1), (1, 1))]
         scatter = ellipses.of(cells.root[:, 2:]) - explained
-        blur = ellipses.outer(helm.blur_along * velocity) + ROUND * helm.blur_m_s**2
-        blur += ellipses.outer(helm.blur_across * to_port(velocity))
-        by_place = ellipses.whitener(ellipses.of(cells.root[:, :2]) + ROUND * helm.blur_m**2)
+        blur = ellipses.outer(helm.BLUR_ALONG * velocity) + ROUND * helm.BLUR_M_S**2
+        blur += ellipses.outer(helm.BLUR_ACROSS * to_port(velocity))
+        by_place = ellipses.whitener(ellipses.of(cells.root[:, :2]) + ROUND * helm.BLUR_M**2)
         by_velocity, traffic = ellipses.whitener(scatter + blur), _traffic(cells)
         peak = traffic * by_place[0] * by_place[2] * by_velocity[0] * by_velocity[2]
         self._fits = _table(*place, *by_place, *velocity, *slope[0], *slope[1], *by_velocity, peak)
 
-        bent = helm.cell_bend * slope + helm.piece_bend * _slope(_of_pieces(cells, cov))
+        bent = helm.CELL_BEND * slope + helm.PIECE_BEND * _slope(_of_pieces(cells, cov))
         change = STEP_S * dot(bent.swapaxes(0, 1), velocity) / (dot(velocity, velocity) + 0.25)
         turn = dot(change, to_port(velocity)).clip(-1, 1)
         gain = (1 + dot(change, velocity)).clip(0.3, 2.5) / np.sqrt(1 + turn * turn)
@@ -69,10 +68,10 @@ class Sea:
 
     def sail(self, tracks: Floats, steps: int) -> Sailed:
         """`tracks` are as `Tracks.up_to` gives them."""
-        helm, last, change = self._helm, tracks[:, -1].T, (tracks[:, -1] - tracks[:, -2]).T
+        last, change = tracks[:, -1].T, (tracks[:, -1] - tracks[:, -2]).T
         real = 1 - _NOISE_M_S**2 / (_NOISE_M_S**2 + dot(change[3:], change[3:]))
-        trend = change[3:] * real * helm.trend_s / change[0].clip(APART_S)
-        slow = helm.slow_m_s + helm.slow_share * speeds(tracks).max(axis=1)
+        trend = change[3:] * real * helm.TREND_S / change[0].clip(APART_S)
+        slow = helm.SLOW_M_S + helm.SLOW_SHARE * speeds(tracks).max(axis=1)
         # `wish` is the velocity that it would have next, at the pace of the traffic.
         start, velocity, wish, slow_m_s = (
             each.astype("f4").repeat(PARTICLES, axis=-1)
@@ -81,7 +80,7 @@ class Sea:
         moved, stopped, pace, log = 0 * start, np.zeros(len(slow_m_s), bool), 1 + 0 * slow_m_s, []
         for step in range(steps):
             pick, halt, surge, sheer = np.tile(_draws(step), len(tracks))
-            cell, usual, odds = self._choose(start + moved + helm.look_s * velocity, wish, pick)
+            cell, usual, odds = self._choose(start + moved + helm.LOOK_S * velocity, wish, pick)
             along, across, gain, turn = self._ways.take(cell, axis=1)
             follows, speed, usual_m_s = gain > 0, length(wish) + 1e-4, length(usual) + 1e-4
             course = wish / speed
@@ -90,14 +89,14 @@ class Sea:
                 speed /= pace
             swerve = follows * length(usual / usual_m_s - course)
             spread = across / usual_m_s.clip(1)
-            usual += to_port(usual) * helm.sheer * (sheer - 0.5) * spread
-            course += follows * (helm.rudder * (usual / usual_m_s - course))
-            usual_m_s = (usual_m_s + helm.surge * (surge - 0.5) * along).clip(_STEERAGE_M_S)
-            speed += follows * (helm.throttle * (usual_m_s - speed))
+            usual += to_port(usual) * helm.SHEER * (sheer - 0.5) * spread
+            course += follows * (helm.RUDDER * (usual / usual_m_s - course))
+            usual_m_s = (usual_m_s + helm.SURGE * (surge - 0.5) * along).clip(_STEERAGE_M_S)
+            speed += follows * (helm.THROTTLE * (usual_m_s - speed))
 
             fast = np.square(np.square(speed * pace / slow_m_s))
-            leaves = stopped & (halt < helm.leave)
-            stopped = np.where(stopped, ~leaves, follows & (halt * (1 + fast) < helm.stop))
+            leaves = stopped & (halt < helm.LEAVE)
+            stopped = np.where(stopped, ~leaves, follows & (halt * (1 + fast) < helm.STOP))
             speed = np.where(stopped, speed.clip(max=1), np.where(leaves, -speed, speed))
             wish = course * speed / (length(course) + 1e-9)
             before, velocity = velocity, ~stopped * pace * wish
@@ -119,10 +118,10 @@ class Sea:
         odds *= falloff(deviations) * falloff(whitened(by_velocity, wish[:, None] - usual))
         for row in range(1, LISTED):  # Four times as fast as `cumsum`.
             odds[row] += odds[row - 1]
-        drawn = pick * (odds[-1] + self._helm.own_way)
+        drawn = pick * (odds[-1] + helm.OWN_WAY)
         at = (odds[:-1] < drawn).sum(axis=0) * len(pick) + np.arange(len(pick))
         cell = np.where(drawn < odds[-1], listed.take(at), -1)
-        return cell, usual.reshape(2, -1).take(at, axis=1), odds[-1] / self._helm.own_way
+        return cell, usual.reshape(2, -1).take(at, axis=1), odds[-1] / helm.OWN_WAY
 
 
 @cache
