@@ -2,11 +2,23 @@
 
 import json
 import socket
+import sqlite3
 import time
+from contextlib import closing
 
+import numpy as np
+from msgspec import msgpack
 from readers.sentences import T, framed, tagged, vdm
 
-from wakemap.feeder.spool import Spool
+HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
+
+
+def ais_rows(seconds, vessels=5):
+    return "".join(
+        f"{np.datetime64(T + s, 's')},{53.7 + s * 4.626e-5:.6f},{-4 + v / 500},10,0,36700000{v}\n"
+        for s in seconds
+        for v in range(vessels)
+    )
 
 
 def write_table(path, rows, first=0):
@@ -65,5 +77,8 @@ def broadcast(lines, *addresses):
 
 def spooled(folder):
     """The rows that live feeds have written."""
-    spools = map(Spool, folder.glob("wakemap/live-*.sqlite"))
-    return sum(len(entry.rows) for spool in spools for entry, _ in spool.read((0, 0)))
+    rows = 0
+    for path in folder.glob("wakemap/live-*.sqlite"):
+        with closing(sqlite3.connect(path)) as db:
+            rows += sum(len(msgpack.decode(e)[1]) for _, e in db.execute("SELECT * FROM spool"))
+    return rows

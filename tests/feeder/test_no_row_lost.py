@@ -11,13 +11,13 @@ from itertools import count
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, reply, serving
-from feeder.feeding import broadcast, finish, listening, report, write_table
+from feeder.feeding import broadcast, finish, listening, report, spooled, write_table
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T, framed, vdm
 
 from wakemap.feeder.ages import stamp
-from wakemap.feeder.backlog import Backlog, Label
-from wakemap.feeder.spool import Entry, Spool
+from wakemap.feeder.backlog import Backlog, Entry, Label
+from wakemap.feeder.parcel import Parcel
 from wakemap.readers import live
 from wakemap.readers.files import FileOptions
 
@@ -160,7 +160,9 @@ def test_a_radar_that_two_feeds_read_for_different_craft_counts_once(feed):
             assert sum(finish(process)["saved"] for process in feeds) == 3
 
 
-def test_a_radar_counts_once_though_its_two_feeds_have_other_keys(feed, tmp_path):
+def test_a_radar_counts_once_though_its_two_feeds_have_other_keys_and_a_craft_is_away(
+    feed, tmp_path
+):
     (key := tmp_path / "new.key").write_text("new")
     with (
         socket.create_server(("127.0.0.1", 0)) as radar,
@@ -173,25 +175,31 @@ def test_a_radar_counts_once_though_its_two_feeds_have_other_keys(feed, tmp_path
             until(lambda: one.news)
             first.sendall(target(1))
             until(one.rows)
-            second = feed(url, other, "--radar-at", "-4,53.8", "--key-file", key)
-            with radar.accept()[0] as line:
-                until(lambda: other.news)
-                line.sendall(target(1))
-                says(second, "Another `wakemap feed` sends")
-                second.terminate()
-                assert finish(second)["waiting"] == 0
+            for is_up in True, False:
+                second = feed(url, other, "--radar-at", "-4,53.8", "--key-file", key)
+                with radar.accept()[0] as line:
+                    until(lambda: other.news)
+                    line.sendall(target(1))
+                    says(second, "Another `wakemap feed` sends")
+                    second.terminate()
+                    assert finish(second)["waiting"] == 0
+                other.run(other.stop() if is_up else other.start())
     assert not other.rows()
 
 
-def test_a_feed_skips_only_the_radars_that_another_sends():
+@pytest.mark.parametrize(
+    "key",
+    ["key", pytest.param("new", marks=pytest.mark.xfail(reason="no fleet is met", strict=True))],
+)
+def test_a_feed_skips_only_the_radars_that_another_sends(key):
     async def check():
-        url = "udp://239.192.0.7:10177"
+        url = f"udp://239.192.0.{7 + (key == 'new')}:10177"
         one, other = (
             live.LiveSource(url, FileOptions(radar_at=(-4, 53.8)), [], False) for _ in "ab"
         )
         async with (
             one.receiving(["http://127.0.0.1:1"], "key"),
-            other.receiving(["http://127.0.0.1:2"], "key"),
+            other.receiving(["http://127.0.0.1:2"], key),
         ):
             for source, host in (one, "10.0.0.2"), (other, "10.0.0.3"), (other, "10.0.0.2"):
                 source.datagram_received(target(int(host[-1])), (host, 1))
@@ -255,22 +263,11 @@ def test_a_stream_without_line_ends_loses_no_sentence(feed):
             until(lambda: counted(craft) == list(range(100)))
 
 
-def test_a_spool_is_read_past_the_end_that_a_power_cut_tore(tmp_path):
-    spool, row = Spool(tmp_path / "live-0.sqlite"), (T, -4.0, 53.8, 1.0, 0.0, 7, 0)
-    for _ in range(60):
-        spool.append(Entry(stamp(), [row] * 100))
-    first = tmp_path / "live-0.0.heard"
-    first.write_bytes(first.read_bytes()[:-9] + bytes(4096))
-    places = [place for _, place in spool.read((0, 0))]
-    assert (len(places), places[-1][0]) == (59, 1)
-    assert [place for _, place in spool.read(places[9])] == places[10:]
-
-
 def test_a_new_fleet_at_the_same_addresses_gets_only_what_was_heard_for_it(feed, tmp_path):
     with serving(ScriptedCraft()) as craft:
         label = Label("udp://127.0.0.1:10119", frozenset({craft.api}), "old")
         with closing(Backlog.new(tmp_path / "wakemap", label)) as backlog:
-            backlog.spool.append(Entry(stamp(), [(T + 9, -4.0, 53.8, 1.0, 0.0, 7, 0)]))
+            backlog.spool(Entry(stamp(), [(T + 9, -4.0, 53.8, 1.0, 0.0, 7, 0)]))
         process, address = listening(feed, craft, address=("127.0.0.1", 10119))
         broadcast([report(0)], address)
         process.terminate()
@@ -353,17 +350,73 @@ def test_a_feed_keeps_up_with_slow_saves_by_full_batches_that_overlap(feed):
 
 
 def test_a_spool_that_a_power_cut_brings_back_is_not_heard_again(tmp_path):
-    row = T, -4.0, 53.8, 1.0, 0.0, 7, 0
+    """Its log is torn anywhere after the last sync."""
+    row, found = (T, -4.0, 53.8, 1.0, 0.0, 7, 0), set()
+
+    async def hear_and_plan(backlog, log):
+        backlog.spool(Entry(stamp(), [row, row]))
+        await backlog.flush()
+        synced = log.stat().st_size
+        await backlog.read()
+        backlog.plan([Parcel("", {"t": [T, T]})], [])
+        await backlog.in_thread(backlog.commit)
+        backlog.spool(Entry(stamp(), [row]))
+        await backlog.in_thread(backlog.commit)
+        return backlog.path.read_bytes(), log.read_bytes(), synced
+
     with closing(Backlog.new(tmp_path, Label("udp://:1", frozenset()))) as backlog:
-        for rows in 6000, 2:
-            backlog.spool.append(Entry(stamp(), [row] * rows))
-            asyncio.run(backlog.read())
-        backlog.spool.append(Entry(stamp(), [row]))
-        spooled = (first := backlog.path.with_suffix(".0.heard")).read_bytes()
-        backlog.plan([], [])
-    assert not first.exists()
-    first.write_bytes(spooled)
-    with closing(Backlog(backlog.path)) as backlog:
-        backlog.resume()
-        assert backlog.unread == 1
-        assert [entry.rows for _, entry in asyncio.run(backlog.read())] == [[row]]
+        log = backlog.path.with_suffix(".sqlite-wal")
+        stored, logged, synced = asyncio.run(hear_and_plan(backlog, log))
+    for end in *range(synced, len(logged), 199), len(logged):
+        (path := tmp_path / f"live-{end}.sqlite").write_bytes(stored)
+        path.with_suffix(".sqlite-wal").write_bytes(logged[:end].ljust(len(logged), b"\0"))
+        with closing(Backlog(path)) as backlog:
+            found.add((sum(map(len, backlog.resume()[1])), backlog.unread))
+    assert found == {(0, 2), (2, 0), (2, 1)}
+
+
+def radar_second(second, course=0, own_course=0, vectors="T"):
+    """A craft and three targets that sail north, at 10 and 20 knots, and one AIS report."""
+    when = time.strftime("%H%M%S.00,A,{:.5f},N,00400.0,W,10,{},%d%m%y", time.gmtime(T + second))
+    lines = [framed(f"GPRMC,{when.format(5348 + second / 360.6, own_course)},,,A")]
+    for number in range(3):
+        motion = f"{20 if vectors == 'T' else 10},{course},{vectors}"
+        miles = 1 + number / 4 + second / 360
+        lines.append(framed(f"RATTM,0{number},{miles:.4f},0.0,T,{motion},,,N,,T,,,A"))
+    return [line.encode() for line in (*lines, vdm(mmsi=367000000 + second, second=60))]
+
+
+@pytest.mark.parametrize(
+    ("mistake", "targets"),
+    [
+        ({}, 90),
+        ({"vectors": "R"}, 90),
+        ({"course": 90}, 0),
+        ({"vectors": "R", "own_course": 90}, 0),
+    ],
+)
+def test_a_live_radar_that_is_wrong_from_its_start_gives_no_row_and_no_watch(
+    feed, mistake, targets
+):
+    with serving(ScriptedCraft()) as craft:
+        process, address = listening(feed, craft)
+        for second in range(30):
+            broadcast(radar_second(second, **mistake), address)
+            time.sleep(1.5 if second == 1 else 0.02)
+        until(lambda: len(craft.rows()) >= 30 + targets)
+        process.terminate()
+        summary = finish(process)
+    assert (summary["saved"], summary["waiting"]) == (30 + targets, 0)
+    assert sum(summary["skipped"].values()) == 90 - targets
+    assert all(batch["watch"]["ais"] for batch in craft.folded) == (not targets)
+
+
+def test_a_radars_rows_outlast_a_kill_during_its_trial(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        process, address = listening(feed, craft)
+        broadcast(radar_second(0), address)
+        until(lambda: spooled(tmp_path) == 4)
+        process.kill()
+        process.wait()
+        listening(feed, craft)
+        until(lambda: len(craft.rows()) == 4)

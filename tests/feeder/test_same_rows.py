@@ -12,7 +12,17 @@ import numpy as np
 import pytest
 from client.scripted import ScriptedCraft, serving
 from feeder import old_ledgers
-from feeder.feeding import boat_log, broadcast, finish, listening, report, spooled, write_table
+from feeder.feeding import (
+    HEADER,
+    ais_rows,
+    boat_log,
+    broadcast,
+    finish,
+    listening,
+    report,
+    spooled,
+    write_table,
+)
 from readers.eight_rows import until
 from readers.sentences import T, framed, vdm
 
@@ -20,16 +30,6 @@ from wakemap import WakemapError
 from wakemap.feeder import migrate
 from wakemap.feeder.ledger import Ledger
 from wakemap.readers import FileOptions, TableOptions, read_file
-
-HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
-
-
-def ais_rows(seconds, vessels=5):
-    return "".join(
-        f"{np.datetime64(T + s, 's')},{53.7 + s * 4.626e-5:.6f},{-4 + v / 500},10,0,36700000{v}\n"
-        for s in seconds
-        for v in range(vessels)
-    )
 
 
 @pytest.fixture

@@ -13,9 +13,9 @@ from readers.sentences import T
 from wakemap.area import Area
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.feeder import ages, watches
+from wakemap.feeder.backlog import Entry
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.parcel import Parcel, encoded
-from wakemap.feeder.spool import Entry
 from wakemap.node.api import batches
 from wakemap.readers import Skipped
 from wakemap.readers.sectors import Sectors

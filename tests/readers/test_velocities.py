@@ -33,8 +33,13 @@ def read(tmp_path):
 
 
 def piped(lines, skipped):
-    live = LiveTable(TableOptions(), skipped)
-    return np.array([row for line in lines for row in live.rows([line])])
+    """Rows wait for the end of a trial, as they do in a feed's backlog."""
+    live, waiting, rows = LiveTable(TableOptions(), skipped), [], []
+    for line in lines:
+        waiting += live.rows([line])
+        if not live.motion.is_on_trial:
+            rows, waiting = rows + live.motion.upheld(waiting), []
+    return np.array(rows)
 
 
 def misses(reports):
@@ -61,7 +66,7 @@ def test_what_the_positions_contradict_is_refused_with_a_way_out(read, said, cau
     with pytest.raises(SourceError, match=f"{cause}.*--positions-only"):
         read(lines := table(said))
     assert misses(read(lines, positions_only=True).reports).max() < 0.02
-    assert piped(lines, skipped := Skipped())[:, 0].max() <= T + 40
+    assert not len(piped(lines, skipped := Skipped()))
     assert cause in str(skipped.notes)
 
 
@@ -104,8 +109,3 @@ def test_a_live_track_gives_velocities_once_it_is_long_enough():
 def test_positions_that_cannot_give_velocities_are_refused(read, lines, cause):
     with pytest.raises(SourceError, match=cause):
         read(lines)
-
-
-@pytest.mark.xfail(strict=True, reason="rows are not held back until their positions can tell")
-def test_a_live_tracker_that_is_wrong_from_its_start_gives_no_row():
-    assert not len(piped(table(lambda v: 1j * v.conj()), Skipped()))

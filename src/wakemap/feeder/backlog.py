@@ -1,15 +1,14 @@
 """One run's live reports on disk, from the moment they are heard until their fate is known.
 
-They wait in the spool. One transaction moves a stretch of it into batches, and into spans that are
-kept while another feed may own their water. Each run has a backlog to itself, so that no other
-process can hold it up. It also drains those that ended runs of its fleet have left.
+They wait in the table `spool`. One transaction moves a stretch of it into batches, and into spans
+that are kept while another feed may own their water. Each run has a backlog to itself, so that no
+other process can hold it up. It also drains those that ended runs of its fleet have left.
 """
 
-import asyncio
+import math
 import secrets
 from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
-from itertools import islice
 from pathlib import Path
 from typing import Any, Self
 
@@ -22,10 +21,22 @@ from wakemap.feeder import migrate
 from wakemap.feeder.ages import Stamp, age_s, stamp, uptime_s
 from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.ownership import Span
-from wakemap.feeder.parcel import Parcel, packed, unpacked
-from wakemap.feeder.spool import Entry, Place, Spool
+from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
 
 _READ_ROWS = 2000
+
+
+class Entry(msgspec.Struct, array_like=True):
+    """Rows as they were heard, if any, and how the source fared then."""
+
+    heard: Stamp
+    rows: list[tuple[Any, ...]] = []
+    position: tuple[float, float] | None = None
+    """The craft's longitude and latitude, if it has a fix."""
+    silent_s: float = 0.0
+    """Since the source gave any line."""
+    radar_runs: bool | None = False
+    """None if its targets are not sent."""
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -48,9 +59,11 @@ class Backlog(Outbox):
         super().__init__(path, lock_suffix=".spool")
         with explained(path):
             label = self.db.execute("SELECT label FROM label").fetchone()
-            self._read: Place = self.db.execute("SELECT * FROM planned").fetchone()
         self.label = msgspec.json.decode(label[0], type=Label) if label else None
-        self.spool, self._planned = Spool(path), self._read
+        self._read, self._spooled = 0, math.inf
+        """The ids of the last entry that was read, and of the last that this run has added."""
+        self.on_trial: dict[int, Entry] = {}
+        """The newest entries, by their ids, while they are not to be read."""
         self.unread = 0
         """Rows in its spool that are in no batch or span yet."""
         self._kept: dict[Span, tuple[int, int]] = {}
@@ -88,17 +101,21 @@ class Backlog(Outbox):
                 backlog.close()
 
     def relabel(self, label: Label) -> None:
-        if label != self.label:
-            new = "INSERT INTO label VALUES (?)", (msgspec.json.encode(label),)
-            self._steps.append([("DELETE FROM label", ()), new])
-            self.commit()
-        self.label = label
+        self.label, data = label, msgspec.json.encode(label)
+        self.queue(("DELETE FROM label", ()), ("INSERT INTO label VALUES (?)", (data,)))
+
+    def spool(self, entry: Entry, instead_of: int = 0) -> int:
+        """Returns its id."""
+        if not (number := instead_of):
+            number = self._spooled = next(self._ids)
+        self.queue(("REPLACE INTO spool VALUES (?, ?)", (number, encoded(entry))))
+        return number
 
     def resume(self) -> tuple[list[Span], list[Parcel]]:
         """What an ended run has left, besides its spool."""
         now = stamp()
         with explained(self.path):
-            for entry, _ in self.spool.read(self._read):
+            for _, entry in self._entries():
                 self.unread += len(entry.rows)
                 self._shift_s = now[1] - age_s(entry.heard, now) - entry.heard[1]
             for number, data in self.db.execute("SELECT * FROM kept").fetchall():
@@ -112,16 +129,25 @@ class Backlog(Outbox):
 
     async def read(self) -> list[tuple[float, Entry]]:
         """The next of its spool, each with its time as an uptime of this boot."""
-        with explained(self.path):
-            found = await asyncio.to_thread(list, _at_most(self.spool.read(self._read)))
-        for entry, place in found:
-            self.unread -= len(entry.rows)
-            self._read = place
-        return [(entry.heard[1] + self._shift_s, entry) for entry, _ in found]
+        before = min(self.on_trial, default=self._spooled + 1)
+        found = await self.in_thread(lambda: dict(self._entries(self._read, before, _READ_ROWS)))
+        self._read = max(found, default=self._read)
+        self.unread -= sum(len(entry.rows) for entry in found.values())
+        return [(entry.heard[1] + self._shift_s, entry) for entry in found.values()]
+
+    def _entries(
+        self, after: int = 0, before: float = math.inf, most_rows: float = math.inf
+    ) -> Iterator[tuple[int, Entry]]:
+        query = "SELECT * FROM spool WHERE id > ? AND id < ?"
+        with explained(self.path), closing(self.db.execute(query, (after, before))) as found:
+            for number, data in found:
+                yield number, (entry := msgspec.msgpack.decode(data, type=Entry))
+                if (most_rows := most_rows - max(len(entry.rows), 1)) <= 0:
+                    return
 
     def plan(self, parcels: Sequence[Parcel], kept: Sequence[Span]) -> None:
         """These now hold all that was read of the spool, and all that was kept before."""
-        before, read = self._kept, self._read
+        before = self._kept
         self._kept = {
             span: (before[span][0] if span in before else secrets.randbits(62), len(span.squares))
             for span in kept
@@ -132,40 +158,23 @@ class Backlog(Outbox):
             step.append(("DELETE FROM kept WHERE id = ?", before[span][:1]))
         for span, (number, _) in self._kept.items() - before.items():
             step.append(("REPLACE INTO kept VALUES (?, ?)", (number, _packed(span))))
-        if step or read[0] != self._planned[0]:
-            self._steps.append([*step, ("UPDATE planned SET file = ?, offset = ?", read)])
-        self._planned = read
-
-    def commit(self) -> None:
-        super().commit()
-        with explained(self.path):
-            self.spool.drop(self.db.execute("SELECT * FROM planned").fetchone())
+        self.queue(*step, ("DELETE FROM spool WHERE id <= ?", (self._read,)))
 
     def is_empty(self) -> bool:
         self.commit()
         query = "SELECT EXISTS (SELECT 1 FROM kept) OR EXISTS (SELECT 1 FROM batches)"
         with explained(self.path):
-            unread = any(entry.rows for entry, _ in self.spool.read(self._planned))
-            return not (unread or self.db.execute(query).fetchone()[0])
+            has_rows = any(entry.rows for _, entry in self._entries())
+            return not (has_rows or self.db.execute(query).fetchone()[0])
 
     def close(self) -> None:
         """An empty one is deleted."""
         with self._held, explained(self.path):
             self._thread.shutdown()
-            self.spool.sync()
             if self.is_empty():
                 self.db.close()
-                self.spool.drop()
                 for suffix in ".sqlite", ".lock", ".spool":
                     self.path.with_suffix(suffix).unlink(missing_ok=True)
-
-
-def _at_most(entries: Iterator[tuple[Entry, Place]]) -> Iterator[tuple[Entry, Place]]:
-    rows = 0
-    for entry, place in islice(entries, _READ_ROWS):
-        yield entry, place
-        if (rows := rows + len(entry.rows)) >= _READ_ROWS:
-            return
 
 
 def _packed(span: Span) -> bytes:

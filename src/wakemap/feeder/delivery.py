@@ -137,7 +137,6 @@ class FileDelivery:
             waiting, moved_s = courier.batches, time.monotonic()
             while waiting and time.monotonic() - moved_s < self.patience_s:
                 await asyncio.sleep(0.05)
-                await ledger.flush()
                 courier.check()
                 self.on_tick()
                 if courier.batches != waiting:

@@ -126,7 +126,7 @@ class Ledger(Outbox):
         return bool(self.db.execute(query, (first_t, last_t)).fetchone())
 
     def note_token(self, call: Call, token: str) -> None:
-        self._steps.append([("UPDATE batches SET token = ? WHERE id = ?", (token, call.id))])
+        self.queue(("UPDATE batches SET token = ? WHERE id = ?", (token, call.id)))
 
     def to_repeat(self, call: Call, rows: Batch, held: Rows, as_new: bool) -> Parcel:
         """Earlier releases kept no body of a saved batch, so the file must have its rows."""
@@ -147,14 +147,12 @@ class Ledger(Outbox):
         head, ending = text.digest(int(lines.min())), text.ending(int(lines.max()))
         version = self.version, head, *ending, _placed(reading, ending.line), again
         plans = "DELETE FROM batches WHERE state = 'planned' AND claim IS NOT NULL", ()
-        self._steps.append([plans, (f"INSERT INTO versions VALUES ({'?, ' * 7}0)", version)])
+        self.queue(plans, (f"INSERT INTO versions VALUES ({'?, ' * 7}0)", version))
 
     def finish(self, reading: Reading, again: bool, all_saved: bool) -> None:
         ended = [(its.id,) for its, whole in self._kindred(reading, True) if whole and again]
         saved = "UPDATE versions SET saved = ? WHERE id = ?", (all_saved, self.version)
-        self._steps.append(
-            [saved, *(("UPDATE versions SET again = 0 WHERE id = ?", its) for its in ended)]
-        )
+        self.queue(saved, *(("UPDATE versions SET again = 0 WHERE id = ?", its) for its in ended))
 
     def history(self, reading: Reading, name: str, again: bool, as_new: bool) -> History:
         """`name` is the file's. `again`, only unfinished runs of that kind count."""

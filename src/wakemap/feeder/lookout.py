@@ -19,9 +19,9 @@ from wakemap.batch import MAX_ROWS, Batch, Disc, Watch, Water
 from wakemap.client import body_of
 from wakemap.feeder import hearing, shapes
 from wakemap.feeder.ages import stamp, uptime_s
+from wakemap.feeder.backlog import Entry
 from wakemap.feeder.ownership import Owner, Ownership, Span
 from wakemap.feeder.parcel import Parcel
-from wakemap.feeder.spool import Entry
 from wakemap.feeder.vigil import Step, Vigil
 from wakemap.readers import Skipped, nmea
 from wakemap.readers.tracks import Tracker

@@ -2,7 +2,7 @@
 
 Format 1  Up to 0.5.0. Batches have only fingerprints, and live feeds keep their rows in the ledger.
 Format 2  0.6.0. Each run has a claim. A live feed has a database of its own, with its rows in it.
-Format 3  Batches keep their body, watch and token, and live rows are in a spool.
+Format 3  Batches keep their body, watch and token, and live rows say how their source fared.
 """
 
 import fcntl
@@ -22,8 +22,7 @@ import numpy as np
 from wakemap.area import KNOT_M_S
 from wakemap.errors import WakemapError
 from wakemap.feeder.ages import Stamp, age_s, stamp
-from wakemap.feeder.parcel import packed
-from wakemap.feeder.spool import Entry, Spool
+from wakemap.feeder.parcel import encoded, packed
 from wakemap.readers._mixing import Keys
 from wakemap.readers.files import Reading
 from wakemap.readers.reports import NAMED_TRACKS, Mask, Reports
@@ -46,7 +45,7 @@ _STEPS = (
     CREATE TABLE IF NOT EXISTS own AS SELECT abs(random() / 2) + 1 AS id;
     CREATE TABLE IF NOT EXISTS label (label BLOB);
     CREATE TABLE kept (id INTEGER PRIMARY KEY, span BLOB);
-    CREATE TABLE planned AS SELECT 0 AS file, 0 AS offset""",
+    CREATE TABLE spool (id INTEGER PRIMARY KEY, entry BLOB)""",
 )
 _SPOOLED_1, _SPOOLED_2 = struct.Struct("<q5d2q"), struct.Struct("<2q7d2q")
 _LIVE = "fingerprints IS NULL AND state IN ('planned', 'sent')"
@@ -68,7 +67,6 @@ def upgrade(db: sqlite3.Connection, path: Path) -> None:
     for run in path.parent.glob(f"{path.stem}.*.lock"):
         with run.open() as lock:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    db.execute("PRAGMA journal_mode = WAL")
     with db:
         db.executescript(f"BEGIN; {';'.join(_STEPS[version:])}; PRAGMA user_version = {VERSION}")
         _pack_bodies(db)
@@ -99,7 +97,7 @@ def _heard_to_spool(db: sqlite3.Connection, path: Path) -> None:
     spooled = _unpacked(path.with_suffix(".spool"), _SPOOLED_2)
     rows = db.execute("SELECT * FROM heard ORDER BY id").fetchall()
     rows += [row for row in spooled if row[0] > (last or [0])[0]]
-    _fill(Spool(path), [(row[1:4], row[4:]) for row in rows])
+    _fill(db, [(row[1:4], row[4:]) for row in rows])
     db.execute("DROP TABLE heard")
 
 
@@ -121,13 +119,13 @@ def _ages_s(stamps: Sequence[Stamp]) -> list[float]:
     return [age_s(last[boot], now) + last[boot][1] - at_s for boot, at_s, _ in stamps]
 
 
-def _fill(spool: Spool, heard: Sequence[tuple[Stamp, Any]]) -> None:
+def _fill(db: sqlite3.Connection, heard: Sequence[tuple[Stamp, Any]]) -> None:
     (boot, now_s, now_t), ages_s = stamp(), _ages_s([then for then, _ in heard])
     aged = sorted(zip(ages_s, (row for _, row in heard), strict=True), key=lambda one: -one[0])
-    spool.drop()
+    db.execute("DELETE FROM spool")
     for ago_s, rows in groupby(aged, lambda one: float(int(one[0]))):
-        spool.append(Entry((boot, now_s - ago_s, now_t - ago_s), [row for _, row in rows]))
-    spool.sync()
+        entry = (boot, now_s - ago_s, now_t - ago_s), [row for _, row in rows]
+        db.execute("INSERT INTO spool (entry) VALUES (?)", (encoded(entry),))
 
 
 def move_backlog(db: sqlite3.Connection, path: Path, own: Sequence[str], fleet: str) -> None:
@@ -152,12 +150,12 @@ def move_backlog(db: sqlite3.Connection, path: Path, own: Sequence[str], fleet: 
     once = {(row[0], row[6]): row for row in rows}  # A kill may have left a row in both.
     name = zlib.crc32(str([runs, spools, [batch[:2] for batch in batches]]).encode())
     backlog = path.with_name(f"live-{name:x}.sqlite")
-    db.execute("BEGIN IMMEDIATE")
+    db.executescript("PRAGMA synchronous = FULL; BEGIN IMMEDIATE")
     with db, backlog.with_suffix(".spool").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        _fill(Spool(backlog), [((0, row[0] / 1e9, row[0] / 1e9), row[1:]) for row in once.values()])
         with closing(sqlite3.connect(backlog)) as to, to:
             upgrade(to, backlog)
+            _fill(to, [((0, row[0] / 1e9, row[0] / 1e9), row[1:]) for row in once.values()])
             label = msgspec.json.encode({"url": "", "apis": [], "fleet": fleet})
             to.execute("INSERT INTO label VALUES (?)", (label,))
             to.executemany(f"REPLACE INTO batches ({fields}) VALUES (?{', ?' * 8})", batches)

@@ -5,8 +5,9 @@ disk before the call goes out. So after a crash at any moment, a planned batch i
 counted, and a sent one is settled by repeating its call. One that proves not to have been counted
 is planned again, and may go to any craft. Only a file's batches are kept once they are settled.
 
-Steps are only queued. `flush` commits all that wait, in their order and in the outbox's own thread,
-so a slow disk holds up nothing but the calls.
+Each step is committed in its turn by the outbox's own thread, and then outlasts a kill. It outlasts
+a power cut after a `flush`, which syncs the log from another thread. So a slow disk holds up
+nothing but the calls.
 """
 
 import asyncio
@@ -27,6 +28,9 @@ from wakemap.feeder.parcel import Parcel, encoded, packed
 
 _T = TypeVar("_T")
 Statement = tuple[str, Sequence[object]]
+_SETTINGS = """PRAGMA page_size = 512; PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = NORMAL; PRAGMA wal_autocheckpoint = 16000"""
+"""Each datagram is a commit, which writes a page. Larger ones would wear out a card."""
 _CALL = "state, craft, api, feed, number, token"
 _CONTENT = "source, claim, first_t, last_t, fingerprints, places, watch, columns"
 
@@ -50,7 +54,8 @@ class Outbox:
     def __init__(self, path: Path, lock_suffix: str = ".lock") -> None:
         """Raises `BlockingIOError` if a running feed has it."""
         self.path, self._thread = path, ThreadPoolExecutor(1)
-        self._steps: deque[list[Statement]] = deque()
+        self._steps: deque[Sequence[Statement]] = deque()
+        self._queued, self._synced, self._syncing = 0, 0, asyncio.Lock()
         with explained(path), ExitStack() as held:
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             lock = held.enter_context(path.with_suffix(lock_suffix).open("a"))
@@ -58,8 +63,9 @@ class Outbox:
             if not os.fstat(lock.fileno()).st_nlink:  # Its last owner has just deleted it.
                 raise BlockingIOError
             self.db = sqlite3.connect(path, 60, isolation_level=None, check_same_thread=False)
-            held.enter_context(closing(self.db)).execute("PRAGMA synchronous = FULL")
+            held.enter_context(closing(self.db)).executescript(_SETTINGS)
             migrate.upgrade(self.db, path)
+            self.db.execute("PRAGMA wal_checkpoint")  # Syncs what a killed run has left.
             [last_id] = self.db.execute("SELECT coalesce(max(id), 0) FROM batches").fetchone()
             self._ids, self._held = count(last_id + 1), held.pop_all()
 
@@ -71,9 +77,22 @@ class Outbox:
     async def in_thread(self, work: Callable[..., _T], *arguments: Any) -> _T:
         return await asyncio.get_running_loop().run_in_executor(self._thread, work, *arguments)
 
+    def queue(self, *step: Statement) -> None:
+        """If it cannot be committed, the next `flush` raises."""
+        self._steps.append(step)
+        self._queued += 1
+        self._thread.submit(self.commit)
+
     async def flush(self) -> None:
-        if self._steps:
-            await self.in_thread(self.commit)
+        """Those who wait together share one sync."""
+        wanted = self._queued
+        async with self._syncing:
+            if self._synced < wanted:
+                queued = self._queued
+                await self.in_thread(self.commit)
+                with explained(self.path), Path(f"{self.path}-wal").open("rb") as log:
+                    await asyncio.to_thread(os.fsync, log)
+                self._synced = queued
 
     def commit(self) -> None:
         """No step is dropped: a batch must give up its number before that is used again."""
@@ -88,11 +107,11 @@ class Outbox:
     def note(self, parcel: Parcel, state: str) -> None:
         """A call must not go out before a `flush`. If a later step is lost, it is repeated."""
         is_kept = state in ("planned", "sent") or (state != "invalid" and not parcel.is_live)
-        self._steps.append([self._store(parcel, state) if is_kept else _drop(parcel)])
+        self.queue(self._store(parcel, state) if is_kept else _drop(parcel))
 
     def divide(self, parcel: Parcel, most_rows: int) -> list[Parcel]:
         parts = parcel.cut(most_rows)
-        self._steps.append([_drop(parcel), *(self._store(part, "planned") for part in parts)])
+        self.queue(_drop(parcel), *(self._store(part, "planned") for part in parts))
         return parts
 
     def _store(self, parcel: Parcel, state: str) -> Statement:

@@ -22,6 +22,7 @@ from wakemap.feeder.backlog import Backlog, Label
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.lookout import Lookout
+from wakemap.feeder.outbox import explained
 from wakemap.feeder.owners import Owners
 from wakemap.feeder.recorder import Recorder
 from wakemap.readers.live import LiveSource
@@ -60,6 +61,10 @@ class Relay:
         self._http, self._target, self._source, self._tally = http, target, source, tally
         self._folder = folder
         self._label = Label(source.url, frozenset(target.apis), range_m=range_m)
+        self._met = folder / f"{self._name(self._label)}.fleet"
+        """Has the id of the fleet that it last met, by which two feeds of one radar know it."""
+        with suppress(OSError, UnicodeError):
+            source.fleet = self._met.read_text()
         self._lookouts: dict[Backlog, Lookout] = {}
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
@@ -84,7 +89,7 @@ class Relay:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            recorder.close()
+            self._source.on_rows = None
             with ExitStack() as stack:
                 for backlog in {self._own, *self._lookouts}:
                     stack.callback(backlog.close)
@@ -107,13 +112,14 @@ class Relay:
         if (fleet := await self._find(stop)) is None:
             return
         self._label, self._source.fleet = structs.replace(self._label, fleet=fleet.id), fleet.id
-        await self._own.in_thread(self._own.relabel, self._label)
+        self._own.relabel(self._label)
+        with explained(self._met):
+            await asyncio.to_thread(self._met.write_text, fleet.id)
         self._add(fleet, self._own, self._label)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
         async with Courier(fleet, self._tally) as courier:
             await owners.ask(courier.able[0], self._news())
             courier.spawn(self._keep_asking(courier, owners))
-            courier.spawn(self._keep_committing())
             inherited_s = -math.inf
             while time.monotonic() < stop.last_s:
                 if time.monotonic() - inherited_s >= _INHERIT_EVERY_S:
@@ -121,12 +127,13 @@ class Relay:
                     inherited_s = time.monotonic()
                 if is_ending := stop.is_set():
                     self._source.on_rows = lambda rows: None
+                    self._own.on_trial.clear()
                 await self._turn(courier, owners, is_ending)
                 courier.check()
                 unread = sum(backlog.unread for backlog in self._lookouts)
                 if is_ending and not (unread or courier.batches):
                     return
-                await stop.pause(0.05 if unread >= MAX_ROWS else 1.0)
+                await stop.pause(0.05 if unread >= MAX_ROWS and not self._own.on_trial else 1.0)
 
     def _add(self, fleet: Fleet, backlog: Backlog, label: Label) -> Lookout:
         lookout = Lookout(fleet.area, self._name(label), label.range_m, self._source.skipped)
@@ -137,12 +144,6 @@ class Relay:
         while True:
             await asyncio.sleep(_ASK_EVERY_S)
             await owners.ask(courier.able[0], self._news())
-
-    async def _keep_committing(self) -> None:
-        """Most steps share the commit of the next call."""
-        while True:
-            await asyncio.sleep(_ASK_EVERY_S)
-            await asyncio.gather(*(backlog.flush() for backlog in self._lookouts))
 
     async def _inherit(self, fleet: Fleet, courier: Courier) -> None:
         """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
@@ -159,7 +160,6 @@ class Relay:
 
     async def _turn(self, courier: Courier, owners: Owners, is_ending: bool) -> None:
         """Its own reports wait for those that it has inherited."""
-        await self._recorder.written()
         for backlog in sorted(self._lookouts, key=lambda backlog: backlog is self._own):
             is_urgent = is_ending or backlog.unread >= MAX_ROWS
             if courier.on_their_way >= (_MOST_BATCHES if is_urgent else _FEW_BATCHES):

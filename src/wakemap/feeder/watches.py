@@ -6,6 +6,8 @@
    show that its craft moved, it watched a disc about each, of the stated range or else as far as
    its rows show.
 3. Hours and water that the ledger has already stated are not stated again.
+4. A craft lets a row stand for two minutes at most. So where reports are thinned to more, each row
+   says how long it stands for: the time since its vessel's last.
 """
 
 from collections.abc import Iterator, Sequence
@@ -30,6 +32,8 @@ _LONGEST_S = 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
 """Of the range: how far a craft goes that moves, and that one disc stands for."""
 _SOON_S = 1e-3
+_THINNED_S, _MOST_INTERVALS = 90.0, 2.5
+"""A row stands for one report that was missed too. After a longer gap, its vessel was away."""
 
 
 class Stretch(NamedTuple):
@@ -95,6 +99,17 @@ def _silences(t: Floats, gaps: Mask) -> Floats:
     return np.c_[t[:-1][gaps] + _SOON_S, t[1:][gaps]]
 
 
+def _weighed(rows: Batch) -> Batch:
+    if rows.track is None:
+        return rows
+    order, gaps_s = rows.track.argsort(kind="stable"), np.full(len(rows), np.inf)
+    gaps_s[order[1:]] = np.where(np.diff(rows.track[order]), np.inf, np.diff(rows.t[order]))
+    under_way = gaps_s[(np.hypot(rows.vx, rows.vy) >= KNOT_M_S) & (gaps_s < _LONGEST_S)]
+    if not len(under_way) or (usual_s := np.median(under_way)) < _THINNED_S:
+        return rows
+    return replace(rows, seconds=np.where(gaps_s < _MOST_INTERVALS * usual_s, gaps_s, usual_s))
+
+
 class Stated:
     """Hours and water, as a ledger's batches have them."""
 
@@ -126,7 +141,7 @@ def batches(
     its: Watch,
 ) -> Iterator[tuple[int, Rows, Batch]]:
     """Each with its sector, and the indices of its rows. `its` names the sensor."""
-    shares = sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
+    rows, shares = _weighed(rows), sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
     for sector, (share, box) in enumerate(zip(shares, sectors.boxes(), strict=True)):
         t, cut = rows.t[share], cache(shapely.box(*box).intersection)
         for stretch in watched:

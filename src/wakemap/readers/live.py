@@ -25,7 +25,7 @@ from wakemap.readers.streams import MAX_SENDERS, Streams
 DEFAULT_PORT = 10110
 _SILENCE_S = 120.0
 """A TCP source that says nothing for this long is dialled again."""
-_QUIET_S = 50.0
+_QUIET_S, _RUNS_S = 50.0, 10.0
 _TWICE = "sends that to the same craft, and its rows would count twice"
 _GPSD_WATCH = b'?WATCH={"enable":true,"nmea":true};\n'
 _GPSD_NOTE = "This is gpsd, which drops TTM and tag blocks: a radar needs a feed of its own."
@@ -60,7 +60,7 @@ class LiveSource(asyncio.DatagramProtocol):
         self.url = url
         self.skipped = Skipped()
         self.trouble = ""
-        self.leaves_radar = False
+        self._leaves_radar = False
         """Whether another feed sends its radar's targets."""
         self.on_rows: Callable[[list[Row]], None] | None = None
         self.on_end: Callable[[], None] = lambda: None
@@ -82,6 +82,7 @@ class LiveSource(asyncio.DatagramProtocol):
         self._own = _own_addresses()
         table = LiveTable(options.table, self.skipped) if ports.is_pipe(url) else None
         self._streams = Streams(url, options, self.skipped, table)
+        self.motion = self._streams.motion
         self._rows: list[Row] = []
         self._error: SourceError | None = None
 
@@ -95,9 +96,11 @@ class LiveSource(asyncio.DatagramProtocol):
         return max(self._streams.heard_s, self._began_s)
 
     @property
-    def radar_s(self) -> float:
-        """When a radar or a tracker last showed that it runs."""
-        return self._streams.radar_s
+    def radar_runs(self) -> bool | None:
+        """Whether a radar or a tracker shows that it runs. None if its targets are skipped."""
+        if self._leaves_radar or self.motion.is_wrong:
+            return None
+        return time.monotonic() - self._streams.radar_s < _RUNS_S
 
     @property
     def silence(self) -> str:
@@ -288,7 +291,7 @@ class LiveSource(asyncio.DatagramProtocol):
         # Feeds share AIS out by water, but two would both send a radar's targets.
         targets = sum(not row[6] for row in rows)
         if targets and self._key and not self._has_radar(sender):
-            self.leaves_radar = True
+            self._leaves_radar = True
             self.skipped.add("radar target that another feed sends", count=targets)
             self.skipped.notes["radar twice"] = "Another `wakemap feed` sends this radar's targets."
             rows = [row for row in rows if row[6]]

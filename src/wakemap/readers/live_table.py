@@ -20,6 +20,7 @@ class LiveTable:
         self._block: Block = (1, [])
         self._table: Table | None = None
         self._recent = velocities.Recent()
+        self.motion = LiveMotion(skipped)
         self._is_table: bool | None = None
 
     @property
@@ -52,11 +53,11 @@ class LiveTable:
         r = r[np.argsort(r.t, kind="stable")]
         if table.positions_only:
             r = velocities.derived(r, self._recent.swap(r), self._skipped)
-        elif not self._motion.admits(r):
-            return []
+        else:
+            self.motion.judge(r)
         track = np.asarray(r.track) % (2 * NAMED_TRACKS)
         columns = r.t, r.east, r.north, r.vx, r.vy, track, np.asarray(r.ais)
-        return list(zip(*(column.tolist() for column in columns), strict=True))
+        return self.motion.upheld(list(zip(*(column.tolist() for column in columns), strict=True)))
 
     def _blocks(self) -> Iterator[Block]:
         yield self._block
@@ -66,5 +67,5 @@ class LiveTable:
         if table.doubt:
             raise SourceError(table.doubt)
         if table.has_rows:
-            self._table, self._motion = table, LiveMotion(self._skipped, table.speed_unit)
+            self._table, self.motion.unit = table, table.speed_unit
         return self._table

@@ -1,5 +1,7 @@
 """Checks a source's speeds, courses and clock against its vessels' successive positions."""
 
+import math
+import time
 from collections import Counter
 from collections.abc import Callable
 from typing import Any
@@ -7,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from wakemap.area import KNOT_M_S
+from wakemap.readers.radar import Row
 from wakemap.readers.reports import Reports, Skipped, SourceError
 from wakemap.readers.tracks import Fix
 
@@ -41,6 +44,7 @@ _MISTAKES: dict[str, Callable[[Any], Any]] = {
 """Each with what would undo it. Velocities are complex numbers: east, plus north times j."""
 _UNDER_WAY_M_S = (0.7, 30.0)
 _LIVE_WINDOW_S, _LIVE_EVERY_S = 120.0, 10.0
+_TRIAL_S, _QUIET_S = 45.0, 12.0
 _CONTRADICTED = "velocity that the positions contradict"
 
 
@@ -58,6 +62,7 @@ class Motion:
         """Legs that go on as the last did; and those of them with speeds of 0. By AIS or not."""
         self._way_out = " Give --positions-only to go by the positions." if unit else ""
         self._moves = self._timeless_moves = 0
+        self.has_legs_at_rest = False
         self._hours, self._leaps = Counter[float](), Counter[float]()
         """Legs of about an hour; and those that took an hour more or less than they say. By the
         full hour that is nearest to their start."""
@@ -85,6 +90,7 @@ class Motion:
         for by_ais in (False, True):
             self._sailed[by_ais] += (its := sailed & (r.ais == by_ais)).sum()
             self._unmoved[by_ais] += (its & (said == 0)).sum()
+        self.has_legs_at_rest |= bool((legs & (said == 0)).any())
         legs &= abs(said) > 0.1
         straight = legs & (np.hypot(b.vx - a.vx, b.vy - a.vy) < 0.15 * abs(said))
         self._straight = np.c_[self._straight, [said[straight], making[straight]]]
@@ -169,25 +175,47 @@ class Motion:
 
 class LiveMotion:
     """Checks the last minutes of a live radar or tracker. What a file would be refused for has
-    its rows skipped, until they are right again."""
+    its rows skipped, until they are right again.
 
-    def __init__(self, skipped: Skipped, unit: str | None = None) -> None:
-        self._skipped, self._unit = skipped, unit
+    Until positions have once borne its velocities out, it is *on trial* for 45 s whenever targets
+    appear, or targets under way, and for as long as they stay. Its rows should then wait."""
+
+    def __init__(self, skipped: Skipped) -> None:
+        self._skipped = skipped
+        self.unit: str | None = None
+        """Of a table's speeds."""
+        self.is_wrong = self._is_proved = self._has_ais = False
         self._recent: list[Reports] = []
-        self._checked_t, self._is_wrong = 0.0, False
+        self._checked_t = 0.0
+        self._opened_s = self._heard_s = self._under_way_s = -math.inf
 
-    def admits(self, reports: Reports) -> bool:
+    @property
+    def is_on_trial(self) -> bool:
+        until_s = min(self._opened_s + _TRIAL_S, self._heard_s + _QUIET_S)
+        return not (self._is_proved or self.is_wrong) and time.monotonic() < until_s
+
+    def judge(self, reports: Reports) -> None:
+        now_s, moves = time.monotonic(), np.hypot(reports.vx, reports.vy).max() > _UNDER_WAY_M_S[0]
+        if now_s - (self._under_way_s if moves else self._heard_s) > _QUIET_S:
+            self._opened_s = now_s
+        self._heard_s, self._under_way_s = now_s, now_s if moves else self._under_way_s
+        self._has_ais |= bool(np.asarray(reports.ais).any())
         self._recent.append(reports)
         if abs((t := reports.t[-1]) - self._checked_t) >= _LIVE_EVERY_S or len(self._recent) > 9999:
-            recent, motion = Reports.join(self._recent), Motion(self._unit)
+            recent, motion = Reports.join(self._recent), Motion(self.unit)
             motion.add(recent := recent[abs(t - recent.t) <= _LIVE_WINDOW_S][-_MAX_LEGS:])
             self._recent, self._checked_t = [recent], t
             try:
                 motion.check(self._skipped)
-                self._is_wrong &= motion.legs < 3
+                self.is_wrong &= motion.legs < 3
+                self._is_proved |= motion.legs >= 3 and not motion.has_legs_at_rest
             except SourceError as error:
-                self._is_wrong = True
+                self.is_wrong = True
                 self._skipped.notes.setdefault(_CONTRADICTED, f"Rows are skipped: {error}")
-        if self._is_wrong:
-            self._skipped.add(_CONTRADICTED, count=len(reports))
-        return not self._is_wrong
+
+    def upheld(self, rows: list[Row]) -> list[Row]:
+        """The others are counted as skipped. AIS is judged only in a table."""
+        kept = [row for row in rows if not self.is_wrong or (row[6] and not self._has_ais)]
+        if len(kept) < len(rows):
+            self._skipped.add(_CONTRADICTED, count=len(rows) - len(kept))
+        return kept

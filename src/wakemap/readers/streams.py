@@ -13,7 +13,7 @@ from wakemap.readers._clock import Clock
 from wakemap.readers.files import FileOptions
 from wakemap.readers.live_table import LiveTable
 from wakemap.readers.motion import LiveMotion
-from wakemap.readers.own import Position
+from wakemap.readers.own import CONTRADICTED, Position
 from wakemap.readers.radar import Radar, Row
 from wakemap.readers.reports import Skipped
 
@@ -33,7 +33,7 @@ class Streams:
         self.radar_s = -math.inf
         """When a radar or a tracker last showed that it runs."""
         self._url, self._options, self._skipped, self._table = url, options, skipped, table
-        self._heard, self._motion = nmea.Heard(), LiveMotion(skipped)
+        self._heard, self.motion = nmea.Heard(), table.motion if table else LiveMotion(skipped)
         self._decoders: dict[str, nmea.Decoder] = {}
         self._tails: dict[Any, bytes] = {}
         self._frames: dict[Any, mavlink.Frames] = {}
@@ -55,13 +55,15 @@ class Streams:
             if not self._table.is_ais:
                 self.radar_s = self.heard_s
             return rows
+        contradicted = self._skipped.counts[CONTRADICTED]
         rows = [row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)]
         if decoder.radar_lines:
             self.radar_s, decoder.radar_lines = self.heard_s, 0
-        targets = [row for row in rows if not row[6]]
-        if targets and not self._motion.admits(nmea.to_reports(targets)):
-            return [row for row in rows if row[6]]
-        return rows
+        if self._skipped.counts[CONTRADICTED] > contradicted and self.motion.is_on_trial:
+            self.motion.is_wrong = True  # Its targets so far rest on the craft's wrong course.
+        if targets := [row for row in rows if not row[6]]:
+            self.motion.judge(nmea.to_reports(targets))
+        return self.motion.upheld(rows)
 
     def take_positions(self) -> list[Position]:
         """Of several hosts, the first to give any is followed until it falls silent."""
