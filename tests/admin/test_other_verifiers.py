@@ -28,6 +28,7 @@ class Ask {
     }
 }"""
 WGET = "wget -q --no-proxy -t1 -O- --ca-certificate"
+CURL = "curl -s --noproxy * --cacert"
 RIGHT = {"member": True, "its bundle gone": True, "added": True, "retired": False, "forged": False}
 
 
@@ -69,7 +70,7 @@ def served(tmp_path_factory):
 
 
 @pytest.mark.parametrize("file", ["ca.pem", "browser.pem"])
-@pytest.mark.parametrize("command", [WGET, "curl -s --noproxy * --cacert"])
+@pytest.mark.parametrize("command", [WGET, CURL])
 def test_programs_trust_the_craft_that_serve_and_nothing_else(served, command, file):
     if not shutil.which(command.split()[0]):
         pytest.skip("needs that program")
@@ -87,13 +88,27 @@ def test_java_trusts_the_craft_that_serve_and_nothing_else(served, tmp_path):
     assert dict(zip(RIGHT, (word == "yes" for word in said), strict=True)) == RIGHT
 
 
-@pytest.mark.skipif(not shutil.which("wget"), reason="needs wget")
-@pytest.mark.xfail(strict=True, reason="only its subject tells the retired craft from its heir")
-def test_gnutls_trusts_a_craft_at_the_host_that_a_retired_one_was_named_after(tmp_path):
+ONLY_A_SUBJECT = pytest.mark.xfail(strict=True, reason="only its subject tells it from its heir")
+
+
+@pytest.mark.parametrize("file", ["ca.pem", "browser.pem"])
+@pytest.mark.parametrize(
+    ("command", "is_old"),
+    [(WGET, False), (CURL, False), (CURL, True), pytest.param(WGET, True, marks=ONLY_A_SUBJECT)],
+)
+def test_only_the_heir_is_trusted_at_the_host_that_a_retired_craft_was_named_after(
+    tmp_path, command, is_old, file
+):
+    if not shutil.which(command.split()[0]):
+        pytest.skip("needs that program")
     fleet = Authority.create(tmp_path, 3, Area())
-    fleet.retire(fleet.add("localhost", "localhost"))
+    fleet.provision(retired := fleet.add("localhost", "localhost"))
+    if is_old:
+        fleet._held.with_mailbox = frozenset()
+    fleet.retire(retired)
     fleet.provision(heir := fleet.add(None, "localhost"))
-    fleet.save()
     with ExitStack() as stack:
-        url = f"https://localhost:{serve(stack, fleet.bundle_folder(heir))}"
-        assert subprocess.call([*WGET.split(), fleet.ca, url]) == 0
+        ports = [serve(stack, fleet.bundle_folder(craft)) for craft in (heir, retired)]
+        fleet.save()
+        asked = [[*command.split(), tmp_path / file, f"https://localhost:{port}"] for port in ports]
+        assert [subprocess.call(words) == 0 for words in asked] == [True, False]

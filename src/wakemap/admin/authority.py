@@ -83,6 +83,8 @@ class _Secrets(msgspec.Struct):
     stamp_ns: int = 0
     reserved: dict[str, int] = {}
     """Generations that a craft may hold, from a `discard` that was cut short."""
+    with_mailbox: frozenset[str] = frozenset()
+    """The craft whose certificates have all named one."""
 
 
 _packed = lru_cache(1)(zlib.compress)
@@ -366,6 +368,7 @@ class Authority:
         self._refuse_excluded(name)
         held.names.append(name)
         held.hosts.append(None)
+        held.with_mailbox |= {name}
         self.move(len(held.names) - 1, host)
         return len(held.names) - 1
 
@@ -519,7 +522,8 @@ class Authority:
         self._refresh_bundles()
         held, serving = self._held, self.serving()
         hosts = [*serving.values(), *filter(None, (held.hosts[craft] for craft in serving))]
-        vouched = held.fleet, held.tls_key, self._retired(), hosts
+        retired = {name: name in held.with_mailbox for name in self._retired()}
+        vouched = held.fleet, held.tls_key, retired, hosts
         for_programs = certificates.for_programs(*vouched)
         others = certificates.of_others(held.fleet, self.ca) if self.ca.exists() else b""
         write_private(self.ca, for_programs + others, 0o644)

@@ -10,7 +10,7 @@ gets no authority at all, but the certificate of each craft that serves.
 """
 
 import ipaddress
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from hashlib import sha256
@@ -33,6 +33,8 @@ _SIGNS_CRAFT = (
     x509.KeyUsage(False, False, False, False, False, True, True, False, False),
 )
 _EVERY_ADDRESS = [x509.IPAddress(ipaddress.ip_network(net)) for net in ("0.0.0.0/0", "::/0")]
+Retired = Mapping[str, bool]
+"""By name: whether every certificate that the craft ever had names its mailbox."""
 
 
 def new_key() -> str:
@@ -43,19 +45,19 @@ def new_key() -> str:
     ).decode()
 
 
-def for_programs(fleet: str, key: str, retired: Sequence[str], hosts: Sequence[str]) -> bytes:
+def for_programs(fleet: str, key: str, retired: Retired, hosts: Sequence[str]) -> bytes:
     """Go, and so Prometheus, knows no constraint on subjects, and refuses one that is critical."""
     return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, [_limits(retired, hosts)])
 
 
-def for_browsers(fleet: str, key: str, retired: Sequence[str], hosts: Sequence[str]) -> bytes:
+def for_browsers(fleet: str, key: str, retired: Retired, hosts: Sequence[str]) -> bytes:
     critical = [*_SIGNS_CRAFT, _limits(retired, hosts)]
     return _issue(fleet, key, _title(fleet), key, critical, [_SERVERS])
 
 
 def of_retired(fleet: str, key: str, retired: Sequence[str]) -> bytes:
     """Only names them. It goes into every roster, so it lists no host, and vouches for none."""
-    limits = _limits(retired, ["invalid"], by_subject=True)
+    limits = _limits(dict.fromkeys(retired, False), ["invalid"], by_subject=True)
     return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, [limits])
 
 
@@ -77,7 +79,7 @@ def for_java(craft: Mapping[str, Path], before: Path, others: bytes) -> bytes:
     return pkcs12.serialize_java_truststore(entries, serialization.NoEncryption())
 
 
-def free_names(retired: Sequence[str], hosts: Sequence[str]) -> list[str]:
+def free_names(retired: Iterable[str], hosts: Sequence[str]) -> list[str]:
     return [name for name in retired if not any(is_within(host, name) for host in hosts)]
 
 
@@ -86,12 +88,17 @@ def is_within(host: str, domain: str) -> bool:
 
 
 def _limits(
-    retired: Sequence[str], hosts: Sequence[str], by_subject: bool = False
+    retired: Retired, hosts: Sequence[str], by_subject: bool = False
 ) -> x509.NameConstraints:
-    """A retired craft's name is excluded as a DNS name, which its certificate has too. Only one
-    that is now a host's is excluded as a subject, since GnuTLS then refuses every craft."""
+    """A retired craft's name is excluded as a DNS name, which its certificate has too. One that
+    is now a host's is excluded as a mailbox. Only a craft without one is excluded as a subject,
+    since GnuTLS then refuses every craft."""
     refused = [] if by_subject else free_names(retired, hosts)
-    subjects = _subjects([name for name in retired if name not in refused])
+    subjects = [
+        _mailbox(name) if has_mailbox else x509.DirectoryName(_name(name))
+        for name, has_mailbox in retired.items()
+        if name not in refused
+    ]
     named = [_alternative(host) for host in sorted({host.lower() for host in hosts})]
     domains = [name.value for name in named if isinstance(name, x509.DNSName)]
     networks = [ipaddress.ip_network(n.value) for n in named if isinstance(n, x509.IPAddress)]
@@ -108,7 +115,8 @@ def _limits(
 def for_craft(fleet: str, authority_key: str, name: str, host: str | None) -> bytes:
     """A new private key, followed by its certificate for the craft's name and host."""
     key = new_key()
-    names = x509.SubjectAlternativeName([_alternative(n) for n in filter(None, (name, host))])
+    hosts = map(_alternative, filter(None, (name, host)))
+    names = x509.SubjectAlternativeName([*hosts, _mailbox(name)])
     return key.encode() + _issue(fleet, authority_key, name, key, [], [names, _SERVERS])
 
 
@@ -132,8 +140,9 @@ def _name(common: str) -> x509.Name:
     return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common)])
 
 
-def _subjects(names: Sequence[str]) -> list[x509.GeneralName]:
-    return [x509.DirectoryName(_name(name)) for name in names]
+def _mailbox(name: str) -> x509.GeneralName:
+    """Names a craft in a form that no host can share."""
+    return x509.RFC822Name(f"{name}@craft.invalid")
 
 
 def _alternative(host: str) -> x509.GeneralName:

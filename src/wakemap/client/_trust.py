@@ -60,9 +60,10 @@ def _at_any_host(authority: x509.Certificate) -> x509.Certificate:
 
 
 def _retired_in(limits: x509.NameConstraints) -> list[x509.DirectoryName]:
-    """Each is excluded by its subject, or by the DNS name that is the same."""
+    """Each is excluded by its subject, or by the DNS name or mailbox that is the same."""
     excluded = limits.excluded_subtrees or []
     names = [n.value for n in excluded if isinstance(n, x509.DNSName) and n.value[0] != "."]
+    names += [n.value.partition("@")[0] for n in excluded if isinstance(n, x509.RFC822Name)]
     subjects = [x509.Name([x509.NameAttribute(x509.OID_COMMON_NAME, name)]) for name in names]
     subjects += [name.value for name in excluded if isinstance(name, x509.DirectoryName)]
     return [*map(x509.DirectoryName, subjects)]
