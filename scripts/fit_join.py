@@ -30,6 +30,7 @@ from wakemap import model
 from wakemap.area import Area
 from wakemap.lab.accuracy import holdout
 from wakemap.lab.accuracy.scoring import MATCH, Exam
+from wakemap.lab.accuracy.shares import share_out
 from wakemap.lab.accuracy.voyages import Voyages
 from wakemap.lab.demo import demo_world
 from wakemap.lab.worlds import KINDS, make_world
@@ -37,7 +38,6 @@ from wakemap.model.fuse import grouping, listing, pieces
 from wakemap.model.fuse.census import Decoder
 from wakemap.model.publish import body as bodies
 from wakemap.model.settings import join as settings
-from wakemap.readers import share_out
 
 sys.path += [str(Path(__file__).parents[1] / name) for name in ("tests", "benchmarks")]
 import routes

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from wakemap.area import Area
-from wakemap.readers import Reports, share_out
+from wakemap.lab.accuracy.shares import share_out
+from wakemap.readers import Reports
 from wakemap.readers.tracks import Tracker
 
 

@@ -2,7 +2,7 @@
 
 from wakemap.readers.files import FileOptions, Reading, read_file
 from wakemap.readers.reports import Reports, Skipped, SourceError
-from wakemap.readers.sectors import Sectors, share_out
+from wakemap.readers.sectors import Sectors
 from wakemap.readers.table import TableOptions
 
 __all__ = [
@@ -14,5 +14,4 @@ __all__ = [
     "SourceError",
     "TableOptions",
     "read_file",
-    "share_out",
 ]

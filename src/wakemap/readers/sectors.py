@@ -1,13 +1,12 @@
 """Shares rows out among craft by position, as if each watched a compact sector of its own."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, Floats
-from wakemap.batch import MAX_ROWS, Batch
+from wakemap.batch import Batch
 
 Rows = NDArray[np.intp]
 Box = tuple[float, ...]
@@ -63,14 +62,3 @@ class Sectors:
         below, above = list(box), list(box)
         below[2 + self.axis] = above[self.axis] = self.cut_m
         return self.sides[0].boxes(tuple(below)) + self.sides[1].boxes(tuple(above))
-
-
-def batches(rows: Rows) -> Iterator[Rows]:
-    for start in range(0, len(rows), MAX_ROWS):
-        yield rows[start : start + MAX_ROWS]
-
-
-def share_out(rows: Batch, craft: int) -> list[list[Batch]]:
-    """Each craft's rows, as `wakemap feed` shares them out. They are in time order."""
-    shares = Sectors.balanced(rows, craft).share(rows.x, rows.y)
-    return [[rows[chosen] for chosen in batches(share)] for share in shares]

@@ -22,8 +22,9 @@ from wakemap.errors import WakemapError
 from wakemap.lab.accuracy import cells
 from wakemap.lab.accuracy.answers import Answers, Source, from_map
 from wakemap.lab.accuracy.offline import OfflineFleet
+from wakemap.lab.accuracy.shares import share_out
 from wakemap.lab.accuracy.voyages import Passage, Voyages, VoyageScore
-from wakemap.readers import read_file, share_out
+from wakemap.readers import read_file
 
 FLOORS = (0.01, 0.0, 0.1)
 """The first is the headline. Without a floor, a few wild rows can decide the result."""
