@@ -354,6 +354,7 @@ def test_a_spool_that_a_power_cut_brings_back_is_not_heard_again(tmp_path):
     row, found = (T, -4.0, 53.8, 1.0, 0.0, 7, 0), set()
 
     async def hear_and_plan(backlog, log):
+        await backlog.in_thread(backlog.db.executescript, "PRAGMA wal_checkpoint(TRUNCATE)")
         backlog.spool(Entry(stamp(), [row, row]))
         await backlog.flush()
         synced = log.stat().st_size

@@ -126,4 +126,4 @@ def test_the_crafts_own_positions_are_handed_over_once_a_second(read):
     for positions in read(lines).positions, np.array(source.take_positions()):
         assert (positions[:, 0] - T).tolist() == list(range(60))
         assert positions[-1, 1:] == pytest.approx(place(59 * 15), abs=1e-6)
-    assert source.take_positions() == [] and source.radar_s > 0
+    assert source.take_positions() == [] and source.radar_runs

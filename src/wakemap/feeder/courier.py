@@ -55,7 +55,7 @@ class _Lane:
 
     sensor: AsyncSensor
     moved_s: float = 0.0
-    """When a batch was last settled, or came to find no other before it."""
+    """When a batch was last settled, or found none before it but those in doubt."""
     rejection: str = ""
     """Of its last call, for no fault of the rows."""
 
@@ -64,18 +64,14 @@ class _Lane:
         return bool(self.rejection or self.sensor.unsettled)
 
     @property
-    def sending(self) -> bool:
-        """A batch in doubt holds up no other."""
-        return bool(self.rejection) or self.sensor.unsettled > self.sensor.in_doubt
-
-    @property
     def stuck(self) -> bool:
         return self.busy and time.monotonic() - self.moved_s > _STUCK_S
 
 
 class Courier:
     def __init__(self, fleet: Fleet, tally: Tally) -> None:
-        self._fleet, self._tally, self._able = fleet, tally, fleet.reached
+        self._fleet, self._tally, self.able = fleet, tally, fleet.reached
+        """The craft that save, as far as is known."""
         self._order = {name: place for place, name in enumerate(fleet.target.craft)}
         self._lanes: dict[str, _Lane] = {}
         self._room = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_ENCODED_AHEAD))
@@ -100,12 +96,6 @@ class Courier:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-
-    @property
-    def able(self) -> list[str]:
-        """The craft that save, as far as is known."""
-        blocked = {craft for craft, lane in self._lanes.items() if lane.stuck and lane.sending}
-        return [craft for craft in self._able if craft not in blocked] or self._able
 
     @property
     def on_their_way(self) -> int:
@@ -149,7 +139,7 @@ class Courier:
                 most_rows = min((len(parcel) + 1) // 2, self._most_rows)
                 self.send(outbox, outbox.divide(parcel, most_rows))
                 break
-            if state == "denied" and len(self._able) == 1:
+            if state == "denied" and len(self.able) == 1:
                 raise ClientError(receipt.error)
             if state in ("denied", "invalid") and not is_rejected:
                 async with self._room[parcel.craft]:  # Those behind it rest too.
@@ -166,8 +156,8 @@ class Courier:
             if len(parcel) > self._most_rows:
                 return Receipt("invalid", status=413)
             home = self._order.get(parcel.craft, 0)
-            lane = self._lane(min(self._able, key=lambda name: abs(self._order[name] - home)))
-            if not lane.sending:
+            lane = self._lane(min(self.able, key=lambda name: abs(self._order[name] - home)))
+            if not lane.rejection and lane.sensor.unsettled == lane.sensor.in_doubt:
                 lane.moved_s = time.monotonic()
             receipt = await lane.sensor.submit(parcel.to_send(), (outbox, parcel))
         if receipt.status == 413:
@@ -197,9 +187,9 @@ class Courier:
         fleet, feed, turn, self._doubts[parcel] = self._fleet, parcel.feed or "", 0, ""
         async with self._turns[feed]:
             while True:
-                other = self._able[turn // 2 % len(self._able)]
+                other = self.able[turn // 2 % len(self.able)]
                 craft = other if turn % 2 else parcel.craft
-                is_away = turn > 0 or parcel.craft not in self._able
+                is_away = turn > 0 or parcel.craft not in self.able
                 if is_away and parcel.token and await fleet.counted(other, [parcel.token]):
                     receipt = Receipt("saved", token=parcel.token)
                 else:
@@ -219,10 +209,10 @@ class Courier:
         while True:
             await asyncio.sleep(_PROBE_EVERY_S)
             stuck = {craft for craft, lane in self._lanes.items() if lane.stuck}
-            trusted = set() if stuck else set(self._able)
+            trusted = set() if stuck else set(self.able)
             able = trusted.union(await self._fleet.can_save(self._order.keys() - stuck - trusted))
-            self._able = [craft for craft in self._order if craft in able] or self._able
-            for craft in stuck.difference(self._able):
+            self.able = [craft for craft in self._order if craft in able] or self.able
+            for craft in stuck.difference(self.able):
                 await self._lanes.pop(craft).sensor.close()
 
     def spawn(self, work: Coroutine[None, None, None]) -> None:

@@ -37,8 +37,6 @@ from wakemap.readers.sectors import Sectors
 
 _T = TypeVar("_T")
 _SAMPLED, _ASKED_CRAFT = 1000, 8
-_SAME_WATCH = 0.1
-"""With this share of its hours and water stated by other files, a radar is another sensor."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,8 +106,9 @@ class FileDelivery:
         for is_ais in np.unique(kinds).tolist():
             its = rows[among := np.flatnonzero(kinds == is_ais)]
             watched = watches.stretches(its, fixes, None if is_ais else self.range_m, fleet.area)
-            source = self._source(ledger, past, watched, is_ais)
-            before = ledgers.stated([*past.during, *past.calls], source)
+            source = self._source(kind := f"{ledger.name} {'ais' if is_ais else 'radar'}", past)
+            own = [call for call in past.calls if call.source.startswith(kind)]
+            before = ledgers.stated(own + [call for call in past.during if call.source == source])
             stated = Stated(before + _unsaid(its, unsaid[among], sectors))
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
             made = watches.batches(its, past.fresh[among], watched, sectors, stated, watch)
@@ -118,18 +117,12 @@ class FileDelivery:
                 prints, keys = (each.astype("<u8").tobytes() for each in names)
                 yield Parcel(craft[sector], body_of(batch), prints, keys, ledger.version)
 
-    def _source(self, ledger: Ledger, past: History, watched: list[Stretch], is_ais: bool) -> str:
+    def _source(self, kind: str, past: History) -> str:
         """A ledger's AIS files are one sensor's, each with some of the vessels. A radar of the same
-        hours and water as another sees the same vessels anew, and so does a file fed `again`."""
-        own, sample = {call.id for call in past.calls}, watched[:: len(watched) // 50 + 1]
-        others, seconds = [c for c in past.during if c.id not in own], [s[1] - s[0] for s in sample]
-        for layer in count():
-            source = f"{ledger.name} {'ais' if is_ais else 'radar'} {layer}"
-            stated = Stated(ledgers.stated(others, source))
-            shares = [stated.share(its.water, (its.from_t + its.until_t) / 2) for its in sample]
-            if (is_ais and not self.again) or np.average(shares, weights=seconds) < _SAME_WATCH:
-                break
-        return source
+        hours as another sees the same vessels anew, and so does a file fed `again`."""
+        is_apart = self.again or kind.endswith("radar")
+        taken = {call.source for call in past.during if is_apart and call not in past.calls}
+        return next(name for layer in count() if (name := f"{kind} {layer}") not in taken)
 
     async def _send(self, fleet: Fleet, ledger: Ledger, parcels: list[Parcel]) -> bool:
         async with Courier(fleet, self.tally) as courier:

@@ -42,8 +42,6 @@ _BEYOND_AREA_M = 5000.0
 _LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0
 _FIRST_MINUTE_S, _USUAL_REPORTS = 60.0, 50
 _MOST_VESSELS = 50_000
-_OVERDUE = 6
-"""A vessel that misses so many reports has gone out of hearing, which counts against its square."""
 _SIDE = 1 << 16
 _AROUND = [_SIDE * column + row for column in (-1, 0, 1) for row in (-1, 0, 1)]
 
@@ -85,9 +83,6 @@ class Hearing:
         self._followed = np.zeros((_BEARINGS, _RINGS))
         self._overall = _Evidence(0)
         self._usual_s = _USUAL_S
-        self._due: dict[int, tuple[float, int]] = {}
-        """By when each vessel that is in hearing must report again, and its square."""
-        self._t = 0.0
         self.grades: Grades = {}
 
     def hear(self, rows: Batch, at: complex | None, listened_s: Floats) -> Floats:
@@ -123,7 +118,6 @@ class Hearing:
             interval_s = min(gap_s, 1.05 * interval_s)
             step_s = min(interval_s, _MOST_S) - self._usual_s
             self._usual_s += step_s / min(self._overall.arrived + 1, _USUAL_REPORTS)
-        self._due[vessel], self._t = (t + _OVERDUE * min(interval_s, _MOST_S), square), t
         moved = math.exp(-abs(here - evidence.from_xy) / _FADING_M)
         for its, kept in (evidence, _FADING * moved), (self._overall, _FADING**0.1):
             its.arrived, its.sent = kept * its.arrived + bool(sent), kept * its.sent + min(sent, 10)
@@ -144,10 +138,6 @@ class Hearing:
     def revise(self) -> None:
         """Grades all squares anew. Between revisions, only those that are newly heard change."""
         here = self._at or 0j
-        for vessel, (due_t, square) in list(self._due.items()):
-            if due_t < self._t:
-                self._squares[square].sent += _OVERDUE
-                del self._due[vessel]
         near = np.array(self._in_reach(), np.int64)
         outside_m = self._area.distance_m(*(_places(near) + 0.5) * SQUARE_M)
         grades = dict.fromkeys(near[outside_m < _BEYOND_AREA_M].tolist(), ASSUMED)

@@ -97,14 +97,14 @@ def default_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "wakemap"
 
 
-def stated(calls: Iterable[Call], source: str) -> list[Stretch]:
+def stated(calls: Iterable[Call]) -> list[Stretch]:
     water = cache(lambda x, y: shapely.Polygon(zip(x, y, strict=True)))
     return [
         Stretch(
             said["t"] - said["seconds"], said["t"], water(*map(tuple, said["polygon"].values()))
         )
         for said in (msgspec.msgpack.decode(call.watch) for call in calls if call.watch)
-        if said["source"] == source and said["seconds"]
+        if said["seconds"]
     ]
 
 
@@ -172,7 +172,9 @@ class Ledger(Outbox):
             calls = list(dict.fromkeys(calls))
             migrate.check_old_runs(reading, [] if as_new else _old_runs(calls, name), keyed)
         held = _rows_held(calls, names)
-        own = {call: rows for call, rows in held.items() if not len(rows) or rows.max() >= 0}
+        own = {call: rows for call, rows in held.items() if (rows >= 0).any()}
+        versions = {call.claim for call in own} | {its.id for its in whole}
+        own |= {c: rows for c, rows in held.items() if not len(rows) and c.claim in versions}
         past = History(own, proved, during)
         # Rows that are only proved have been dated anew, so any of the batches may hold them.
         return History(held, proved, during) if (proved & ~past.rows_in(own)).any() else past

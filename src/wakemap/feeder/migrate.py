@@ -50,12 +50,9 @@ _STEPS = (
 _SPOOLED_1, _SPOOLED_2 = struct.Struct("<q5d2q"), struct.Struct("<2q7d2q")
 _LIVE = "fingerprints IS NULL AND state IN ('planned', 'sent')"
 _MMSIS = 1 << 30
-_WORK = 100_000_000
-"""Rows times tries: a few seconds."""
-_LEAST_TRIES, _MOST_TRIES = 100, 5000
-_LOG_TRIES, _TABLE_SHIFTS, _NEARLY_ALL = 40, 3, 0.99
-_TO_DECIDE = 3
-"""Fingerprints that are found under way, or that are not found."""
+_WORK, _LEAST_RUNS = 30_000_000, 30
+"""Rows times runs that are searched: a few seconds."""
+_TRIES, _FIRST_TRIES, _TABLE_SHIFTS, _NEARLY_ALL = 40, 3, 3, 0.99
 
 
 def upgrade(db: sqlite3.Connection, path: Path) -> None:
@@ -171,10 +168,6 @@ class Run(NamedTuple):
     batches: list[tuple[Keys, float, float]]
     """Each one's fingerprints, and its first and last time."""
 
-    @property
-    def held(self) -> Keys:
-        return np.concatenate([prints for prints, _, _ in self.batches])
-
 
 def check_old_runs(reading: Reading, runs: Sequence[Run], keyed: Mask) -> None:
     """Refuses a file whose rows a run of 0.5.0 or before may hold as they were read then.
@@ -190,15 +183,15 @@ def check_old_runs(reading: Reading, runs: Sequence[Run], keyed: Mask) -> None:
 
     The likeliest of `runs` come first. `keyed` rows are known by their text.
     """
-    prints, held = reading.fingerprints, [run.held for run in runs]
+    prints, held = reading.fingerprints, [np.concatenate([b[0] for b in r.batches]) for r in runs]
     if not runs or not (unknown := ~keyed & ~np.isin(prints, np.concatenate(held))).any():
         return
     rows = reading.reports[unknown]
-    tries = iter(range(int(np.clip(_WORK / len(rows), _LEAST_TRIES, _MOST_TRIES))))
-    for run, its in zip(runs, held, strict=True):
+    for place, (run, its) in enumerate(zip(runs, held, strict=True)):
+        is_searched = place < max(_WORK / len(rows), _LEAST_RUNS)
         if len(lost := np.setdiff1d(its, prints)) and (
             _are_in_its_place(reading, run, lost, unknown, keyed)
-            or (_has_moved(rows, lost, tries) and _are_found(rows, lost, reading.is_log))
+            or (is_searched and _has_moved(rows, lost, reading.is_log))
         ):
             raise WakemapError(
                 "an earlier release may have sent some of these rows, and read them otherwise. "
@@ -217,25 +210,21 @@ def _are_in_its_place(reading: Reading, run: Run, lost: Keys, unknown: Mask, key
             ends_are_here &= bool(start < end) and (t[start], t[end - 1]) == (first_t, last_t)
     if (keyed & during).any() or not (gaps := during & unknown).any():
         return False
-    in_part = len(lost) < len(run.held)
+    in_part = len(lost) < sum(len(prints) for prints, _, _ in run.batches)
     targets = reading.is_log and track is not None and track[gaps].max() >= NAMED_TRACKS
     return run.same_name or (in_part and len(lost) == 1) or (targets and (in_part or ends_are_here))
 
 
-def _has_moved(rows: Reports, lost: Keys, tries: Iterator[int]) -> bool:
+def _has_moved(rows: Reports, lost: Keys, is_log: bool) -> bool:
     """`lost` is sorted by hash, and so in no order of time."""
-    under_way, found, absent = np.hypot(rows.vx, rows.vy) >= KNOT_M_S, 0, 0
-    for fingerprint, _ in zip(lost.tolist(), tries, strict=False):
-        fits = np.isfinite(rows.shifts_ms(fingerprint))
-        found, absent = found + bool((fits & under_way).any()), absent + (not fits.any())
-        if _TO_DECIDE in (found, absent):
-            return found > absent
-    return found > 0 == absent
-
-
-def _are_found(rows: Reports, lost: Keys, is_log: bool) -> bool:
-    tried = lost[: _LOG_TRIES if is_log else 4 * _TABLE_SHIFTS].tolist()
-    shifts_ms = [its[np.isfinite(its)] for its in map(rows.shifts_ms, tried)]
+    shifts_ms, moves = [], False
+    for its in map(rows.shifts_ms, lost[:_TRIES].tolist()):
+        shifts_ms.append(its[fits := np.isfinite(its)])
+        moves |= any(np.hypot(rows.vx[fits], rows.vy[fits]) >= KNOT_M_S)
+        if len(shifts_ms) == _FIRST_TRIES and not any(map(len, shifts_ms)):
+            break
+    if not moves:
+        return False
     if is_log:
         return 2 * sum(len(its) > 0 for its in shifts_ms) > len(shifts_ms)
     values, counts = np.unique(np.concatenate(shifts_ms), return_counts=True)

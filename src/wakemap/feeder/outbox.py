@@ -106,7 +106,8 @@ class Outbox:
 
     def note(self, parcel: Parcel, state: str) -> None:
         """A call must not go out before a `flush`. If a later step is lost, it is repeated."""
-        is_kept = state in ("planned", "sent") or (state != "invalid" and not parcel.is_live)
+        is_live = parcel.fingerprints is None
+        is_kept = state in ("planned", "sent") or (state != "invalid" and not is_live)
         self.queue(self._store(parcel, state) if is_kept else _drop(parcel))
 
     def divide(self, parcel: Parcel, most_rows: int) -> list[Parcel]:

@@ -39,10 +39,6 @@ class Parcel:
         return len(self.body["t"])
 
     @property
-    def is_live(self) -> bool:
-        return self.fingerprints is None
-
-    @property
     def hours(self) -> tuple[float, float]:
         """The first and last time of its rows and its watch."""
         t = np.asarray(self.body["t"], float)

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import numpy as np
 from aiohttp import web
-from msgspec import Meta, Struct, msgpack
+from msgspec import Meta, Struct, msgpack, structs
 
 from wakemap import model
 from wakemap.batch import Squares
@@ -102,10 +102,7 @@ class Water:
         """Say how a live feed fares, and learn which water the AIS feeds in reach own."""
         asked, now, craft = await read_body(request, Listener), time.monotonic(), self._craft
         if len(self.feeds) < _MOST_FEEDS or asked.source in self._feeds:
-            self._feeds[asked.source] = (
-                now,
-                Listener("", backlog=asked.backlog, stalled_s=asked.stalled_s),
-            )
+            self._feeds[asked.source] = now, structs.replace(asked, known=set())
         if asked.has_heard or asked.silent_s >= _DEAF_S:
             self._heard_s = max(self._heard_s or -math.inf, now - asked.silent_s)
         if asked.report_s is not None:
