@@ -16,12 +16,12 @@ from wakemap.lab.accuracy.answers import Source, from_operator
 from wakemap.lab.accuracy.birth import BirthWatch
 from wakemap.lab.accuracy.report import Report
 from wakemap.lab.accuracy.scoring import score_map
+from wakemap.lab.accuracy.shares import share_out
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.oracle import Oracle
 from wakemap.lab.sim import Pace, Simulation
 from wakemap.lab.worlds import World
 from wakemap.model import Period
-from wakemap.readers import share_out
 
 _PATIENCE_S = 600
 
