@@ -79,7 +79,7 @@ def test_shared_ais_loses_no_row_in_a_backlog_or_a_power_cut(fault, feed, make_f
         for _ in range(seconds):
             for course, hearers in hearers_by_course.items():
                 way, lines = 1j ** (1 - course // 90), []
-                for vessel in range(3):
+                for vessel in range(8):
                     along_m = (
                         5000 * abs(way.real) + 20 * vessel + 1.5 * (time.monotonic() - began_s)
                     )
@@ -88,8 +88,8 @@ def test_shared_ais_loses_no_row_in_a_backlog_or_a_power_cut(fault, feed, make_f
                     fields = {"lon": lon, "lat": lat, "second": 60, "speed": 2.9, "course": course}
                     lines.append(vdm(mmsi=367000000 + course + vessel, **fields).encode())
                 broadcast(lines, *(addresses[i] for i in hearers))
-                sent[course] += 3
-                heard[course] += 3 * len(hearers)
+                sent[course] += len(lines)
+                heard[course] += len(lines) * len(hearers)
             time.sleep(1)
 
     def restart_feed(i):

@@ -60,8 +60,7 @@ class Backlog(Outbox):
         with explained(path):
             label = self.db.execute("SELECT label FROM label").fetchone()
         self.label = msgspec.json.decode(label[0], type=Label) if label else None
-        self._read, self._spooled = 0, math.inf
-        """The ids of the last entry that was read, and of the last that this run has added."""
+        self._read = 0
         self.on_trial: dict[int, Entry] = {}
         """The newest entries, by their ids, while they are not to be read."""
         self.unread = 0
@@ -106,8 +105,7 @@ class Backlog(Outbox):
 
     def spool(self, entry: Entry, instead_of: int = 0) -> int:
         """Returns its id."""
-        if not (number := instead_of):
-            number = self._spooled = next(self._ids)
+        number = instead_of or next(self._ids)
         self.queue(("REPLACE INTO spool VALUES (?, ?)", (number, encoded(entry))))
         return number
 
@@ -129,7 +127,7 @@ class Backlog(Outbox):
 
     async def read(self) -> list[tuple[float, Entry]]:
         """The next of its spool, each with its time as an uptime of this boot."""
-        before = min(self.on_trial, default=self._spooled + 1)
+        before = min(self.on_trial, default=next(self._ids))
         found = await self.in_thread(lambda: dict(self._entries(self._read, before, _READ_ROWS)))
         self._read = max(found, default=self._read)
         self.unread -= sum(len(entry.rows) for entry in found.values())

@@ -18,21 +18,17 @@ from typing import Any, TypeVar
 
 import aiohttp
 import numpy as np
-import shapely
 
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.client import ClientError, Target, Unavailable, body_of
 from wakemap.errors import WakemapError
 from wakemap.feeder import audit, watches
-from wakemap.feeder import ledger as ledgers
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import Fleet
-from wakemap.feeder.ledger import History, Ledger
+from wakemap.feeder.ledger import History, Ledger, stated_by
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.parcel import Parcel
-from wakemap.feeder.watches import Stated, Stretch
 from wakemap.readers.files import Reading
-from wakemap.readers.reports import Mask
 from wakemap.readers.sectors import Sectors
 
 _T = TypeVar("_T")
@@ -102,14 +98,12 @@ class FileDelivery:
         craft, sectors = list(fleet.target.craft), Sectors.balanced(rows, len(fleet.target.craft))
         t, lon, lat = reading.positions.T
         fixes, kinds = np.c_[t, *fleet.area.to_xy(lon, lat)], np.asarray(reading.reports.ais)
-        unsaid = past.rows_in(call for call in past.calls if not call.watch)
         for is_ais in np.unique(kinds).tolist():
             its = rows[among := np.flatnonzero(kinds == is_ais)]
             watched = watches.stretches(its, fixes, None if is_ais else self.range_m, fleet.area)
             source = self._source(kind := f"{ledger.name} {'ais' if is_ais else 'radar'}", past)
-            own = [call for call in past.calls if call.source.startswith(kind)]
-            before = ledgers.stated(own + [call for call in past.during if call.source == source])
-            stated = Stated(before + _unsaid(its, unsaid[among], sectors))
+            own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
+            stated = stated_by(own + [call for call in past.during if call.source == source])
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
             made = watches.batches(its, past.fresh[among], watched, sectors, stated, watch)
             for sector, chosen, batch in made:
@@ -142,24 +136,13 @@ class FileDelivery:
         while True:
             try:
                 result, self.tally.trouble = await attempt(), ""
+                return result
             except Unavailable as error:
                 if time.monotonic() >= deadline_s:
                     raise
                 self.tally.trouble = str(error)
             self.on_tick()
-            if not self.tally.trouble:
-                return result
             await asyncio.sleep(0.25)
-
-
-def _unsaid(rows: Batch, unsaid: Mask, sectors: Sectors) -> list[Stretch]:
-    """The craft took batches without a watch to have watched their sector meanwhile."""
-    shares = sectors.share(rows.x, rows.y, np.flatnonzero(unsaid))
-    return [
-        Stretch(rows.t[unsaid][0], rows.t[share[-1]], shapely.box(*box))
-        for share, box in zip(shares, sectors.boxes(), strict=True)
-        if len(share)
-    ]
 
 
 async def _refuse_if_covered(fleet: Fleet, rows: Batch, own: dict[str, Any]) -> None:

@@ -7,8 +7,8 @@
    So water is watched before a vessel enters it, and not only because one has.
 3. A report stands for the time since its vessel's last, wherever that was heard. A vessel's first
    stands for what is usually missed before it, and after its last.
-4. A vessel that is heard in the receiver's first minute was there from the start. Its first report
-   stands for all that time, and for a guess at what follows its last, which its second corrects.
+4. A vessel that is heard in the receiver's first 30 s was there from the start. Its first report
+   stands for all that time, and for a guess at what follows its last, which later ones correct.
 """
 
 import math
@@ -40,7 +40,7 @@ _MOVES_M, _TO_TELL_BEARINGS = 1000.0, 1500
 """A craft that has moved so far has one reach on all bearings, until it has so many of those."""
 _BEYOND_AREA_M = 5000.0
 _LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0
-_FIRST_MINUTE_S, _USUAL_REPORTS = 60.0, 50
+_START_S, _USUAL_REPORTS = 30.0, 50
 _MOST_VESSELS = 50_000
 _SIDE = 1 << 16
 _AROUND = [_SIDE * column + row for column in (-1, 0, 1) for row in (-1, 0, 1)]
@@ -127,11 +127,12 @@ class Hearing:
         seconds = min(gap_s, listened_s)
         if not 0 <= gap_s <= _LOST_S:
             missed_s = self._usual_s * (1 / self._share(evidence) - 0.5)
-            guess_s = missed_s if listened_s < _FIRST_MINUTE_S else 0
+            guess_s = missed_s if listened_s < _START_S else 0
             seconds = missed_s + (listened_s if guess_s else missed_s)
-        elif guess_s and sent:
-            after_s = max(seconds - self._usual_s, 0) + min(self._usual_s, _USUAL_S) / 2
-            seconds, guess_s = seconds + after_s - guess_s, 0
+        elif guess_s:
+            if not sent and gap_s >= 1:
+                seconds += max(seconds - self._usual_s, 0) + min(self._usual_s, _USUAL_S) / 2
+            seconds, guess_s = seconds - guess_s, max(guess_s - seconds, 0)
         self._vessels[vessel] = t, interval_s, guess_s
         return seconds, sent
 

@@ -27,7 +27,7 @@ from wakemap.errors import WakemapError
 from wakemap.feeder import migrate
 from wakemap.feeder.outbox import Outbox
 from wakemap.feeder.parcel import Parcel, unpacked
-from wakemap.feeder.watches import Stretch
+from wakemap.feeder.watches import Stated, Stretch
 from wakemap.readers._lines import Ending
 from wakemap.readers._mixing import Keys, mix
 from wakemap.readers.files import Reading
@@ -38,6 +38,7 @@ _OF_FILES = "fingerprints IS NOT NULL"
 _SENT = f"{_OF_FILES} AND state != 'planned'"
 _DURING = "last_t >= ? AND first_t <= ?"
 _DAY_S = 86_400
+_EVERYWHERE = shapely.box(-1e7, -1e7, 1e7, 1e7)
 
 
 class Call(NamedTuple):
@@ -97,15 +98,14 @@ def default_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "wakemap"
 
 
-def stated(calls: Iterable[Call]) -> list[Stretch]:
+def stated_by(calls: Sequence[Call]) -> Stated:
+    """The craft took a batch without a watch to have watched for as long as it had rows."""
     water = cache(lambda x, y: shapely.Polygon(zip(x, y, strict=True)))
-    return [
-        Stretch(
-            said["t"] - said["seconds"], said["t"], water(*map(tuple, said["polygon"].values()))
-        )
-        for said in (msgspec.msgpack.decode(call.watch) for call in calls if call.watch)
-        if said["seconds"]
-    ]
+    found = [Stretch(call.first_t, call.last_t, _EVERYWHERE) for call in calls if not call.watch]
+    for said in (msgspec.msgpack.decode(call.watch) for call in calls if call.watch):
+        corners = map(tuple, said["polygon"].values())
+        found.append(Stretch(said["t"] - said["seconds"], said["t"], water(*corners)))
+    return Stated(found)
 
 
 class Ledger(Outbox):

@@ -66,8 +66,8 @@ class Outbox:
             held.enter_context(closing(self.db)).executescript(_SETTINGS)
             migrate.upgrade(self.db, path)
             self.db.execute("PRAGMA wal_checkpoint")  # Syncs what a killed run has left.
-            [last_id] = self.db.execute("SELECT coalesce(max(id), 0) FROM batches").fetchone()
-            self._ids, self._held = count(last_id + 1), held.pop_all()
+            ids = self.db.execute("SELECT max(id) FROM batches UNION SELECT max(id) FROM spool")
+            self._ids, self._held = count(1 + max(last or 0 for (last,) in ids)), held.pop_all()
 
     def close(self) -> None:
         with self._held:

@@ -22,13 +22,9 @@ class Owners:
     def __init__(self, fleet: Fleet, source: str) -> None:
         self._fleet, self._source = fleet, source
         self._known: dict[tuple[str, str], tuple[dict[str, Any], Owner]] = {}
-        self._asked_s = -math.inf
+        self._asked_s, self.all = -math.inf, list[Owner]()
         self.name, self.craft = source, 1
         """What other feeds know this one as, and the size of the fleet."""
-
-    @property
-    def all(self) -> list[Owner]:
-        return [owner for _, owner in self._known.values()]
 
     async def ask(self, craft: str, news: dict[str, Any]) -> None:
         """Without an answer, the owners fall silent."""
@@ -50,4 +46,4 @@ class Owners:
                     unbroken = from_s if said["listened_s"] >= before["listened_s"] else math.inf
                     from_s, until_s = min(unbroken, asked_s - said["listened_s"]), self._asked_s
             self._known[key] = said, Owner(said["name"], grades, from_s, until_s)
-        self._asked_s = asked_s
+        self._asked_s, self.all = asked_s, [owner for _, owner in self._known.values()]

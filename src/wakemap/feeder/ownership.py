@@ -90,10 +90,9 @@ class Ownership:
         for owner in living:
             self._leave_to(owner, owner.until_s - VOUCHES_S)
         due_s, sent = now_s - VOUCHES_S - SILENT_S - self._wait_s, []
-        for span in self.kept:
+        for span in sorted(self.kept, key=lambda span: span.until_s):
             if span.until_s < due_s:
                 self._take(now_s, {square: grades.get(square, 0) for square in span.squares})
-        for span in self.kept:
             if mine := span.squares if span.until_s < due_s else span.squares & self.owned.keys():
                 sent.append(span.split_off(mine))
         self.kept = [span for span in self.kept if span.squares]

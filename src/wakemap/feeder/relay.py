@@ -79,7 +79,7 @@ class Relay:
         """Delivers until `stop` is set. What is then not saved stays on disk."""
         self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
         self._recorder = recorder = Recorder(self._source, self._own, self._tally, stands_at)
-        tasks = [*map(asyncio.create_task, [self._deliver(stop), recorder.tick(), recorder.sync()])]
+        tasks = [*map(asyncio.create_task, [self._run(stop), recorder.tick(), recorder.sync()])]
         try:
             while not (ended := [task for task in tasks if task.done()]):
                 await asyncio.wait(tasks, timeout=0.5, return_when=asyncio.FIRST_COMPLETED)
@@ -99,18 +99,15 @@ class Relay:
         where = socket.gethostname(), str(self._folder.absolute())
         return f"{track_number(str([*where, label.url, *sorted(label.apis)])):x}"
 
-    async def _find(self, stop: Stop) -> Fleet | None:
+    async def _run(self, stop: Stop) -> None:
         while time.monotonic() < stop.last_s:
             try:
-                return await Fleet.find(self._http, self._target)
+                return await self._deliver(await Fleet.find(self._http, self._target), stop)
             except Unavailable as error:
                 self._tally.trouble = str(error)
             await asyncio.sleep(0.25)
-        return None
 
-    async def _deliver(self, stop: Stop) -> None:
-        if (fleet := await self._find(stop)) is None:
-            return
+    async def _deliver(self, fleet: Fleet, stop: Stop) -> None:
         self._label, self._source.fleet = structs.replace(self._label, fleet=fleet.id), fleet.id
         self._own.relabel(self._label)
         with explained(self._met):
