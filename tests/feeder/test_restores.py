@@ -239,3 +239,15 @@ def test_an_earlier_releases_batch_is_sent_again_only_from_a_file_that_has_it_wh
         assert finish(feed(write_table(table, 1100), craft))["saved"] == 100
     assert craft.rows() == list(range(T, T + 1100))
     assert [call[:2] for call in craft.calls[:3]] == [("f0", 3), ("f0", 4), ("f0", 5)]
+
+
+def test_a_lost_batch_that_gave_up_its_old_call_is_not_forgotten(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 400)
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        craft.restore(0)
+        craft.ended["f0"], craft.can_save = "absent", False
+        assert finish(feed(table, craft, "--patience", "1"), code=1)["waiting"] == 400
+        craft.can_save = True
+        finish(feed(table, craft))
+    assert craft.rows() == list(range(T, T + 400))

@@ -226,3 +226,9 @@ def test_rows_that_a_stalled_link_held_up_are_as_old_as_their_times_say():
     assert len(late) == 2
     for batch in late:
         assert batch.t + batch.age_s == pytest.approx(batch.watch.t + batch.watch.age_s, abs=0.5)
+
+
+@pytest.mark.parametrize("every_s", [180, 360, 900])
+def test_the_rows_of_a_thinned_file_stand_for_its_whole_time(every_s):
+    rows = table(np.arange(0, 50 * every_s, every_s))
+    assert vessels(filed(rows[np.arange(len(rows)) % 17 > 0])) == pytest.approx(5, rel=0.03)

@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 
 from wakemap.batch import Batch
+from wakemap.client import Unavailable
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate
 from wakemap.feeder.ages import Stamp, age_s, stamp, uptime_s
@@ -82,12 +83,12 @@ class Backlog(Outbox):
         own = heir.url, *sorted(heir.apis)
         for name in heir.fleet, "unmet":
             if (path := folder / f"feed-{name}.sqlite").exists():
-                with suppress(BlockingIOError), closing(Outbox(path)) as ledger, explained(path):
+                with suppress(Unavailable), closing(Outbox(path)) as ledger, explained(path):
                     migrate.move_backlog(ledger.db, path, own, heir.fleet)
         for path in sorted(folder.glob("live-*.sqlite")):
             try:
                 backlog = cls(path)
-            except BlockingIOError:
+            except Unavailable:
                 continue
             except WakemapError as error:
                 cause = error.__cause__ or error

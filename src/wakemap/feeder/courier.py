@@ -60,12 +60,9 @@ class _Lane:
     """Of its last call, for no fault of the rows."""
 
     @property
-    def busy(self) -> bool:
-        return bool(self.rejection or self.sensor.unsettled)
-
-    @property
     def stuck(self) -> bool:
-        return self.busy and time.monotonic() - self.moved_s > _STUCK_S
+        is_busy = bool(self.rejection or self.sensor.unsettled)
+        return is_busy and time.monotonic() - self.moved_s > _STUCK_S
 
 
 class Courier:
@@ -113,7 +110,7 @@ class Courier:
         """Raises what no retry can mend, and notes what holds things up."""
         if self._failure:
             raise self._failure
-        lanes = (lane for lane in self._lanes.values() if lane.busy)
+        lanes = (lane for lane in self._lanes.values() if lane.rejection or lane.sensor.unsettled)
         held = [why for lane in lanes if (why := lane.rejection or lane.sensor.trouble)]
         others = f" (and {len(held) - 1} more craft)" if len(held) > 1 else ""
         doubt = next(filter(None, self._doubts.values()), "")

@@ -55,7 +55,8 @@ class FileDelivery:
         """Returns when nothing is waiting, or nothing has settled for `patience_s`."""
         rows, tally = reading.with_own_targets().in_area(fleet.area), self.tally
         tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
-        with closing(await self._patiently(partial(self._open, fleet))) as ledger:
+        open_ledger = partial(asyncio.to_thread, Ledger, self.state_dir, fleet.id)
+        with closing(await self._patiently(open_ledger)) as ledger:
             with explained(ledger.path):
                 past = ledger.history(reading, Path(self.source).name, self.again, self.as_new)
             if past.fresh.any() and not (self.again or self.as_new):
@@ -73,18 +74,12 @@ class FileDelivery:
             working = sorted(fleet.reached, key=lambda craft: craft not in tally.craft)
             await fleet.target.renewed().order_settling(fleet.http, working)
 
-    async def _open(self, fleet: Fleet) -> Ledger:
-        try:
-            return Ledger(self.state_dir, fleet.id)
-        except BlockingIOError:
-            raise Unavailable("another `wakemap feed` is using this ledger") from None
-
     async def _in_doubt(
         self, fleet: Fleet, ledger: Ledger, rows: Batch, past: History
     ) -> list[Parcel]:
         """The batches of earlier runs that are to be repeated. It tallies the rest."""
         lost = await audit.lost(fleet, ledger, past.calls)
-        doubted = [call for call in past.calls if call.state == "sent" or call.id in lost]
+        doubted = [c for c in past.calls if c.state in ("planned", "sent") or c.id in lost]
         settled = ~past.fresh & ~past.rows_in(doubted)
         unknown = settled & past.rows_in(call for call in past.calls if call.state == "unknown")
         self.tally.outcomes["unknown"] = int(unknown.sum())

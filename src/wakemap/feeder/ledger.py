@@ -11,7 +11,7 @@ call is repeated whole, however few of its rows the file still has.
 
 import os
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -35,7 +35,7 @@ from wakemap.readers.reports import ROWS_IN_LINE, Mask
 from wakemap.readers.sectors import Rows
 
 _OF_FILES = "fingerprints IS NOT NULL"
-_SENT = f"{_OF_FILES} AND state != 'planned'"
+_BEGUN = f"{_OF_FILES} AND (state != 'planned' OR columns IS NOT NULL)"
 _DURING = "last_t >= ? AND first_t <= ?"
 _DAY_S = 86_400
 _EVERYWHERE = shapely.box(-1e7, -1e7, 1e7, 1e7)
@@ -142,12 +142,10 @@ class Ledger(Outbox):
         return Parcel(call.craft, body, call.fingerprints, call.places, call.claim, *sent)
 
     def begin(self, reading: Reading, again: bool) -> None:
-        """Plans of the oldest runs stay, as the only sign that this ledger began their file."""
         lines, text = reading.places // ROWS_IN_LINE, reading.lines
         head, ending = text.digest(int(lines.min())), text.ending(int(lines.max()))
         version = self.version, head, *ending, _placed(reading, ending.line), again
-        plans = "DELETE FROM batches WHERE state = 'planned' AND claim IS NOT NULL", ()
-        self.queue(plans, (f"INSERT INTO versions VALUES ({'?, ' * 7}0)", version))
+        self.queue((f"INSERT INTO versions VALUES ({'?, ' * 7}0)", version))
 
     def finish(self, reading: Reading, again: bool, all_saved: bool) -> None:
         ended = [(its.id,) for its, whole in self._kindred(reading, True) if whole and again]
@@ -191,7 +189,7 @@ class Ledger(Outbox):
         ]
 
     def _calls(self, where: str, *values: object) -> list[Call]:
-        query = f"SELECT {', '.join(Call._fields)} FROM batches WHERE {_SENT} AND {where}"
+        query = f"SELECT {', '.join(Call._fields)} FROM batches WHERE {_BEGUN} AND {where}"
         return list(map(Call._make, self.db.execute(query, values)))
 
 
@@ -224,7 +222,7 @@ def _placed(reading: Reading, last_line: int) -> int:
 def _old_runs(calls: list[Call], name: str) -> list[migrate.Run]:
     runs: dict[str, migrate.Run] = {}
     for call in calls:
-        if call.claim is None and call.state != "planned":
+        if call.claim is None:
             run = runs.setdefault(call.run, migrate.Run(Path(call.source).name == name, []))
             run.batches.append((_joined([call.fingerprints]), call.first_t, call.last_t))
     return list(runs.values())

@@ -40,6 +40,7 @@ _STEPS = (
     CREATE INDEX by_claim ON batches (claim)""",
     """ALTER TABLE batches ADD COLUMN watch BLOB;
     ALTER TABLE batches ADD COLUMN token TEXT;
+    UPDATE batches SET columns = NULL WHERE state = 'planned' AND fingerprints IS NOT NULL;
     CREATE INDEX by_source ON batches (source);
     CREATE TABLE versions (id INTEGER PRIMARY KEY, head, line, before, last, placed, again, saved);
     CREATE TABLE IF NOT EXISTS own AS SELECT abs(random() / 2) + 1 AS id;

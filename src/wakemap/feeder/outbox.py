@@ -22,6 +22,7 @@ from itertools import count
 from pathlib import Path
 from typing import Any, TypeVar
 
+from wakemap.client import Unavailable
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate
 from wakemap.feeder.parcel import Parcel, encoded, packed
@@ -40,7 +41,7 @@ def explained(path: Path) -> Iterator[None]:
     try:
         yield
     except BlockingIOError:
-        raise
+        raise Unavailable(f"another `wakemap feed` is using {path}") from None
     except (sqlite3.Error, OSError) as error:
         raise WakemapError(
             f"cannot keep the record of what was sent in {path} ({error}); "
@@ -52,7 +53,7 @@ class Outbox:
     """Opening and closing block."""
 
     def __init__(self, path: Path, lock_suffix: str = ".lock") -> None:
-        """Raises `BlockingIOError` if a running feed has it."""
+        """Raises `Unavailable` if a running feed has it."""
         self.path, self._thread = path, ThreadPoolExecutor(1)
         self._steps: deque[Sequence[Statement]] = deque()
         self._queued, self._synced, self._syncing = 0, 0, asyncio.Lock()

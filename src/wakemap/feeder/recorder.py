@@ -23,12 +23,9 @@ class Recorder:
         self._stands_at, self._position, self._fixed_s = stands_at, stands_at, -math.inf
         self.reported_s: float | None = None
         source.on_rows = lambda rows: self._hear(rows) if rows else None
-        self._hear(source.take())
 
-    async def tick(self) -> None:
-        while True:
-            await asyncio.sleep(_TICK_S)
-            self._hear(self._source.take())
+    def tick(self) -> None:
+        self._hear(self._source.take())
 
     async def sync(self) -> None:
         """Time without rows is not worth a write to the card."""

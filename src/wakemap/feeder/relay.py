@@ -79,9 +79,10 @@ class Relay:
         """Delivers until `stop` is set. What is then not saved stays on disk."""
         self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
         self._recorder = recorder = Recorder(self._source, self._own, self._tally, stands_at)
-        tasks = [*map(asyncio.create_task, [self._run(stop), recorder.tick(), recorder.sync()])]
+        tasks = [*map(asyncio.create_task, [self._run(stop), recorder.sync()])]
         try:
             while not (ended := [task for task in tasks if task.done()]):
+                recorder.tick()
                 await asyncio.wait(tasks, timeout=0.5, return_when=asyncio.FIRST_COMPLETED)
                 on_tick()
             ended[0].result()
