@@ -81,7 +81,9 @@ def test_shared_ais_loses_no_row_in_a_backlog_or_a_power_cut(fault, feed, make_f
                 way, lines = 1j ** (1 - course // 90), []
                 for vessel in range(8):
                     along_m = (
-                        5000 * abs(way.real) + 20 * vessel + 1.5 * (time.monotonic() - began_s)
+                        5000 * abs(way.real)
+                        + 170 * (vessel - 4)
+                        + 1.5 * (time.monotonic() - began_s)
                     )
                     at = 20_000 + 20_000j + way * along_m
                     lon, lat = map(float, fleet.running.area.to_lonlat(at.real, at.imag))

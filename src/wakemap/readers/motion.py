@@ -44,7 +44,7 @@ _MISTAKES: dict[str, Callable[[Any], Any]] = {
 """Each with what would undo it. Velocities are complex numbers: east, plus north times j."""
 _UNDER_WAY_M_S = (0.7, 30.0)
 _LIVE_WINDOW_S, _LIVE_EVERY_S = 120.0, 10.0
-_TRIAL_S, _QUIET_S = 45.0, 12.0
+_TRIAL_S, _QUIET_S, _SWEEP_S = 45.0, 12.0, 3.0
 _CONTRADICTED = "velocity that the positions contradict"
 
 
@@ -188,16 +188,22 @@ class LiveMotion:
         self._recent: list[Reports] = []
         self._checked_t = 0.0
         self._opened_s = self._heard_s = self._under_way_s = -math.inf
+        self._pause_s = 1.0
+        """The longest between two targets of a trial."""
 
     @property
     def is_on_trial(self) -> bool:
-        until_s = min(self._opened_s + _TRIAL_S, self._heard_s + _QUIET_S)
+        has_swept = self._heard_s - self._opened_s > _SWEEP_S
+        quiet_s = min(2.5 * self._pause_s, _QUIET_S) if has_swept else _QUIET_S
+        until_s = min(self._opened_s + _TRIAL_S, self._heard_s + quiet_s)
         return not (self._is_proved or self.is_wrong) and time.monotonic() < until_s
 
     def judge(self, reports: Reports) -> None:
         now_s, moves = time.monotonic(), np.hypot(reports.vx, reports.vy).max() > _UNDER_WAY_M_S[0]
         if now_s - (self._under_way_s if moves else self._heard_s) > _QUIET_S:
             self._opened_s = now_s
+        else:
+            self._pause_s = max(self._pause_s, now_s - self._heard_s)
         self._heard_s, self._under_way_s = now_s, now_s if moves else self._under_way_s
         self._has_ais |= bool(np.asarray(reports.ais).any())
         self._recent.append(reports)
