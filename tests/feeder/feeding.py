@@ -4,7 +4,7 @@ import json
 import socket
 import sqlite3
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import numpy as np
 from msgspec import msgpack
@@ -79,6 +79,6 @@ def spooled(folder):
     """The rows that live feeds have written."""
     rows = 0
     for path in folder.glob("wakemap/live-*.sqlite"):
-        with closing(sqlite3.connect(path)) as db:
+        with closing(sqlite3.connect(path)) as db, suppress(sqlite3.OperationalError):
             rows += sum(len(msgpack.decode(e)[1]) for _, e in db.execute("SELECT * FROM spool"))
     return rows

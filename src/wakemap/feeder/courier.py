@@ -175,8 +175,8 @@ class Courier:
 
         if craft not in self._lanes:
             http, target = self._fleet.http, self._fleet.target.renewed()
-            api, key, reread_key = target.craft[craft], target.key, target.reread_key
-            sensor = AsyncSensor(http, api, key, before_send=record, reread_key=reread_key)
+            api, key, reread = target.craft[craft], target.key, target.reread_key
+            sensor = AsyncSensor(http, api, key, before_send=record, reread_key=reread, paced=True)
             self._lanes[craft] = _Lane(sensor)
         return self._lanes[craft]
 
