@@ -107,7 +107,8 @@ class AsyncSensor:
     caller can record the call durably and `resume` it after a crash. Its calls begin in order, and
     overlap. With `reread_key`, batches
     wait for a key that the craft takes, and are not `denied`. A call that has no reply within
-    `timeout_s` is in doubt.
+    `timeout_s` is in doubt. If `paced`, it keeps only so many calls in flight that each takes about
+    twice as long as one alone. More would crowd each other off a thin link.
     """
 
     def __init__(
@@ -121,6 +122,7 @@ class AsyncSensor:
         before_send: _Record | None = None,
         reread_key: Callable[[], str] | None = None,
         timeout_s: float = 15.0,
+        paced: bool = False,
     ) -> None:
         if max_queue < 1:
             raise ValueError("max_queue must be at least 1")
@@ -149,6 +151,7 @@ class AsyncSensor:
         self._resumed = WeakValueDictionary[str, _Feed]()
         self._window = math.inf
         """After an invalid batch it grows from one again, since each gap costs two seconds."""
+        self._paced_window, self._alone_s = 2 if paced else math.inf, math.inf
 
     @property
     def unsettled(self) -> int:
@@ -226,7 +229,8 @@ class AsyncSensor:
         feed = self._feed
         if feed and feed.is_open:
             is_stalled = any(job.is_refused for job in feed.calls)
-            return len(feed.calls) < min(self._window, feed.window) and not is_stalled
+            window = min(self._window, self._paced_window, feed.window)
+            return len(feed.calls) < window and not is_stalled
         if feed and feed.has_gap and not feed.calls <= self._doubted:
             return False
         return len(self._doubted) < MAX_IN_DOUBT
@@ -246,7 +250,9 @@ class AsyncSensor:
         async def deliver() -> None:
             if record:
                 await record(job.tag, feed.name, number)
+            began_s, in_flight = time.monotonic(), len(feed.calls)
             receipt = await self._until_final(job, feed)
+            self._pace(time.monotonic() - began_s, max(in_flight, len(feed.calls)))
             feed.calls.remove(job)
             feed.finals += 1
             self._doubted.discard(job)
@@ -283,6 +289,13 @@ class AsyncSensor:
                 return _receipt(attempt, doubted)
             await asyncio.sleep(next(pauses))
             await self._until(has_turn)
+
+    def _pace(self, took_s: float, in_flight: int) -> None:
+        self._alone_s = took_s if in_flight == 1 else min(self._alone_s, took_s)
+        if took_s > 2 * self._alone_s + 1:
+            self._paced_window = max(self._paced_window - 1, 1)
+        elif in_flight >= self._paced_window:
+            self._paced_window += 1
 
     def _follow(self, job: _Job, feed: _Feed, receipt: Receipt | None) -> None:
         """Acts on the end of a call."""
