@@ -17,10 +17,6 @@ VESSELS, WEST, LENGTH, MIDDLE, SPEED = 32, 10_000, 16_000, 20_000, 5
 HOUR = np.arange(0, 3600, 15)
 
 
-def open_fault(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-
-
 def lane(times, vessels=VESSELS, north=MIDDLE, first_mmsi=235_000_000):
     """A scan at each of `times`, of vessels that sail east at even distances."""
     random = np.random.default_rng([int(times[0]), north])
@@ -93,8 +89,8 @@ def test_a_later_file_from_two_far_receivers_leaves_the_lane_between_them_alone(
     assert vessels_on_the_lane(fleet) == pytest.approx(VESSELS, rel=0.1)
 
 
-@open_fault("a file's row stands for two minutes at most")
-def test_a_file_with_a_report_every_three_minutes_counts_its_vessels(make_fleet):
+@pytest.mark.parametrize("minutes", [3, 6])
+def test_a_file_with_a_report_every_few_minutes_counts_its_vessels(make_fleet, minutes):
     fleet = make_fleet(3)
-    feed(fleet, "thinned", lane(np.arange(0, 14_400, 180)))
+    feed(fleet, "thinned", lane(np.arange(0, 14_400, 60 * minutes)))
     assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
