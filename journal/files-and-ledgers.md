@@ -16,8 +16,8 @@ The price is that a grown file from another ledger is refused where it used to b
 evenly by time, and ever more densely towards both ends, since that is where a following file overlaps.
 
 **A ledger must not state an hour twice.** Craft unite one source's watching only within a stream, and a grown file has other sectors. So the ledger keeps each batch's watch, and a new batch states
-only the share of its hours and water that is new. That also makes one AIS file for each vessel add up. For radars it would be wrong, since two logs of one hour show the same vessels. So a radar's file that
-overlaps another by a tenth becomes a source of its own, and so does a file fed `--again`.
+only the share of its hours and water that is new. That also makes one AIS file for each vessel add up. For radars it would be wrong, since two logs of one hour show the same vessels. So a radar's file of
+the same hours as another becomes a source of its own, and so does a file fed `--again`.
 
 **Two first rules were wrong,** as a test from outside showed. One hull for a whole file made the water between two receivers 30 km apart watched and empty, and put a lane there to sleep. And an outage was
 told only by the vessels that fell silent, so one row dated ten hours early made those hours watched: 2.9 vessels for 32. Now each group of rows has a hull, and vessels that appear together end an outage too.
@@ -25,10 +25,24 @@ told only by the vessels that fell silent, so one row dated ten hours early made
 **Rolling exports.** The ledger noted the key of every row that it knew only by its fingerprint, so that later lines could date it anew: 16 bytes for each row of the window at each run. One record of
 the version now says the same: all rows of this text are saved. A limit is left, as before. If a log is rolled *and* later dated anew, a moored vessel's new rows can be taken for its old ones, for as many seconds as the dates moved.
 
-**Restores.** The marks showed a restore. Now the ledger asks about the last call of each feed that holds rows of the file. It follows a lost one back through all its batches, also those of
-other files. Otherwise resending calls 4 to 6 for one file would make the lost calls 1 to 3 of another look saved. A lost batch goes out under its old call. If the file has only part of its rows, that part does, and
-the rest are new to the ledger; these would count twice if the lost history came back. Storing every batch's rows would end that, at three and a half times the ledger's size. Two pending calls of a craft that is off were at first taken for the sign of a restore, as in 0.6.0. With chained boots no other craft speaks for any call of its last boot, so that
-refused every grown file while one craft was off. It is now a warning.
+## Restores
 
-**SQLite's log.** Before 3.51.3, SQLite can corrupt a write-ahead log when one process writes while another checkpoints, and runs share a ledger. Each transaction now holds a file lock, and with it the checkpoint that follows its commit.
-This rests on the bug's description: it was not reproduced. A rollback journal would do too, at three syncs a commit for one.
+The marks showed a restore. Their first replacement asked about the last call of each feed, and followed a lost one back. It lost rows in two ways. Only a craft itself speaks for the calls of its last boot, so one that was off
+could either stop every grown file, or be passed over with a warning while 600 rows of 1,000 were missing. And a file with part of a lost batch sent that part under the old call, and the rest later under a new one.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse while a craft is off | A third of a fleet of drones always is |
+| Refuse a file that has only part of a lost batch | A rolling export always has one at its edge, and the older file is gone |
+| Ask with a read's token | It needs an operator's key, and a craft that lacks its own token stops answering until all others have been up |
+| **Keep each batch's body and token, and ask any craft which tokens it lacks** | The ledger grows by about 60 bytes a row, for 20 |
+
+A lost batch is then nothing special: it is in doubt, and is repeated as any such call is. A wrong "lacking", from a craft that lags, costs only a repeat. The state `lost`, the walk back through a feed, and both messages went.
+One trap was found by reading: a lost batch that gives up its old call must stay in the ledger, or the record that its version was saved hides it for good.
+
+Old ledgers have neither body nor token. One call without rows fetches a token for a whole feed, and a lost batch is rebuilt from a file that has it whole.
+
+## Runs that shared a ledger
+
+Runs used to share a ledger, each with a lock file, planned batches that kept others off their rows, and the burial of dead runs. SQLite before 3.51.3 can corrupt a log that two processes write, so each transaction needed one more lock.
+Now a run has the ledger to itself, and the next waits. Two files are no longer fed at once from one account, but each run already uses every craft.

@@ -83,4 +83,46 @@ The feed used to commit in its event loop, and ask its craft about each row. Now
 is ready, so a slow path gets full batches by itself, with no estimate of its speed: the estimate was the cause of the feed that never caught up. One call at a time would still be
 only 20 rows a second at saves of 10 s. A first version opened up to eight feeds for a backlog; that went once a feed could have 32 calls in flight.
 
-Keeping heard rows in SQLite alone would save 100 lines. A commit for each datagram writes 8 kB to a card, though, and one every half second loses that much in a kill.
+## The cold start
+
+The 24 roamers above read 0.80 to 0.90. The same rules and learners, with no network, gave 0.79 to 0.81 after 75 s, so the cause was not in the craft. Each square's loss was then put down to
+where its sender stood and to when. **The guess that shadows and edges were to blame was wrong:** after 200 s they cost 1.7% in all. Of the 15.5% that the first 75 s lost, 14.6 were lost in the first 30 s, when
+every feed owns all that it hears, and so those seconds weigh five to eight times as much as any later ones.
+
+A row stands for the time *before* it. So when a feed gives a square up, the time since each vessel's last report is never paid. Later on, the next owner's first row makes up for that. At a start nothing did, since
+a first report was limited to the time listened. Three seeds, `vessels` over the truth after 75 s, by square:
+
+| A vessel's first report at a start stands for | A report every 2 s | Every 10 s |
+|---|---|---|
+| The time listened, at most | 0.83 to 0.89 | 0.70 to 0.75 |
+| That, and its second report pays what is usually missed | 0.87 to 0.92 | 0.78 to 0.84 |
+| All the time listened, and its second pays for the time after its last | 0.94 to 0.99 | 0.84 to 0.91 |
+| **The same, but guessed at once and corrected later** | 0.97 to 1.02 | 0.92 to 0.98 |
+| With the guess for a doubted square | 1.08 to 1.13 | 1.02 to 1.07 |
+
+Paying late fails at 10 s because many vessels are heard only once before their square is given up. Giving squares up sooner made that worse (0.69 to 0.77). A start of 60 s once read 1.28, and one of 30 s read 1.08 there.
+The guess has to be repaid over several reports, or vessels that report each second read 7% high after 70 s.
+
+**The model lost another 8%.** A track needs four rows to be told from false returns, and 6% of the rows were of vessels that a craft had heard less often before it gave their water up. AIS has no false returns,
+so one row now confirms a vessel. That alone took 0.85 to 0.90 up to 0.96 to 1.00. With both losses gone, a fault of the other sign showed: published bodies read up to 17% above fine ones, because an owner's traffic and its
+watched time were not reviewed together.
+
+The rule that a vessel which goes out of hearing counts against its square now gained 0.01 at most, on five kinds of world, and is gone. One reach on all bearings stays: without it sparse traffic reads 1.15 to 1.48.
+
+**What is left** is the opposite bias. Until a receiver has learned its reach, it watches a square only once a vessel is in it. Twelve roamers among lanes of 4 to 8 vessels an hour read about 1.25 after ten minutes and 1.08 after thirty.
+Stating a newly heard square back to the start would cure that for one receiver that stands. With several, each would state it while only one counts the vessel, and the answer would be low. It was not built.
+
+## One log, and not two
+
+The spool was a log of its own, with checksums, numbered files and a place in them that the database kept. The objections to SQLite were the wear of a commit for each datagram, and that a commit waits behind
+another's `fsync`. Pages of 512 bytes answer the first. For the second, commits do not sync at all, and another thread syncs the write-ahead log before a call goes out. A row that is heard during a checkpoint, every 8 MB, waits in memory.
+
+## A thin link
+
+With 32 calls in flight, a backlog on 128 kbit/s never drained: 2,373 rows of 9,014 were saved. The calls shared the link, came out of order, were refused for that, and were sent again. The sensor now widens its window only while a call
+takes under twice as long as one alone, and a second. All 9,014 are saved. A fixed window cannot serve, since slow saves need a wide one.
+
+## A radar's trial
+
+A radar whose velocities were wrong had its first 15 to 40 s sent, which is how long positions take to show it. Holding rows in the reader's memory would lose them in a kill. So they go to the spool at once, which is not read past
+them until the verdict, and a bad one strikes them out there. A wrong radar also states no watch now: before, it said that it saw empty water. AIS on the same source waits too.

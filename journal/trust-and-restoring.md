@@ -40,8 +40,8 @@ be: it goes on working, and a new one is made, lest `--drop-old` keep a leaked o
 **Problem.** After one `retire`, wget refused every craft: GnuTLS 3.7.9 rejects any certificate under an authority that excludes a subject.
 And Java 17 and 25 accepted the retired craft and any other site, since RFC 5280 lets a verifier ignore the limits of a trust anchor.
 
-Every craft's certificate also has its name as a DNS name, so that is excluded instead. Only a retired name that is now a host's still needs its subject
-excluded, and GnuTLS then refuses the fleet as before. Refusing such an `add` would end that, but not for fleets that have one.
+Every craft's certificate also has its name as a DNS name, so that is excluded instead. That fails where a retired name is now a host's. So each certificate also names a mailbox, which no host can share,
+and which an older `ca.pem` does not constrain. A craft that was enrolled before that has a certificate without one, so its subject must still be excluded, and GnuTLS then refuses the fleet as before.
 
 | For Java | Why not |
 |---|---|
