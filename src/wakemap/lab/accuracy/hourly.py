@@ -10,8 +10,8 @@ from wakemap import model
 from wakemap.area import KNOT_M_S
 from wakemap.batch import Batch
 from wakemap.lab.accuracy.offline import OfflineFleet
+from wakemap.lab.accuracy.shares import share_out
 from wakemap.model.learn.weights import Weigher
-from wakemap.readers import share_out
 
 _HOUR_S, _DAY_S = 3600, 86_400
 _FEWEST_DAYS = 3
