@@ -2,7 +2,7 @@
 
 Format 1  Up to 0.5.0. Batches have only fingerprints, and live feeds keep their rows in the ledger.
 Format 2  0.6.0. Each run has a claim. A live feed has a database of its own, with its rows in it.
-Format 3  Batches keep their body, watch and token, and live rows are in a spool.
+Format 3  Batches keep their body, watch and token, and live rows say how their source fared.
 """
 
 import fcntl
@@ -22,8 +22,7 @@ import numpy as np
 from wakemap.area import KNOT_M_S
 from wakemap.errors import WakemapError
 from wakemap.feeder.ages import Stamp, age_s, stamp
-from wakemap.feeder.parcel import packed
-from wakemap.feeder.spool import Entry, Spool
+from wakemap.feeder.parcel import encoded, packed
 from wakemap.readers._mixing import Keys
 from wakemap.readers.files import Reading
 from wakemap.readers.reports import NAMED_TRACKS, Mask, Reports
@@ -41,22 +40,20 @@ _STEPS = (
     CREATE INDEX by_claim ON batches (claim)""",
     """ALTER TABLE batches ADD COLUMN watch BLOB;
     ALTER TABLE batches ADD COLUMN token TEXT;
+    UPDATE batches SET columns = NULL WHERE state = 'planned' AND fingerprints IS NOT NULL;
     CREATE INDEX by_source ON batches (source);
     CREATE TABLE versions (id INTEGER PRIMARY KEY, head, line, before, last, placed, again, saved);
     CREATE TABLE IF NOT EXISTS own AS SELECT abs(random() / 2) + 1 AS id;
     CREATE TABLE IF NOT EXISTS label (label BLOB);
     CREATE TABLE kept (id INTEGER PRIMARY KEY, span BLOB);
-    CREATE TABLE planned AS SELECT 0 AS file, 0 AS offset""",
+    CREATE TABLE spool (id INTEGER PRIMARY KEY, entry BLOB)""",
 )
 _SPOOLED_1, _SPOOLED_2 = struct.Struct("<q5d2q"), struct.Struct("<2q7d2q")
 _LIVE = "fingerprints IS NULL AND state IN ('planned', 'sent')"
 _MMSIS = 1 << 30
-_WORK = 100_000_000
-"""Rows times tries: a few seconds."""
-_LEAST_TRIES, _MOST_TRIES = 100, 5000
-_LOG_TRIES, _TABLE_SHIFTS, _NEARLY_ALL = 40, 3, 0.99
-_TO_DECIDE = 3
-"""Fingerprints that are found under way, or that are not found."""
+_WORK, _LEAST_RUNS = 30_000_000, 30
+"""Rows times runs that are searched: a few seconds."""
+_TRIES, _FIRST_TRIES, _TABLE_SHIFTS, _NEARLY_ALL = 40, 3, 3, 0.99
 
 
 def upgrade(db: sqlite3.Connection, path: Path) -> None:
@@ -68,7 +65,6 @@ def upgrade(db: sqlite3.Connection, path: Path) -> None:
     for run in path.parent.glob(f"{path.stem}.*.lock"):
         with run.open() as lock:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    db.execute("PRAGMA journal_mode = WAL")
     with db:
         db.executescript(f"BEGIN; {';'.join(_STEPS[version:])}; PRAGMA user_version = {VERSION}")
         _pack_bodies(db)
@@ -99,7 +95,7 @@ def _heard_to_spool(db: sqlite3.Connection, path: Path) -> None:
     spooled = _unpacked(path.with_suffix(".spool"), _SPOOLED_2)
     rows = db.execute("SELECT * FROM heard ORDER BY id").fetchall()
     rows += [row for row in spooled if row[0] > (last or [0])[0]]
-    _fill(Spool(path), [(row[1:4], row[4:]) for row in rows])
+    _fill(db, [(row[1:4], row[4:]) for row in rows])
     db.execute("DROP TABLE heard")
 
 
@@ -121,13 +117,13 @@ def _ages_s(stamps: Sequence[Stamp]) -> list[float]:
     return [age_s(last[boot], now) + last[boot][1] - at_s for boot, at_s, _ in stamps]
 
 
-def _fill(spool: Spool, heard: Sequence[tuple[Stamp, Any]]) -> None:
+def _fill(db: sqlite3.Connection, heard: Sequence[tuple[Stamp, Any]]) -> None:
     (boot, now_s, now_t), ages_s = stamp(), _ages_s([then for then, _ in heard])
     aged = sorted(zip(ages_s, (row for _, row in heard), strict=True), key=lambda one: -one[0])
-    spool.drop()
+    db.execute("DELETE FROM spool")
     for ago_s, rows in groupby(aged, lambda one: float(int(one[0]))):
-        spool.append(Entry((boot, now_s - ago_s, now_t - ago_s), [row for _, row in rows]))
-    spool.sync()
+        entry = (boot, now_s - ago_s, now_t - ago_s), [row for _, row in rows]
+        db.execute("INSERT INTO spool (entry) VALUES (?)", (encoded(entry),))
 
 
 def move_backlog(db: sqlite3.Connection, path: Path, own: Sequence[str], fleet: str) -> None:
@@ -152,12 +148,12 @@ def move_backlog(db: sqlite3.Connection, path: Path, own: Sequence[str], fleet: 
     once = {(row[0], row[6]): row for row in rows}  # A kill may have left a row in both.
     name = zlib.crc32(str([runs, spools, [batch[:2] for batch in batches]]).encode())
     backlog = path.with_name(f"live-{name:x}.sqlite")
-    db.execute("BEGIN IMMEDIATE")
+    db.executescript("PRAGMA synchronous = FULL; BEGIN IMMEDIATE")
     with db, backlog.with_suffix(".spool").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        _fill(Spool(backlog), [((0, row[0] / 1e9, row[0] / 1e9), row[1:]) for row in once.values()])
         with closing(sqlite3.connect(backlog)) as to, to:
             upgrade(to, backlog)
+            _fill(to, [((0, row[0] / 1e9, row[0] / 1e9), row[1:]) for row in once.values()])
             label = msgspec.json.encode({"url": "", "apis": [], "fleet": fleet})
             to.execute("INSERT INTO label VALUES (?)", (label,))
             to.executemany(f"REPLACE INTO batches ({fields}) VALUES (?{', ?' * 8})", batches)
@@ -172,10 +168,6 @@ class Run(NamedTuple):
     same_name: bool
     batches: list[tuple[Keys, float, float]]
     """Each one's fingerprints, and its first and last time."""
-
-    @property
-    def held(self) -> Keys:
-        return np.concatenate([prints for prints, _, _ in self.batches])
 
 
 def check_old_runs(reading: Reading, runs: Sequence[Run], keyed: Mask) -> None:
@@ -192,15 +184,15 @@ def check_old_runs(reading: Reading, runs: Sequence[Run], keyed: Mask) -> None:
 
     The likeliest of `runs` come first. `keyed` rows are known by their text.
     """
-    prints, held = reading.fingerprints, [run.held for run in runs]
+    prints, held = reading.fingerprints, [np.concatenate([b[0] for b in r.batches]) for r in runs]
     if not runs or not (unknown := ~keyed & ~np.isin(prints, np.concatenate(held))).any():
         return
     rows = reading.reports[unknown]
-    tries = iter(range(int(np.clip(_WORK / len(rows), _LEAST_TRIES, _MOST_TRIES))))
-    for run, its in zip(runs, held, strict=True):
+    for place, (run, its) in enumerate(zip(runs, held, strict=True)):
+        is_searched = place < max(_WORK / len(rows), _LEAST_RUNS)
         if len(lost := np.setdiff1d(its, prints)) and (
             _are_in_its_place(reading, run, lost, unknown, keyed)
-            or (_has_moved(rows, lost, tries) and _are_found(rows, lost, reading.is_log))
+            or (is_searched and _has_moved(rows, lost, reading.is_log))
         ):
             raise WakemapError(
                 "an earlier release may have sent some of these rows, and read them otherwise. "
@@ -219,25 +211,21 @@ def _are_in_its_place(reading: Reading, run: Run, lost: Keys, unknown: Mask, key
             ends_are_here &= bool(start < end) and (t[start], t[end - 1]) == (first_t, last_t)
     if (keyed & during).any() or not (gaps := during & unknown).any():
         return False
-    in_part = len(lost) < len(run.held)
+    in_part = len(lost) < sum(len(prints) for prints, _, _ in run.batches)
     targets = reading.is_log and track is not None and track[gaps].max() >= NAMED_TRACKS
     return run.same_name or (in_part and len(lost) == 1) or (targets and (in_part or ends_are_here))
 
 
-def _has_moved(rows: Reports, lost: Keys, tries: Iterator[int]) -> bool:
+def _has_moved(rows: Reports, lost: Keys, is_log: bool) -> bool:
     """`lost` is sorted by hash, and so in no order of time."""
-    under_way, found, absent = np.hypot(rows.vx, rows.vy) >= KNOT_M_S, 0, 0
-    for fingerprint, _ in zip(lost.tolist(), tries, strict=False):
-        fits = np.isfinite(rows.shifts_ms(fingerprint))
-        found, absent = found + bool((fits & under_way).any()), absent + (not fits.any())
-        if _TO_DECIDE in (found, absent):
-            return found > absent
-    return found > 0 == absent
-
-
-def _are_found(rows: Reports, lost: Keys, is_log: bool) -> bool:
-    tried = lost[: _LOG_TRIES if is_log else 4 * _TABLE_SHIFTS].tolist()
-    shifts_ms = [its[np.isfinite(its)] for its in map(rows.shifts_ms, tried)]
+    shifts_ms, moves = [], False
+    for its in map(rows.shifts_ms, lost[:_TRIES].tolist()):
+        shifts_ms.append(its[fits := np.isfinite(its)])
+        moves |= any(np.hypot(rows.vx[fits], rows.vy[fits]) >= KNOT_M_S)
+        if len(shifts_ms) == _FIRST_TRIES and not any(map(len, shifts_ms)):
+            break
+    if not moves:
+        return False
     if is_log:
         return 2 * sum(len(its) > 0 for its in shifts_ms) > len(shifts_ms)
     values, counts = np.unique(np.concatenate(shifts_ms), return_counts=True)
