@@ -185,7 +185,8 @@ class Saves(Part):
         pieces = self._ledger.cold.named(held.pieces)
         rest = pieces, tuple(sorted(held.holders - {self._members.me})), self._needs_relay(tail)
         missed, misfits = self._missed(held, self._acknowledged.get(key)), self._misfits[key]
-        if not misfits and (missed or (self._reach.short_range and not held.advances)):
+        may_hold = self._reach.short_range and owner(head.key) in self._replica.head_keys
+        if not misfits and (missed or (may_hold and not held.advances)):
             return wire.Append(*head.name, missed, *rest)
         if misfits < _WHOLE and held.advances and head.fine is not None:
             fine, piece = codec.diff(head.body, head.fine), packed(codec, held.piece)

@@ -108,6 +108,7 @@ class Letter(_Part, tag=9):
     """A message of `wire`."""
 
     to: list[CraftId]
+    """Empty if it goes in pieces, which name its readers. It is then one part for all of them."""
     message: Raw
 
 

@@ -78,7 +78,7 @@ class Letters:
             known = (self._sent.get(part.checks[at : at + CHECK_BYTES]) for at in starts)
             messages = [wire.Kept(*sent[0]) for sent in known if sent]
         elif isinstance(part, frames.Letter):
-            messages = [wire.decode(part.message)] if self._me in part.to else []
+            messages = [wire.decode(part.message)] if self._me in part.to or not part.to else []
         elif self._me in unpack_crafts(part.to):
             messages = [*filter(None, [self._in_full(craft, part)])]
         for message in messages:
@@ -133,7 +133,7 @@ class Letters:
         """One at a time to each. Else a keeper that is behind would get one with every save."""
         awaited = {craft: blob for craft, (blob, at) in self._long.items() if at > since}
         if to := [c for c in to if c not in awaited or not self._outbox.remind(awaited[c])]:
-            blob = self._outbox.add(frames.Letter(to, Raw(message)), now, to)
+            blob = self._outbox.add(frames.Letter([], Raw(message)), now, to)
             self._long |= dict.fromkeys(to, (blob, now + len(message) / _SLOWEST_BYTES_S))
 
     def _merge(

@@ -59,10 +59,11 @@ class Outbox:
         to: list[int],
         version: tuple[int, int, int] | None = None,
     ) -> int:
-        """Returns its checksum. Of a part that has gone before, one cell goes, as a reminder."""
+        """Returns its checksum. Of a part that these have been sent, one cell goes again."""
         blob = zlib.crc32(data := frames.encode_part(part))
         cut = self._cut.pop(blob, None)
-        due = cut.due or 1 if cut else _every_cell(len(data))
+        due = cut.due or 1 if cut and {*to} <= {*cut.label.to} else _every_cell(len(data))
+        to = sorted({*to, *(cut.label.to if cut else ())})
         kept = [its for its in self._cut.items() if now - its[1].active_at < _KEPT_S]
         self._cut = dict(kept[1 - _MOST_PARTS :])
         self._cut[blob] = _Cut(Piece(blob, len(data), 0, b"", to, version), data, due, now)
