@@ -74,13 +74,15 @@ against replays and the count of losses.
 
 ## What a second reading found
 
-A model that had not written the code found no leak of a key and no repeated nonce, but three ways to keep a craft from the others. Each has a test.
+A model that had not written the code found no leak of a key and no repeated nonce, but five ways to keep a craft from the others. Each has a test.
 
 | Fault | Mend |
 |---|---|
 | A craft that was off met only craft added since. It took them for another fleet, and they saw that it was behind and left the asking to it | An added craft also asks those that are behind |
 | One frame of a stolen craft, under a member's name with the highest counter, silenced that member even under the next key | The windows against replays end with the key |
-| An outsider who repeated one cut packet drew every question to a boot that had ended | After twelve questions in vain, every other one is to all in range. Choosing the name at random would not do, since an outsider can offer any number |
+| An outsider who repeated one cut packet drew every question to a boot that had ended | After twelve questions in quick succession, every other one is to all in range. Choosing the name at random would not do, since an outsider can offer any number |
+| The first mend of that counted only unanswered questions, so a stolen craft answered them | All questions count |
+| An added craft drew the greater key while alone. A craft that knew the retirement, but not the addition, never asked for it | An added craft also asks those with a lesser key, and a craft asks back one that its roster lacks |
 
 ## Smaller findings
 

@@ -11,7 +11,7 @@ from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle
 from wakemap.node.bodies import codec_of
-from wakemap.node.links.envelope import Nonces
+from wakemap.node.links.envelope import Key, Nonces
 from wakemap.node.links.group import Core, Group
 
 BEAT_S = 0.7
@@ -305,3 +305,34 @@ def test_one_damaged_packet_in_five_seconds_keeps_no_craft_from_a_retirement(air
             air.now += 0.09
             air.shout(end)
     assert air.shout(stolen) == []
+
+
+def test_an_added_craft_with_the_greater_key_joins_one_that_does_not_know_it(air):
+    air.retire(4, *air.ends)
+    air.run(15)
+    air.fleet.provision(added := air.fleet.add(None, None))
+    air.ends = [air.ends[0], new := End(air, air.bundle(added))]
+    new.group._roster(air.now)
+    new.group._ring.add(b"\xff" * 32)  # It first ran alone, and drew the greater key.
+    air.run(10)
+    assert air.shout(new) == [0]
+
+
+def test_a_stolen_craft_that_answers_keeps_no_craft_from_its_retirement(air):
+    behind, stolen = air.ends[0], air.ends[4]
+    stolen.stubborn, stolen.group._ask = True, lambda *_: None
+    keys, unread = stolen.group._ring.keys, Key(bytes(32), b"")
+    keys.insert(0, unread)
+    began = air.now
+    for _ in range(60):  # Uses up its burst of questions.
+        air.shout(stolen)
+        air.now += 1.5
+    air.retire(4, *air.ends[1:4])
+    for beat in range(60):
+        air.now = began + 90.01 + beat / 2
+        if beat % 10 == 0:
+            air.shout(stolen)
+        for end in air.ends[:4]:
+            air.now += 0.09
+            air.shout(end)
+    assert behind.roster.roster.retired == {4}

@@ -10,7 +10,10 @@ nothing else. An *aside* is under a key that every bundle gives, which keeps out
 
 A craft asks whoever sends a frame that it cannot open. Signatures cover the nonce, and a hello
 names the boot that it is for, so a recorded one gets no answer. But anybody can fake such a frame.
-So after many questions in vain, every other one is to all that have another key.
+So after many questions, every other one is to all that have another key.
+
+An added craft may be taken for a stranger, and never be asked. So it also asks those who send under
+an older or lesser key, and they ask back.
 
 Only a receiver sees a loss. So every eighth frame begins with a craft that is badly heard, and how.
 """
@@ -52,9 +55,9 @@ _MOST_IN_RANGE, _MOST_ROSTERS = 256, 16
 USUAL_KBIT = 300
 _ASK_APART_S = 0.5, 1.5
 _ROSTER_APART_S = 2.0
-_ASKS_IN_VAIN = 12  # With a third of all packets lost, one craft in a thousand gets so far.
 # Each is a number a second, and a burst. Each costs under 0.3% of the time on the air.
 _ASKS = 0.2, 30
+_USUAL_ASKS = 1 / 60, 12  # A retirement takes about four.
 _BYTES_TO_ANYONE = 30, 10_000  # Apart, since a question to all may be a recording.
 _BYTES_TO_MEMBERS = 100, 40_000
 _BYTES_TO_SHUT_OUT = 30, 20_000
@@ -136,7 +139,7 @@ class Group:
         self._asks, self._to_anyone, self._to_members, self._to_shut_out, self._hand_over = (
             Pace(per_s / self._slow, burst) for per_s, burst in limits
         )
-        self._unanswered = 0
+        self._usual_asks, self._asked_all = Pace(*_USUAL_ASKS), False
         self._ask_at = self._roster_at = -inf
         self._reports: list[bytes] = []
 
@@ -163,8 +166,11 @@ class Group:
             raise ValueError("it is no craft of this release")
         roster, packet = self._roster(now), self._mask.flip(packet)
         nonce, sealed, craft = packet[:NONCE_BYTES], packet[NONCE_BYTES:], craft_of(packet)
+        is_added = self._bundle.craft >= (roster.founders or inf)
         for key in self._ring.keys:
             if (frame := key.open(nonce, sealed)) is not None:
+                if is_added and key is not self._ring.keys[0]:
+                    self._ask(nonce[:NAME_BYTES], now)
                 return self._on_frame(nonce, frame, now)
         if (aside := self._aside_key.open(nonce, sealed)) is not None:
             self._on_aside(nonce, _decode_aside(aside), now)
@@ -172,8 +178,8 @@ class Group:
             if craft >= len(roster.names) and self._bundle.craft not in roster.handing_over:
                 raise ValueError("it belongs to another fleet, or runs another release of wakemap")
             self._on_unread(nonce[:NAME_BYTES], roster, now)
-        elif self._ring.keys and self._bundle.craft >= (roster.founders or inf):
-            self._on_unread(nonce[:NAME_BYTES], roster, now)  # It may take this for a stranger.
+        elif self._ring.keys and is_added:
+            self._on_unread(nonce[:NAME_BYTES], roster, now)
         return None
 
     def losses(self, now: float) -> dict[int, float]:
@@ -236,8 +242,7 @@ class Group:
     def _ask(self, name: bytes, now: float) -> None:
         if now >= self._ask_at and self._asks.take(now):
             self._ask_at = now + self._random.uniform(*_ASK_APART_S) * self._slow
-            self._unanswered += 1
-            to_all = self._unanswered > _ASKS_IN_VAIN and self._unanswered % 2
+            to_all = self._asked_all = not (self._usual_asks.take(now) or self._asked_all)
             self._emit_asides(self._hello(self._asides.take(), b"" if to_all else name, None))
 
     def _hello(self, nonce: bytes, to: bytes, answer: bytes | None) -> bytes:
@@ -290,8 +295,6 @@ class Group:
         if hello.answer is None:
             self._answer(name, hello, pair, now)
             return
-        if craft not in roster.retired:
-            self._unanswered = 0
         if me in roster.retired:
             self._core.on_heir(craft)
         elif hello.scope == self._ring.scope and craft not in roster.retired:
@@ -308,12 +311,13 @@ class Group:
         may_tell = bool(ring.keys) or self._bundle.craft in roster.retired
         tells = may_tell and not is_behind and hello.scope != ring.scope and now >= self._roster_at
         packets = self._roster_pages() if tells else []
-        if is_behind:
-            packets.append(self._hello(self._asides.take(), name, None))
-        elif ring.keys and hello.mark != ring.mark:
+        if ring.keys and hello.mark != ring.mark and not is_behind:
             nonce, secret = self._asides.take(), ring.keys[0].secret
             answer = b"" if craft in roster.retired else pair.outward.seal(nonce, secret)
             packets.append(self._hello(nonce, name, answer))
+        is_unlisted = craft >= len(roster.names) and hello.scope == ring.scope
+        if is_behind or (is_unlisted and ring.keys and hello.mark not in (b"", ring.mark)):
+            packets.append(self._hello(self._asides.take(), name, None))
         pace = self._to_members if hello.to else self._to_anyone
         pace = self._to_shut_out if roster.shuts_out(craft) else pace
         if pace.take(now, sum(map(len, packets))):
