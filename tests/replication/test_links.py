@@ -477,7 +477,7 @@ def test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended(
     s.settle(finely=True)
 
 
-def test_a_repeat_that_only_a_page_out_of_reach_can_tell_waits_and_says_why():
+def on_an_island_without_pages():
     s = with_short_window(6)
     s.fly(6, 1)
     s.copies()
@@ -485,6 +485,17 @@ def test_a_repeat_that_only_a_page_out_of_reach_can_tell_waits_and_says_why():
     forget(s, "p", island)
     s.fresh()
     s.wait(60)
+    return s
+
+
+@pytest.mark.xfail(reason="nothing in reach tells whether the page holds it", strict=True)
+def test_a_repeat_is_decided_although_its_page_is_out_of_reach():
+    s = on_an_island_without_pages()
+    assert s.decide(s.feed, 2) == "saved"
+
+
+def test_a_repeat_that_only_a_page_out_of_reach_can_tell_waits_and_says_why():
+    s = on_an_island_without_pages()
     assert "no craft in reach lists" in s.send(s.feed, 2).outcome.why
     s.mend()
     assert s.decide(s.feed, 1) == s.decide(s.feed, 2) == "saved"
@@ -540,3 +551,20 @@ def test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves(monkeypa
     assert s.decide(s.feed, 3) == "saved"
     s.wait(10)
     s.end(batches=3)
+
+
+def test_a_lost_disk_answers_without_a_history_whose_page_is_on_no_disk():
+    s = with_short_window(8)
+    s.fly(1, 1)
+    image, side = s.backup(s.origin), s.hosts[1:3]
+    s.on_island(side)
+    s.wait(8)
+    s.partition(side)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(6, 1)
+    s.wait(20)
+    forget(s, "p", s.hosts)
+    s.lose_disks(s.origin)
+    s.mend()
+    assert s.ready(s.origin, 60)
+    s.end(batches=8)

@@ -275,6 +275,10 @@ class Checker:
 
     def _check_excuse(self, host: Host, craft: Craft, lacking: int) -> None:
         """A read lacks batches that another disk of its craft has saved."""
+        if self.cannot_compare(host, host.me):
+            fleet = (other.craft for other in self._hosts if other.craft)
+            for head in (head for its in fleet for head in its.replica.aside.get(host.me, ())):
+                lacking &= ~toy.batches(head.body)
         known = len(craft.face.roster.names)
         must_ask_all = self.bad_disks + len(self.retired) <= SURVIVED
         for other, disk, had in self._witnesses.get(host.disk, ()):
