@@ -34,7 +34,8 @@ pages that a *comparison* needs, and so never saw the boots whose pieces would d
 Storms with room for only eight pieces used to skip the check for a whole map. With the check, seed 153 showed a keeper that acknowledged a save and dropped its
 guest's piece in the same commit: a hand-over had just brought older pieces, which counted as newer. The pieces of a held head's last save are now never dropped.
 
-`settle` never ended where a head had lost its fine body in a fork that could not be mended. Such a head is now mended alone.
+`settle` never ended where a head had lost its fine body in a fork that could not be mended. Such a head is now mended alone. A storm with eleven heads of one craft then showed that each such mend
+moved the greatest head to another key, which began its 20 s of waiting again. A mender now remembers when each head came.
 
 ## Calls that 0.6.0 answered `absent`
 

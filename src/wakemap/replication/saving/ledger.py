@@ -82,17 +82,8 @@ class Held:
             head.key, *head.version, head.chain, head.body, codec.patch(start, advance.fine)
         )
         earlier = () if advance.follows else self.advances[1 - wire.MAX_ADVANCES :]
-        if advance.piece is None:
-            piece = usual_piece(head, piece)
-        else:
-            piece = codec.patch(piece, advance.piece)
+        piece = piece if advance.piece is None else codec.patch(piece, advance.piece)
         return Held(head, piece, base=base.public(), advances=(*earlier, advance))
-
-
-def usual_piece(head: Summary, before: bytes) -> bytes | None:
-    """What a save need not send: the head's own body if that holds nothing else, or no change."""
-    chain = head.chain
-    return head.fine if chain.batches == chain.links[-1].own else before
 
 
 class OldFeed(NamedTuple):

@@ -18,6 +18,7 @@ from math import inf
 from msgspec import msgpack, structs
 
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import remember
 from wakemap.replication.saving.guests import cover
 from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
@@ -30,6 +31,7 @@ from wakemap.replication.state.streams import epoch_of, home
 _QUIET_S = 2.0
 _TRY_EVERY_S = 1.0
 _MENDERS = 3
+_MOST_HEADS = 256  # One that is forgotten may wait longer.
 _MOST_LINKS = 256  # No disk keeps the pieces of more boots of one craft.
 _TURN_S = 12.0  # For a head to settle, pieces to come, and the mend to spread.
 _ALL_HEARD_FOR_S = 20.0  # Whoever has a fine body has settled it by then.
@@ -60,6 +62,8 @@ class Mending(Part):
         """By craft, the pieces and pages that might make the whole."""
         self._tried: dict[int, tuple[float, object]] = {}
         """By craft: when, and with what."""
+        self._came_at: dict[tuple[int, int, int], float] = {}
+        """By head. The replica dates one anew whenever it moves to another key."""
         self._tick_at = self._handing_at = -inf
 
     def tick(self) -> None:
@@ -124,7 +128,7 @@ class Mending(Part):
         with suppress(ValueError):
             if self._mend(craft, found, usable):
                 return
-            if coarse := next((head for head in usable if head.exact is None), None):
+            for coarse in (head for head in usable if head.exact is None):
                 self._mend(craft, (coarse,), [coarse])
 
     def _quiet_s(self, head: Summary) -> float:
@@ -132,7 +136,9 @@ class Mending(Part):
         held, entry = self._ledger.held.get(head.stream), self._replica.entries[head.key]
         if held and held.head.name == head.name and held.head.fine and not held.holders:
             return inf
-        return self._io.now - (entry.advanced_at or entry.came_at)
+        came_at = self._came_at.get(head.name, entry.advanced_at or entry.came_at)
+        remember(self._came_at, head.name, came_at, _MOST_HEADS)
+        return self._io.now - came_at
 
     def _with_fine(self, head: Summary) -> Summary:
         held = self._ledger.held.get(head.stream)

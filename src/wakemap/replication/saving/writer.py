@@ -27,7 +27,7 @@ from wakemap.replication.recent import remember
 from wakemap.replication.saving import calls
 from wakemap.replication.saving.calls import Outcome, State, Submission
 from wakemap.replication.saving.guests import GuestPieces
-from wakemap.replication.saving.ledger import Held, usual_piece
+from wakemap.replication.saving.ledger import Held
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
@@ -285,7 +285,7 @@ class Writer(Part):
         before, earlier = (b"", ()) if follows else (base.piece or b"", base.advances)
         piece = round_.piece
         if old.chain.links:
-            change = None if piece == usual_piece(head, before) else diff(before, piece)
+            change = None if piece == before else diff(before, piece)
             fine = diff(old.exact or b"", head.fine or b"")
             advance = wire.Advance(tuple(round_.steps), fine, change, old.settled, follows)
             advances = *earlier[1 - wire.MAX_ADVANCES :], advance
