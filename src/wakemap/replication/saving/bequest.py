@@ -67,6 +67,7 @@ class Bequeathing(Part):
         self._heirs: dict[int, _Heir] = {}
         self._items: dict[int, tuple[bytes, tuple[Tip, ...] | None]] = {}
         """By checksum, in the order of sending."""
+        self._heads: set[int] = set()
         self._listed: object = None
         self._sought, self._sought_at = 0, -inf
 
@@ -82,8 +83,6 @@ class Bequeathing(Part):
     def _own_items(self) -> Iterator[tuple[bytes, tuple[Tip, ...] | None]]:
         """Each with the tips that make it needless, if a few do."""
         replica, codec, cold = self._replica, self._codec, self._ledger.cold
-        for bundle in self._bundles():
-            yield msgpack.encode(Item(pieces=bundle)), None
         for held in self._ledger.held.values():
             item = Item(codec.whole(held.head), packed(codec, held.piece))
             if not replica.knows(held.head):
@@ -91,6 +90,8 @@ class Bequeathing(Part):
             yield msgpack.encode(item), None
         for head in (*replica.summaries.values(), *chain(*replica.aside.values())):
             yield msgpack.encode(Item(codec.whole(head))), head.tips if len(head.tips) < 3 else None
+        for bundle in self._bundles():
+            yield msgpack.encode(Item(pieces=bundle)), None
         yield LAST, None
 
     def _bundles(self) -> Iterator[wire.Pieces]:
@@ -130,11 +131,13 @@ class Bequeathing(Part):
         if self._listed != (state := (roster, self._replica.changes, self._ledger.cold.serial)):
             items = (msgpack.encode(Item(roster)), ()), *self._own_items()
             self._items, self._listed = {zlib.crc32(item[0]): item for item in items}, state
+            self._heads = {zlib.crc32(d) for d, _ in items if msgpack.decode(d, type=Item).whole}
 
     def _due(self, heir: _Heir) -> list[int]:
-        """Nothing before the roster, and the last only after all else."""
+        """The roster, then heads, then pieces, which count only in a head, and then the last."""
         due = [checksum for checksum in self._items if heir.has.get(checksum, 0) is not None]
-        return due[:1] if due[:1] == [*self._items][:1] else due[:-1] or due
+        heads = [checksum for checksum in due if checksum in self._heads]
+        return due[:1] if due[:1] == [*self._items][:1] else heads or due[:-1] or due
 
     def _chosen(self) -> list[_Heir]:
         since = self._io.now - _GIVE_UP_S
