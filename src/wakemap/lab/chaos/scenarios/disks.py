@@ -128,7 +128,7 @@ async def image(stage: Stage) -> None:
     stage.kill(craft)
     since_s = put_back()
     await stage.split(island[1:], stage.others(island[1:]))
-    await stage.restart(craft)
+    await stage.restart(craft, "cut")  # A sensor's feed may show it to be old, and stop its reads.
     await sleep(5)
     await stage.cut([], "heal")
     await stage.expect("heal", stage.living)
