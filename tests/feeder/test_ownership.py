@@ -116,3 +116,24 @@ def test_of_many_that_hear_a_silent_owners_water_few_take_it():
 def test_receivers_with_shadows_and_unknown_ranges_give_the_right_vessels(motion, faults):
     sent = run(ROWS, Receivers(0, 6, motion=motion), faults=faults)
     assert vessels([span for _, spans, _ in sent for _, span in spans]) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("every_s", [2, 10])
+def test_receivers_that_start_together_give_the_right_vessels_at_once(every_s):
+    rows = lanes(7, 75, an_hour=(60, 90, 120), every_s=every_s)
+    sent = run(rows, Receivers(7, 24, motion="roam", ranges=(0.3, 0.6)), step_s=5)
+    assert vessels_of(sent) == pytest.approx(len(rows) * every_s / 75, rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, reason="until its reach is known, it watches only occupied water")
+def test_receivers_that_start_in_sparse_traffic_give_the_right_vessels_after_ten_minutes():
+    rows = lanes(0, 600, an_hour=(4, 6, 8), every_s=5)
+    sent = run(rows, Receivers(0, 12, motion="roam", ranges=(0.3, 0.6)), step_s=5)
+    assert vessels_of(sent) == pytest.approx(len(rows) * 5 / 600, rel=0.1)
+
+
+def vessels_of(steps):
+    totals = Totals()
+    for span in (span for _, spans, _ in steps for _, span in spans):
+        totals.add(span)
+    return sum(totals.vessels().values())

@@ -94,3 +94,12 @@ def test_a_file_with_a_report_every_few_minutes_counts_its_vessels(make_fleet, m
     fleet = make_fleet(3)
     feed(fleet, "thinned", lane(np.arange(0, 14_400, 60 * minutes)))
     assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
+
+
+@pytest.mark.parametrize("minutes", [1, 3])
+def test_a_thinned_file_and_then_the_full_one_count_their_vessels_once(make_fleet, minutes):
+    fleet, rows = make_fleet(3), lane(HOUR)
+    is_kept = ((rows["t"] - START) % (60 * minutes) == 0) & (rows["t"] < START + 2400)
+    feed(fleet, "thinned", only(rows, is_kept))
+    feed(fleet, "full", rows)
+    assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)

@@ -24,7 +24,8 @@ from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.ownership import Span
 from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
 
-_READ_ROWS = 2000
+_READ_ROWS = 32 * 200
+"""A whole window of full batches."""
 
 
 class Entry(msgspec.Struct, array_like=True):

@@ -138,7 +138,7 @@ class Courier:
                 break
             if state == "denied" and len(self.able) == 1:
                 raise ClientError(receipt.error)
-            if state in ("denied", "invalid") and not is_rejected:
+            if state != "pending" and not is_rejected:
                 async with self._room[parcel.craft]:  # Those behind it rest too.
                     await asyncio.sleep(_PROBE_EVERY_S)
             was_rejected |= is_rejected

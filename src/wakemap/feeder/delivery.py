@@ -8,7 +8,8 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
@@ -20,12 +21,12 @@ import aiohttp
 import numpy as np
 
 from wakemap.batch import Batch, Disc, Watch
-from wakemap.client import ClientError, Target, Unavailable, body_of
+from wakemap.client import ClientError, Target, Unavailable, body_of, repeat
 from wakemap.errors import WakemapError
-from wakemap.feeder import audit, watches
+from wakemap.feeder import watches
 from wakemap.feeder.courier import Courier, Tally
-from wakemap.feeder.fleet import Fleet
-from wakemap.feeder.ledger import History, Ledger, stated_by
+from wakemap.feeder.fleet import TIMEOUT_S, Fleet
+from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.parcel import Parcel
 from wakemap.readers.files import Reading
@@ -78,7 +79,7 @@ class FileDelivery:
         self, fleet: Fleet, ledger: Ledger, rows: Batch, past: History
     ) -> list[Parcel]:
         """The batches of earlier runs that are to be repeated. It tallies the rest."""
-        lost = await audit.lost(fleet, ledger, past.calls)
+        lost = await _lost(fleet, ledger, past.calls)
         doubted = [c for c in past.calls if c.state in ("planned", "sent") or c.id in lost]
         settled = ~past.fresh & ~past.rows_in(doubted)
         unknown = settled & past.rows_in(call for call in past.calls if call.state == "unknown")
@@ -140,6 +141,36 @@ class FileDelivery:
             await asyncio.sleep(0.25)
 
 
+async def _lost(fleet: Fleet, ledger: Ledger, calls: Iterable[Call]) -> set[int]:
+    """The ids of the saved batches that the fleet does not show, as after a restore."""
+
+    async def of_craft(craft: str, calls: list[Call]) -> list[int]:
+        tokens = await _tokens(fleet, ledger, craft, calls)
+        counted = await fleet.counted(craft, list({*filter(None, tokens.values())})) | {""}
+        return [call.id for call in calls if tokens.get(call.id) not in counted]
+
+    saved = defaultdict[str, list[Call]](list)
+    for call in calls:
+        if call.state == "saved" and call.feed:
+            saved[call.craft if call.craft in fleet.reached else fleet.reached[0]].append(call)
+    return set().union(*await asyncio.gather(*map(of_craft, saved, saved.values())))
+
+
+async def _tokens(fleet: Fleet, ledger: Ledger, craft: str, calls: list[Call]) -> dict[int, str]:
+    """Earlier releases kept none. A call without rows only asks, and its token serves for all that
+    its feed saved before. One that is too old to tell is older than any copy, and needs none."""
+    tokens, of_feed = {c.id: c.token for c in calls if c.token is not None}, dict[object, str]()
+    for call in sorted((c for c in calls if c.token is None), key=lambda call: -call.number):
+        if call.feed not in of_feed:
+            said = await repeat(fleet.endpoint(craft), {}, call.feed or "", call.number, TIMEOUT_S)
+            if said.state not in ("saved", "unknown"):
+                continue
+            of_feed[call.feed] = said.token
+        tokens[call.id] = of_feed[call.feed]
+        ledger.note_token(call, tokens[call.id])
+    return tokens
+
+
 async def _refuse_if_covered(fleet: Fleet, rows: Batch, own: dict[str, Any]) -> None:
     """It asks about rows that are evenly spread in number and in time, and those at both ends."""
     evenly = np.linspace(0, len(rows) - 1, _SAMPLED).astype(int)
@@ -150,7 +181,7 @@ async def _refuse_if_covered(fleet: Fleet, rows: Batch, own: dict[str, Any]) -> 
     asked = fleet.reached[:: len(fleet.reached) // _ASKED_CRAFT + 1]
     body = {"t": rows.t, "x": rows.x, "y": rows.y} | own
     for craft in asked, fleet.target.craft:
-        polled = list((await fleet.poll(craft, "/v1/covered", 15, body)).values())
+        polled = list((await fleet.poll(craft, "/v1/covered", body)).values())
         if answers := [attempt.reply["rows"] for attempt in polled if attempt.status == 200]:
             break
     else:

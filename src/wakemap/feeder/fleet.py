@@ -9,6 +9,7 @@ import aiohttp
 from wakemap.area import Area
 from wakemap.client import Attempt, ClientError, Endpoint, Target
 
+TIMEOUT_S = 15.0
 _TOKENS_A_CALL = 2000
 
 
@@ -36,13 +37,13 @@ class Fleet:
         return Endpoint(self.http, target.craft.get(craft, api), target.key, target.reread_key)
 
     async def poll(
-        self, craft: Iterable[str], path: str, timeout_s: float, body: dict[str, Any] | None = None
+        self, craft: Iterable[str], path: str, body: Any, timeout_s: float = TIMEOUT_S
     ) -> dict[str, Attempt]:
         target = self.target.only(craft).renewed()
         return await target.poll(self.http, path, timeout_s, "POST", body)
 
     async def can_save(self, craft: Iterable[str]) -> list[str]:
-        opened = await self.poll(craft, "/v1/feeds", 5)
+        opened = await self.poll(craft, "/v1/feeds", None, 5)
         return [name for name, attempt in opened.items() if attempt.status == 201]
 
     async def counted(self, craft: str, tokens: list[str]) -> set[str]:
@@ -50,7 +51,7 @@ class Fleet:
         found: set[str] = set()
         for start in range(0, len(tokens), _TOKENS_A_CALL):
             some = tokens[start : start + _TOKENS_A_CALL]
-            attempt = (await self.poll([craft], "/v1/counted", 15, {"tokens": some}))[craft]
+            attempt = (await self.poll([craft], "/v1/counted", {"tokens": some}))[craft]
             if attempt.status == 200:
                 found |= set(some).difference(attempt.reply["lacking"])
         return found

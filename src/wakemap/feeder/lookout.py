@@ -58,14 +58,13 @@ class Lookout:
         """The entries go on from the last ones, each with its uptime."""
         parcels = []
         for _, step in groupby(entries, lambda entry: entry[0] // _STEP_S):
-            parcels += self._step(list(step), owners)
-        if not entries:
-            self._unsent += self.ownership.step(uptime_s(), self._grades(), owners)
+            parcels += self._step(list(step))
+        self._unsent += self.ownership.step(uptime_s(), self._grades(), owners)
         if is_ending:
             self._unsent += self.ownership.stop(uptime_s(), owners)
         return parcels + self._due()
 
-    def _step(self, entries: list[tuple[float, Entry]], owners: Sequence[Owner]) -> list[Parcel]:
+    def _step(self, entries: list[tuple[float, Entry]]) -> list[Parcel]:
         heard = [(at_s, row) for at_s, entry in entries for row in entry.rows]
         heard.sort(key=lambda one: one[1][0])
         reports = replace(nmea.to_reports([row for _, row in heard]), place=np.arange(len(heard)))
@@ -77,7 +76,6 @@ class Lookout:
         last = entries[-1][1]
         step = Step(entries[0][0], entries[-1][0], last.silent_s, self._place(last.position))
         self._hear(rows[is_ais], heard_s[is_ais], step)
-        self._unsent += self.ownership.step(uptime_s(), self._grades(), owners)
         return self._look(rows[~is_ais], heard_s[~is_ais], step, last.radar_runs)
 
     def _place(self, position: tuple[float, float] | None) -> complex | None:

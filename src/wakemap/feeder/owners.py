@@ -14,7 +14,6 @@ from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ownership import Owner
 
-_TIMEOUT_S = 15.0
 _KEPT_S = 600.0
 
 
@@ -30,7 +29,7 @@ class Owners:
         """Without an answer, the owners fall silent."""
         waters = {said["tag"]: owner.grades for said, owner in self._known.values()}
         body, asked_s = news | {"source": self._source, "known": list(waters)}, uptime_s()
-        attempt = (await self._fleet.poll([craft], "/v1/water", _TIMEOUT_S, body))[craft]
+        attempt = (await self._fleet.poll([craft], "/v1/water", body))[craft]
         if attempt.status != 200:
             return
         self.name, self.craft, known = attempt.reply["name"], attempt.reply["craft"], self._known

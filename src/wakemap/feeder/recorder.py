@@ -10,17 +10,14 @@ from wakemap.feeder.courier import Tally
 from wakemap.readers.live import LiveSource
 from wakemap.readers.radar import Row
 
-_LonLat = tuple[float, float]
 _MOST_WAITING_ROWS = 1_000_000
 _TICK_S, _FRESH_S = 0.5, 10.0
 
 
 class Recorder:
-    def __init__(
-        self, source: LiveSource, backlog: Backlog, tally: Tally, stands_at: _LonLat | None
-    ) -> None:
+    def __init__(self, source: LiveSource, backlog: Backlog, tally: Tally) -> None:
         self._source, self._backlog, self._tally = source, backlog, tally
-        self._stands_at, self._position, self._fixed_s = stands_at, stands_at, -math.inf
+        self._position, self._fixed_s = source.options.radar_at, -math.inf
         self.reported_s: float | None = None
         source.on_rows = lambda rows: self._hear(rows) if rows else None
 
@@ -40,7 +37,7 @@ class Recorder:
         if fixes := source.take_positions():
             self._fixed_s, self._position = now_s, fixes[-1][1:]
         elif now_s - self._fixed_s > _FRESH_S:
-            self._position = self._stands_at
+            self._position = source.options.radar_at
         room = max(_MOST_WAITING_ROWS - self._tally.waiting, 0)
         if len(rows) > room:
             source.skipped.add("backlog full", count=len(rows) - room)

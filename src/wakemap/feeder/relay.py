@@ -28,8 +28,8 @@ from wakemap.feeder.recorder import Recorder
 from wakemap.readers.live import LiveSource
 from wakemap.readers.reports import track_number
 
-_FEW_BATCHES, _MOST_BATCHES = 2, 32
-"""On their way. Beyond a few, only full ones are made."""
+_FEW_BATCHES = 2
+"""With so many on their way, no more of the backlog is read."""
 _ASK_EVERY_S, _INHERIT_EVERY_S = 2.0, 30.0
 
 
@@ -73,12 +73,10 @@ class Relay:
     def track_breaks(self) -> int:
         return sum(lookout.tracker.breaks for lookout in self._lookouts.values())
 
-    async def run(
-        self, stop: Stop, stands_at: tuple[float, float] | None, on_tick: Callable[[], Any]
-    ) -> None:
+    async def run(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         """Delivers until `stop` is set. What is then not saved stays on disk."""
         self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
-        self._recorder = recorder = Recorder(self._source, self._own, self._tally, stands_at)
+        self._recorder = recorder = Recorder(self._source, self._own, self._tally)
         tasks = [*map(asyncio.create_task, [self._run(stop), recorder.sync()])]
         try:
             while not (ended := [task for task in tasks if task.done()]):
@@ -113,7 +111,7 @@ class Relay:
         self._own.relabel(self._label)
         with explained(self._met):
             await asyncio.to_thread(self._met.write_text, fleet.id)
-        self._add(fleet, self._own, self._label)
+        self._lookouts[self._own] = self._lookout(fleet, self._label)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
         async with Courier(fleet, self._tally) as courier:
             await owners.ask(courier.able[0], self._news())
@@ -133,10 +131,8 @@ class Relay:
                     return
                 await stop.pause(0.05 if unread >= MAX_ROWS and not self._own.on_trial else 1.0)
 
-    def _add(self, fleet: Fleet, backlog: Backlog, label: Label) -> Lookout:
-        lookout = Lookout(fleet.area, self._name(label), label.range_m, self._source.skipped)
-        self._lookouts[backlog] = lookout
-        return lookout
+    def _lookout(self, fleet: Fleet, label: Label) -> Lookout:
+        return Lookout(fleet.area, self._name(label), label.range_m, self._source.skipped)
 
     async def _keep_asking(self, courier: Courier, owners: Owners) -> None:
         while True:
@@ -151,7 +147,7 @@ class Relay:
                 await asyncio.to_thread(drained.close)
         found = Backlog.left_to(self._folder, self._label, self._source.skipped.notes)
         while backlog := await asyncio.to_thread(next, found, None):
-            lookout = self._add(fleet, backlog, backlog.label or self._label)
+            lookout = self._lookouts[backlog] = self._lookout(fleet, backlog.label or self._label)
             lookout.ownership.kept, parcels = await backlog.in_thread(backlog.resume)
             self._tally.total += backlog.unread + lookout.kept_rows + sum(map(len, parcels))
             courier.send(backlog, parcels)
@@ -159,8 +155,7 @@ class Relay:
     async def _turn(self, courier: Courier, owners: Owners, is_ending: bool) -> None:
         """Its own reports wait for those that it has inherited."""
         for backlog in sorted(self._lookouts, key=lambda backlog: backlog is self._own):
-            is_urgent = is_ending or backlog.unread >= MAX_ROWS
-            if courier.on_their_way >= (_MOST_BATCHES if is_urgent else _FEW_BATCHES):
+            if courier.on_their_way >= _FEW_BATCHES:
                 return
             entries, lookout = await backlog.read(), self._lookouts[backlog]
             lookout.ownership.join(owners.name, owners.craft)

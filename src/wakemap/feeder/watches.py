@@ -7,7 +7,8 @@
    its rows show.
 3. Hours and water that the ledger has already stated are not stated again.
 4. A craft lets a row stand for two minutes at most. So where reports are thinned to more, each row
-   says how long it stands for: the time since its vessel's last.
+   says how long it stands for: the time since its vessel's last. A row within the time that a
+   saved one stands for, as when a thinned file is followed by the full one, stands for none.
 """
 
 from collections.abc import Iterator, Sequence
@@ -32,7 +33,7 @@ _LONGEST_S = 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
 """Of the range: how far a craft goes that moves, and that one disc stands for."""
 _SOON_S = 1e-3
-_THINNED_S, _MOST_INTERVALS = 90.0, 2.5
+_THINNED_S, _MOST_S, _MOST_INTERVALS = 90.0, 120.0, 2.5
 """A row stands for one report that was missed too. After a longer gap, its vessel was away."""
 
 
@@ -99,15 +100,27 @@ def _silences(t: Floats, gaps: Mask) -> Floats:
     return np.c_[t[:-1][gaps] + _SOON_S, t[1:][gaps]]
 
 
-def _weighed(rows: Batch) -> Batch:
+def _weighed(rows: Batch, fresh: Mask) -> Batch:
     if rows.track is None:
         return rows
-    order, gaps_s = rows.track.argsort(kind="stable"), np.full(len(rows), np.inf)
-    gaps_s[order[1:]] = np.where(np.diff(rows.track[order]), np.inf, np.diff(rows.t[order]))
-    under_way = gaps_s[(np.hypot(rows.vx, rows.vy) >= KNOT_M_S) & (gaps_s < _LONGEST_S)]
-    if not len(under_way) or (usual_s := np.median(under_way)) < _THINNED_S:
+    by_track = rows[order := rows.track.argsort(kind="stable")]
+    (seconds, usual_s), is_paid = _seconds(by_track), np.zeros(len(rows), bool)
+    if len(saved := np.flatnonzero(~fresh[order])):
+        following = saved.searchsorted(np.arange(len(rows))).clip(max=len(saved) - 1)
+        payer, paid_s = by_track[saved[following]], _seconds(by_track[saved])[0][following]
+        early_s = payer.t - by_track.t
+        is_paid = (payer.track == by_track.track) & (early_s > 0) & (early_s < paid_s)
+    if usual_s < _THINNED_S and not is_paid.any():
         return rows
-    return replace(rows, seconds=np.where(gaps_s < _MOST_INTERVALS * usual_s, gaps_s, usual_s))
+    return replace(rows, seconds=(seconds * ~is_paid)[order.argsort()])
+
+
+def _seconds(rows: Batch) -> tuple[Floats, float]:
+    """What rows in order of track stand for, and the usual interval of those under way."""
+    gaps_s = np.r_[np.inf, np.where(np.diff(np.asarray(rows.track)), np.inf, np.diff(rows.t))]
+    under_way = gaps_s[(np.hypot(rows.vx, rows.vy) >= KNOT_M_S) & (gaps_s < _LONGEST_S)]
+    usual_s = float(np.median(under_way)) if len(under_way) else 1.0
+    return np.where(gaps_s < max(_MOST_INTERVALS * usual_s, _MOST_S), gaps_s, usual_s), usual_s
 
 
 class Stated:
@@ -141,7 +154,7 @@ def batches(
     its: Watch,
 ) -> Iterator[tuple[int, Rows, Batch]]:
     """Each with its sector, and the indices of its rows. `its` names the sensor."""
-    rows, shares = _weighed(rows), sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
+    rows, shares = _weighed(rows, fresh), sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
     for sector, (share, box) in enumerate(zip(shares, sectors.boxes(), strict=True)):
         t, cut = rows.t[share], cache(shapely.box(*box).intersection)
         for stretch in watched:

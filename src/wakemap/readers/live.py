@@ -75,7 +75,7 @@ class LiveSource(asyncio.DatagramProtocol):
         self._apis: list[str] = []
         self._key = self.fleet = ""
         """Both tell fleets apart. The key may be rotated, and the id not known yet."""
-        self._options = options
+        self.options = options
         self._joined = joined
         self._named = [network for name in senders for network in _networks(name)]
         self._admits_all = False
@@ -110,7 +110,7 @@ class LiveSource(asyncio.DatagramProtocol):
         skipped = self.skipped.counts - self._skipped_before
         cause = f"it gives only: {skipped.most_common(1)[0][0]}" if skipped else "it is silent"
         if ports.is_serial(self.url) and skipped[nmea.DAMAGED] > skipped.total() / 2:
-            cause += f". Is --baud {self._options.baud} right?"
+            cause += f". Is --baud {self.options.baud} right?"
         return f"no report from {self.url} for {now - self._reported_s:.0f} s; {cause}"
 
     def take(self) -> list[Row]:
@@ -266,7 +266,7 @@ class LiveSource(asyncio.DatagramProtocol):
     async def _read_serial(self) -> None:
         while True:
             try:
-                with ports.serial(self.url, self._options.baud) as port:
+                with ports.serial(self.url, self.options.baud) as port:
                     self.trouble = ""
                     async for data in ports.read(port):
                         self._receive(data)
