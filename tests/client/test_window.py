@@ -10,8 +10,6 @@ from aiohttp import web
 from client.scripted import ScriptedCraft, reply
 from client.test_sensor import batch, scenario, states, until
 
-from wakemap.client import AsyncSensor
-
 
 class OrderingCraft(ScriptedCraft):
     """It folds a feed's calls in order, and replies once `saving` is set."""
@@ -144,8 +142,11 @@ def test_any_mix_of_faults_counts_each_batch_once(seed):
 
 @pytest.mark.parametrize("is_thin", [False, True])
 def test_a_paced_sensor_widens_its_window_for_slow_saves_and_not_on_a_thin_link(is_thin):
-    sensor = AsyncSensor(None, "http://127.0.0.1:1", "key", paced=True)
-    for _ in range(60):
-        in_flight = min(sensor._paced_window, 32)
-        sensor._pace(in_flight * 0.9 if is_thin else 10, in_flight)
-    assert sensor._paced_window <= 6 if is_thin else sensor._paced_window >= 32
+    async def play(sensor):
+        for _ in range(60):
+            in_flight = min(sensor._paced_window, 32)
+            sensor._pace(in_flight * 0.9 if is_thin else 10, in_flight)
+        return sensor._paced_window
+
+    window = scenario(OrderingCraft(), play, paced=True)
+    assert window <= 6 if is_thin else window >= 32

@@ -6,7 +6,8 @@
 3. A batch in doubt (`pending`, or no reply) keeps its call, and is settled in the background. That
    ends its feed: fresh batches go on a new one.
 4. A refusal, or a craft that takes no connection, costs no feed. The first call is tried again, and
-   all others wait until it has ended.
+   all others wait until it has ended. Only a paced sensor repeats each call that the craft had
+   queued before it refused it, so that the next slow save covers them all.
 5. An invalid batch with calls behind it leaves a gap, and ends its feed. Those calls keep their
    numbers too. The first of an ended feed tells the craft to skip any gap before it.
 6. A craft judges the number before the rows, so 413 and 422 end a doubt. A 400 does not: that
@@ -33,6 +34,7 @@ from wakemap.client._http import Attempt, Endpoint, encode, pauses_s
 MAX_IN_DOUBT = 16
 """With so many, no new feed is opened: the craft cannot save anyway."""
 _STATES_BY_STATUS = {200: "saved", 409: "absent", 410: "unknown", 429: "refused"}
+_QUEUED_S = 1.5
 _Record = Callable[[Any, str, int], Awaitable[None]]
 
 
@@ -250,9 +252,7 @@ class AsyncSensor:
         async def deliver() -> None:
             if record:
                 await record(job.tag, feed.name, number)
-            began_s, in_flight = time.monotonic(), len(feed.calls)
             receipt = await self._until_final(job, feed)
-            self._pace(time.monotonic() - began_s, max(in_flight, len(feed.calls)))
             feed.calls.remove(job)
             feed.finals += 1
             self._doubted.discard(job)
@@ -274,11 +274,15 @@ class AsyncSensor:
             path = _path(feed.name, job.number, skips=not feed.is_open and feed.is_first(job))
             finals = feed.finals
             doubted, job.in_doubt = job.in_doubt, True
+            began_s, in_flight = time.monotonic(), len(feed.calls)
             attempt = await self._call("PUT", path, job.body_now(), job.tag)
             self.replies[state := _state(attempt)] += 1
             if state == "absent":  # An earlier release has ended its feed.
                 return None
             job.is_refused = state in ("refused", "unreachable")
+            took_s = time.monotonic() - began_s
+            if not (doubted or job.is_refused):
+                self._pace(took_s, max(in_flight, len(feed.calls)))
             if job.is_refused:
                 job.in_doubt = doubted
             elif state in ("pending", "no reply"):
@@ -288,7 +292,8 @@ class AsyncSensor:
             else:
                 return _receipt(attempt, doubted)
             await asyncio.sleep(next(pauses))
-            await self._until(has_turn)
+            if not (state == "refused" and took_s > _QUEUED_S and self._paced_window < math.inf):
+                await self._until(has_turn)
 
     def _pace(self, took_s: float, in_flight: int) -> None:
         self._alone_s = took_s if in_flight == 1 else min(self._alone_s, took_s)
