@@ -35,7 +35,7 @@ could either stop every grown file, or be passed over with a warning while 600 r
 | Refuse while a craft is off | A third of a fleet of drones always is |
 | Refuse a file that has only part of a lost batch | A rolling export always has one at its edge, and the older file is gone |
 | Ask with a read's token | It needs an operator's key, and a craft that lacks its own token stops answering until all others have been up |
-| **Keep each batch's body and token, and ask any craft which tokens it lacks** | The ledger grows by about 60 bytes a row, for 20 |
+| **Keep each batch's body and token, and ask any craft which tokens it lacks** | The ledger grows by 56 bytes a row of New York, for 21 |
 
 A lost batch is then nothing special: it is in doubt, and is repeated as any such call is. A wrong "lacking", from a craft that lags, costs only a repeat. The state `lost`, the walk back through a feed, and both messages went.
 One trap was found by reading: a lost batch that gives up its old call must stay in the ledger, or the record that its version was saved hides it for good.
@@ -46,3 +46,9 @@ Old ledgers have neither body nor token. One call without rows fetches a token f
 
 Runs used to share a ledger, each with a lock file, planned batches that kept others off their rows, and the burial of dead runs. SQLite before 3.51.3 can corrupt a log that two processes write, so each transaction needed one more lock.
 Now a run has the ledger to itself, and the next waits. Two files are no longer fed at once from one account, but each run already uses every craft.
+
+
+## Thinned files
+
+A craft lets a row stand for two minutes, so a file with a report every three read two thirds of its vessels. Only the feed sees the whole file, so it now weighs the rows where the usual interval is 90 s or more.
+Other files are left to the craft, as before. A test from outside then fed a table of one report a minute, and after it the full one: 79 vessels for 60. The new rows lay within time that saved rows already stood for, and now stand for none.

@@ -116,11 +116,16 @@ Stating a newly heard square back to the start would cure that for one receiver 
 
 The spool was a log of its own, with checksums, numbered files and a place in them that the database kept. The objections to SQLite were the wear of a commit for each datagram, and that a commit waits behind
 another's `fsync`. Pages of 512 bytes answer the first. For the second, commits do not sync at all, and another thread syncs the write-ahead log before a call goes out. A row that is heard during a checkpoint, every 8 MB, waits in memory.
+At 20 datagrams a second a feed writes 44 kB/s, by the kernel's count, and 0.6.0 wrote 111.
 
-## A thin link
+## A thin link, and slow saves
 
 With 32 calls in flight, a backlog on 128 kbit/s never drained: 2,373 rows of 9,014 were saved. The calls shared the link, came out of order, were refused for that, and were sent again. The sensor now widens its window only while a call
 takes under twice as long as one alone, and a second. All 9,014 are saved. A fixed window cannot serve, since slow saves need a wide one.
+
+Saves of 10 s had only been tried on a scripted craft. Three real ones, with 2.5 s of delay between them and an `fsync` of 2 s at the feed, saved only 40 of 150 rows a second. A craft refuses a call that has
+queued for 2 s, and the sensor then repeated only a feed's first call, so each save covered one batch of it. Reading the backlog in larger parts, and pacing by first replies alone, changed nothing by themselves. Repeating every call that
+had queued does: the feed stays 20 to 40 s behind, and all 27,222 rows count once. Where the *craft's* `fsync` takes 1.7 s, saves take 12 to 19 s and it refuses calls outright. Before that last change, 60 rows a second fell two minutes behind there.
 
 ## A radar's trial
 
