@@ -166,7 +166,7 @@ class Kept(_AboutVersion, tag=8):
 
 class NeedWhole(_AboutVersion, tag=9):
     is_final: bool = False
-    """The save was given afresh, and even that did not fit."""
+    """On a radio: the save was given afresh, and even that did not fit."""
 
 
 class Published(_AboutVersion, tag=10):
