@@ -120,7 +120,7 @@ class Fetching(Part):
     def _links(self) -> Iterator[bytes]:
         replica = self._replica
         for craft in replica.missing if self._reach.short_range else ():
-            greatest, *others = *replica.heads(craft), *replica.aside.get(craft, ())
+            greatest, *others = [*replica.heads(craft), *replica.aside.get(craft, [])]
             if page := greatest.chain.page:
                 names = (link_name(page, tip.stream) for head in others for tip in head.tips)
                 yield from (name for name in names if name not in self._ledger.cold)
