@@ -165,7 +165,10 @@ class Kept(_AboutVersion, tag=8):
 
 
 class NeedWhole(_AboutVersion, tag=9):
-    is_final: bool = False
+    pass
+
+
+class StillNeedWhole(NeedWhole, tag=12):
     """On a radio: the save was given afresh, and even that did not fit."""
 
 
@@ -218,7 +221,7 @@ class Receipt(_Message, tag=31):
 Message = (
     Ping | Pong | Pull | News | Forgotten | Push
     | Append | Keep | Kept | NeedWhole | Published | Notes | Fragment | Fetch
-    | Bequest | Receipt
+    | StillNeedWhole | Bequest | Receipt
 )  # fmt: skip
 
 encode = msgpack.Encoder().encode

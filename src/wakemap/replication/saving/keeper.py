@@ -67,8 +67,8 @@ class Keeper(Part):
         if is_held and save.relay:
             self._saves.hurry(name[0])
         is_afresh = isinstance(save, wire.Append) and any(its.afresh for its in save.advances)
-        refusal = wire.NeedWhole(*name, is_afresh and self._reach.short_range)
-        reply = wire.Kept(*name) if is_held else refusal
+        refusal = wire.StillNeedWhole if is_afresh and self._reach.short_range else wire.NeedWhole
+        reply = wire.Kept(*name) if is_held else refusal(*name)
         self._io.when_durable(partial(self._peers.parcels.send, address, reply))
         if is_held and not new and self._saves.is_published(name[0]):
             self._peers.parcels.send(address, wire.Published(*name))

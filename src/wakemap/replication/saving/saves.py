@@ -215,7 +215,8 @@ class Saves(Part):
     def on_need_whole(self, craft: int, need: wire.NeedWhole) -> None:
         """On a radio it first gets what the coarse body lacks: a round trip, for fewer bytes."""
         key, tail = (need.stream, craft), self._current(need)
-        misfits = _WHOLE if need.is_final or not self._reach.short_range else 1
+        is_first = self._reach.short_range and not isinstance(need, wire.StillNeedWhole)
+        misfits = 1 if is_first else _WHOLE
         if self._misfits[key] < misfits:
             remember(self._misfits, key, misfits, _MOST_REMEMBERED)
             self._on_answered(craft, need.stream)
