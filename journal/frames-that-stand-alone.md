@@ -34,7 +34,21 @@ It reached a load of 53 with even batches. It failed with craft that return, and
 2. **One listing does three jobs.** The prototype sent 16-bit hints for quiet streams. A listing costs a byte a register and is exact. So it also proves catching up, bound to the newcomer's nonce, and gives the age of a craft's view.
 3. **The cap is in air time, for every frame.** Under overload frames get fuller and rarer, and every timeout follows. No run of this protocol, with any of its bugs, put over 200 kbit/s on a channel of 300.
 
-RESULTS
+## Results
+
+The jam is gone, and nearly every target is still missed.
+
+| Case | Target | Reached |
+|---|---|---|
+| Standing, a day old: load; fresh; on the air | 60; 10 s; 2.8% | **69 to 74; 11.5 to 14 s; 2.7 to 3.2%** with coarse pieces. **89; 12 s; 3.4%** with fine ones, in the first minute after all have booted. Every batch is saved |
+| Its heal; its power cut | 30 s | **34 to 36 s; 37 to 42 s** |
+| Its heal on 500 kbit/s, with 2% loss | 30 s | 17 s, against 43 with mirrors |
+| Patrols with a third off, and standing bodies: load; fresh; a return | 60; 10 s; 30 s | **92 (the median channel has 44); 31 s; 19, 26, 28 and over 32 s.** Every batch is saved. This run sent pieces as large as a day-old body |
+| A cold start of 100 | 25 s | No jam, and every batch is saved. **Fresh in 75 s at first,** and in 17 from the 80th second |
+| A cold start of 300 | 25 s | No jam, but **over 99 s** throughout its first two minutes, before the last repairs to long letters |
+| 36 real boats on 64 kbit/s | 30 s | **47 s,** with a median of 7. Counts are exact |
+
+Patrols with their own bodies, 2 Mbit/s, 1,000 craft and 300 real craft have not been run.
 
 ## What each change gained
 
@@ -60,7 +74,7 @@ The heal:
 | The same, but leaps go only when asked for | 37 | 553 |
 | The same, but borrowing ends at 35% of the channel, not 50 | 34 | 413 |
 
-A return took 33 s to over 72, and then 19 to about 35, with standing bodies. The helper had counted its own frames against the limit, and so had a tenth of the channel.
+A return took 33 s to over 72, and then 19 to over 32, with standing bodies. The helper had counted its own frames against the limit, and so had a tenth of the channel.
 A newcomer asked whoever had named each stream, and their answers collided. Neighbours that had flown off still counted as lone bridges, for which everything was relayed. These were changed together.
 
 ## What went wrong
@@ -76,9 +90,14 @@ A newcomer asked whoever had named each stream, and their answers collided. Neig
 | When a save was late, its keepers began to finish it, with wholes, which made more saves late | Not while the channel is loaded and the origin lives, for up to two minutes |
 | A reminder of a letter that had arrived made its reader fetch it again, and letters starved answers | Finished letters are remembered, and the two take turns |
 
+## Tried, and not yet built
+
+Reviews were held back, by running the budget's clock at a tenth while the channel was over 40% full, and starting it 15 s late. In a cold start of 300, the median batch then took 60 s at first and 26 s from the 80th second,
+against over 90 s throughout. That run also had the longer pause between saves on a full channel. It needs the core to tell `node/budget.py` of the load.
+
 ## Not tried
 
 - **A planned backbone,** with a short beat on it and a long one off it. 37% of the craft relay each step, against the 15 to 20% that would do, and each hop waits half a beat. It is the one idea that could gain both load and freshness.
 - One step for all the batches of a save. A count takes a whole byte for five bits of news.
-- Holding reviews back while the channel is loaded, and sending a new keeper its piece later than the head.
+- Sending a new keeper its piece later than the head.
 - This protocol on direct links.
