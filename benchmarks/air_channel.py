@@ -16,6 +16,7 @@ from wakemap.lab.air import area_for
 from wakemap.lab.channel import Channel
 from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
+from wakemap.node.budget import FLEET_BYTES_PER_KBIT
 from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned, wire
 from wakemap.replication.spread import frames, records
 from wakemap.replication.state import landmarks
@@ -137,7 +138,8 @@ class Air:
         self.age_s, size = round(o["age"] * 3600), o["craft"]
         self.settings = Settings(0, "", 0, b"", short_range=True, direct=False, duty=o["duty"])
         self.settings = replace(self.settings, radio_kbit=o["radio_kbit"] or o["kbit"] or 300)
-        recorded = partial(tapes, o["tape_s"], o["bodies"] or o["motion"], o["detail"], o["cache"])
+        detail = o["detail"] or FLEET_BYTES_PER_KBIT * self.settings.radio_kbit / size
+        recorded = partial(tapes, o["tape_s"], o["bodies"] or o["motion"], detail, o["cache"])
         self.young = recorded(0)
         self.tapes = recorded(self.age_s) if self.age_s > 600 else self.young
         self.places_on_tape = {

@@ -290,7 +290,9 @@ def run(air, scenario, o):
 @click.option("--jitter-ms", default=1.0, help="The mean of the delay before a frame is sent.")
 @click.option("--radio-kbit", default=0, help="What the craft are told. The default is --kbit.")
 @click.option("--duty", type=float, help="The share of an hour for which a craft may send.")
-@click.option("--detail", default=3.0, help="A stream's budget of detail, bytes a second.")
+@click.option(
+    "--detail", type=float, help="A budget of detail, B/s. The default is a real craft's."
+)
 @click.option("--km", type=(float, float), help="The area. The default has sectors of 2.3 km.")
 @click.option("--motion", type=MOTIONS, default="stand", help="Of a patrol, a third are off.")
 @click.option("--bodies", type=MOTIONS, help="Whose statistics to use. The default is --motion.")

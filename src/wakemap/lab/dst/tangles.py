@@ -169,11 +169,13 @@ def _kinds(random: Random) -> str:
     return random.choice([DIRECT * size] * 3 + [RADIO * size, mixed] * 2 + [DIRECT * 30])
 
 
-def weather_one(seed: int, trace: Trace | None = None, within_s: float = CONVERGE_S) -> float:
+def weather_one(
+    seed: int, trace: Trace | None = None, within_s: float = CONVERGE_S, radio_kbit: float = 300
+) -> float:
     """The longest that anything took to spread. Raises Violation."""
     random, worse = Random(seed), Random(f"{seed} worse")
     kinds = _kinds(random)
-    fleet = Tangle(kinds, seed, random.choice([0, 2000, 11_000]), trace)
+    fleet = Tangle(kinds, seed, random.choice([0, 2000, 11_000]), trace, radio_kbit)
     everyone = range(len(kinds))
     wired, heard = ([c for c in everyone if kinds[c] != kind] for kind in (RADIO, DIRECT))
     fleet.busy = random.sample(everyone, random.choice([0, 2, min(len(kinds), 14)]))

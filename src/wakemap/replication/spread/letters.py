@@ -84,7 +84,8 @@ class Letters:
         for message in messages:
             if isinstance(message, wire.Append):
                 if self._is_early(message):
-                    remember(self._early, craft, (message, _EARLY_BEATS), _SENT)
+                    _, beats = self._early.get(craft, (None, _EARLY_BEATS))
+                    remember(self._early, craft, (message, beats), _SENT)
                     return []
                 its = check(_name(message))
                 remember(self._acks, its, self._acks.get(its, 0), _SENT)
