@@ -27,3 +27,13 @@ The first debt is there for the channel, and not for the map: without it, 300 fi
 Only reviews are charged. Counts must go anyway, and uneven batches could otherwise use up the whole budget.
 
 From 300 s on, the chosen rule's RMSE was within 5% of that without a budget in all three worlds.
+
+## The price, on a fresh seed
+
+`python benchmarks/budget.py KIND 8802` gives the RMSE with the budget over that without. At no time were fewer patterns right.
+
+| World | 60 s | 120 s | 180 s | 300 s | 600 s |
+|---|---|---|---|---|---|
+| `fields12` | 1.19 | 1.55 | 1.14 | 1.01 | 1.02 |
+| `harbour` | 1.69 | 1.00 | 1.12 | 1.03 | 1.00 |
+| `patrol` | 1.08 | 1.07 | 1.02 | 0.92 | 0.99 |
