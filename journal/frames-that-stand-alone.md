@@ -41,8 +41,8 @@ The jam is gone, and nearly every target is still missed.
 | Case | Target | Reached |
 |---|---|---|
 | Standing, a day old: load; fresh; on the air | 60; 10 s; 2.8% | **69 to 74; 11.5 to 14 s; 2.7 to 3.2%** with coarse pieces. **89; 12 s; 3.4%** with fine ones, in the first minute after all have booted. Every batch is saved |
-| Its heal; its power cut | 30 s | **34 to 36 s; 37 to 42 s** |
-| Its heal on 500 kbit/s, with 2% loss | 30 s | 17 s, against 43 with mirrors |
+| Its heal; its power cut | 30 s | **34 to 36 s; 37 to 42 s.** With the ten minutes really run (`part`), the heal took 38 s, so the boots in the usual scenario are not its cause |
+| Its heal on 500 kbit/s, with 2% loss | 30 s | 21 s, against 43 with mirrors and even batches |
 | Patrols with a third off, and standing bodies: load; fresh; a return | 60; 10 s; 30 s | **92 (the median channel has 44); 31 s; 19, 26, 28 and over 32 s.** Every batch is saved. This run sent pieces as large as a day-old body |
 | A cold start of 100 | 25 s | No jam, and every batch is saved. **Fresh in 75 s at first,** and in 17 from the 80th second |
 | A cold start of 300 | 25 s | No jam, but **over 99 s** throughout its first two minutes, before the last repairs to long letters |
