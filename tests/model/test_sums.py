@@ -1,5 +1,6 @@
 """Every batch is in the fine body once: its weights and velocities, and not only its count."""
 
+from dataclasses import replace
 from itertools import islice
 
 import pytest
@@ -65,6 +66,19 @@ def test_so_it_has_after_a_break(kind, event, monkeypatch):
     assert problems(batches, **{event: [75]}) == []
     spoil(monkeypatch, 0)
     assert problems(batches, **{event: [75]}) != []
+
+
+@pytest.mark.parametrize("pause_s", [12, 40])
+def test_the_batch_after_a_silent_caller_s_pause_is_held_to_its_gap_at_most(pause_s):
+    every = traffic("mixed", 21 + pause_s)
+    sums, learner = RowSums(), model.Learner()
+    for n, batch in enumerate([*every[:20], every[-1]], 1):
+        before = sums.expected().tracked[0]
+        sums.add("craft", n, batch := replace(batch, watch=None))
+        totals = model.totals(learner.fold(batch))
+    assert (expected := sums.expected()).problems(totals) == []
+    assert expected.tracked[0] - expected.slack[0] > before
+    assert expected.tracked[0] + expected.slack[0] < before * (1 + 1.3 * pause_s / 20)
 
 
 def test_velocities_are_held_as_well_as_weights(monkeypatch):

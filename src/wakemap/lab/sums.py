@@ -196,16 +196,19 @@ class RowSums:
             resumed_t, until_t = limits[row]
             gaps[row] = sensor.tracks[tracks[row]].weigh(times[row], resumed_t, until_t, most_s)
         seconds = gaps.clip(_LEAST_S)
-        doubtful = sensor.may_have_failed(
-            (batch.t - np.nan_to_num(seconds)).min(), batch.t.max(), own.usual_s
-        )
+        # A row whose gap may have been an outage weighs that gap, or else as a first row does.
+        spans = zip((batch.t - np.nan_to_num(seconds)).tolist(), times, strict=True)
+        broke = np.array([sensor.may_have_failed(*span, own.usual_s) for span in spans])
+        others = (gaps > 0) & ~broke
+        else_s = float(seconds[others].mean()) if others.any() else own.usual_s
         if (gaps > 0).any():
             own.usual_s = float(seconds[gaps > 0].mean())
         for row in np.flatnonzero(np.isnan(gaps)).tolist():
             seconds[row] = own.usual_s
             sensor.tracks[tracks[row]].backdate(times[row], own.usual_s)
         size = np.abs(motion) @ seconds
-        own.expected += Expected(motion @ seconds, size, size * doubtful)
+        half_s = (else_s - seconds) * (broke | np.isnan(gaps)) / 2
+        own.expected += Expected(motion @ (seconds + half_s), size, np.abs(motion) @ np.abs(half_s))
         # A learner that loses its tracks misweighs one row of each that goes on.
         at_stake = np.abs(motion) @ np.maximum(seconds, _FIRST_S / 2)
         own.in_sight = np.maximum(own.in_sight, at_stake * max(own.usual_s, 1))
