@@ -28,5 +28,32 @@ from a wrong leap, and nothing else has to move.
   earlier ones, and the oracle of a fault run found 9% too much weight. It now takes 40 minutes.
 - A clock was taken to stand after 17 batches with one time. A scan that is sent row by row has those. It now takes one vessel 17 times.
 
-**What is lost.** Without ages, a clock that is behind makes history, where 0.6.0 would often have found it out. The tests of such clocks now give ages,
-or the times of arrival. `feed` and the simulator give them.
+## Callers that give no ages
+
+The first version served them worse than 0.6.0, and its tests hid that by giving them ages. With the old inputs back, 12 of the 60 mixes were misread, for 5.
+Each test of a clock now runs three ways: with ages, silent in real time, and silent as a fast replay.
+
+The rule that mends it is that a caller which keeps step with the present, but apart from it, is live. A craft keeps up to eight such *lags*, and a batch takes the one
+that brings it nearest to the present. No batch is assigned to a sensor, so there are no runs and no books.
+
+| Step | Mixes misread, of 60 | Of them in real time |
+|---|---|---|
+| Before | 12 | 2 |
+| Lags, and a step back that the same vessels show at once. A trial's first batches are moved once it passes | 9 | 2 |
+| A known lag also serves late batches; a trailing second sensor no longer passes for a craft that moves; a lone row that is days off is dated now | 7 | 0 |
+| A lead is believed sooner if the fleet confirms the present, or if its rows are few | 5 | 0 |
+
+These seeds guided the rules. FRESH
+
+**One exception to dating once.** The two or three batches of a trial were at first left as history. That put a lane's first sighting an hour early, and its present 8% high after half
+an hour. Where they lie apart from all other rows, moving them is one addition to each of four lists, so they are moved.
+
+**Replays cannot all be mended.** An older file that keeps another craft's pace for 20 minutes must keep its dates. A sensor that is two hours behind must be right after 30.
+In a replay the two give the same rows for those 20 minutes, and 0.6.0 passed both only by undoing its guess. So do a second sensor an hour ahead, and a backlog of 65 minutes.
+I chose for the caller whose clock is right. The replays that fail are strict expected failures.
+
+**Wrong guesses.**
+
+- Craft that went off for the same hours each day lay equally far ahead each morning. That passed for a lag on the third day, and thinned the long run by a sixth. A trial now ends once the present has followed it.
+- Half as many rows was not few. A lane of 14 vessels has that by chance, so its fresh rows were laid over their own backlog: 3.6 vessels for 17. It now takes a quarter.
+- A glimpse of history that ended under 30 minutes before a stream's first rows was joined to them as watched time. That was the 14% by which a wrong clock thinned other lanes.

@@ -65,13 +65,41 @@ its exposure, so their mean is the harmonic one, over the probes that the cell's
   With a present for each place, my first version used a station's own end, and read 45 vessels for 22 once its craft had gone elsewhere.
   All cells of a place must have the same one.
 - **A moving polygon as a disc of its area** doubled the vessels under a strip of 3,600 by 800 m. A disc of its width, swept along its length, gives 31 for 32.
-  A lane along its edge still reads 40% high. Keeping the polygon's own shape would mend that, but not once it turns.
-- **A camera that pans** gave 98 for 32, since a vessel's gap spanned the other views. A row that its polygon has just come over now pays only its share of that watch.
+  A lane along its edge still read 40% high. See [cameras](#cameras).
+- **A camera that pans** gave 98 for 32, since a vessel's gap spanned the other views. A row that its polygon has just come over now stands for one report.
 - **Two files of one hour in other water** counted as one watch, and gave 504 for 32. Each water of a file now has its own seconds.
 - **Telling a mover for good** by three shifts of its rows. A standing lane of eight vessels shows those by chance, within days. The count now leaks one shift in ten minutes:
   180 hours of standing lanes and eight busy squares of New York stay under three, while seven of eight patrols pass twelve.
-- **Cutting a range where the rows end** took a lane's own end for it. They must end on two sides. One mix of 60 still fools it.
+- **Cutting a range where the rows end** took a lane's own end for it. They must end on two sides. Finding the edge in the sum of all sides then wore away a thin lane that went farther, in one mix of 60. Each side now has its own edge.
 - **A correction for each piece** is biased upwards where pieces overlap, by 12% for two of a vessel each (by arithmetic). It is now for each 2 km of a pattern.
+
+## Cameras
+
+A polygon's stay is now like a disc's: a centre with a spread, and a size. It also names an outline, and one of 64 turns. The exposure under a swept outline is the share of a line that lies within it.
+
+One craft watched a lane of 51 vessels for 90 minutes. The table has its long run over the truth, and in brackets that of an ideal estimator, which divides each row by its exact exposure.
+
+| Camera | Up and down the lane | A random patrol | The same, spinning once in four minutes |
+|---|---|---|---|
+| A wedge of 3 km | 0.99 (0.98) | 1.03 (1.02) | 1.07 (1.00) |
+| A trapezium of 750 m | 0.98 (0.98) | 0.76 (0.75) | 0.88 (0.90) |
+| One that looks sideways, and mostly misses the lane | 0.18 (0.17) | 0.96 (0.97) | 1.08 (1.05) |
+
+A wedge that spins while it follows the lane reads 1.18, and its present 1.29. Only its tip stays on the lane, and a merged stay keeps one turn of two.
+Making turns dearer to merge moved the error into the present: 1.16 and 1.78.
+
+| Change | What it gained by itself |
+|---|---|
+| An outline for each turn, and then one outline with a turn in each stay | A spinning camera took 47 kB, and then 12 kB. One that looks ahead takes 3.7 kB |
+| A cell's three probes form a triangle, and not a line | The small camera: 0.85 to 0.98. It sees the lane's middle longer than its sides |
+| A cell takes its own stream's exposure at the probes, and not at the centres of 256 m pixels | The wedge read 0.97 to 1.10, by where the lane lay within a pixel. It now reads 0.99 at all four places |
+| A cell that no pixel of its stream covers takes all streams exactly | A file's thin hull lay between two rows of pixels. Its lanes read 4 for 6 in the long run, which passed for a busy hour, and raised every other lane's present by 30% |
+
+The tracker's interval seemed the natural weight of a vessel that has just come into view. It had learned the camera's revisits, and gave 2.6 times the vessels.
+
+## By the hour
+
+With each day of the New York week held out in turn, at 12 craft, `?at=` misses an hour's vessels by 5.28 (RMS) of a mean of 12.2. The long run misses by 9.63. That is 0.55, for a target of 0.65, so nothing was tuned.
 
 ## A caller that says nothing
 
@@ -80,7 +108,7 @@ that 0.6.0 failed: a craft that moves and comes back, sixteen outages of thin cr
 of the old ideas, each in a few lines: water is where its traffic sailed, a relief inherits the water of the craft that it relieves, and thin
 craft that fall silent together have failed. So less code went than planned, and `model/` grew by about a tenth.
 
-A gap in which 30 rows were due is now an outage, however short. That ends the double payment for vessels that return to a craft after 100 s
+A gap of over 15 s in which 30 rows were due is now an outage. That ends the double payment for vessels that return to a craft after 100 s
 at another.
 
 ## Counts apart from the shape
@@ -99,6 +127,9 @@ Over 29 kinds of standing world on a fresh seed, a young step takes 6% more. The
 it in one `radar` world whose next seed went the other way. At 300 young streams a read after new shapes takes 127 to 141 ms, for 110.
 
 A step that only counts takes 0.6 to 1.0 bytes for moving craft, whose batches are uneven. Most of that is the rounding up to a byte.
+
+A pulse may be a few steps off, which evens out over many streams. After a hand-over of AIS squares it did not: every stream's traffic had fallen, and the present read 1.15 to 1.18 of the truth.
+Streams that own squares now state their traffic exactly at each review, and it reads 1.01 to 1.03.
 
 Bodies of format 3 are not converted on disk. Their differences are stored against one another, by keepers too, so every store would
 have had to convert them in step. Instead the one codec walks both formats, with the old limits and priors, and readers convert what they read.

@@ -66,7 +66,23 @@ moments, lean towards the side that was watched most. The density is now scaled 
 factor of two. Half of that correction, as a square root, gave 1.15, 1.04 and 1.45. It applies only where radar alone has watched the cell,
 because elsewhere the cell's exposure is not a plain sum.
 
-The narrow lanes, of 35 to 120 m, are left at 1.55. Probably one Gaussian across a 1,024 m cell cannot follow their bends; that was not tested.
+**Within the square.** Those cores still ignored what is known for certain: a cell's rows lie in its square. An oblique lane is cut into triangles and slivers, whose
+boxes overlap and leave gaps. The density of greatest entropy on a square, for given moments, is the exponential of a quadratic, and a straight Gaussian lane is just that. Thirty craft, one cycle:
+
+| Error over the counter's | `overlap` 7101 | `overlap` 7103 | `patrol` 7103 | `roam` 7103 |
+|---|---|---|---|---|
+| Boxes along the lane | 2.38 | 2.13 | 1.67 | 1.84 |
+| The same, cut to the square and scaled up | 3.07 | 2.85 | 1.83 | 2.23 |
+| Greatest entropy, 25 steps on 20 x 20 points | 1.47 | 1.45 | 1.16 | 1.19 |
+| Six steps on 16 x 16 | 1.65 | 2.23 | 1.32 | 1.74 |
+| With those points only where the rows reach | 11.50 | 1.48 | 1.16 | 1.21 |
+| Held near its Gaussian by a ridge | 1.53 | 1.46 | 1.15 | 1.17 |
+| **And blurred by a vessel's length, in five steps** | 1.48 | 1.44 | 1.14 | 1.15 |
+
+I expected broad fields to gain most, since Gaussians ripple there. They gained nothing: their detail is chance, which smoothing helps. They keep half of their footprints.
+The 11.5 fell with less blur, so it probably came from cells whose variance was more than their box could hold. Their fits would grow spikes at the edges.
+
+The scorer of the next half hour summed density on a regular grid of 200 m. A lane of 55 m passed between two rows of it, and its true density would have summed to 0.56. The points are now staggered.
 
 ## On real craft
 

@@ -125,6 +125,13 @@ def test_ferries_on_a_timetable_do_not_make_an_older_file_the_present():
     assert dates == [pytest.approx((START_T, START_T + 4 * DAY_S + 2 * HOUR_S), abs=600)] * 2
 
 
+def test_one_ferry_that_passes_where_it_was_last_seen_does_not_make_an_older_file_the_present():
+    fleet, start_ts = Fleet(), (START_T + 4 * DAY_S, START_T)
+    for rows in (np.vstack(ferries(t, 0.6)) for t in start_ts):
+        fleet.fold("craft", *cut(rows[rows[:, 5] == 0], 60))
+    assert model.sector(fleet.fine["craft"]).last_t == pytest.approx(start_ts[0] + 2160, abs=60)
+
+
 def test_rows_that_come_again_after_a_discard_weigh_what_they_did():
     learner, found = model.Learner(), []
     for generation in 0, 1:

@@ -1,9 +1,8 @@
 """Dates each row once, as it comes, and keeps the stream's time.
 
 A row with an age is dated by that and the craft's clock. Any other keeps its `t`, unless its
-caller has a *lag*: it keeps step with the present, but well apart from it. Such a caller is live,
-so its lag is added. That takes three batches to show, or one if the time cannot be (far ahead, or
-of an era of unset clocks) or if the same vessels sail on. A clock that stands is taken to go on.
+caller has one of the `lags`, or that time cannot be: it lies far ahead, is of an era of unset
+clocks, or stands still. Such rows go on from the present.
 
 The present is the craft's clock, if the fleet or the stream has confirmed it, and else the date of
 the last batch. The stream's time is the latest date, but it comes back from a leap that later rows
@@ -21,9 +20,10 @@ from msgspec import structs
 from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.model.publish import stays
+from wakemap.model.publish.lags import MOST_LAGS, Lags, Trial
 from wakemap.model.settings import present as settings
 
-_MOST_SOURCES, _MOST_LAGS = 64, 8
+_MOST_SOURCES = 64
 
 
 class Outside(NamedTuple):
@@ -56,23 +56,6 @@ class _Sensor(msgspec.Struct, array_like=True):
         return False
 
 
-class _Trial(msgspec.Struct, array_like=True):
-    """By how much some batches lay behind the present."""
-
-    least_s: float
-    most_s: float
-    since_t: float
-    last_t: float
-    """The times of the first and the last."""
-    batches: int = 1
-
-    def keeps_step(self, t: float, lag_s: float) -> bool:
-        self.least_s, self.most_s = min(self.least_s, lag_s), max(self.most_s, lag_s)
-        self.batches, self.last_t = self.batches + 1, t
-        proof_s = 2 * settings.SLACK_S + (self.most_s - self.least_s) / settings.UNSTEADY
-        return self.batches >= settings.STEADY_BATCHES and t - self.since_t >= proof_s
-
-
 class Clock(msgspec.Struct):
     now: float = -1.0
     live: bool = False
@@ -85,9 +68,7 @@ class Clock(msgspec.Struct):
     """Of the earlier rows that have come since `now` moved: the first and last date, and when the
     first came."""
     sensors: dict[str, _Sensor] = {}
-    lags: list[float] = []
-    trials: list[_Trial] = []
-    """Those that callers have shown, and those that they may. The latest come last."""
+    lags: Lags = msgspec.field(default_factory=Lags)
     misdated: tuple[float, float, float] | None = None
     """If the last batch has shown a great lag: the span of its caller's earlier ones, and that."""
     on_time: bool = False
@@ -97,8 +78,6 @@ class Clock(msgspec.Struct):
     """The date and the size of the last batch."""
     heard: list[float] = []
     """The times of the last few batches without a watch."""
-    sailing: Floats = msgspec.field(default_factory=lambda: np.zeros((6, 0)))
-    """The track, date, x, y, vx and vy of the rows that last moved `now` on."""
 
     def date(self, batch: Batch, outside: Outside, usual_s: float) -> Batch:
         """The batch with its dates in place of its times."""
@@ -126,12 +105,12 @@ class Clock(msgspec.Struct):
         self.last_t, self.rows = float(dates.max()), len(t)
         if abs(self.last_t - clock) < settings.STEP_S or self.last_t > clock + settings.GAP_S:
             self.on_time = self.last_t < clock + settings.STEP_S
-        if self.last_t > self.now and batch.track is not None and not live:
-            motion = dates[: len(t)], batch.x, batch.y, batch.vx, batch.vy
-            self.sailing = np.array([batch.track, *motion], float)
-        self._advance(float(dates.min()), self.last_t, clock, batch.arrived_t, live)
         dated = watch and structs.replace(watch, t=float(dates[-1]))
-        return replace(batch, t=dates[: len(t)], watch=dated)
+        batch = replace(batch, t=dates[: len(t)], watch=dated)
+        if self.last_t > self.now and not live:
+            self.lags.follow(batch)
+        self._advance(float(dates.min()), self.last_t, clock, batch.arrived_t, live)
+        return batch
 
     def absorb(self, now: float) -> None:
         self.now = max(self.now, float(now))
@@ -139,7 +118,7 @@ class Clock(msgspec.Struct):
     def _gathered(self, t: Floats) -> Floats:
         """A few rows that lie far apart from a batch of a few moments are dated with it. One that
         lies days from any other of the last few batches is dated now."""
-        heard, self.heard = [*self.heard, self.now], [*self.heard[-_MOST_LAGS:], float(t.max())]
+        heard, self.heard = [*self.heard, self.now], [*self.heard[-MOST_LAGS:], float(t.max())]
         if len(t) >= settings.MAJORITY_ROWS and np.ptp(t) <= settings.THIN_S:
             return t
         middle = np.sort(t)[len(t) // 2]
@@ -168,68 +147,48 @@ class Clock(msgspec.Struct):
         def misfit_s(shift_s: float) -> float:
             return min(max(first_t + shift_s - now, now - last_t - shift_s) for now in presents)
 
-        known = min(self.lags, key=misfit_s, default=0)
+        known = min(self.lags.shown, key=misfit_s, default=0)
         unset = last_t < settings.UNSET_T < known_t
         most_s = settings.LATE_S if confirmed and not _is_filed(batch) else settings.GAP_S
         most_s = settings.QUIET_S if unset and not confirmed else most_s
         if misfit_s(known) < min(misfit_s(0), most_s):
-            self.lags.append(self.lags.pop(self.lags.index(known)))
+            self.lags.use(known)
             return t + known
 
         most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
         ahead = (confirmed or 0 < self.now <= clock) and first_t > max(clock, known_t) + most_s
         if unset or ahead:
-            shift_s = clock - last_t if confirmed else known_t + usual_s - first_t
-        elif _is_filed(batch) or abs(last_t - (clock if confirmed else fleet_t)) < settings.THIN_S:
+            lag_s, since_t = clock - last_t if confirmed else known_t + usual_s - first_t, first_t
+        elif trial := self._tried(batch, t, clock * confirmed, fleet_t):
+            lag_s, since_t = trial.least_s, trial.since_t
+            self.now = min(self.now, presents[0]) if lag_s < 0 else self.now
+        else:
             return t
-        elif self.gap[0] - settings.GAP_S < last_t < (self.gap[1] if confirmed else self.now):
-            return t  # A backlog, or the leap was wrong.
-        else:
-            sure = confirmed or abs(fleet_t - self.last_t) < settings.STEP_S
-            shift_s = self._sailed_s(batch) or self._lag_s(t, presents[0], sure)
-        if shift_s:
-            self.lags = [*self.lags[1 - _MOST_LAGS :], shift_s]
-        if abs(shift_s) > settings.LATE_S and not self.misdated:
-            self.misdated = first_t - settings.EPISODE_S, last_t, shift_s
-        return t + shift_s
+        self.lags.use(lag_s)
+        if abs(lag_s) > settings.LATE_S:
+            self.misdated = since_t - settings.EPISODE_S, last_t, lag_s
+        return t + lag_s
 
-    def _sailed_s(self, batch: Batch) -> float:
-        """How far a clock has stepped back, if the vessels that were last seen sail on."""
-        track, *motion = self.sailing
-        if batch.track is None or batch.t.max(initial=0) > self.now - settings.LATE_S:
-            return 0
-        _, new, old = np.intersect1d(batch.track.astype(float), track, return_indices=True)
-        t, x, y, vx, vy = np.array(motion)[:, old]
-        took_s = (batch.x[new] - x + 1j * (batch.y[new] - y)) / (vx + 1j * vy + 1e-9)
-        on = (np.hypot(vx, vy) > 1) & (abs(took_s - settings.THIN_S / 2) < settings.THIN_S)
-        if 2 * on.sum() <= len(on):
-            return 0
-        return float(np.median((t + took_s.real - batch.t[new])[on]))
-
-    def _lag_s(self, t: Floats, present_t: float, sure: bool) -> float:
-        """That of a batch's caller, once it has kept step for long enough. A small one may be that
-        of a backlog or a slow link, and full batches keep step with one another by chance.
-        Rows that lead a present which is not `sure` may be the fresh ones, unless they are few."""
-        lag_s = present_t - (last_t := float(t.max()))
-        ahead_s = settings.LATE_S if 4 * len(t) < self.rows else settings.BACKLOG_S
-        small = -(settings.THIN_S if sure else ahead_s) < lag_s < settings.LATE_S
-        if small or (len(t) >= settings.FULL_ROWS and not sure):
-            return 0
-        near = (each for each in self.trials if abs(each.least_s - lag_s) < settings.STEP_S)
-        if own := next(near, None):
-            self.trials.remove(own)
-        if own and (lag_s > 0 or present_t < own.last_t):  # Or else its outages are regular.
-            if own.keeps_step(last_t, lag_s):
-                if abs(lag_s) > settings.LATE_S:
-                    self.misdated = own.since_t - settings.EPISODE_S, last_t, own.least_s
-                self.now = min(self.now, present_t)
-                return own.least_s
-        elif -settings.LATE_S < lag_s < 0 and t.min() < self.last_t + settings.THIN_S:
-            return 0  # It has drifted ahead, as a fast simulation does.
-        else:
-            own = _Trial(lag_s, lag_s, last_t, last_t)
-        self.trials = [*self.trials[1 - _MOST_LAGS :], own]
-        return 0
+    def _tried(self, batch: Batch, t: Floats, clock: float, fleet_t: int) -> Trial | None:
+        """The lag that a batch shows, if any. `clock` is 0 unless it is confirmed."""
+        last_t, present_t = float(t.max()), clock or self.last_t
+        # A backlog fills a gap. So do the right rows after a leap that was wrong.
+        fills = self.gap[0] - settings.GAP_S < last_t < (self.gap[1] if clock else self.now)
+        if fills or _is_filed(batch) or abs(last_t - (clock or fleet_t)) < settings.THIN_S:
+            return None
+        if last_t < self.now - settings.LATE_S and (trial := self.lags.sailed(batch)):
+            return trial
+        if not clock and (batch.watch or len(t) >= settings.FULL_ROWS):
+            return None  # Two files may keep step with one another.
+        # Rows that lead may be the fresh ones beside a backlog, unless few or the fleet says not.
+        lead_s = settings.LATE_S if 4 * len(t) < self.rows else settings.BACKLOG_S
+        if clock or abs(fleet_t - present_t) < settings.STEP_S:
+            lead_s = settings.THIN_S
+        if -settings.LATE_S < last_t - present_t < lead_s:
+            return None
+        leapt = t.min() > self.last_t + settings.THIN_S  # A fast simulation drifts ahead instead.
+        far = abs(last_t - present_t) >= settings.LATE_S
+        return self.lags.tried(last_t, present_t, leapt or far)
 
     def _advance(
         self, first_t: float, last_t: float, clock: float, came_t: float, live: bool
