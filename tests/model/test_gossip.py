@@ -29,10 +29,12 @@ def test_the_total_is_exact_and_each_share_stays_near_while_rates_change():
     reviewed = 0
     for step, rows in enumerate(sail(0, 60, 400, SECTOR, step_s=1)):
         seen = rng.random(60) < np.linspace(0.1, 1, 60)[:: 1 if step < 200 else -1]
+        shape = model.shape(stream.coarse)
         # Equal vessel time for unequal rows, so the codec's guess at the shares is poor.
         stream.fold(rows[seen], FIRST + np.arange(60)[seen] // 12, 1)
         coarse, fine = (bodies.components(b)["count"] for b in (stream.coarse, stream.body))
         assert coarse.sum() <= fine.sum() == model.measurements(stream.coarse)
+        assert coarse.sum() == fine.sum() or model.shape(stream.coarse) == shape
         if coarse.sum() == fine.sum():
             assert (np.abs(coarse - fine) <= 0.2 * fine + 25).all()
             reviewed = step

@@ -15,6 +15,9 @@ from wakemap.model.publish import body as bodies
 HERE, LENGTH_M, SCAN_S = 20_000 + 20_000j, 9000, 10
 DISC = Disc(HERE.real, HERE.imag, 2000)
 TIME = np.eye(6)[0]
+LOST_TURNS = pytest.mark.xfail(
+    reason="A merged stay keeps only one turn.", raises=AssertionError, strict=True
+)
 NO_ROWS = np.zeros((0, 6))
 
 
@@ -301,11 +304,12 @@ def test_a_polygon_that_moves_with_a_lane_along_its_edge_gives_the_lane_s_vessel
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("turn_s", [np.inf, 40], ids=["ahead", "spins"])
-def test_a_camera_that_turns_gives_the_lane_s_vessels_and_keeps_one_outline(turn_s):
+@pytest.mark.parametrize("how", ["ahead", "spins", pytest.param("spins freely", marks=LOST_TURNS)])
+def test_a_camera_that_turns_gives_the_lane_s_vessels_and_keeps_one_outline(how):
     fleet, wedge = Fleet(), np.array([0, 3000 - 1200j, 3000 + 1200j])
     for rows, t in scans():
-        way = np.sign(patrol(t + 1).x - patrol(t).x) * np.exp(1j * t / turn_s)
+        way = 1 if "freely" in how else np.sign(patrol(t + 1).x - patrol(t).x)
+        way = way * np.exp(1j * t / 40 * ("spins" in how))
         z = complex(patrol(t).x, patrol(t).y) + way * wedge
         seen = shapely.contains_xy(shapely.Polygon(np.c_[z.real, z.imag]), *rows.T[1:3])
         fleet.watch("craft", rows[seen], t, SCAN_S, Polygon(tuple(z.real), tuple(z.imag)))
@@ -322,6 +326,16 @@ def test_water_that_lies_between_two_rows_of_pixels_is_watched_by_each_craft_tha
         narrow = rows - 0.8 * (rows[:, 2:3] - HERE.imag) * np.eye(6)[2]
         fleet.watch(str(t > START_T + 900), narrow, t, SCAN_S, strip)
     assert vessels(fleet) == pytest.approx(true_vessels(hours=0.5), rel=0.05)
+
+
+@pytest.mark.parametrize("always", [True, False], ids=["after each scan", "when it sees nothing"])
+def test_rows_without_a_watch_take_the_one_that_empty_batches_state(always):
+    fleet = Fleet()
+    for rows, t in scans(1, 10):
+        fleet.fold("craft", *[rows := within(rows, DISC)][: len(rows)])
+        if always or not len(rows):
+            fleet.watch("craft", NO_ROWS, t, SCAN_S, DISC)
+    assert vessels(fleet) == pytest.approx(true_vessels(DISC, hours=1, an_hour=10), rel=0.05)
 
 
 def test_two_files_of_the_same_hour_in_other_water_give_the_whole_lane():

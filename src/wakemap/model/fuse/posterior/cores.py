@@ -48,8 +48,8 @@ class Cores:
         reach_m = settings.CORE_REACH * np.sqrt(cov.T[[0, 1], [0, 1]])
         corner = mean - (mean - ORIGIN_M) % size_m
         low, high = np.maximum(corner, mean - reach_m), np.minimum(corner + size_m, mean + reach_m)
-        self._near, self._middle, self._sides_m = near, (low + high) / 2, high - low
-        self._mean = (mean - self._middle) / self._sides_m
+        self._near, self._box, self._sides_m = near, np.vstack([low, high]), high - low
+        self._mean = (mean - low) / self._sides_m - 0.5
         self._cov = cov / (self._sides_m * self._sides_m[:, None]).T
         busy = near.cells["passes"] / (near.cells["passes"] + settings.CORE_PASSES)
         self._share = busy * (1 - settings.BROAD_TAIL * near.broad)
@@ -59,13 +59,13 @@ class Cores:
     def density(self, tile: Tile, xy: Floats, watched_s: Floats | None) -> Floats:
         """Vessels a square metre, at each of a tile's points. It is 0 where nobody has watched."""
         near, cells = self._near, tile.cells
-        off_m = xy[tile.points].T[:, :, None] - self._middle[:, None, cells]
-        x, y = off_m / self._sides_m[:, None, cells]
-        inside = (np.minimum(x, y) >= -0.5) & (np.maximum(x, y) < 0.5)
-        own = cells[inside.nonzero()[1]]
+        (x, y), (x0, y0, x1, y1) = xy[tile.points].T[:, :, None], self._box[:, cells]
+        inside = ((x >= x0) & (x < x1) & (y >= y0) & (y < y1)).nonzero()
+        own = cells[inside[1]]
         if len(new := np.unique(own[np.isnan(self._fits[own, 0])])):
             self._fits[new] = self._fitted(new)
-        fits, terms = self._fits[own], _terms(x[inside], y[inside])
+        place = (xy[tile.points[inside[0]]].T - self._box[:2, own]) / self._sides_m[:, own] - 0.5
+        fits, terms = self._fits[own], _terms(*place)
         core = fits[:, 6] * np.exp(((terms * fits[:, :5]).sum(axis=1) - fits[:, 5]).clip(-50, 1))
         vessels = self._share[own] * near.cells["seconds"][own] * near.rates[own]
         each = tile.density * (1 - self._share[cells])
