@@ -259,6 +259,25 @@ def test_a_lane_whose_sensor_joins_an_hour_ahead_is_first_seen_when_it_joined():
     assert south_first(fleet)[-1].first_seen == pytest.approx(START_T + 30, abs=10)
 
 
+def first_minutes(off_s, since_s):
+    """Two far lanes at one craft. The southern one's clock is wrong from some second on."""
+    rng, fleet = np.random.default_rng(0), Fleet()
+    south, north = (lane(rng, at, 6, (-0.2, 0.1), 5, an_hour=400) for at in (HERE, THERE))
+    for t in START_T + np.arange(5, 155, 5):
+        rows = [each[(each[:, 0] > t - 5) & (each[:, 0] <= t)] for each in (north, south)]
+        rows[1] = rows[1] + off_s * (t > START_T + since_s) * TIME
+        fleet.fold("craft", *rows[since_s > 0 :], arrived_t=t)
+    return [p.vessels for period in ("present", "all") for p in fleet.map(period).patterns]
+
+
+@pytest.mark.parametrize(
+    ("off_s", "since_s"), [(-1200, 0), (-700, 0), (700, 0), (600, 70), (-600, 70), (90, 70)]
+)
+def test_a_silent_live_clock_that_is_minutes_off_gives_its_vessels_from_the_start(off_s, since_s):
+    found, right = first_minutes(off_s, since_s), first_minutes(0, since_s)
+    assert sorted(found) == pytest.approx(sorted(right), rel=0.1)
+
+
 def beside_live_craft(clock_off_s, sensor_off_s=0):
     """An hour of a lane at a craft whose clock is off, then half an hour at its relief."""
     fleet = Fleet()

@@ -125,6 +125,7 @@ class Learner:
             start, end, by_s = scene.moved
             for dates in memory.tracks.atoms["first_t"], memory.tracks.atoms["last_t"]:
                 dates[(dates >= start) & (dates <= end)] += by_s
+            memory.weigher = Weigher(usual_s=memory.weigher.usual_s)
         if not len(batch := scene.batch):
             statistics.cover(batch, batch.t, statistics.usual_s)
             statistics.date(np.zeros(0, np.int64))

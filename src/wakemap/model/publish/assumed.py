@@ -160,6 +160,11 @@ class Assumed(msgspec.Struct):
             watched.append(self._insert(spell))
         return watched
 
+    def goes_on(self, t: float) -> bool:
+        """Whether the water that it watched then is that of its latest rows."""
+        at = bisect_right(self.spells, t, key=lambda spell: spell.first_t)
+        return at > 0 and self.spells[at - 1].box == self.spells[-1].box
+
     def saw_them_leave(self, now: float) -> bool:
         """Whether it watches on after its rows up to `now`, though it sends nothing."""
         spells = [spell for spell in self.spells if spell.first_t <= now <= spell.end]

@@ -165,8 +165,8 @@ class Clock(msgspec.Struct):
         else:
             return t
         self.lags.use(lag_s)
-        if abs(lag_s) > settings.LATE_S:
-            self.misdated = since_t - settings.EPISODE_S, last_t, lag_s
+        if abs(lag_s) > settings.GAP_S:
+            self.misdated = since_t - min(settings.EPISODE_S, abs(lag_s) / 4), last_t, lag_s
         return t + lag_s
 
     def _tried(self, batch: Batch, t: Floats, clock: float, fleet_t: int) -> Trial | None:
@@ -176,7 +176,8 @@ class Clock(msgspec.Struct):
         fills = self.gap[0] - settings.GAP_S < last_t < (self.gap[1] if clock else self.now)
         if fills or _is_filed(batch) or abs(last_t - (clock or fleet_t)) < settings.THIN_S:
             return None
-        if last_t < self.now - settings.LATE_S and (trial := self.lags.sailed(batch)):
+        stepped = t.min() < self.now - settings.THIN_S or 0 < clock < last_t
+        if stepped and (trial := self.lags.sailed(batch)):
             return trial
         if not clock and (batch.watch or len(t) >= settings.FULL_ROWS):
             return None  # Two files may keep step with one another.
@@ -184,10 +185,10 @@ class Clock(msgspec.Struct):
         lead_s = settings.LATE_S if 4 * len(t) < self.rows else settings.BACKLOG_S
         if clock or abs(fleet_t - present_t) < settings.STEP_S:
             lead_s = settings.THIN_S
-        if -settings.LATE_S < last_t - present_t < lead_s:
+        if -(settings.TRAILING_S if clock else settings.LATE_S) < last_t - present_t < lead_s:
             return None
         leapt = t.min() > self.last_t + settings.THIN_S  # A fast simulation drifts ahead instead.
-        far = abs(last_t - present_t) >= settings.LATE_S
+        far = not 0 < last_t - present_t < settings.LATE_S
         return self.lags.tried(last_t, present_t, leapt or far)
 
     def _advance(

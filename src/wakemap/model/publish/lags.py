@@ -60,7 +60,8 @@ class Lags(msgspec.Struct):
         if on.sum() < max(_FEWEST_VESSELS, len(np.unique(ids)) / 2):
             return None
         lag_s = float(np.median((t + took_s.real - batch.t[new])[on]))
-        return Trial(lag_s, lag_s, float(batch.t.min()), float(batch.t.max()))
+        trial = Trial(lag_s, lag_s, float(batch.t.min()), float(batch.t.max()))
+        return trial if abs(lag_s) > settings.THIN_S else None
 
     def tried(self, t: float, present_t: float, may_begin: bool) -> Trial | None:
         """The trial that a batch of this time has just passed."""

@@ -102,10 +102,12 @@ class Pulses(msgspec.Struct):
                 apart_s = max(apart_s, watch.seconds)
         self.seconds[sensor] += np.bincount(ids, seconds, MAX_COMPONENTS)
         self._fade(ids, t, seconds.clip(max=apart_s), seconds, now)
-        late_s = now - t.max() if sensor == stays.ASSUMED else 0
+        pauses.note(self.seen, ids, t, t, watched)
+
+    def trail(self, ids: Ints, t: Floats, late_s: float) -> None:
+        """Before `observe`: for how long past these rows their water is taken as watched."""
         latest = ids[~(t <= self.seen[ids, 0, 1])]
         self.late_s[latest] = late_s if settings.PAUSE_S < late_s < settings.LATE_S else 0
-        pauses.note(self.seen, ids, t, t, watched)
 
     def move(self, ends: Ints, times: Floats, seconds: Floats, watched: Spans, now: float) -> None:
         """Moves stretches of track. `ends` (2, n) are from where to where, and `times` (2, n) their

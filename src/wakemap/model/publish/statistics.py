@@ -209,6 +209,9 @@ class Statistics:
             watching = state.watching
             state.week.add(watched, batch.t, seconds * (ids != REST))
             if len(ids):
+                last_t = float(batch.t.max())
+                assumed = not batch.watch and watching.assumed.goes_on(last_t)
+                state.pulse.trail(ids, batch.t, assumed * (watching.clock.now - last_t))
                 state.pulse.observe(ids, batch, seconds, watching.spans, watching.clock.now)
 
     def move(self, ends: Ints, times: Floats, entries: Entries) -> None:

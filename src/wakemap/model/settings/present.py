@@ -62,6 +62,8 @@ STEP_S = 120
 """Clocks that differ by less agree."""
 STEADY_BATCHES, UNSTEADY = 3, 0.25
 """So many batches keep step with the present, if their pace is off by no more than this share."""
+TRAILING_S = 1000
+"""Rows that keep step so far behind a craft's clock may only be delayed, and keep their dates."""
 BACKLOG_S, FULL_ROWS = 7200, 180
 """With no clock to go by, rows that keep step ahead of others by less than the first may be fresh
 ones beside a backlog. Batches of so many rows may be those of two files."""
