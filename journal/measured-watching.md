@@ -111,6 +111,20 @@ craft that fall silent together have failed. So less code went than planned, and
 A gap of over 15 s in which 30 rows were due is now an outage. That ends the double payment for vessels that return to a craft after 100 s
 at another.
 
+## Fewer lines
+
+The model was to lose 800 lines here, and gained about 350: lags, outlines and cores. Seven older rules were switched off together, and the tests of the present, of resuming and of gossip were run.
+
+| Rule | Without it |
+|---|---|
+| A pulse of speed is set against its neighbours' long run (`sums_around`) | Probably the cause of two failures: a slowed lane read 5.8 m/s for 5.1 after its craft began new streams |
+| A stream that goes on from another does not count the vessels in sight again (`adjoins`, `recounting`) | Probably that of two more: a few vessels became a pattern |
+| `_rebased`, `by_share`, `_has_history` and `Tree._inherit` | No other test failed |
+
+The last four come to about 60 lines. Most were written to mend wrong answers and nothing was scored without them, so they stay.
+Silent callers cannot take the stated path through a watch that is made up for them. Stated exposures add, and theirs must be united, since they may share the vessels out.
+That promise costs about 500 lines, and dropping it is the one large saving that I found.
+
 ## Counts apart from the shape
 
 Steps in bytes, by `benchmarks/steps.py` with seed 3, and three moving craft for 40 minutes:
@@ -125,6 +139,9 @@ Steps in bytes, by `benchmarks/steps.py` with seed 3, and three moving craft for
 
 Over 29 kinds of standing world on a fresh seed, a young step takes 6% more. The same 21 have the right patterns, and the RMSE is 3% higher, most of
 it in one `radar` world whose next seed went the other way. At 300 young streams a read after new shapes takes 127 to 141 ms, for 110.
+
+Refitting the priors with uneven batches, patrols and leaps gained next to nothing. On a fresh patrol of `fields12`, a step stayed at 4.5 bytes, and a leap over 25 minutes
+went from 2,259 to 2,210. Stays are not the bulk: on a patrol of `mixed`, all 64 take 430 to 530 bytes.
 
 A step that only counts takes 0.6 to 1.0 bytes for moving craft, whose batches are uneven. Most of that is the rounding up to a byte.
 

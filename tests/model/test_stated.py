@@ -213,6 +213,14 @@ def test_squares_that_change_hands_or_have_two_owners_give_the_same_vessels():
     assert model.owned_water(fleet.coarse["east"]) == {}
 
 
+def test_more_squares_than_a_body_holds_keep_their_watched_time():
+    fleet, water = Fleet(), Squares(*map(tuple, np.indices((128, 128)).reshape(2, -1).tolist()))
+    for t in START_T + 10, START_T + 20:
+        fleet.watch("craft", NO_ROWS, t, 10, water, ais=True)
+    x, y = np.random.default_rng(0).uniform(0, 128 * SQUARE_M, (2, 1000))
+    assert fleet.map().watched(x, y)[0].mean() == pytest.approx(20, rel=0.1)
+
+
 def test_a_body_tells_which_source_watched_a_time_and_place():
     fleet = Fleet().watch(
         "craft", NO_ROWS, START_T + HOUR_S, HOUR_S, squares(3, 4), source="file 1"

@@ -17,6 +17,7 @@ from wakemap.model.settings import present as settings
 
 STAYS_OF_A_SQUARE = 4
 _MOST_SQUARES, _ROUNDED = 3800, 1 / 32
+_POOL_M = 16 * SQUARE_M
 _KIND = ["sensor", "shape", "source", "mark"]
 _SPREAD = "xx", "xy", "yy"
 _SQUARE = ["shape", "source", "x", "y"]
@@ -79,6 +80,8 @@ class Kept(msgspec.Struct):
         squares = np.flatnonzero(table["shape"] == BOX)
         oldest = squares[table["end"][squares].argsort(kind="stable")][:-_MOST_SQUARES]
         table[["shape", "mark", "rx", "ry"]][oldest] = DISC, 0, radius, radius
+        if len(oldest) > settings.MOST_STAYS:
+            self.table = np.r_[np.delete(table, oldest), _pooled(table[oldest])]
         while len(at := np.flatnonzero(self.table["shape"] != BOX)) > settings.MOST_STAYS:
             self._merge_cheapest(at[: 2 * settings.MOST_STAYS])
         used = stays.outlines_of(self.table[self.table["shape"] == POLYGON])[0]
@@ -112,6 +115,16 @@ class Kept(msgspec.Struct):
 def continues(table: Table, start: float, end: float) -> NDArray[np.bool_]:
     """Whether a span follows or precedes each stay with no more than a pause."""
     return (table["end"] + settings.PAUSE_S >= start) & (table["start"] - settings.PAUSE_S <= end)
+
+
+def _pooled(table: Table) -> Table:
+    """One stay for each source and large tile. Choosing among thousands would take seconds."""
+    pools: dict[tuple[float, ...], tuple[float, ...]] = {}
+    tiles = stays.tiles_of(table["x"], table["y"], _POOL_M)
+    for tile, stay in zip(tiles.tolist(), table.tolist(), strict=True):
+        key = tile, *stay[:3]
+        pools[key] = _merged(pools[key], stay) if key in pools else stay
+    return np.array(list(pools.values()), STAY)
 
 
 def _merged(a: tuple[float, ...], b: tuple[float, ...]) -> tuple[float, ...]:
