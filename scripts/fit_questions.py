@@ -22,10 +22,10 @@ from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.lab.accuracy import forecasts, holdout, oddness
 from wakemap.lab.accuracy.forecasts import SECONDS, TEN_MINUTES, Trial
+from wakemap.lab.accuracy.shares import share_out
 from wakemap.lab.worlds import KINDS, make_world, voyages
 from wakemap.lab.worlds.estuary import START_T, Estuary
 from wakemap.questions import Passes, Sea, fitted, forecasting, matching, weighing
-from wakemap.readers import share_out
 from wakemap.tracks import Tracks, speeds
 
 ROOT = Path(__file__).parents[1]

@@ -14,10 +14,10 @@ BEND = Arc(5000 + 7000j, course=0, length_m=8000, turn=2.0, speed_m_s=6, vessels
 WATCHED = Polygon((0, 10_000, 10_000, 0), (0, 0, 12_000, 12_000))
 
 
-def watched_batches(seed=0, arcs=(EAST, WEST, BEND)):
+def watched_batches(seed=0, arcs=(EAST, WEST, BEND), every_s=20):
     """The lanes are full from the start."""
-    until_t = START_T
-    for batch in batches(arcs, np.random.default_rng(seed), START_T - 2400, SPAN_S + 2400, 20):
+    rng, until_t = np.random.default_rng(seed), START_T
+    for batch in batches(arcs, rng, START_T - 2400, SPAN_S + 2400, every_s):
         if len(batch := batch[(batch.t > START_T) & (batch.t < START_T + SPAN_S)]):
             from_t, until_t = until_t, float(batch.t[-1])
             yield replace(batch, watch=Watch(until_t, until_t - from_t, WATCHED))

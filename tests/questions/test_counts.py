@@ -3,6 +3,7 @@ import pytest
 from ordered_traffic import EAST, SPAN_S, WEST, watched_batches
 from shapely import LineString, Polygon, box
 
+from wakemap import model
 from wakemap.questions import gate, zone
 
 X, Y, TRACK = np.hstack([(batch.x, batch.y, batch.track) for batch in watched_batches()])
@@ -26,6 +27,21 @@ def test_a_gate_counts_each_direction_and_each_pattern(lanes):
         assert found[side] == pytest.approx(sum(getattr(p, side) for p in found["patterns"]), 1e-4)
         assert own.speed == pytest.approx(arc.speed_m_s, rel=0.03)
     assert found["watched"] == 1
+
+
+@pytest.mark.parametrize(
+    "every_s",
+    [
+        100,
+        pytest.param(
+            200, marks=pytest.mark.xfail(strict=True, reason="a row weighs 120 s at most")
+        ),
+    ],
+)
+def test_a_gate_counts_vessels_that_seldom_report(every_s):
+    *_, body = map(model.Learner().fold, watched_batches(0, [EAST], every_s))
+    found = gate(model.Fuser().fuse({"craft-0000": body}).during("all"), LineString(ACROSS_BOTH))
+    assert found["leftward"] == pytest.approx(crossings_an_hour(EAST), rel=0.12)
 
 
 def test_a_gate_has_the_same_traffic_if_it_is_bent_and_the_reverse_if_it_is_turned(lanes):

@@ -21,7 +21,7 @@ def test_a_vessel_is_expected_to_follow_the_bend_at_its_own_pace(lanes):
     for pace in 0.9, 1.1:
         (found,) = forecast(lanes, reports(BEND, -2500, pace), [600])
         truth, _ = BEND.at(np.array(-2500 + 600 * pace * BEND.speed_m_s))
-        assert abs(found.x[0] + 1j * found.y[0] - truth) < 200  # Dead reckoning errs by 1,300 m.
+        assert abs(found.x[0] + 1j * found.y[0] - truth) < 200  # Dead reckoning errs by over 1 km.
         assert sum(path.weight for path in found.paths if path.kind == "map") > 0.8
 
 
