@@ -56,6 +56,6 @@ I chose for the caller whose clock is right. The replays that fail are strict ex
 
 - Craft that went off for the same hours each day lay equally far ahead each morning. That passed for a lag on the third day, and thinned the long run by a sixth. A trial now ends once the present has followed it.
 - Half as many rows was not few. A lane of 14 vessels has that by chance, so its fresh rows were laid over their own backlog: 3.6 vessels for 17. It now takes a quarter.
-- Three batches that were each about 20 minutes late, over two hours, kept step by chance. A trial's batches must now follow one another.
+- Three batches that were each about 20 minutes late, over two hours, kept step by chance. Under 40 minutes, a trial's batches must now follow one another.
 - A caller that trails had its pulse carried on to the stream's time, even where its own water's watch was not. Twenty minutes behind, it read 384 vessels for 40.
 - A glimpse of history that ended under 30 minutes before a stream's first rows was joined to them as watched time. That was the 14% by which a wrong clock thinned other lanes.

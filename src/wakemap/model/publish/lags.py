@@ -67,7 +67,9 @@ class Lags(msgspec.Struct):
         """The trial that a batch of this time has just passed."""
         lag_s = present_t - t
         near = (each for each in self.trials if abs(each.least_s - lag_s) < settings.STEP_S)
-        if own := next((each for each in near if abs(t - each.last_t) < settings.GAP_S), None):
+        if abs(lag_s) < settings.LATE_S:  # Odd batches may be equally late by chance.
+            near = (each for each in near if abs(t - each.last_t) < settings.GAP_S)
+        if own := next(near, None):
             self.trials.remove(own)
         # Outages of equal length also put rows equally far ahead, but the present then follows.
         if not own or (lag_s < 0 and present_t >= own.last_t):

@@ -124,7 +124,14 @@ def _pooled(table: Table) -> Table:
     for tile, stay in zip(tiles.tolist(), table.tolist(), strict=True):
         key = tile, *stay[:3]
         pools[key] = _merged(pools[key], stay) if key in pools else stay
-    return np.array(list(pools.values()), STAY)
+    table = np.array(list(pools.values()), STAY)
+    # Squares that were watched at the same time make a wider disc, and not a longer watch.
+    wider = (table["seconds"] / (table["end"] - table["start"] + 1e-9)).clip(1)
+    for name in "xx", "yy":
+        table[name] = (table[name] - (wider - 1) * table["rx"] ** 2 / 4).clip(abs(table["xy"]))
+    table["seconds"] /= wider
+    table["rx"] = table["ry"] = table["rx"] * np.sqrt(wider)
+    return table
 
 
 def _merged(a: tuple[float, ...], b: tuple[float, ...]) -> tuple[float, ...]:
