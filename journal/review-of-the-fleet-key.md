@@ -4,7 +4,7 @@ A language model that did not write the code made this review, by reading it and
 and no proof. It held [the manual's claims](../docs/security.md#radios) against `node/links/`, as [first built](keys-without-handshakes.md).
 The aim was that outsiders, replays and retired craft gain nothing.
 
-No way was found to learn a key or to forge a frame. All three faults were of liveness, and two of them also kept a craft open to a retired one.
+No way was found to learn a key or to forge a frame. The three faults were of liveness, and two of them also kept a craft open to a retired one.
 
 ## Faults
 
@@ -13,6 +13,15 @@ No way was found to learn a key or to forge a frame. All three faults were of li
 | A craft that was off during a retirement, and then meets only craft added since, never joins them | Each side left the asking to the other. It took their ids for another fleet's. They opened its frames under a dropped key, and so knew that it had no key to give | No hello in 60 s, with no loss and no attacker |
 | A stolen craft silences a member beyond its own retirement | It sends one frame under the member's boot name, with the greatest counter. The windows against replay outlived the key. The member's frames still opened, so nobody asked anything | No craft took the member's frames 60 s after all had a new key |
 | An outsider keeps a craft from hearing of a retirement | Only the craft that was behind asked, at most every 5 s, and it asked the first unread sender. A truncated recording of an ended boot took each question | 18 bytes every 5 s. After ten minutes beside three craft that knew, it still took the stolen craft's frames |
+
+The first mends were reviewed too, and two cases had survived them.
+
+| Fault | Cause |
+|---|---|
+| An added craft is never understood by one that knows of the retirement, but not of the addition | It had run alone, and drawn the greater key. It asked for the other's key and kept its own. The other took it for a stranger, and never asked |
+| The stolen craft itself keeps a craft from hearing | A craft now asked everybody after twelve questions in vain. The stolen craft drew each question and answered it, so none was in vain |
+
+All five are mended, each with a test in `tests/node/test_group.py`, and the manual's claims below are corrected.
 
 ## Claims that said too much
 
