@@ -111,6 +111,16 @@ cdef Atom* named(Atom* atoms, Py_ssize_t used, const double* row, int64_t track,
     return found
 
 
+cdef Atom* renamed(Atom* atoms, Py_ssize_t used, const double* row, int64_t track,
+                   const Gates* g) noexcept nogil:
+    """A sensor that loses a vessel finds it again under a new id, which its atom then takes."""
+    cdef Atom* a = likeliest(atoms, used, row, g)
+    if a == NULL or a.score < g.sure:
+        return NULL
+    a.track = track
+    return a
+
+
 cdef void learn_noise(Atom* a, const double* row, const Gates* g) noexcept nogil:
     """A filter that turns out to have trusted its rows too much starts afresh."""
     cdef double u = row[3] - a.last[2], v = row[4] - a.last[3], was = worse(a, g)
@@ -176,15 +186,11 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
     for r in range(size):
         row, fresh = &rows[r, 0], atoms + used
         a = likeliest(atoms, used, row, g) if ids is None else named(atoms, used, row, ids[r], g)
+        if a == NULL and ids is not None:
+            a = renamed(atoms, used, row, ids[r], g)
         if a == NULL:
-            # A sensor that loses a vessel finds it again under a new id.
-            a = NULL if ids is None else likeliest(atoms, used, row, g)
             memset(fresh, 0, sizeof(Atom))
-            if a == NULL or a.score < g.sure:
-                vessels += 1
-                fresh.vessel = vessels
-            else:
-                fresh.vessel = a.vessel
+            fresh.vessel = vessels = vessels + 1
             a, fresh.live, fresh.track = fresh, 1, -1 if ids is None else ids[r]
             memcpy(a.state, row + 1, sizeof(a.state))
             a.pp, a.vv, a.source = g.position_variance, g.velocity_variance, g.source

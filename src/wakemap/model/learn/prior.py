@@ -15,7 +15,7 @@ from wakemap.model.settings import learn as settings
 POPULARITY = SUMS
 COLUMNS = SUMS + 1
 _VELOCITY_SQUARES = [10, 13, 14]
-_STEP = 1.25  # Five of these cover a scale's DOUBT twice.
+_STEPS = 1.25 ** np.array([0, 1, -1, 3, -3])  # A file's few batches need the long ones.
 _SMALLEST_SECTOR_M = 100.0  # One vessel's first rows cover no area.
 
 
@@ -48,9 +48,16 @@ class Prior(msgspec.Struct):
         return process.fit(tables, self.scales)
 
     def score(self, tables: Floats, pieces: Fits | None = None) -> Floats:
-        """(n,) each table's term in the log posterior of a seating: log alpha (n_k - 1)! L(k)."""
+        """(n,) each table's term in the log posterior of a seating: log alpha (n_k - 1)! L(k).
+
+        Two lanes on one water can be seated in many ways, of which only the best is scored, and so
+        they would lose to one table. A grown table is credited with the ways that are left out.
+        """
         evidence = process.log_evidence(pieces or self.fit(tables), self.scales, self.area_m2)
-        return log_partition(tables[:, POPULARITY]) + evidence
+        popularity = tables[:, POPULARITY]
+        grown = (popularity - 1).clip(0) / (popularity + settings.GROWN_ATOMS)
+        credit = np.interp(self.scales[1, 0], settings.TIDY_SPREADS, (settings.GROWN_GAIN, 0))
+        return log_partition(popularity) + evidence + credit * grown
 
     def tail(self, hosts: Fits, guests: Fits, odds: Floats) -> Floats:
         """(n,) log [n_k w(W^2 + D^2) / n_b], where `odds` is n_k / n_b.
@@ -87,11 +94,12 @@ class Prior(msgspec.Struct):
         """Empirical Bayes: steps one scale, in turn, towards a higher posterior."""
         self.turn += 1
         which, size = self.turn % len(self.scales), len(tables)
-        options = self.scales[which] * [1, _STEP, 1 / _STEP]
+        options = self.scales[which] * _STEPS
         options = np.clip(options, settings.LEAST[which], settings.MOST[which])
-        scales = self.scales.repeat(3 * size, axis=1)
+        scales = self.scales.repeat(len(options) * size, axis=1)
         scales[which] = options.repeat(size)
-        pieces = process.fit(np.concatenate([tables] * 3), scales)
-        scores = process.log_evidence(pieces, scales, self.area_m2).reshape(3, size).sum(axis=1)
+        pieces = process.fit(np.concatenate([tables] * len(options)), scales)
+        scores = process.log_evidence(pieces, scales, self.area_m2).reshape(len(options), size)
+        scores = scores.sum(axis=1)
         scores -= (np.log(options / settings.TYPICAL[which]) / settings.DOUBT[which]) ** 2 / 2
         self.scales[which] = options[scores.argmax()]

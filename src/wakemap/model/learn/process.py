@@ -77,7 +77,8 @@ def fit(moments: Floats, scales: Floats) -> Fits:
 
     pace2 = speed2 + 0.25
     prior_variance = scales[:2] * scales[:2] * pace2 + 0.0025
-    ridge_a, ridge_c = prior_variance / (pace2 * scales[2:4] * scales[2:4])[:, None]
+    bends = scales[2:4, None] * [[settings.SPEED_BEND], [1]]
+    ridge_a, ridge_c = prior_variance / (pace2 * bends * bends)
     # g = (S + R)^-1 b,   s^2 = (SPREAD_DOF s0^2 + sum w^2 - g'b) / (SPREAD_DOF + n - 1)
     stiff_a, stiff_c, ridge = aa + ridge_a, cc + ridge_c, ridge_a * ridge_c
     det = np.maximum(stiff_a * stiff_c - ac * ac, ridge)

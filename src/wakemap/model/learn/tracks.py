@@ -152,7 +152,7 @@ class Tracks(msgspec.Struct):
         if batch.track is None:
             ids, rows[:, 5] = None, self._log_clutter(rows)
         else:
-            ids = batch.track[order].astype(np.int64)
+            ids, rows[:, 5] = batch.track[order].astype(np.int64), settings.LOG_NEWCOMERS
         room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
         atom, steps = np.zeros(size, np.int64), np.zeros((size, 9))
         sensor = Gates(*self.sensor[:3].tolist())

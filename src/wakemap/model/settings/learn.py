@@ -11,6 +11,9 @@ PATIENCE = 20.0
 """Without ids, a track ends after this many of its usual intervals."""
 LEAST_GAIN = -2.0
 """Nats. Without ids, a row that fits every track worse than this starts its own."""
+LOG_NEWCOMERS = -12.0
+"""A generous rate of new vessels, a second, m^2 and (m/s)^2. A row with a new id continues a track
+that fits it better."""
 SURE = 10.0
 """Nats of track score that show a vessel, and no chain of false returns."""
 CONFIRMED_HITS = 4
@@ -42,6 +45,10 @@ MOVING_M_S = 0.5
 # The restaurant.
 LOG_CONCENTRATION = 3.0
 """log alpha, of the Dirichlet process."""
+GROWN_GAIN, GROWN_ATOMS = 9.0, 5.0
+"""Nats that a large table gets for its other seatings. One of so many atoms gets nearly half."""
+TIDY_SPREADS = 0.03, 0.06
+"""That credit fades between these spreads of course. It would cut a harbour into scraps."""
 WINDOW = 400.0
 """Atoms. A piece's popularity is its share of the traffic times this, and so is at most this."""
 TAIL_POWER = 1.5
@@ -58,7 +65,7 @@ WAKING_ATOMS = 5
 """So many wake it. They gather at a table of their own, which then merges with it."""
 STAY = 1.5
 """Nats that an atom must gain by moving, since each move costs radio bytes."""
-SPLIT_GAIN = 2.0
+SPLIT_GAIN = 1.0
 """The same for a split."""
 BIRTH_GAIN = 8.0
 """Nats over false returns that a crowd of untracked rows needs to open a piece."""
@@ -70,9 +77,11 @@ FEW_NEWS, NEWS_SHARE = 3, 0.1
 # The base measure. Each scale is learned, under a log-normal prior and between bounds:
 # the spread of vessels along and across the flow (shares of the speed), the change of velocity
 # along and across it (shares of the speed a metre), and a piece's length and width (metres).
-TYPICAL = (0.08, 0.04, 1 / 5000, 1 / 6000, 1000.0, 250.0)
+TYPICAL = (0.08, 0.02, 1 / 5000, 1 / 18_000, 1000.0, 250.0)
 DOUBT = (0.5, 0.5, 0.8, 0.6, 0.7, 0.5)
 LEAST = (0.02, 0.015, 1 / 30_000, 1 / 30_000, 100.0, 40.0)
 MOST = (0.2, 0.08, 1 / 1000, 1 / 2000, 6000.0, 2000.0)
+SPEED_BEND = 0.4
+"""From place to place, a flow's speed changes by this share of what its course does."""
 SPREAD_DOF, SIZE_DOF = 6.0, 3.0
 """How many vessels the priors on a piece's spread and on its size are worth."""
