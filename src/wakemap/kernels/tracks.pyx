@@ -115,7 +115,7 @@ cdef Atom* renamed(Atom* atoms, Py_ssize_t used, const double* row, int64_t trac
                    const Gates* g) noexcept nogil:
     """A sensor that loses a vessel finds it again under a new id, which its atom then takes."""
     cdef Atom* a = likeliest(atoms, used, row, g)
-    if a == NULL or a.score < g.sure:
+    if a == NULL or a.score < 2 * g.sure or row[0] - a.last_t >= g.id_s:
         return NULL
     a.track = track
     return a

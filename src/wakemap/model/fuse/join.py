@@ -195,6 +195,7 @@ def _meet(pieces: Pieces, ends: Ints) -> _Meeting:
     width2 = pieces.size2[1, ends].sum(axis=0)
     shape = settings.SHIFT * shift * shift / (width2 * (1 + width2 / settings.BROAD_M**2))
     shape += settings.DENSITY * soft_log(first / second) ** 2
+    shape[pieces.travel_m[ends].min(axis=0) > settings.TRACED_M] *= settings.TRACED
     east, north = heading.sum(axis=1) / np.sqrt(2 + 2 * cosine + 1e-9)
     in_turn = clear & (along.prod(axis=0) < 0)
     return _Meeting(ends, apart, cosine, along, east * dy - north * dx, in_turn, flows, shape)

@@ -43,6 +43,8 @@ class Prior(msgspec.Struct):
     scales: Floats = msgspec.field(default_factory=lambda: np.array(settings.TYPICAL)[:, None])
     area_m2: float = 1.0
     turn: int = 0
+    credit: float = 0.0
+    """Nats, for a grown table."""
 
     def fit(self, tables: Floats) -> Fits:
         return process.fit(tables, self.scales)
@@ -56,8 +58,7 @@ class Prior(msgspec.Struct):
         evidence = process.log_evidence(pieces or self.fit(tables), self.scales, self.area_m2)
         popularity = tables[:, POPULARITY]
         grown = (popularity - 1).clip(0) / (popularity + settings.GROWN_ATOMS)
-        credit = np.interp(self.scales[1, 0], settings.TIDY_SPREADS, (settings.GROWN_GAIN, 0))
-        return log_partition(popularity) + evidence + credit * grown
+        return log_partition(popularity) + evidence + self.credit * grown
 
     def tail(self, hosts: Fits, guests: Fits, odds: Floats) -> Floats:
         """(n,) log [n_k w(W^2 + D^2) / n_b], where `odds` is n_k / n_b.
@@ -103,3 +104,7 @@ class Prior(msgspec.Struct):
         scores = scores.sum(axis=1)
         scores -= (np.log(options / settings.TYPICAL[which]) / settings.DOUBT[which]) ** 2 / 2
         self.scales[which] = options[scores.argmax()]
+        tidy = np.interp(self.scales[1, 0], settings.TIDY_SPREADS, (1, 0))
+        usual = np.square(tables[:, 0]).sum() / (tables[:, 0].sum() + 1)
+        few = np.interp(usual, settings.FEW_ATOMS, (1, 0))
+        self.credit = float(settings.GROWN_GAIN * tidy * few)

@@ -60,7 +60,7 @@ def turned(vectors: Floats, cos: Floats, sin: Floats) -> tuple[Floats, Floats]:
     return cos * x + sin * y, cos * y - sin * x
 
 
-def fit(moments: Floats, scales: Floats) -> Fits:
+def fit(moments: Floats, scales: Floats, speed_bend: float = settings.SPEED_BEND) -> Fits:
     """From (n, 15) moments of positive weight. `scales` is (6, 1) or (6, n): see TYPICAL."""
     sums = np.ascontiguousarray(moments[:, :SUMS].T)
     n, mean = sums[0], sums[1:5] / sums[0]
@@ -77,7 +77,7 @@ def fit(moments: Floats, scales: Floats) -> Fits:
 
     pace2 = speed2 + 0.25
     prior_variance = scales[:2] * scales[:2] * pace2 + 0.0025
-    bends = scales[2:4, None] * [[settings.SPEED_BEND], [1]]
+    bends = scales[2:4, None] * [[speed_bend], [1]]
     ridge_a, ridge_c = prior_variance / (pace2 * bends * bends)
     # g = (S + R)^-1 b,   s^2 = (SPREAD_DOF s0^2 + sum w^2 - g'b) / (SPREAD_DOF + n - 1)
     stiff_a, stiff_c, ridge = aa + ridge_a, cc + ridge_c, ridge_a * ridge_c

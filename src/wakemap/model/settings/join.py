@@ -5,11 +5,11 @@ reaches: two squares that abut are 6 apart. So one set serves sectors and lanes 
 """
 
 # A piece's process.
-SPREAD_ALONG = 0.11
-SPREAD_ACROSS = 0.0135
+SPREAD_ALONG = 0.09
+SPREAD_ACROSS = 0.015
 """The prior on its vessels' spread, as shares of the speed."""
-BENDS = 1.2e-4, 8e-5
-"""The prior on its change of course along and across it, in radians a metre."""
+BEND = 4.6e-5
+"""The prior on its change of velocity, as a share of the speed a metre."""
 MOST_VESSELS = 256
 """More would make any difference significant, and a steady lane would come apart in time."""
 DISORDER = 0.05
@@ -19,8 +19,8 @@ NOISE_DOUBT = 0.75
 still be noise."""
 
 # Its reach.
-AHEAD_M = 2100
-ASIDE_M = 200
+AHEAD_M = 1700
+ASIDE_M = 260
 """How far unseen traffic may lie from one vessel. Both shrink as a piece gains vessels."""
 RIPE_M = 6000
 """A piece is half *ripe* when a vessel has had time to sail this far. Its gaps are then real."""
@@ -35,37 +35,39 @@ BLUR_IN_DISORDER_M = 100
 """The least reach, and what disorder adds, so that small sectors see a harbour as large ones do."""
 
 # Which pieces are compared.
-CLOSE = 15.5
+CLOSE = 14
 ALIKE = 0.125
 RIVALS = 2
 """Close pieces, if their velocities' squared difference is under a share of their squares'. It is
 RIVALS over their stream's pieces, which bounds the cost, but at least ALIKE (1 + disorder)."""
 OVERLAP = 4.2
 """Pieces that are less apart than this, whatever their speeds."""
-FAR = 68
+FAR = 55
 """Pieces that are both at a loose end of their groups."""
 
 # The odds that two are one flow.
-CONCENTRATION = 0.08
+CONCENTRATION = 0.066
 """The odds of a new flow."""
-WASSERSTEIN = 0.6
+WASSERSTEIN = 0.59
 """The weight of the squared distance between their processes."""
-CURVATURE = 0.39
+CURVATURE = 0.53
 """The share of an extrapolation that may be wrong."""
-SHIFT = 0.67
-DENSITY = 0.65
+SHIFT = 0.5
+DENSITY = 0.53
 """The weights of their tracks' squared offset, in widths, and of the squared log of the ratio of
 their densities: a lane is neither the one beside it, nor the field that runs with it."""
-BROAD_M = 600
+BROAD_M = 500
 """An offset counts half between pieces of this width: a field goes on abreast too."""
+TRACED_M, TRACED = 300, 1.3
+"""Once vessels could have sailed so far, their tracks show a shape, which weighs this much more."""
 CHANCE_MATCH = 7
 """What a match loses by disorder."""
 WORST = 50
 """The most that one pair can count against."""
-FRIEND_VESSELS = 0.72
-FOE_VESSELS = 4.3
+FRIEND_VESSELS = 1
+FOE_VESSELS = 5
 """A piece of this many vessels has half a say for, or against."""
-EMPTINESS = 0.022
+EMPTINESS = 0.026
 """Odds lost for each vessel and each unit of a gap: busy lanes have no gaps."""
 BUSY = 16
 """Vessels, beyond which a gap grows no less likely: nobody may be watching it."""
@@ -75,9 +77,9 @@ FEW_ROWS = 20
 """A piece of fewer rows links to only one of those that have so many times as many."""
 
 # Corners.
-CORNER_SPEED = 0.1
-CORNER_TURN = 1.1
-CORNER_GAP = 0.11
+CORNER_SPEED = 0.11
+CORNER_TURN = 0.73
+CORNER_GAP = 0.1
 CORNER_SHAPE = 0.06
 """Facing ends have one nat, less these times: the squared difference in speed, in the vessels'
 variances; one minus the turn's cosine; the squared gap, in the pieces' margins; and S."""
@@ -88,13 +90,13 @@ BESIDE, BESIDE_SHARE = 1.1, 0.3
 vessels."""
 FIELD = 0.1
 """A group is a field if this share of its vessels has no exposed side."""
-OPEN, STRAYS = 1.9, 4
+OPEN, STRAYS = 2.0, 4
 """Exposed sides that are farther apart lose up to a nat for each vessel, beyond so many strays."""
 PARTED = 0.7
 """Established pieces of one craft that are so far beside each other are two lanes."""
 
 # Linking.
-DOUBT = 0.45
+DOUBT = 0.54
 BREADTH = 0.1
 """Weight added to every mean of odds, and for each piece: faint contacts come last."""
 SEAM = 6
@@ -108,7 +110,7 @@ ALPHA_IN_DISORDER = 0.036
 """The Dirichlet process's concentration, as a share of a short group's own traffic."""
 STRETCH_M = 1100
 """It is root 2 times that for a group whose length has this standard deviation."""
-NARROWNESS = 1.8
+NARROWNESS = 2.5
 UNLIKE = 18
 """A likeness falls as 1 / (1 + NARROWNESS W^2), and reaches nothing at this W^2. Two flows whose
 speeds are 1.8 times apart, with a spread of a tenth, lie about there."""

@@ -47,8 +47,9 @@ LOG_CONCENTRATION = 3.0
 """log alpha, of the Dirichlet process."""
 GROWN_GAIN, GROWN_ATOMS = 9.0, 5.0
 """Nats that a large table gets for its other seatings. One of so many atoms gets nearly half."""
-TIDY_SPREADS = 0.03, 0.06
-"""That credit fades between these spreads of course. It would cut a harbour into scraps."""
+TIDY_SPREADS, FEW_ATOMS = (0.03, 0.06), (40, 120)
+"""That credit fades between these spreads of course, and these usual sizes of a table. It would cut
+a harbour into scraps, and a busy lane into slices."""
 WINDOW = 400.0
 """Atoms. A piece's popularity is its share of the traffic times this, and so is at most this."""
 TAIL_POWER = 1.5
