@@ -125,3 +125,38 @@ def test_rows_that_are_only_counted_change_no_cell():
         fines = plain.fold(rows(second, [7])), mixed.fold(rows(second, [ONLY_COUNTED, 7]))
     assert [model.measurements(fine) for fine in fines] == [20, 41]
     assert np.array_equal(*map(bodies.rows, fines))
+
+
+def pieces_after(start, velocity, ids_at, rng):
+    """Of vessels that sail straight for a minute."""
+    learner = model.Learner()
+    for second in range(60):
+        z = rng.normal(np.c_[start + velocity * second, velocity], (8, 8, 0.25, 0.25))
+        body = learner.fold(Batch(np.full(len(z), 1.7e9 + second), *z.T, ids_at(second)))
+    return model.components(body)[model.components(body)["id"] >= FIRST_PIECE]
+
+
+def test_a_vessel_whose_id_keeps_changing_counts_once():
+    start, velocity = np.c_[[0, 400, 800], [900, 1000, 1100]], np.tile([6, 0], (3, 1))
+    rng = np.random.default_rng(0)
+    found = pieces_after(start, velocity, lambda second: np.arange(3) + second // 10 * 3, rng)
+    assert found["vessels"].sum() == 3
+
+
+def crossings_parted():
+    """Of twenty, each of two lanes at one speed with a dozen vessels."""
+    parted = 0
+    for rng in map(np.random.default_rng, range(20)):
+        way = np.exp(1j * np.radians([0, 6])).repeat(12)
+        start = 2000 + 2000j + way * (rng.uniform(-1000, 1000, 24) + 1j * rng.normal(0, 200, 24))
+        velocity = 8 * way * (rng.normal(1, 0.07, 24) + 1j * rng.normal(0, 0.015, 24))
+        xy, uv = (each.view(float).reshape(-1, 2) for each in (start, velocity))
+        parted += (pieces_after(xy, uv, lambda _: np.arange(24), rng)["vessels"] >= 8).sum() == 2
+    return parted
+
+
+@pytest.mark.long
+def test_two_young_lanes_that_cross_at_six_degrees_are_mostly_two_pieces(monkeypatch):
+    assert crossings_parted() > 10
+    monkeypatch.setattr(mixture.settings, "GROWN_GAIN", 0)
+    assert crossings_parted() < 10

@@ -1,5 +1,7 @@
 """The pattern list of small fleets, after a few seconds of plain scenes."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import scenes
@@ -59,9 +61,19 @@ def test_vessels_in_sight_count_once_towards_the_listing_when_a_stream_is_absorb
 @pytest.mark.parametrize("seed", range(12 if FULL else 1))
 @pytest.mark.long
 def test_twelve_crossing_lanes_in_one_sector_are_listed_as_the_oldest_are_replaced(seed):
-    fleet = Fleet(1)
-    next(scenes.twelve_lanes(fleet, np.random.default_rng(seed)))
-    assert len(fuse(fleet.bodies).patterns) == 12
+    """A count alone would let two joined lanes make up for a closed one that is still listed."""
+    fleet, first_lanes = Fleet(1), set()
+
+    def see(z, ids, second):
+        first_lanes.update(ids[:5] if second <= 7200 else ())
+        fleet.see(z, ids, second)
+
+    next(scenes.twelve_lanes(SimpleNamespace(see=see), np.random.default_rng(seed)))
+    fleet_map = fuse(fleet.bodies)
+    rows = sorted(pattern.measurements for pattern in fleet_map.during("all").patterns)
+    assert rows == pytest.approx([1800] * 2 + [3600] * 11, rel=0.1)
+    may_be_a_ferry = len(first_lanes) < 32
+    assert len(fleet_map.patterns) == 12 + may_be_a_ferry
 
 
 def test_a_pattern_tells_where_when_and_how_fast():

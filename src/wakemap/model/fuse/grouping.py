@@ -33,48 +33,29 @@ _Edges = tuple[Ints, Ints, Floats]
 class Grouper:
     """`group` is a pure function of the pieces. This class only remembers earlier work."""
 
-    _groups: Ints
-
     def __init__(self) -> None:
-        self._joiner, self._grounds = join.Joiner(), [b""]
+        self._joiner = join.Joiner()
 
     def group(self, pieces: Pieces) -> Ints:
         """Each piece's group: 0, 1, 2... with no gaps."""
         if not (count := len(pieces.at)):
             return pieces.at
-        near = self._joiner.close(pieces)
-        close = join.links(pieces, near)
-        before, self._grounds = self._grounds, []  # One that fails must leave nothing behind.
-        grounds = [each.tobytes() for each in (*close, pieces.content, pieces.alike)]
-        if grounds != before[: len(grounds)]:  # In an old fleet, most steps only count.
-            self._link(pieces, near, close)
-        far = _of_an_age(pieces, join.onward(pieces, self._far, self._loose), self._linked)
-        grounds += [
-            each.tobytes()
-            for each in (*far, pieces.track_m, pieces.life_t, pieces.ago_s[0] // settings.RIVAL_S)
-        ]
-        if grounds != before:
-            links = _joined(self._links, far)
-            edges = _edges(count, links.where(np.not_equal(*self._linked[links.ends])))
-            groups = _merged(edges, self._linked, _doubts, _LEVELS)
-            self._groups = _seated(pieces, near.ends, near.extra, groups)
-        self._grounds = grounds
-        return self._groups
+        near, alone = self._joiner.close(pieces), np.arange(count)
+        links = join.links(pieces, near)
+        groups = _mended(links, alone)
 
-    def _link(self, pieces: Pieces, near: join.Pairs, close: join.Links) -> None:
-        """The first pass. Groups that turn out to span open water are linked afresh."""
-        alone = np.arange(len(pieces.at))
-        linked = _mended(close, alone)
-        inner = near.within(linked)
-        loose, exposed = _loose(inner, len(alone)), _exposed(pieces, inner, linked)
-        self._far = self._joiner.far(pieces, loose[0] | loose[1] | exposed[0] | exposed[1])
-        gaps = join.gaps(pieces, self._far, exposed)
-        self._links, (first, second) = _joined(close, gaps), linked[gaps.ends]
+        inner = near.within(groups)
+        loose, exposed = _loose(inner, count), _exposed(pieces, inner, groups)
+        far = self._joiner.far(pieces, loose[0] | loose[1] | exposed[0] | exposed[1])
+        gaps = join.gaps(pieces, far, exposed)
+        links, (first, second) = _joined(links, gaps), groups[gaps.ends]
         if len(spanning := first[first == second]):
-            freed = np.where(np.isin(linked, spanning), len(alone) + alone, linked)
-            linked = _mended(self._links, freed)
-            loose = _loose(near.within(linked), len(alone))
-        self._linked, self._loose = linked, loose
+            groups = _mended(links, np.where(np.isin(groups, spanning), count + alone, groups))
+            loose = _loose(near.within(groups), count)
+
+        links = _joined(links, _of_an_age(pieces, join.onward(pieces, far, loose), groups))
+        edges = _edges(count, links.where(np.not_equal(*groups[links.ends])))
+        return _seated(pieces, near.ends, near.extra, _merged(edges, groups, _doubts, _LEVELS))
 
 
 def _loose(inner: join.Pairs, count: int) -> NDArray[np.bool_]:
