@@ -78,7 +78,7 @@ FEW_NEWS, NEWS_SHARE = 3, 0.1
 # The base measure. Each scale is learned, under a log-normal prior and between bounds:
 # the spread of vessels along and across the flow (shares of the speed), the change of velocity
 # along and across it (shares of the speed a metre), and a piece's length and width (metres).
-TYPICAL = (0.08, 0.02, 1 / 5000, 1 / 18_000, 1000.0, 250.0)
+TYPICAL = (0.08, 0.02, 1 / 5000, 1 / 6000, 1000.0, 250.0)
 DOUBT = (0.5, 0.5, 0.8, 0.6, 0.7, 0.5)
 LEAST = (0.02, 0.015, 1 / 30_000, 1 / 30_000, 100.0, 40.0)
 MOST = (0.2, 0.08, 1 / 1000, 1 / 2000, 6000.0, 2000.0)
