@@ -18,27 +18,21 @@ from typing import Any, TypeVar
 
 import aiohttp
 import numpy as np
-import shapely
 
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.client import ClientError, Target, Unavailable, body_of
 from wakemap.errors import WakemapError
 from wakemap.feeder import audit, watches
-from wakemap.feeder import ledger as ledgers
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import Fleet
-from wakemap.feeder.ledger import History, Ledger
+from wakemap.feeder.ledger import History, Ledger, stated_by
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.parcel import Parcel
-from wakemap.feeder.watches import Stated, Stretch
 from wakemap.readers.files import Reading
-from wakemap.readers.reports import Mask
 from wakemap.readers.sectors import Sectors
 
 _T = TypeVar("_T")
 _SAMPLED, _ASKED_CRAFT = 1000, 8
-_SAME_WATCH = 0.1
-"""With this share of its hours and water stated by other files, a radar is another sensor."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,7 +55,8 @@ class FileDelivery:
         """Returns when nothing is waiting, or nothing has settled for `patience_s`."""
         rows, tally = reading.with_own_targets().in_area(fleet.area), self.tally
         tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
-        with closing(await self._patiently(partial(self._open, fleet))) as ledger:
+        open_ledger = partial(asyncio.to_thread, Ledger, self.state_dir, fleet.id)
+        with closing(await self._patiently(open_ledger)) as ledger:
             with explained(ledger.path):
                 past = ledger.history(reading, Path(self.source).name, self.again, self.as_new)
             if past.fresh.any() and not (self.again or self.as_new):
@@ -79,18 +74,12 @@ class FileDelivery:
             working = sorted(fleet.reached, key=lambda craft: craft not in tally.craft)
             await fleet.target.renewed().order_settling(fleet.http, working)
 
-    async def _open(self, fleet: Fleet) -> Ledger:
-        try:
-            return Ledger(self.state_dir, fleet.id)
-        except BlockingIOError:
-            raise Unavailable("another `wakemap feed` is using this ledger") from None
-
     async def _in_doubt(
         self, fleet: Fleet, ledger: Ledger, rows: Batch, past: History
     ) -> list[Parcel]:
         """The batches of earlier runs that are to be repeated. It tallies the rest."""
         lost = await audit.lost(fleet, ledger, past.calls)
-        doubted = [call for call in past.calls if call.state == "sent" or call.id in lost]
+        doubted = [c for c in past.calls if c.state in ("planned", "sent") or c.id in lost]
         settled = ~past.fresh & ~past.rows_in(doubted)
         unknown = settled & past.rows_in(call for call in past.calls if call.state == "unknown")
         self.tally.outcomes["unknown"] = int(unknown.sum())
@@ -104,13 +93,12 @@ class FileDelivery:
         craft, sectors = list(fleet.target.craft), Sectors.balanced(rows, len(fleet.target.craft))
         t, lon, lat = reading.positions.T
         fixes, kinds = np.c_[t, *fleet.area.to_xy(lon, lat)], np.asarray(reading.reports.ais)
-        unsaid = past.rows_in(call for call in past.calls if not call.watch)
         for is_ais in np.unique(kinds).tolist():
             its = rows[among := np.flatnonzero(kinds == is_ais)]
             watched = watches.stretches(its, fixes, None if is_ais else self.range_m, fleet.area)
-            source = self._source(ledger, past, watched, is_ais)
-            before = ledgers.stated([*past.during, *past.calls], source)
-            stated = Stated(before + _unsaid(its, unsaid[among], sectors))
+            source = self._source(kind := f"{ledger.name} {'ais' if is_ais else 'radar'}", past)
+            own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
+            stated = stated_by(own + [call for call in past.during if call.source == source])
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
             made = watches.batches(its, past.fresh[among], watched, sectors, stated, watch)
             for sector, chosen, batch in made:
@@ -118,18 +106,12 @@ class FileDelivery:
                 prints, keys = (each.astype("<u8").tobytes() for each in names)
                 yield Parcel(craft[sector], body_of(batch), prints, keys, ledger.version)
 
-    def _source(self, ledger: Ledger, past: History, watched: list[Stretch], is_ais: bool) -> str:
+    def _source(self, kind: str, past: History) -> str:
         """A ledger's AIS files are one sensor's, each with some of the vessels. A radar of the same
-        hours and water as another sees the same vessels anew, and so does a file fed `again`."""
-        own, sample = {call.id for call in past.calls}, watched[:: len(watched) // 50 + 1]
-        others, seconds = [c for c in past.during if c.id not in own], [s[1] - s[0] for s in sample]
-        for layer in count():
-            source = f"{ledger.name} {'ais' if is_ais else 'radar'} {layer}"
-            stated = Stated(ledgers.stated(others, source))
-            shares = [stated.share(its.water, (its.from_t + its.until_t) / 2) for its in sample]
-            if (is_ais and not self.again) or np.average(shares, weights=seconds) < _SAME_WATCH:
-                break
-        return source
+        hours as another sees the same vessels anew, and so does a file fed `again`."""
+        is_apart = self.again or kind.endswith("radar")
+        taken = {call.source for call in past.during if is_apart and call not in past.calls}
+        return next(name for layer in count() if (name := f"{kind} {layer}") not in taken)
 
     async def _send(self, fleet: Fleet, ledger: Ledger, parcels: list[Parcel]) -> bool:
         async with Courier(fleet, self.tally) as courier:
@@ -137,7 +119,6 @@ class FileDelivery:
             waiting, moved_s = courier.batches, time.monotonic()
             while waiting and time.monotonic() - moved_s < self.patience_s:
                 await asyncio.sleep(0.05)
-                await ledger.flush()
                 courier.check()
                 self.on_tick()
                 if courier.batches != waiting:
@@ -150,24 +131,13 @@ class FileDelivery:
         while True:
             try:
                 result, self.tally.trouble = await attempt(), ""
+                return result
             except Unavailable as error:
                 if time.monotonic() >= deadline_s:
                     raise
                 self.tally.trouble = str(error)
             self.on_tick()
-            if not self.tally.trouble:
-                return result
             await asyncio.sleep(0.25)
-
-
-def _unsaid(rows: Batch, unsaid: Mask, sectors: Sectors) -> list[Stretch]:
-    """The craft took batches without a watch to have watched their sector meanwhile."""
-    shares = sectors.share(rows.x, rows.y, np.flatnonzero(unsaid))
-    return [
-        Stretch(rows.t[unsaid][0], rows.t[share[-1]], shapely.box(*box))
-        for share, box in zip(shares, sectors.boxes(), strict=True)
-        if len(share)
-    ]
 
 
 async def _refuse_if_covered(fleet: Fleet, rows: Batch, own: dict[str, Any]) -> None:

@@ -11,7 +11,7 @@ call is repeated whole, however few of its rows the file still has.
 
 import os
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -27,7 +27,7 @@ from wakemap.errors import WakemapError
 from wakemap.feeder import migrate
 from wakemap.feeder.outbox import Outbox
 from wakemap.feeder.parcel import Parcel, unpacked
-from wakemap.feeder.watches import Stretch
+from wakemap.feeder.watches import Stated, Stretch
 from wakemap.readers._lines import Ending
 from wakemap.readers._mixing import Keys, mix
 from wakemap.readers.files import Reading
@@ -35,9 +35,10 @@ from wakemap.readers.reports import ROWS_IN_LINE, Mask
 from wakemap.readers.sectors import Rows
 
 _OF_FILES = "fingerprints IS NOT NULL"
-_SENT = f"{_OF_FILES} AND state != 'planned'"
+_BEGUN = f"{_OF_FILES} AND (state != 'planned' OR columns IS NOT NULL)"
 _DURING = "last_t >= ? AND first_t <= ?"
 _DAY_S = 86_400
+_EVERYWHERE = shapely.box(-1e7, -1e7, 1e7, 1e7)
 
 
 class Call(NamedTuple):
@@ -97,15 +98,14 @@ def default_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "wakemap"
 
 
-def stated(calls: Iterable[Call], source: str) -> list[Stretch]:
+def stated_by(calls: Sequence[Call]) -> Stated:
+    """The craft took a batch without a watch to have watched for as long as it had rows."""
     water = cache(lambda x, y: shapely.Polygon(zip(x, y, strict=True)))
-    return [
-        Stretch(
-            said["t"] - said["seconds"], said["t"], water(*map(tuple, said["polygon"].values()))
-        )
-        for said in (msgspec.msgpack.decode(call.watch) for call in calls if call.watch)
-        if said["source"] == source and said["seconds"]
-    ]
+    found = [Stretch(call.first_t, call.last_t, _EVERYWHERE) for call in calls if not call.watch]
+    for said in (msgspec.msgpack.decode(call.watch) for call in calls if call.watch):
+        corners = map(tuple, said["polygon"].values())
+        found.append(Stretch(said["t"] - said["seconds"], said["t"], water(*corners)))
+    return Stated(found)
 
 
 class Ledger(Outbox):
@@ -126,7 +126,7 @@ class Ledger(Outbox):
         return bool(self.db.execute(query, (first_t, last_t)).fetchone())
 
     def note_token(self, call: Call, token: str) -> None:
-        self._steps.append([("UPDATE batches SET token = ? WHERE id = ?", (token, call.id))])
+        self.queue(("UPDATE batches SET token = ? WHERE id = ?", (token, call.id)))
 
     def to_repeat(self, call: Call, rows: Batch, held: Rows, as_new: bool) -> Parcel:
         """Earlier releases kept no body of a saved batch, so the file must have its rows."""
@@ -142,19 +142,15 @@ class Ledger(Outbox):
         return Parcel(call.craft, body, call.fingerprints, call.places, call.claim, *sent)
 
     def begin(self, reading: Reading, again: bool) -> None:
-        """Plans of the oldest runs stay, as the only sign that this ledger began their file."""
         lines, text = reading.places // ROWS_IN_LINE, reading.lines
         head, ending = text.digest(int(lines.min())), text.ending(int(lines.max()))
         version = self.version, head, *ending, _placed(reading, ending.line), again
-        plans = "DELETE FROM batches WHERE state = 'planned' AND claim IS NOT NULL", ()
-        self._steps.append([plans, (f"INSERT INTO versions VALUES ({'?, ' * 7}0)", version)])
+        self.queue((f"INSERT INTO versions VALUES ({'?, ' * 7}0)", version))
 
     def finish(self, reading: Reading, again: bool, all_saved: bool) -> None:
         ended = [(its.id,) for its, whole in self._kindred(reading, True) if whole and again]
         saved = "UPDATE versions SET saved = ? WHERE id = ?", (all_saved, self.version)
-        self._steps.append(
-            [saved, *(("UPDATE versions SET again = 0 WHERE id = ?", its) for its in ended)]
-        )
+        self.queue(saved, *(("UPDATE versions SET again = 0 WHERE id = ?", its) for its in ended))
 
     def history(self, reading: Reading, name: str, again: bool, as_new: bool) -> History:
         """`name` is the file's. `again`, only unfinished runs of that kind count."""
@@ -174,7 +170,9 @@ class Ledger(Outbox):
             calls = list(dict.fromkeys(calls))
             migrate.check_old_runs(reading, [] if as_new else _old_runs(calls, name), keyed)
         held = _rows_held(calls, names)
-        own = {call: rows for call, rows in held.items() if not len(rows) or rows.max() >= 0}
+        own = {call: rows for call, rows in held.items() if (rows >= 0).any()}
+        versions = {call.claim for call in own} | {its.id for its in whole}
+        own |= {c: rows for c, rows in held.items() if not len(rows) and c.claim in versions}
         past = History(own, proved, during)
         # Rows that are only proved have been dated anew, so any of the batches may hold them.
         return History(held, proved, during) if (proved & ~past.rows_in(own)).any() else past
@@ -191,7 +189,7 @@ class Ledger(Outbox):
         ]
 
     def _calls(self, where: str, *values: object) -> list[Call]:
-        query = f"SELECT {', '.join(Call._fields)} FROM batches WHERE {_SENT} AND {where}"
+        query = f"SELECT {', '.join(Call._fields)} FROM batches WHERE {_BEGUN} AND {where}"
         return list(map(Call._make, self.db.execute(query, values)))
 
 
@@ -224,7 +222,7 @@ def _placed(reading: Reading, last_line: int) -> int:
 def _old_runs(calls: list[Call], name: str) -> list[migrate.Run]:
     runs: dict[str, migrate.Run] = {}
     for call in calls:
-        if call.claim is None and call.state != "planned":
+        if call.claim is None:
             run = runs.setdefault(call.run, migrate.Run(Path(call.source).name == name, []))
             run.batches.append((_joined([call.fingerprints]), call.first_t, call.last_t))
     return list(runs.values())
