@@ -158,5 +158,5 @@ def crossings_parted():
 @pytest.mark.long
 def test_two_young_lanes_that_cross_at_six_degrees_are_mostly_two_pieces(monkeypatch):
     assert crossings_parted() > 10
-    monkeypatch.setattr(mixture.settings, "GROWN_GAIN", 0)
+    monkeypatch.setattr(mixture.settings, "FEW_ATOMS", (0, 1))
     assert crossings_parted() < 10

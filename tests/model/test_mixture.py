@@ -37,7 +37,6 @@ def test_the_evidence_and_the_mean_from_fifteen_sums_are_a_dense_gaussian_proces
     place -= place.mean(axis=0)
     pace2, scales, turn = speed**2 + 0.25, prior.scales[:, 0], np.array([[0.6, 0.8], [-0.8, 0.6]])
     kernel = pace2 * place * scales[2:4] ** 2 @ place.T
-    kernels = np.array([0.4**2 * kernel, kernel])  # Speed changes less than the course.
     tables, dense = [], []
     for scatter in (0.1, 0.9):
         residuals = rng.normal(0, scatter, (vessels, 2)) + place[:, ::-1] / 4000
@@ -45,7 +44,7 @@ def test_the_evidence_and_the_mean_from_fifteen_sums_are_a_dense_gaussian_proces
         z = np.hstack([place @ turn + 9000, np.add(residuals, (speed, 0)) @ turn])
         tables.append(atoms(z).sum(axis=0))
         contrasts = np.linalg.svd(np.ones((1, vessels)))[2][1:]  # They leave out the vague mean.
-        covs = kernels + [n * np.eye(vessels) for n in scales[:2] ** 2 * pace2 + 0.0025]
+        covs = [kernel + n * np.eye(vessels) for n in scales[:2] ** 2 * pace2 + 0.0025]
         pairs = list(zip(covs, residuals.T, strict=True))
         dense.append(
             sum(
@@ -53,7 +52,7 @@ def test_the_evidence_and_the_mean_from_fifteen_sums_are_a_dense_gaussian_proces
                 for cov, w in pairs
             )
         )
-        mean = np.einsum("kij,kj->ik", kernels, [np.linalg.solve(cov, w) for cov, w in pairs])
+        mean = np.column_stack([kernel @ np.linalg.solve(cov, w) for cov, w in pairs])
         mean[:, 0] += speed
         found = process.predict(prior.fit(np.tile(tables[-1], (vessels, 1))), z[:, :2].T)
         assert np.column_stack(found[:2]) == pytest.approx(mean @ turn)

@@ -76,7 +76,7 @@ def of(census: Census) -> Pieces:
     moments = shape * n
     moments[[_UU, _VV]] -= n * census.noise_m_s[at] ** 2  # A sensor's error is no vessel's spread.
     scales = settings.SPREAD_ALONG, settings.SPREAD_ACROSS, settings.BEND, settings.BEND
-    flow = process.fit(moments.T, np.array(scales)[:, None], speed_bend=1)
+    flow = process.fit(moments.T, np.array(scales)[:, None])
     disorder = _disorder(census.stream[at], flow, track_m, ripeness, census.noise_m_s[at])
 
     crowd = np.bincount(census.stream[at])[census.stream[at]]

@@ -15,7 +15,7 @@ from wakemap.model.settings import learn as settings
 POPULARITY = SUMS
 COLUMNS = SUMS + 1
 _VELOCITY_SQUARES = [10, 13, 14]
-_STEPS = 1.25 ** np.array([0, 1, -1, 3, -3])  # A file's few batches need the long ones.
+_STEP = 1.25  # Five of these cover a scale's DOUBT twice.
 _SMALLEST_SECTOR_M = 100.0  # One vessel's first rows cover no area.
 
 
@@ -43,11 +43,13 @@ class Prior(msgspec.Struct):
     scales: Floats = msgspec.field(default_factory=lambda: np.array(settings.TYPICAL)[:, None])
     area_m2: float = 1.0
     turn: int = 0
-    credit: float = 0.0
-    """Nats, for a grown table."""
+    sharpness: float = 0.0
+    """1 where tables are young and their vessels hold one course, and 0 where either is not so."""
 
     def fit(self, tables: Floats) -> Fits:
-        return process.fit(tables, self.scales)
+        scales, steadier = self.scales.copy(), 1 - settings.STEADIER * self.sharpness
+        scales[1] *= steadier
+        return process.fit(tables, scales, speed_bend=steadier)
 
     def score(self, tables: Floats, pieces: Fits | None = None) -> Floats:
         """(n,) each table's term in the log posterior of a seating: log alpha (n_k - 1)! L(k).
@@ -58,7 +60,7 @@ class Prior(msgspec.Struct):
         evidence = process.log_evidence(pieces or self.fit(tables), self.scales, self.area_m2)
         popularity = tables[:, POPULARITY]
         grown = (popularity - 1).clip(0) / (popularity + settings.GROWN_ATOMS)
-        return log_partition(popularity) + evidence + self.credit * grown
+        return log_partition(popularity) + evidence + settings.GROWN_GAIN * self.sharpness * grown
 
     def tail(self, hosts: Fits, guests: Fits, odds: Floats) -> Floats:
         """(n,) log [n_k w(W^2 + D^2) / n_b], where `odds` is n_k / n_b.
@@ -92,19 +94,19 @@ class Prior(msgspec.Struct):
         self.area_m2 = 2 * 12 * max(det, floor * floor) ** 0.5
 
     def learn(self, tables: Floats) -> None:
-        """Empirical Bayes: steps one scale, in turn, towards a higher posterior."""
+        """Empirical Bayes: steps one scale, in turn, towards a higher posterior. Then sets
+        `sharpness`."""
         self.turn += 1
         which, size = self.turn % len(self.scales), len(tables)
-        options = self.scales[which] * _STEPS
+        options = self.scales[which] * [1, _STEP, 1 / _STEP]
         options = np.clip(options, settings.LEAST[which], settings.MOST[which])
-        scales = self.scales.repeat(len(options) * size, axis=1)
+        scales = self.scales.repeat(3 * size, axis=1)
         scales[which] = options.repeat(size)
-        pieces = process.fit(np.concatenate([tables] * len(options)), scales)
-        scores = process.log_evidence(pieces, scales, self.area_m2).reshape(len(options), size)
-        scores = scores.sum(axis=1)
+        pieces = process.fit(np.concatenate([tables] * 3), scales)
+        scores = process.log_evidence(pieces, scales, self.area_m2).reshape(3, size).sum(axis=1)
         scores -= (np.log(options / settings.TYPICAL[which]) / settings.DOUBT[which]) ** 2 / 2
         self.scales[which] = options[scores.argmax()]
-        tidy = np.interp(self.scales[1, 0], settings.TIDY_SPREADS, (1, 0))
-        usual = np.square(tables[:, 0]).sum() / (tables[:, 0].sum() + 1)
-        few = np.interp(usual, settings.FEW_ATOMS, (1, 0))
-        self.credit = float(settings.GROWN_GAIN * tidy * few)
+        fits, share = self.fit(tables), tables[:, 0] / max(tables[:, 0].sum(), 1)
+        spread = (share * np.sqrt(fits.variance[1] / fits.pace2)).sum()
+        tidy = np.interp(spread, settings.TIDY_SPREADS, (1, 0))
+        self.sharpness = float(tidy * np.interp((share * fits.n).sum(), settings.FEW_ATOMS, (1, 0)))

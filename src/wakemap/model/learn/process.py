@@ -60,8 +60,9 @@ def turned(vectors: Floats, cos: Floats, sin: Floats) -> tuple[Floats, Floats]:
     return cos * x + sin * y, cos * y - sin * x
 
 
-def fit(moments: Floats, scales: Floats, speed_bend: float = settings.SPEED_BEND) -> Fits:
-    """From (n, 15) moments of positive weight. `scales` is (6, 1) or (6, n): see TYPICAL."""
+def fit(moments: Floats, scales: Floats, speed_bend: float = 1) -> Fits:
+    """From (n, 15) moments of positive weight. `scales` is (6, 1) or (6, n): see TYPICAL.
+    The speed is expected to bend by the share `speed_bend` of what the course does."""
     sums = np.ascontiguousarray(moments[:, :SUMS].T)
     n, mean = sums[0], sums[1:5] / sums[0]
     central = sums[5:] - sums[1 + LOWER[0]] * mean[LOWER[1]]  # xx xy yy xu yu uu xv yv uv vv

@@ -107,7 +107,7 @@ class Seating:
         options = self._apart(atoms, totals(atoms, seats, born)).argmin(axis=1)
         seats, tables = self._refine(who, seats, np.where(seats < 0, options, seats)[:, None], base)
         gain = self._score(tables) - np.bincount(seats + 1, self.loose[who], born + 1)[1:]
-        needed = settings.BIRTH_GAIN + self.prior.credit
+        needed = settings.BIRTH_GAIN + settings.GROWN_GAIN * self.prior.sharpness
         kept = np.append(np.where(gain > needed, free[:born], -1), -1)
         self.seats[who] = kept[seats]
         self.tables = self._tables()

@@ -45,11 +45,13 @@ MOVING_M_S = 0.5
 # The restaurant.
 LOG_CONCENTRATION = 3.0
 """log alpha, of the Dirichlet process."""
-GROWN_GAIN, GROWN_ATOMS = 9.0, 5.0
+GROWN_GAIN, GROWN_ATOMS = 11.0, 5.0
 """Nats that a large table gets for its other seatings. One of so many atoms gets nearly half."""
-TIDY_SPREADS, FEW_ATOMS = (0.03, 0.06), (40, 120)
-"""That credit fades between these spreads of course, and these usual sizes of a table. It would cut
-a harbour into scraps, and a busy lane into slices."""
+STEADIER = 0.6
+"""A lane's spread of course, and the bends of its speed, are expected to be this much smaller."""
+TIDY_SPREADS, FEW_ATOMS = (0.045, 0.06), (40, 120)
+"""Both fade between these spreads of course, and these usual sizes of a table. They would cut a
+harbour into scraps, and a busy lane into slices."""
 WINDOW = 400.0
 """Atoms. A piece's popularity is its share of the traffic times this, and so is at most this."""
 TAIL_POWER = 1.5
@@ -66,7 +68,7 @@ WAKING_ATOMS = 5
 """So many wake it. They gather at a table of their own, which then merges with it."""
 STAY = 1.5
 """Nats that an atom must gain by moving, since each move costs radio bytes."""
-SPLIT_GAIN = 1.0
+SPLIT_GAIN = 2.0
 """The same for a split."""
 BIRTH_GAIN = 8.0
 """Nats over false returns that a crowd of untracked rows needs to open a piece."""
@@ -78,11 +80,9 @@ FEW_NEWS, NEWS_SHARE = 3, 0.1
 # The base measure. Each scale is learned, under a log-normal prior and between bounds:
 # the spread of vessels along and across the flow (shares of the speed), the change of velocity
 # along and across it (shares of the speed a metre), and a piece's length and width (metres).
-TYPICAL = (0.08, 0.02, 1 / 5000, 1 / 6000, 1000.0, 250.0)
+TYPICAL = (0.08, 0.04, 1 / 5000, 1 / 6000, 1000.0, 250.0)
 DOUBT = (0.5, 0.5, 0.8, 0.6, 0.7, 0.5)
 LEAST = (0.02, 0.015, 1 / 30_000, 1 / 30_000, 100.0, 40.0)
 MOST = (0.2, 0.08, 1 / 1000, 1 / 2000, 6000.0, 2000.0)
-SPEED_BEND = 0.4
-"""From place to place, a flow's speed changes by this share of what its course does."""
 SPREAD_DOF, SIZE_DOF = 6.0, 3.0
 """How many vessels the priors on a piece's spread and on its size are worth."""
