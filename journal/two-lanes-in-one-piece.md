@@ -38,17 +38,19 @@ On 300 sectors that had a mixed piece, and 200 that had none:
 | Those, and speed bends less than the course does | 8.3% | 0.10 |
 | Those, and no toll on a split | 7.8% | 0.14 |
 | Those, and (n - 1)! to the power 0.7 | 6.3% | 0.18 |
-| **As kept: a credit of up to 9 nats for a grown table, half the toll, the two priors on course spread and speed** | **6.5%** | 0.14 |
+| A credit of up to 9 nats for a grown table, half the toll, and the priors on course spread and speed | 6.5% | 0.14 |
+| **As kept: a credit of 11 and those two priors, only in young and tidy water** | **6.5%** | 0.15 |
 
 The power was not kept, since its gain grows with the table and would slice an old lane. On the 480, tighter priors alone gave 404 for 394. With the credit it was 412, with 2% more pieces, and the join by true lanes rose from 440 to 457.
-Those runs still had the tighter prior on bends across. A credit of 13 gained one more.
+Those runs had the tighter priors everywhere. A credit of 13 gained one more.
 
 What went wrong on the way:
 
 - **A tighter prior on the spread of speeds** cut the lanes of `spread` into fast and slow halves: 13 wrong worlds of 30, for 6. It was dropped. That kind still has 8.
 - **A credit that never ends** gave a plain lane of 360 vessels two candidates, and a busy lane's tail a piece. It now fades between 40 and 120 atoms a table.
-- **New York lost 0.03 nats** on one split. A file comes in few batches, and one step of 25% in every sixth sweep never reached a harbour's scales. A step may now also double or halve a scale, and the credit ends where courses spread.
-  Over three splits the loss was then 0.015, within the 0.04 by which one split moves with any change.
+- **New York lost 0.015 nats** over three splits, and 0.04 on one. Longer steps for the learned scales did not win that back. A simulated estuary also kept only 0.66 to 0.77 of its ids over a day, on one seed in four,
+  and which seed it was changed with every constant. So the priors are as they were, and all of the sharpness is now a factor that measured courses switch off. The four estuaries keep 0.88 to 0.94.
+- **Judging tidiness by the learned scale** was too slow, and a mixed piece teaches the wrong scale: 7.9%, and none of 20 crossings at six degrees was parted.
 - **Crowds of false returns** got the credit too, and opened a piece. They now pay it back.
 - **The tighter prior on bends across** gave one odd vessel a piece of its own, which kept a bad sensor's wild rows on the map. It had bought only 0.2 of the points above.
 - **No tail for a piece ten times as wide as its host** kept such wild rows from merging with a lane. But then the few that fell beside the lane stayed in it, and never went dormant. It was dropped.
