@@ -11,6 +11,9 @@ PATIENCE = 20.0
 """Without ids, a track ends after this many of its usual intervals."""
 LEAST_GAIN = -2.0
 """Nats. Without ids, a row that fits every track worse than this starts its own."""
+LOG_NEWCOMERS = -12.0
+"""A generous rate of new vessels, a second, m^2 and (m/s)^2. A row with a new id continues a track
+that fits it better."""
 SURE = 10.0
 """Nats of track score that show a vessel, and no chain of false returns."""
 CONFIRMED_HITS = 4
@@ -42,6 +45,13 @@ MOVING_M_S = 0.5
 # The restaurant.
 LOG_CONCENTRATION = 3.0
 """log alpha, of the Dirichlet process."""
+GROWN_GAIN, GROWN_ATOMS = 11.0, 5.0
+"""Nats that a large table gets for its other seatings. One of so many atoms gets nearly half."""
+STEADIER = 0.6
+"""A lane's spread of course, and the bends of its speed, are expected to be this much smaller."""
+TIDY_SPREADS, FEW_ATOMS = (0.045, 0.06), (40, 120)
+"""Both fade between these spreads of course, and these usual sizes of a table. They would cut a
+harbour into scraps, and a busy lane into slices."""
 WINDOW = 400.0
 """Atoms. A piece's popularity is its share of the traffic times this, and so is at most this."""
 TAIL_POWER = 1.5
