@@ -43,7 +43,7 @@ that brings it nearest to the present. No batch is assigned to a sensor, so ther
 | A known lag also serves late batches; a trailing second sensor no longer passes for a craft that moves; a lone row that is days off is dated now | 7 | 0 |
 | A lead is believed sooner if the fleet confirms the present, or if its rows are few | 5 | 0 |
 
-These seeds guided the rules. FRESH
+These seeds guided the rules. No fresh ones were run, so the last figure flatters them.
 
 **One exception to dating once.** The two or three batches of a trial were at first left as history. That put a lane's first sighting an hour early, and its present 8% high after half
 an hour. Where they lie apart from all other rows, moving them is one addition to each of four lists, so they are moved.

@@ -103,8 +103,11 @@ rows without a watch, and then the new one.
 
 † These ran before the division point by point. A round of three takes ten minutes on four cores, and they were not repeated.
 
-`vessels` meet the target everywhere. Density misses it in four of the six runs of the final model. After a whole cycle the counter's error is small, and the map's
+`vessels` meet the target everywhere. Density missed it in four of the six runs with boxes for cores. After a whole cycle the counter's error is small, and the map's
 smoothing stays. Both models list the same patterns, and both fail `roam` 7102 by its false entry. Velocities were never the fault.
+
+With cores within their squares, on seeds 61201 to 61203, the ratios were 1.15, 1.25 and 1.12 for `patrol`, 1.37, 1.38 and **1.53** for `overlap`, and 1.20, 0.94 and 1.26 for `roam`.
+`vessels` were 0.98 to 1.01 of the truth. In `overlap` the map sums to about 2.5% less than the counter, much of it at the area's rim. Offline, scaling that away gained 0.02 to 0.07.
 
 Other sensors were tried offline, on 12 patrolling craft for 2,000 s, with one seed.
 
