@@ -8,7 +8,7 @@
 3. A report stands for the time since its vessel's last, wherever that was heard. A vessel's first
    stands for what is usually missed before it, and after its last.
 4. A vessel that is heard in the receiver's first 30 s was there from the start. Its first report
-   stands for all that time, and for a guess at what follows its last, which later ones correct.
+   stands for all that time, and for as much again after its last: a guess, which later ones mend.
 """
 
 import math
@@ -126,9 +126,10 @@ class Hearing:
             self.grades = self.grades | {square: self._grade(evidence)}
         seconds = min(gap_s, listened_s)
         if not 0 <= gap_s <= _LOST_S:
-            missed_s = self._usual_s * (1 / self._share(evidence) - 0.5)
-            guess_s = missed_s if listened_s < _START_S else 0
-            seconds = missed_s + (listened_s if guess_s else missed_s)
+            seconds, guess_s = self._usual_s * (2 / self._share(evidence) - 1), 0
+            if listened_s < _START_S:
+                guess_s = min(seconds, listened_s)
+                seconds = listened_s + guess_s
         elif guess_s:
             if not sent and gap_s >= 1:
                 seconds += max(seconds - self._usual_s, 0) + min(self._usual_s, _USUAL_S) / 2
