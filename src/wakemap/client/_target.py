@@ -84,12 +84,14 @@ class Target:
             if (await self.endpoint(http, name).call("POST", "/v1/settle", 5)).status == 202:
                 return
 
-    async def greet(self, http: aiohttp.ClientSession) -> tuple[str, Area, list[str]]:
+    async def greet(
+        self, http: aiohttp.ClientSession, timeout_s: float = 5
+    ) -> tuple[str, Area, list[str]]:
         """The fleet's id and area, and the names of the craft that answer.
 
         Raises `Unavailable` if none does, or if the key is wrong and its file may yet be mended.
         """
-        polled = await self.poll(http, "/v1/area", timeout_s=5)
+        polled = await self.poll(http, "/v1/area", timeout_s)
         attempts = sorted(polled.values(), key=lambda attempt: not attempt.status)
         answers = {name: a for name, a in polled.items() if a.status == 200}
         if not answers:

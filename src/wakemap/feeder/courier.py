@@ -24,6 +24,7 @@ _ENCODED_AHEAD = 32
 _STUCK_S = 15.0
 """A save may take 10 s, and an overloaded craft still takes a batch as often."""
 _PROBE_EVERY_S = 3.0
+_BAD_ROWS = 413, 422
 
 
 @dataclass(slots=True)
@@ -121,7 +122,7 @@ class Courier:
         tally, was_rejected = self._tally, False
         while not self._closed:
             receipt = await (self._inquire(parcel) if parcel.feed else self._submit(outbox, parcel))
-            state, is_rejected = receipt.state, _blames_rows(receipt)
+            state, is_rejected = receipt.state, receipt.status in _BAD_ROWS
             if state in ("saved", "unknown") or (is_rejected and was_rejected):
                 parcel.token = receipt.token
                 outbox.note(parcel, state)
@@ -161,7 +162,7 @@ class Courier:
             self._most_rows = min(self._most_rows, (len(parcel) + 1) // 2) or 1
         if receipt.state in ("saved", "unknown"):
             lane.moved_s, lane.rejection = time.monotonic(), ""
-        elif receipt.state in ("invalid", "denied") and not _blames_rows(receipt):
+        elif receipt.state in ("invalid", "denied") and receipt.status not in _BAD_ROWS:
             lane.rejection = receipt.error
         return receipt
 
@@ -220,7 +221,3 @@ class Courier:
         del self._tasks[task]
         if not task.cancelled():
             self._failure = task.exception() or self._failure
-
-
-def _blames_rows(receipt: Receipt) -> bool:
-    return receipt.status in (413, 422)

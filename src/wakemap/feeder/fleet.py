@@ -10,6 +10,7 @@ from wakemap.area import Area
 from wakemap.client import Attempt, ClientError, Endpoint, Target
 
 TIMEOUT_S = 15.0
+_GREETING_S = 8.0  # A first reply over TLS takes three round trips.
 _TOKENS_A_CALL = 2000
 
 
@@ -25,7 +26,7 @@ class Fleet:
     @classmethod
     async def find(cls, http: aiohttp.ClientSession, target: Target) -> Self:
         """Raises `Unavailable` if no craft answers now."""
-        fleet = cls(http, target, *await target.renewed().greet(http))
+        fleet = cls(http, target, *await target.renewed().greet(http, _GREETING_S))
         if not fleet.id.replace("-", "").replace("_", "").isalnum():  # It names files.
             raise ClientError(f"{fleet.id!r} is not the id of a fleet")
         able = await fleet.can_save(fleet.reached) if len(fleet.reached) > 1 else []
