@@ -31,7 +31,7 @@ from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
-STATE_FORMAT = 6
+STATE_FORMAT = 7
 NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel are soon merged.
 _RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
@@ -125,6 +125,7 @@ class Learner:
             start, end, by_s = scene.moved
             for dates in memory.tracks.atoms["first_t"], memory.tracks.atoms["last_t"]:
                 dates[(dates >= start) & (dates <= end)] += by_s
+            memory.weigher = Weigher(usual_s=memory.weigher.usual_s)
         if not len(batch := scene.batch):
             statistics.cover(batch, batch.t, statistics.usual_s)
             statistics.date(np.zeros(0, np.int64))

@@ -43,14 +43,24 @@ class Prior(msgspec.Struct):
     scales: Floats = msgspec.field(default_factory=lambda: np.array(settings.TYPICAL)[:, None])
     area_m2: float = 1.0
     turn: int = 0
+    sharpness: float = 0.0
+    """1 where tables are young and their vessels hold one course, and 0 where either is not so."""
 
     def fit(self, tables: Floats) -> Fits:
-        return process.fit(tables, self.scales)
+        scales, steadier = self.scales.copy(), 1 - settings.STEADIER * self.sharpness
+        scales[1] *= steadier
+        return process.fit(tables, scales, speed_bend=steadier)
 
     def score(self, tables: Floats, pieces: Fits | None = None) -> Floats:
-        """(n,) each table's term in the log posterior of a seating: log alpha (n_k - 1)! L(k)."""
+        """(n,) each table's term in the log posterior of a seating: log alpha (n_k - 1)! L(k).
+
+        Two lanes on one water can be seated in many ways, of which only the best is scored, and so
+        they would lose to one table. A grown table is credited with the ways that are left out.
+        """
         evidence = process.log_evidence(pieces or self.fit(tables), self.scales, self.area_m2)
-        return log_partition(tables[:, POPULARITY]) + evidence
+        popularity = tables[:, POPULARITY]
+        grown = (popularity - 1).clip(0) / (popularity + settings.GROWN_ATOMS)
+        return log_partition(popularity) + evidence + settings.GROWN_GAIN * self.sharpness * grown
 
     def tail(self, hosts: Fits, guests: Fits, odds: Floats) -> Floats:
         """(n,) log [n_k w(W^2 + D^2) / n_b], where `odds` is n_k / n_b.
@@ -84,7 +94,8 @@ class Prior(msgspec.Struct):
         self.area_m2 = 2 * 12 * max(det, floor * floor) ** 0.5
 
     def learn(self, tables: Floats) -> None:
-        """Empirical Bayes: steps one scale, in turn, towards a higher posterior."""
+        """Empirical Bayes: steps one scale, in turn, towards a higher posterior. Then sets
+        `sharpness`."""
         self.turn += 1
         which, size = self.turn % len(self.scales), len(tables)
         options = self.scales[which] * [1, _STEP, 1 / _STEP]
@@ -95,3 +106,7 @@ class Prior(msgspec.Struct):
         scores = process.log_evidence(pieces, scales, self.area_m2).reshape(3, size).sum(axis=1)
         scores -= (np.log(options / settings.TYPICAL[which]) / settings.DOUBT[which]) ** 2 / 2
         self.scales[which] = options[scores.argmax()]
+        fits, share = self.fit(tables), tables[:, 0] / max(tables[:, 0].sum(), 1)
+        spread = (share * np.sqrt(fits.variance[1] / fits.pace2)).sum()
+        tidy = np.interp(spread, settings.TIDY_SPREADS, (1, 0))
+        self.sharpness = float(tidy * np.interp((share * fits.n).sum(), settings.FEW_ATOMS, (1, 0)))

@@ -58,6 +58,8 @@ DENSITY = 0.53
 their densities: a lane is neither the one beside it, nor the field that runs with it."""
 BROAD_M = 500
 """An offset counts half between pieces of this width: a field goes on abreast too."""
+TRACED_M, TRACED = 300, 1.3
+"""Once vessels could have sailed so far, their tracks show a shape, which weighs this much more."""
 CHANCE_MATCH = 7
 """What a match loses by disorder."""
 WORST = 50
