@@ -1,93 +1,60 @@
 # Tests that became less strict in 0.7.0
 
-A model that wrote none of the changes read them as diffs, up to cb9a76a, and ran nothing. The tests of faults were compared with 66cc246,
-where an earlier reading ended. Those of the model and of `feed` were compared with 0.6.0 (50300d0).
-"Called for" says whether the release's plan, or the public interface, asks for the change. The worst come first in each table.
+This lists the tests and checkers that are still less strict than in 0.6.0 (50300d0), or than midway through this release (9df2f2c).
+A model that wrote none of the changes read them as diffs, and did not run them. It read from 9df2f2c to 609e567, and on to 85f599c,
+5e22fb5 and 0c0d0b5. Rows about older changes are carried over from two earlier readings. The worst come first in each table.
 
-**Not all of the replacements are as strict.** The main gaps are callers that give no ages, and `feed` after a restore or a power cut.
+**Not all of the replacements are as strict.** The main gaps are backlogs on a radio with the default settings, and wrong clocks in rows that are replayed.
 
-One finding has been mended since. The storms excused three kinds of failure by their message, in any number of seeds, and one of those patterns
-also matched a wrong count. Now only seeds 383 and 61299 are expected to fail, each in one way.
+## Eased, with no replacement as strict
 
-Three changes came after this reading, and have had no second reader: that one, the upper limit for tangle 10710, and the heal in `chaos/test_limits.py`.
-The last is an easing. Past its limit of 40 s it is now an expected failure, and it fails outright only past 50 s.
-
-## Saving and faults
-
-| File and test | What was eased | Called for |
+| File and test | What was eased | Verdict |
 |---|---|---|
-| `replication/test_tangles.py`, seed 10710 | It passed in 0.6.0. It takes 34 s for 30, and is now expected to fail, with an upper limit of 60 s | No |
-| `chaos/test_limits.py`, `a_restore_on_radios_keeps_all_vessel_time` (new) | Any breach of `exact statistics` is an expected failure. The known loss is 6%; a total loss or a doubling would pass too | No |
-| `replication/test_lossy_links.py`, `a_keeper_that_is_behind...` | The limit is one long message again, but the test gained a 30 s pause, which matches a new 30 s timer in the product. That is a change of timing, and the case without the pause is no longer run | No |
-| `lab/dst/checker.py`, `on_step`; `storm.py`, `_check_tokens` | After three bad disks and a lost page, a craft may go backwards, forget batches and refuse a token. The excuse covers every craft's batches at that host, and not only those of the craft whose page is lost. It does not enforce the manual's "once" | No. Only the manual states this limit |
-| `lab/dst/checker.py`, `_on_saved` | Once another craft has saved a retired craft's call, `finished` is no longer checked against saved batches for any craft, even with no bad disk. The manual excuses only the retired craft | No. The interface excuses only a rollback |
-| `lab/dst/storm.py`, eight pieces | A sixth of the storms skip the check for a whole map altogether, even with no bad disk. They add eviction, but cannot catch the eviction bug that prompted them, whose symptom was rows left in `other` | No |
-| `lab/dst/clients.py` | After three bad disks, a stuck sensor sends all its earlier calls again, where it sent one. The real client sends `?skip=true`, which no sensor of the storms does | No |
-| `lab/dst/checker.py`, `_check_excuse` | It judges by the roster that a disk knew at its first incomplete read, and not by its present one | No; a small change |
-| `released/test_released.py`, `..._called_absent_is_never_counted` (new) | A double count after the upgrade is pinned as a strict expected failure | No. The plan says that an upgrade doubles nothing |
-| `lab/chaos/scenarios/life.py`, `twins_on_one_feed` | Agreement is demanded after the second copy has stopped, and no longer while it runs | Not by the plan, but the old test contradicted the manual. Sound |
-| `independent/checker.py`, `lab/oracle.py` | A repeat may be told no place, although no earlier reply named one. The first gained a floor on the final count | Yes, by the interface |
-| Dozens of tests, the mutants and `kill_9_at_any_moment` among them | They are marked `long`, so they run only with `CI=true`. Their checks are unchanged | No; harmless while CI runs |
+| `replication/test_tangles.py`, `long_summaries_cross_a_lossy_radio...` | It ran with the default settings. It is now told of 1,000 kbit/s, since at the default of 300 it takes 29 to 36 s, for a limit of 30 | A kinder input for a failing test. The default has no test, not even one that is expected to fail |
+| `replication/test_broadcast.py`, the tests `with_backlog` | They are told of 2,000 kbit/s. The backlog may fill 1,000 kbit/s of the channel, where it had 450 | The share follows from the new rule. But 900 kbit/s would have kept the old limit, and now the old times are met with twice the air |
+| `chaos/test_limits.py`, `radios_whose_frames_collide...` | The heal's limit is stricter: 30 s, outright. But the bodies now have a budget of 3 bytes a second, where the product at 500 kbit/s gives 5 for 300 craft, and 15 for 100 | A budget is right, but this one is lighter than the product's. The times do not compare with earlier ones |
+| `model/test_arrival.py`, `test_clocks.py`, `test_present.py`: each use of `expect_misread` | 17 cases of a wrong clock, in rows that come faster than real time, passed in 0.6.0. They are now expected to fail | A step back, openly pinned. They pass in real time, but for the young map, which is right only to 1%. An expected failure bounds no error |
+| `model/test_clocks.py`, the 60 silent mixes | 55 pass, as in 0.6.0, but the five that fail passed then. Half of the mixes now come in real time, with a right clock at the craft | The same count, on a kinder input |
+| `model/test_clocks.py`, `a_clock_that_began_behind...` | The craft has a right clock. In 0.6.0 it had only its uptime and its neighbours | That case is gone, and is no expected failure |
+| `replication/test_tangles.py`, seed 10710 | It passed in 0.6.0. It takes 31 s for 30, and is expected to fail, up to 60 s | A step back, openly pinned |
+| `lab/dst/fleet.py`, `is_lost` | A retired craft whose known addresses have all moved is restarted with new seeds. That came after storm 70534 failed | The simulation now helps the product. No craft could find the fleet there, but the manual's "whenever it next runs in reach" omits the condition |
+| `feeder/test_shared_water.py`, the faults of shared AIS | A takeover may double 8 s of rows, for 3 s, or none after a deaf receiver. In a backlog or a power cut, every shared row may count twice | The design accepts doubled counts where densities hold. But the tests of backlogs and power cuts check no density, so nothing replaces the limit |
+| `node/test_last_discard.py` | An expected failure became a test that passes. With both clocks lost, it now demands that the discarded rows are learned | Half of the bug is mended. The other half is pinned as right, and should be expected to fail |
+| Saves on radios, in `test_broadcast.py` and the storms | An answer gets 10 s, for 2.5. A backlog of single calls gets 16 s, for 2. The save in 200 ms is expected to fail. Sensors widen their window when faults end | The interface's ten seconds cover these in part |
+| `model/test_gossip.py`, `test_body.py` | Components' counts must sum to the total only at reviews, and not at every step | In part by design. The total is still exact |
+| `test_retiring.py`; `save_lane` | The first waits 10 s for `totals`. The second's gaps are 24 s, for 4 | Small |
 
-### The earlier reading's list
+## Less strict, with a reason that holds
 
-| State | Item |
-|---|---|
-| Mended | CI runs 510 storms. Bad disks renew in each round. An image is held to exact counts, and to the batches that it has saved itself. The tests of a roster told by others, of `tar --atime-preserve` and of a batch that spans a discard exist |
-| Partly mended | The two long messages and the cap on pieces, both above. An image is still excused its earlier batches until the heal ends, whoever is in reach |
-| Remains | The two pinned seeds are gone; they were expected failures. Radios get 10 s for an answer (was 2.5) and for a fresh save after three bad disks. A one-call backlog gets 16 s (was 2), the 200 ms save is an expected failure, and sensors widen their window when faults end. The interface's ten seconds and the plan's single save cover these in part |
-| Remains | An image does not wait for its keepers after a power cut, nor heed a feed's number. A copy from just before a power cut is missed. A witness that runs twice is excused. `test_retiring` waits 10 s, and `save_lane`'s gaps are 24 s; both are now listed by their author |
-
-## Callers that state no watch and no age
-
-The plan's rule on dating calls for deleting the guessing of clocks. It also says that a caller that says nothing is served no worse, "through outages,
-reliefs and closed lanes". The written tests of those three in `test_watching.py` keep their inputs and limits. **With a wrong clock, such a caller is
-served worse, or is no longer tested.** 0.6.0 passed each case below without ages. Since nothing was run, it is not known which would still pass.
-The README lists only the 14% case; the changelog's draft and `journal/dating-once.md` admit the clock that is behind.
-
-| File and test | What was eased | Called for |
+| File and test | What changed | Verdict |
 |---|---|---|
-| `mixes.py`, for `test_clocks.py`'s 60 mixes | Every mix but those of files (about 85%) now gives ages, and half of those state a watch. **That includes mixes with only outages, reliefs, backlogs or late batches, and no wrong clock.** 0.6.0 read 55 of 60 rightly with neither. Minorities with stopped or random clocks, or in the same batch, left the mixes | No. It goes against the promise to such callers |
-| `test_arrival.py`, `a_live_clock_that_is_wrong_for_a_while...` | All 30 cases give ages: 200 s behind, an hour behind, reset, and also an hour and a year ahead. Only the year ahead has a new test without ages | By the rule on dating, but against the promise to such callers |
-| `test_arrival.py`, `two_live_sensors_of_one_craft_whose_clocks_differ...` | Clocks that are 120 s apart give ages | The same |
-| `test_clocks.py`, `a_second_live_sensor_that_is_nearly_as_busy...` | All four offsets give ages, and three of them are ahead | The same |
-| `test_clocks.py`, `a_live_clock_that_began_behind...` | All three offsets give ages | The same |
-| `test_present.py`, `a_new_live_stream_whose_clock_is_behind...` | All three offsets give ages | The same |
-| `test_arrival.py`, `a_minority_with_a_wrong_clock...`, own batches | "random" and "minutes ahead" give ages, so they only repeat the case "live ones". "an hour behind" is an expected failure at seed 2. The bad rows now come one to a batch | No. The plan says that a wrong clock harms no lane, though it speaks of the craft's |
-| `test_present.py`, `a_live_feed_with_a_wrong_clock_hides_no_lane` | The tolerance is 10%, for 5% | No |
-| `test_present.py`, `a_wrong_clock_does_not_age_a_young_map` | The tolerance is 1%, for a millionth | No; small |
-| `lab/sums.py`, `may_have_failed` | For a caller with no watch, a batch that spans a break of over 10 s and three usual gaps is all slack. Its weight may be lost or doubled unseen | No |
-| `test_clocks.py`, mix 24 | It passed in 0.6.0, and is now expected to fail, with any exception. It states a watch. Five earlier expected failures are gone, but with other inputs | No |
+| `node/test_sessions.py`, `test_broadcast.py`: pairwise tags | Both tests are gone. On a radio, one member can speak as another, and so fake a save's acknowledgements | It follows from one fleet key, and is in the manual. It is a weaker guarantee |
+| `node/test_sessions.py`, `frames_from_before_a_restart...` | A recording is refused after its sender's restart, but no longer after its receiver's | It follows from being understood at the first frame. A new test shows that it does not end a catching up |
+| `lab/dst/checker.py`, `_forgo` and `_check_excuse`; `storm.py`, `_check_tokens` | After three bad disks and a lost page, reads may lose a history once, lack own batches, and refuse a token | Narrow, and a stated limit. The checker verifies that the page is lost, but takes the product's word for which heads are set aside |
+| `lab/dst/storm.py`, `_unlisted` | In a lull, a call may stay undecided if no craft in reach has its page | Sound: either answer could be wrong. It has an expected failure |
+| `lab/chaos/scenarios/disks.py`, `image` | During the cut the image must save, but need not answer reads. That came after the scenario failed | Sound, since a feed of a forgotten boot rightly stops its reads. But the excuse does not ask whether such a feed came. Neither scenario of images now demands an answer during the fault |
+| Images and copies, in both checkers | `chaos` excuses an image its earlier batches until the heal ends. The simulation excuses a witness that runs twice, and `finished` for a craft that is rolled back or stood in for | They follow from the one exception. The first is wider than it needs to be |
+| `readers/test_velocities.py` | A wrong tracker must now give no row, but the test's own helper holds the rows back | Only a radar shows that `feed` itself does so |
+| `lab/dst/toy.py` | No storm makes an empty difference that changes a body | One written test has that case |
+| `lab/accuracy/ahead.py` | Density is summed on staggered points. That came after its test failed, and the limit is the same | A fairer measure, since a lane could pass between rows of points. Earlier scores do not compare |
+| `twins_on_one_feed`; `independent/checker.py` | Agreement is demanded once the second copy has stopped. A repeat may be told no place | As the manual and the interface say |
+| `feed` from two ledgers | The tests of marks, claims and verdicts are gone, and the growing file has one ledger. Another ledger's file is refused | By design |
+| Tests of deleted parts | The bell, the estimate of loss, coarse pieces, snapshots of vectors, and one mutant of the old spreading | Their rules are gone |
+| Tests that are marked `long` | Dozens more run only with `CI=true` | Harmless while CI runs |
 
-Several tests of clocks that are ahead now give the time of arrival. A real craft adds that itself, so it asks nothing of the caller, but the craft's clock must be right.
+## Replaced, and as strict
 
-## The rest of the model
+`test_copies.py` waits 1 s and then 7, for 8. `test_place.py` undoes exactly what was not synced. `test_patterns.py` allows a thirteenth active
+pattern by the documented rule, and now checks each lane's rows. A second feed of one ledger waits, and is still refused in the end. A craft between
+cloned radios must now save. The tests of pieces, of a newcomer and of a keeper that is behind were rewritten for the new frames, with their checks.
 
-| File and test | What was eased | Called for |
-|---|---|---|
-| `test_gossip.py`, `the_total_is_exact...`; `test_body.py`, `check_usable` | Components' counts must sum to the total, and be near their shares, only once in 32 steps. It was at every step. The total is still exact | In part, by the plan |
-| `test_resume.py`, `rows_far_below_a_step...` | `since_t` may be 10 s off, where it was exact | No; small |
-| `test_present.py`, the young tide; `test_open_faults.py`, stamps | Two expected failures became passing tests of the limit | Yes, by the plan |
-| `test_posterior.py`, strays | The candidate of no pattern is no longer demanded everywhere. The check that weights sum to 1 left this test | Yes, by the plan, but for that check |
+## What was put back
 
-## `feed`
-
-| File and test | What was eased | Called for |
-|---|---|---|
-| `an_interrupted_run_is_doubted...`, now in `test_restores.py` | 0.6.0 refused a file when several batches of a craft that is off might be lost. Now `feed` exits 0 with a warning, and 600 of 1,000 rows are missing. That is a strict expected failure; 0.6.0's covered only the last batch | No. The plan says that own files stay exact after a restore |
-| `shared_ais_loses_no_row_and_doubles_at_most_3_s`, now `a_neighbour_takes_over_silent_water...` | Seven faults became three. **The backlog and all three fleet-wide power cuts have no successor that counts rows on real craft.** It may double 8 s, for 3 s (none for a deaf receiver) | The doubling is. Dropping the faults is not: "no hole is left" |
-| `test_shared_water.py`, `a_radar_beside_ais...` (new) | It failed with 10 vessels for 12. It was then lengthened from 50 to 135 s, and its vessels were kept from the radar's rim. The first form is not kept as an expected failure | No. The owner's rule forbids this for a fault test |
-| `test_shared_water.py`, `vessels_are_right_from_receivers_that_move...` (new) | It takes readings after calm, partition, reboots and clock steps, and checks only the last. It has six craft | No. The plan asks for 10% throughout, with 24 |
-| `a_growing_file...among_kills_counts_once` | It has one ledger for two. It also lost a seed, two of seven cuts, its rows out of order, and its log whose clock starts late | Only the one ledger is |
-| `a_spool_that_a_power_cut_brings_back_is_not_heard_again` | It is gone. The new test of a torn spool checks another thing | No; the spool was redesigned |
-| `a_radar_counts_once_though_its_two_feeds_have_other_keys` | It lost its passing half, in which a craft is away, and a related expected failure. Such a radar's rows now count twice | In part: the design accepts doubled counts where densities hold |
-| `test_restores.py`, `rows_of_a_lost_batch_that_two_files_bring_back...` (new) | Lost rows under a new call are a strict expected failure | No. The plan says "never under new ones" |
-| `after_a_restore_no_call_is_taken_for_saved...`; `files_that_share_rows...` | The first lost its case `unknown`, and the second its case "in order" | No; small |
-| The tests of marks, claims and verdicts | They are gone. Another ledger's grown file is refused, and two ledgers may double a file across a partition or at once | Yes, by the plan |
+The storms pin no seed, and their excuses cover only the craft and batches concerned. Storms with few pieces demand a whole map. A restore on radios must keep
+all vessel time, and a call that was `absent` must not count. The tests of an image after a power cut are back, as is the keeper that is behind, without its pause.
+Callers that give no ages are tested again, at 0.6.0's tolerances. `feed` has its backlog, its power cuts, its restores and its radar beside AIS back.
 
 ## Not read
 
-Anything before 66cc246 in the tests of faults, except to see that the earlier list's items are still there. The deleted `node/test_sharing.py` and `node/test_fed_files.py`.
-The tests that moved to `tests/readers`, and those of the client, the lab, the map and the exports. The mutants and the fuzzing.
-Most of the new tests that replace none: `model/test_stated.py`, `test_cores.py`, `test_migration.py`, `test_noisy_sensors.py` and `feeder/test_watching.py`.
-The adapted copies of the outside bug scripts, the archives, and the product's own code.
+New files of tests that replace none, but for `node/test_group.py`. The tests of the map. `benchmarks/air_channel.py`, on which `chaos/test_limits.py` rests.
+The adapted copies of the outside bug scripts. The earlier readings left out the fuzzing, the archives, and the deleted `node/test_sharing.py` and `node/test_fed_files.py`.
