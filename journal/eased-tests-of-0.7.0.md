@@ -1,8 +1,8 @@
 # Tests that became less strict in 0.7.0
 
 This lists the tests and checkers that are still less strict than in 0.6.0 (50300d0), or than midway through this release (9df2f2c).
-A model that wrote none of the changes read them as diffs, and did not run them. It read from 9df2f2c to 609e567, and on to 85f599c,
-5e22fb5 and 0c0d0b5. Rows about older changes are carried over from two earlier readings. The worst come first in each table.
+A model that wrote none of the changes read them as diffs, and did not run them. It read from 9df2f2c to 609e567, and on to 3880263,
+which has the new spreading. Rows about older changes are carried over from two earlier readings. The worst come first in each table.
 
 **Not all of the replacements are as strict.** The main gaps are backlogs on a radio with the default settings, and wrong clocks in rows that are replayed.
 
@@ -10,9 +10,8 @@ A model that wrote none of the changes read them as diffs, and did not run them.
 
 | File and test | What was eased | Verdict |
 |---|---|---|
-| `replication/test_tangles.py`, `long_summaries_cross_a_lossy_radio...` | It ran with the default settings. It is now told of 1,000 kbit/s, since at the default of 300 it takes 29 to 36 s, for a limit of 30 | A kinder input for a failing test. The default has no test, not even one that is expected to fail |
+| `replication/test_tangles.py`: seed 38, and `long_summaries_cross_a_lossy_radio...` | They passed with the default settings, and now must pass only when told of 1,000 kbit/s. At the default of 300 they are expected to fail. The second takes 29 to 36 s there, for 30 | A step back, openly pinned. The expected failures have no upper limit and take any `Violation`, so a wrong count would pass too |
 | `replication/test_broadcast.py`, the tests `with_backlog` | They are told of 2,000 kbit/s. The backlog may fill 1,000 kbit/s of the channel, where it had 450 | The share follows from the new rule. But 900 kbit/s would have kept the old limit, and now the old times are met with twice the air |
-| `chaos/test_limits.py`, `radios_whose_frames_collide...` | The heal's limit is stricter: 30 s, outright. But the bodies now have a budget of 3 bytes a second, where the product at 500 kbit/s gives 5 for 300 craft, and 15 for 100 | A budget is right, but this one is lighter than the product's. The times do not compare with earlier ones |
 | `model/test_arrival.py`, `test_clocks.py`, `test_present.py`: each use of `expect_misread` | 17 cases of a wrong clock, in rows that come faster than real time, passed in 0.6.0. They are now expected to fail | A step back, openly pinned. They pass in real time, but for the young map, which is right only to 1%. An expected failure bounds no error |
 | `model/test_clocks.py`, the 60 silent mixes | 55 pass, as in 0.6.0, but the five that fail passed then. Half of the mixes now come in real time, with a right clock at the craft | The same count, on a kinder input |
 | `model/test_clocks.py`, `a_clock_that_began_behind...` | The craft has a right clock. In 0.6.0 it had only its uptime and its neighbours | That case is gone, and is no expected failure |
@@ -34,6 +33,7 @@ A model that wrote none of the changes read them as diffs, and did not run them.
 | `lab/dst/storm.py`, `_unlisted` | In a lull, a call may stay undecided if no craft in reach has its page | Sound: either answer could be wrong. It has an expected failure |
 | `lab/chaos/scenarios/disks.py`, `image` | During the cut the image must save, but need not answer reads. That came after the scenario failed | Sound, since a feed of a forgotten boot rightly stops its reads. But the excuse does not ask whether such a feed came. Neither scenario of images now demands an answer during the fault |
 | Images and copies, in both checkers | `chaos` excuses an image its earlier batches until the heal ends. The simulation excuses a witness that runs twice, and `finished` for a craft that is rolled back or stood in for | They follow from the one exception. The first is wider than it needs to be |
+| `chaos/test_limits.py`, `radios_whose_frames_collide...` | The heal's limit is stricter: 30 s, outright. But the bodies now have a budget of detail | Sound, since that is the product's budget. At first it was a lighter one. The times do not compare with earlier ones |
 | `readers/test_velocities.py` | A wrong tracker must now give no row, but the test's own helper holds the rows back | Only a radar shows that `feed` itself does so |
 | `lab/dst/toy.py` | No storm makes an empty difference that changes a body | One written test has that case |
 | `lab/accuracy/ahead.py` | Density is summed on staggered points. That came after its test failed, and the limit is the same | A fairer measure, since a lane could pass between rows of points. Earlier scores do not compare |
