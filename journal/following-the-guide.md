@@ -2,7 +2,7 @@
 
 A model that wrote none of the code acted as a harbour's watch officer, and did each job of [the guide](../docs/guide.md) at commit 6a11d27:
 on the command line, from Python, and in Chromium at 1280 x 800 and 390 x 720, in day and night colours. It counted the sample files itself with pandas.
-Every job could be done. The figures are from single runs. No code was changed, and no test was added for the faults below.
+Every job could be done. The figures are from single runs. Faults 1 and 2 have been mended since: only dates that have one meaning, weekdays and Unix seconds are read, and a weekday means the latest. The others are open.
 
 ## Faults, worst first
 

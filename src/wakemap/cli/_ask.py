@@ -3,10 +3,9 @@
 import functools
 import os
 import re
-import warnings
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +16,8 @@ from dateutil import parser
 from wakemap import client
 from wakemap.cli._options import FILE, FOLDER, Command, Decorator
 from wakemap.client import Operator, Role
+
+_WEEKDAYS = "monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"
 
 
 class Target(client.Target):
@@ -103,16 +104,28 @@ def options(role: Role, required: bool = True) -> Decorator:
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, in SI units.")
 
 
+def _moment(text: str) -> datetime:
+    """ISO 8601. The date may also be as "5 Jan 2026", or a weekday, which means the latest."""
+    text = re.sub(r"^\d\d? [A-Za-z]+ \d{4}", lambda date: str(parser.parse(date[0]).date()), text)
+    day, _, clock = text.strip().partition(" ")
+    if len(day) < 3 or not (named := [d for d in _WEEKDAYS if d.startswith(day.lower())]):
+        moment = datetime.fromisoformat(text.strip())
+        return moment.replace(tzinfo=moment.tzinfo or UTC)
+    now = datetime.now(UTC)
+    clock = re.sub(r"^(?=\d:)", "0", clock.strip())
+    moment = _moment(f"{now.date()} {clock}")
+    moment += timedelta(days=_WEEKDAYS.index(named[0]) - now.weekday())
+    return now - (now - moment) % timedelta(weeks=1)
+
+
 def unix_seconds(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
     if text is None:
         return None
     if re.fullmatch(r"\d{9,}(\.\d*)?", text):
         return float(text)
-    today = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0)
     try:
-        with warnings.catch_warnings(action="error"):  # As of a time zone that is not known.
-            return parser.parse(text, default=today).timestamp()
-    except (ValueError, OverflowError, Warning):
+        return _moment(text).timestamp()
+    except ValueError:
         raise click.BadParameter(
             'write "2026-01-05 08:00", "Monday 08:00+01:00" or Unix seconds'
         ) from None
