@@ -16,7 +16,7 @@ from wakemap.replication.spread.vectors import Vector
 
 FILLS_A_NARROW_RADIO = 38
 fills_the_radio = pytest.mark.xfail(
-    reason="wholes of 11 kB can take over 30 s on 300 kbit/s", raises=Violation, strict=False
+    reason="wholes of 11 kB can take over 30 s on 300 kbit/s", raises=tangles.Late, strict=False
 )
 ONCE_LATE = 7020, 7021, 8062, 10231, 10433, 10487, 10617, 10757
 EDGE = both([(3, 12)], loss=0.75)

@@ -33,6 +33,10 @@ Ways = dict[Pair, Weather]
 DIRECT, RADIO, GATEWAY = "drg"
 
 
+class Late(Violation):
+    """News has not spread in time, but nothing is wrong with it."""
+
+
 def both(pairs: Iterable[Pair], rtt_s: float = 0.002, loss: float = 0.0) -> Ways:
     weather = Weather(rtt_s / 2, 0.002 + rtt_s / 50, loss)
     return {way: weather for a, b in pairs for way in ((a, b), (b, a))}
@@ -111,7 +115,7 @@ class Tangle(Fleet):
             if (keys := [key for key in newest if craft.replica.lacks(key, *newest[key])])
         }:
             if self.clock.now - began >= within_s:
-                raise Violation(f"not spread in {within_s:.0f} s; by craft, keys: {lacking}"[:300])
+                raise Late(f"not spread in {within_s:.0f} s; by craft, keys: {lacking}"[:300])
             self.clock.run(0.25)
         return self.clock.now - began
 
