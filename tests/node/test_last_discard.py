@@ -90,13 +90,16 @@ def test_the_command_itself_dates_it_while_the_craft_catches_up(machine):
     assert machine.age_after(5) == 5
 
 
-@pytest.mark.parametrize(("sensor_lost_s", "taken"), [(0, [True, False]), (1e9, [False, False])])
-def test_after_a_reboot_that_loses_the_time_the_sensor_dates_it_unless_that_lost_it_too(
-    machine, sensor_lost_s, taken
-):
+_NO_CLOCK = pytest.mark.xfail(reason="no clock is left", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("sensor_lost_s", [0, pytest.param(1e9, marks=_NO_CLOCK)])
+def test_after_a_reboot_that_loses_the_time_the_sensor_dates_it(machine, sensor_lost_s):
     machine.hear()
     heard_t = machine.t - sensor_lost_s
     machine.reboot(by_wall_s=-1e9)
     backlog = rows(2) | {"t": [heard_t - 5, heard_t + 5], "age_s": [910, 900], "track": [1, 1]}
     batch = batches.read(backlog, Area(), 200, machine.discard.age_s)
-    assert (batch.track == ONLY_COUNTED).tolist() == taken
+    if batch.track[1] == ONLY_COUNTED:
+        pytest.fail("a later row was discarded")
+    assert batch.track[0] == ONLY_COUNTED

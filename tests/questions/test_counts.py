@@ -44,6 +44,12 @@ def test_a_gate_counts_vessels_that_seldom_report(every_s):
     assert found["leftward"] == pytest.approx(crossings_an_hour(EAST), rel=0.12)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gate sails vessels a minute on")
+def test_no_vessel_crosses_a_gate_beyond_its_berth(lanes):
+    found = gate(lanes, LineString([(9060, 2500), (9060, 1500)]))
+    assert found["margins"].leftward[0] == 0
+
+
 def test_a_gate_has_the_same_traffic_if_it_is_bent_and_the_reverse_if_it_is_turned(lanes):
     plain, turned = (gate(lanes, LineString(line)) for line in (ACROSS_BOTH, ACROSS_BOTH[::-1]))
     bent = gate(lanes, LineString([(5100, 4000), (5900, 3000), (5900, 3000), (4300, 1000)]))
