@@ -67,6 +67,10 @@ Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix an
 - [Joining pieces into patterns](joining.md)
 - [The thirteenth field, and patterns in several places](split-fields.md)
 - [Lanes with open water between them](open-water.md)
+- [Two lanes in one piece](two-lanes-in-one-piece.md)
+- [Forecasting where a vessel will be](forecasts.md)
+- [Telling an odd vessel](odd-vessels.md)
+- [Counting at gates and in zones](gates-and-zones.md)
 - [Speeds that nobody sailed, and sensors of mixed quality](speeds-and-noise.md)
 - [Saying what was not watched](unwatched-water.md)
 - [A fuse that costs what changed](incremental-fuse.md)
@@ -93,6 +97,7 @@ Chained boots have replaced the terms, voters, eras and trials of the later entr
 
 - [Chained boots](chained-boots.md)
 - [Chained boots on real craft](chained-boots-on-real-craft.md)
+- [The losses that chained boots left](the-last-losses.md)
 - [Several calls in flight, and no call ever moves](calls-in-flight.md)
 - [Telling a copy by one file](telling-a-copy.md)
 - [Replicate summaries through fixed keepers](replication.md)
@@ -118,7 +123,10 @@ Chained boots have replaced the terms, voters, eras and trials of the later entr
 - [One-hop broadcast](broadcast.md)
 - [Encrypted datagrams, not TLS over TCP](links.md)
 - [TLS 1.3 for the handshake, and sender keys for broadcast](handshake.md)
-- [Keys without handshakes: options, not yet built](keys-without-handshakes.md)
+- [Frames that stand alone](frames-that-stand-alone.md)
+- [A budget of detail](a-budget-of-detail.md)
+- [Keys without handshakes](keys-without-handshakes.md)
+- [Review of the fleet key](review-of-the-fleet-key.md)
 - [Fleets on awkward networks](forming-fleets.md)
 - [Real craft on radios of short range](real-radios.md)
 - [Agreeing within 30 s on radios](agreement-on-radios.md)
@@ -135,6 +143,7 @@ Chained boots have replaced the terms, voters, eras and trials of the later entr
 - [An overload that did not end](starved-fleets.md)
 - [Tests that became less strict in 0.7.0](eased-tests-of-0.7.0.md)
 - [An independent check of the promises](independent-check.md)
+- [Checking chained boots from outside](checking-from-outside.md)
 - [Timings under faults, in releases 0.1.0 and 0.2.0](fault-timings.md)
 
 ## Sensors, the map and operations
@@ -147,6 +156,7 @@ Chained boots have replaced the terms, voters, eras and trials of the later entr
 - [Knowing another ledger's file by what it watched](files-and-ledgers.md)
 - [Reading what a drone has](what-a-drone-has.md)
 - [The map and the demo](map-and-demo.md)
+- [Following the operator's guide](following-the-guide.md)
 - [What the map says about the fleet, and how it is shared](what-the-map-says.md)
 - [What a craft says of its own health](health.md)
 - [What HTTP and the ledger cost](http-and-ledger-costs.md)

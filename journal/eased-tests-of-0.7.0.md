@@ -10,7 +10,7 @@ which has the new spreading. Rows about older changes are carried over from two 
 
 | File and test | What was eased | Verdict |
 |---|---|---|
-| `replication/test_tangles.py`: seed 38, and `long_summaries_cross_a_lossy_radio...` | They passed with the default settings, and now must pass only when told of 1,000 kbit/s. At the default of 300 they are expected to fail. The second takes 29 to 36 s there, for 30 | A step back, openly pinned. The expected failures have no upper limit and take any `Violation`, so a wrong count would pass too |
+| `replication/test_tangles.py`: seed 38, and `long_summaries_cross_a_lossy_radio...` | They passed with the default settings, and now must pass only when told of 1,000 kbit/s. At the default of 300 they are expected to fail. The second takes 29 to 36 s there, for 30 | A step back, openly pinned. The expected failures have no upper limit. Since this reading, they take only lateness |
 | `replication/test_broadcast.py`, the tests `with_backlog` | They are told of 2,000 kbit/s. The backlog may fill 1,000 kbit/s of the channel, where it had 450 | The share follows from the new rule. But 900 kbit/s would have kept the old limit, and now the old times are met with twice the air |
 | `model/test_arrival.py`, `test_clocks.py`, `test_present.py`: each use of `expect_misread` | 17 cases of a wrong clock, in rows that come faster than real time, passed in 0.6.0. They are now expected to fail | A step back, openly pinned. They pass in real time, but for the young map, which is right only to 1%. An expected failure bounds no error |
 | `model/test_clocks.py`, the 60 silent mixes | 55 pass, as in 0.6.0, but the five that fail passed then. Half of the mixes now come in real time, with a right clock at the craft | The same count, on a kinder input |
@@ -18,7 +18,6 @@ which has the new spreading. Rows about older changes are carried over from two 
 | `replication/test_tangles.py`, seed 10710 | It passed in 0.6.0. It takes 31 s for 30, and is expected to fail, up to 60 s | A step back, openly pinned |
 | `lab/dst/fleet.py`, `is_lost` | A retired craft whose known addresses have all moved is restarted with new seeds. That came after storm 70534 failed | The simulation now helps the product. No craft could find the fleet there, but the manual's "whenever it next runs in reach" omits the condition |
 | `feeder/test_shared_water.py`, the faults of shared AIS | A takeover may double 8 s of rows, for 3 s, or none after a deaf receiver. In a backlog or a power cut, every shared row may count twice | The design accepts doubled counts where densities hold. But the tests of backlogs and power cuts check no density, so nothing replaces the limit |
-| `node/test_last_discard.py` | An expected failure became a test that passes. With both clocks lost, it now demands that the discarded rows are learned | Half of the bug is mended. The other half is pinned as right, and should be expected to fail |
 | Saves on radios, in `test_broadcast.py` and the storms | An answer gets 10 s, for 2.5. A backlog of single calls gets 16 s, for 2. The save in 200 ms is expected to fail. Sensors widen their window when faults end | The interface's ten seconds cover these in part |
 | `model/test_gossip.py`, `test_body.py` | Components' counts must sum to the total only at reviews, and not at every step | In part by design. The total is still exact |
 | `test_retiring.py`; `save_lane` | The first waits 10 s for `totals`. The second's gaps are 24 s, for 4 | Small |

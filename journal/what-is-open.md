@@ -7,56 +7,56 @@ and what has not been run. Delete each line as it is done.
 
 | What | Lead |
 |---|---|
-| On radios, keepers get coarse pieces, so a mend loses vessel time | Fine pieces mend it (`coarsen` in `node/bodies.py`), but took the busiest channel from 71 to 92 kbit/s. Not tried: let pieces settle as heads do, and mend only from settled ones |
-| Two running copies that each mend can leave rows in `other`, with only two bad disks | Storm 383. Seeds move with the core, so it needs a scenario of its own |
-| After many bad disks a call stays `pending` where it should be `unknown`, and `settle` may never end | Its only holder is a head whose pages are lost. Of 2,000 fresh storms (60000 to 61999, with 1,065,036 saves and 12,656 bad disks) only 61299 failed, with calls that stay `pending` after 61 bad disks. Whether this is its cause was not traced |
-| A craft that lacks a page does not pass on the head that it has set aside, so those beyond it differ until a heal | No test yet |
-| A polygon that moves is kept as a disc | [Measured watching](measured-watching.md) |
-| Rows without `watch` beside empty batches with one count as two sensors | |
-| A file's rows carry no `seconds`, so a file that is thinned to minutes reads low | Weigh them in `feeder/watches.py`, and score New York again |
-| A later file from two distant receivers raises an earlier lane's present | The cause is not known |
-| A caller that says nothing and has a wrong clock is served worse than by 0.6.0 | [Dating once](dating-once.md). Run 0.6.0's mixes and clock tests, which gave no ages, to learn by how much |
-| After a restore, `feed` exits 0 without the lost batches of a craft that is off | Only that craft can tell of its last boot's calls. Refusing stopped every grown file while any craft was off |
-| A craft's clock that steps back beside one other live stream misdates its rows | No test yet |
-| 24 receivers that roam read 0.80 to 0.90 of the true vessels, least at a cold start | [Owned water](owned-water.md) |
-| Density from craft that overlap has 1.8 times a central counter's error | What is left is the cells' smoothing: [craft that move](moving-craft.md) |
-| 77 of 87 worlds are exact, for a goal of 80 | Each piece's true lane would give about 80: [open water](open-water.md) |
+| A mend gives a fine body up after 20 s, although a keeper has it. A mender stores pieces without their head | `patches/two-losses-in-mending.patch` |
+| 17 cases and five mixes of a wrong clock, replayed faster than real time, passed in 0.6.0 and now fail | Let `Lags.sailed` match rows without ids (three cases), and apply it to a forward leap for only two minutes (two). Eight need a guess that can be undone: [dating once](dating-once.md) |
+| Files that overlap in part read 20 to 70% high | `watches.batches` spreads a partly stated hull as a share of seconds. State the difference of the polygons instead |
+| Two silent callers a few minutes apart; a camera that spins; sparse AIS at a start | [Measured watching](measured-watching.md), [owned water](owned-water.md) |
+| Gates read 10% low, and err by 12.2% for a goal of 12. Beside a berth they read high | A row weighs at most 120 s (`MOST_S`). Pay a long gap by distance over speed |
+| A feed whose machine loses the time understates its spool's ages, so rows escape a discard | |
+| A feed fell behind when its craft's fsync took 1.7 s | Not rerun since the client's last change |
+| Density from craft that overlap has 1.37, 1.38 and 1.53 times a central counter's error, for a goal of 1.5 | It sums 2.5% low, much of that at the area's rim |
+| 79 of 87 worlds are exact, for a goal of 80 | The swap at shallow crossings is untried: [two lanes in one piece](two-lanes-in-one-piece.md) |
+| Craft with one digest once gave different `totals` | The order of summing is now fixed. That this was the cause is unconfirmed, and it has no test |
 
 [The tests that are less strict than they were](eased-tests-of-0.7.0.md) are to be put back, or shown to follow from the interface.
 
+## For the radios
+
+Every row of the target that was measured is missed: see [frames that stand alone](frames-that-stand-alone.md). In order:
+
+1. In a cold start, hold reviews back while the channel is over 40% full. The core must tell `node/budget.py` of the load.
+2. A planned backbone is the one idea that could gain both load and freshness.
+3. With the bodies of craft that patrol, a return after 25 minutes is about 4 Mbit, so 30 s need about 700 kbit/s. The leaps are mostly cells.
+4. After a power cut, listings and cards take 180 kB of 432.
+5. The new protocol has not been tried on direct links. Keeping only one would be the largest deletion on offer.
+
+75 real craft, two hours old, took 120 kbit/s and up to 79 s to be current, on an overloaded machine. Repeat that on a quiet one.
+Not run: 300 real craft, `chaos --kbit`, 2 Mbit/s, 1,000 craft, fresh seeds, and anything beside 0.6.0.
+
 ## Not run on the present code
 
-- The outside bug scripts as a whole. They ran in parts, on earlier commits. `patches/adapted-bug-scripts.patch` has the changes that
-  they need, and no second reader has seen it. Those of the late discard pass only because the command refuses them.
-- The main job from `docs/deployment.md`, with its units. Six local craft took the New York week through kills and a restore.
-- An independent check on radios, or with more than seven craft. Nothing has run with 300 real craft.
-- The scores of moving craft and of the 87 worlds, which predate the last repairs to the model. Seeds 7101 to 7105 and 55101 to 55103 are used.
-- `make test` on two cores. Its tests took about 1,170 s in all on a busy machine, and two run at once.
+- The outside bug scripts at one commit. `patches/adapted-bug-scripts.patch` has their changes, of which the latest have had no second reader.
+  The groups `saved`, `stuck`, `answers`, `feed` and `found` passed on earlier commits. `ais_restart_doubles` read 4.4% high, for a bound of 4.3.
+  `lost_clock_doubles_backlog` now reads at another craft, since the first read under a false clock took over 6 s. That is untraced.
+- The main job, `benchmarks/deployed/week.py`. Six of its seven runs passed on earlier commits, and all had exact counts.
+- An independent check of the merged code, of the upgrade on radios, or with over 18 craft. The year of boots stopped at day 288.
+- Fresh mixes of silent callers (`python tests/mixes.py 60 180 silent`): the first 60 guided the rules.
+
+Used seeds are 7101 to 7105, 55101 to 55103, 61201 to 61203, 81201 to 81203 and 99301 to 99303 for worlds, and 60000 to 61999 and 70000 to 77999 for storms.
 
 ## Costs that have risen
 
-| | 0.6.0 | Now |
-|---|---|---|
-| Lines outside `lab/` (the aim is 39,000) | 41,933 | 43,503 |
-| `model/` | 8,912 | 10,011 |
-| The feeder and its part of `node/` (the aim is 1,000 fewer) | 3,666 | 3,048 |
-| A cold fuse, and a warm one, of 30 craft, mean of 87 worlds, on a busy machine | 20 ms, 10 ms | 36 ms, 13 ms |
-| Folds of each batch, after a craft's first boot | One | Two |
-| Bytes of a step | 2.86 | 3.0 |
+| | 0.6.0 | Now | Aim |
+|---|---|---|---|
+| Lines outside `lab/` | 41,933 | 46,400 | 39,000 |
+| `model/` | 8,912 | 10,400 | 8,912 |
+| `replication/saving/` | 3,753 | 2,571 | 2,502 |
+| A cold fuse of 30 craft, on a busy machine | 20 ms | 36 ms | |
 
-Leads for fewer lines are the default for callers that say nothing (550 lines), `check_old_runs` in `feeder/migrate.py`, the locks
-against a second radar, and runs that share a ledger. For the reader, cache `Traffic` and a stream's own probes in `Watch`.
-Refit the codec's priors (`benchmarks/steps.py --fit`) before the release.
+Ablation found only about 60 lines of the model that no test needs. Not uniting silent callers' watches would save 500.
+`Replica.on_vacated` and `Craft.farewell` can go. Half of a cold fuse is `Exposure.__init__`, and cores are fitted anew for each query.
 
-## For the radios
+## For operators
 
-- A heal of 300 craft on 500 kbit/s takes 43 s in the model, past the 40 s that `chaos/test_limits.py` allows, so that case is an expected failure.
-  On the same channel the core of 0.6.0 took 33 s, and chained boots at 66cc246 at most 40. These are single runs, and the cause is not traced.
-- [The channel](a-channel-that-collides.md) is there, for real craft and for the fast model. [Keys](keys-without-handshakes.md) are only reasoned about.
-- `model.publish` takes `allowance_bytes`, and nothing passes it yet. Give each stream a random first debt.
-- Timeouts of saving follow `Reach.patience_s`. A save is a `wire.Advance`, and each craft has one slot of gossip, `home(craft)`.
-- A new keeper costs a round trip, and the fine body and the piece afresh. That is not measured with craft that move, nor are the bytes of owned water.
-- A craft that was laid up fetches pages one round trip at a time. A reply with the one link that is needed would be far cheaper.
-- `World.places` gives each craft's position and whether it is on. In `bench` a docked craft's radio stays up, and in `chaos` craft do not move.
-
-The forecast, gates and zones are not begun. `?at=` is built, but its accuracy on held-out days is not scored.
+`status()`, `patterns()`, `flows()` and the asynchronous `velocity()` still return plain dicts. `match` is not on the map. Margins of the present
+and of `at` are not measured, and no second harbour was tried. [Following the guide](following-the-guide.md) lists the small faults that remain.
