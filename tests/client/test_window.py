@@ -150,3 +150,18 @@ def test_a_paced_sensor_widens_its_window_for_slow_saves_and_not_on_a_thin_link(
 
     window = scenario(OrderingCraft(), play, paced=True)
     assert window <= 6 if is_thin else window >= 32
+
+
+def test_calls_that_are_in_flight_when_the_sensor_closes_are_seen_as_attempts():
+    craft, attempts = OrderingCraft(), []
+    craft.saving.clear()
+
+    async def play(sensor):
+        for t in range(3):
+            sensor.submit(batch(t), t)
+        await until(lambda: len(craft.folded) == 3)
+        await sensor.close()
+        craft.saving.set()
+
+    scenario(craft, play, on_attempt=attempts.append)
+    assert sorted((a.tag, a.status) for a in attempts[1:]) == [(0, 0), (1, 0), (2, 0)]

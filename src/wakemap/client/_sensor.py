@@ -324,7 +324,16 @@ class AsyncSensor:
     async def _call(
         self, method: str, path: str, body: bytes | None = None, tag: Any = None
     ) -> Attempt:
-        attempt = await self._endpoint.call(method, path, self._timeout_s, body, tag=tag)
+        started_s = time.monotonic()
+        try:
+            attempt = await self._endpoint.call(method, path, self._timeout_s, body, tag=tag)
+        except asyncio.CancelledError:  # The craft may have it all the same.
+            if self._on_attempt:
+                times_s, why = (started_s, time.monotonic()), {"error": "the sensor was closed"}
+                self._on_attempt(
+                    Attempt(self._endpoint.api, method, path, *times_s, 0, why, tag=tag)
+                )
+            raise
         self.trouble = "" if attempt.status in (200, 201, 409) else attempt.error
         if self._on_attempt:
             self._on_attempt(attempt)
