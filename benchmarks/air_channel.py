@@ -1,5 +1,6 @@
 """For `air_model.py`: craft that run the production core, and the channel between them."""
 
+from bisect import bisect
 from collections import defaultdict
 from dataclasses import replace
 from functools import lru_cache, partial
@@ -117,6 +118,9 @@ class Node(Sensor):
         """A piece is the fine body of a young learner."""
         air, young = self.air, self.air.young[self.me % len(self.air.young)]
         tape, at = air.places_on_tape.get(fine) or (young, 0)
+        if fine and fine not in air.places_on_tape:  # A mend has taken a coarse body.
+            tape = air.tapes[self.me % len(air.tapes)]
+            at = bisect(tape, air.codec.rows(fine), key=lambda its: air.codec.rows(its[1])) - 1
         coarse, fine = tape[at + air.o["every"]]
         if body != tape[at][0] or air.o["every"] != 1:
             coarse = air.publish(body, fine)

@@ -28,7 +28,7 @@ def secure(fleet):
         fleet.start(index)
     hosts = [name for craft in running.craft for name in (craft.name, URL(craft.api).host)]
     ca = fleet.folder / "ca.pem"
-    ca.write_bytes(certificates.for_programs(held["fleet"], held["tls_key"], [], hosts))
+    ca.write_bytes(certificates.for_programs(held["fleet"], held["tls_key"], {}, hosts))
     fleet.running = replace(running, ca=str(ca))
     fleet.running.save(fleet.folder)
     for index in range(len(running.craft)):

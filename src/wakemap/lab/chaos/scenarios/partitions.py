@@ -1,6 +1,7 @@
 """Links that fail. Sensors and operators still reach every craft."""
 
 from asyncio import sleep
+from pathlib import Path
 
 from wakemap.admin.authority import Authority
 from wakemap.credentials import Bundle
@@ -60,6 +61,13 @@ async def many_cuts(stage: Stage) -> None:
             await _weigh(stage, f"after {cut} cuts")
 
 
+def _size(file: Path) -> int:
+    try:
+        return file.stat().st_size
+    except FileNotFoundError:  # A running craft replaces its canaries.
+        return 0
+
+
 async def _weigh(stage: Stage, when: str) -> None:
     """What streams cost one craft, from its status and a copy of its disk."""
     craft = stage.living[0]
@@ -68,7 +76,7 @@ async def _weigh(stage: Stage, when: str) -> None:
         stage.figure(f"rounds finished {when}", rounds, "rounds")
         stage.figure(f"version vector {when}", len(status["version"]), "streams")
         stage.figure(f"token {when}", len(status["token"]), "characters", 8000)
-    disks = (sum(f.stat().st_size for f in stage.data(c).iterdir()) for c in stage.living)
+    disks = (sum(map(_size, stage.data(c).iterdir())) for c in stage.living)
     stage.figure(f"fullest disk {when}", max(disks) / 1e6, "MB")
     bundle = Bundle.load(Authority(stage.fleet.folder).bundle_folder(craft))
     with Store(stage.copy_disk(craft), f"{bundle.fleet}/{craft}") as store:
