@@ -87,3 +87,30 @@ So ablation found 20 lines, where 300 were sought. Tracing flow lines straight t
 A cold fuse had gone from 20 to 36 ms. In a profile at 30 craft, 48% of it samples which water each stream has watched, and 8% is the join with listing and naming.
 
 ## Result
+
+**The aim was missed by one.** Seeds 81201 to 81203 were run once, after all tuning. The last changes to the codec's priors and to the dating of live rows came later. 0.6.0 was given the same worlds.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| Exact sets of 87 | 76 | **79** |
+| RMSE, m/s; adjusted Rand index | 0.143; 0.972 | 0.137; 0.979 |
+| Bytes a step | 2.9 | 3.2 |
+| Exact sets from craft that move, of 9 | | 9 |
+| New York's unseen vessels, nats | -4.181, -4.163, -4.053 | -4.174, -4.150, -4.012 |
+| Its next half hour: places and velocities, nats | -3.820, -3.950 | -3.759, -3.943 |
+| The error in speed there, m/s | 1.80 | 1.75 |
+| The error in vessels there, RMS | 3.24 | **3.75** |
+
+Three more sets are within what the seeds do. `harbour` gained three, and `hub` and `many` one each. `offsets` and `radar` each lost one, and list a scrap. No kind's error rose by more than 7%.
+A step of `offsets` takes 5.7 bytes for 4.0; we did not find out how much of that is this work's. Of the eight wrong worlds, five have joined or swapped lanes, and three a scrap.
+
+**The next half hour has too many vessels:** 13.9 on average, for a true 11.8. After seven files of three hours, the long run has 17.3 for 14.9. It had 14.3 before the lab took to the batches that `feed` makes, which state their watch.
+Fed at once, the week is right. We suspect that a short file's water is only where it has rows, so that the empty hours of quiet water are not counted. This is open.
+
+**The false entries.** Vessels entered at a false spot in 7 of the 87 worlds of seeds 55101 to 55103. Mending that alone leaves 0.6.0 with the same six exact sets of those seven, and lowers their RMSE from 0.257 to 0.138 m/s.
+That is about 5% on the mean of all 87, so earlier figures are that much too high.
+
+## What is left
+
+- Scraps in `radar` and `offsets`, which no trial here covered.
+- Sparse narrow lanes that bend in a gap, and swaps at shallow crossings. The swap has still not been tried as a move.
