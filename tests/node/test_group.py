@@ -11,6 +11,7 @@ from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle
 from wakemap.node.bodies import codec_of
+from wakemap.node.links.envelope import Key, Nonces
 from wakemap.node.links.group import Core, Group
 
 BEAT_S = 0.7
@@ -27,7 +28,7 @@ class End:
 
     def boot(self):
         on_letter, write = lambda *letter: self.letters.append(letter), self.records.__setitem__
-        core = Core(lambda: self.roster, self.tell, on_letter, self.heirs.add, write)
+        core = Core(lambda: self.roster, self.tell, on_letter, self.heirs.add, write, bool)
         self.group = Group(self.bundle, core, self.records, self.emit, 300, self.air.random)
 
     def emit(self, packet):
@@ -259,3 +260,79 @@ def test_a_retirement_in_a_lossy_crowd_takes_two_seconds_of_a_narrow_channel(tmp
     assert air.aside_bytes() * 8 < 2 * 300_000
     air.loss = 0
     assert sum(len(air.shout(end)) for end in air.ends) == 25 * 24
+
+
+def test_frames_under_a_members_name_do_not_silence_it_past_the_retirement(air):
+    member, stolen = air.ends[1], air.ends[4]
+    air.run(3)
+    counter = int.from_bytes(air.sent[1][1][2:10])  # The member's, which is sent in the clear.
+    stolen.group._frames = Nonces(1, (counter | 0xFFFF_FFFF) - 1)
+    air.shout(stolen)
+    air.ends.remove(stolen)
+    air.retire(4, *air.ends)
+    air.run(60)
+    assert air.shout(member) == [0, 2, 3]
+
+
+def test_a_craft_that_was_off_joins_craft_that_were_added_meanwhile(air):
+    off = air.ends[0]
+    air.retire(4)
+    air.ends = [off]
+    for _ in range(2):
+        air.fleet.provision(added := air.fleet.add(None, None))
+        air.ends.append(End(air, air.bundle(added)))
+    air.run(60)
+    assert off.roster.roster.retired == {4}
+    assert air.shout(off) == [5, 6]
+
+
+def test_one_damaged_packet_in_five_seconds_keeps_no_craft_from_a_retirement(air):
+    behind, stolen = air.ends[0], air.ends.pop()
+    air.shout(air.ends[1])
+    damaged = air.sent[-1][1][:18]
+    air.ends[1].boot()
+    air.in_range = lambda sender, end: sender is not None or end is behind
+    began = air.now
+    for _ in range(60):  # Uses up its burst of questions.
+        air.replay([(None, damaged)])
+        air.now += 1.5
+    air.retire(4, *air.ends[1:4])
+    for beat in range(60):
+        air.now = began + 90.01 + beat / 2
+        if beat % 10 == 0:
+            air.replay([(None, damaged)])
+        for end in air.ends:
+            air.now += 0.09
+            air.shout(end)
+    assert air.shout(stolen) == []
+
+
+def test_an_added_craft_with_the_greater_key_joins_one_that_does_not_know_it(air):
+    air.retire(4, *air.ends)
+    air.run(15)
+    air.fleet.provision(added := air.fleet.add(None, None))
+    air.ends = [air.ends[0], new := End(air, air.bundle(added))]
+    new.group._roster(air.now)
+    new.group._ring.add(b"\xff" * 32)  # It first ran alone, and drew the greater key.
+    air.run(10)
+    assert air.shout(new) == [0]
+
+
+def test_a_stolen_craft_that_answers_keeps_no_craft_from_its_retirement(air):
+    behind, stolen = air.ends[0], air.ends[4]
+    stolen.stubborn, stolen.group._ask = True, lambda *_: None
+    keys, unread = stolen.group._ring.keys, Key(bytes(32), b"")
+    keys.insert(0, unread)
+    began = air.now
+    for _ in range(60):  # Uses up its burst of questions.
+        air.shout(stolen)
+        air.now += 1.5
+    air.retire(4, *air.ends[1:4])
+    for beat in range(60):
+        air.now = began + 90.01 + beat / 2
+        if beat % 10 == 0:
+            air.shout(stolen)
+        for end in air.ends[:4]:
+            air.now += 0.09
+            air.shout(end)
+    assert behind.roster.roster.retired == {4}

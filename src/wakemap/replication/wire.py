@@ -31,6 +31,8 @@ ON_AIR = "air "
 MAX_REGISTERS = 1 << 17
 FRAGMENT_BYTES = 1196
 """With its headers, a fragment fits the 1,280 bytes that every IPv6 path carries."""
+LONG_BYTES = 500
+"""On a radio, a longer message goes in pieces."""
 MAX_FRAGMENTS = 2048
 WIDEST_WINDOW = 32  # Of fragments. A third of a socket's stock buffer.
 AWAITED_PULLS = 4  # On one link. A reply to any of them is taken.
@@ -166,6 +168,10 @@ class NeedWhole(_AboutVersion, tag=9):
     pass
 
 
+class StillNeedWhole(NeedWhole, tag=12):
+    """On a radio: the save was given afresh, and even that did not fit."""
+
+
 class Published(_AboutVersion, tag=10):
     pass
 
@@ -215,7 +221,7 @@ class Receipt(_Message, tag=31):
 Message = (
     Ping | Pong | Pull | News | Forgotten | Push
     | Append | Keep | Kept | NeedWhole | Published | Notes | Fragment | Fetch
-    | Bequest | Receipt
+    | StillNeedWhole | Bequest | Receipt
 )  # fmt: skip
 
 encode = msgpack.Encoder().encode

@@ -9,7 +9,11 @@ nothing else. An *aside* is under a key that every bundle gives, which keeps out
     letter   Sealed for a pair. What a retired craft hands over, and its receipts
 
 A craft asks whoever sends a frame that it cannot open. Signatures cover the nonce, and a hello
-names the boot that it is for, so a recorded one gets no answer.
+names the boot that it is for, so a recorded one gets no answer. But anybody can fake such a frame.
+So after many questions, every other one is to all that have another key.
+
+An added craft may be taken for a stranger, and never be asked. So it also asks those who send under
+an older or lesser key, and they ask back.
 
 Only a receiver sees a loss. So every eighth frame begins with a craft that is badly heard, and how.
 """
@@ -42,16 +46,19 @@ from wakemap.replication import SignedRoster, remember
 from wakemap.roster import Roster
 
 _PAGE_BYTES = 1000
+_HEADERS_BYTES = 90  # What UDP, IP, the link and its preamble add to a packet.
 _REPORT_EVERY, _REPORT_BYTES = 8, 3
 _REPORTED_LOSS = 0.7  # The edge of every radio's range is lossy.
 _MOST_BOOTS = 16_384  # Three days of a fleet in which a craft lands every 15 s.
 _MOST_IN_RANGE, _MOST_ROSTERS = 256, 16
 # Times are for 300 kbit/s, and longer on a slower radio.
-_USUAL_KBIT = 300
+USUAL_KBIT = 300
 _ASK_APART_S = 0.5, 1.5
 _ROSTER_APART_S = 2.0
 # Each is a number a second, and a burst. Each costs under 0.3% of the time on the air.
 _ASKS = 0.2, 30
+_USUAL_ASKS = 1 / 60, 12  # A retirement takes about four.
+_BYTES_TO_ANYONE = 30, 10_000  # Apart, since a question to all may be a recording.
 _BYTES_TO_MEMBERS = 100, 40_000
 _BYTES_TO_SHUT_OUT = 30, 20_000
 _HAND_OVER_BYTES = 3000, 6000  # A twelfth of the channel, while it lasts.
@@ -61,6 +68,7 @@ class _Hello(Struct, array_like=True, tag=0):
     to: bytes
     public: bytes
     scope: bytes
+    mark: bytes
     answer: bytes | None
 
 
@@ -99,6 +107,8 @@ class Core(NamedTuple):
     on_heir: Callable[[int], None]
     """Told of each craft to which this one, being retired, can now write."""
     write: Callable[[str, bytes], None]
+    take_air: Callable[[int], bool]
+    """Whether the duty has room for asides of this size. The core counts its frames itself."""
 
 
 class Group:
@@ -124,11 +134,12 @@ class Group:
         self._pairs: dict[bytes, _Pair] = {}
         """These three are by the boot's name, the last heard last."""
         self._pages: dict[tuple[int, int], dict[int, bytes]] = {}
-        self._slow = max(_USUAL_KBIT / kbit, 1)
-        self._asks, self._to_members, self._to_shut_out, self._hand_over = (
-            Pace(per_s / self._slow, burst)
-            for per_s, burst in (_ASKS, _BYTES_TO_MEMBERS, _BYTES_TO_SHUT_OUT, _HAND_OVER_BYTES)
+        self._slow = max(USUAL_KBIT / kbit, 1)
+        limits = _ASKS, _BYTES_TO_ANYONE, _BYTES_TO_MEMBERS, _BYTES_TO_SHUT_OUT, _HAND_OVER_BYTES
+        self._asks, self._to_anyone, self._to_members, self._to_shut_out, self._hand_over = (
+            Pace(per_s / self._slow, burst) for per_s, burst in limits
         )
+        self._usual_asks, self._asked_all = Pace(*_USUAL_ASKS), False
         self._ask_at = self._roster_at = -inf
         self._reports: list[bytes] = []
 
@@ -144,10 +155,10 @@ class Group:
         """To or from a retired craft, once that has asked and been answered."""
         pace = self._to_shut_out if self._roster(now).shuts_out(craft) else self._hand_over
         pairs = [pair for name, pair in self._pairs.items() if craft_of(name) == craft]
-        if pairs and pace.take(now, len(letter) + 3 * ENVELOPE_BYTES):  # With IP's and its own.
+        if pairs and pace.take(now, len(letter) + _HEADERS_BYTES):
             nonce = self._asides.take()
             aside = msgpack.encode(_Letter(pairs[-1].outward.seal(nonce, letter)))
-            self._emit(self._packet(self._aside_key, nonce, aside))
+            self._emit_asides(self._packet(self._aside_key, nonce, aside))
 
     def receive(self, packet: bytes, now: float) -> tuple[int, str, bytes] | None:
         """A new frame, after its craft and its boot's name. Raises ValueError for a stranger's."""
@@ -155,14 +166,19 @@ class Group:
             raise ValueError("it is no craft of this release")
         roster, packet = self._roster(now), self._mask.flip(packet)
         nonce, sealed, craft = packet[:NONCE_BYTES], packet[NONCE_BYTES:], craft_of(packet)
+        is_added = self._bundle.craft >= (roster.founders or inf)
         for key in self._ring.keys:
             if (frame := key.open(nonce, sealed)) is not None:
+                if is_added and key is not self._ring.keys[0]:
+                    self._ask(nonce[:NAME_BYTES], now)
                 return self._on_frame(nonce, frame, now)
         if (aside := self._aside_key.open(nonce, sealed)) is not None:
             self._on_aside(nonce, _decode_aside(aside), now)
         elif all(key.open(nonce, sealed) is None for key in self._ring.dropped):
-            if craft >= len(roster.names):  # If it was added since, it asks this craft.
+            if craft >= len(roster.names) and self._bundle.craft not in roster.handing_over:
                 raise ValueError("it belongs to another fleet, or runs another release of wakemap")
+            self._on_unread(nonce[:NAME_BYTES], roster, now)
+        elif self._ring.keys and is_added:
             self._on_unread(nonce[:NAME_BYTES], roster, now)
         return None
 
@@ -188,11 +204,18 @@ class Group:
     def _roster(self, now: float) -> Roster:
         """Asked for at each packet, so that none passes under a key that a retirement has ended."""
         roster = self._core.roster().roster
-        self._ring.follow(roster.retired, now)
+        if self._ring.follow(roster.retired, now):
+            self._frames_seen.clear()  # The retired craft may have run others' counters ahead.
         return roster
 
     def _packet(self, key: Key, nonce: bytes, content: bytes) -> bytes:
         return self._mask.flip(nonce + key.seal(nonce, content))
+
+    def _emit_asides(self, *packets: bytes) -> None:
+        """All or none, since a roster is of no use without its last page."""
+        if packets and self._core.take_air(sum(len(packet) + _HEADERS_BYTES for packet in packets)):
+            for packet in packets:
+                self._emit(packet)
 
     def _signed(self, nonce: bytes, said: _Hello | _Page) -> bytes:
         bundle, content = self._bundle, msgpack.encode(said)
@@ -210,7 +233,7 @@ class Group:
 
     def _on_unread(self, name: bytes, roster: Roster, now: float) -> None:
         me = self._bundle.craft
-        if craft_of(name) in roster.retired or roster.shuts_out(me):
+        if roster.shuts_out(craft_of(name)) or roster.shuts_out(me):
             return
         self._ring.expect()
         if me not in roster.retired or name not in self._pairs:
@@ -219,8 +242,12 @@ class Group:
     def _ask(self, name: bytes, now: float) -> None:
         if now >= self._ask_at and self._asks.take(now):
             self._ask_at = now + self._random.uniform(*_ASK_APART_S) * self._slow
-            hello = _Hello(name, self._public, self._ring.scope, None)
-            self._emit(self._signed(self._asides.take(), hello))
+            to_all = self._asked_all = not (self._usual_asks.take(now) or self._asked_all)
+            self._emit_asides(self._hello(self._asides.take(), b"" if to_all else name, None))
+
+    def _hello(self, nonce: bytes, to: bytes, answer: bytes | None) -> bytes:
+        ring = self._ring
+        return self._signed(nonce, _Hello(to, self._public, ring.scope, ring.mark, answer))
 
     def _on_aside(self, nonce: bytes, aside: _Signed | _Letter, now: float) -> None:
         name, craft = nonce[:NAME_BYTES], craft_of(nonce)
@@ -233,7 +260,7 @@ class Group:
             return
         said = _decode_content(aside.content)
         mine = self._frames.last[:NAME_BYTES], self._asides.last[:NAME_BYTES]
-        if isinstance(said, _Hello) and said.to not in mine:
+        if isinstance(said, _Hello) and said.to and said.to not in mine:
             return
         signer, public = self._bundle.open_certificate(aside.certificate)
         if signer != craft or len(aside.signature) != SIGNATURE_BYTES:
@@ -266,34 +293,36 @@ class Group:
         if (craft if asks else me) in roster.handing_over:
             remember(self._pairs, name, pair, _MOST_IN_RANGE)
         if hello.answer is None:
-            self._answer(name, hello.scope, pair, now)
-        elif me in roster.retired:
+            self._answer(name, hello, pair, now)
+            return
+        if me in roster.retired:
             self._core.on_heir(craft)
         elif hello.scope == self._ring.scope and craft not in roster.retired:
             if (secret := pair.inward.open(nonce, hello.answer)) is None:
                 raise ValueError("its answer holds no key")
             self._ring.add(secret)
 
-    def _answer(self, name: bytes, scope: bytes, pair: _Pair, now: float) -> None:
+    def _answer(self, name: bytes, hello: _Hello, pair: _Pair, now: float) -> None:
         """Of two rosters, the one with more retired craft goes first. The other's holder then has
         their join, and sends that back if it is more."""
         ring, roster, craft = self._ring, self._roster(now), craft_of(name)
-        if scope > ring.scope and craft not in roster.retired:
-            self._ask(name, now)
-            return
-        if not ring.keys and self._bundle.craft not in roster.retired:
-            return  # The roster alone would silence the asker too.
-        tells = scope != ring.scope and now >= self._roster_at
+        is_behind = hello.scope > ring.scope and craft not in roster.retired
+        # From a member that awaits its key, the roster would only silence the asker too.
+        may_tell = bool(ring.keys) or self._bundle.craft in roster.retired
+        tells = may_tell and not is_behind and hello.scope != ring.scope and now >= self._roster_at
         packets = self._roster_pages() if tells else []
-        if ring.keys:
+        if ring.keys and hello.mark != ring.mark and not is_behind:
             nonce, secret = self._asides.take(), ring.keys[0].secret
             answer = b"" if craft in roster.retired else pair.outward.seal(nonce, secret)
-            packets.append(self._signed(nonce, _Hello(name, self._public, ring.scope, answer)))
-        pace = self._to_shut_out if roster.shuts_out(craft) else self._to_members
+            packets.append(self._hello(nonce, name, answer))
+        is_unlisted = craft >= len(roster.names) and hello.scope == ring.scope
+        if is_behind or (is_unlisted and ring.keys and hello.mark not in (b"", ring.mark)):
+            packets.append(self._hello(self._asides.take(), name, None))
+        pace = self._to_members if hello.to else self._to_anyone
+        pace = self._to_shut_out if roster.shuts_out(craft) else pace
         if pace.take(now, sum(map(len, packets))):
             self._roster_at = now + _ROSTER_APART_S * self._slow if tells else self._roster_at
-            for packet in packets:
-                self._emit(packet)
+            self._emit_asides(*packets)
 
     def _roster_pages(self) -> list[bytes]:
         signed = self._core.roster().signed
