@@ -1,0 +1,95 @@
+# Seven storms of 2,000 fail (open)
+
+Seeds 76000 to 77999 ran after radios got their new way of spreading. Seven failed, and each fails
+again at commit 1826a00 with `python -m wakemap.lab.dst --seed N`. To tell late from stuck, each
+fleet was run on from its failure for up to 200 s, with its cuts left in place.
+
+| Seed | Radios | Bad disks | The checker says | How it ends |
+|---|---|---|---|---|
+| 77054 | Yes | 4 | A craft differs | Stuck. That craft answers reads without two batches |
+| 77353 | Yes | 1 | Coarse | A fine body, and so some vessel time, is lost for good. Counts are exact |
+| 77819 | Yes | 83 | Three batches lost | 3.4 s late. Nothing is lost |
+| 76854 | No | 16 | One batch lost | That saved batch is lost for good |
+| 76695 | No | 17 | `unknown` | A needless final reply. The batch is counted, and all agree 3 s later |
+| 76829 | Yes | 2 | A craft differs | 2.4 s late |
+| 77174 | Yes | 8 | Two craft differ | 4.7 s late |
+
+No fix below is in the code, and none has a test. Those that were tried were patched in for the
+named seeds only. Any change moves a storm's course, so a seed that then passes proves little: each
+fix needs a scenario of its own, and fresh storms.
+
+## 77054: a craft keeps asking for steps that cannot fit
+
+Craft 5 holds a head of craft 0 at mark 9. Its neighbours reached mark 13 from a rival head, also at
+mark 9, whose epoch is lower. An ask carries a mark but no epoch, so `Relay._steps` answers with the
+rival's steps, which do not fit.
+
+Misfits should lead to asking for the whole. But these steps are not plain batches, so `Record.end`
+is their start, which is below what craft 5 holds. `Wants.on_early` concludes that the sender has
+nothing new, and counts no misfit. Craft 5 asks again about twice a second. Nothing in this seems to
+need more than two rival heads at one mark.
+
+**Fix, tried.** In `Wants.on_early`, call `on_misfit` for a record that starts at or before the held
+mark, whatever `on_version` returns. Applied to the stuck fleet, that brings agreement in 0.85 s.
+The seed also passes from its start.
+
+## 77353 and 77819: keepers wait for an origin that has forgotten the tail
+
+On a channel that is over a quarter full, a keeper leaves a tail to its origin while it hears that
+craft (`Saves._is_delayed`), here for up to 50 s. But an origin with an old disk will never finish
+that tail.
+
+In 77353 craft 0 gets an image at 11.8 s. Three keepers hold its save 78, with the fine body, and
+hold back from 16 s to 33.9 s. At 34.0 s craft 0 has heard all craft for 20 s, so it takes the fine
+body of save 77 for lost, and mends with the coarse one. Save 78 comes half a second later, and the
+next mend stays coarse. One bad disk and a busy channel are enough.
+
+In 77819 craft 8 has the last copy of three saved batches of craft 5, in a tail. It holds back from
+64.4 s until the deadline at 92 s. Two other craft then still await a page, which was not traced.
+
+**Fixes, tried one at a time.**
+
+1. A keeper does not wait for an origin whose card shows a roll call. Both seeds pass. In 77819 it
+   was applied only from the heal on, and the wait ended at 68.6 s. Its cost in airtime is not measured.
+2. `Mending._is_lost` is false while that craft's roll call is open. 77353 passes. This also covers
+   a tail that is stalled for another reason, so both are worth having.
+
+## 76854: an heir loses its disk during a hand-over
+
+Retired craft 1 hands over to craft 2, which acknowledges three heads that have batch 237. At 20.1 s
+craft 2 gets an empty disk. `Bequeathing.on_receipt` starts again only with an heir that had
+acknowledged the last item, so craft 1 trusts the old receipts. It sends the rest, with the batch's
+piece, and then the word that this was all. At 22.6 s the last disks with such a head are lost.
+Craft 2 has the piece, but no head names it.
+
+The loss took far more than two bad disks. Yet one is enough for an heir to count as having all when
+it does not.
+
+**Fix, not tried.** A receipt names the heir's boot, and the retired craft drops all receipts of
+another boot. The heir must take the last item only if that names its present boot.
+
+## 76695: a page is given up though others have it
+
+Craft 1 has run as several copies. The one that is left needs a page to decide a call, and craft 0
+and 2 both have it. They hold the card of a dead copy, which has a later epoch and shows no want.
+From 70 s on, the addresses that craft 1 has for them are dead too.
+
+News of both still comes once, at 75.5 s, probably in delayed datagrams. So neither is ever silent
+for 8 s, and `all_heard_s` reaches 33 s. At 81.9 s craft 1 gives the page up, with no peer up, and
+then replies `unknown`. The page comes 0.95 s after that reply.
+
+**Fix, not tried.** Give up a page on answers, not on time: once every craft's card shows that it has
+seen the want. A smaller step is to stop that clock while the craft's own roll call is open, as it
+was here.
+
+## 76829 and 77174: late agreement beside running copies
+
+Both are lulls in which second copies still run. Neither cause was traced to its end.
+
+In 76829 the craft that differ count the same batches. Craft 10 got a rival mend of craft 3 only
+7.6 s before the deadline, and still awaits a page to compare heads. The channel is about a quarter
+full. The next thing to find is why the page takes so long.
+
+In 77174 sixteen machines, about half of them copies, keep the channel half full, and 181 batches
+are still undecided at the deadline. The head that differs is under 2 s old, so spreading is not
+stuck: the backlog is saved late.
