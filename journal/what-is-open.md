@@ -8,7 +8,7 @@ and what has not been run. Delete each line as it is done.
 | What | Lead |
 |---|---|
 | Seven of 2,000 fresh storms fail, from four defects. Two are losses, and two came with the new spreading | [Seven storms](bugs/seven-storms.md) has each cause and fix. Each needs a scenario |
-| A mend gives a fine body up after 20 s, although a keeper has it. A mender stores pieces without their head | `patches/two-losses-in-mending.patch` |
+| A mend gives a fine body up after 20 s, although a keeper has it. A mender stores pieces without their head | `patches/two-losses-in-mending.patch` mends both. With it, one storm of 750 was late (78074): trace that first |
 | 17 cases and five mixes of a wrong clock, replayed faster than real time, passed in 0.6.0 and now fail | Let `Lags.sailed` match rows without ids (three cases), and apply it to a forward leap for only two minutes (two). Eight need a guess that can be undone: [dating once](dating-once.md) |
 | Files that overlap in part read 20 to 70% high | `watches.batches` spreads a partly stated hull as a share of seconds. State the difference of the polygons instead |
 | Files of three hours read a sixth high, so New York's next half hour errs by 3.75 vessels, for 3.24 in 0.6.0 | Probably a file watches only the water that its own rows touch. It needs a test |
