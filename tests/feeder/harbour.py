@@ -6,6 +6,7 @@ import socket
 import subprocess
 import time
 from contextlib import suppress
+from functools import cache
 from unittest.mock import patch
 
 import numpy as np
@@ -20,12 +21,21 @@ from wakemap.area import KNOT_M_S
 EVERY_S, OFF_S = 5, 25
 
 
+@cache
+def faketime_library():
+    """`faketime` fails if a killed process with the same id has left its semaphore behind."""
+    command = ["faketime", "-f", "+0", "printenv", "LD_PRELOAD"]
+    for _ in range(20):
+        if not (run := subprocess.run(command, capture_output=True, text=True)).returncode:
+            return run.stdout.strip()
+    raise RuntimeError(run.stderr)
+
+
 def clock_of(path):
     """The environment of a process whose wall clock is off by the seconds in this file."""
-    library = subprocess.check_output(["faketime", "-f", "+0", "printenv", "LD_PRELOAD"], text=True)
     path.write_text("+0")
     names = "LD_PRELOAD", "FAKETIME_TIMESTAMP_FILE", "FAKETIME_CACHE_DURATION"
-    settings = dict(zip(names, (library.strip(), str(path), "1"), strict=True))
+    settings = dict(zip(names, (faketime_library(), str(path), "1"), strict=True))
     return settings | {"FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
