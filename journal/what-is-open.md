@@ -13,6 +13,7 @@ and what has not been run. Delete each line as it is done.
 | Files that overlap in part read 20 to 70% high | `watches.batches` spreads a partly stated hull as a share of seconds. State the difference of the polygons instead |
 | Files of three hours read a sixth high, so New York's next half hour errs by 3.75 vessels, for 3.24 in 0.6.0 | Probably a file watches only the water that its own rows touch. It needs a test |
 | Two silent callers a few minutes apart; a camera that spins; sparse AIS at a start | [Measured watching](measured-watching.md), [owned water](owned-water.md) |
+| A radar beside AIS once read 18.8 vessels for 12, after 50 s on a busy machine. Nine other runs were right | Untraced. Its rows now wait up to 45 s before they are sent, which may matter |
 | Gates read 10% low, and err by 12.2% for a goal of 12. Beside a berth they read high | A row weighs at most 120 s (`MOST_S`). Pay a long gap by distance over speed |
 | A feed whose machine loses the time understates its spool's ages, so rows escape a discard | |
 | A feed fell behind when its craft's fsync took 1.7 s | Not rerun since the client's last change |
