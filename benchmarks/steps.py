@@ -74,10 +74,10 @@ def tally(kind: str, knobs: dict, seed: int) -> np.ndarray:
     for coarse, fine in streams(kind, knobs, seed):
         leaps = [*pairwise(coarse[::120]), (coarse[-LEAP_S:][0], coarse[-1])]
         for old, new in [*pairwise(coarse), *leaps, *((b"", body) for body in coarse[30::900])]:
-            model.diff(old, new, coarse_seen)
+            model.diff(old, new, 1, coarse_seen)
         for old, new in [*pairwise(fine), *zip(coarse[5::100], fine[5::100], strict=True)]:
-            model.diff(old, new, fine_seen)
-        model.diff(b"", fine[-1], fine_seen)
+            model.diff(old, new, 1, fine_seen)
+        model.diff(b"", fine[-1], 1, fine_seen)
     return coarse_seen + fine_seen / COARSE_WORTH
 
 

@@ -8,6 +8,7 @@ from cell_traffic import Stream
 from exact_cells import FIRST, Exact, bend, posterior, sail
 
 from wakemap import model
+from wakemap.kernels import codec
 from wakemap.model.fuse.census import Decoder
 from wakemap.model.fuse.present import Present
 from wakemap.model.fuse.present.exposure import Tiles
@@ -48,6 +49,17 @@ def test_most_steps_at_a_steady_rate_take_no_bytes(warm):
         warm.fold(rows, FIRST + np.arange(24) % 3, 1)
         sizes.append(len(model.diff(old, warm.coarse)))
     assert sizes.count(0) > 0.7 * len(sizes)
+
+
+def test_the_count_of_three_uneven_batches_takes_about_a_byte(warm):
+    fine, coarse, sizes = warm.body, warm.coarse, []
+    for rows in np.random.default_rng(0).poisson(450, 200).tolist():
+        total, step, last_t = bodies.position(fine)
+        fine = codec.counted(fine, total + rows, step + 3, last_t + 3)
+        old, coarse = coarse, model.publish(coarse, fine, 0)
+        sizes.append(len(change := model.diff(old, coarse, 3)))
+        assert model.patch(old, change, 3) == coarse
+    assert np.mean(sizes) < 1.3
 
 
 @pytest.mark.parametrize("at", [(1000, 3900), (30_000, 30_000)])

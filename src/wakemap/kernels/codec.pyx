@@ -52,12 +52,12 @@ cdef class Codec:
             raise ValueError("the rules do not fit the codec")
         memcpy(&self.rules, <char*>rules, sizeof(Rules))
 
-    cdef bytes walk(self, Coder* c, Body old, Body goal, bint reshaped):
+    cdef bytes walk(self, Coder* c, Body old, Body goal, int batches, bint reshaped):
         """The counts, and then the shape unless the step only counts."""
         cdef bint whole = not old.header.format
         cdef Cell* own = old.cells
         memcpy(chances, self.rules.priors, 2 * SLOTS * M_EXTRA)
-        walk_counts(c, &self.rules, old.header, goal.header)
+        walk_counts(c, &self.rules, old.header, goal.header, batches)
         reshaped = reshaped or memcmp(header.extra, goal.header.extra, 8 * SINCE) != 0
         reshaped = header.format != FORMAT or bit(c, M_FLAG + whole, F_SHAPE, reshaped)
         if reshaped:
@@ -76,7 +76,7 @@ cdef class Codec:
             return b""
         return built(components, tables, own) if reshaped else built(old.components, old.tables, own)
 
-    def diff(self, bytes old not None, bytes new not None, int64_t[:, :, ::1] tally=None):
+    def diff(self, bytes old not None, bytes new not None, int batches=1, int64_t[:, :, ::1] tally=None):
         """What `patch` needs to turn one body into another. A whole body is `diff(b"", body)`."""
         cdef Coder c = coder(True, wire, DELTA_BYTES)
         if not old and not new:
@@ -86,11 +86,11 @@ cdef class Codec:
         cdef Body was = view(old, self.rules.format), goal = view(new, self.rules.format)
         reshaped = goal.header.measurements < was.header.measurements
         reshaped |= (old or NO_BODY)[SHAPE_AT:] != (new or NO_BODY)[SHAPE_AT:]
-        if self.walk(&c, was, goal, reshaped) != new:
+        if self.walk(&c, was, goal, batches, reshaped) != new:
             raise ValueError("not a valid body")
         return wire[:c.at]
 
-    def patch(self, bytes old not None, delta):
+    def patch(self, bytes old not None, delta, int batches=1):
         """The body that a difference leads to. Raises ValueError if it is malformed."""
         cdef bytes data = delta if type(delta) is bytes else bytes(delta)
         cdef Coder c = coder(False, data, len(data))
@@ -100,7 +100,7 @@ cdef class Codec:
             raise ValueError(f"a summary is at most {DELTA_BYTES} bytes long")
         for _ in range(4):
             shift_byte(&c)
-        return self.walk(&c, view(old, self.rules.format), view(b"", 0), False)
+        return self.walk(&c, view(old, self.rules.format), view(b"", 0), batches, False)
 
 
 def counted(bytes old not None, int64_t measurements, int64_t step, int64_t last_t):

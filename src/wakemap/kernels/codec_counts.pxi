@@ -2,8 +2,9 @@
 
 
 cdef void next_pace(Header* old, Header* new) noexcept:
-    """The rows to expect in a step, and how far off that guess has been, both in sixteenths."""
-    cdef int64_t rows = 16 * min(max(new.measurements - old.measurements, 0), 1024)
+    """The rows to expect in a batch, and how far off that guess has been, both in sixteenths."""
+    cdef int64_t batches = new.step - old.step if new.format == FORMAT else 1
+    cdef int64_t rows = min(16 * max(new.measurements - old.measurements, 0) // batches, 1 << 14)
     cdef int64_t rate = old.extra[0], jitter = old.extra[1], miss = llabs(rows - rate)
     new.extra[0] = rows if miss <= 4 or miss > 32 + 4 * jitter else rate + (rows - rate) // 4
     new.extra[1] = (7 * jitter + min(miss, 2 * jitter + 48)) // 8 if old.format else 0
@@ -28,14 +29,14 @@ cdef void advance(Header* old, int64_t rows) noexcept:
         given = due
 
 
-cdef void walk_counts(Coder* c, Rules* rules, Header* old, Header* goal) noexcept:
+cdef void walk_counts(Coder* c, Rules* rules, Header* old, Header* goal, int batches) noexcept:
     global header
     cdef bint whole = not old.format
     header = old[0]
     header.format = rules.format
     if whole:  # Its first bits tell the formats apart.
         within(c, raw(c, rules.mark_bits, rules.mark), rules.mark, rules.mark)
-    header.step = within(c, near(c, M_STEP + whole, old.step + 1, goal.step), 0, 1LL << 40)
+    header.step = within(c, near(c, M_STEP + whole, old.step + batches, goal.step), 0, 1LL << 40)
     cdef int64_t steps = min(max(header.step - old.step, 0), 1 << 20)
     header.last_t = within(c, near(c, M_TIME + whole, old.last_t + steps, goal.last_t), 0, MOST)
     cdef int64_t guess = old.measurements + (old.extra[0] * steps + 8 >> 4)

@@ -19,20 +19,23 @@ def current(body: bytes) -> bytes:
     return format3.upgraded(body) if _is_old(body) else body
 
 
-def diff(old: bytes, new: bytes, tally: NDArray[np.int64] | None = None) -> bytes:
-    """What `patch` needs to turn one body into another. A whole body is `diff(b"", body)`."""
+def diff(old: bytes, new: bytes, batches: int = 1, tally: NDArray[np.int64] | None = None) -> bytes:
+    """What `patch` needs to turn one body into another. A whole body is `diff(b"", body)`.
+
+    It is shortest if they are so many `batches` apart. `patch` must be given the same number.
+    """
     if old and new and old[0] != new[0]:
         return _ANEW + diff(b"", new)
-    return _codec(_is_old(old or new)).diff(old, new, tally)
+    return _codec(_is_old(old or new)).diff(old, new, batches, tally)
 
 
-def patch(old: bytes, delta: bytes | memoryview) -> bytes:
+def patch(old: bytes, delta: bytes | memoryview, batches: int = 1) -> bytes:
     """The body that a difference leads to. Raises ValueError if it is malformed."""
     if not old:
-        return _codec(bytes(delta[:1]) >= b"\x80").patch(old, delta)
+        return _codec(bytes(delta[:1]) >= b"\x80").patch(old, delta, batches)
     if delta[:4] == _ANEW:
         return patch(b"", delta[4:])
-    return _codec(_is_old(old)).patch(old, delta)
+    return _codec(_is_old(old)).patch(old, delta, batches)
 
 
 def upgrade(whole: bytes) -> bytes:

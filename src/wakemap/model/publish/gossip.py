@@ -117,7 +117,7 @@ def _is_due(was: np.void, head: np.void, period_s: int) -> bool:
     phase = 7 * (int(head["x0"]) >> 2) + 19 * (int(head["y0"]) >> 2)
     before, now = int(was["last_t"]), int(head["last_t"])
     if before == now:
-        return head["step"] % _REVIEW_BATCHES == 0
+        return bool(was["step"] // _REVIEW_BATCHES != head["step"] // _REVIEW_BATCHES)
     if now - was["review_t"] > 2 * present.PULSE_S:  # It had to wait.
         return True
     return (before + phase) // period_s != (now + phase) // period_s
