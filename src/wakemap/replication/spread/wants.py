@@ -90,12 +90,13 @@ class Wants(Part):
         return lack
 
     def on_early(self, sender: Neighbour, record: Record) -> None:
-        """Steps that do not start from what it holds."""
-        if lack := self.on_version(sender, record.key, record.end):
+        """Steps that do not start from what it holds. They may lead further than it can tell."""
+        is_new = self._replica.lacks(record.key, *record.end)
+        if is_new and (lack := self.on_version(sender, record.key, record.end)):
             remember(lack.early, (record.epoch, record.mark), record.steps, _EARLY_RUNS)
-            lack.due_at, entry = self._io.now, self._replica.entries.get(record.key)
-            if entry and record.mark <= entry.mark:
-                self.on_misfit(sender, entry, entry.n + 1)
+            lack.due_at = self._io.now
+        if (entry := self._replica.entries.get(record.key)) and record.mark <= entry.mark:
+            self.on_misfit(sender, entry, entry.n + 1)
 
     def take_early(self, entry: Entry) -> None:
         if lack := self.lacks.get(entry.key):
