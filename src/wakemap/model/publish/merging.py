@@ -93,6 +93,10 @@ class Kept(msgspec.Struct):
         costs = _costs(own)
         a, b = among[list(np.unravel_index(costs.argmin(), costs.shape))]
         a, b = sorted((a, b), key=lambda k: table["seconds"][k], reverse=True)
+        number, turns = stays.outlines_of(both := table[[a, b]])
+        if (both["shape"] == POLYGON).all() and number[0] == number[1]:  # It takes their mean turn.
+            turn = np.abs(stays.TURNS - both["seconds"] @ turns).argmin()
+            table["mark"][a] = number[0] * len(stays.TURNS) + turn
         self._reshape(table[b], table["shape"][a], table["mark"][a])
         table[a] = _merged(table[a].item(), table[b].item())
         if table["shape"][a] == POLYGON and stays.is_blurred(table[a : a + 1]):
@@ -158,7 +162,7 @@ def _costs(table: Table) -> Floats:
     size2 = np.add.outer(area := table["rx"] * table["ry"] + 1e4, area) / 2
     away = (apart("x") ** 2 + apart("y") ** 2 + 4 * apart("rx") ** 2) / size2
     number, turn = stays.outlines_of(table)
-    unlike = np.not_equal.outer(number, number) + abs(turn[:, None] - turn) ** 2
+    unlike = np.not_equal.outer(number, number) + 4 * abs(turn[:, None] - turn) ** 2
     away += np.where(apart("shape") != 0, 1, unlike * (table["shape"] == POLYGON))
     first, last = np.minimum.outer(start, start), np.maximum.outer(end, end)
     now = np.median(end) if end.max() - np.sort(end)[-2] > settings.QUIET_S else end.max()
