@@ -15,9 +15,6 @@ from wakemap.model.publish import body as bodies
 HERE, LENGTH_M, SCAN_S = 20_000 + 20_000j, 9000, 10
 DISC = Disc(HERE.real, HERE.imag, 2000)
 TIME = np.eye(6)[0]
-LOST_TURNS = pytest.mark.xfail(
-    reason="A merged stay keeps only one turn.", raises=AssertionError, strict=True
-)
 NO_ROWS = np.zeros((0, 6))
 
 
@@ -312,7 +309,7 @@ def test_a_polygon_that_moves_with_a_lane_along_its_edge_gives_the_lane_s_vessel
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("how", ["ahead", "spins", pytest.param("spins freely", marks=LOST_TURNS)])
+@pytest.mark.parametrize("how", ["ahead", "spins", "spins freely"])
 def test_a_camera_that_turns_gives_the_lane_s_vessels_and_keeps_one_outline(how):
     fleet, wedge = Fleet(), np.array([0, 3000 - 1200j, 3000 + 1200j])
     for rows, t in scans():

@@ -6,6 +6,7 @@ A source that has sent only empty batches lends its watch to the rows that come 
 
 import msgspec
 import numpy as np
+import shapely
 from msgspec import structs
 from numpy.typing import NDArray
 
@@ -79,10 +80,12 @@ class Stated(msgspec.Struct):
         return inside, spans.around(batch.t)
 
     def swept(self, watch: Watch, batch: Batch) -> NDArray[np.bool_]:
-        """Whether a polygon that moves has only just come over each row."""
+        """Whether a polygon that moves has only just come over each row's vessel."""
         own = self.sources.get(stays.source_number(watch.source), _Source())
         if own.last and isinstance(own.last.water, Polygon) and self.is_moving(watch):
-            return ~_holds(own.last.water, batch)
+            ago_s = watch.t - own.last.t
+            then = batch.x - ago_s * batch.vx, batch.y - ago_s * batch.vy
+            return ~shapely.contains_xy(_shape(own.last.water), *then)
         return np.zeros(len(batch), bool)
 
     def is_moving(self, watch: Watch) -> bool:
@@ -162,11 +165,11 @@ def _holds(water: Water, batch: Batch) -> NDArray[np.bool_]:
     if isinstance(water, Squares):
         centres = _centres(np.array(water.column), np.array(water.row))
         return np.isin(_centres(batch.x // SQUARE_M, batch.y // SQUARE_M), centres)
-    off = z[:, None] - (corners := _corners(water))
-    turns = np.angle(off * np.roll(off, 1, axis=1).conj()).sum(axis=1)
-    sides = np.roll(corners, 1) - corners + 1e-6
-    beside_m = np.abs(off - sides * (off / sides).real.clip(0, 1)).min(axis=1)
-    return np.logical_or(np.abs(turns) > np.pi, beside_m <= settings.NOISE_M)
+    return shapely.dwithin(_shape(water), shapely.points(batch.x, batch.y), settings.NOISE_M)
+
+
+def _shape(polygon: Polygon) -> shapely.Polygon:
+    return shapely.Polygon(zip(polygon.x, polygon.y, strict=True))
 
 
 def _corners(polygon: Polygon) -> Places:
