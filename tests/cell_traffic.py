@@ -7,7 +7,7 @@ from wakemap import model
 from wakemap.batch import Batch
 from wakemap.model.learn import moments, paths
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish.dates import Outside
+from wakemap.model.publish.lags import Outside
 from wakemap.model.publish.statistics import Component, Statistics
 
 

@@ -4,7 +4,6 @@ from collections import defaultdict
 from dataclasses import replace
 
 import numpy as np
-import pytest
 
 from wakemap import model
 from wakemap.batch import MAX_ROWS, Batch, Watch
@@ -44,12 +43,6 @@ def calling(caller, now_t):
     return {"arrived_t": now_t * (caller != "replays"), "age_s": 0 if "ages" in caller else None}
 
 
-def expect_misread(request, condition):
-    why = "A wrong clock in rows that come faster than real time cannot be told from their history."
-    if condition:
-        request.applymarker(pytest.mark.xfail(reason=why, raises=AssertionError, strict=True))
-
-
 def batch_of(rows, ids=True):
     return Batch(*rows.T[:5].copy(), rows[:, 5].astype(np.int64) if ids else None)
 
@@ -82,7 +75,7 @@ class Fleet:
             batch = replace(batch, age_s=age_s + newest_t - batch.t)
         fleet_t = times.of(self.coarse, stream, steady_s or batch.arrived_t)
         stamp = model.fleet_stamp(self.coarse.values())
-        hint = model.Hint(stamp, 0, (), fleet_t, times.error_s(batch.arrived_t))
+        hint = model.Hint(stamp, 0, (), fleet_t, times.error_s(batch.arrived_t), times.outvoted)
         self.fine[stream] = learner.fold(batch, hint)
         self.coarse[stream] = model.publish(self.coarse.get(stream, b""), self.fine[stream])
         return self

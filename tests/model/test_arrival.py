@@ -5,7 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 from mixes import described
-from passages import CALLERS, HOUR_S, START_T, Fleet, calling, cut, expect_misread, in_order, lane
+from passages import CALLERS, HOUR_S, START_T, Fleet, calling, cut, in_order, lane
 from sizes import FULL
 
 from wakemap import model
@@ -165,8 +165,7 @@ def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, calle
 @pytest.mark.parametrize("ids", [True, False], ids=["ids", "no ids"])
 @pytest.mark.parametrize("off_s", [-200, -HOUR_S, -START_T - 2 * HOUR_S, HOUR_S, YEAR_S])
 @pytest.mark.parametrize("caller", CALLERS)
-def test_a_clock_that_is_wrong_for_a_while_changes_nothing(caller, off_s, ids, seed, request):
-    expect_misread(request, (caller, off_s, ids) == ("replays", -HOUR_S, False))
+def test_a_clock_that_is_wrong_for_a_while_changes_nothing(caller, off_s, ids, seed):
     start_t = START_T + HOUR_S * np.random.default_rng(seed).uniform(2, 2.6)
     end_t = start_t + (1200 if off_s > 0 else np.inf)
 
@@ -208,8 +207,7 @@ def test_a_clock_that_is_reset_while_the_sensor_is_off_goes_on_as_it_keeps_step(
 
 
 @pytest.mark.parametrize("caller", CALLERS[1:])
-def test_one_batch_that_is_dated_next_year_moves_no_date(caller, request):
-    expect_misread(request, caller == "replays")
+def test_one_batch_that_is_dated_next_year_moves_no_date(caller):
     *earlier, last = live(0)
     fleet = (
         Fleet()
@@ -229,8 +227,7 @@ def test_a_second_sensor_that_is_nearly_as_busy_and_hours_ahead_hides_no_lane():
 
 
 @pytest.mark.parametrize("caller", CALLERS)
-def test_two_sensors_of_one_craft_whose_clocks_differ_both_count(caller, request):
-    expect_misread(request, caller == "replays")
+def test_two_sensors_of_one_craft_whose_clocks_differ_both_count(caller):
     fleet = Fleet()
     for rows in live(0):
         for half in 1, 0:

@@ -13,7 +13,6 @@ from passages import (
     batch_of,
     calling,
     cut,
-    expect_misread,
     in_order,
     lane,
 )
@@ -24,8 +23,6 @@ from wakemap.batch import Batch, Disc
 
 HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
 YEAR_S, WATER = 365 * DAY_S, Disc(HERE.real, HERE.imag, 2000)
-MISREAD = 13, 16, 23, 41, 46
-"""Of the silent mixes. `python tests/mixes.py 0 60 silent` says how."""
 
 
 def minutes(seed, middle, hours, an_hour=120, velocity=6):
@@ -45,8 +42,7 @@ def test_any_mix_of_sensors_orders_reliefs_and_clocks_reads_as_the_rows_in_order
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(60 if FULL else 8))
-def test_any_mix_reads_so_from_callers_that_say_nothing(seed, request):
-    expect_misread(request, seed in MISREAD)
+def test_any_mix_reads_so_from_callers_that_say_nothing(seed):
     assert not Mix(seed, silent=True).errors()
 
 
@@ -60,9 +56,8 @@ def test_a_lone_sensor_that_comes_back_in_1970_faster_than_real_time_is_the_pres
 @pytest.mark.parametrize("off_s", [HOUR_S, 5 * HOUR_S, 300 * DAY_S, -5 * HOUR_S])
 @pytest.mark.parametrize("caller", CALLERS)
 def test_a_second_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the_same_lane(
-    caller, off_s, request
+    caller, off_s
 ):
-    expect_misread(request, (caller, off_s) == ("replays", HOUR_S))
     right, wrong, pairs = (
         Fleet(),
         Fleet(),
@@ -97,6 +92,22 @@ def test_an_older_file_that_keeps_another_craft_s_pace_for_a_while_keeps_its_dat
         fleet.fold("other", rows)
         fleet.fold("craft", *(next(older) for _ in range(1 if number < 20 else 2)))
     assert south_first(fleet)[-1].first_seen == pytest.approx(START_T - DAY_S, abs=600)
+
+
+def two_recordings(paces):
+    """Yesterday's at one craft, so many batches for each of a busier one of today at another."""
+    fleet, older = Fleet(), iter(minutes(1, THERE, (-24, -22), 60))
+    for rows, pace in zip(minutes(2, HERE, (0, 1)), paces, strict=False):
+        fleet.fold("other", rows).fold("craft", *(next(older) for _ in range(pace)))
+    return fleet
+
+
+def test_a_stream_that_took_the_fleet_s_time_gets_its_dates_back_once_it_loses_the_pace():
+    tied = south_first(two_recordings([1] * 20))
+    assert [p.first_seen for p in tied] == pytest.approx([START_T] * 2, abs=600)
+    true, found = (south_first(two_recordings(paces))[-1] for paces in ([60], [1] * 20 + [2] * 20))
+    assert found.vessels == pytest.approx(true.vessels, rel=0.03)
+    assert (found.first_seen, found.last_seen) == (true.first_seen, true.last_seen)
 
 
 @pytest.mark.parametrize("ahead_s", [2 * HOUR_S, 180 * DAY_S])
@@ -225,7 +236,7 @@ def test_a_file_that_reaches_its_craft_some_batches_apart_gives_none_a_lag(every
 
 
 @pytest.mark.parametrize("off_s", [-HOUR_S, -3 * DAY_S, -START_T + 1000])
-@pytest.mark.parametrize("caller", CALLERS[:2])
+@pytest.mark.parametrize("caller", CALLERS)
 def test_a_clock_that_began_behind_and_is_put_right_leaves_no_wrong_date(caller, off_s):
     fleet = Fleet()
     for minute, rows in enumerate(minutes(0, HERE, (0, 1))):

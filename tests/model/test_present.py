@@ -8,7 +8,7 @@ from itertools import islice
 
 import numpy as np
 import pytest
-from passages import CALLERS, expect_misread
+from passages import CALLERS
 from sizes import FULL
 
 from wakemap import model
@@ -63,7 +63,8 @@ class Sea:
             ages_s = rows[:, 0].max() - batch.t if self.live else None
             batch = replace(batch, age_s=ages_s, arrived_t=self.now * self.in_real_time)
             stamp = model.fleet_stamp(self.coarse.values())
-            hint = model.Hint(stamp, self.generation, (), self.times[name].of(self.coarse, name))
+            fleet_t = self.times[name].of(self.coarse, name)
+            hint = model.Hint(stamp, self.generation, (), fleet_t, 0, self.times[name].outvoted)
             fine = learner.fold(batch, hint)
             self.coarse[name] = model.publish(self.coarse.get(name, b""), fine)
 
@@ -236,8 +237,7 @@ def sail_live(sea, lanes, hours, offs_s):
 @pytest.mark.parametrize("off_s", [-2 * HOUR_S, 12 * HOUR_S, -3 * DAY_S, 365 * DAY_S])
 @pytest.mark.parametrize("good_hours", [0, 1])
 @pytest.mark.parametrize("in_real_time", [True, False])
-def test_a_live_feed_with_a_wrong_clock_hides_no_lane(in_real_time, off_s, good_hours, request):
-    expect_misread(request, not in_real_time and (off_s > 0 or not good_hours))
+def test_a_live_feed_with_a_wrong_clock_hides_no_lane(in_real_time, off_s, good_hours):
     right, sea, lanes = Sea(), Sea(), [LANE, CROSSING]
     right.in_real_time = sea.in_real_time = in_real_time
     for hours, wrong_s in [(1, 0)] * good_hours + [(0.5, off_s), (1, off_s), (0.2, 0)]:
@@ -262,7 +262,7 @@ def test_time_that_nobody_watched_changes_nothing(gap_s):
 
 
 @pytest.mark.parametrize("off_s", [2 * HOUR_S, -3 * DAY_S])
-def test_a_wrong_clock_does_not_age_a_young_map(off_s, request):
+def test_a_wrong_clock_does_not_age_a_young_map(off_s):
     seas, rows = [Sea(), Sea()], LANE.voyages(np.random.default_rng(0), 1200, 10)
     for sea, wrong_s in zip(seas, (0, off_s), strict=True):
         for step in range(100, 110):
@@ -270,8 +270,6 @@ def test_a_wrong_clock_does_not_age_a_young_map(off_s, request):
             sea.fold("west", due[due[:, 1] < 6000] + wrong_s * TIME)
             sea.fold("east", due[due[:, 1] >= 6000])
     assert seas[1].answered() == seas[0].answered()
-    assert seas[1].ask(LANE)[1:] == pytest.approx(seas[0].ask(LANE)[1:], rel=0.01)
-    expect_misread(request, True)  # Where the two craft meet, each seems to relieve the other.
     assert seas[1].ask(LANE)[1:] == pytest.approx(seas[0].ask(LANE)[1:])
 
 
@@ -308,8 +306,7 @@ def test_vessels_that_another_craft_takes_over_are_counted_once():
 @pytest.mark.long
 @pytest.mark.parametrize("off_s", [-2 * HOUR_S, -3 * DAY_S, 1000 - START_T])
 @pytest.mark.parametrize("caller", CALLERS)
-def test_a_new_stream_whose_clock_is_behind_counts_the_vessels_once(caller, off_s, request):
-    expect_misread(request, caller == "replays" and off_s >= -3 * DAY_S)
+def test_a_new_stream_whose_clock_is_behind_counts_the_vessels_once(caller, off_s):
     seas = [Sea().sail([LANE, CROSSING], 2, 300) for _ in range(2)]
     for sea in seas:
         sea.names[0], sea.in_real_time = "west again", caller != "replays"
@@ -331,8 +328,7 @@ def test_past_changes_of_speed_are_mostly_taken_out_of_a_vessels_spread():
 
 
 @pytest.mark.parametrize("in_real_time", [True, False])
-def test_a_batch_dated_next_year_costs_no_accuracy(in_real_time, request):
-    expect_misread(request, not in_real_time)
+def test_a_batch_dated_next_year_costs_no_accuracy(in_real_time):
     seas = [Sea().sail([LANE, CROSSING], 1, 300) for _ in range(2)]
     for sea, off_s in zip(seas, (0, 365 * DAY_S), strict=True):
         sea.in_real_time = in_real_time

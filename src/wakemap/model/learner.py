@@ -24,7 +24,7 @@ from wakemap.model.learn.weights import LEAST_S, MOST_S, MOST_STATED_S, Weigher
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses
 from wakemap.model.publish.body import REST, STRAY
-from wakemap.model.publish.dates import Outside
+from wakemap.model.publish.lags import Outside
 from wakemap.model.publish.statistics import Component, Statistics
 from wakemap.model.publish.watching import Scene
 from wakemap.model.settings import learn as settings
@@ -52,6 +52,8 @@ class Hint(msgspec.Struct, frozen=True, array_like=True):
     """`FleetTime.of` the craft's replica."""
     clock_error_s: int = 0
     """`FleetTime.error_s` of the craft's clock."""
+    outvoted: bool = False
+    """`FleetTime.outvoted`."""
 
 
 class _Memory(msgspec.Struct):
@@ -120,7 +122,7 @@ class Learner:
             batch, used = batch[~spare], used[~spare]
         if not batch:
             return statistics.body(self._movable)
-        scene = statistics.admit(batch, Outside(hint.fleet_t, hint.clock_error_s))
+        scene = statistics.admit(batch, Outside(hint.fleet_t, hint.clock_error_s, hint.outvoted))
         if scene.moved:
             start, end, by_s = scene.moved
             for dates in memory.tracks.atoms["first_t"], memory.tracks.atoms["last_t"]:

@@ -88,7 +88,8 @@ class Learners:
         stamp, adopted = model.fleet_stamp(bodies.values()), self._adoption.news(body)
         fleet_time = self._fleet_time
         times = fleet_time.of(bodies, key, craft.real_now), fleet_time.error_s(time.time())
-        return model.Hint(stamp, craft.roster.generation(craft.me), adopted, *times)
+        generation = craft.roster.generation(craft.me)
+        return model.Hint(stamp, generation, adopted, *times, fleet_time.outvoted)
 
     def fold(self, fold: Fold) -> Folded:
         batch, piece = fold.rows, fold.piece or b""

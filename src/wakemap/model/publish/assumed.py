@@ -12,10 +12,12 @@ from itertools import zip_longest
 
 import msgspec
 import numpy as np
+from msgspec import structs
 
 from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Batch
 from wakemap.model.publish import stays
+from wakemap.model.publish.lags import Move
 from wakemap.model.publish.roving import Roving
 from wakemap.model.publish.spans import Span
 from wakemap.model.publish.stays import BOX, LULL, STAY, Table
@@ -130,16 +132,21 @@ class Assumed(msgspec.Struct):
         self.roving.follow(batch, seconds, usual_s)
         return watched
 
-    def shift(self, start: float, end: float, by_s: float) -> Span | None:
-        """Moves the spells that meet a span, if all lie within it. Returns where they lay."""
+    def shift(self, start: float, end: float, by_s: float) -> Move | None:
+        """Moves the spells that meet a span, and returns where they lay. One that began earlier
+        has other rows too. It can only lose its end, to a move back."""
         met = [spell for spell in self.spells if spell.first_t <= end and start <= spell.end]
-        if not met or (span := (met[0].first_t, met[-1].end))[0] < start or end < span[1]:
+        if not met or end < met[-1].end or (met[0].first_t < start and by_s > 0):
             return None
+        moved = Move(max(met[0].first_t, start), met[-1].end, by_s)
         self.spells = [spell for spell in self.spells if spell not in met]
+        if met[0].first_t < start:
+            self._insert(structs.replace(met[0], end=start))
+            met[0].first_t = start
         for spell in met:
             spell.first_t, spell.end = spell.first_t + by_s, spell.end + by_s
             self._insert(spell)
-        return span
+        return moved
 
     def absorb(self, table: Table, vessels: float, saw_them_leave: bool) -> list[Span]:
         """Adds the stays of a body that had so many vessels recently. Returns as `add` does."""
@@ -170,7 +177,7 @@ class Assumed(msgspec.Struct):
         spells = [spell for spell in self.spells if spell.first_t <= now <= spell.end]
         return bool(spells) and spells[-1].saw_them_leave and not self.roving.moves
 
-    def published(self) -> Table:
+    def published(self, now: float) -> Table:
         if self.roving.moves:
             return self.roving.kept.table
         rows = []
@@ -181,7 +188,7 @@ class Assumed(msgspec.Struct):
             )
             start = min(math.floor(spell.start), end - 1)
             rows.append(own(start, end, seconds=(end - start) * spell.duty))
-            if later and later.start >= end + 1 and spell.watches_until(later.first_t):
+            if later and now >= later.start >= end + 1 and spell.watches_until(later.first_t):
                 rows.append(
                     own(end, math.floor(later.start), shape=LULL, mark=8 * spell.vessels[1])
                 )
@@ -196,6 +203,8 @@ class Assumed(msgspec.Struct):
             spells[at - 1].take(spells.pop(at))
             at -= 1
         while at + 1 < len(spells) and _joins(spells[at], spells[at + 1]):
+            if spells[at + 1].first_t - spells[at].end > settings.THIN_S:
+                break  # More rows may follow, and show that this is no lull.
             spells[at].take(spells.pop(at + 1))
         own, start = spells[at], spells[at].start
         if at and spells[at - 1].watches_until(own.first_t):

@@ -1,17 +1,11 @@
-"""Dates each row once, as it comes, and keeps the stream's time.
+"""Dates each row once, as it comes.
 
 A row with an age is dated by that and the craft's clock. Any other keeps its `t`, unless its
-caller has one of the `lags`, or that time cannot be: it lies far ahead, is of an era of unset
-clocks, or stands still. Such rows go on from the present.
-
-The present is the craft's clock, if the fleet or the stream has confirmed it, and else the date of
-the last batch. The stream's time is the latest date, but it comes back from a leap that later rows
-show to be wrong.
+caller has one of the `lags`, its clock stands still, or it lies far from the rest of its batch.
 """
 
 from collections import Counter
 from dataclasses import replace
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,18 +13,11 @@ from msgspec import structs
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
-from wakemap.model.publish import stays
-from wakemap.model.publish.lags import MOST_LAGS, Lags, Trial
+from wakemap.model.publish.lags import MOST_LAGS, Lags, Outside
+from wakemap.model.publish.stream_time import StreamTime
 from wakemap.model.settings import present as settings
 
 _MOST_SOURCES = 64
-
-
-class Outside(NamedTuple):
-    """What the other streams say of time. See `FleetTime`."""
-
-    fleet_t: int = 0
-    clock_error_s: int = 0
 
 
 class _Sensor(msgspec.Struct, array_like=True):
@@ -43,10 +30,13 @@ class _Sensor(msgspec.Struct, array_like=True):
     repeats: dict[int, int] = {}
     """How often each track has been measured at `last_t`, until that is too often."""
 
-    def stands(self, batch: Batch, t: float) -> bool:
-        """Whether its clock does, given a batch that has just one time."""
-        if t != self.last_t:
-            self.repeats = {}
+    def stands(self, batch: Batch, t: Floats, usual_s: float) -> bool:
+        """Whether its clock does."""
+        was_t, self.last_t = self.last_t, float(t.max())
+        if not self.repeats or not t.min() == was_t == self.last_t:
+            self.repeats, self.pace_s = {}, usual_s
+        if t.min() < self.last_t:
+            return False
         if max(self.repeats.values(), default=0) > settings.MOST_REPEATS:
             return True
         if batch.track is not None:
@@ -56,32 +46,16 @@ class _Sensor(msgspec.Struct, array_like=True):
         return False
 
 
-class Clock(msgspec.Struct):
-    now: float = -1.0
-    live: bool = False
-    """Whether `now` is by a craft's clock."""
-    leap: tuple[float, float] = -1.0, -1.0
-    """From when to when `now` last leapt."""
-    gap: tuple[float, float] = np.inf, np.inf
-    """The same, even if it has come back."""
-    behind: tuple[float, float, float] | None = None
-    """Of the earlier rows that have come since `now` moved: the first and last date, and when the
-    first came."""
-    sensors: dict[str, _Sensor] = {}
+class Clock(StreamTime):
+    sensors: dict[str, _Sensor] = msgspec.field(default_factory=dict)
     lags: Lags = msgspec.field(default_factory=Lags)
-    misdated: tuple[float, float, float] | None = None
-    """If the last batch has shown a great lag: the span of its caller's earlier ones, and that."""
-    on_time: bool = False
-    """Whether its rows have been at the craft's clock, and have not outrun it."""
-    last_t: float = -1.0
-    rows: int = 0
-    """The date and the size of the last batch."""
-    heard: list[float] = []
+    heard: list[float] = msgspec.field(default_factory=list)
     """The times of the last few batches without a watch."""
 
     def date(self, batch: Batch, outside: Outside, usual_s: float) -> Batch:
         """The batch with its dates in place of its times."""
-        watch, t, self.misdated = batch.watch, batch.t.clip(0, settings.LATEST_T), None
+        watch, t = batch.watch, batch.t.clip(0, settings.LATEST_T)
+        self.lags.misdated, self.lags.trails = None, False
         name = "+" + watch.source if watch else ""
         sensor = self.sensors[name] = self.sensors.pop(name, _Sensor())
         if len(self.sensors) > _MOST_SOURCES:
@@ -90,7 +64,7 @@ class Clock(msgspec.Struct):
         if not batch.arrived_t or clock < settings.UNSET_T:
             clock = 0.0
         if not watch:
-            t = self._gathered(t)
+            batch = replace(batch, t=(t := self._gathered(t)))
         every = np.append(t, watch.t) if watch else t
         ages_s = np.full(len(every), np.nan)
         if batch.age_s is not None:
@@ -99,21 +73,19 @@ class Clock(msgspec.Struct):
             ages_s[-1] = watch.age_s
         if live := bool(clock) and not np.isnan(ages_s).all():
             dates = _by_age(sensor, every, clock - ages_s)
+        elif sensor.stands(batch, every, usual_s) and len(batch):
+            turns = _turns(batch)
+            turns = np.append(turns, turns.max())[: len(every)]  # The watch ends with the last.
+            dates = max(self.now, outside.fleet_t) + sensor.pace_s * (1 + turns)
         else:
-            dates = self._by_time(sensor, batch, every, clock, outside.fleet_t, usual_s)
+            dates = every + self.lags.of(batch, every, self, clock, outside, usual_s)
         dates = dates.clip(0, settings.LATEST_T)
-        self.last_t, self.rows = float(dates.max()), len(t)
-        if abs(self.last_t - clock) < settings.STEP_S or self.last_t > clock + settings.GAP_S:
-            self.on_time = self.last_t < clock + settings.STEP_S
         dated = watch and structs.replace(watch, t=float(dates[-1]))
         batch = replace(batch, t=dates[: len(t)], watch=dated)
-        if self.last_t > self.now and not live:
+        if dates.max() > self.now and not live:
             self.lags.follow(batch)
-        self._advance(float(dates.min()), self.last_t, clock, batch.arrived_t, live)
+        self.advance(batch, clock, live)
         return batch
-
-    def absorb(self, now: float) -> None:
-        self.now = max(self.now, float(now))
 
     def _gathered(self, t: Floats) -> Floats:
         """A few rows that lie far apart from a batch of a few moments are dated with it. One that
@@ -126,110 +98,8 @@ class Clock(msgspec.Struct):
         if len(t) >= settings.MAJORITY_ROWS and deviation_s <= settings.THIN_S:
             return np.where(off_s > max(settings.THIN_S, settings.FENCE * deviation_s), middle, t)
         near = np.abs(t[:, None] - np.append(t, heard)) < settings.DOUBTED_S
-        return np.where((near.sum(axis=1) == 1) & (self.now > 0), self.now, t)
-
-    def _by_time(
-        self, sensor: _Sensor, batch: Batch, t: Floats, clock: float, fleet_t: int, usual_s: float
-    ) -> Floats:
-        first_t, last_t = float(t.min()), float(t.max())
-        if first_t < last_t:
-            sensor.repeats = {}
-        elif len(batch) and sensor.stands(batch, last_t):
-            turns = _turns(batch)
-            turns = np.append(turns, turns.max())[: len(t)]  # The watch ends with the last.
-            return max(self.now, fleet_t) + sensor.pace_s * (1 + turns)
-        if not sensor.repeats or last_t != sensor.last_t:
-            sensor.pace_s = usual_s
-        sensor.last_t, known_t = last_t, max(self.now, fleet_t)
-        confirmed = clock > 0 and (self.on_time or abs(fleet_t - clock) < settings.GAP_S)
-        presents = (clock,) if confirmed else (self.last_t, known_t)
-
-        def misfit_s(shift_s: float) -> float:
-            return min(max(first_t + shift_s - now, now - last_t - shift_s) for now in presents)
-
-        known = min(self.lags.shown, key=misfit_s, default=0)
-        unset = last_t < settings.UNSET_T < known_t
-        most_s = settings.LATE_S if confirmed and not _is_filed(batch) else settings.GAP_S
-        most_s = settings.QUIET_S if unset and not confirmed else most_s
-        if misfit_s(known) < min(misfit_s(0), most_s):
-            self.lags.use(known)
-            return t + known
-
-        most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
-        ahead = (confirmed or 0 < self.now <= clock) and first_t > max(clock, known_t) + most_s
-        if unset or ahead:
-            lag_s, since_t = clock - last_t if confirmed else known_t + usual_s - first_t, first_t
-        elif trial := self._tried(batch, t, clock * confirmed, fleet_t):
-            lag_s, since_t = trial.least_s, trial.since_t
-            self.now = min(self.now, presents[0]) if lag_s < 0 else self.now
-        else:
-            return t
-        self.lags.use(lag_s)
-        if abs(lag_s) > settings.GAP_S:
-            self.misdated = since_t - min(settings.EPISODE_S, abs(lag_s) / 4), last_t, lag_s
-        return t + lag_s
-
-    def _tried(self, batch: Batch, t: Floats, clock: float, fleet_t: int) -> Trial | None:
-        """The lag that a batch shows, if any. `clock` is 0 unless it is confirmed."""
-        last_t, present_t = float(t.max()), clock or self.last_t
-        # A backlog fills a gap. So do the right rows after a leap that was wrong.
-        fills = self.gap[0] - settings.GAP_S < last_t < (self.gap[1] if clock else self.now)
-        if fills or _is_filed(batch) or abs(last_t - (clock or fleet_t)) < settings.THIN_S:
-            return None
-        stepped = t.min() < self.now - settings.THIN_S or 0 < clock < last_t
-        if stepped and (trial := self.lags.sailed(batch)):
-            return trial
-        if not clock and (batch.watch or len(t) >= settings.FULL_ROWS):
-            return None  # Two files may keep step with one another.
-        # Rows that lead may be the fresh ones beside a backlog, unless few or the fleet says not.
-        lead_s = settings.LATE_S if 4 * len(t) < self.rows else settings.BACKLOG_S
-        if clock or abs(fleet_t - present_t) < settings.STEP_S:
-            lead_s = settings.THIN_S
-        if -(settings.TRAILING_S if clock else settings.LATE_S) < last_t - present_t < lead_s:
-            return None
-        leapt = t.min() > self.last_t + settings.THIN_S  # A fast simulation drifts ahead instead.
-        far = not 0 < last_t - present_t < settings.LATE_S
-        return self.lags.tried(last_t, present_t, leapt or far)
-
-    def _advance(
-        self, first_t: float, last_t: float, clock: float, came_t: float, live: bool
-    ) -> None:
-        now, gap_s = self.now, settings.GAP_S
-        if last_t >= now - gap_s:
-            if first_t > now + gap_s:  # A leap back to where it was shows that both times go on.
-                again = self.leap[0] < 0 and abs(first_t - self.leap[1]) < gap_s
-                self.leap = (-1.0, -1.0) if again else (max(now, 0.0), first_t)
-                self.gap = self.gap if again or now < 0 else (now, first_t)
-            if last_t > now:
-                self.now, self.live, self.behind = last_t, live, None
-            return
-        began_t, ended_t, began_at = self.behind or (first_t, last_t, came_t)
-        if abs(first_t - ended_t) > gap_s + last_t - first_t:
-            began_t, began_at = first_t, came_t
-        self.behind = began_t, last_t, began_at
-        if abs(now - clock) > gap_s and (abs(last_t - clock) < gap_s or self._is_outrun(came_t)):
-            self.now, self.live, self.behind, self.leap = last_t, live, None, (-1.0, now)
-
-    def _is_outrun(self, came_t: float) -> bool:
-        """Whether the earlier rows are the present after all: they keep step with real time, go on
-        as if there had been no leap, or have long outlasted a short one."""
-        (began_t, ended_t, began_at), (left_t, landed_t) = self.behind or (0, 0, 0), self.leap
-        run_s, real_s, lasted_s = ended_t - began_t, came_t - began_at, self.now - landed_t
-        if real_s > settings.STEP_S and abs(run_s / real_s - 1) < settings.UNSTEADY:
-            return True
-        if left_t < 0:
-            return False
-        if abs(began_t - left_t - lasted_s) < settings.GAP_S:
-            return run_s >= min(lasted_s, settings.STEP_S)
-        return lasted_s < settings.EPISODE_S and run_s > settings.OUTRUN * max(
-            lasted_s, settings.SLACK_S
-        )
-
-
-def _is_filed(batch: Batch) -> bool:
-    """A live sensor sends what it has, and soon."""
-    named = batch.watch and stays.is_file(stays.source_number(batch.watch.source))
-    return bool(named or (len(batch) and np.ptp(batch.t) > settings.STEP_S))
+        lone = (near.sum(axis=1) == 1) & (self.now > 0)
+        return np.where(lone | (lone.mean() > 0.5), self.now, t)
 
 
 def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:

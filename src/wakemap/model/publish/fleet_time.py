@@ -23,6 +23,11 @@ class FleetTime:
         """How far the fleet's time is ahead of the steady clock, if the craft's is wrong."""
         self._agreed_s: float | None = None
         """The same of the time that it last went by. That settles a tie."""
+        self._together_t = 0
+        """The stream's time when it was last the fleet's."""
+        self.outvoted = False
+        """As of the last `of`, whether that time counts for more than the stream's own. A single
+        other stream's does if it has leapt less since they agreed, or else has more rows."""
 
     def of(self, replica: Mapping[Any, bytes], own: Hashable, steady_s: float = 0) -> int:
         """The median of the other streams that are going on, or zero. `steady_s` is a reading of
@@ -35,7 +40,21 @@ class FleetTime:
             if went_on := 0 < was < t:
                 ahead_s = t - steady_s if fresh and bodies.is_live(replica[stream]) else None
             self._seen[stream] = t, _PATIENCE if went_on else left - 1, ahead_s
-        return median_low([t for t, left, _ in self._seen.values() if left > 0] or [0])
+        going = {stream: t for stream, (t, left, _) in self._seen.items() if left > 0}
+        fleet_t, (rows, _, own_t) = (
+            median_low(going.values() or [0]),
+            bodies.position(replica.get(own, b"")),
+        )
+        if abs(own_t - fleet_t) < settings.LATE_S:
+            self._together_t = own_t
+        voters = [stream for stream, t in going.items() if abs(t - fleet_t) < settings.LATE_S]
+        if len(voters) != 1:
+            self.outvoted = 2 * len(voters) > len(going)
+        elif self._together_t:
+            self.outvoted = abs(own_t - self._together_t) > abs(fleet_t - self._together_t)
+        else:
+            self.outvoted = rows < bodies.measurements(replica[voters[0]])
+        return fleet_t
 
     def error_s(self, clock_t: float) -> int:
         """What to add to the craft's clock, as read at the last `of`: nothing, unless it is unset

@@ -1,17 +1,41 @@
 """Finds the live callers that give no ages and have wrong clocks.
 
 Such a caller has a *lag*: it keeps step with the present, but well apart from it. That takes three
-batches to show, or one if the vessels that were last seen sail on.
+batches to show, or one if the vessels that were last seen sail on. A backlog may keep step as well,
+but for no longer than its lag.
+
+The present is the craft's clock, if the fleet or the stream has confirmed it, and else the date of
+the last batch.
 """
+
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import Batch
+from wakemap.model.publish import stays
+from wakemap.model.publish.stream_time import StreamTime
 from wakemap.model.settings import present as settings
 
 MOST_LAGS, _FEWEST_VESSELS = 8, 3
+
+
+class Outside(NamedTuple):
+    """What the other streams say of time. See `FleetTime`."""
+
+    fleet_t: int = 0
+    clock_error_s: int = 0
+    outvoted: bool = False
+
+
+class Move(NamedTuple):
+    """All that was dated in a span belongs so much later."""
+
+    start: float
+    end: float
+    by_s: float
 
 
 class Trial(msgspec.Struct, array_like=True):
@@ -24,11 +48,18 @@ class Trial(msgspec.Struct, array_like=True):
     """The times of the first and the last."""
     batches: int = 1
 
-    def keeps_step(self, t: float, lag_s: float) -> bool:
-        self.least_s, self.most_s = min(self.least_s, lag_s), max(self.most_s, lag_s)
-        self.batches, self.last_t = self.batches + 1, t
+    @property
+    def keeps_step(self) -> bool:
         proof_s = 2 * settings.SLACK_S + (self.most_s - self.least_s) / settings.UNSTEADY
-        return self.batches >= settings.STEADY_BATCHES and t - self.since_t >= proof_s
+        return self.batches >= settings.STEADY_BATCHES and self.last_t - self.since_t >= proof_s
+
+    @property
+    def is_no_backlog(self) -> bool:
+        return self.last_t - self.since_t > abs(self.least_s) + settings.STEP_S
+
+    @property
+    def move(self) -> Move:
+        return Move(self.since_t, self.last_t, self.least_s)
 
 
 class Lags(msgspec.Struct):
@@ -37,34 +68,159 @@ class Lags(msgspec.Struct):
     """In both, the latest come last."""
     sailing: Floats = msgspec.field(default_factory=lambda: np.zeros((6, 0)))
     """The track, date, x, y, vx and vy of the newest batch."""
-
-    def use(self, lag_s: float) -> None:
-        self.shown = [*(each for each in self.shown if each != lag_s), lag_s][-MOST_LAGS:]
+    raw_t: float = -1.0
+    """The last batch's own time."""
+    misdated: Move | None = None
+    """What it has shown of its caller's earlier ones."""
+    trails: bool = False
+    """Whether that caller is steadily late, though it has no lag."""
+    doubted: Move | None = None
+    """The last move that only the fleet's pace has shown."""
 
     def follow(self, newest: Batch) -> None:
-        if newest.track is not None:
-            motion = newest.t, newest.x, newest.y, newest.vx, newest.vy
-            self.sailing = np.array([newest.track, *motion], float)
+        self.sailing = _motion(newest)
 
-    def sailed(self, batch: Batch) -> Trial | None:
-        """A clock's step, if most of a batch's vessels are those of the newest, a little later."""
+    def of(
+        self, batch: Batch, t: Floats, own: StreamTime, clock: float, fleet: Outside, usual_s: float
+    ) -> float:
+        """What to add to a batch's times, `t`."""
+        first_t, last_t, known_t = float(t.min()), float(t.max()), max(own.now, fleet.fleet_t)
+        was_t, self.raw_t = self.raw_t, last_t
+        confirmed = clock > 0 and (own.on_time or abs(fleet.fleet_t - clock) < settings.GAP_S)
+        present_t, other_t = (clock, clock) if confirmed else (own.last_t, known_t)
+
+        def misfit_s(lag_s: float) -> float:
+            near, far = (
+                max(first_t + lag_s - at, at - last_t - lag_s) for at in (present_t, other_t)
+            )
+            return min(near, far + settings.STEP_S)
+
+        known, unset = min(self.shown, key=misfit_s, default=0), last_t < settings.UNSET_T < known_t
+        most_s = settings.LATE_S if confirmed else min(misfit_s(0) / 2, settings.LATE_S)
+        most_s = settings.GAP_S if _is_filed(batch) else max(most_s, settings.GAP_S)
+        if misfit_s(known) < min(
+            misfit_s(0), settings.QUIET_S if unset and not confirmed else most_s
+        ):
+            beside = abs(last_t - was_t) > settings.LATE_S and not confirmed
+            return self._again(known, last_t, own, fleet.fleet_t, beside)
+
+        most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
+        ahead = (confirmed or 0 < own.now <= clock) and first_t > max(clock, known_t) + most_s
+        if unset or ahead:
+            lag_s = clock - last_t if confirmed else known_t + usual_s - first_t
+            return self._adopt(Move(first_t, last_t, lag_s), own.now)
+        if (
+            _is_filed(batch)
+            or abs(last_t - (clock if confirmed else fleet.fleet_t)) < settings.THIN_S
+        ):
+            return 0
+        if move := self._shown(batch, t, own, clock * confirmed, fleet.fleet_t):
+            if own.leapt_by(move.by_s) and not confirmed:  # The clock has been put right.
+                return self._take_back(own, own.leap[1], move.by_s)
+            own.now = min(own.now, present_t) if move.by_s < 0 else own.now
+        if move or (not confirmed and (move := self._outvoted(batch, last_t, own, fleet))):
+            return self._adopt(move, own.now)
+        # It takes a second batch to believe in a leap of days that the vessels sail across.
+        leaps = min(first_t - max(was_t, known_t), abs(last_t - clock)) > settings.DOUBTED_S
+        return move.by_s if leaps and (move := self._sailed(batch)) else 0
+
+    def _again(self, lag_s: float, t: float, own: StreamTime, fleet_t: int, beside: bool) -> float:
+        """A known lag. It puts no batch ahead of another caller's that it comes `beside`. One that
+        is in doubt is taken back if its caller soon loses the fleet's pace."""
+        self._drop(lag_s)
+        young = (move := self.doubted) and move.by_s == lag_s and t <= move.end + settings.LATE_S
+        if move and young and fleet_t and abs(t + lag_s - fleet_t) > settings.GAP_S:
+            return self._take_back(own, move.start + lag_s, lag_s)
+        if beside and 0 < t + lag_s - own.now < settings.GAP_S:
+            lag_s = own.now - t
+        self._use(lag_s)
+        return lag_s
+
+    def _adopt(self, move: Move, now: float) -> float:
+        self._use(move.by_s)
+        start = move.start - min(settings.EPISODE_S, abs(move.by_s) / 4)
+        among_others = move.by_s < 0 and start < now
+        self.misdated = move._replace(start=now + 1 if among_others else start)
+        return move.by_s
+
+    def _take_back(self, own: StreamTime, since_t: float, lag_s: float) -> float:
+        self.misdated, self.doubted = Move(since_t - settings.STEP_S, own.now, -lag_s), None
+        own.shift(-lag_s)
+        return 0
+
+    def _shown(
+        self, batch: Batch, t: Floats, own: StreamTime, clock: float, fleet_t: int
+    ) -> Move | None:
+        """A new lag behind the present. `clock` is 0 unless it is confirmed."""
+        last_t, present_t = float(t.max()), clock or own.last_t
+        stepped = t.min() < own.now - settings.THIN_S or 0 < clock < last_t
+        if stepped and (move := self._sailed(batch)):
+            return move
+        # A backlog fills a gap. So do the right rows after a leap that was wrong.
+        if own.gap[0] - settings.GAP_S < last_t < (own.gap[1] if clock else own.now):
+            return None
+        if abs(lead_s := last_t - present_t) < settings.THIN_S or not (clock or _is_small(batch)):
+            return None
+        # Rows that lead may be the fresh ones beside a backlog, unless few or the fleet says not.
+        most_s = settings.LATE_S if own.is_slight(batch) else settings.BACKLOG_S
+        if 0 < lead_s < most_s and not clock and abs(fleet_t - present_t) > settings.STEP_S:
+            trial = self._tried(last_t, present_t, t.min() > own.now + settings.THIN_S)
+            return trial.move if trial and trial.is_no_backlog else None
+        leapt = t.min() > own.last_t + settings.THIN_S  # A fast simulation drifts ahead instead.
+        trial = self._tried(last_t, present_t, leapt or not 0 < lead_s < settings.LATE_S)
+        # Rows that trail may only be delayed, unless they began before all others.
+        trails = 0 < -lead_s < (settings.TRAILING_S if clock else settings.LATE_S)
+        if trial and trails and trial.since_t >= own.first_t:
+            self.trails = trial.is_no_backlog
+            return None
+        return trial.move if trial else None
+
+    def _outvoted(self, batch: Batch, t: float, own: StreamTime, fleet: Outside) -> Move | None:
+        """The lag of the stream's own time, if that keeps step with the fleet's."""
+        apart = fleet.fleet_t > settings.UNSET_T and abs(t - fleet.fleet_t) > settings.LATE_S
+        if not (apart and t > own.now and _is_small(batch)):
+            return None
+        trial = self._tried(t, fleet.fleet_t, True)
+        if not (trial and fleet.outvoted and t > trial.since_t + settings.GAP_S):
+            return None
+        # The fleet's time is known only roughly, and many wrong clocks are in the wrong time zone.
+        lag_s, zones_s = trial.least_s, round(trial.least_s / settings.ZONE_S) * settings.ZONE_S
+        lag_s = zones_s if abs(zones_s - lag_s) <= settings.STEP_S + settings.SLACK_S else lag_s
+        own.shift(lag_s)
+        self.doubted = trial.move._replace(by_s=lag_s)
+        return self.doubted
+
+    def _use(self, lag_s: float) -> None:
+        """It replaces any that is nearly the same."""
+        self._drop(lag_s)
+        self.shown = [*self.shown, lag_s][-MOST_LAGS:]
+
+    def _drop(self, lag_s: float) -> None:
+        self.shown = [each for each in self.shown if abs(each - lag_s) > settings.THIN_S]
+        self.trials = [each for each in self.trials if abs(each.least_s - lag_s) > settings.STEP_S]
+
+    def _sailed(self, batch: Batch) -> Move | None:
+        """A clock's step, if most of a batch's vessels are those of the newest, a little later.
+        Without ids, they are those that keep their line and their speed, and agree on the step."""
+        new = _motion(batch[np.hypot(batch.vx, batch.vy) > KNOT_M_S])
+        other, later_s, x, y, vx, vy = new[:, :, None] - self.sailing[:, None]
+        velocity = self.sailing[4] + 1j * self.sailing[5] + 1e-9
+        took_s = (x + 1j * y) / velocity
+        on = (other == 0) & (np.abs(took_s - settings.THIN_S / 2) < settings.THIN_S)
+        lags_s, vessel, fewest = took_s.real - later_s, new[0], _FEWEST_VESSELS
         if batch.track is None:
+            on &= np.abs(took_s.imag * velocity) < settings.NOISE_M
+            on &= np.hypot(vx, vy) < KNOT_M_S
+            on &= np.abs(lags_s - _commonest(lags_s[on])) < settings.SLACK_S / 4
+            places = new[2:4] - new[4:] * (new[1] - new[1, :1])
+            vessel, fewest = (1, 1j) @ (places // settings.BESIDE_M), 2 * fewest
+        if len(set(vessel[on.any(axis=1)])) < max(fewest, len(set(vessel)) / 2):
             return None
-        track, *motion = self.sailing
-        batch = batch[np.hypot(batch.vx, batch.vy) > KNOT_M_S]
-        ids = np.asarray(batch.track, float)
-        _, new, old = np.intersect1d(ids, track, return_indices=True)
-        t, x, y, vx, vy = np.array(motion)[:, old]
-        took_s = (batch.x[new] - x + 1j * (batch.y[new] - y)) / (vx + 1j * vy + 1e-9)
-        on = np.abs(took_s - settings.THIN_S / 2) < settings.THIN_S
-        if on.sum() < max(_FEWEST_VESSELS, len(np.unique(ids)) / 2):
-            return None
-        lag_s = float(np.median((t + took_s.real - batch.t[new])[on]))
-        trial = Trial(lag_s, lag_s, float(batch.t.min()), float(batch.t.max()))
-        return trial if abs(lag_s) > settings.THIN_S else None
+        move = Move(float(batch.t.min()), float(batch.t.max()), float(np.median(lags_s[on])))
+        return move if abs(move.by_s) > settings.THIN_S else None
 
-    def tried(self, t: float, present_t: float, may_begin: bool) -> Trial | None:
-        """The trial that a batch of this time has just passed."""
+    def _tried(self, t: float, present_t: float, may_begin: bool) -> Trial | None:
+        """The trial that a batch of this time belongs to, if that keeps step."""
         lag_s = present_t - t
         near = (each for each in self.trials if abs(each.least_s - lag_s) < settings.STEP_S)
         if abs(lag_s) < settings.LATE_S:  # Odd batches may be equally late by chance.
@@ -72,10 +228,33 @@ class Lags(msgspec.Struct):
         if own := next(near, None):
             self.trials.remove(own)
         # Outages of equal length also put rows equally far ahead, but the present then follows.
-        if not own or (lag_s < 0 and present_t >= own.last_t):
-            own = Trial(lag_s, lag_s, t, t) if may_begin else None
-        elif own.keeps_step(t, lag_s):
-            return own
-        if own:
-            self.trials = [*self.trials, own][-MOST_LAGS:]
-        return None
+        if own and not (lag_s < 0 and present_t >= own.last_t):
+            lags_s = min(own.least_s, lag_s), max(own.most_s, lag_s)
+            own = Trial(*lags_s, own.since_t, t, own.batches + 1)
+        elif may_begin:
+            own = Trial(lag_s, lag_s, t, t)
+        else:
+            return None
+        self.trials = [*self.trials, own][-MOST_LAGS:]
+        return own if own.keeps_step else None
+
+
+def _is_filed(batch: Batch) -> bool:
+    """A live sensor sends what it has, and soon."""
+    named = batch.watch and stays.is_file(stays.source_number(batch.watch.source))
+    return bool(named or (len(batch) and np.ptp(batch.t) > settings.STEP_S))
+
+
+def _is_small(batch: Batch) -> bool:
+    """Whether its pace tells anything, with no clock. Two files may keep step with one another."""
+    return not batch.watch and len(batch) < settings.FULL_ROWS
+
+
+def _motion(batch: Batch) -> Floats:
+    track = np.zeros(len(batch)) if batch.track is None else batch.track
+    return np.array([track, batch.t, batch.x, batch.y, batch.vx, batch.vy], float)
+
+
+def _commonest(seconds: Floats) -> float:
+    values, counts = np.unique(np.append(seconds.round(), np.inf), return_counts=True)
+    return float(values[counts.argmax()])

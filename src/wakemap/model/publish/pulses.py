@@ -89,6 +89,10 @@ class Pulses(msgspec.Struct):
     late_s: Floats = msgspec.field(default_factory=lambda: np.zeros(MAX_COMPONENTS))
     """How far its latest rows trailed the stream's time, if their caller says nothing. Its water
     is then taken as watched already, so its pulses are those of that earlier time."""
+    trailing: Floats = msgspec.field(default_factory=lambda: np.zeros((2, MAX_COMPONENTS)))
+    trailed: tuple[float, float, float] = 0.0, 1.0, 0.0
+    """Where a steadily late caller shares components with another: its faded sums, from when to
+    when they are, and up to when it is taken to go on so."""
     blocks: Floats = msgspec.field(default_factory=lambda: np.zeros(0))
     """Their starts."""
     faded: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 2, MAX_COMPONENTS)))
@@ -104,10 +108,18 @@ class Pulses(msgspec.Struct):
         self._fade(ids, t, seconds.clip(max=apart_s), seconds, now)
         pauses.note(self.seen, ids, t, t, watched)
 
-    def trail(self, ids: Ints, t: Floats, late_s: float) -> None:
+    def trail(self, ids: Ints, t: Floats, seconds: Floats, late_s: float, steady: bool) -> None:
         """Before `observe`: for how long past these rows their water is taken as watched."""
-        latest = ids[~(t <= self.seen[ids, 0, 1])]
-        self.late_s[latest] = late_s if settings.PAUSE_S < late_s < settings.LATE_S else 0
+        shared, last_t = t <= self.seen[ids, 0, 1], float(t.max())
+        self.late_s[ids[~shared]] = late_s if settings.PAUSE_S < late_s < settings.LATE_S else 0
+        since_t, was_t, until_t = self.trailed
+        going = last_t + late_s < until_t
+        if late_s and last_t > was_t and (steady or (going and last_t < was_t + settings.GAP_S)):
+            self.trailing *= going * np.exp((was_t - last_t) / MEMORY_S[:, None])
+            left = np.exp((t - last_t)[:, None] / MEMORY_S)
+            np.add.at(self.trailing.T, ids, (seconds * shared)[:, None] * left)
+            since_t = since_t if going else float(min(t.min(), last_t - seconds.mean()))
+            self.trailed = since_t, last_t, last_t + late_s + settings.GAP_S
 
     def move(self, ends: Ints, times: Floats, seconds: Floats, watched: Spans, now: float) -> None:
         """Moves stretches of track. `ends` (2, n) are from where to where, and `times` (2, n) their
@@ -124,13 +136,13 @@ class Pulses(msgspec.Struct):
         pauses.note(self.seen, target, first_t, last_t, watched)
 
     def merge(self, source: int, target: int, watched: Spans) -> None:
-        for column in self.seconds, self.drift, self.faded:
+        for column in self.seconds, self.drift, self.faded, self.trailing:
             column[..., target] += column[..., source]
         self.seen[target] = pauses.of_all([*self.seen[[source, target], None]], watched)[0]
         self.remove(source)
 
     def remove(self, key: int) -> None:
-        self.seconds[:, key] = self.drift[key] = self.faded[:, :, key] = 0
+        self.seconds[:, key] = self.drift[key] = self.faded[:, :, key] = self.trailing[:, key] = 0
         self.seen[key] = np.nan
 
     def absorb(
@@ -170,7 +182,14 @@ class Pulses(msgspec.Struct):
         )
         faded: Floats = np.einsum("bm,bmi->mi", left, self.faded[:, :, ids]).clip(0)
         late_s = np.fmin(self._trail_s(ids), now - self.seen[ids, 0, 1]).clip(0)
-        return faded * np.exp(late_s / MEMORY_S[:, None])
+        faded *= np.exp(late_s / MEMORY_S[:, None])
+        since_t, last_t, until_t = self.trailed
+        if last_t < now < until_t:
+            owed, paid = (
+                np.expm1(-s / MEMORY_S[:, None]) for s in (now - last_t, last_t - since_t)
+            )
+            faded += self.trailing[:, ids] * owed / paid
+        return faded
 
     def come_back(self, now: float) -> None:
         """The stream's time has done so. What was seen later counts as seen now."""

@@ -67,18 +67,21 @@ class Roving(msgspec.Struct):
         return self.moved or self.shifts > settings.SHIFTS
 
     def follow(self, batch: Batch, seconds: Floats, usual_s: float) -> None:
-        first_t, x, y, window = float(batch.t.min()), batch.x, batch.y, self.window
-        if window is None or abs(first_t - window.end) > settings.WINDOW_S + usual_s:
-            window = self.window = _Window(first_t - min(usual_s, settings.SLACK_S), first_t)
-        window.end = max(window.end, float(batch.t.max()))
+        """A window stays open until later rows come, since another sensor may yet add to it."""
+        first_t, last_t, x, y = float(batch.t.min()), float(batch.t.max()), batch.x, batch.y
+        window, slack_s = self.window, settings.WINDOW_S + usual_s
+        full = window and window.end - window.start >= max(settings.WINDOW_S, 2 * usual_s)
+        if window and full and not window.start <= (first_t + last_t) / 2 <= window.end:
+            self.kept.extend(window.stay())
+            self._judge(window)
+            window = _Window(window.end, window.end)
+        if window is None or not window.start - slack_s <= first_t <= window.end + slack_s:
+            window = _Window(first_t - min(usual_s, settings.SLACK_S), first_t)
+        self.window, window.end = window, max(window.end, last_t)
         window.sums += (
             np.array([np.ones(len(x)), x, y, batch.vx, batch.vy, x * x + y * y]) @ seconds
         )
         window.edges = np.maximum(window.edges, [x.max(), y.max(), -x.min(), -y.min()])
-        if window.end - window.start >= max(settings.WINDOW_S, 2 * usual_s):
-            self.window = _Window(window.end, window.end)
-            self.kept.extend(window.stay())
-            self._judge(window)
 
     def _judge(self, window: _Window) -> None:
         length_s = window.end - window.start

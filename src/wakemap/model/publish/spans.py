@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from wakemap.area import Floats
+from wakemap.model.settings import present as settings
 
 MOST_SPANS = 128
 """Beyond that only the length of the oldest is kept."""
@@ -41,11 +42,14 @@ class Spans(msgspec.Struct):
         return new
 
     def shift(self, start: float, end: float, by_s: float) -> None:
-        """Moves the spans that end between two times."""
+        """Moves the spans that end between two times, but for what lies well before the first."""
         spans, self.edges = list(zip(self.edges[::2], self.edges[1::2], strict=True)), []
         for a, b in spans:
             self.seconds -= b - a
-            self.add(*((a + by_s, b + by_s) if start <= b <= end else (a, b)))
+            cut = b if not start <= b <= end else a if a > start - settings.STEP_S else start
+            for part in (a, cut), (cut + by_s, b + by_s):
+                if part[0] < part[1]:
+                    self.add(*part)
 
     def since(self, t: Any) -> Any:
         """The seconds from each time on."""

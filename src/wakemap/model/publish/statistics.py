@@ -19,7 +19,7 @@ from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import hours, pulses, rounding
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
-from wakemap.model.publish.dates import Outside
+from wakemap.model.publish.lags import Outside
 from wakemap.model.publish.spans import Span
 from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Passage, Tree
 from wakemap.model.publish.watching import Scene, Watching
@@ -169,9 +169,13 @@ class Statistics:
         state = self._state
         self._was_t = state.watching.clock.now
         scene = state.watching.admit(batch, outside, state.usual_s)
-        if scene.moved:
-            state.pulse.shift(*scene.moved)
-            self._was_t = state.watching.clock.now
+        now, moved = state.watching.clock.now, scene.moved
+        if moved:
+            state.pulse.shift(*moved)
+        if now < self._was_t:
+            state.pulse.come_back(now)
+        if moved and moved.start <= self._was_t <= moved.end:
+            self._was_t += moved.by_s
         self.count(len(batch) - len(scene.batch))
         return scene
 
@@ -182,8 +186,6 @@ class Statistics:
         if batch.track is None:
             state.untracked += (seconds * [np.ones(len(batch)), batch.vx, batch.vy]).sum(axis=1)
         watched = state.watching.cover(batch, seconds, usual_s)
-        if now < self._was_t:
-            state.pulse.come_back(now)
         self._pass(self._was_t)
         if len(batch):
             self._widen(np.array([batch.x, batch.y]))
@@ -211,7 +213,8 @@ class Statistics:
             if len(ids):
                 last_t = float(batch.t.max())
                 assumed = not batch.watch and watching.assumed.goes_on(last_t)
-                state.pulse.trail(ids, batch.t, assumed * (watching.clock.now - last_t))
+                late_s = assumed * (watching.clock.now - last_t)
+                state.pulse.trail(ids, batch.t, seconds, late_s, watching.clock.lags.trails)
                 state.pulse.observe(ids, batch, seconds, watching.spans, watching.clock.now)
 
     def move(self, ends: Ints, times: Floats, entries: Entries) -> None:

@@ -11,7 +11,8 @@ from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.model.publish import stays
 from wakemap.model.publish.assumed import Assumed
-from wakemap.model.publish.dates import Clock, Outside
+from wakemap.model.publish.dates import Clock
+from wakemap.model.publish.lags import Move, Outside
 from wakemap.model.publish.spans import Span, Spans
 from wakemap.model.publish.stated import Stated
 from wakemap.model.publish.stays import ASSUMED, Stays
@@ -31,8 +32,8 @@ class Scene(NamedTuple):
     """(2, n): no row stands for any time outside these two, since that was not watched."""
     swept: NDArray[np.bool_]
     """Whether each was out of sight until this watch."""
-    moved: tuple[float, float, float] | None
-    """If this batch has shown its caller's lag: the span of the few before it, and that lag."""
+    moved: Move | None
+    """What this batch has shown of the few before it."""
 
 
 class Watching(msgspec.Struct):
@@ -45,8 +46,8 @@ class Watching(msgspec.Struct):
     def admit(self, batch: Batch, outside: Outside, usual_s: float) -> Scene:
         """Dates a batch, and takes note of its watch."""
         batch, moved = self.clock.date(batch, outside, usual_s), None
-        if self.clock.misdated and (span := self.assumed.shift(*self.clock.misdated)):
-            self.spans.shift(*(moved := (*span, self.clock.misdated[2])))
+        if (misdated := self.clock.lags.misdated) and (moved := self.assumed.shift(*misdated)):
+            self.spans.shift(*moved)
         if (watch := batch.watch or self.stated.lent(batch)) is None:
             unbroken = np.array([self.assumed.resumed_t(batch.t), np.full(len(batch), np.inf)])
             swept = np.zeros(len(batch), bool)
@@ -79,7 +80,7 @@ class Watching(msgspec.Struct):
     def absorb(self, its: Stays, now: float, vessels: float, saw_them_leave: bool) -> None:
         """Adds the stays of a body of this time, which had so many vessels recently."""
         assumed = its.table["sensor"] == ASSUMED
-        self.clock.absorb(now)
+        self.clock.now = max(self.clock.now, float(now))
         self.stated.kept.absorb(its.take(~assumed))
         for span in self.assumed.absorb(its.table[assumed], vessels, saw_them_leave):
             self.spans.add(*span)
@@ -88,7 +89,8 @@ class Watching(msgspec.Struct):
 
     def published(self) -> Stays:
         stated = self.stated.published()
-        return stated._replace(table=np.concatenate([self.assumed.published(), stated.table]))
+        assumed = self.assumed.published(self.clock.now)
+        return stated._replace(table=np.concatenate([assumed, stated.table]))
 
     def in_sight(self, x: Floats, y: Floats) -> NDArray[np.bool_]:
         """Whether each place is watched at the stream's time."""

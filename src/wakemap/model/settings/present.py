@@ -67,6 +67,8 @@ TRAILING_S = 1000
 BACKLOG_S, FULL_ROWS = 7200, 180
 """With no clock to go by, rows that keep step ahead of others by less than the first may be fresh
 ones beside a backlog. Batches of so many rows may be those of two files."""
+ZONE_S = 1800.0
+"""Time zones differ by multiples of this."""
 UNSET_T, LATEST_T = 1e9, 2.0**39
 """In 2001. Clocks that have not been set begin in 1970, 1980 or 2000."""
 DOUBTED_S = 8 * 86_400

@@ -2,8 +2,8 @@
 have shared the vessels out.
 
 A *station* is a stream's box. It watches the cells that its own traffic has sailed beside. It
-also watches a piece that lived only before or after its time, if that lies in its box, or if it
-has seen much of the traffic of the piece's station.
+also watches a piece that lived only before or after its time, if it has seen much of the traffic
+of the piece's station, or if the piece lies in its box and is of a pattern that it has never seen.
 """
 
 import numpy as np
@@ -24,8 +24,8 @@ _DUTY_STEPS = 2**24  # So that sums of shares come back to zero exactly.
 
 
 class Assumed:
-    def __init__(self, watches: Watches, vessels: Floats, cells: Traffic) -> None:
-        """`vessels` are each stream's recent ones."""
+    def __init__(self, watches: Watches, vessels: Floats, cells: Traffic, labels: Ints) -> None:
+        """`vessels` are each stream's recent ones, and `labels` each cell's pattern or -1."""
         table, stream = lulls.watched(watches, vessels)
         keys = np.vstack([stays.columns(table)[:, 6:10].T, stream])
         order = np.lexsort(keys)
@@ -42,7 +42,7 @@ class Assumed:
         self.own[cell[inside]] = station[inside]
         self._plots = self._sailed()
         pairs = self._beside(cells.x, cells.y, settings.BESIDE_M)
-        pairs = np.hstack([pairs, self._in_turn(*pairs)])
+        pairs = np.hstack([pairs, self._in_turn(labels, *pairs)])
         self.union = Union(self._table, self._station, pairs, len(cells.x))
         self.seconds, self.now, self.faded = self.union.totals(watches.now[self._stream])
         """By cell: the seconds watched, their streams' latest time, and (2, n) faded as of then."""
@@ -79,9 +79,9 @@ class Assumed:
         near = (np.array([x, y, -x, -y]).take(point, 1) <= (edges + margin_m).take(plot, 1)).all(0)
         return np.array([point[near], stations[plot[near]]])
 
-    def _in_turn(self, cell: Ints, station: Ints) -> Ints:
+    def _in_turn(self, labels: Ints, cell: Ints, station: Ints) -> Ints:
         """(2, n): cells, and the stations that watched them before or after their piece's life.
-        The arguments are as `_beside` gives them."""
+        The last two arguments are as `_beside` gives them."""
         (first_t, last_t), count = self._cells.life, len(self._stream)
         began = np.minimum.reduceat(self._table["start"], firsts := moments.starts(self._station))
         ended = np.maximum.reduceat(self._table["end"], firsts)
@@ -96,7 +96,9 @@ class Assumed:
         kin = seen > settings.KIN_SHARE * seen.diagonal()[:, None]
         kin[-1] = False  # Of the cells that have no station.
         watched = kin[self.own[near], other] | kin[other, self.own[near]]
-        watched |= self._small[other] & self._holds(other, near)
+        sailed = (labels * count + self.own)[(labels >= 0) & (self.own >= 0)]
+        unseen = ~np.isin(labels[near] * count + other, sailed)
+        watched |= unseen & self._small[other] & self._holds(other, near)
         return np.array([near[watched], other[watched]])
 
 

@@ -45,9 +45,9 @@ class Exposure:
     def __init__(self, census: Census, cells: Traffic, labels: Ints, tiles: Tiles) -> None:
         """`labels` has each component's pattern, or -1."""
         self._watches = watches = census.watches
-        self._cells = cells
+        self._cells, labels = cells, labels[cells.component]
         vessels = np.bincount(census.stream, pulses.lately(census.records)[1], len(watches.now))
-        self._assumed = assumed = Assumed(watches, vessels.astype(float), cells)
+        self._assumed = assumed = Assumed(watches, vessels.astype(float), cells, labels)
         drawn, stream = watches.drawn
         roves = np.isin(cells.stream, stream[drawn.table["sensor"] == ASSUMED])
         by_sensor, sheets_t, own, stated = self._sampled(tiles, roves)
@@ -62,7 +62,7 @@ class Exposure:
         shares = pulses.shares(census.records)[:, cells.component]
         self.counted: Floats = (1 - roves * stated * (1 - shares.sum(axis=0))).clip(1e-4, 1)
         """The share of its vessel time that counts."""
-        kinds = _kinds(by_sensor[:2, 0], cells.seconds * shares, labels[cells.component] + 1)
+        kinds = _kinds(by_sensor[:2, 0], cells.seconds * shares, labels + 1)
         fleet = by_sensor[RADAR] * kinds[RADAR] + by_sensor[AIS] * kinds[AIS] + by_sensor[ASSUMED]
         fleet[0] += assumed.seconds
         fleet[1:] += assumed.faded * np.exp((assumed.now - self.now) / _MEMORY_S)
