@@ -1,9 +1,9 @@
 """Spreading on radios of short range, which relay nothing: each craft talks to all in range.
 
 It has no root, tree, common clock or positions, and keeps nothing of a neighbour but whom that
-hears. A frame goes on each beat, with whatever is due: `letters`, `wants`, one of its `listings`,
-and what the `relay` owes. A repeat waits for a frame that goes anyway. Only a backlog adds frames,
-and only while the channel has room: see `airtime`.
+hears. A frame goes on each beat, with whatever is due: `letters`, what the `relay` owes,
+and the asks and answers of `repair`. A repeat waits for a frame that goes anyway. Only a backlog
+adds frames, and only while the channel has room: see `airtime`.
 """
 
 from collections.abc import Callable
@@ -11,17 +11,16 @@ from math import inf
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.spread import OnExchanged, frames, records, runs, trails
+from wakemap.replication.spread import OnExchanged, frames, records
 from wakemap.replication.spread.airtime import SHORTEST_BEAT_S, Airtime
+from wakemap.replication.spread.backlog import NOWHERE, Backlog
 from wakemap.replication.spread.letters import Letters
-from wakemap.replication.spread.listings import Listings
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.pieces import Inbox, Outbox
 from wakemap.replication.spread.records import Record
-from wakemap.replication.spread.relay import NOWHERE, Relay
-from wakemap.replication.spread.wants import Wants
-from wakemap.replication.state import landmarks
+from wakemap.replication.spread.relay import Relay
+from wakemap.replication.spread.repair import Parts, Repair
 from wakemap.replication.state.replica import Entry
 from wakemap.replication.state.streams import owner
 
@@ -57,9 +56,11 @@ class Broadcasting(Part):
         self._neighbours, self._airtime = Neighbours(), airtime
         self._outbox, self._inbox = Outbox(), Inbox(me, shared.replica.lacks)
         self._letters = Letters(me, shared.replica, self._outbox)
-        self._relay = Relay(shared, self._neighbours, self._airtime, self._outbox)
-        self._wants = Wants(shared, self._neighbours, self._airtime)
-        self._listings = Listings(shared, self._neighbours, self._wants, on_exchanged)
+        self._backlog = backlog = Backlog(shared, self._neighbours, airtime, self._outbox)
+        self._relay = relay = Relay(shared, self._neighbours, backlog)
+        radio = Parts(self._neighbours, airtime, relay, backlog, self._outbox, self._inbox)
+        self._repair = Repair(shared, radio, on_exchanged, self._on_records, self._look_soon)
+        self._wants = self._repair.wants
         self._served = 0
         """The neighbours that heard the frame which is being read."""
         self._flowing: dict[Entry, float] = {}
@@ -116,9 +117,7 @@ class Broadcasting(Part):
     def tick(self, caught_up: bool, ready: bool) -> None:
         now, airtime = self._io.now, self._airtime
         self._tick_at, is_beat = now + TICK_S * 1.3, now >= self._beat_at
-        self._wants.caught_up = caught_up
-        if ready:
-            self._listings.nonce = None
+        self._repair.tick(caught_up, ready)
         if is_beat or not ready:
             self._review()
         is_early = now >= self._soon_at and self._is_worth_a_frame()
@@ -150,7 +149,7 @@ class Broadcasting(Part):
         self._peers.least_timeout_s = TIMEOUT_BEATS * self._airtime.beat_s
         self._peers.air_load = self._airtime.worst_load(now)
         self._members.on_beat(self._airtime.radio.beat_s(fleet))
-        self._listings.review()
+        self._repair.review()
 
     def _is_worth_a_frame(self) -> bool:
         now, airtime = self._io.now, self._airtime
@@ -158,7 +157,7 @@ class Broadcasting(Part):
             return True
         return airtime.has_room(now) and (
             self._outbox.has_more
-            or self._wants.is_hungry()
+            or self._repair.is_worth_a_frame()
             or self._relay.owed_bytes() >= BACKLOG_BYTES
         )
 
@@ -173,15 +172,13 @@ class Broadcasting(Part):
         self._letters.fill(draft, now, 3 * beat_s, _SPREADING_BYTES)
         self._outbox.fill(draft, now, with_letters=True, leaving=_SPREADING_BYTES)
         self._inbox.ask(draft, now, _LONG_BYTES)
-        self._wants.ask(draft, self._inbox.coming())
-        for part in self._listings.due(self._airtime) if is_beat else ():
-            if not draft.add(part, _LONG_BYTES):
-                self._outbox.add(part, now, [neighbour.craft for neighbour in self._neighbours])
+        self._repair.ask(draft, is_beat, _LONG_BYTES)
         self._relay.fill_short(draft, _LONG_BYTES)
-        self._relay.fill_long(draft)
+        self._repair.answer(draft)
         self._outbox.fill(draft, now, with_letters=True)
         self._frames += 1
-        has_more, load = self._relay.has_more or self._outbox.has_more, self._airtime.load(now)
+        has_more = self._relay.has_more or self._backlog.has_more or self._outbox.has_more
+        load = self._airtime.load(now)
         head = frames.Head(self._frames, caught_up, self._able(), has_more, load, beat_s)
         self._io.frames.append(frame := frames.encode(head, draft.parts))
         self._airtime.on_sent(now, len(frame))
@@ -228,48 +225,28 @@ class Broadcasting(Part):
             self._look_soon()
 
     def _on_part(self, sender: Neighbour, part: frames.Part) -> None:
-        me, replica = self._members.me, self._replica
+        me = self._members.me
         match part:
             case frames.Brief() | frames.Named():
                 self._on_records(sender, part)
             case frames.Save() | frames.Acks() | frames.Letter():
                 self._served = 0
                 if isinstance(part, frames.Acks):
-                    self._relay.saved_at = self._io.now
+                    self._backlog.saved_at = self._io.now
                 for message in self._letters.open(sender.craft, part):
                     self._deliver(sender.craft, sender.address, message)
-            case frames.Wants() if part.craft == me:
-                for entry, start, insists in self._wants.read(part):
-                    self._relay.on_asked(entry, start, sender.bit, insists)
-                self._look_soon(is_pressed=True)
-            case frames.Wants():
-                self._wants.on_overheard(part)
-            case frames.Listing():
-                groups = [self._on_records(sender, group) for group in part.records]
-                if all(groups):
-                    self._listings.on_listing(sender, part, [r for its in groups for r in its])
             case frames.Hears():
                 self._neighbours.on_list(sender, records.unpack_crafts(part.crafts))
-            case frames.Hail():
-                self._listings.on_hail(part)
-                self._neighbours.changed |= not sender.head.caught_up  # It knows no list yet.
-            case frames.Which() if part.craft == me:
-                for (place,) in records.unpack_rows(part.data, 1):
-                    if known := replica.entries.get(records.place(place)):
-                        self._relay.show(known, in_full=True)
-                self._look_soon(is_pressed=True)
             case frames.Missing() if part.craft == me:
                 self._outbox.on_missing(part)
                 self._look_soon()
-            case frames.Entire():
-                self._on_entire(part)
-            case frames.Leap() if (known := replica.entries.get(part.key)) and known.is_stream:
-                self._on_leap(sender, known, part)
             case frames.Piece():
                 if part.version:
                     self._wants.on_version(sender, part.version[0], part.version[1:])
                 if entire := self._inbox.add(sender, part, self._io.now):
                     self._on_part(sender, entire)
+            case _:
+                self._repair.on_part(sender, part)
 
     def _on_records(self, sender: Neighbour, part: frames.Brief | frames.Named) -> list[Record]:
         """Returns them, unless it cannot read them."""
@@ -301,29 +278,3 @@ class Broadcasting(Part):
                     del self._flowing[entry]  # The answer to that neighbour will do.
             elif self._io.now - self._wants.moved_at.get(key, -inf) > self._airtime.beat_s:
                 self._relay.on_behind(entry, epoch, mark, sender.bit)
-
-    def _on_entire(self, entire: frames.Entire) -> None:
-        whole = entire.whole
-        was_lacked = self._replica.lacks(whole.key, whole.epoch, whole.mark)
-        self._replica.offer_whole(whole)
-        entry = self._replica.entries.get(whole.key)
-        if entry and (entry.epoch, entry.mark) == (whole.epoch, whole.mark):
-            self._relay.on_copy(entry, NOWHERE, self._served)
-            for _, steps in runs.unpack(entire.trail, 1):
-                trails.extend_log(entry, whole, [(whole.epoch, whole.mark - 2 * len(steps), steps)])
-        if entry and was_lacked:
-            self._wants.take_early(entry)
-
-    def _on_leap(self, sender: Neighbour, entry: Entry, leap: frames.Leap) -> None:
-        n = leap.base + leap.rise
-        if n > entry.n or (n == entry.n and entry.key in self._wants.lacks):
-            base = entry.landmarks.at(self._codec, leap.base)
-            if not (goal := base and landmarks.after_leap(self._codec, base, leap.data)):
-                if leap.base <= entry.n:
-                    self._wants.on_misfit(sender, entry, leap.base)
-                return
-            steps = [step for _, run in runs.unpack(leap.steps, 1) for step in run]
-            self._replica.offer_chain(goal, steps)
-            self._wants.take_early(entry)
-        if n == entry.n:
-            self._relay.on_copy(entry, 2 * leap.base, self._served)

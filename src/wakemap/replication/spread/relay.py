@@ -2,61 +2,33 @@
 
 A change waits for the next frame. Whoever is heard sending it meanwhile has served the neighbours
 in its reach, and it goes only if those that are left are worth it. The few that nobody serves
-notice, and ask (see `wants`). An answer is steps; else a leap from a landmark; else the whole.
+notice, and ask (see `wants`). What a few steps cannot tell is left to the `backlog`.
 """
 
-from dataclasses import dataclass
-from math import inf
-
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.recent import remember
-from wakemap.replication.spread import frames, records, runs
-from wakemap.replication.spread.airtime import Airtime
+from wakemap.replication.spread import frames, records
+from wakemap.replication.spread.backlog import Backlog, Debt, steps_from
 from wakemap.replication.spread.frames import Draft
 from wakemap.replication.spread.neighbours import Neighbours
-from wakemap.replication.spread.pieces import Outbox
 from wakemap.replication.spread.records import Record
-from wakemap.replication.state import landmarks
 from wakemap.replication.state.replica import Entry
 
-NOWHERE = -1
-"""The mark of one that needs the whole."""
-WORTH, WORTH_A_LEAP = 0.8, 1.5
-"""The least `Neighbours.worth` of those that lack a change. A leap is of use to fewer of them."""
-_PUSHED_BYTES = 400  # A longer leap or whole is only named, and goes if it is asked for.
-_SHORT_BYTES, _TRAIL_BYTES = 200, 48
+WORTH = 0.8
+"""The least `Neighbours.worth` of those that lack a change."""
+_SHORT_BYTES = 200
 _SLIGHT_BYTES = 24  # These cost less than asking for them would.
-_FOLLOWING_BYTES = 600
-"""Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
-_FLOWING_BEATS = 4
-_MOST_CUT = 32
 _GROUP = 40  # Of brief records. One that its reader cannot place spoils them all.
 _BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 2, 12, 150
 
 
-@dataclass(slots=True)
-class _Debt:
-    start: int
-    """The mark from which they need it."""
-    needy: int
-    insists: bool = False
-    """On a leap or the whole, if the steps are not here. Another neighbour may have those."""
-
-
 class Relay(Part):
-    def __init__(
-        self, shared: Shared, neighbours: Neighbours, airtime: Airtime, outbox: Outbox
-    ) -> None:
+    def __init__(self, shared: Shared, neighbours: Neighbours, backlog: Backlog) -> None:
         super().__init__(shared)
-        self._neighbours, self._airtime, self._outbox = neighbours, airtime, outbox
-        self._news: dict[Entry, _Debt] = {}
-        self._asked: dict[Entry, _Debt] = {}
+        self._neighbours, self._backlog = neighbours, backlog
+        self._news: dict[Entry, Debt] = {}
+        self._asked: dict[Entry, Debt] = {}
         self._shown: dict[Entry, bool] = {}
         """The registers whose version alone is to go, and whether by its full name."""
-        self._cut: dict[int, tuple[int, frames.Version, int]] = {}
-        """By key, of the last part that went in pieces: its start, its end and its checksum."""
-        self.saved_at = -inf
-        """When a neighbour last acknowledged a save. Steps may be of a backlog."""
 
     @property
     def has_more(self) -> bool:
@@ -64,10 +36,10 @@ class Relay(Part):
 
     def on_change(self, entry: Entry, start: int, needy: int) -> None:
         if needy:
-            self._news.setdefault(entry, _Debt(start, 0)).needy |= needy
+            self._news.setdefault(entry, Debt(start, 0)).needy |= needy
 
     def on_asked(self, entry: Entry, start: int, asker: int, insists: bool) -> None:
-        debt = self._asked.setdefault(entry, _Debt(start, 0))
+        debt = self._asked.setdefault(entry, Debt(start, 0))
         debt.start, debt.needy = min(debt.start, start), debt.needy | asker
         debt.insists |= insists
 
@@ -81,6 +53,7 @@ class Relay(Part):
         for debts in (self._news, self._asked):
             if (debt := debts.get(entry)) and start <= debt.start:
                 debt.needy &= ~served
+        self._backlog.on_copy(entry, start, served)
 
     def show(self, entry: Entry, in_full: bool) -> None:
         self._shown[entry] = in_full or self._shown.get(entry, False)
@@ -110,13 +83,17 @@ class Relay(Part):
             for entry, debt in [*debts.items()]:
                 if entry in chosen and chosen[entry][0].mark <= debt.start:
                     del debts[entry]
-                elif record := self._steps(entry, debt.start):
+                elif record := steps_from(entry, debt.start):
                     is_usual = record.epoch == entry.epoch and record.may_be_brief
                     in_full = self._shown.get(entry) or not is_usual
                     size = sum(map(len, record.steps)) + (_NAME_BYTES if in_full else _BRIEF_BYTES)
                     if size <= min(room, _SHORT_BYTES):
                         chosen[entry], room = (record, in_full), room - size
                         del debts[entry]
+                    elif size > _SHORT_BYTES:
+                        self._backlog.owe(entry, debts.pop(entry), debts is self._asked)
+                else:
+                    self._backlog.owe(entry, debts.pop(entry), debts is self._asked)
         for entry in [*self._shown]:
             if room > 0:
                 record = Record(entry.key, entry.epoch, entry.mark)
@@ -132,78 +109,3 @@ class Relay(Part):
             parts.insert(0, records.named(record for record, full in chosen.values() if full))
         for part in parts:
             draft.add(part)
-
-    def fill_long(self, draft: Draft) -> None:
-        """Those that serve the most go first, so that the others are served meanwhile."""
-        worth = self._neighbours.worth
-        self._outbox.fill(draft, self._io.now, with_letters=False)
-        for debts in (self._asked, self._news):
-            for entry, debt in sorted(debts.items(), key=lambda its: -worth(its[1].needy)):
-                if draft.room < _LEAP_BYTES:
-                    return
-                del debts[entry]
-                if self._remind(entry, debt.start):
-                    self._outbox.fill(draft, self._io.now, with_letters=False)
-                    continue
-                if not (part := self._long_part(entry, debt, debts is self._asked)):
-                    self.show(entry, in_full=True)
-                    continue
-                self.on_copy(entry, debt.start, self._neighbours.all)
-                if not draft.add(part):
-                    version = entry.epoch, entry.mark
-                    blob = self._outbox.add(part, self._io.now, [], (entry.key, *version))
-                    remember(self._cut, entry.key, (debt.start, version, blob), _MOST_CUT)
-                    self._outbox.fill(draft, self._io.now, with_letters=False)
-
-    def _remind(self, entry: Entry, start: int) -> bool:
-        """Of a part that went in pieces, if steps lead on from it. Its readers have most of it."""
-        if not (cut := self._cut.get(entry.key)):
-            return False
-        its_start, (epoch, mark), blob = cut
-        is_of_use = its_start <= start < mark and entry.steps_from(epoch, mark) is not None
-        return is_of_use and self._outbox.remind(blob)
-
-    def _steps(self, entry: Entry, start: int) -> Record | None:
-        """Marks rise along a log, also from one epoch into the next."""
-        epoch = next((epoch for epoch, mark, _ in reversed(entry.log) if mark == start), None)
-        if epoch is None:
-            return None
-        return Record(entry.key, epoch, start, entry.steps_from(epoch, start) or ())
-
-    def _long_part(self, entry: Entry, debt: _Debt, is_asked: bool) -> frames.Part | None:
-        if record := self._steps(entry, debt.start):
-            size = sum(map(len, record.steps))
-            is_less = size <= entry.whole_bytes or size <= len(entry.whole(self._codec).data)
-            return records.named([record]) if is_less else self._leap(entry, debt.start)
-        if debt.insists:
-            return self._leap(entry, debt.start)
-        if entry.is_stream and (is_asked or self._neighbours.worth(debt.needy) < WORTH_A_LEAP):
-            return None
-        part = self._leap(entry, debt.start)
-        return part if len(frames.encode_part(part)) <= _PUSHED_BYTES else None
-
-    def _leap(self, entry: Entry, start: int) -> frames.Leap | frames.Entire:
-        """While batches flow, it ends at the newest landmark, and steps follow. Its readers can
-        then serve with steps all that are less far behind, and will need only steps themselves."""
-        codec, held = self._codec, entry.landmarks
-        if start < entry.mark and (base := held.at(codec, held.before(start >> 1))):
-            goal, steps = held.newest, [step for *_, step in entry.since_landmark()]
-            do_flow = self._io.now - self.saved_at < _FLOWING_BEATS * self._airtime.beat_s
-            are_few = 0 < sum(map(len, steps)) < _FOLLOWING_BYTES
-            if not (goal and goal.n > base.n and do_flow and are_few):
-                goal, steps = entry.register, []
-            data = landmarks.leap(codec, base, goal)
-            if steps or len(data) < _SHORT_BYTES or len(data) < len(entry.whole(codec).data):
-                rest = runs.pack([(0, steps)])
-                return frames.Leap(entry.key, base.n, entry.n - base.n, data, rest)
-        return frames.Entire(entry.whole(codec), runs.pack([(0, _trail(entry))]))
-
-
-def _trail(entry: Entry) -> list[bytes]:
-    steps, room = list[bytes](), _TRAIL_BYTES * entry.is_stream
-    for epoch, mark, step in reversed(entry.log):
-        room -= len(step)
-        if room < 0 or (epoch, mark) != (entry.epoch, entry.mark - 2 * len(steps) - 2):
-            break
-        steps.append(step)
-    return steps[::-1]
