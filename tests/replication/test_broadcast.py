@@ -189,7 +189,7 @@ def test_a_newcomer_does_not_await_what_its_neighbour_has_lost():
     newcomer, neighbour = fleet.hosts[:2]
     fleet.partition([newcomer, neighbour])
     neighbour.disk_full = True
-    with patch.object(neighbour.craft._radio._relay, "fill_long"):
+    with patch.object(neighbour.craft._radio._repair, "answer"):
         heads.plant(fleet, neighbour, [heads.first(9, 6000).settle()])
         fleet.restart(newcomer)
         fleet.clock.run(3)
