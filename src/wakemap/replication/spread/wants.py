@@ -15,10 +15,10 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember, since
 from wakemap.replication.spread import frames
 from wakemap.replication.spread.airtime import Airtime
+from wakemap.replication.spread.backlog import NOWHERE
 from wakemap.replication.spread.frames import Draft, Version
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.records import Record, pack_rows, place, unpack_rows
-from wakemap.replication.spread.relay import NOWHERE
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
 _UNKNOWN = (0, 0)
