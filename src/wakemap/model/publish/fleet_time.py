@@ -23,37 +23,34 @@ class FleetTime:
         """How far the fleet's time is ahead of the steady clock, if the craft's is wrong."""
         self._agreed_s: float | None = None
         """The same of the time that it last went by. That settles a tie."""
-        self._together_t = 0
-        """The stream's time when it was last the fleet's."""
+        self._own_t, self._leapt_from = 0, dict[Hashable, bool]()
+        """Whether it was this stream's time that leapt, when it parted from another's."""
         self.outvoted = False
         """As of the last `of`, whether that time counts for more than the stream's own. A single
-        other stream's does if it has leapt less since they agreed, or else has more rows."""
+        other stream's does if this one has leapt from it, or else if its batches are larger."""
 
     def of(self, replica: Mapping[Any, bytes], own: Hashable, steady_s: float = 0) -> int:
         """The median of the other streams that are going on, or zero. `steady_s` is a reading of
         any clock that keeps real time."""
         before, self._seen = self._seen, {}
         fresh, self._steady_s = steady_s - self._steady_s < settings.STEP_S / 2, steady_s
+        rows, steps, own_t = bodies.position(replica.get(own, b""))
+        own_was, self._own_t = self._own_t, own_t
         for stream in replica.keys() - {own}:
             t = bodies.position(replica[stream])[2]
             was, left, ahead_s = before.get(stream, (t, 0, None))
             if went_on := 0 < was < t:
                 ahead_s = t - steady_s if fresh and bodies.is_live(replica[stream]) else None
+            if own_was and abs(was - own_was) < settings.GAP_S and abs(t - own_t) > settings.LATE_S:
+                self._leapt_from[stream] = abs(own_t - own_was) > abs(t - was)
             self._seen[stream] = t, _PATIENCE if went_on else left - 1, ahead_s
         going = {stream: t for stream, (t, left, _) in self._seen.items() if left > 0}
-        fleet_t, (rows, _, own_t) = (
-            median_low(going.values() or [0]),
-            bodies.position(replica.get(own, b"")),
-        )
-        if abs(own_t - fleet_t) < settings.LATE_S:
-            self._together_t = own_t
+        fleet_t = median_low(going.values() or [0])
         voters = [stream for stream, t in going.items() if abs(t - fleet_t) < settings.LATE_S]
-        if len(voters) != 1:
-            self.outvoted = 2 * len(voters) > len(going)
-        elif self._together_t:
-            self.outvoted = abs(own_t - self._together_t) > abs(fleet_t - self._together_t)
-        else:
-            self.outvoted = rows < bodies.measurements(replica[voters[0]])
+        self.outvoted = 2 * len(voters) > len(going)
+        if len(going) == 1:
+            its_rows, its_steps, _ = bodies.position(replica[voters[0]])
+            self.outvoted = self._leapt_from.get(voters[0], rows * its_steps < its_rows * steps)
         return fleet_t
 
     def error_s(self, clock_t: float) -> int:
