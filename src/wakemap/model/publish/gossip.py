@@ -22,7 +22,8 @@ from wakemap.model.settings import publish as settings
 _REVIEW_BATCHES = 64  # Between reviews, while the rows' time stands still.
 _MOST_PAIRS = 100_000  # Bounds the search for neighbours. Beyond it, every new cell is news.
 _NAMES = ["adopted", "tag_bytes", "tag"]
-_TRAFFIC = "usual", "now", "recent"
+_TRAFFIC = "usual", "now", "recent", "radar", "ais"
+"""What is divided by exposure, and so must not wait for a pulse while the stays go on."""
 _COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1", "live", "quiet"
 
 
