@@ -1,5 +1,6 @@
 """One batch of measurements, and what its sensor watched, as the model takes them."""
 
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, fields, replace
 from typing import Any, Self
 
@@ -84,6 +85,12 @@ class Batch:
     def empty(cls, watch: Watch, arrived_t: float = 0.0) -> Self:
         none = np.zeros(0)
         return cls(none, none, none, none, none, watch=watch, arrived_t=arrived_t)
+
+    @classmethod
+    def joined(cls, parts: Sequence[Mapping[str, Any]]) -> Self:
+        """The rows of these sets of columns, with the columns that the first has."""
+        columns: Any = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
+        return cls(**columns)
 
     def __len__(self) -> int:
         return len(self.t)

@@ -187,10 +187,7 @@ def test_a_radar_counts_once_though_its_two_feeds_have_other_keys_and_a_craft_is
     assert not other.rows()
 
 
-@pytest.mark.parametrize(
-    "key",
-    ["key", pytest.param("new", marks=pytest.mark.xfail(reason="no fleet is met", strict=True))],
-)
+@pytest.mark.parametrize("key", ["key", "new"])
 def test_a_feed_skips_only_the_radars_that_another_sends(key):
     async def check():
         url = f"udp://239.192.0.{7 + (key == 'new')}:10177"
@@ -204,6 +201,11 @@ def test_a_feed_skips_only_the_radars_that_another_sends(key):
             for source, host in (one, "10.0.0.2"), (other, "10.0.0.3"), (other, "10.0.0.2"):
                 source.datagram_received(target(int(host[-1])), (host, 1))
             assert [len(source.take()) for source in (one, other)] == [1, 1]
+            for one.fleet, other.fleet in "aa", "ab":
+                for source in one, other:
+                    source.datagram_received(target(ord(other.fleet) - 90), ("10.0.0.2", 1))
+                assert len(one.take()) == 1
+                assert len(other.take()) == ((key, other.fleet) == ("new", "b"))
 
     asyncio.run(check())
 

@@ -1,5 +1,6 @@
 """The rules by which feeds share AIS out by water, with no network."""
 
+from collections import Counter
 from dataclasses import replace
 
 import numpy as np
@@ -125,11 +126,28 @@ def test_receivers_that_start_together_give_the_right_vessels_at_once(every_s):
     assert vessels_of(sent) == pytest.approx(len(rows) * every_s / 75, rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="until its reach is known, it watches only occupied water")
 def test_receivers_that_start_in_sparse_traffic_give_the_right_vessels_after_ten_minutes():
     rows = lanes(0, 600, an_hour=(4, 6, 8), every_s=5)
     sent = run(rows, Receivers(0, 12, motion="roam", ranges=(0.3, 0.6)), step_s=5)
     assert vessels_of(sent) == pytest.approx(len(rows) * 5 / 600, rel=0.1)
+
+
+@pytest.mark.parametrize("off_s", [250, 280, 320, 2000])
+def test_the_time_before_a_relief_is_sent_again_only_if_the_old_owner_falls_silent(off_s):
+    def off(feed, now_s):
+        return now_s < 200 if feed else now_s > off_s
+
+    poor, good = together([lambda rows: rows.t * 1000 % 1 < 0.3, everything], off)
+    lane = ROWS[ROWS.track // 10_000 % 10 == 0]
+    squares, rows = np.unique(squares_of(lane), return_counts=True)
+    watches = Counter(
+        (square, span.until_s)
+        for span in poor + good
+        for square in span.squares.intersection(squares[rows > np.median(rows)].tolist())
+        if 200 < span.until_s <= 800
+    )
+    assert len(watches) == 120 * np.count_nonzero(rows > np.median(rows))
+    assert off_s < 900 or watches.total() < 1.06 * len(watches)
 
 
 def vessels_of(steps):

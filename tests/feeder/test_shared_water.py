@@ -147,10 +147,7 @@ def test_a_radar_beside_ais_counts_each_vessel_once_and_those_without_ais_too(fe
         broadcast(map(str.encode, lines), address)
         time.sleep(1)
     patterns = Caller(fleet.running).get("/v1/patterns?period=all")[1]["patterns"]
-    vessels = sum(pattern["vessels"] for pattern in patterns)
-    if 1.1 * 12 < vessels < 1.1 * (12 + 8):
-        pytest.xfail(f"now and then, vessels that both see count twice: {vessels} for 12")
-    assert vessels == pytest.approx(12, rel=0.1)
+    assert sum(pattern["vessels"] for pattern in patterns) == pytest.approx(12, rel=0.1)
 
 
 def test_another_ledgers_file_of_the_same_hours_and_water_is_refused(feed, make_fleet, tmp_path):

@@ -1,6 +1,7 @@
 """What batches say was watched: by a live source, and by a file."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from feeder.feeding import finish, write_table
 from msgspec import msgpack
 from readers.sentences import T
 
+from wakemap import model
 from wakemap.area import Area
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.feeder import ages, watches
@@ -153,7 +155,7 @@ def table(times, count=5):
 
 
 def filed(rows, fixes=(), craft=1, range_m=None):
-    watched = watches.stretches(rows, np.reshape(fixes, (-1, 3)), range_m, AREA)
+    watched = watches.stretches(rows, np.reshape(fixes, (-1, 3)), range_m, AREA, watches.Stated([]))
     sectors, its = Sectors.balanced(rows, craft), Watch(0, 0, Disc(0, 0, 1))
     made = watches.batches(rows, rows.t > 0, watched, sectors, watches.Stated([]), its)
     return [batch for *_, batch in made]
@@ -191,11 +193,12 @@ def test_a_file_that_is_fed_again_is_another_source_and_a_grown_one_is_not(feed,
     with serving(ScriptedCraft()) as craft:
         for rows, options in (100, ()), (150, ()), (150, ["--again"]):
             finish(feed(write_table(tmp_path / "a.csv", rows), craft, *options))
-    first, grown, again = (accepted(body).watch for body in craft.folded)
-    assert first.source == grown.source != again.source
-    assert [watch.seconds for watch in (first, grown, again)] == pytest.approx(
-        [99, 50, 149], abs=0.1
-    )
+    found = [accepted(body) for body in craft.folded]
+    first, wider, grown, again = (batch.watch for batch in found)
+    assert first.source == wider.source == grown.source != again.source
+    assert [batch.watch.seconds for batch in found] == pytest.approx([99, 99, 50, 149], abs=0.1)
+    for x, y in zip(found[3].x, found[3].y, strict=True):
+        assert watched_at(found[:3], x, y) == pytest.approx(149, abs=0.1)
 
 
 def test_neither_a_stray_row_nor_a_moored_vessel_makes_an_outage_watched():
@@ -232,3 +235,22 @@ def test_rows_that_a_stalled_link_held_up_are_as_old_as_their_times_say():
 def test_the_rows_of_a_thinned_file_stand_for_its_whole_time(every_s):
     rows = table(np.arange(0, 50 * every_s, every_s))
     assert vessels(filed(rows[np.arange(len(rows)) % 17 > 0])) == pytest.approx(5, rel=0.03)
+
+
+@pytest.mark.parametrize("began_t", range(T, T + 32, 4))
+def test_every_published_body_counts_once_what_a_radar_and_a_receiver_both_see(began_t):
+    """The first 20 s have waited for the radar's trial, so each sensor's come in long batches."""
+    lookout, learner, body = Lookout(AREA, "x", 3000, Skipped()), model.Learner(), b""
+
+    def heard(s):
+        rows = [(began_t + s, -4, 53.803 + (30 * v + s) / 22_260, 0, 5, v + 1) for v in range(12)]
+        rows = [(*row, False) for row in rows] + [(*row, True) for row in rows if row[5] % 3]
+        return s + 0.5, Entry((0, 0, 0), rows, HERE)
+
+    for first, stop in pairwise([0, 21, *range(22, 50, 2)]):
+        parcels = lookout.take([heard(s) for s in range(first, stop)], [], False)
+        for parcel in sorted(parcels, key=lambda parcel: parcel.hours):
+            batch = replace(accepted(parcel.to_send()), arrived_t=0)
+            body = model.publish(body, learner.fold(batch))
+            patterns = model.Fuser().fuse({"a": body}).during("all").patterns
+            assert sum(pattern.vessels for pattern in patterns) == pytest.approx(12, rel=0.1)

@@ -1,17 +1,24 @@
 """A discard takes all that its craft has measured until it hears, with what its feeds hold."""
 
+import asyncio
 import time
+from contextlib import closing
 from math import inf
 from types import SimpleNamespace
 
 import pytest
 from calls import rows
+from msgspec import msgpack
 
 from wakemap.area import Area
 from wakemap.batch import ONLY_COUNTED
+from wakemap.feeder import ages, backlog
+from wakemap.feeder.lookout import Lookout
+from wakemap.feeder.parcel import encoded
 from wakemap.node import kernel
 from wakemap.node.api import batches
 from wakemap.node.last_discard import LastDiscard
+from wakemap.readers import Skipped
 from wakemap.roster import Roster
 
 
@@ -90,16 +97,52 @@ def test_the_command_itself_dates_it_while_the_craft_catches_up(machine):
     assert machine.age_after(5) == 5
 
 
-_NO_CLOCK = pytest.mark.xfail(reason="no clock is left", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("sensor_lost_s", [0, pytest.param(1e9, marks=_NO_CLOCK)])
-def test_after_a_reboot_that_loses_the_time_the_sensor_dates_it(machine, sensor_lost_s):
+def test_after_a_reboot_that_loses_the_time_the_sensor_dates_it(machine):
     machine.hear()
-    heard_t = machine.t - sensor_lost_s
+    heard_t = machine.t
     machine.reboot(by_wall_s=-1e9)
-    backlog = rows(2) | {"t": [heard_t - 5, heard_t + 5], "age_s": [910, 900], "track": [1, 1]}
-    batch = batches.read(backlog, Area(), 200, machine.discard.age_s)
-    if batch.track[1] == ONLY_COUNTED:
-        pytest.fail("a later row was discarded")
-    assert batch.track[0] == ONLY_COUNTED
+    held = rows(2) | {"t": [heard_t - 5, heard_t + 5], "age_s": [910, 900], "track": [1, 1]}
+    batch = batches.read(held, Area(), 200, machine.discard.age_s)
+    assert batch.track.tolist() == [ONLY_COUNTED, 1]
+
+
+@pytest.mark.parametrize("is_aboard", [True, False])
+@pytest.mark.parametrize("later_rows", [0, 3])
+def test_a_feeds_backlog_is_dated_though_no_clock_was_ever_right(
+    machine, monkeypatch, tmp_path, is_aboard, later_rows
+):
+    """A feed on another machine has reached its craft once. Then both reboot."""
+    boot, ahead_s = (ages.BOOT, 0) if is_aboard else (7, 5000)
+    monkeypatch.setattr(time, "clock_gettime", lambda _: machine.uptime_s + ahead_s)
+
+    def opened(boot):
+        for module in ages, backlog:
+            monkeypatch.setattr(module, "BOOT", boot)
+        return closing(backlog.Backlog(tmp_path / "live-1.sqlite"))
+
+    def record(spool, count):
+        for _ in range(count):
+            machine.uptime_s += 5
+            row = machine.uptime_s, -4, 53.8, 1.0, 0.0, 367000000, True
+            spool.spool(backlog.Entry(ages.stamp(), [row]))
+            machine.uptime_s += 5
+
+    def discarded(spool):
+        lookout = Lookout(Area(), "x", None, Skipped())
+        spool.plan(parcels := lookout.take(asyncio.run(spool.read()), [], True), [])
+        bodies = [msgpack.decode(encoded(parcel.to_send())) for parcel in parcels]
+        read = [batches.read(body, Area(), 200, machine.discard.age_s) for body in bodies]
+        return [track == ONLY_COUNTED for batch in read for track in batch.track]
+
+    with opened(boot) as spool:
+        if not is_aboard:
+            record(spool, 1)
+            assert discarded(spool) == [False]
+        record(spool, 4)
+        machine.hear()
+        record(spool, later_rows)
+    machine.uptime_s = 20.0
+    machine.reboot(by_wall_s=-1e9)
+    with opened(boot + 1) as spool:
+        spool.resume()
+        assert discarded(spool) == [True] * 4 + [False] * later_rows

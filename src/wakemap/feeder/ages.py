@@ -6,7 +6,7 @@ from pathlib import Path
 Stamp = tuple[int, float, float]
 """The machine's boot, or 0 if that is not known; its uptime; and its wall clock."""
 
-_BOOT = int(Path("/proc/sys/kernel/random/boot_id").read_text().replace("-", "")[:15], 16)
+BOOT = int(Path("/proc/sys/kernel/random/boot_id").read_text().replace("-", "")[:15], 16)
 _LONGEST_S = 1e9
 
 
@@ -15,7 +15,7 @@ def uptime_s() -> float:
 
 
 def stamp(ago_s: float = 0.0) -> Stamp:
-    return _BOOT, uptime_s() - ago_s, time.time() - ago_s
+    return BOOT, uptime_s() - ago_s, time.time() - ago_s
 
 
 def age_s(then: Stamp, now: Stamp) -> float:

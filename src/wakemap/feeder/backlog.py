@@ -19,7 +19,7 @@ from wakemap.batch import Batch
 from wakemap.client import Unavailable
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate
-from wakemap.feeder.ages import Stamp, age_s, stamp, uptime_s
+from wakemap.feeder.ages import BOOT, Stamp, age_s, stamp, uptime_s
 from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.ownership import Span
 from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
@@ -69,8 +69,8 @@ class Backlog(Outbox):
         """Rows in its spool that are in no batch or span yet."""
         self._kept: dict[Span, tuple[int, int]] = {}
         """The id of each, and the number of squares that it is stored with."""
-        self._shift_s = 0.0
-        """From the uptime of its boot to that of this one."""
+        self._boot, self._shift_s = BOOT, 0.0
+        """Of its run; and from the uptime of that boot to that of this one."""
 
     @classmethod
     def new(cls, folder: Path, label: Label) -> Self:
@@ -113,19 +113,23 @@ class Backlog(Outbox):
 
     def resume(self) -> tuple[list[Span], list[Parcel]]:
         """What an ended run has left, besides its spool."""
-        now = stamp()
+        stamps, query = [], "SELECT craft, columns, id, api, feed, number FROM batches"
         with explained(self.path):
-            for _, entry in self._entries():
-                self.unread += len(entry.rows)
-                self._shift_s = now[1] - age_s(entry.heard, now) - entry.heard[1]
-            for number, data in self.db.execute("SELECT * FROM kept").fetchall():
-                span = _unpacked(data, now)
-                self._kept[span] = number, len(span.squares)
-            found = self.db.execute("SELECT craft, columns, id, api, feed, number FROM batches")
-            return list(self._kept), [
+            kept = {key: unpacked(data) for key, data in self.db.execute("SELECT * FROM kept")}
+            parcels = [
                 Parcel(craft, unpacked(body), id=batch, api=api, feed=feed, number=number)
-                for craft, body, batch, api, feed, number in found
+                for craft, body, batch, api, feed, number in self.db.execute(query)
             ]
+        for _, entry in self._entries():
+            self.unread, stamps = self.unread + len(entry.rows), [entry.heard]
+        now = stamp()
+        last = max(stamps or [ended for ended, *_ in kept.values()], default=now)
+        self._boot, self._shift_s = last[0], now[1] - age_s(last, now) - last[1]
+        for number, (ended, lasted_s, steps, columns, *fields) in kept.items():
+            until_s, squares = ended[1] + self._shift_s, set(np.cumsum(steps).tolist())
+            span = Span(until_s - lasted_s, until_s, squares, Batch.joined([columns]), *fields)
+            self._kept[span] = number, len(squares)
+        return list(self._kept), parcels
 
     async def read(self) -> list[tuple[float, Entry]]:
         """The next of its spool, each with its time as an uptime of this boot."""
@@ -147,6 +151,10 @@ class Backlog(Outbox):
 
     def plan(self, parcels: Sequence[Parcel], kept: Sequence[Span]) -> None:
         """These now hold all that was read of the spool, and all that was kept before."""
+        for parcel in parcels:  # So a craft can tell what came before a discard, with no clock.
+            if "age_s" in (watch := parcel.body["watch"]):
+                up_s = parcel.body["heard"][1] - self._shift_s - watch["age_s"]
+                watch["booted"] = self._boot, watch["t"] - up_s
         before = self._kept
         self._kept = {
             span: (before[span][0] if span in before else secrets.randbits(62), len(span.squares))
@@ -157,8 +165,13 @@ class Backlog(Outbox):
         for span in before.keys() - self._kept.keys():
             step.append(("DELETE FROM kept WHERE id = ?", before[span][:1]))
         for span, (number, _) in self._kept.items() - before.items():
-            step.append(("REPLACE INTO kept VALUES (?, ?)", (number, _packed(span))))
+            step.append(("REPLACE INTO kept VALUES (?, ?)", (number, self._packed(span))))
         self.queue(*step, ("DELETE FROM spool WHERE id <= ?", (self._read,)))
+
+    def _packed(self, span: Span) -> bytes:
+        ended = self._boot, span.until_s - self._shift_s, stamp(uptime_s() - span.until_s)[2]
+        steps, lasted_s = np.diff(sorted(span.squares), prepend=0), span.until_s - span.from_s
+        return packed((ended, lasted_s, steps, span.rows.columns(), span.seconds, span.t))
 
     def is_empty(self) -> bool:
         self.commit()
@@ -175,19 +188,3 @@ class Backlog(Outbox):
                 self.db.close()
                 for suffix in ".sqlite", ".lock", ".spool":
                     self.path.with_suffix(suffix).unlink(missing_ok=True)
-
-
-def _packed(span: Span) -> bytes:
-    squares = np.diff(sorted(span.squares), prepend=0)
-    ended = stamp(uptime_s() - span.until_s)
-    fields = span.until_s - span.from_s, squares, span.rows.columns(), span.seconds, span.t
-    return packed((ended, *fields))
-
-
-def _unpacked(data: bytes, now: Stamp) -> Span:
-    ended, lasted_s, squares, columns, *fields = unpacked(data)
-    until_s = now[1] - age_s(ended, now)
-    rows: dict[str, Any] = {name: np.array(column) for name, column in columns.items()}
-    return Span(
-        until_s - lasted_s, until_s, set(np.cumsum(squares).tolist()), Batch(**rows), *fields
-    )

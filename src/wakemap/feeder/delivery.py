@@ -96,12 +96,15 @@ class FileDelivery:
         fixes, kinds = np.c_[t, *fleet.area.to_xy(lon, lat)], np.asarray(reading.reports.ais)
         for is_ais in np.unique(kinds).tolist():
             its = rows[among := np.flatnonzero(kinds == is_ais)]
-            watched = watches.stretches(its, fixes, None if is_ais else self.range_m, fleet.area)
             source = self._source(kind := f"{ledger.name} {'ais' if is_ais else 'radar'}", past)
+            near, range_m = ledger.near(source, its.t[0]), None if is_ais else self.range_m
+            watched = watches.stretches(its, fixes, range_m, fleet.area, stated_by(near))
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             stated = stated_by(own + [call for call in past.during if call.source == source])
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
-            made = watches.batches(its, past.fresh[among], watched, sectors, stated, watch)
+            its = Batch.joined([part.columns() for part in (its, *ledger.other_rows(source, past))])
+            fresh = np.pad(past.fresh[among], (0, len(its) - len(among)))
+            made = watches.batches(its, fresh, watched, sectors, stated, watch)
             for sector, chosen, batch in made:
                 names = reading.fingerprints[among[chosen]], reading.keys[among[chosen]]
                 prints, keys = (each.astype("<u8").tobytes() for each in names)

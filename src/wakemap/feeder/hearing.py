@@ -36,8 +36,8 @@ _HERE_M, _NEAR_M = 300.0, 3000.0
 _BEARINGS, _RING_M, _RINGS = 16, 256.0, 240
 _FOLLOWED, _WITHIN_REACH, _LEAST_FOLLOWED = 2.5, 0.98, 3
 """A report shows reach if it ends a gap of under so many intervals. This share lies within it."""
-_MOVES_M, _TO_TELL_BEARINGS = 1000.0, 1500
-"""A craft that has moved so far has one reach on all bearings, until it has so many of those."""
+_TO_TELL_BEARINGS = 1500
+"""A receiver has one reach on all bearings, until it has so many of those."""
 _BEYOND_AREA_M = 5000.0
 _LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0
 _START_S, _USUAL_REPORTS = 30.0, 50
@@ -76,7 +76,6 @@ class Hearing:
     def __init__(self, area: Area) -> None:
         self._area = area
         self._at: complex | None = None
-        self._first_at, self._has_moved = 0j, False
         self._squares: dict[int, _Evidence] = {}
         self._vessels: dict[int, tuple[float, float, float]] = {}
         """When each was last heard, the interval at which it seems to report, and any guess."""
@@ -88,7 +87,9 @@ class Hearing:
     def hear(self, rows: Batch, at: complex | None, listened_s: Floats) -> Floats:
         """The seconds that each row stands for, of those listened before it. `at` is x + iy."""
         if at is not None:
-            self._move(at)
+            for evidence in self._squares.values() if self._at is None else ():
+                evidence.from_xy = at
+            self._at = at
         if len(self._vessels) > _MOST_VESSELS:
             self._vessels = dict(list(self._vessels.items())[-_MOST_VESSELS // 2 :])
         columns = rows.t, np.asarray(rows.track), squares_of(rows), listened_s
@@ -99,13 +100,6 @@ class Hearing:
             rings = np.minimum(abs(away) // _RING_M, _RINGS - 1).astype(int)
             np.add.at(self._followed, (_bearings(away), rings), 1)
         return seconds.clip(_LEAST_S, _MOST_S)
-
-    def _move(self, to: complex) -> None:
-        if self._at is None:
-            self._first_at = to
-            for evidence in self._squares.values():
-                evidence.from_xy = to
-        self._at, self._has_moved = to, self._has_moved or abs(to - self._first_at) > _MOVES_M
 
     def _report(self, t: float, vessel: int, square: int, listened_s: float) -> tuple[float, float]:
         """Its seconds; and how many reports its vessel sent in them, or 0 if that is not known."""
@@ -162,7 +156,7 @@ class Hearing:
         if self._at is None:
             return [square + step for square in self._squares for step in _AROUND]
         within = self._followed.cumsum(axis=1)
-        if self._has_moved and within[:, -1].sum() < _TO_TELL_BEARINGS:
+        if within[:, -1].sum() < _TO_TELL_BEARINGS:
             within[:] = within.sum(axis=0)
         rings = (within < _WITHIN_REACH * within[:, -1:]).sum(axis=1) + 1
         reach_m = np.where(within[:, -1] >= _LEAST_FOLLOWED, _RING_M * rings, 0)

@@ -11,11 +11,11 @@ call is repeated whole, however few of its rows the file still has.
 
 import os
 import secrets
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -38,6 +38,7 @@ _OF_FILES = "fingerprints IS NOT NULL"
 _BEGUN = f"{_OF_FILES} AND (state != 'planned' OR columns IS NOT NULL)"
 _DURING = "last_t >= ? AND first_t <= ?"
 _DAY_S = 86_400
+_COLUMNS = "t", "x", "y", "vx", "vy", "track"
 _EVERYWHERE = shapely.box(-1e7, -1e7, 1e7, 1e7)
 
 
@@ -105,7 +106,7 @@ def stated_by(calls: Sequence[Call]) -> Stated:
     for said in (msgspec.msgpack.decode(call.watch) for call in calls if call.watch):
         corners = map(tuple, said["polygon"].values())
         found.append(Stretch(said["t"] - said["seconds"], said["t"], water(*corners)))
-    return Stated(found)
+    return Stated([watch for watch in found if watch.from_t < watch.until_t])
 
 
 class Ledger(Outbox):
@@ -125,19 +126,34 @@ class Ledger(Outbox):
         query = f"SELECT 1 FROM batches WHERE {_OF_FILES} AND watch IS NULL AND {_DURING} LIMIT 1"
         return bool(self.db.execute(query, (first_t, last_t)).fetchone())
 
+    def near(self, source: str, t: float) -> list[Call]:
+        """Enough of a source's batches to hold all its water at the nearest times."""
+        order = "ORDER BY max(first_t - ?2, ?2 - last_t) LIMIT 5000"
+        return self._calls(f"id IN (SELECT id FROM batches WHERE source = ?1 {order})", source, t)
+
+    def other_rows(self, source: str, past: History) -> Iterator[Batch]:
+        """Those that a source has sent in a file's hours, and that the file lacks."""
+        for call in past.during:
+            lacking = past.calls.get(call, np.full(len(call.fingerprints) // 8, -1)) < 0
+            if call.source == source and lacking.any() and "track" in (body := self._body(call)):
+                yield Batch.joined([{name: body[name] for name in _COLUMNS}])[lacking]
+
+    def _body(self, call: Call) -> Any:
+        [data] = self.db.execute("SELECT columns FROM batches WHERE id = ?", (call.id,)).fetchone()
+        return data and unpacked(data)
+
     def note_token(self, call: Call, token: str) -> None:
         self.queue(("UPDATE batches SET token = ? WHERE id = ?", (token, call.id)))
 
     def to_repeat(self, call: Call, rows: Batch, held: Rows, as_new: bool) -> Parcel:
         """Earlier releases kept no body of a saved batch, so the file must have its rows."""
-        [data] = self.db.execute("SELECT columns FROM batches WHERE id = ?", (call.id,)).fetchone()
-        if not (data or as_new or (held >= 0).all()):
+        if not ((body := self._body(call)) or as_new or (held >= 0).all()):
             raise WakemapError(
                 f"{call.craft} does not show a batch of {call.source}, of which this file has only "
                 "a part. Have that craft up. After a restore, feed that file first, or give "
                 "--as-new to send the part and give up the rest"
             )
-        body = unpacked(data) if data else body_of(rows[held[held >= 0]])
+        body = body or body_of(rows[held[held >= 0]])
         sent = call.id, call.api, call.feed, call.number, call.token
         return Parcel(call.craft, body, call.fingerprints, call.places, call.claim, *sent)
 

@@ -8,7 +8,6 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from itertools import groupby
-from typing import Any
 
 import numpy as np
 import shapely
@@ -163,6 +162,5 @@ def joined(spans: list[Span]) -> Iterator[Span]:
         for span, part in zip(run, parts, strict=True):
             if "age_s" in part:
                 part["age_s"] = part["age_s"] + last.until_s - span.until_s
-        columns: Any = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
         seconds = sum(span.seconds for span in run)
-        yield replace(last, from_s=run[0].from_s, rows=Batch(**columns), seconds=seconds)
+        yield replace(last, from_s=run[0].from_s, rows=Batch.joined(parts), seconds=seconds)

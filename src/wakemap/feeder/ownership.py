@@ -11,6 +11,8 @@ feed follows these rules by what it knows of the others, and a partition needs n
 3. It keeps what it hears in other water until an owner has *vouched* for it: one that has heard
    that square itself, was listening then, and is still known to run a minute later.
 4. On taking a square, it sends what it has kept of it. It takes one for which nobody vouches.
+5. An owner that it relieves may still vouch for the time before. Squares are taken when they have
+   vessels, so to send that time again would give busy times too much weight.
 """
 
 import math
@@ -31,7 +33,7 @@ VOUCHES_S = 60.0
 _NEWS_S = 20.0
 """For a change of owned water to reach the others."""
 _HELD_S = 30.0
-"""A square that it has taken is not given up sooner, so that the others see it taken."""
+"""A square for which nobody vouched is not given up sooner, so that the others see it taken."""
 _CLAIMED_S = 300.0
 
 
@@ -73,7 +75,9 @@ class Ownership:
         self.kept: list[Span] = []
         self.left = 0
         """Reports for which an owner has vouched."""
-        self._taken_s: dict[int, float] = {}
+        self._held_s: dict[int, float] = {}
+        self._relieved: dict[int, tuple[str, float]] = {}
+        """Of each square that it took: a living owner that had heard it, if any, and when."""
         self._wanted_s: dict[int, float] = {}
         self._turn = self._wait_s = 0.0
 
@@ -91,9 +95,12 @@ class Ownership:
             self._leave_to(owner, owner.until_s - VOUCHES_S)
         due_s, sent = now_s - VOUCHES_S - SILENT_S - self._wait_s, []
         for span in sorted(self.kept, key=lambda span: span.until_s):
+            mine = (span.squares & self.owned.keys()) - self._before_relief(span, living)
             if span.until_s < due_s:
-                self._take(now_s, {square: grades.get(square, 0) for square in span.squares})
-            if mine := span.squares if span.until_s < due_s else span.squares & self.owned.keys():
+                for square in span.squares & grades.keys():
+                    self.owned[square], self._held_s[square] = grades[square], now_s + _HELD_S
+                mine = span.squares
+            if mine:
                 sent.append(span.split_off(mine))
         self.kept = [span for span in self.kept if span.squares]
         return sent
@@ -118,7 +125,7 @@ class Ownership:
             square: grades[square]
             for square in self.owned.keys() & grades.keys()
             if best.get(square, (0, 0.0)) <= (grades[square], -self._turn)
-            or now_s - self._taken_s[square] < _HELD_S
+            or now_s < self._held_s.get(square, -math.inf)
         }
         self._wanted_s = {
             square: self._wanted_s.get(square, now_s)
@@ -130,12 +137,15 @@ class Ownership:
             wait_s = self._wait_s + (_NEWS_S if square in best else 0)
             is_news = grades[square] >= HEARD and not any(square in claim for claim in claims)
             if now_s - since_s >= wait_s or is_news or not claims:
-                self._take(now_s, {square: grades[square]})
+                heard = (it.name for it in living if it.grades.get(square, 0) >= HEARD)
+                self.owned[square] = grades[square]
+                self._relieved[square] = next(heard, ""), now_s
 
-    def _take(self, now_s: float, grades: Grades) -> None:
-        taken = {square: grade for square, grade in grades.items() if grade}
-        self.owned |= taken
-        self._taken_s |= dict.fromkeys(taken, now_s)
+    def _before_relief(self, span: Span, owners: Sequence[Owner]) -> set[int]:
+        """Never of the newest span, since its batch tells the others what is owned."""
+        names = {it.name for it in owners if it.from_s <= span.from_s and span is not self.kept[-1]}
+        taken = ((square, *self._relieved.get(square, ("", 0))) for square in span.squares)
+        return {square for square, name, at_s in taken if name in names and span.until_s < at_s}
 
     def _leave_to(self, owner: Owner, until_s: float) -> None:
         for span in self.kept:
@@ -143,4 +153,5 @@ class Ownership:
                 theirs = (span.squares & owner.grades.keys()) - self.owned.keys()
                 busy = theirs.intersection(squares_of(span.rows).tolist())
                 theirs -= {square for square in busy if owner.grades[square] < HEARD}
+                theirs |= self._before_relief(span, [owner])
                 self.left += len(span.split_off(theirs).rows) if theirs else 0

@@ -1,6 +1,8 @@
 """Watched water as a polygon that a craft accepts."""
 
 import math
+from collections.abc import Iterator
+from itertools import product
 
 import numpy as np
 import shapely
@@ -15,7 +17,8 @@ _SHORE_M = 300.0
 """Watched beyond the outermost rows."""
 _APART_M = 4000.0
 """Rows that an empty square of this side parts are of two groups."""
-_MOST_CORNERS = 32
+_MOST_CORNERS, _SLIVER_M = 32, 100.0
+"""Rounding leaves strips of up to twice this width, between waters and around them."""
 
 
 def hull(x: Floats, y: Floats, known: shapely.Geometry | None = None) -> shapely.Geometry:
@@ -25,15 +28,36 @@ def hull(x: Floats, y: Floats, known: shapely.Geometry | None = None) -> shapely
     return shapely.multipoints(points).convex_hull
 
 
-def groups(x: Floats, y: Floats, area: Area) -> list[tuple[shapely.Geometry, Mask | None]]:
-    """The water around each group of points, and which lie in it. No two groups overlap."""
+def groups(
+    x: Floats, y: Floats, area: Area, known: list[shapely.Geometry]
+) -> Iterator[tuple[shapely.Geometry, Mask | None]]:
+    """The water around each group of points and `known` waters, and which points lie in it. No two
+    groups overlap."""
     cells, cell = np.unique(x // _APART_M + 1j * (y // _APART_M), return_inverse=True)
-    parts = shapely.box(cells.real, cells.imag, cells.real + 1.01, cells.imag + 1.01)
-    count = math.inf
+    centres = shapely.points(_APART_M * (np.c_[cells.real, cells.imag] + 0.5))
+    parts, count = (
+        [*shapely.buffer(centres, _APART_M / 2, cap_style="square"), *known],
+        math.inf,
+    )
     while len(parts) < count:
-        count, parts = len(parts), shapely.convex_hull(shapely.get_parts(shapely.union_all(parts)))
-    masks = [shapely.contains_xy(part, cells.real + 0.5, cells.imag + 0.5)[cell] for part in parts]
-    return [(around(hull(x[its], y[its]), area), its) for its in masks]
+        count, parts = len(parts), hulls(shapely.union_all(parts))
+    for part in parts:
+        its = shapely.contains(part, centres)[cell]
+        waters = [around(hull(x[its], y[its]), area), *filter(part.intersects, known)]
+        yield shapely.union_all(waters).convex_hull, its
+
+
+def hulls(water: shapely.Geometry) -> list[shapely.Geometry]:
+    """Of its separate parts."""
+    return list(shapely.convex_hull(shapely.get_parts(_smoothed(water, _SLIVER_M))))
+
+
+def without(water: shapely.Geometry, other: shapely.Geometry) -> shapely.Geometry:
+    return _smoothed(water - other, -_SLIVER_M) if water.intersects(other) else water
+
+
+def _smoothed(shape: shapely.Geometry, by_m: float) -> shapely.Geometry:
+    return shape.buffer(by_m, join_style="mitre").buffer(-by_m, join_style="mitre")
 
 
 def around(shape: shapely.Geometry, area: Area, by_m: float = _SHORE_M) -> shapely.Geometry:
@@ -41,11 +65,22 @@ def around(shape: shapely.Geometry, area: Area, by_m: float = _SHORE_M) -> shape
     return shape.buffer(by_m, quad_segs=6).intersection(reach)
 
 
-def polygon(convex: shapely.Geometry) -> Polygon | None:
+def polygon(shape: shapely.Geometry) -> Polygon | None:
     tolerance_m = 5.0
-    while shapely.get_num_coordinates(simple := convex.simplify(tolerance_m)) > _MOST_CORNERS:
+    while shapely.get_num_coordinates(simple := shape.simplify(tolerance_m)) > _MOST_CORNERS:
         tolerance_m *= 1.5
     if simple.area < 10:
         return None
     x, y = shapely.get_coordinates(simple)[:-1].T.tolist()
     return Polygon(tuple(x), tuple(y))
+
+
+def polygons(water: shapely.Geometry) -> Iterator[Polygon]:
+    """Of any shape. A part with a hole or too many corners is cut in four."""
+    for part in shapely.get_parts(water.simplify(_SLIVER_M / 5)):
+        if shapely.get_num_interior_rings(part) or shapely.count_coordinates(part) > _MOST_CORNERS:
+            west, south, east, north = part.bounds
+            for x, y in product((west, east), (south, north)):
+                yield from polygons(part & shapely.box(x, y, *part.envelope.centroid.coords[0]))
+        elif found := polygon(part):
+            yield found

@@ -5,10 +5,12 @@
 2. It watched the hull of each group of rows that lie near each other. If the log's own positions
    show that its craft moved, it watched a disc about each, of the stated range or else as far as
    its rows show.
-3. Hours and water that the ledger has already stated are not stated again.
-4. A craft lets a row stand for two minutes at most. So where reports are thinned to more, each row
-   says how long it stands for: the time since its vessel's last. A row within the time that a
-   saved one stands for, as when a thinned file is followed by the full one, stands for none.
+3. A few vessels show little of a sensor's water. So where a file has under fifty under way in water
+   that the ledger has stated for the nearest hours, it watched all of that too.
+4. Hours and water that the ledger has already stated are not stated again.
+5. A craft knows only its own rows, and lets each stand for two minutes at most. So where reports
+   are thinned to more, or their hours have saved rows, each row says how long it stands for: the
+   time since its vessel's last, or none if a saved row of any file stands for that time.
 """
 
 from collections.abc import Iterator, Sequence
@@ -32,7 +34,7 @@ _OUTAGE_S, _LATELY_S, _FIX_S = 300.0, 180.0, 60.0
 _LONGEST_S = 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
 """Of the range: how far a craft goes that moves, and that one disc stands for."""
-_SOON_S = 1e-3
+_SOON_S, _ENOUGH_VESSELS = 1e-3, 50
 _THINNED_S, _MOST_S, _MOST_INTERVALS = 90.0, 120.0, 2.5
 """A row stands for one report that was missed too. After a longer gap, its vessel was away."""
 
@@ -48,9 +50,16 @@ class Stretch(NamedTuple):
     """Which rows belong to this water, if the sensor had several at once."""
 
 
-def stretches(rows: Batch, fixes: Floats, range_m: float | None, area: Area) -> list[Stretch]:
+def stretches(
+    rows: Batch, fixes: Floats, range_m: float | None, area: Area, stated: "Stated"
+) -> list[Stretch]:
     """Of one sensor. `fixes` are the craft's own t, x and y."""
-    at, waters = fixes[:, 1] + 1j * fixes[:, 2], shapes.groups(rows.x, rows.y, area)
+    at, known = fixes[:, 1] + 1j * fixes[:, 2], []
+    for water in shapes.hulls(stated.nearest(shapes.hull(rows.x, rows.y), rows.t[0])):
+        there = rows[shapely.contains_xy(water, rows.x, rows.y)]
+        if len(there) and _vessels(_under_way(there)) < _ENOUGH_VESSELS:
+            known.append(water)
+    waters = list(shapes.groups(rows.x, rows.y, area, known))
     t, steps, longest_s = rows.t, np.zeros(0), EMPTY_S
     if len(fixes):
         if range_m:
@@ -79,14 +88,22 @@ def _disc(at: complex, range_m: float) -> shapely.Geometry:
     return shapely.Point(at.real, at.imag).buffer(range_m, quad_segs=6)
 
 
+def _under_way(rows: Batch) -> Batch:
+    return rows[np.hypot(rows.vx, rows.vy) >= KNOT_M_S]
+
+
+def _vessels(rows: Batch) -> int:
+    return len(rows if rows.track is None else np.unique(rows.track))
+
+
 def _outages(rows: Batch) -> Floats:
     """A sensor that scans only now and then has none between scans."""
 
     def is_busy(from_t: float, until_t: float) -> bool:
         some = moving[moving.t.searchsorted(from_t) : moving.t.searchsorted(until_t, "right")]
-        return len(some if some.track is None else set(some.track)) >= BUSY_VESSELS
+        return _vessels(some) >= BUSY_VESSELS
 
-    moving = rows[np.hypot(rows.vx, rows.vy) >= KNOT_M_S]
+    moving = _under_way(rows)
     t, lately_s = np.union1d(moving.t, rows.t[[0, -1]]), 0 if rows.track is None else _LATELY_S
     gaps_s = np.diff(t)
     found = gaps_s > max(_OUTAGE_S, 3 * float(np.median(gaps_s)) if len(gaps_s) > 2 else 0)
@@ -103,14 +120,14 @@ def _silences(t: Floats, gaps: Mask) -> Floats:
 def _weighed(rows: Batch, fresh: Mask) -> Batch:
     if rows.track is None:
         return rows
-    by_track = rows[order := rows.track.argsort(kind="stable")]
+    by_track = rows[order := np.lexsort((rows.t, rows.track))]
     (seconds, usual_s), is_paid = _seconds(by_track), np.zeros(len(rows), bool)
     if len(saved := np.flatnonzero(~fresh[order])):
         following = saved.searchsorted(np.arange(len(rows))).clip(max=len(saved) - 1)
         payer, paid_s = by_track[saved[following]], _seconds(by_track[saved])[0][following]
         early_s = payer.t - by_track.t
         is_paid = (payer.track == by_track.track) & (early_s > 0) & (early_s < paid_s)
-    if usual_s < _THINNED_S and not is_paid.any():
+    if usual_s < _THINNED_S and rows.t[~fresh].max(initial=0) <= rows.t[fresh].min(initial=np.inf):
         return rows
     return replace(rows, seconds=(seconds * ~is_paid)[order.argsort()])
 
@@ -134,15 +151,19 @@ class Stated:
                 spans[-1][1] = max(spans[-1][1], until_t)
             else:
                 spans.append([from_t, until_t])
-        self._waters = [water for water, spans in joined.items() for _ in spans]
+        self._waters = np.array([water for water, spans in joined.items() for _ in spans], object)
         self._spans = np.reshape([span for spans in joined.values() for span in spans], (-1, 2))
         self.edges = np.unique(self._spans.round(3))
-        self._union = cache(lambda *some: shapely.union_all([self._waters[at] for at in some]))
+        self._union = cache(lambda *some: shapely.union_all(self._waters[list(some)]))
 
-    def share(self, water: shapely.Geometry, t: float) -> float:
-        during = np.flatnonzero((self._spans[:, 0] <= t) & (t < self._spans[:, 1])).tolist()
-        share = self._union(*during).intersection(water).area / water.area if during else 0
-        return 1.0 if share > 0.98 else 0.0 if share < 0.02 else float(share)
+    def at(self, t: float) -> shapely.Geometry:
+        return self._union(*np.flatnonzero((self._spans[:, 0] <= t) & (t < self._spans[:, 1])))
+
+    def nearest(self, water: shapely.Geometry, t: float) -> shapely.Geometry:
+        """As `at`, at the nearest time when any of this water was watched."""
+        from_t, until_t = self._spans[shapely.intersects(self._waters, water)].T
+        times = np.clip(t, from_t + _SOON_S, until_t - _SOON_S)
+        return self.at(min(times, key=lambda then: abs(then - t), default=t))
 
 
 def batches(
@@ -153,36 +174,40 @@ def batches(
     stated: Stated,
     its: Watch,
 ) -> Iterator[tuple[int, Rows, Batch]]:
-    """Each with its sector, and the indices of its rows. `its` names the sensor."""
+    """Each with its sector, and the indices of its rows. `its` names the sensor. Rows that are not
+    `fresh` are saved, and may be in any order."""
     rows, shares = _weighed(rows, fresh), sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
+    without = cache(shapes.without)
     for sector, (share, box) in enumerate(zip(shares, sectors.boxes(), strict=True)):
         t, cut = rows.t[share], cache(shapely.box(*box).intersection)
         for stretch in watched:
             polygon = shapes.polygon(water := cut(stretch.water))
-            inner = stated.edges[
-                slice(*stated.edges.searchsorted(np.add(stretch[:2], (0.01, -0.01))))
-            ]
-            for from_t, until_t in pairwise([stretch.from_t, *inner.tolist(), stretch.until_t]):
+            inner = slice(*stated.edges.searchsorted(np.add(stretch[:2], (0.01, -0.01))))
+            edges = [stretch.from_t, *stated.edges[inner].tolist(), stretch.until_t]
+            for from_t, until_t in pairwise(edges):
                 some = share[slice(*t.searchsorted([from_t, until_t]))]
                 if stretch.rows is not None:
                     some = some[stretch.rows[some]]
-                new = 0.0
-                if polygon and stretch.is_watched:
-                    new = 1 - stated.share(water, (from_t + until_t) / 2)
-                if len(some) or (new > 0.5 and until_t - from_t >= 1):
-                    watch = structs.replace(
-                        its, water=polygon or shapes.polygon(stretch.water) or its.water
-                    )
-                    for chosen, batch in _cut(rows, some, from_t, until_t, new, watch):
+                new = cut(without(stretch.water, stated.at((from_t + until_t) / 2)))
+                is_new = bool(len(some) and polygon and stretch.is_watched)
+                is_new &= new.area > 0.99 * water.area
+                if len(some):
+                    whole = polygon or shapes.polygon(stretch.water) or its.water
+                    watch = structs.replace(its, water=whole)
+                    for chosen, batch in _cut(rows, some, from_t, until_t, is_new, watch):
                         yield sector, chosen, batch
+                if stretch.is_watched and not is_new and until_t - from_t >= 1:
+                    watch = structs.replace(its, t=min(until_t, LATEST_T), seconds=until_t - from_t)
+                    for part in shapes.polygons(new):
+                        yield sector, some[:0], Batch.empty(structs.replace(watch, water=part))
 
 
 def _cut(
-    rows: Batch, some: Rows, from_t: float, until_t: float, new: float, watch: Watch
+    rows: Batch, some: Rows, from_t: float, until_t: float, is_new: bool, watch: Watch
 ) -> Iterator[tuple[Rows, Batch]]:
-    for start in range(0, max(len(some), 1), MAX_ROWS):
+    for start in range(0, len(some), MAX_ROWS):
         chosen, is_last = some[start : start + MAX_ROWS], start + MAX_ROWS >= len(some)
         t = min(until_t, LATEST_T) if is_last else float(rows.t[chosen[-1]])
-        said = structs.replace(watch, t=t, seconds=new * (t - from_t))
+        said = structs.replace(watch, t=t, seconds=is_new * (t - from_t))
         yield chosen, replace(rows[chosen], watch=said)
         from_t = t

@@ -68,7 +68,7 @@ class LiveSource(asyncio.DatagramProtocol):
         self._began_s = self._reported_s = time.monotonic()
         self._skipped_before: Counter[str] = Counter()
         """As of the last report."""
-        self._held: dict[tuple[object, str], socket.socket] = {}
+        self._held: dict[tuple[str, str], tuple[socket.socket, tuple[str, ...]]] = {}
         self._unlock, self._radars = ExitStack(), set[str]()
         self._addresses: set[str] = set()
         """Those that it listens on, or its receiver's."""
@@ -159,21 +159,24 @@ class LiveSource(asyncio.DatagramProtocol):
         if self._apis and not self._alone(self._apis):
             raise SourceError(f"{self.url}: another `wakemap feed` {_TWICE}; stop it first")
 
-    def _alone(self, purpose: object) -> bool:
+    def _alone(self, purpose: object, *scope: str) -> bool:
         """Whether no other feed of this machine has this source for that purpose."""
         for name in product([str((self._udp, self._port, purpose))], sorted(self._addresses)):
-            if not (lock := self._held.get(name) or _locks.take(*name)):
-                return False
+            if name in self._held and self._held[name][1] != scope:
+                self._held.pop(name)[0].close()
             if name not in self._held:
-                self._held[name] = self._unlock.enter_context(lock)
+                if not (lock := _locks.take(*name, *scope)):
+                    return False
+                self._held[name] = self._unlock.enter_context(lock), scope
         return True
 
     def _has_radar(self, sender: str) -> bool:
-        """Whether no other feed of this machine sends that host's targets to this fleet."""
+        """Whether no other feed of this machine sends that host's targets to this fleet. One that
+        has never met its fleet may be of any."""
         if sender not in self._radars and len(self._radars) < MAX_SENDERS:  # Each takes sockets.
             self._radars.add(sender)
         sender *= sender in self._radars
-        return all(self._alone((name, sender)) for name in (self._key, self.fleet) if name)
+        return self._alone((self._key, sender)) and self._alone([sender], self.fleet or _locks.ANY)
 
     def _listen(self, stack: ExitStack) -> socket.socket:
         try:
@@ -289,9 +292,9 @@ class LiveSource(asyncio.DatagramProtocol):
     def _receive(self, data: bytes, sender: str = "", origin: Any = None) -> None:
         rows = self._streams.rows("" if self._joined else sender, origin, data, self._udp)
         # Feeds share AIS out by water, but two would both send a radar's targets.
-        targets = sum(not row[6] for row in rows)
-        if targets and self._key and not self._has_radar(sender):
-            self._leaves_radar = True
+        if (targets := sum(not row[6] for row in rows)) and self._key:
+            self._leaves_radar = not self._has_radar(sender)
+        if targets and self._leaves_radar:
             self.skipped.add("radar target that another feed sends", count=targets)
             self.skipped.notes["radar twice"] = "Another `wakemap feed` sends this radar's targets."
             rows = [row for row in rows if row[6]]

@@ -19,6 +19,7 @@ from wakemap import model
 from wakemap.area import KNOT_M_S, Area, Floats
 from wakemap.batch import Batch
 from wakemap.errors import WakemapError
+from wakemap.feeder.watches import Stretch
 from wakemap.lab.accuracy import cells
 from wakemap.lab.accuracy.answers import Answers, Source, from_map
 from wakemap.lab.accuracy.offline import OfflineFleet
@@ -123,7 +124,8 @@ def learn_offline(
     periods: Sequence[model.Period] = ("all",),
 ) -> Iterator[Source]:
     """The map of each period after each file, which is shared out as `wakemap feed` does."""
-    shares = [share_out(rows, craft) for rows in files]
+    ledger: list[Stretch] = []
+    shares = [share_out(rows, craft, ledger=ledger) for rows in files]
 
     def traffic(indices: Sequence[int]) -> Iterator[list[tuple[int, Batch]]]:
         for share in shares:

@@ -11,6 +11,7 @@ from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.client import AsyncSensor, Endpoint, Operator, body_of, session
 from wakemap.errors import WakemapError
+from wakemap.feeder.watches import Stretch
 from wakemap.fleet import Running
 from wakemap.lab.accuracy.answers import Source, from_operator
 from wakemap.lab.accuracy.birth import BirthWatch
@@ -55,8 +56,9 @@ def learn_live(
 ) -> Iterator[Source]:
     """The map of each period after each file, which is shared out as `wakemap feed` does."""
     with _fleet(area, craft) as (running, operator):
+        ledger: list[Stretch] = []
         for rows in files:
-            _teach(running, operator, rows)
+            _teach(running, operator, share_out(rows, craft, ledger=ledger))
             yield from (from_operator(operator, period) for period in periods)
 
 
@@ -64,12 +66,12 @@ def learn_live(
 def taught(rows: Batch, area: Area, craft: int) -> Iterator[Operator]:
     """An operator of a new fleet that has learned these rows."""
     with _fleet(area, craft) as (running, operator):
-        _teach(running, operator, rows)
+        _teach(running, operator, share_out(rows, craft))
         yield operator
 
 
-def _teach(running: Running, operator: Operator, rows: Batch) -> None:
-    operator.include(*asyncio.run(_send(running, share_out(rows, len(running.craft)))))
+def _teach(running: Running, operator: Operator, shares: list[list[Batch]]) -> None:
+    operator.include(*asyncio.run(_send(running, shares)))
     while operator.status()["holding_back"]:
         time.sleep(0.5)
 

@@ -40,6 +40,10 @@ _Indices = Annotated[
 ]
 
 
+Booted = tuple[Annotated[int, Meta(ge=0, lt=1 << 60)], Annotated[float, Meta(ge=-1e11, le=1e11)]]
+_DiscardAge = Callable[[float, Booted | None], float]
+
+
 class WatchedSquares(Struct, forbid_unknown_fields=True):
     """Each square's floor(x / 1024) and floor(y / 1024). With `grades`, the sensor owns them now,
     hears each so well, and has listened for at least `listened_s` without a break.
@@ -56,7 +60,9 @@ class Watched(Struct, forbid_unknown_fields=True):
     default that of the newest row, or else the batch's arrival. The water is a disc (a position and
     `range_m`), a `polygon` of 3 to 32 corners, or `squares`. `source` names the sensor within its
     craft, and `ais` says that it sees only vessels that report themselves, as is the default for
-    squares. `age_s` is as a row's, of the watch's end."""
+    squares. `age_s` is as a row's, of the watch's end. `booted` has the boot in which the sensor's
+    machine watched, as the first 15 hex digits of Linux's boot_id, and its start on the clock of
+    `t`. They date its rows against a `discard`, if a reboot has since made their ages a guess."""
 
     seconds: Annotated[float, Meta(ge=0, le=_LONGEST_S)]
     t: Annotated[float, Meta(ge=0, le=LATEST_T)] | None = None
@@ -70,6 +76,7 @@ class Watched(Struct, forbid_unknown_fields=True):
     source: Annotated[str, Meta(max_length=64)] = ""
     ais: bool | None = None
     age_s: Annotated[float, Meta(ge=0, le=LATEST_T)] | None = None
+    booted: Booted | None = None
 
 
 class Rows(Positions):
@@ -93,7 +100,7 @@ def read(
     body: dict[str, Any],
     area: Area,
     max_rows: int,
-    discard_age_s: Callable[[float], float] = lambda sensor_t: inf,
+    discard_age_s: _DiscardAge = lambda *_: inf,
 ) -> Batch:
     try:
         rows = msgspec.convert(body, Rows)
@@ -103,7 +110,7 @@ def read(
     if any(isinstance(value, list) and value for value in body.values()):
         if missing := [name for name in ("t", "vx", "vy") if name not in body]:
             raise Refusal(422, f"the rows have no `{missing[0]}`")
-        return _since(_batch(rows, area, max_rows), discard_age_s)
+        return _since(_batch(rows, area, max_rows), rows.watch, discard_age_s)
     if not rows.watch:
         raise Refusal(422, "a batch needs at least one row, or a `watch`")
     if rows.watch.t is None:  # It ends now, or as long ago as it says.
@@ -111,7 +118,7 @@ def read(
         watch = _watch(rows.watch, area, max(time.time() - age_s, 0), age_s)
     else:
         watch = _watch(rows.watch, area, rows.watch.t, None)
-    return _since(Batch.empty(watch, time.time()), discard_age_s)
+    return _since(Batch.empty(watch, time.time()), rows.watch, discard_age_s)
 
 
 def remarks(body: dict[str, Any]) -> dict[str, Any]:
@@ -149,10 +156,13 @@ def _batch(rows: Rows, area: Area, max_rows: int) -> Batch:
     return replace(batch, watch=_watch(rows.watch, area, float(batch.t[newest]), newest_age_s))
 
 
-def _since(batch: Batch, discard_age_s: Callable[[float], float]) -> Batch:
+def _since(batch: Batch, said: Watched | None, discard_age_s: _DiscardAge) -> Batch:
     """Rows from before a discard are only counted, and that time was not watched."""
     sensor_t = -inf if batch.age_s is None else (batch.t + batch.age_s).max(initial=-inf)
-    discarded_s_ago = discard_age_s(sensor_t)
+    discarded_s_ago = discard_age_s(sensor_t, None)
+    if said and said.booted and batch.watch and batch.watch.age_s is not None:
+        by_boot_s = discard_age_s(batch.watch.t + batch.watch.age_s, said.booted)
+        discarded_s_ago = min(discarded_s_ago, by_boot_s)
     if batch.age_s is not None and (early := batch.age_s > discarded_s_ago).any():
         if batch.track is None:  # Its rows cannot be told apart, so it goes whole.
             return replace(batch, track=np.full(len(batch), ONLY_COUNTED), watch=None)
