@@ -36,7 +36,8 @@ def clock_of(path):
     path.write_text("+0")
     names = "LD_PRELOAD", "FAKETIME_TIMESTAMP_FILE", "FAKETIME_CACHE_DURATION"
     settings = dict(zip(names, (faketime_library(), str(path), "1"), strict=True))
-    return settings | {"FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    # With its "fix", a wait for Python's global lock spins, and starves the thread that has it.
+    return settings | {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
 
 
 def position(lon, lat):

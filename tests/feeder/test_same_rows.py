@@ -23,6 +23,7 @@ from feeder.feeding import (
     spooled,
     write_table,
 )
+from feeder.test_watching import accepted, watched_at
 from readers.eight_rows import until
 from readers.sentences import T, framed, vdm
 
@@ -246,7 +247,10 @@ def test_a_rolling_export_stores_each_row_and_states_each_second_once(feed, tmp_
     with closing(sqlite3.connect(tmp_path / "wakemap/feed-scripted.sqlite")) as db:
         assert db.execute("SELECT sum(length(places)) / 8 FROM batches").fetchone() == (1800,)
     assert craft.rows() == list(range(T, T + 1800))
-    assert sum(batch["watch"]["seconds"] for batch in craft.folded) == pytest.approx(1800, rel=0.02)
+    found = [accepted(body) for body in craft.folded]
+    for rows in (batch for batch in found if len(batch)):
+        first = max(rows.t[-1] - T - 1499, 0)  # Of the first export that reached this water.
+        assert watched_at(found, rows.x[-1], rows.y[-1]) == pytest.approx(1799 - first, abs=1)
 
 
 def test_a_rolled_log_is_known_by_its_text_once_later_lines_date_it_anew(feed, tmp_path):

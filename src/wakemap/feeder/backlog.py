@@ -152,7 +152,7 @@ class Backlog(Outbox):
     def plan(self, parcels: Sequence[Parcel], kept: Sequence[Span]) -> None:
         """These now hold all that was read of the spool, and all that was kept before."""
         for parcel in parcels:  # So a craft can tell what came before a discard, with no clock.
-            if "age_s" in (watch := parcel.body["watch"]):
+            if "age_s" in (watch := parcel.body.get("watch", {})):
                 up_s = parcel.body["heard"][1] - self._shift_s - watch["age_s"]
                 watch["booted"] = self._boot, watch["t"] - up_s
         before = self._kept

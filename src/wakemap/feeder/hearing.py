@@ -7,8 +7,8 @@
    So water is watched before a vessel enters it, and not only because one has.
 3. A report stands for the time since its vessel's last, wherever that was heard. A vessel's first
    stands for what is usually missed before it, and after its last.
-4. A vessel that is heard in the receiver's first 30 s was there from the start. Its first report
-   stands for all that time, and for as much again after its last: a guess, which later ones mend.
+4. A vessel that is heard in the first six usual intervals, or 30 s, was there from the start. Its
+   first report stands for that time, and for as much after its last: a guess that later ones mend.
 """
 
 import math
@@ -121,7 +121,7 @@ class Hearing:
         seconds = min(gap_s, listened_s)
         if not 0 <= gap_s <= _LOST_S:
             seconds, guess_s = self._usual_s * (2 / self._share(evidence) - 1), 0
-            if listened_s < _START_S:
+            if listened_s < min(_START_S, 6 * seconds):
                 guess_s = min(seconds, listened_s)
                 seconds = listened_s + guess_s
         elif guess_s:

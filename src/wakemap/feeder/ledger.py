@@ -140,7 +140,7 @@ class Ledger(Outbox):
 
     def _body(self, call: Call) -> Any:
         [data] = self.db.execute("SELECT columns FROM batches WHERE id = ?", (call.id,)).fetchone()
-        return data and unpacked(data)
+        return unpacked(data) if data else {}
 
     def note_token(self, call: Call, token: str) -> None:
         self.queue(("UPDATE batches SET token = ? WHERE id = ?", (token, call.id)))
