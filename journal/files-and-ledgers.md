@@ -16,7 +16,7 @@ The price is that a grown file from another ledger is refused where it used to b
 evenly by time, and ever more densely towards both ends, since that is where a following file overlaps.
 
 **A ledger must not state an hour twice.** Craft unite one source's watching only within a stream, and a grown file has other sectors. So the ledger keeps each batch's watch, and a new batch states
-only the share of its hours and water that is new. That also makes one AIS file for each vessel add up. For radars it would be wrong, since two logs of one hour show the same vessels. So a radar's file of
+only the hours and water that are new. That also makes one AIS file for each vessel add up. For radars it would be wrong, since two logs of one hour show the same vessels. So a radar's file of
 the same hours as another becomes a source of its own, and so does a file fed `--again`.
 
 **Two first rules were wrong,** as a test from outside showed. One hull for a whole file made the water between two receivers 30 km apart watched and empty, and put a lane there to sleep. And an outage was
@@ -52,3 +52,26 @@ Now a run has the ledger to itself, and the next waits. Two files are no longer 
 
 A craft lets a row stand for two minutes, so a file with a report every three read two thirds of its vessels. Only the feed sees the whole file, so it now weighs the rows where the usual interval is 90 s or more.
 Other files are left to the craft, as before. A test from outside then fed a table of one report a minute, and after it the full one: 79 vessels for 60. The new rows lay within time that saved rows already stood for, and now stand for none.
+
+
+## Files that add up to one
+
+New York's week in files of three hours read a sixth high on the map, and two files that overlapped in part read 20 to 70% high. One aim covers both: a ledger's files should state what one file of all their rows would.
+
+**Short files.** An ideal estimator, which divides each row by its exact stated exposure, gave 1.24 of the truth, so the model was not at fault. Nor were outages, which cost 0.3%. A day's file had a hull of 1,200 km², and a night's
+as little as 9. So the quiet hours were missing from most of the water. A file now also watches the water that its ledger stated for the nearest hours, unless it has enough vessels under way there to show its own extent:
+
+| Enough vessels | Files of 30 min | 1 h | 3 h | 12 h |
+|---|---|---|---|---|
+| Any, as before | 2.05 | 1.56 | 1.24 | 1.03 |
+| 20 | 1.21 | 1.15 | 1.10 | 1.03 |
+| 30 | 1.11 | 1.09 | 1.07 | 1.03 |
+| **50** | 1.04 | 1.03 | 1.03 | 1.01 |
+| Never | 1.03 | 1.03 | 1.03 | 1.01 |
+
+What is left is the first night, before any file has shown the water. "Never" was not taken, since a busy file that is cropped to half a harbour would empty the other half. A *small* cropped file does that now, and nothing in
+its rows tells it from a quiet night. All the water that a ledger ever stated was not taken either: a patrol boat's day at its berth would inherit every patrol.
+
+**Overlaps** had three causes. A hull that was half stated was given half the seconds, all over; now the difference of the polygons goes in batches of its own, cut up where it has a hole. The second receiver's rows paid
+again for vessels that the first had paid for; now they are set against the saved rows of every file, which the ledger keeps anyway. With both mended, a cropped file and then the whole still read 35.2 for 32. The second file had
+other sectors, so a craft met a vessel again and paid for a gap that another craft had filled. Where hours have saved rows, the feed now weighs each row. The three cases read 31.8, 32.2 and 40.2, for 32, 32 and 40.

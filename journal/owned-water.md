@@ -110,8 +110,26 @@ watched time were not reviewed together.
 
 The rule that a vessel which goes out of hearing counts against its square now gained 0.01 at most, on five kinds of world, and is gone. One reach on all bearings stays: without it sparse traffic reads 1.15 to 1.48.
 
-**What is left** is the opposite bias. Until a receiver has learned its reach, it watches a square only once a vessel is in it. Twelve roamers among lanes of 4 to 8 vessels an hour read about 1.25 after ten minutes and 1.08 after thirty.
-Stating a newly heard square back to the start would cure that for one receiver that stands. With several, each would state it while only one counts the vessel, and the answer would be low. It was not built.
+## Sparse traffic
+
+That left the opposite bias: on lanes of 4 to 8 vessels an hour, ten minutes read a quarter high. **The guess that an unknown reach was the whole cause was wrong.** Doubled watching is harmless only if it does not depend on the
+traffic, and it did. Squares change hands when a vessel is in them, and the new owner sent its last minute again. `vessels` over the truth, as the mean of four to eight seeds; the last column is of one to three:
+
+| | 12 roam, sparse | 6 stand, sparse | 24 roam, busy, first 75 s |
+|---|---|---|---|
+| Before | 1.28 | 1.41 | 0.96 |
+| A: one reach on all bearings at first, also for a craft that stands | 1.23 | 1.21 | 0.96 |
+| B: an owner that is relieved still vouches for the time before | 1.19 | 1.26 | 0.96 |
+| A and B | 1.14 | 1.08 | 0.95 |
+| **A and B, and a square is held for 30 s only if nobody vouched for it** | 1.09 | | 0.93 |
+| Not kept: A and B, and a reach from the very first reports | 1.00 | 1.07 | 0.84 |
+| Not kept: A and B, and the farthest report as the reach | 1.15 | | 0.95 |
+
+Without the first 60 s, A and B give 0.96 to 1.03. In those, every feed owns the squares that have vessels and no others. A reach from the first reports cures that, but then all 24 watch their shadows too.
+So about 9% is left, and the worst of six seeds had 21%.
+
+The start had one more fault. A vessel that was first heard within 30 s was taken to have been there all along, although others had reported fifteen times by then. On a lane of 20 that added 1.2% to the first 70 s, and a run on
+real craft read 6.7% high. The window is now six usual intervals. The other part of that error is the body's: it states a piece's traffic in steps of 4.4%, and its times in whole seconds.
 
 ## One log, and not two
 
@@ -132,6 +150,22 @@ had queued does: the feed stays 20 to 40 s behind, and all 27,222 rows count onc
 
 A radar whose velocities were wrong had its first 15 to 40 s sent, which is how long positions take to show it. Holding rows in the reader's memory would lose them in a kill. So they go to the spool at once, which is not read past
 them until the verdict, and a bad one strikes them out there. A wrong radar also states no watch now: before, it said that it saw empty water. AIS on the same source waits too.
+
+## A radar beside AIS
+
+One run in ten read 18.8 vessels for 12. Replaying the feed's batches into one learner showed that every fine body was right, and that published ones read up to 43. A piece's shares of radar and AIS were restated only with
+a pulse, every 32 s, while its stays were restated with every review. The trial only made that visible, since it sends 20 s of one sensor at once. The shares now go with each review, like the rest that exposure divides.
+
+## Two feeds of one radar
+
+They knew each other by their key, or by the fleet that they had met. With two keys and no craft met yet, both sent. Deciding later, in the backlog, would be exact, but a run that inherits it cannot know who else ran then.
+A feed that has never met a craft is now taken to be of any fleet. So a radar that serves two fleets gives the second nothing until both feeds have met theirs, once. The feed says so.
+
+## A discard, and a clock that is lost
+
+After a reboot that loses the time, a backlog's ages are only the least possible, and its rows passed for later than a discard. Comparing the old wall clocks fails on a board that boots to the same date every time: it would discard
+every later backlog. Sending the last generation that the feed knew would discard good rows too. So a batch names the boot in which it was heard, and the craft dates each discard by the uptime of every such boot that it knows,
+its own included. No wall clock is used. A feed on another machine that has sent nothing since its craft started is still dated by wall clocks.
 
 ## Where it stands
 
