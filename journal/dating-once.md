@@ -48,10 +48,6 @@ These seeds guided the rules. No fresh ones were run, so the last figure flatter
 **One exception to dating once.** The two or three batches of a trial were at first left as history. That put a lane's first sighting an hour early, and its present 8% high after half
 an hour. Where they lie apart from all other rows, moving them is one addition to each of four lists, so they are moved.
 
-**Replays cannot all be mended.** An older file that keeps another craft's pace for 20 minutes must keep its dates. A sensor that is two hours behind must be right after 30.
-In a replay the two give the same rows for those 20 minutes, and 0.6.0 passed both only by undoing its guess. So do a second sensor an hour ahead, and a backlog of 65 minutes.
-I chose for the caller whose clock is right. The replays that fail are strict expected failures.
-
 **Wrong guesses.**
 
 - Craft that went off for the same hours each day lay equally far ahead each morning. That passed for a lag on the third day, and thinned the long run by a sixth. A trial now ends once the present has followed it.
@@ -59,3 +55,42 @@ I chose for the caller whose clock is right. The replays that fail are strict ex
 - Three batches that were each about 20 minutes late, over two hours, kept step by chance. Under 40 minutes, a trial's batches must now follow one another.
 - A caller that trails had its pulse carried on to the stream's time, even where its own water's watch was not. Twenty minutes behind, it read 384 vessels for 40.
 - A glimpse of history that ended under 30 minutes before a stream's first rows was joined to them as watched time. That was the 14% by which a wrong clock thinned other lanes.
+
+## Replays
+
+I first held that replays could not all be mended, and marked 17 cases and five mixes as expected failures. The argument was that an older file must keep its dates, a sensor that is
+two hours behind must lose them, and both give the same rows for 20 minutes. That only shows that the guess must be one that can be taken back. Moving a span of dates was already there, and
+moving it back is the same operation. No one rule served them all:
+
+| Change | What it mended by itself |
+|---|---|
+| A backlog at the live pace lasts no longer than its lag. A caller that keeps step for longer is live, and all that it has put ahead moves back | A second sensor an hour ahead; mix 23 |
+| A stream whose own time keeps step with the fleet's takes that, and gives it back if the pace breaks | Eight cases of a whole craft on a wrong clock |
+| Vessels without ids sail on if they keep their line and speed, and most agree on the step | Three cases |
+| A leap of over eight days that the vessels sail across is believed from its second batch | Two cases |
+| A caller that trails takes a lag if its rows precede all others | Two sensors 120 s apart, and the two that are five minutes apart in real time (27 vessels for 46) |
+| A station's box stands in for its watch only for patterns that it has never seen | The young map's two cases. Boxes are whole squares, so a neighbour at another hour had halved a cell |
+| A far smaller batch does not become the present, and a lag puts no batch ahead of the other caller's | Mixes with a thin second clock, whose present read 10 to 20% low |
+| A window of rows closes only when later rows come | Four mixes of 150, in which two sensors in different water passed for one that moves |
+| Earlier rows do not join later ones across a lull | A stream whose time had come back had watched up to its wrong future, and all its lanes slept |
+
+**A late caller on the same lane** had no test, and was plainly worse than in 0.6.0. Half of a lane's vessels came ten minutes late, and the present read 16.6 for 25.9. Dating such a caller
+now is right until it catches up, and then doubles its last minutes. So it keeps its dates, and its own faded sums are carried on to the stream's time: 25.9.
+
+**Wrong guesses.**
+
+- Of two streams, I let the one with fewer rows yield. A relief has few, and took the clock of a thin neighbour. So did a craft that came back on duty, since that is a leap too.
+- Taking the fleet's time after 20 s was right, but brought an extra review, so a young map differed in the third digit. It now takes five minutes, which is also safer.
+- Believing vessels that sail across any leap ahead would serve most of these at once. But a whole fleet that skips a night would then keep its old time for good, each craft being confirmed by the rest.
+
+## What no craft can tell apart
+
+A craft's answer depends only on its batches, when they arrive, and its neighbours' bodies. In each pair these are equal, so any rule gets one of the two wrong.
+
+| Either | Or | Why they are equal | Taken for |
+|---|---|---|---|
+| A live sensor whose clock is d behind | A recording from d ago, at the same pace | Record the second's traffic, and let it sail again d later before the first | The sensor, while the pace lasts |
+| Of two replayed streams, A is d ahead | B is d behind, and it all happened d later | A replay's arrival says nothing of when its rows were measured | The one that leapt, or is slighter, is wrong. Counts are right both ways |
+| A lone replayed sensor, set back by d while it was off | An older file | No vessel is seen on both sides of the break, and there is no pace to keep | The file |
+| A second sensor that is d ahead | Fresh rows beside a backlog of d | Until d has passed, both are two series of batches that are d apart | The backlog until then, if d is under two hours |
+| A caller that is d late | One whose clock is d behind | Each row arrives d after its `t` | Late, if d is small. The present is right both ways |

@@ -85,8 +85,18 @@ One craft watched a lane of 51 vessels for 90 minutes. The table has its long ru
 | A trapezium of 750 m | 0.98 (0.98) | 0.76 (0.75) | 0.88 (0.90) |
 | One that looks sideways, and mostly misses the lane | 0.18 (0.17) | 0.96 (0.97) | 1.08 (1.05) |
 
-A wedge that spins while it follows the lane reads 1.18, and its present 1.29. Only its tip stays on the lane, and a merged stay keeps one turn of two.
-Making turns dearer to merge moved the error into the present: 1.16 and 1.78.
+A wedge that spins while it follows the lane read 1.18, and 1.25 if it spins faster. I blamed merged stays, which kept one turn of two. That was only half of it, as measuring
+the weights and the exposure apart showed. A vessel that had sailed into the last polygon's water since passed for seen, paid for several scans, and raised the weight of all swept rows.
+
+| A turn in | 250 s | 107 s | 630 s | 44 s |
+|---|---|---|---|---|
+| Before | 1.18 | 1.25 | | |
+| A merged stay takes the mean turn | 1.13 | 1.25 | | |
+| A vessel is swept if it was outside the last polygon *then* | 1.06 | 1.07 | 1.11 | 1.05 |
+| **Turns are four times as dear to merge** | 1.04 | 1.05 | 1.07 | 1.01 |
+| Twelve times | 1.04 | 1.05 | 1.00 | 1.02 |
+
+The present reads 1.06 to 1.16 of the last 20 minutes' vessels, and up to 1.25 with twelve. What is left is at the wedge's tip, which a merged stay smears as widely as its middle, and this lane runs through the tip.
 
 | Change | What it gained by itself |
 |---|---|

@@ -46,7 +46,7 @@ class FleetTime:
             self._seen[stream] = t, _PATIENCE if went_on else left - 1, ahead_s
         going = {stream: t for stream, (t, left, _) in self._seen.items() if left > 0}
         fleet_t = median_low(going.values() or [0])
-        voters = [stream for stream, t in going.items() if abs(t - fleet_t) < settings.LATE_S]
+        voters = [stream for stream, t in going.items() if abs(t - fleet_t) < settings.GAP_S]
         self.outvoted = 2 * len(voters) > len(going)
         if len(going) == 1:
             its_rows, its_steps, _ = bodies.position(replica[voters[0]])
