@@ -68,7 +68,8 @@ moving it back is the same operation. No one rule served them all:
 | A stream whose own time keeps step with the fleet's takes that, and gives it back if the pace breaks | Eight cases of a whole craft on a wrong clock |
 | Vessels without ids sail on if they keep their line and speed, and most agree on the step | Three cases |
 | A leap of over eight days that the vessels sail across is believed from its second batch | Two cases |
-| A caller that trails takes a lag if its rows precede all others | Two sensors 120 s apart, and the two that are five minutes apart in real time (27 vessels for 46) |
+| In real time, a caller that trails takes a lag if its rows precede all others | Two callers five minutes apart, which gave 27 vessels for 46 |
+| One that trails and keeps its dates is carried on to the present (below) | Two sensors 120 s apart |
 | A station's box stands in for its watch only for patterns that it has never seen | The young map's two cases. Boxes are whole squares, so a neighbour at another hour had halved a cell |
 | A far smaller batch does not become the present, and a lag puts no batch ahead of the other caller's | Mixes with a thin second clock, whose present read 10 to 20% low |
 | A window of rows closes only when later rows come | Four mixes of 150, in which two sensors in different water passed for one that moves |

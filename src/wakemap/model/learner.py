@@ -31,7 +31,7 @@ from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
-STATE_FORMAT = 7
+STATE_FORMAT = 8
 NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel are soon merged.
 _RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
 _COMPONENTS = FIRST_PIECE + MAX_TABLES

@@ -96,12 +96,10 @@ class Lags(msgspec.Struct):
             return min(near, far + settings.STEP_S)
 
         known, unset = min(self.shown, key=misfit_s, default=0), last_t < settings.UNSET_T < known_t
-        most_s = settings.LATE_S if confirmed else min(misfit_s(0) / 2, settings.LATE_S)
-        most_s = settings.GAP_S if _is_filed(batch) else max(most_s, settings.GAP_S)
-        if misfit_s(known) < min(
-            misfit_s(0), settings.QUIET_S if unset and not confirmed else most_s
-        ):
-            beside = abs(last_t - was_t) > settings.LATE_S and not confirmed
+        most_s = settings.GAP_S if _is_filed(batch) else settings.LATE_S
+        most_s = settings.QUIET_S if unset and not confirmed else most_s
+        if misfit_s(known) < min(misfit_s(0), most_s, max(abs(known) / 2, settings.THIN_S)):
+            beside = not confirmed and abs(was_t - own.now) < settings.GAP_S < abs(known) / 2
             return self._again(known, last_t, own, fleet.fleet_t, beside)
 
         most_s = settings.LATE_S if confirmed else settings.DOUBTED_S
@@ -168,9 +166,9 @@ class Lags(msgspec.Struct):
             return trial.move if trial and trial.is_no_backlog else None
         leapt = t.min() > own.last_t + settings.THIN_S  # A fast simulation drifts ahead instead.
         trial = self._tried(last_t, present_t, leapt or not 0 < lead_s < settings.LATE_S)
-        # Rows that trail may only be delayed, unless they began before all others.
+        # Rows that trail may only be delayed. But live ones must not lengthen the others' watch.
         trails = 0 < -lead_s < (settings.TRAILING_S if clock else settings.LATE_S)
-        if trial and trails and trial.since_t >= own.first_t:
+        if trial and trails and not (clock and trial.since_t < own.first_t):
             self.trails = trial.is_no_backlog
             return None
         return trial.move if trial else None

@@ -184,7 +184,7 @@ class Pulses(msgspec.Struct):
         late_s = np.fmin(self._trail_s(ids), now - self.seen[ids, 0, 1]).clip(0)
         faded *= np.exp(late_s / MEMORY_S[:, None])
         since_t, last_t, until_t = self.trailed
-        if last_t < now < until_t:
+        if last_t + settings.THIN_S < now < until_t:
             owed, paid = (
                 np.expm1(-s / MEMORY_S[:, None]) for s in (now - last_t, last_t - since_t)
             )

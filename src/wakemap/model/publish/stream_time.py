@@ -25,7 +25,7 @@ class StreamTime(msgspec.Struct):
     first_t: float = -1.0
     last_t: float = -1.0
     """The dates of the first batch and of the last. One that is far smaller does not count as the
-    last if it lies far away."""
+    last unless it follows on."""
 
     def advance(self, batch: Batch, clock: float, live: bool) -> None:
         """Takes note of a batch that has been dated."""
@@ -36,7 +36,7 @@ class StreamTime(msgspec.Struct):
             self.now,
             settings.GAP_S,
         )
-        if not self.is_slight(batch) or abs(last_t - self.last_t) < settings.LATE_S:
+        if not self.is_slight(batch) or 0 < last_t - self.last_t < settings.LATE_S:
             self.last_t = last_t
         self.rows = max(len(batch), 3 * self.rows // 4)
         self.first_t = first_t if now < 0 else self.first_t

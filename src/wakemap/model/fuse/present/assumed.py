@@ -84,7 +84,9 @@ class Assumed:
         The last two arguments are as `_beside` gives them."""
         (first_t, last_t), count = self._cells.life, len(self._stream)
         began = np.minimum.reduceat(self._table["start"], firsts := moments.starts(self._station))
-        ended = np.maximum.reduceat(self._table["end"] * (self._table["shape"] == stays.BOX), firsts)
+        ended = np.maximum.reduceat(
+            self._table["end"] * (self._table["shape"] == stays.BOX), firsts
+        )
         after = np.maximum(last_t - settings.STEP_S, first_t + settings.STEP_S)
         before = np.minimum(first_t + settings.STEP_S, last_t - settings.STEP_S)
         able = (began > after.min(initial=np.inf)) | (ended < before.max(initial=-np.inf))
