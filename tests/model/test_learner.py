@@ -58,6 +58,15 @@ def test_state_stays_bounded_while_ever_new_vessels_arrive():
     assert len(bodies.components(body)) <= mixture.MAX_TABLES + 2
 
 
+def test_an_atom_that_is_cut_short_goes_on_as_one():
+    followed, one = tracks.Tracks(), np.ones(1)
+    for t in range(40):
+        followed.follow(Batch(START_T + t * one, 6 * t * one, one, 6 * one, 0 * one, np.arange(1)))
+        if t == 20:
+            followed.release(np.arange(1))
+    assert followed.atoms["rows"].tolist() == [21, 19]
+
+
 def test_the_same_batches_give_the_same_body():
     flows = [lane((1, 8), (19, 9)), clutter()]
     assert Fleet().watch(flows, range(15)).bodies == Fleet().watch(flows, range(15)).bodies

@@ -204,7 +204,7 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
                     or has_turned(a, a.state + 2, a.vv, g)):
                 memset(fresh, 0, sizeof(Atom))
                 memcpy(fresh, a, <char*>&a.rows - <char*>a)
-                a.live, a = 0, fresh
+                a.live, fresh.live, a = 0, 1, fresh
         if a == fresh:
             a.first_t, a.component = row[0], -1
             used += 1
