@@ -102,6 +102,15 @@ def test_cells_split_only_where_one_gaussian_will_not_do():
     assert sizes[1] <= 256
 
 
+def test_the_noise_of_a_few_slow_reports_splits_no_cell():
+    rng, stream = np.random.default_rng(0), Stream()
+    for step in range(20):
+        x, y = rng.uniform(0, 8192, (2, 200))
+        vx, vy = rng.normal((11, 0), (0.7, 0.4), (200, 2)).T
+        stream.fold(np.column_stack([0 * x + 15 * step, x, y, vx, vy]), seconds=15)
+    assert len(stream.cells) == 64
+
+
 def test_rows_from_everywhere_stay_within_the_limits(monkeypatch):
     monkeypatch.setattr(tree, "MAX_LEAVES", 15_000)
     rng, stream = np.random.default_rng(0), Stream()

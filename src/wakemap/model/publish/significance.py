@@ -48,10 +48,11 @@ def staleness(old: Cells, new: Cells) -> Floats:
     return np.where(old.dormant == new.dormant, shape + amount + runs, np.inf)
 
 
-def is_worth_splitting(size_m: Floats, quarters: Floats) -> NDArray[np.bool_]:
+def is_worth_splitting(size_m: Floats, quarters: Floats, gap_s: float) -> NDArray[np.bool_]:
     """Whether the Gaussians of four quarters (n, 4, sums) explain a cell much better than one.
 
     What they gain on velocity counts in full. What they gain on place alone counts for less.
+    Rows that are `gap_s` apart may be so few that the quarters only fit their noise.
     """
     whole = quarters.sum(axis=1)
     seconds, mean, cov = moments.gaussians(whole)
@@ -66,7 +67,8 @@ def is_worth_splitting(size_m: Floats, quarters: Floats) -> NDArray[np.bool_]:
     share = filled[:, :, 0] / seconds[:, None]
     entropy = _entropy(quarter_cov + blur[:, None]) - settings.PLACE_WORTH * np.log(share)
     gain = _entropy(cov + blur) - (held * share * entropy).sum(axis=1)
-    return passes * (gain - settings.SPLIT_NATS_A_PASS) > settings.SPLIT_NATS
+    chance = settings.CHANCE_NATS * np.minimum(passes * gap_s / seconds, 1)
+    return passes * (gain - settings.SPLIT_NATS_A_PASS) > settings.SPLIT_NATS + chance
 
 
 def _entropy(cov: Floats) -> Floats:

@@ -155,11 +155,14 @@ class Tree(msgspec.Struct):
         faded[:, :, 1:] *= np.exp(speeds[self.ids[at]])[..., None]
         self.table[at, _FADING] = faded.reshape(-1, 6)
 
-    def recut(self) -> NDArray[np.bool_]:
-        """Splits cells that deserve it, and keeps to MAX_CELLS. Returns which cells are new."""
+    def recut(self, gap_s: float) -> NDArray[np.bool_]:
+        """Splits cells that deserve it, and keeps to MAX_CELLS. Returns which cells are new.
+
+        `gap_s` is the usual time between a vessel's rows.
+        """
         self._flush()
         before = self.nodes
-        self._split()
+        self._split(gap_s)
         while len(self.nodes) > (MAX_CELLS if self.nodes is before else _ROOMY_CELLS):
             self._coarsen()
         return np.isin(self.nodes, before, True, True) if self.nodes is not before else before < 0
@@ -284,7 +287,7 @@ class Tree(msgspec.Struct):
         self.table[at, _LAST_T:], self.rows[at, rounding.DORMANT] = seen[:, :2], -seen[:, 2]
         self._round(at)
 
-    def _split(self) -> None:
+    def _split(self, gap_s: float) -> None:
         size_m, table = rounding.size_m(self.rows), self.table
         able = np.hypot(table[:, 3], table[:, 4]) >= settings.SPLIT_PASSES * size_m
         able &= (table[:, 0] > table[:, _TRIED]) & (size_m > moments.LEAF_M) & (self.ids != REST)
@@ -295,7 +298,7 @@ class Tree(msgspec.Struct):
         below = _levels(self.nodes[at])[:, None] - 1
         quarters = _node(_ranges(self.nodes[at])[0][:, None] + (np.arange(4) << 2 * below), below)
         sums = self.leaves.totals(*_ranges(quarters.ravel())).reshape(-1, 4, moments.CELL_SUMS)
-        if (worth := significance.is_worth_splitting(size_m[at], sums)).any():
+        if (worth := significance.is_worth_splitting(size_m[at], sums, gap_s)).any():
             self._cut(self.nodes[at[worth]], quarters[worth].ravel())
 
     def _coarsen(self) -> None:
