@@ -3,6 +3,7 @@
 import os
 import pickle
 from functools import partial
+from itertools import count
 from pathlib import Path
 from random import Random
 
@@ -18,7 +19,7 @@ REPORT_HZ = 2.5, 3.5
 
 
 def cached(make, cache, *arguments):
-    path = Path(cache, "-".join(map(str, ("tapes", *arguments))) + ".pickle")
+    path = Path(cache, "-".join(map(str, ("tape", *arguments))) + ".pickle")
     if not path.exists():
         path.parent.mkdir(parents=True, exist_ok=True)
         (draft := path.with_suffix(f".{os.getpid()}")).write_bytes(pickle.dumps(make(*arguments)))
@@ -27,23 +28,28 @@ def cached(make, cache, *arguments):
 
 
 def fine_bodies(motion, age_s, span_s):
-    """For each of the sectors: at that age, and after each later batch."""
-    world = make_world("fields12", 5, area_for(48), 48, motion=motion, off=0, report_hz=REPORT_HZ)
+    """For each of the sectors: its coarse body at that age, and its fine ones from then on.
+
+    One that moves has flown real sorties. Its tape leaves out the time at its dock.
+    """
+    world = make_world("fields12", 5, area_for(48), 48, motion=motion, report_hz=REPORT_HZ)
     aged = ageing.age(world, SECTORS, age_s) if age_s else {}
     learners = {
         s: model.Learner.restore(aged[s].learner) if aged else model.Learner() for s in SECTORS
     }
     made = {s: [aged[s].fine if aged else b""] for s in SECTORS}
-    for scans in world.traffic(SECTORS, ageing.START_T, range(age_s, age_s + span_s)):
-        for sector, batch, _ in scans:
-            made[sector].append(learners[sector].fold(batch))
-    return [its for its in made.values() if len(its) > 0.9 * span_s]
+    traffic = world.traffic(SECTORS, ageing.START_T, count(age_s))
+    while short := {sector for sector, fines in made.items() if len(fines) <= span_s}:
+        for sector, batch, _ in next(traffic):
+            if sector in short:
+                made[sector].append(learners[sector].fold(batch))
+    return [(aged[s].coarse if aged else b"", made[s]) for s in SECTORS]
 
 
 def with_coarse(cache, motion, age_s, span_s, detail_bytes_s):
     made, random = [], Random(0)
-    for fines in cached(fine_bodies, cache, motion, age_s, span_s):
-        tape = [(model.publish(b"", fines[0]), fines[0])]
+    for coarse, fines in cached(fine_bodies, cache, motion, age_s, span_s):
+        tape = [(coarse, fines[0])]
         budget = Budget(detail_bytes_s, 0, random)
         for second, fine in enumerate(fines[1:]):
             tape.append((budget.publish(tape[-1][0], fine, second), fine))
