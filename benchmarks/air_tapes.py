@@ -3,7 +3,7 @@
 import os
 import pickle
 from functools import partial
-from itertools import count
+from itertools import accumulate, count, pairwise
 from pathlib import Path
 from random import Random
 
@@ -27,6 +27,14 @@ def cached(make, cache, *arguments):
     return pickle.loads(path.read_bytes())
 
 
+def packed(bodies):
+    return [model.diff(*pair) for pair in pairwise([b"", *bodies])]
+
+
+def unpacked(changes):
+    return [*accumulate(changes, model.patch, initial=b"")][1:]
+
+
 def fine_bodies(motion, age_s, span_s):
     """For each of the sectors: its coarse body at that age, and its fine ones from then on.
 
@@ -43,20 +51,20 @@ def fine_bodies(motion, age_s, span_s):
         for sector, batch, _ in next(traffic):
             if sector in short:
                 made[sector].append(learners[sector].fold(batch))
-    return [(aged[s].coarse if aged else b"", made[s]) for s in SECTORS]
+    return [(aged[s].coarse if aged else b"", packed(made[s])) for s in SECTORS]
 
 
 def with_coarse(cache, motion, age_s, span_s, detail_bytes_s):
     made, random = [], Random(0)
     for coarse, fines in cached(fine_bodies, cache, motion, age_s, span_s):
-        tape = [(coarse, fines[0])]
-        budget = Budget(detail_bytes_s, 0, random)
-        for second, fine in enumerate(fines[1:]):
-            tape.append((budget.publish(tape[-1][0], fine, second), fine))
-        made.append(tape)
+        tape, budget = [coarse], Budget(detail_bytes_s, 0, random)
+        for second, fine in enumerate(unpacked(fines)[1:]):
+            tape.append(budget.publish(tape[-1], fine, second))
+        made.append((packed(tape), fines))
     return made
 
 
 def tapes(span_s, motion, detail_bytes_s, cache, age_s):
     """Pairs of a coarse body, under that budget of detail, and its fine one."""
-    return cached(partial(with_coarse, cache), cache, motion, age_s, span_s, detail_bytes_s)
+    made = cached(partial(with_coarse, cache), cache, motion, age_s, span_s, detail_bytes_s)
+    return [[*zip(*map(unpacked, both), strict=True)] for both in made]
