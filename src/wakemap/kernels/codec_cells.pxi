@@ -22,15 +22,22 @@ cdef void walk_remainders(Coder* c, int model, Cell* cell, Cell* goal) noexcept:
         cell.remainder[k] = within(c, value, -0x4000 >> shift, 0x4000 >> shift) * (1 << shift)
 
 
-cdef int walk_values(Coder* c, Rules* rules, int kind, int last, Cell* cell, Cell* goal) noexcept:
-    """Moves a cell from its guess to the goal, in the coarsest grain that the goal allows."""
-    cdef int grain = GRAINS - 1, k = 0, shift
-    cdef int64_t value
-    while c.writing and grain and k < VALUES:
+cdef int grain_of(Rules* rules, Cell* cell) noexcept:
+    """The coarsest that its values allow."""
+    cdef int grain = GRAINS - 1, k = 0
+    while grain and k < VALUES:
         k += 1
-        if goal.value[k - 1] & (1 << rules.shift[grain][k - 1]) - 1:
+        if cell.value[k - 1] & (1 << rules.shift[grain][k - 1]) - 1:
             grain, k = grain - 1, 0
-    k = 0
+    return grain
+
+
+cdef int walk_values(Coder* c, Rules* rules, int kind, int last, Cell* cell, Cell* goal) noexcept:
+    """Moves a cell from its guess to the goal, whose grain is likely its own or the `last` one."""
+    cdef int grain = grain_of(rules, goal) if c.writing else 0, k = 0, shift
+    cdef int64_t value
+    if kind == CHANGED and header.format == FORMAT:
+        last = grain_of(rules, cell)
     while k < GRAINS - 1 and bit(c, M_GRAIN + 3 * last + kind, k, grain > k):
         k += 1
     grain = k

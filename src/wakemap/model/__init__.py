@@ -11,7 +11,7 @@ from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates, Parts
 from wakemap.model.learn.stamps import fleet_stamp
 from wakemap.model.learner import Hint, Learner
-from wakemap.model.migrate import diff, patch, upgrade
+from wakemap.model.migrate import diff, patch, totals, upgrade
 from wakemap.model.publish.body import (
     Sector,
     Totals,
@@ -21,7 +21,6 @@ from wakemap.model.publish.body import (
     progress,
     sector,
     shape,
-    totals,
 )
 from wakemap.model.publish.fleet_time import FleetTime
 from wakemap.model.publish.gossip import only_counted, publish

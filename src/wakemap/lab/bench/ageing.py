@@ -46,7 +46,7 @@ from wakemap.replication.state.streams import epoch_of, new_stream
 START_T = 1_767_600_000.0
 """When an old fleet began. Its traffic goes on from `START_T` plus its age."""
 _GAP_S = 10
-"""At 20, tracks seem to wander, and bodies come out four times as large."""
+"""At 20, chance splits some cells."""
 _BATCH_S = 60
 _LAST_S = 120
 PARTING_S = EVERY // 2
@@ -54,6 +54,7 @@ PARTING_S = EVERY // 2
 _FAR_M = 1e7
 _T = TypeVar("_T")
 _SOURCES = "model/learn/*.py", "model/publish/*.py", "model/learner.py", "model/settings/*.py"
+_KERNELS = "kernels/*.pyx", "kernels/*.pxi"
 
 
 class Aged(NamedTuple):
@@ -66,7 +67,7 @@ class Aged(NamedTuple):
 
 
 def age(world: World, sectors: Sequence[int], age_s: int) -> dict[int, Aged]:
-    return _cached(world, sectors, partial(_age, world, age_s), age_s)
+    return _cached(world, sectors, partial(age_here, world, age_s), age_s)
 
 
 def apart(world: World, sectors: Sequence[int], age_s: int, apart_s: int) -> dict[int, list[Aged]]:
@@ -84,7 +85,8 @@ def _cached(
 ) -> dict[int, _T]:
     """On every core. The result is kept in the user's cache until the model's code changes."""
     package = Path(model.__file__).parents[1]
-    code = [path.read_bytes() for pattern in _SOURCES for path in sorted(package.glob(pattern))]
+    paths = (path for pattern in _SOURCES + _KERNELS for path in sorted(package.glob(pattern)))
+    code = [path.read_bytes() for path in paths]
     given = world.kind, world.seed, world.area, len(world.sectors), [*sectors], *spans_s, code
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "wakemap")
     path = cache / f"aged-{blake2b(repr(given).encode(), digest_size=8).hexdigest()}.pickle"
@@ -118,7 +120,8 @@ def _go_on(
     return pasts
 
 
-def _age(world: World, age_s: int, sectors: Sequence[int]) -> dict[int, Aged]:
+def age_here(world: World, age_s: int, sectors: Sequence[int]) -> dict[int, Aged]:
+    """In this process, and with no cache."""
     last_s = max(age_s - _LAST_S, 0)
     seconds = [*range(0, last_s, _GAP_S), *range(last_s, age_s)]
     learners = defaultdict[int, model.Learner](model.Learner)

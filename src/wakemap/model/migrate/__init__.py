@@ -38,6 +38,10 @@ def patch(old: bytes, delta: bytes | memoryview, batches: int = 1) -> bytes:
     return _codec(_is_old(old)).patch(old, delta, batches)
 
 
+def totals(body: bytes) -> bodies.Totals:
+    return bodies.totals(current(body))
+
+
 def upgrade(whole: bytes) -> bytes:
     """The body of a whole summary of format 1. Raises ValueError if it is none."""
     return patch(b"", diff(b"", current(format1.read(whole))))

@@ -6,6 +6,7 @@ from collections import defaultdict
 import numpy as np
 
 from wakemap.kernels import codec
+from wakemap.model.migrate import format3
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding
 
@@ -112,7 +113,8 @@ def read(whole: bytes) -> bytes:
         records[name] = records[name].clip(0, last_t)
     since_t = int(records["first_t"].min(initial=last_t))
     owners = records["id"].searchsorted(rows[:, rounding.COMPONENT])
-    usual = np.bincount(owners, rounding.restore(rows)[0], len(records)) / (last_t - since_t + 1)
+    seconds = rounding.restore(format3.upgraded_cells(rows))[0]
+    usual = np.bincount(owners, seconds, len(records)) / (last_t - since_t + 1)
     records["usual"] = 8 * np.log2(np.maximum(usual / pulses.LEAST_VESSELS, 1))
     records["now"] = np.minimum(np.ceil(3 * np.sqrt(usual)), 255) * (records["last_t"] == last_t)
     # Nor were silences noted, so whatever has lived for long may have a timetable.

@@ -79,7 +79,17 @@ def coder() -> codec.Codec:
         [_LIMITS.get(name, limits) for name, limits in own.items()]
         for own in (bodies.EXTRAS, bodies.FIELDS)
     )
-    return bodies.make_codec((FORMAT, 255, 8), extras, fields, _PRIORS)
+    most, grains = rounding.MOST.copy(), rounding.GRAINS.copy()
+    most[0] //= 2
+    grains[rounding.COARSE :, 0] -= 1
+    return bodies.make_codec((FORMAT, 255, 8), extras, fields, _PRIORS, most, grains)
+
+
+def upgraded_cells(rows: rounding.Rows) -> rounding.Rows:
+    """Weights had half as many steps."""
+    rows = rows.copy()
+    rows[:, rounding.WEIGHT] *= 2
+    return rows
 
 
 @lru_cache(maxsize=2048)
@@ -103,7 +113,7 @@ def upgraded(body: bytes) -> bytes:
     quiet = now.sum() < settings.FEW_VESSELS + settings.FEW_SHARE * recent.sum()
     held = bodies.tables(body)._replace(stays=stays.Stays(table, np.zeros((0, 3))).rounded()[0])
     extras = {"format": bodies.FORMAT, "review_t": now_t, "quiet": int(quiet and len(table) > 0)}
-    return bodies.write(body, records, bodies.rows(body), held, **extras)
+    return bodies.write(body, records, upgraded_cells(bodies.rows(body)), held, **extras)
 
 
 def _stays(body: bytes) -> list[stays.Table]:

@@ -93,15 +93,20 @@ Limits = Iterable[tuple[int, int]]
 
 
 def make_codec(
-    marks: tuple[int, int, int], extras: Limits, fields: Limits, table: bytes
+    marks: tuple[int, int, int],
+    extras: Limits,
+    fields: Limits,
+    table: bytes,
+    most: Ints = rounding.MOST,
+    grains: Ints = rounding.GRAINS,
 ) -> codec.Codec:
     """From the codec's `Rules`: a format with the value and the bits of its mark, the limits of its
     numbers, and what to expect."""
     # A new cell's velocity and scatter are guessed from its neighbour's.
     inherited = np.isin(np.arange(len(rounding.LEAST)), (0, 3, 4, 10, 13, 14))
-    usual = np.r_[8 * rounding.WEIGHT_STEPS, np.zeros(len(inherited) - 1)]
+    usual = np.r_[most[0] // 8, np.zeros(len(inherited) - 1)]
     tables: list[Any] = [marks, list(extras), list(fields), ENTRIES]
-    tables += [rounding.LEAST, rounding.MOST, rounding.GRAINS, usual, inherited]
+    tables += [rounding.LEAST, most, grains, usual, inherited]
     numbers = np.concatenate([*tables, settings.FIRST_LEVEL], None, dtype="<i8", casting="unsafe")
     return codec.Codec(numbers.tobytes() + priors.chances(table).astype("<u2").tobytes())
 

@@ -29,7 +29,7 @@ VALUES = slice(WEIGHT, DORMANT + 1)
 REMAINDERS = slice(VALUES.stop, VALUES.stop + 3)
 COLUMNS = REMAINDERS.stop
 
-WEIGHT_STEPS = 32
+WEIGHT_STEPS = 64
 """To an octave."""
 LEAST_SECONDS = 1 / 64
 POSITION_STEPS = 64
@@ -40,7 +40,7 @@ MOST_REMAINDER = 1 << 14
 _REMAINDER_STEPS = np.array([2.0**-20, *[VELOCITY_STEP_M_S / MOST_REMAINDER] * 2])
 """As a share of the weight, and in m/s. A learner that adds nothing errs by at most half of one."""
 _WEIGHT_UNIT = 1 << 13
-"""Every fine cell states its weight's remainder at least so finely, in those steps: to 0.4%."""
+"""A learner may round what it has added itself to so many of those steps: by 0.4%."""
 SLOPE_STEP = 1 / 32_000
 """For the change of speed along tracks, in m/s a metre. Its information goes in fourfold steps."""
 _LEAST_INFORMATION = 1 / 256 / SLOPE_STEP**2
@@ -54,10 +54,10 @@ GRAINS = np.array(
         [0, 1, 1, 1, 1, 1, 1, 1, 2, 2, 1, 2, 2, 2, 1, 0, 0, 0],
         [0, 2, 2, 1, 1, 2, 2, 2, 3, 3, 2, 3, 3, 3, 1, 0, 0, 0],
         [0, 2, 2, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 3, 2, 0, 0, 0],
-        [3, 0, 0, 2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
-        [4, 1, 1, 3, 3, 1, 1, 1, 2, 2, 1, 2, 2, 2, 1, 0, 0, 0],
-        [4, 2, 2, 4, 4, 2, 2, 2, 3, 3, 2, 3, 3, 3, 1, 0, 0, 0],
-        [4, 2, 2, 5, 5, 2, 2, 2, 3, 3, 3, 3, 3, 3, 2, 0, 0, 0],
+        [4, 0, 0, 2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
+        [5, 1, 1, 3, 3, 1, 1, 1, 2, 2, 1, 2, 2, 2, 1, 0, 0, 0],
+        [5, 2, 2, 4, 4, 2, 2, 2, 3, 3, 2, 3, 3, 3, 1, 0, 0, 0],
+        [5, 2, 2, 5, 5, 2, 2, 2, 3, 3, 3, 3, 3, 3, 2, 0, 0, 0],
     ]
 )
 """The low bits that are zero in each value: in a fine body, and from COARSE on in a coarse one.
@@ -114,8 +114,6 @@ def fill(rows: Rows, sums: Floats) -> None:
     values[:, DORMANT] = rows[:, DORMANT]
     rows[:, VALUES] = to_grain(values[:, VALUES], grains(seconds, mean, size), rows[:, VALUES])
     rows[:, REMAINDERS] = 0
-    left = seconds / LEAST_SECONDS / power(rows[:, WEIGHT], WEIGHT_STEPS) - 1
-    halves = np.rint(left / _REMAINDER_STEPS[0] / _WEIGHT_UNIT).clip(-1, 1)
     if (taken := sums[:, moments.ROUNDED] > 0).any():
         own, stated = np.maximum(1 - sums[:, moments.ROUNDED] / seconds, 0), restore(rows)
         left = np.column_stack([seconds / stated[0] - 1, (mean - stated[1])[:, 2:]])
@@ -123,7 +121,6 @@ def fill(rows: Rows, sums: Floats) -> None:
         allowed = own * _WEIGHT_UNIT
         unit = 2 ** np.floor(np.log2(np.maximum(allowed, 1)))[:, None]
         rows[taken, REMAINDERS] = (np.rint(left / unit) * unit)[taken]
-    rows[~taken, REMAINDERS.start] = halves[~taken] * _WEIGHT_UNIT
 
 
 def to_grain(values: Floats | Rows, grain: Ints, old: Rows) -> Floats:
