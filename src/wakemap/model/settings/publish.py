@@ -9,7 +9,7 @@ SPLIT_NATS = 1.0
 SPLIT_NATS_A_PASS = 0.15
 """and for each pass, so that a cell which is good enough is not split however full it gets."""
 CHANCE_NATS = 13.0
-"""What chance gains over all of a cell's rows: half a nat for each further parameter of velocity."""
+"""What chance gains over a cell's rows: half a nat for each further parameter of velocity."""
 SPLIT_PASSES, RETRY_GROWTH = 0.5, 1.25
 """Trials cost time, so one waits for so many passes, and the next until the cell has grown so."""
 PLACE_WORTH = 0.2
