@@ -90,7 +90,7 @@ class Keeper(Part):
         """From each copy here that some of its advances lead from."""
         advances, n = append.advances, append.n
         for first in reversed(range(len(advances))):
-            n -= len(advances[first].steps)
+            n -= advances[first].batches
             stream, epoch = advances[first].follows or (append.stream, append.epoch)
             public = self._published(stream, n)
             for held in (self._ledger.held.get(stream), public and Held(public)):

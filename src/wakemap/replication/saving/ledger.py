@@ -74,7 +74,7 @@ class Held:
             head = codec.after(head, step)
         if (start := head.body if advance.afresh else base.exact) is None:
             return None
-        if head.n != base.n + len(advance.steps) or (head.epoch == base.epoch) == bool(
+        if head.n != base.n + advance.batches or (head.epoch == base.epoch) == bool(
             advance.follows
         ):
             raise ValueError("a save whose steps are not batches")

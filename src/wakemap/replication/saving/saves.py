@@ -115,7 +115,8 @@ class Saves(Part):
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
             timeouts_s = sorted(map(self._peers.timeout_for, keepers))
-            retry_s = timeouts_s[len(keepers) // 2] * (1 + tail.tries / 4)
+            first = 0.5 if self._reach.short_range else 1  # On a radio, it then waits for a beat.
+            retry_s = timeouts_s[len(keepers) // 2] * first * (1 + tail.tries / 4)
             tail.due_at, tail.tries = now + min(retry_s, self._reach.patience_s), tail.tries + 1
         for keeper in sorted(keepers):
             self._ask(tail, keeper)
@@ -198,7 +199,7 @@ class Saves(Part):
         """Nothing if they do not reach back so far. A new keeper may well have all but the last."""
         n = held.head.n
         for count, advance in enumerate(reversed(held.advances), 1):
-            n -= len(advance.steps)
+            n -= advance.batches
             if acknowledged is None or n <= acknowledged:
                 return [*held.advances[-count:]]
         return []

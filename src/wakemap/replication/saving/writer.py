@@ -30,10 +30,10 @@ from wakemap.replication.saving.guests import GuestPieces
 from wakemap.replication.saving.ledger import Held
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
-from wakemap.replication.state import heads
+from wakemap.replication.state import heads, landmarks
 from wakemap.replication.state.cold import MOST_PAGES, Missing
 from wakemap.replication.state.links import Call, FeedId, Link, depth_of
-from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.registers import Summary, usual_batches
 from wakemap.replication.state.streams import owner, round_of
 
 MAX_QUEUED = 2 * calls.MOST_IN_FLIGHT
@@ -57,6 +57,11 @@ class _Round:
     calls: list[Call] = field(default_factory=list)
     steps: list[bytes] = field(default_factory=list)
     pieces: list[bytes] = field(default_factory=list)
+    shared: tuple[Call, Summary] | None = None
+    """The call that is to share the last step, and the head from which that step leads."""
+
+    def start(self, call: Call) -> Summary:
+        return self.shared[1] if self.shared and self.shared[0] == call else self.head
 
 
 class Writer(Part):
@@ -203,8 +208,10 @@ class Writer(Part):
                 self.submit(batch)
                 continue
             head, is_own = round_.head, self._is_next(round_, batch.call)
-            piece, done = round_.piece if is_own else None, partial(self._on_folded, round_, batch)
-            return Fold(self._stream, head.body, head.exact or b"", piece, batch.rows, done)
+            body, sharer = round_.start(batch.call).body, self._sharer(head, batch.call)
+            piece = round_.piece if is_own else None
+            done = partial(self._on_folded, round_, batch, sharer)
+            return Fold(self._stream, body, head.exact or b"", piece, batch.rows, done, not sharer)
         self._round = None
         if round_ and round_.steps:
             self._save(round_)
@@ -236,8 +243,16 @@ class Writer(Part):
                 return batch
         return None
 
-    def _on_folded(self, round_: _Round, batch: Submission, folded: Folded | None) -> None:
-        codec, old, call = self._codec, round_.head, batch.call
+    def _sharer(self, head: Summary, call: Call) -> Call | None:
+        """On radios, a feed's waiting calls share one step, which ends at the next landmark."""
+        following = call._replace(number=call.number + 1)
+        may_share = self._reach.short_range and (head.n + 1) % landmarks.EVERY
+        return following if may_share and any(b.call == following for b in self._queue) else None
+
+    def _on_folded(
+        self, round_: _Round, batch: Submission, sharer: Call | None, folded: Folded | None
+    ) -> None:
+        codec, old, call = self._codec, round_.start(batch.call), batch.call
         if folded is None:
             batch.done(calls.NOT_FOLDED)
             return
@@ -245,13 +260,16 @@ class Writer(Part):
             round_.piece = folded.piece
         else:
             round_.pieces += self._guests.keep(call, folded.piece)
-        if old.stream == self._stream:
+        if old is not round_.head:
+            step = codec.usual_step(old, usual_batches(round_.steps.pop()) + 1, folded.body)
+        elif old.stream == self._stream:
             step = codec.batch_step(old, call, folded.body)
         else:
             step = codec.link_step(old, self._stream, self._is_whole(old), call, folded.body)
         round_.head = head = replace(codec.after(old, step), fine=folded.fine)
         round_.calls.append(call)
         round_.steps.append(step)
+        round_.shared = (sharer, old) if sharer and usual_batches(step) else None
         self._ledger.cold.derive(old.chain, head.chain)
         remember(self._ledger.places, call, (head.stream, head.tips[0].batches), _MOST_PLACES)
         is_news = call.stream != self._stream and call[:2] not in self._moved
