@@ -16,6 +16,7 @@ from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.pieces import Outbox
 from wakemap.replication.spread.records import Record
 from wakemap.replication.state import landmarks
+from wakemap.replication.state.registers import batches
 from wakemap.replication.state.replica import Entry
 
 NOWHERE = -1
@@ -152,7 +153,7 @@ def _trail(entry: Entry) -> list[bytes]:
     steps, room = list[bytes](), _TRAIL_BYTES * entry.is_stream
     for epoch, mark, step in reversed(entry.log):
         room -= len(step)
-        if room < 0 or (epoch, mark) != (entry.epoch, entry.mark - 2 * len(steps) - 2):
+        if room < 0 or (epoch, mark) != (entry.epoch, entry.mark - 2 * batches([*steps, step])):
             break
         steps.append(step)
     return steps[::-1]

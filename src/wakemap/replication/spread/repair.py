@@ -16,6 +16,7 @@ from wakemap.replication.spread.pieces import Inbox, Outbox
 from wakemap.replication.spread.relay import Relay
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import landmarks
+from wakemap.replication.state.registers import batches
 from wakemap.replication.state.replica import Entry
 
 _BACKLOG_BYTES = 400  # These are worth a frame of their own.
@@ -102,7 +103,8 @@ class Repair(Part):
         if entry and (entry.epoch, entry.mark) == (whole.epoch, whole.mark):
             self._relay.on_copy(entry, NOWHERE, sender.reach)
             for _, steps in runs.unpack(entire.trail, 1):
-                trails.extend_log(entry, whole, [(whole.epoch, whole.mark - 2 * len(steps), steps)])
+                start = whole.mark - 2 * batches(steps)
+                trails.extend_log(entry, whole, [(whole.epoch, start, steps)])
         if entry and was_lacked:
             self.wants.take_early(entry)
 
