@@ -17,7 +17,7 @@ from wakemap.lab.air import area_for
 from wakemap.lab.channel import Channel
 from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
-from wakemap.node.budget import FLEET_BYTES_PER_KBIT
+from wakemap.node.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned, wire
 from wakemap.replication.spread import frames, records
 from wakemap.replication.state import landmarks
@@ -71,6 +71,7 @@ class Node(Sensor):
         settings = replace(air.settings, me=self.me, machine=self.me)
         self.craft = Craft(settings, self.io, air.codec, self.records, self.checkpoint)
         Sensor.__init__(self)
+        self.budget = Budget(air.detail, self.now, self.io.random)
         self.tick_at, self.booted_at, self.piece_at = np.inf, air.clock.now, 0
         self.step(self.craft.tick)
 
@@ -86,7 +87,7 @@ class Node(Sensor):
         now, io.now = air.clock.now, self.now
         call()
         while fold := self.in_flight and craft.take_fold():
-            fold.done(self.fold(fold.body, fold.fine, fold.piece))
+            fold.done(self.fold(fold.body, fold.fine, fold.piece, fold.ends_step))
         for frame in io.take_frames():
             air.send(self, frame)
         if (records := io.take_commit()) is not None:
@@ -114,16 +115,15 @@ class Node(Sensor):
             self.air.o["every"] + self.air.clock.random.uniform(-0.02, 0.02), self.sense
         )
 
-    def fold(self, body, fine, piece):
+    def fold(self, body, fine, piece, ends_step):
         """A piece is the fine body of a young learner."""
         air, young = self.air, self.air.young[self.me % len(self.air.young)]
         tape, at = air.places_on_tape.get(fine) or (young, 0)
         if fine and fine not in air.places_on_tape:  # A mend has taken a coarse body.
             tape = air.tapes[self.me % len(air.tapes)]
             at = bisect(tape, air.codec.rows(fine), key=lambda its: air.codec.rows(its[1])) - 1
-        coarse, fine = tape[at + air.o["every"]]
-        if body != tape[at][0] or air.o["every"] != 1:
-            coarse = air.publish(body, fine)
+        _, fine = tape[at + air.o["every"]]
+        coarse = self.budget.publish(body, fine, self.now if ends_step else -np.inf)
         if piece is None:
             return Folded(coarse, fine, young[1][1])
         self.piece_at = air.o["every"] + (self.piece_at if piece else 0)
@@ -142,8 +142,8 @@ class Air:
         self.age_s, size = round(o["age"] * 3600), o["craft"]
         self.settings = Settings(0, "", 0, b"", short_range=True, direct=False, duty=o["duty"])
         self.settings = replace(self.settings, radio_kbit=o["radio_kbit"] or o["kbit"] or 300)
-        detail = o["detail"] or FLEET_BYTES_PER_KBIT * self.settings.radio_kbit / size
-        recorded = partial(tapes, o["tape_s"], o["bodies"] or o["motion"], detail, o["cache"])
+        self.detail = o["detail"] or FLEET_BYTES_PER_KBIT * self.settings.radio_kbit / size
+        recorded = partial(tapes, o["tape_s"], o["bodies"] or o["motion"], self.detail, o["cache"])
         self.young = recorded(0)
         self.tapes = recorded(self.age_s) if self.age_s > 600 else self.young
         self.places_on_tape = {
@@ -152,7 +152,6 @@ class Air:
             for at, (_, fine) in enumerate(tape)
             if fine
         }
-        self.publish = lru_cache(1 << 14)(model.publish)
         roster = Roster(1, tuple(map(str, range(size))))
         diff, patch, rows = map(lru_cache(1 << 14), (model.diff, model.patch, model.measurements))
         add = itemgetter(0)  # So that a mended head stays on its tape.
@@ -192,7 +191,7 @@ class Air:
 
     def send(self, node, frame):
         size = len(frame) + self.settings.frame_overhead_bytes
-        sizes = [(kind(part), len(frames.encode_part(part))) for part in frames.decode(frame)[1]]
+        sizes = [its for part in frames.decode(frame)[1] for its in itemised(part)]
         for name, its in (*sizes, ("headers", size - sum(its for _, its in sizes)), ("#", 1)):
             self.sent[name][node.me] += its
 
@@ -206,6 +205,17 @@ class Air:
         self.clock.after(
             node.emits_at - self.clock.now, partial(self.channel.send, node.me, size, sent)
         )
+
+
+def itemised(part):
+    """Its bytes by kind. Brief records are steps, their names, and words without steps."""
+    size = len(frames.encode_part(part))
+    if not isinstance(part, frames.Brief):
+        return [(kind(part), size)]
+    found, _ = records.unpack(part.data[: -records.CHECK_BYTES], 1)
+    steps = sum(len(step) - 1 for *_, its in found for step in its)
+    words = (size - steps) * sum(not its for *_, its in found) // len(found)
+    return [("steps", steps), ("words", words), ("names", size - steps - words)]
 
 
 def kind(part):

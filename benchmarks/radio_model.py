@@ -140,7 +140,7 @@ class Air:
         return bytes(max(1, round(self.options["delta"] * self.clock.random.gammavariate(4, 0.25))))
 
     @staticmethod
-    def patch(old, delta):
+    def patch(old, delta, _batches=1):
         return one_more(old) if old else delta[:4]
 
     def send(self, node, to, packet):

@@ -13,7 +13,7 @@ from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.flights import sectors
 from wakemap.lab.dst.world import Weather
-from wakemap.replication import wire
+from wakemap.replication import home, wire
 from wakemap.replication.spread import frames
 
 BACKLOG_KBIT = 2000
@@ -167,6 +167,21 @@ def test_a_backlog_takes_a_beat_for_all_the_calls_in_flight(in_flight, within_s)
     fleet.sensors[0].in_flight = in_flight
     batches = [fleet.sensors[0].submit() for _ in range(50)]
     assert fleet.clock.run_until(lambda: batches[-1] in fleet.sensors[0].saved_at, within_s)
+
+
+def test_the_batches_of_a_save_share_a_step_which_passes_no_landmark():
+    fleet = chain(7)
+    fleet.sensors[0].in_flight = 32
+    for _ in range(20):
+        for _ in range(7):
+            fleet.sensors[0].submit()
+        fleet.clock.run(1)
+    assert spreads(fleet, 3)
+    far = fleet.hosts[6].craft.replica.entries[home(0)]
+    assert far.n == 143
+    assert len(far.log) < 45
+    assert (far.landmarks.before(127), far.landmarks.before(143)) == (64, 128)
+    fleet.settle()
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -24,7 +24,7 @@ def attempts_in(body):
     return (words[words & AMENDED == 0] % AMENDED).tolist()
 
 
-def patch(old, delta):
+def patch(old, delta, _batches=1):
     dropped, added = msgpack.decode(delta)
     return old[: len(old) - dropped] + added
 

@@ -97,8 +97,8 @@ class Learners:
         except Exception:
             log.exception("the model failed on a batch, which counts as `other`")
             self.failures += 1
-        before = fold.body, fold.fine, piece
-        return Folded(*(model.only_counted(body, len(batch)) for body in before))
+        fine, piece = (model.only_counted(body, len(batch)) for body in (fold.fine, piece))
+        return Folded(model.publish(fold.body, fine, 0), fine, piece)
 
     def _learn(self, fold: Fold, batch: Batch, piece: bytes) -> Folded:
         if owner(fold.stream) == self._craft.me:
@@ -107,7 +107,9 @@ class Learners:
         else:  # A retired craft's call in doubt. That craft has heard of no later discard.
             head, hint = self._retired, model.Hint(generation=model.generation(fold.fine))
             fine = head.fold(fold.fine, batch, hint)
-        if self._budget:
+        if not fold.ends_step:
+            body = model.publish(fold.body, fine, 0)
+        elif self._budget:
             body = self._budget.publish(fold.body, fine, self._craft.real_now)
         else:
             body = model.publish(fold.body, fine)

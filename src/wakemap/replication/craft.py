@@ -181,6 +181,8 @@ class Craft:
         """
         call, answer = Call(*feed, number), self._waiting(done)
         self._recovery.on_call(call)
+        if self._short_range:
+            self._radio.on_batch()
         self._origin.submit(Submission(call, rows, answer, self.io.now, instead, skips))
 
     def verdict(self, feed: FeedId, number: int) -> Outcome | None:

@@ -31,11 +31,14 @@ class Fold(NamedTuple):
     stream: int
     """The boot. It is a retired craft's for a call that was in doubt there."""
     body: bytes
+    """From before this step, so it may lack the last few batches of `fine`."""
     fine: bytes
     piece: bytes | None
     """The sum of the boot's own feeds so far. None for a guest, whose piece is that batch alone."""
     rows: Any
     done: Callable[[Folded | None], None]
+    ends_step: bool = True
+    """If not, the next fold replaces the new body, which therefore needs only its counts."""
 
 
 @dataclass(slots=True)

@@ -21,6 +21,7 @@ from wakemap.replication.state.registers import (
     Step,
     Wanted,
     Whole,
+    batches,
 )
 from wakemap.replication.state.streams import Count, Stream
 from wakemap.roster import CraftId
@@ -31,7 +32,7 @@ ON_AIR = "air "
 MAX_REGISTERS = 1 << 17
 FRAGMENT_BYTES = 1196
 """With its headers, a fragment fits the 1,280 bytes that every IPv6 path carries."""
-LONG_BYTES = 500
+LONG_BYTES = 850
 """On a radio, a longer message goes in pieces."""
 MAX_FRAGMENTS = 2048
 WIDEST_WINDOW = 32  # Of fragments. A third of a socket's stock buffer.
@@ -45,7 +46,7 @@ Slot = Annotated[int, Meta(ge=1, lt=MAX_REGISTERS)]
 Tag = Annotated[int, Meta(ge=-(1 << 31), lt=1 << 32)]
 Mark = Annotated[int, Meta(ge=0, lt=1 << 50)]
 Trail = list[tuple[Epoch, Mark, list[Step]]]
-"""Consecutive steps. They are given a new start wherever the mark has not risen by one batch."""
+"""Consecutive steps. They get a new start wherever the mark has not risen by their batches."""
 FragmentIndex = Annotated[int, Meta(ge=0, lt=MAX_FRAGMENTS)]
 
 
@@ -116,7 +117,7 @@ class Advance(Struct, frozen=True, array_like=True, omit_defaults=True):
     """One save, as a keeper needs it."""
 
     steps: Annotated[tuple[Step, ...], Meta(min_length=1)]
-    """Those that gossip will carry, one for each batch."""
+    """Those that gossip will carry."""
     fine: bytes
     piece: bytes | None
     """One difference each, which may be empty. None if the piece has not changed."""
@@ -127,6 +128,10 @@ class Advance(Struct, frozen=True, array_like=True, omit_defaults=True):
     afresh: bool = False
     """For a keeper that has only what gossip carries: `fine` starts from the new coarse body, and
     `piece` from nothing."""
+
+    @property
+    def batches(self) -> int:
+        return batches(self.steps)
 
 
 Pieces = tuple[tuple[Name, bytes], ...]

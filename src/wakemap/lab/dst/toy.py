@@ -35,7 +35,8 @@ def word(batch: int) -> bytes:
 
 def fold(body: bytes, fine: bytes, piece: bytes | None, batch: int) -> Folded:
     one = word(batch)
-    return Folded(body + _ROUGH + batch.to_bytes(4), fine + one, (piece or b"") + one)
+    rough = (fine[len(body) :] + one).replace(_FINE, _ROUGH)
+    return Folded(body + rough, fine + one, (piece or b"") + one)
 
 
 def size(body: bytes) -> int:
@@ -75,13 +76,13 @@ def listed(some: int) -> list[int]:
     return [batch for batch in range(some.bit_length()) if some >> batch & 1][:8]
 
 
-def _diff(old: bytes, new: bytes, padding: int = 0) -> bytes:
+def _diff(old: bytes, new: bytes, _batches: int = 1, padding: int = 0) -> bytes:
     shared = len(old) if new.startswith(old) else 0
     delta = len(old) - shared, new[shared:]
     return msgpack.encode((*delta, bytes(padding)) if padding else delta)
 
 
-def _patch(old: bytes, delta: bytes) -> bytes:
+def _patch(old: bytes, delta: bytes, _batches: int = 1) -> bytes:
     dropped, added = astuple(msgpack.decode(delta, type=_Delta))
     length = len(old) - dropped + len(added)
     if not 0 <= dropped <= len(old) or length % _WORD or length > _MAX_BODY_BYTES:
@@ -102,7 +103,7 @@ CODEC = Codec(
 def bulky(most_bytes: int) -> Codec:
     """Its wholes grow by 200 bytes a batch, up to that size. `CODEC` reads them too."""
 
-    def diff(old: bytes, new: bytes) -> bytes:
-        return _diff(old, new, 0 if old else min(200 * size(new), most_bytes))
+    def diff(old: bytes, new: bytes, apart: int = 1) -> bytes:
+        return _diff(old, new, apart, 0 if old else min(200 * size(new), most_bytes))
 
     return replace(CODEC, diff=diff)

@@ -7,6 +7,7 @@ adds frames, and only while the channel has room: see `airtime`.
 """
 
 from collections.abc import Callable
+from itertools import takewhile
 from math import inf
 
 from wakemap.replication import wire
@@ -26,17 +27,19 @@ from wakemap.replication.state.streams import owner
 
 STRAY = 0.15
 """Of a beat. Else two senders who cannot hear each other could collide for minutes on end."""
-SAVE_BEATS, _MOST_SAVE_PAUSE_S = 5.5, 4.0
-"""Saves are so many beats apart, counting only what a beat has beyond the shortest."""
-_FULL_SAVE_PAUSES = 2  # On a full channel. Twice the batches take only a third more bytes.
+SAVE_BEATS, _MOST_SAVE_PAUSE_S, _LARGE_FLEET = 5, 3.5, 150
+"""After a save, none begins for so many beats. A small fleet counts only what a beat has beyond
+the shortest."""
+_BATCH_S = 1.0  # For so long after the pause, a save waits for the sensor's next batch.
+_FULL_SAVE_PAUSES = 1.6  # On a full channel. Twice the batches take only a third more bytes.
 _ACQUAINTED_BEATS = 10
-OVERDUE_BEATS = 2.0
+OVERDUE_BEATS, WORDS = 1.3, 3
 TIMEOUT_BEATS = 1.25
 BACKLOG_BYTES = 400  # These are worth a frame of their own.
 HOLD_S = 0.1  # Before such a frame, in which another craft may send the same.
 _LIST_EVERY_BEATS = 12  # A change is told twice at once. This only mends the loss of both.
 _SPREADING_BYTES, _LONG_BYTES = 550, 250
-"""What letters and asks leave of a frame, and what short records leave of that."""
+"""What the pieces of letters leave of a frame, and what all that is short leaves."""
 
 Deliver = Callable[[int, str, wire.Message], None]
 
@@ -65,11 +68,13 @@ class Broadcasting(Part):
         """The neighbours that heard the frame which is being read."""
         self._flowing: dict[Entry, float] = {}
         """The streams whose next steps it expects, and since when. The oldest come first."""
+        self._spoken_of: set[Entry] = set()
+        """Those that a neighbour has called overdue in this beat. The answer to it will do."""
         self._frames = self._beats = self._lists_due = 0
         self._tick_at, self._soon_at = now, inf
         self._beat_at = now + shared.io.random.random() * SHORTEST_BEAT_S
         self._is_pressed = False
-        self.next_save_at = now
+        self.next_save_at = self._paused_until = now
         slack_s = airtime.radio.beat_s(len(shared.members.others) + 1) - SHORTEST_BEAT_S
         self._acquainted_at = now + min(_ACQUAINTED_BEATS * slack_s, 2 * _MOST_SAVE_PAUSE_S)
         """Until then it chooses no keepers, so that it finds those of its last boot."""
@@ -81,7 +86,12 @@ class Broadcasting(Part):
 
     @property
     def _save_pause_s(self) -> float:
-        return min(SAVE_BEATS * (self._airtime.beat_s - SHORTEST_BEAT_S), _MOST_SAVE_PAUSE_S)
+        free_s = SHORTEST_BEAT_S * (len(self._members.others) < _LARGE_FLEET)
+        return min(SAVE_BEATS * (self._airtime.beat_s - free_s), _MOST_SAVE_PAUSE_S)
+
+    def on_batch(self) -> None:
+        if self._io.now >= self._paused_until:
+            self.next_save_at = self._io.now
 
     def _on_change(self, entry: Entry, epoch: int, mark: int) -> None:
         if everyone := self._neighbours.all:
@@ -105,7 +115,8 @@ class Broadcasting(Part):
                 stray_s = STRAY * self._airtime.beat_s * self._io.random.random()
                 self._beat_at = min(self._beat_at, now + stray_s)
                 weight = 1 if self._airtime.has_room(now) else _FULL_SAVE_PAUSES
-                self.next_save_at = now + weight * self._save_pause_s
+                self._paused_until = now + weight * self._save_pause_s
+                self.next_save_at = self._paused_until + min(self._save_pause_s, _BATCH_S)
         elif not isinstance(message, wire.Kept | wire.Published):
             self._look_soon(is_pressed=True)
 
@@ -169,7 +180,7 @@ class Broadcasting(Part):
             for craft, append in self._letters.take_early():
                 if address := self._peers.address(craft):
                     self._deliver(craft, address, append)
-        self._letters.fill(draft, now, 3 * beat_s, _SPREADING_BYTES)
+        self._letters.fill(draft, now, 3 * beat_s, _LONG_BYTES)
         self._outbox.fill(draft, now, with_letters=True, leaving=_SPREADING_BYTES)
         self._inbox.ask(draft, now, _LONG_BYTES)
         self._repair.ask(draft, is_beat, _LONG_BYTES)
@@ -193,14 +204,15 @@ class Broadcasting(Part):
 
     def _show_overdue(self) -> None:
         """It says where it is on a stream whose next steps are late. Whoever has them answers."""
-        since = self._overdue_since(OVERDUE_BEATS)
-        while self._flowing and self._flowing[entry := next(iter(self._flowing))] < since:
-            del self._flowing[entry]
-            if entry.key not in self._wants.lacks and self._airtime.has_room(self._io.now):
+        now, beat_s, pause_s = self._io.now, self._airtime.beat_s, self._save_pause_s
+        since = now - max(pause_s + min(pause_s, _BATCH_S), _BATCH_S) - OVERDUE_BEATS * beat_s
+        for entry, moved_at in [*takewhile(lambda its: its[1] < since, self._flowing.items())]:
+            if moved_at < since - (WORDS - 1) * beat_s:
+                del self._flowing[entry]
+            is_news = entry not in self._spoken_of and entry.key not in self._wants.lacks
+            if is_news and self._airtime.has_room(now):
                 self._relay.show(entry, in_full=False)
-
-    def _overdue_since(self, beats: float) -> float:
-        return self._io.now - max(self._save_pause_s, 1) - beats * self._airtime.beat_s
+        self._spoken_of.clear()
 
     # Receiving.
 
@@ -265,16 +277,16 @@ class Broadcasting(Part):
         key, epoch, mark, steps = record
         entry = self._replica.entries.get(key)
         held = entry and (entry.epoch, entry.mark)
+        self._served = 0
         if steps and entry and self._replica.offer_steps(entry, epoch, mark, steps):
-            self._relay.on_copy(entry, mark, self._served)
+            self._relay.on_copy(entry, mark, sender.reach, sender.bit)
             if held != (entry.epoch, entry.mark):
                 self._wants.take_early(entry)
         elif steps:
             self._wants.on_early(sender, record)
         elif not self._wants.on_version(sender, key, (epoch, mark)) and entry:
             if held == (epoch, mark):
-                self._relay.on_copy(entry, NOWHERE, sender.bit)
-                if self._flowing.get(entry, inf) < self._overdue_since(OVERDUE_BEATS / 2):
-                    del self._flowing[entry]  # The answer to that neighbour will do.
+                self._relay.on_copy(entry, NOWHERE, sender.bit, sender.bit)
+                self._spoken_of.add(entry)
             elif self._io.now - self._wants.moved_at.get(key, -inf) > self._airtime.beat_s:
                 self._relay.on_behind(entry, epoch, mark, sender.bit)

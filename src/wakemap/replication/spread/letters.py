@@ -17,7 +17,6 @@ from wakemap.replication.spread.records import CHECK_BYTES, check, pack_crafts, 
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import home, owner
 
-_SHARED_BYTES = 250  # A keeper that missed a few saves still reads the common letter.
 _LONG_EVERY_TRIES = 3  # A keeper that has not heard of this boot cannot read a short save.
 _LOWS = 128
 _ACK_COPIES = 2  # The second costs six bytes, and spares a fifth of all repeats of a save.
@@ -106,7 +105,7 @@ class Letters:
         if not _is_afresh(append):
             return False
         held = self._replica.summaries.get(home(owner(append.stream)))
-        return held is not None and held.n < append.n - len(append.advances[-1].steps)
+        return held is not None and held.n < append.n - append.advances[-1].batches
 
     def take_early(self) -> list[tuple[int, wire.Append]]:
         """On each beat: those that need wait no longer, with their senders."""
@@ -143,7 +142,7 @@ class Letters:
         """Keepers that missed a save share a letter. One far behind must not hold it up."""
         encoded = {keeper: wire.encode(append) for keeper, append in appends.items()}
         ranked = sorted(appends, key=lambda keeper: len(encoded[keeper]))
-        most = len(encoded[ranked[0]]) + _SHARED_BYTES
+        most = max(len(encoded[ranked[0]]), wire.LONG_BYTES)
         if close := [k for k in ranked if len(encoded[k]) <= most and not _is_afresh(appends[k])]:
             shared, head = appends[close[-1]], self._replica.summaries.get(home(self._me))
             is_usual = head and shared == wire.Append(*head.name[:2], shared.n, shared.advances)

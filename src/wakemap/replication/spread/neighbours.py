@@ -12,6 +12,8 @@ _ANSWER_BEATS, _BACKLOG_BEATS, _CROSSING_S = 1.3, 6, 0.15
 _MOST_MISSED = 3  # More than so many in a row were out of range, as a rule.
 _MOST_NEIGHBOURS = 256  # Only a bound on memory: a channel is full long before.
 _MOST_WORTHS = 2048  # The same.
+COPIES, SPARSE, BRIDGE = 3, 16, 2
+"""See `Neighbour.share`."""
 
 
 @dataclass(slots=True, eq=False)
@@ -26,6 +28,14 @@ class Neighbour:
     hears: frozenset[int] = frozenset()
     reach: int = 0
     """The neighbours that hear it, and itself."""
+
+    @property
+    def share(self) -> float:
+        """This craft's part in serving it. All that it hears share `COPIES`, and more if they are
+        fewer than `SPARSE`: there news is easily stopped, and the channel has room. On a bridge it
+        is larger, since the others that it hears are on its side."""
+        heard = max(len(self.hears), 1)
+        return max(COPIES / heard * max(SPARSE / heard, 1), BRIDGE / self.reach.bit_count() ** 2)
 
     def is_quiet(self, now: float, beats: float = _QUIET_BEATS) -> bool:
         return now - self.heard_at > beats * self.head.beat_s
@@ -48,6 +58,7 @@ class Neighbours:
         self.all = self._away = 0
         self.changed = False
         """Since this craft last said whom it hears."""
+        self._shares: list[tuple[int, float]] = []
         self._worths: dict[int, float] = {}
 
     def __iter__(self) -> Iterator[Neighbour]:
@@ -96,13 +107,12 @@ class Neighbours:
         return min((n.reach.bit_count() for n in self if not n.bit & self._away), default=1)
 
     def worth(self, needy: int) -> float:
-        """Of serving these. Each counts as one over those that could, so a lone bridge counts 1."""
+        """Of serving these."""
         if (worth := self._worths.get(needy)) is None:
             if len(self._worths) > _MOST_WORTHS:
                 self._worths.clear()
-            here = (n for n in self if n.bit & needy & ~self._away)
-            shares = (1 / (1 + (n.reach & ~needy).bit_count()) for n in here)
-            worth = self._worths[needy] = sum(shares)
+            here = (share for bit, share in self._shares if bit & needy & ~self._away)
+            worth = self._worths[needy] = sum(here)
         return worth
 
     def _review(self, changed: bool) -> None:
@@ -111,3 +121,4 @@ class Neighbours:
         self._worths.clear()
         for sender in self:
             sender.reach = sender.bit | sum(n.bit for n in self if sender.craft in n.hears)
+        self._shares = [(neighbour.bit, neighbour.share) for neighbour in self]

@@ -1,14 +1,14 @@
 """A *record* names a version of a register, and has the sender's steps from there on, if any.
 
-A full name takes about ten bytes, and a step one or two. So most records go *brief*: with only six
-bits of their version. The reader takes the nearest version that it knows of with those bits. A
+A full name takes about ten bytes, and a step one or two. So most records go *brief*: with five or
+six bits of their version. The reader takes the nearest version that it knows of with those bits. A
 group of them ends with a checksum of their full names, and counts only if that fits. So no step is
 ever applied to a version that was guessed.
 """
 
 from collections.abc import Callable, Iterable, Sequence
 from hashlib import blake2b
-from itertools import accumulate, islice, pairwise
+from itertools import accumulate, pairwise
 from statistics import mode
 from typing import NamedTuple
 
@@ -16,12 +16,14 @@ from msgspec import msgpack
 
 from wakemap.kernels import rice
 from wakemap.replication.spread.frames import Brief, Named, Version
-from wakemap.replication.state.registers import USUAL_STEP
+from wakemap.replication.state.registers import batches, usual_batches
 from wakemap.replication.state.streams import COUNTS, FIRST_STREAM_KEY, LAST_KEY
 
 CHECK_BYTES = 6
-_MOST_BRIEF_STEPS = 20
-_LOWS = 64  # Sixteen batches either way.
+_MOST_BRIEF_BATCHES = 20
+_LOWS = 64  # Of marks: sixteen batches either way.
+_MORE, _WHOLE, _SIZE = 1, 2, 4
+"""A step's *shape*: whether another follows it, whether it has its first byte, and its size."""
 
 
 class Record(NamedTuple):
@@ -33,13 +35,14 @@ class Record(NamedTuple):
     @property
     def may_be_brief(self) -> bool:
         """A second head's key is long, and its readers may have dropped that head."""
-        return self.key >> 16 <= FIRST_STREAM_KEY >> 16 and len(self.steps) <= _MOST_BRIEF_STEPS
+        is_home = self.key >> 16 <= FIRST_STREAM_KEY >> 16
+        return is_home and batches(self.steps) <= _MOST_BRIEF_BATCHES
 
     @property
     def end(self) -> Version:
         """The sender has at least this."""
-        are_batches = self.steps and not any(step[0] for step in self.steps)
-        return self.epoch, (self.mark & ~1) + 2 * len(self.steps) if are_batches else self.mark
+        are_usual = self.steps and all(map(usual_batches, self.steps))
+        return self.epoch, (self.mark & ~1) + 2 * batches(self.steps) if are_usual else self.mark
 
 
 def check(names: object) -> bytes:
@@ -75,30 +78,37 @@ def unpack_crafts(data: bytes) -> frozenset[int]:
     return frozenset(craft for (craft,) in unpack_rows(data, 1))
 
 
-def _pack(records: list[Record], name: Callable[[Record], tuple[int, ...]]) -> bytes:
-    """An index, in which the commonest count and size take a bit, and then the steps. The usual
-    ones go without their first byte."""
-    steps = [step for record in records for step in record.steps]
-    parts = [step.removeprefix(USUAL_STEP) for step in steps]
-    count, size = mode(len(record.steps) for record in records), mode(map(len, parts or [b""]))
-    rows = ((place(record.key), len(record.steps) ^ count, *name(record)) for record in records)
-    sizes = [len(part) ^ size for part in parts]
-    unusual = [index for index, step in enumerate(steps) if step[0]]
-    return pack_rows(rows, sizes, [count, size, *unusual]) + b"".join(parts)
+def _pack(records: list[Record], name: Callable[[Record], tuple[int, ...]], unit: int = 1) -> bytes:
+    """An index, in which the commonest shape takes a bit, and then the steps. Those of the
+    commonest kind go without their first byte. `unit` is that of the marks."""
+    kind = mode([step[0] for record in records for step in record.steps] or [0])
+    shapes, parts = [], []
+    for record in records:
+        for step in record.steps or [b""]:
+            is_whole = not step or step[0] != kind
+            parts.append(step if is_whole else step[1:])
+            shapes.append(_SIZE * len(parts[-1]) + _WHOLE * is_whole + _MORE)
+        shapes[-1] -= _MORE
+    rows, usual = ((place(record.key), *name(record)) for record in records), mode(shapes)
+    index = pack_rows(rows, [shape ^ usual for shape in shapes], [usual, kind, unit - 1])
+    return index + b"".join(parts)
 
 
-def unpack(data: bytes, width: int) -> list[tuple[int, list[int], list[bytes]]]:
-    """Each record's key, the numbers of its name, and its steps."""
-    *columns, sizes, (count, size, *unusual), (at,) = rice.unpack(data, width + 4, True, True)
-    columns[1], sizes = [its ^ count for its in columns[1]], [its ^ size for its in sizes]
-    if at + sum(sizes) != len(data) or sum(columns[1]) != len(sizes):
+def unpack(data: bytes, width: int) -> tuple[list[tuple[int, list[int], list[bytes]]], int]:
+    """Each record's key, the numbers of its name, and its steps; and the unit."""
+    *columns, shapes, (usual, kind, is_even), (at,) = rice.unpack(data, width + 3, True, True)
+    runs: list[list[bytes]] = [[]]
+    for shape in shapes:
+        shape ^= usual
+        step = data[at : (at := at + shape // _SIZE)]
+        if step := step if shape & _WHOLE else bytes([kind]) + step:
+            runs[-1].append(step)
+        if not shape & _MORE:
+            runs.append([])
+    if at != len(data) or runs.pop():
         raise ValueError("steps of the wrong length")
-    whole, spans = {*unusual}, enumerate(pairwise(accumulate(sizes, initial=at)))
-    steps = [data[a:b] if index in whole else USUAL_STEP + data[a:b] for index, (a, b) in spans]
-    if not all(steps):
-        raise ValueError("an empty step")
-    left = iter(steps)
-    return [(place(its), name, [*islice(left, count)]) for its, count, *name in _rows(*columns)]
+    rows = zip(_rows(*columns), runs, strict=True)
+    return [(place(its), name, steps) for (its, *name), steps in rows], 2 if is_even else 1
 
 
 def _sorted(records: Iterable[Record]) -> list[Record]:
@@ -110,7 +120,7 @@ def named(records: Iterable[Record]) -> Named:
 
 
 def read_named(part: Named) -> list[Record]:
-    found = unpack(part.data, 3)
+    found, _ = unpack(part.data, 3)
     records = [Record(key, a << 32 | b, mark, steps) for key, (a, b, mark), steps in found]
     if any(record.epoch > LAST_KEY or record.mark >= 2 * COUNTS for record in records):
         raise ValueError("a record of no version")
@@ -118,16 +128,19 @@ def read_named(part: Named) -> list[Record]:
 
 
 def brief(records: Iterable[Record]) -> Brief:
+    """Only a settled stream has an odd mark."""
     records = _sorted(records)
-    data = _pack(records, lambda record: ((record.epoch + record.mark) % _LOWS,))
+    unit = 1 if any(record.mark & 1 for record in records) else 2
+    data = _pack(records, lambda r: ((r.epoch + r.mark // unit) % (_LOWS // unit),), unit)
     return Brief(data + check([record[:3] for record in records]))
 
 
 def read_brief(part: Brief, known: Callable[[int], Version]) -> tuple[list[Record], bool]:
     """The records as they seem from the versions that are `known`, and whether they are so."""
     records = []
-    for key, (low,), steps in unpack(part.data[:-CHECK_BYTES], 1):
+    found, unit = unpack(part.data[:-CHECK_BYTES], 1)
+    for key, (low,), steps in found:
         epoch, mark = known(key)
-        least = mark - len(steps) - _LOWS // 2
-        records.append(Record(key, epoch, least + (low - epoch - least) % _LOWS, steps))
+        least = mark - batches(steps) - _LOWS // 2
+        records.append(Record(key, epoch, least + (unit * (low - epoch) - least) % _LOWS, steps))
     return records, check([record[:3] for record in records]) == part.data[-CHECK_BYTES:]

@@ -1,8 +1,8 @@
 """What this craft owes its neighbours of its replica, and in which form that goes.
 
 A change waits for the next frame. Whoever is heard sending it meanwhile has served the neighbours
-in its reach, and it goes only if those that are left are worth it. The few that nobody serves
-notice, and ask (see `wants`). What a few steps cannot tell is left to the `backlog`.
+in its reach, but for loss, and it goes only if those that are left are worth it. The few that
+nobody serves notice, and say so. What a few steps cannot tell is left to the `backlog`.
 """
 
 from wakemap.replication.part import Part, Shared
@@ -13,10 +13,11 @@ from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.records import Record
 from wakemap.replication.state.replica import Entry
 
-WORTH = 0.8
+WORTH = 1.0
 """The least `Neighbours.worth` of those that lack a change."""
+LOSS = 0.25  # So likely is it that a neighbour which was sent one copy has none.
 _SHORT_BYTES = 200
-_SLIGHT_BYTES = 24  # These cost less than asking for them would.
+_SLIGHT_BYTES = 80  # These cost less than asking for them would.
 _GROUP = 40  # Of brief records. One that its reader cannot place spoils them all.
 _BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 2, 12, 150
 
@@ -26,6 +27,8 @@ class Relay(Part):
         super().__init__(shared)
         self._neighbours, self._backlog = neighbours, backlog
         self._news: dict[Entry, Debt] = {}
+        self._doubtful: dict[Entry, int] = {}
+        """For each of those, the neighbours that were sent fewer than two copies."""
         self._asked: dict[Entry, Debt] = {}
         self._shown: dict[Entry, bool] = {}
         """The registers whose version alone is to go, and whether by its full name."""
@@ -35,8 +38,8 @@ class Relay(Part):
         return bool(self._asked) or any(self._shown.values())
 
     def on_change(self, entry: Entry, start: int, needy: int) -> None:
-        if needy:
-            self._news.setdefault(entry, Debt(start, 0)).needy |= needy
+        self._news.setdefault(entry, Debt(start, 0)).needy |= needy
+        self._doubtful[entry] = self._neighbours.all
 
     def on_asked(self, entry: Entry, start: int, asker: int, insists: bool) -> None:
         debt = self._asked.setdefault(entry, Debt(start, 0))
@@ -48,10 +51,12 @@ class Relay(Part):
         if steps and sum(map(len, steps)) <= _SLIGHT_BYTES:
             self.on_asked(entry, mark, neighbour, False)
 
-    def on_copy(self, entry: Entry, start: int, served: int) -> None:
+    def on_copy(self, entry: Entry, start: int, served: int, sender: int = 0) -> None:
         """These have been sent all that this craft holds of the register, from `start` on."""
         for debts in (self._news, self._asked):
             if (debt := debts.get(entry)) and start <= debt.start:
+                if debts is self._news:
+                    self._doubtful[entry] &= (debt.needy | ~served) & ~sender
                 debt.needy &= ~served
         self._backlog.on_copy(entry, start, served)
 
@@ -63,11 +68,12 @@ class Relay(Part):
         neighbours, entries, size = self._neighbours, self._replica.entries, 0
         for debts in (self._news, self._asked):
             for entry, debt in [*debts.items()]:
-                needy = debt.needy & neighbours.all
-                is_due = debts is self._asked or entry.craft == self._members.me
-                if entries.get(entry.key) is not entry or not (
-                    needy and (is_due or neighbours.worth(needy) >= WORTH)
-                ):
+                if debts is self._asked or entry.craft == self._members.me:
+                    is_due = bool(debt.needy & neighbours.all)
+                else:
+                    once = self._doubtful[entry] & ~debt.needy
+                    is_due = neighbours.worth(debt.needy) + LOSS * neighbours.worth(once) >= WORTH
+                if entries.get(entry.key) is not entry or not is_due:
                     del debts[entry]
                 elif entry.log and entry.log[0][1] <= debt.start:
                     size += _BRIEF_BYTES + len(entry.log[-1][2])
@@ -94,6 +100,7 @@ class Relay(Part):
                         self._backlog.owe(entry, debts.pop(entry), debts is self._asked)
                 else:
                     self._backlog.owe(entry, debts.pop(entry), debts is self._asked)
+        self._doubtful = {entry: self._doubtful[entry] for entry in self._news}
         for entry in [*self._shown]:
             if room > 0:
                 record = Record(entry.key, entry.epoch, entry.mark)

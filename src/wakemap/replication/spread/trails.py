@@ -4,7 +4,7 @@ Without them, its taker could serve a neighbour that is one batch behind only wi
 one would then have no steps either, and on full links the wholes would never end.
 """
 
-from wakemap.replication.state.registers import Whole
+from wakemap.replication.state.registers import Whole, batches
 from wakemap.replication.state.replica import Entry
 from wakemap.replication.wire import Trail
 
@@ -17,7 +17,8 @@ def of(entry: Entry) -> Trail:
     for epoch, mark, step in reversed(entry.log):
         if (room := room - len(step) - 2) < 0:
             break
-        later = trail.pop(0)[2] if trail and trail[0][:2] == (epoch, mark + 2) else []
+        end = epoch, mark + 2 * batches([step])
+        later = trail.pop(0)[2] if trail and trail[0][:2] == end else []
         trail.insert(0, (epoch, mark, [step, *later]))
     return trail
 
@@ -26,4 +27,5 @@ def extend_log(entry: Entry, whole: Whole, trail: Trail) -> None:
     """If the entry has just become that whole."""
     if not entry.log and (entry.epoch, entry.mark) == (whole.epoch, whole.mark):
         for epoch, mark, steps in trail:
-            entry.log.extend((epoch, mark + 2 * done, step) for done, step in enumerate(steps))
+            for done, step in enumerate(steps):
+                entry.log.append((epoch, mark + 2 * batches(steps[:done]), step))

@@ -11,7 +11,7 @@ travels whole, or as steps from an earlier version.
     mark   2 n, and one more once settled
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
@@ -52,9 +52,20 @@ VACANT_KEY = ROSTER_KEY + 1
 # The first byte of a step. The usual one is a batch of the feed that wrote last, or a heartbeat.
 USUAL_STEP = b"\0"
 _NEW_FEED, _GUEST, _LINK, _SETTLE = range(1, 5)
-_NOTES = 69
+_SEVERAL, _NOTES = 5, 69
+"""From the first of these up to the second, it stands for 2 to 65 usual batches."""
 _FEEDS = 128
 """From here on, it names one of the boot's feeds."""
+
+
+def usual_batches(step: bytes) -> int:
+    """For how many it stands. For any other step, none."""
+    return step[0] - _SEVERAL + 2 if _SEVERAL <= step[0] < _NOTES else int(not step[0])
+
+
+def batches(steps: Iterable[bytes]) -> int:
+    """By how many they raise a count, unless one is a settling."""
+    return sum(usual_batches(step) or 1 for step in steps)
 
 
 def epoch_after(epoch: int, random: Random) -> int | None:
@@ -252,8 +263,9 @@ _notes_decoder = msgpack.Decoder(tuple[frozenset[int], tuple[Pinned, ...]])
 class Codec:
     """Registers to bytes and back. All that is malformed raises ValueError."""
 
-    diff: Callable[[bytes, bytes], bytes]
-    patch: Callable[[bytes, bytes], bytes]
+    diff: Callable[..., bytes]
+    patch: Callable[..., bytes]
+    """A third argument, the same to both, says that the bodies are several batches apart."""
     open_roster: Callable[[bytes], Roster]
     rows: Callable[[bytes], int]
     """How many measurements a body counts."""
@@ -305,6 +317,12 @@ class Codec:
             return bytes([_FEEDS + serials.index(call.serial)]) + change
         return bytes([_NEW_FEED]) + msgpack.encode((call.serial, change))
 
+    def usual_step(self, old: Summary, count: int, body: bytes) -> bytes:
+        """For the next few calls of the feed that wrote last."""
+        if not _SEVERAL <= (kind := _SEVERAL + count - 2) < _NOTES:
+            raise ValueError("no step stands for so many batches")
+        return bytes([kind]) + self.diff(old.body, body, count)
+
     def link_step(
         self, old: Summary, stream: int, is_whole: bool, call: Call, body: bytes
     ) -> bytes:
@@ -340,7 +358,7 @@ class Codec:
 
     def after(self, old: _R, step: bytes) -> _R:
         new: Any
-        if old.n + 1 == COUNTS:
+        if step and old.n + batches([step]) >= COUNTS:
             raise ValueError("a step past the last count")
         if isinstance(old, Summary) and step:
             new = self._summary_after(old, step)
@@ -370,8 +388,9 @@ class Codec:
         if old.chain.tips or not old.chain.links:
             raise ValueError("a batch for a head that takes none")
         kind, change, link = step[0], step[1:], old.chain.links[-1]
-        if step.startswith(USUAL_STEP) and link.feeds:
-            return Summary(old.key, old.epoch, old.n + 1, old.chain, self.patch(old.body, change))
+        if (count := usual_batches(step)) and link.feeds:
+            body = self.patch(old.body, change, count)
+            return Summary(old.key, old.epoch, old.n + count, old.chain, body)
         chain = self.chain(old)
         if kind == _GUEST:
             stream, serial, number, change = _guest_decoder.decode(change)
