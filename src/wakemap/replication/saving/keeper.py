@@ -27,6 +27,8 @@ from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import owner
 
 _REVIEW_EVERY_S = 2.0
+_BEHIND_S = 30.0
+"""On radios it keeps a head for so long after missing a save, which the next ones bring along."""
 _WARDS = 8
 """About so many craft keep all of a craft's pages, itself among them."""
 
@@ -37,7 +39,7 @@ class Keeper(Part):
         self._saves, self._heard = saves, heard
         self.on_own_head: Callable[[Summary], None] = lambda head: None
         """Told before another craft's word puts one on this disk."""
-        self._review_at = shared.io.now
+        self._review_at = self._release_at = shared.io.now
         self._complete: set[bytes] = set()
         """The newest pages of those heads for which it has all that it should."""
         self._passed: tuple[int, list[tuple[Held, Summary]]] = 0, []
@@ -132,7 +134,8 @@ class Keeper(Part):
             self._members.me,
         )
         changes, passed = self._passed
-        if self._heard.kept >= changes or not passed:
+        if (self._heard.kept >= changes and self._io.now >= self._release_at) or not passed:
+            self._release_at = self._io.now + _BEHIND_S * self._reach.short_range
             for held, head in passed:
                 self._release(held, head)
             passed = [

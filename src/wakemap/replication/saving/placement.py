@@ -45,7 +45,7 @@ class Placement(Part):
         peers, members, reach = self._peers, self._members, self._reach
         eligible = members.admitted
         former = sorted(self._ledger.state.keepers) if reach.short_range else ()
-        preferred = dict.fromkeys([*self._keepers, *former, *members.ring(_RING)])
+        preferred = dict.fromkeys([*self._keepers, *former, *reach.nearest(), *members.ring(_RING)])
         order = [craft for craft in preferred if craft in eligible]
         order.sort(key=reach.is_slow)
         for is_likely in (reach.reaches, peers.up.__contains__, lambda c: not members.is_silent(c)):
