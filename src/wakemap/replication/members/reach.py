@@ -1,5 +1,7 @@
 """Which craft are worth sending to directly."""
 
+from collections.abc import Callable
+
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.state.registers import SlowDisk
@@ -13,6 +15,8 @@ class Reach:
         self._members = members
         self._peers = peers
         self.short_range = short_range
+        self.nearest: Callable[[], list[int]] = list
+        """Those in radio range, in that order. Near ones lose fewer frames, and stay longer."""
 
     @property
     def patience_s(self) -> float:
