@@ -38,7 +38,7 @@ def folded(head):
 
 def test_an_empty_difference_may_change_a_piece():
     """The model's codec spends no byte on the change that it expects."""
-    codec = replace(toy.CODEC, patch=lambda old, d: toy.CODEC.patch(old, d) if d else old * 2)
+    codec = replace(toy.CODEC, patch=lambda b, d, *_: toy.CODEC.patch(b, d) if d else b * 2)
     head = heads.first(7).settle()
     advance = Advance((heads.step(head, 1),), b"", b"", settled=True)
     assert Held(head, head.body).after(codec, advance).piece == head.body * 2

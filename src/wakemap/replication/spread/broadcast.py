@@ -7,6 +7,7 @@ adds frames, and only while the channel has room: see `airtime`.
 """
 
 from collections.abc import Callable
+from functools import partial
 from itertools import takewhile
 from math import inf
 
@@ -58,7 +59,7 @@ class Broadcasting(Part):
         self._deliver, self._able = deliver, able
         self._neighbours, self._airtime = Neighbours(), airtime
         self._outbox, self._inbox = Outbox(), Inbox(me, shared.replica.lacks)
-        self._letters = Letters(me, shared.replica, self._outbox)
+        self._letters = Letters(me, shared.replica, self._outbox, self._neighbours)
         self._backlog = backlog = Backlog(shared, self._neighbours, airtime, self._outbox)
         self._relay = relay = Relay(shared, self._neighbours, backlog)
         radio = Parts(self._neighbours, airtime, relay, backlog, self._outbox, self._inbox)
@@ -79,6 +80,7 @@ class Broadcasting(Part):
         self._acquainted_at = now + min(_ACQUAINTED_BEATS * slack_s, 2 * _MOST_SAVE_PAUSE_S)
         """Until then it chooses no keepers, so that it finds those of its last boot."""
         shared.replica.on_step, shared.peers.parcels.on_air = self._on_change, self._post
+        shared.reach.nearest = partial(self._neighbours.nearest, me)
 
     @property
     def due_at(self) -> float:

@@ -12,6 +12,7 @@ from wakemap.replication import wire
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
 from wakemap.replication.spread.frames import Draft
+from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.pieces import Outbox
 from wakemap.replication.spread.records import CHECK_BYTES, check, pack_crafts, unpack_crafts
 from wakemap.replication.state.replica import Replica
@@ -37,15 +38,16 @@ def _is_afresh(append: wire.Append) -> bool:
 
 
 class Letters:
-    def __init__(self, me: int, replica: Replica, outbox: Outbox) -> None:
+    def __init__(self, me: int, replica: Replica, outbox: Outbox, near: Neighbours) -> None:
+        self._neighbours = near
         self._me, self._replica, self._outbox = me, replica, outbox
         self._waiting: dict[bytes, list[int]] = {}
         self._appends: dict[_Name, dict[int, wire.Append]] = {}
         """Then by keeper."""
         self._acks: dict[bytes, int] = {}
         """How often each is yet to go."""
-        self._sent: dict[bytes, tuple[_Name, int]] = {}
-        """By checksum, with its tries."""
+        self._sent: dict[bytes, tuple[_Name, int, float]] = {}
+        """By checksum, with its tries and the time of the last."""
         self._long: dict[int, tuple[int, float]] = {}
         """By reader: its letter that goes in pieces, and by when. An answer ends that."""
         self._early: dict[int, tuple[wire.Append, int]] = {}
@@ -90,6 +92,8 @@ class Letters:
                 remember(self._acks, its, self._acks.get(its, 0), _SENT)
             elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes):
                 self._long.pop(craft, None)
+                if isinstance(message, wire.Kept):
+                    self._appends.get(_name(message), {}).pop(craft, None)
         return messages
 
     def _in_full(self, craft: int, save: frames.Save) -> wire.Append | None:
@@ -117,12 +121,16 @@ class Letters:
         if acks := [its for its, copies in self._acks.items() if copies][:_MOST_ACKS]:
             draft.add(frames.Acks(b"".join(acks)))
             self._acks |= {its: self._acks[its] - 1 for its in acks}
-        for name, appends in self._appends.items():
-            if appends:
-                _, tries = self._sent.get(check(name), (name, 0))
-                remember(self._sent, check(name), (name, tries + 1), _SENT)
+        posted, self._appends = self._appends, {}
+        for name, appends in posted.items():
+            _, tries, sent_at = self._sent.get(check(name), (name, 0, now))
+            keepers = [its for its in self._neighbours if its.craft in appends]
+            if tries and keepers and not any(its.had_its_turn(sent_at, now) for its in keepers):
+                self._appends[name] = appends  # They may all have it.
+            elif keepers:
+                remember(self._sent, check(name), (name, tries + 1, now), _SENT)
                 self._merge(draft, appends, (tries + 1) % _LONG_EVERY_TRIES > 0, leaving)
-        waiting, self._waiting, self._appends = self._waiting, {}, {}
+        waiting, self._waiting = self._waiting, {}
         for message, to in waiting.items():
             if len(message) > wire.LONG_BYTES:
                 self._send_long(message, to, now, now - patience_s)

@@ -44,6 +44,9 @@ class Neighbour:
         """Whether what it owed since then is no longer to be expected. An ask takes time."""
         if self.head.has_more:
             return now - since > _BACKLOG_BEATS * self.head.beat_s
+        return self.had_its_turn(since, now, asked)
+
+    def had_its_turn(self, since: float, now: float, asked: bool = True) -> bool:
         has_spoken = self.heard_at >= since + _CROSSING_S * asked
         return has_spoken or now - since > _ANSWER_BEATS * self.head.beat_s
 
@@ -105,6 +108,12 @@ class Neighbours:
     def fewest_ways(self) -> int:
         """The fewest of its neighbours that any one of them is in range of, itself among them."""
         return min((n.reach.bit_count() for n in self if not n.bit & self._away), default=1)
+
+    def nearest(self, me: int) -> list[int]:
+        """The craft, by how many of their neighbours are this one's too. Equals form a ring."""
+        ranked = sorted(self, key=lambda n: (n.craft < me, n.craft))
+        ranked.sort(key=lambda n: len(n.hears) - 2 * n.reach.bit_count())
+        return [neighbour.craft for neighbour in ranked]
 
     def worth(self, needy: int) -> float:
         """Of serving these."""
