@@ -17,7 +17,7 @@ from wakemap.replication.spread.pieces import Outbox
 from wakemap.replication.spread.records import Record
 from wakemap.replication.state import landmarks
 from wakemap.replication.state.registers import batches
-from wakemap.replication.state.replica import Entry
+from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
 NOWHERE = -1
 """The mark of one that needs the whole."""
@@ -43,7 +43,7 @@ class Debt:
 def steps_from(entry: Entry, start: int) -> Record | None:
     """Marks rise along a log, also from one epoch into the next."""
     epoch = next((epoch for epoch, mark, _ in reversed(entry.log) if mark == start), None)
-    if epoch is None:
+    if epoch is None or entry.mark - start > 2 * LOGGED_STEPS:  # Its asker expects a leap.
         return None
     return Record(entry.key, epoch, start, entry.steps_from(epoch, start) or ())
 
@@ -118,7 +118,7 @@ class Backlog(Part):
             return False
         its_start, (epoch, mark), blob = cut
         is_of_use = its_start <= start < mark and entry.steps_from(epoch, mark) is not None
-        return is_of_use and self._outbox.remind(blob)
+        return is_of_use and bool(steps_from(entry, mark)) and self._outbox.remind(blob)
 
     def _long_part(self, entry: Entry, debt: Debt, is_asked: bool) -> frames.Part | None:
         if record := steps_from(entry, debt.start):
