@@ -25,7 +25,7 @@ from wakemap.node.learners import Learners
 from wakemap.node.storage import batch_log
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog
 from wakemap.node.storage.store import Store
-from wakemap.replication import home
+from wakemap.replication import Fold, home
 from wakemap.roster import Roster
 
 AREA = Area(width_m=4000, height_m=4000)
@@ -54,7 +54,7 @@ class Origin:
     def save(self, batch, replies=True, is_guest=False, stream=STREAM):
         body, fine = self.bodies
         piece = None if is_guest else self.piece
-        fold = SimpleNamespace(stream=stream, body=body, fine=fine, piece=piece, rows=batch)
+        fold = Fold(stream, body, fine, piece, batch, None)
         folded = self.learners.fold(fold)
         self.bodies, self.piece = folded[:2], self.piece if is_guest else folded.piece
         self.summaries[home(0)] = SimpleNamespace(body=folded.body)
