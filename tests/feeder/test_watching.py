@@ -254,3 +254,15 @@ def test_every_published_body_counts_once_what_a_radar_and_a_receiver_both_see(b
             body = model.publish(body, learner.fold(batch))
             patterns = model.Fuser().fuse({"a": body}).during("all").patterns
             assert sum(pattern.vessels for pattern in patterns) == pytest.approx(12, rel=0.1)
+
+
+def test_water_that_is_new_to_many_earlier_runs_is_stated_in_one_stretch():
+    runs = [
+        watches.Stretch(t, t + 60, shapely.box(0, 0, 5000 + t / 600, 5000))
+        for t in range(0, 6000, 60)
+    ]
+    parts = watches.Stated(runs).unstated(watches.Stretch(0, 6060, shapely.box(0, 0, 8000, 5000)))
+    assert [(*part[:2], round(part.water.area / 1e6)) for part in parts] == [
+        (0, 6000, 15),
+        (6000, 6060, 40),
+    ]

@@ -153,11 +153,26 @@ class Stated:
                 spans.append([from_t, until_t])
         self._waters = np.array([water for water, spans in joined.items() for _ in spans], object)
         self._spans = np.reshape([span for spans in joined.values() for span in spans], (-1, 2))
-        self.edges = np.unique(self._spans.round(3))
+        self._edges = np.unique(self._spans.round(3))
         self._union = cache(lambda *some: shapely.union_all(self._waters[list(some)]))
 
     def at(self, t: float) -> shapely.Geometry:
         return self._union(*np.flatnonzero((self._spans[:, 0] <= t) & (t < self._spans[:, 1])))
+
+    def unstated(self, stretch: Stretch) -> list[Stretch]:
+        """Times whose new water is alike stay together, or a file that grows would state it once
+        for each earlier run."""
+        inner = self._edges[slice(*self._edges.searchsorted(np.add(stretch[:2], (0.01, -0.01))))]
+        found: list[Stretch] = []
+        for from_t, until_t in pairwise([stretch.from_t, *inner.tolist(), stretch.until_t]):
+            new = shapes.without(stretch.water, self.at((from_t + until_t) / 2))
+            if (
+                found
+                and (new ^ found[-1].water).area <= min(new.area, stretch.water.area / 10) / 10
+            ):
+                from_t, _, new, *_ = found.pop()
+            found.append(Stretch(from_t, until_t, new))
+        return found
 
     def nearest(self, water: shapely.Geometry, t: float) -> shapely.Geometry:
         """As `at`, at the nearest time when any of this water was watched."""
@@ -177,20 +192,17 @@ def batches(
     """Each with its sector, and the indices of its rows. `its` names the sensor. Rows that are not
     `fresh` are saved, and may be in any order."""
     rows, shares = _weighed(rows, fresh), sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
-    without = cache(shapes.without)
+    unstated = list(map(stated.unstated, watched))
     for sector, (share, box) in enumerate(zip(shares, sectors.boxes(), strict=True)):
         t, cut = rows.t[share], cache(shapely.box(*box).intersection)
-        for stretch in watched:
+        for stretch, parts in zip(watched, unstated, strict=True):
             polygon = shapes.polygon(water := cut(stretch.water))
-            inner = slice(*stated.edges.searchsorted(np.add(stretch[:2], (0.01, -0.01))))
-            edges = [stretch.from_t, *stated.edges[inner].tolist(), stretch.until_t]
-            for from_t, until_t in pairwise(edges):
+            for from_t, until_t, new, *_ in parts:
                 some = share[slice(*t.searchsorted([from_t, until_t]))]
                 if stretch.rows is not None:
                     some = some[stretch.rows[some]]
-                new = cut(without(stretch.water, stated.at((from_t + until_t) / 2)))
                 is_new = bool(len(some) and polygon and stretch.is_watched)
-                is_new &= new.area > 0.99 * water.area
+                is_new &= cut(new).area > 0.99 * water.area
                 if len(some):
                     whole = polygon or shapes.polygon(stretch.water) or its.water
                     watch = structs.replace(its, water=whole)
@@ -198,7 +210,7 @@ def batches(
                         yield sector, chosen, batch
                 if stretch.is_watched and not is_new and until_t - from_t >= 1:
                     watch = structs.replace(its, t=min(until_t, LATEST_T), seconds=until_t - from_t)
-                    for part in shapes.polygons(new):
+                    for part in shapes.polygons(cut(new)):
                         yield sector, some[:0], Batch.empty(structs.replace(watch, water=part))
 
 
