@@ -203,6 +203,8 @@ class Bequest(_Message, tag=30):
     """From a retired craft: the bytes of an item from `offset` on. See `bequest`."""
 
     checksum: Serial
+    """Of all its items."""
+    item: Count
     size: Annotated[int, Meta(ge=0, le=MAX_FRAGMENTS * FRAGMENT_BYTES)]
     offset: Count
     data: bytes
@@ -212,8 +214,8 @@ class Bequest(_Message, tag=30):
 
 class Receipt(_Message, tag=31):
     checksum: Serial
-    has: Count | None
-    """How many of its bytes. None once that, or something better, is on disk."""
+    due: tuple[Count, Count] | None
+    """The item and offset that it needs next. None once its disk has all."""
     others: Annotated[tuple[Address, ...], Meta(max_length=3)] = ()
     """With the last: where more heirs are."""
 
