@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from functools import partial
 from hashlib import blake2b
 from math import inf
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -26,6 +27,7 @@ _NOTES_EVERY_S = 0.3  # Each change of a card costs the whole fleet, so changes 
 _SPONSORS = 3  # One more than the bad disks that are survived.
 _BACKLOG_S = 1.5  # What comes within this of a silence's end may have waited on the way.
 _PAUSE_S = 4.0  # It looks every second, so a gap this long means that it did not run.
+_Note = TypeVar("_Note", bound=Pinned)
 
 
 class Members:
@@ -58,10 +60,11 @@ class Members:
         self._stretch = 1.0
         self._back_at: dict[int, float] = {}
         """For each craft that is not silent, when its silence was seen to end."""
-        self._looked_at = self._listening_since = self._unheard_at = io.now
+        self._looked_at = self._listening_since = io.now
         self._admitted: frozenset[int] | None = None
         self.cards: dict[int, Card] = {}
         """As of each one's last change other than a heartbeat, but for this craft's own."""
+        self._noted: dict[type, list[tuple[int, Any]]] = {}
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired."""
         self.roster = roster.roster
@@ -85,6 +88,8 @@ class Members:
         craft = card.key
         before, self.cards[craft] = self.cards.get(craft), card
         self._replica.heard_at[craft] = self._io.now
+        for note in (*card.presence.notes, *(before.presence.notes if before else ())):
+            self._noted.pop(type(note), None)
         if before is None or before.presence.listed != card.presence.listed:
             self._admitted = None
         if craft == self.me or craft in self.roster.retired:
@@ -206,13 +211,6 @@ class Members:
             before, self._listening_since = {}, now
         self._back_at = {c: before.get(c, now) for c in self.others.difference(self.silent())}
         self._looked_at = now
-        if not before or len(self._back_at) < len(self.others):
-            self._unheard_at = now
-
-    @property
-    def all_heard_s(self) -> float:
-        """For how long it has heard every craft that is not retired."""
-        return self._looked_at - self._unheard_at
 
     def show(self, epoch: int, presence: Presence) -> Card | None:
         """Publishes this craft's card, unless another copy of the craft has gone past it."""
@@ -234,6 +232,13 @@ class Members:
     def notes(self, craft: int) -> tuple[Pinned, ...]:
         card = self.cards.get(craft)
         return card.presence.notes if card else ()
+
+    def noted(self, kind: type[_Note]) -> list[tuple[int, _Note]]:
+        """Each note of that kind on any card, this craft's too, with its craft."""
+        if kind not in self._noted:
+            found = ((craft, note) for craft in self.cards for note in self.notes(craft))
+            self._noted[kind] = [its for its in found if isinstance(its[1], kind)]
+        return self._noted[kind]
 
     def tick(self) -> None:
         """Keeps the card current, and beats when no batch has shown that this craft lives."""
