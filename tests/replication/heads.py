@@ -14,7 +14,7 @@ def step(head, batch, serial=1, boots=False):
     body = head.body + toy.word(batch)
     if boots:
         stream = joined(owner(head.key), round_of(head.stream) + 1, batch)
-        return CODEC.link_step(head, stream, True, Call(stream, serial, 1), body)
+        return CODEC.link_step(head, stream, (), Call(stream, serial, 1), body)
     number = head.counts.links[-1].reached(serial) + 1
     return CODEC.batch_step(head, Call(head.stream, serial, number), body)
 

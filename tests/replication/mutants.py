@@ -18,8 +18,8 @@ from typing import NamedTuple
 import pytest
 from msgspec import structs
 from replication import test_admission as admission
-from replication import test_copies as copies
 from replication import test_frames as frames
+from replication import test_giving_up as giving_up
 from replication import test_hand_over as hand_over
 from replication import test_links as links
 from replication import test_migrate as migrate
@@ -34,6 +34,7 @@ from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.saving import guests, mending, origin, placement, recovery
 from wakemap.replication.saving.bequest import Bequeathing
+from wakemap.replication.saving.estate import Estate
 from wakemap.replication.saving.fetching import Fetching
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
@@ -171,6 +172,14 @@ def by_round(_):
     return lambda cold, head, other: head.rank >= other.rank
 
 
+def by_silence(_):
+    def is_lost(self, name):
+        is_late = self._io.now - self._since.get(name, inf) > 15
+        return is_late and self._lacks(name) and not self._members.silent()
+
+    return is_lost
+
+
 def by_count(_):
     return lambda self, tip: any(h.n >= tip.batches for h in self.heads(tip.stream & 0xFFFF))
 
@@ -261,7 +270,9 @@ MUTANTS = {
         Keeper,
         "take",
         on_taking(without_guests),
-        partial(copies.test_both_save_on_their_own_sides_and_then_beside_each_other, survivor=None),
+        with_patches(
+            partial(links.test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended, "another")
+        ),
     ),
     "a piece outlives its head": Swap(
         Ledger,
@@ -385,8 +396,8 @@ MUTANTS = {
     ),
     "a lasting fork finishes rounds": Swap(
         Writer,
-        "_is_whole",
-        lambda whole: lambda self, base: len(self._replica.heads(0)) < 2 and whole(self, base),
+        "_beside",
+        lambda beside: lambda *args: None if beside(*args) else beside(*args),
         with_patches(links.test_a_fork_that_cannot_be_mended_leaves_version_bounded),
     ),
     "a head that is set aside holds no call": Swap(
@@ -447,14 +458,79 @@ MUTANTS = {
         links.test_a_mend_waits_for_the_fine_body_of_keepers_that_are_off,
     ),
     "a lost fine body is given up": Swap(
-        mending,
-        "_ALL_HEARD_FOR_S",
-        value(inf),
+        Fetching,
+        "is_lost",
+        always(False),
         partial(
             restores.test_a_fleet_saves_after_a_restore_while_the_newest_copy_is_off,
             empty=False,
             in_range=None,
         ),
+    ),
+    "a page is lost only by answers": Swap(
+        Fetching,
+        "is_lost",
+        by_silence,
+        giving_up.test_a_page_is_not_lost_while_craft_that_have_it_are_heard_but_cannot_hear,
+    ),
+    "so is a fine body": Swap(
+        Fetching,
+        "is_lost",
+        by_silence,
+        partial(
+            giving_up.test_a_mend_waits_for_the_fine_body_of_keepers_that_are_heard_but_cannot_publish,
+            disk="lost",
+        ),
+    ),
+    "a fine body may yet be handed over": Mutant(
+        Fetching._lacks,
+        "members.roster.handing_over.difference(*done)",
+        "False",
+        giving_up.test_a_mend_waits_for_the_fine_body_of_keepers_that_have_yet_to_hand_over,
+    ),
+    "a fine body that is wanted is settled": Mutant(
+        Settling._is_due,
+        "in self._fetching.turns",
+        "in ()",
+        giving_up.test_on_radios_a_lost_disk_has_its_head_settled_without_an_order,
+    ),
+    "a mender has the heads before their pieces": Swap(
+        Fetching,
+        "_due_for_mends",
+        lambda _: lambda self: sorted(self.for_mends),
+        giving_up.test_a_batch_whose_piece_a_mender_has_fetched_is_counted_after_all_other_disks_are_lost,
+    ),
+    "no tail is left to an origin that calls the roll": Mutant(
+        Saves._is_delayed,
+        "has_forgotten or ",
+        "",
+        with_patches(
+            giving_up.test_on_a_busy_channel_keepers_leave_no_tail_to_an_origin_that_has_forgotten_it
+        ),
+    ),
+    "reads await a fork that finished rounds rest on": Swap(
+        Replica,
+        "_await_beside",
+        always(None),
+        with_patches(
+            giving_up.test_no_read_says_that_rounds_are_finished_without_the_fork_that_has_some
+        ),
+    ),
+    "an heir takes items only in their order": Mutant(
+        Estate.on_bequest,
+        'self._coming.get(key, (0, b""))',
+        'self._coming.get(key, (bequest.item, b""))',
+        partial(
+            hand_over.test_an_heir_that_loses_its_disk_just_before_the_end_gets_all_again,
+            in_range=None,
+            as_image=False,
+        ),
+    ),
+    "an heir's disk has the heads that it was spared": Mutant(
+        Estate.on_bequest,
+        "self._heard.keep(self._known)",
+        "True",
+        hand_over.test_an_heir_writes_down_the_heads_that_it_had_only_heard_of,
     ),
     "pieces are fetched": Swap(
         Ledger,
@@ -470,8 +546,8 @@ MUTANTS = {
     ),
     "rounds are finished only by a writer that is sure": Swap(
         Writer,
-        "_is_whole",
-        always(True),
+        "_beside",
+        always(()),
         links.test_a_disk_in_doubt_finishes_no_round_and_writes_in_none_that_is_finished,
     ),
     "a bad disk calls the roll": Swap(

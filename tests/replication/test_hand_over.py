@@ -8,6 +8,7 @@ from replication.script import LINKS, Script
 from replication.test_tails import MOMENTS, interrupted
 
 from wakemap.lab.dst.world import Weather
+from wakemap.replication.saving.bequest import LAST
 
 
 def power_cut(s):
@@ -300,3 +301,52 @@ def test_a_retired_craft_s_feed_takes_one_window_of_new_numbers_and_any_repeat()
     s.end(batches=33)
     s.send(s.feed, 34, other, skips=True)
     s.end(batches=34)
+
+
+def only_the_heir_is_left(s, heir):
+    assert s.clock.run_to(lambda: s.heirs(s.origin) == 1, 20)
+    s.stop(*s.hosts)
+    s.sell(s.origin)
+    s.lose_disks(*(host for host in s.hosts if host is not heir))
+    s.start(heir)
+
+
+@LINKS
+@pytest.mark.parametrize("as_image", [False, True])
+def test_an_heir_that_loses_its_disk_just_before_the_end_gets_all_again(in_range, as_image):
+    s = Script(8, in_range)
+    s.on_island(s.keepers, batches=2)
+    s.partition([s.origin], s.keepers)
+    s.retire_all([s.origin], told=(heir := s.others[0]))
+    s.announce_roster(s.origin)
+    image, ends = s.backup(heir), []
+
+    def is_the_end(_, __, message):
+        ends.append(getattr(message, "data", None) == LAST)
+        return ends[-1]
+
+    s.network.drops = is_the_end
+    s.partition([s.origin, heir], s.keepers)
+    assert s.clock.run_until(lambda: any(ends), 20)
+    s.put_back({heir: image}, as_images=True) if as_image else s.lose_disks(heir)
+    s.announce_roster(heir)
+    s.network.drops = lambda source, target, _: (
+        source == s.origin.address and target != heir.address
+    )
+    s.partition(s.keepers)
+    only_the_heir_is_left(s, heir)
+    s.end(batches=3)
+
+
+def test_an_heir_writes_down_the_heads_that_it_had_only_heard_of():
+    s = Script(8)
+    s.restart(heir := s.others[0])
+    heir.checkpoint_every_s = 1000.0
+    s.wait(25)
+    s.on_island(s.keepers[1:], host=s.keepers[0])
+    s.mend()
+    assert s.clock.run_until(lambda: s.counted(heir) == s.counted(s.origin) == 2, 20)
+    s.cut((s.origin, host) for host in s.hosts if host is not heir)
+    s.retire_all([s.origin], told=s.origin)
+    only_the_heir_is_left(s, heir)
+    s.end(batches=2)

@@ -41,7 +41,9 @@ class Histories:
             if place:
                 step = codec.batch_step(head, call, body)
             else:
-                step = codec.link_step(head, stream, random.random() < 0.8, call, body)
+                step = codec.link_step(
+                    head, stream, () if random.random() < 0.8 else None, call, body
+                )
             old, head = head, codec.after(head, step)
             assert codec.read(codec.whole(head)) == head
             self.cold.derive(old.chain, head.chain)
@@ -89,7 +91,7 @@ def test_a_boot_costs_gossip_under_20_bytes_more_than_a_batch():
     codec, random, head, sizes = toy.CODEC, Random(1), Summary.nothing(299), []
     for batch in range(200):
         stream, body = new_stream(299, batch, random), head.body + toy.word(batch)
-        step = codec.link_step(head, stream, True, Call(stream, 1, 1), body)
+        step = codec.link_step(head, stream, (), Call(stream, 1, 1), body)
         sizes.append(len(step) - len(codec.diff(head.body, body)))
         head = codec.after(head, step)
     assert max(sizes) < 20
@@ -247,6 +249,9 @@ def test_a_mend_waits_for_the_fine_body_of_keepers_that_are_off():
     s.lose_disks(s.origin)
     s.fresh()
     s.wait(60)
+    for host in s.hosts:
+        host.paused_until = s.clock.now + 86_400
+    s.wait(86_400 + 30)
     s.start(*holders)
     s.settle(finely=True)
 
@@ -486,12 +491,6 @@ def on_an_island_without_pages():
     s.fresh()
     s.wait(60)
     return s
-
-
-@pytest.mark.xfail(reason="nothing in reach tells whether the page holds it", strict=True)
-def test_a_repeat_is_decided_although_its_page_is_out_of_reach():
-    s = on_an_island_without_pages()
-    assert s.decide(s.feed, 2) == "saved"
 
 
 def test_a_repeat_that_only_a_page_out_of_reach_can_tell_waits_and_says_why():

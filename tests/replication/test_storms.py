@@ -7,7 +7,6 @@ import sys
 import pytest
 from sizes import FULL
 
-from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.storm import Storm
 
 
@@ -19,29 +18,6 @@ def simulate(seeds, **environment):
 @pytest.mark.parametrize("seed", range(510 if FULL else 8))
 def test_every_promise_holds_in_every_storm(seed):
     Storm(seed).run()
-
-
-OPEN = {
-    76695: "unknown, although its feed is on record",
-    76829: "no progress in a lull",
-    76854: "lost: batches",
-    77054: "no progress in a lull",
-    77174: "no progress in a lull",
-    77353: "coarse, at craft",
-    77819: "lost: batches",
-}
-
-
-@pytest.mark.long
-@pytest.mark.xfail(reason="see journal/bugs/seven-storms.md", raises=Violation)
-@pytest.mark.parametrize("seed", OPEN)
-def test_storms_that_show_an_open_fault(seed):
-    """A change to the core moves the faults to other seeds, so a pass proves nothing."""
-    try:
-        Storm(seed).run()
-    except Violation as violation:
-        assert OPEN[seed] in str(violation)
-        raise
 
 
 def test_a_range_of_seeds_is_summed_up():

@@ -116,10 +116,10 @@ class Craft:
         placement = Placement(shared)
         self._saves = saves = Saves(shared, placement)
         self._keeper = keeper = Keeper(shared, saves, heard)
-        self._origin = origin = Origin(shared, placement, saves)
-        self._fetching = Fetching(shared, origin.mending)
-        self._settling, self._speed = Settling(shared), Speed(shared)
-        self.estate = Estate(shared, keeper)
+        self._fetching = fetching = Fetching(shared, heard)
+        self._origin = Origin(shared, placement, saves, fetching)
+        self._settling, self._speed = Settling(shared, fetching), Speed(shared)
+        self.estate = Estate(shared, keeper, heard)
         self.bequeathing = Bequeathing(shared, settings.seeds)
         self._roll = roll = Roll(shared)
         presence = Presence(settings.address if settings.direct else "", settings.machine)
@@ -373,8 +373,8 @@ class Craft:
             elif isinstance(note, Answer):
                 self.peers.answered(craft)
                 self._recovery.on_answer(craft, note)
-            elif isinstance(note, Wanted) and (found := self._fetching.answer(note)):
-                reply(wire.Notes((*found,)))
+            elif isinstance(note, Wanted) and (found := (*self._fetching.found(note.names),)):
+                reply(wire.Notes(found))
 
     def _on_change(self, register: Register) -> None:
         if isinstance(register, SignedRoster):
@@ -384,8 +384,6 @@ class Craft:
         elif isinstance(register, Card):
             self._stirred_at = self.io.now
             self.members.on_card(register)
-            self._roll.on_card(register)
-            self._fetching.on_card(register)
             self._settling.on_card(register)
             if register.key == self.me:
                 self._recovery.on_own_card(register)

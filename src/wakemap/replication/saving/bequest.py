@@ -1,14 +1,14 @@
 """How a retired craft hands over all that its disk holds.
 
 It begins whenever it hears of its retirement, be that a year late, and goes on through any boots.
-It sends each of three *heirs* (see `estate`) the roster, its items, and last the word that this was
-all. It is told only how many bytes have come, so it sends them a datagram at a time, and at the end
-where more heirs are. It keeps asking, and starts again with an heir that has lost it all.
+It sends each of three *heirs* (see `estate`) the roster, its heads, its pieces, and last the word
+that this was all. It trusts no earlier receipt: each says which datagram the heir needs next. It
+keeps asking one that has all, in case that it loses its disk.
 """
 
 import zlib
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import chain
 from math import inf
 
@@ -45,7 +45,6 @@ class Item(Struct, array_like=True, omit_defaults=True):
 
 
 LAST = msgpack.encode(Item())
-LAST_CHECKSUM = zlib.crc32(LAST)
 
 
 @dataclass(slots=True)
@@ -54,8 +53,8 @@ class _Heir:
     answered_at: float
     advanced_at: float
     sent_at: float = -inf
-    has: dict[int, int | None] = field(default_factory=dict)
-    """By checksum, its last receipt."""
+    due: tuple[int, int] | None = 0, 0
+    """As its last receipt has it."""
 
 
 class Bequeathing(Part):
@@ -65,16 +64,15 @@ class Bequeathing(Part):
         self._nearby: dict[str, None] = {}
         """Addresses that it hears on the radio, or that heirs have named."""
         self._heirs: dict[int, _Heir] = {}
-        self._items: dict[int, tuple[bytes, tuple[Tip, ...] | None]] = {}
-        """By checksum, in the order of sending."""
-        self._heads: set[int] = set()
+        self._items: list[tuple[bytes, tuple[Tip, ...] | None]] = []
+        self._checksum = 0
         self._listed: object = None
         self._sought, self._sought_at = 0, -inf
 
     @property
     def heirs(self) -> list[int]:
         """Those that have it all."""
-        return [c for c in self._members.serving(self._heirs) if not self._due(self._heirs[c])]
+        return [c for c in self._members.serving(self._heirs) if self._heirs[c].due is None]
 
     def items(self) -> list[bytes]:
         """For the administrator to carry."""
@@ -118,31 +116,23 @@ class Bequeathing(Part):
         now, heirs = self._io.now, self._chosen()
         for heir in heirs:
             retry_s = min(max((now - heir.advanced_at) / 4, _RETRY_S[0]), _RETRY_S[1])
-            if now - heir.sent_at > retry_s:
+            if now - heir.sent_at > (retry_s if heir.due else _SWEEP_S):
                 self._go_on(heir)
-            if now - heir.sent_at > _SWEEP_S:
-                heir.sent_at = now
-                self._send(heir.address, LAST_CHECKSUM, None)
         if len(heirs) < HEIRS and now - self._sought_at > _SEEK_EVERY_S:
             self._seek({heir.address for heir in heirs})
 
     def _list(self) -> None:
         roster = self._replica.entries[ROSTER_KEY].whole(self._codec)
         if self._listed != (state := (roster, self._replica.changes, self._ledger.cold.serial)):
-            items = (msgpack.encode(Item(roster)), ()), *self._own_items()
-            self._items, self._listed = {zlib.crc32(item[0]): item for item in items}, state
-            self._heads = {zlib.crc32(d) for d, _ in items if msgpack.decode(d, type=Item).whole}
-
-    def _due(self, heir: _Heir) -> list[int]:
-        """The roster, then heads, then pieces, which count only in a head, and then the last."""
-        due = [checksum for checksum in self._items if heir.has.get(checksum, 0) is not None]
-        heads = [checksum for checksum in due if checksum in self._heads]
-        return due[:1] if due[:1] == [*self._items][:1] else heads or due[:-1] or due
+            self._items = [(msgpack.encode(Item(roster)), ()), *self._own_items()]
+            self._listed, checksum = state, zlib.crc32(b"".join(data for data, _ in self._items))
+            if checksum != self._checksum:
+                self._checksum, self._heirs = checksum, {}
 
     def _chosen(self) -> list[_Heir]:
         since = self._io.now - _GIVE_UP_S
         heirs = (self._heirs[craft] for craft in self._members.serving(sorted(self._heirs)))
-        return [heir for heir in heirs if heir.answered_at > since or not self._due(heir)][:HEIRS]
+        return [heir for heir in heirs if heir.answered_at > since or heir.due is None][:HEIRS]
 
     def _seek(self, known: set[str]) -> None:
         cards = (
@@ -154,39 +144,27 @@ class Bequeathing(Part):
         ]
         count = min(max(round(len(addresses) * _SEEK_EVERY_S / _SWEEP_S), HEIRS), len(addresses))
         for place in range(self._sought, self._sought + count):
-            self._send(addresses[place % len(addresses)], next(iter(self._items)), 0)
+            self._send(addresses[place % len(addresses)], 0, 0)
         self._sought, self._sought_at = self._sought + count, self._io.now
 
     def _go_on(self, heir: _Heir) -> None:
-        """At random, so that one which must wait holds up no other."""
-        if due := self._due(heir):
-            checksum, heir.sent_at = self._io.random.choice(due), self._io.now
-            self._send(heir.address, checksum, heir.has.get(checksum))
+        heir.sent_at = self._io.now
+        self._send(heir.address, *heir.due or (len(self._items) - 1, 0))
 
-    def _send(self, address: str, checksum: int, offset: int | None) -> None:
-        """Without an offset, it only asks."""
-        data, tips = self._items[checksum]
-        part = b"" if offset is None else data[offset : offset + _CHUNK_BYTES]
-        bequest = wire.Bequest(checksum, len(data), offset or 0, part, tips)
+    def _send(self, address: str, item: int, offset: int) -> None:
+        data, tips = self._items[item := min(item, len(self._items) - 1)]
+        part = data[offset : offset + _CHUNK_BYTES]
+        bequest = wire.Bequest(self._checksum, item, len(data), offset, part, tips)
         self._io.datagrams.append((address, wire.encode(bequest)))
 
     def on_receipt(self, craft: int, address: str, receipt: wire.Receipt) -> None:
-        checksum, has, now = receipt.checksum, receipt.has, self._io.now
-        if checksum not in self._items or craft in self._members.roster.retired:
+        if not self._items or receipt.checksum != self._checksum:
             return
         for other in receipt.others:
             remember(self._nearby, other, None, _MOST_NEARBY)
-        heir = self._heirs.setdefault(craft, _Heir(address, now, now))
-        heir.address, heir.answered_at, before = address, now, heir.has.get(checksum, -1)
-        if before is None and checksum == LAST_CHECKSUM and has == 0:
-            heir.has.clear()
-        if before is None or before == has:
-            return
-        heir.has[checksum], heir.advanced_at = has, now
-        if heir not in self._chosen():
-            return
-        if has is None:
-            self._go_on(heir)
-        else:
-            heir.sent_at = now
-            self._send(address, checksum, has)
+        heir = self._heirs.setdefault(craft, _Heir(address, now := self._io.now, now))
+        heir.address, heir.answered_at = address, now
+        if receipt.due != heir.due:
+            heir.due, heir.advanced_at = receipt.due, now
+            if heir.due and heir in self._chosen():
+                self._go_on(heir)

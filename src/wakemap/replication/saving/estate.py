@@ -1,7 +1,8 @@
 """Takes what a retired craft hands over (see `bequest`), until the roster shuts that craft out.
 
 An *heir* keeps each head and piece as a keeper would, and so takes the retired craft's place. Its
-card says so once its disk has all.
+card says so once its disk has all. It takes the items only in their order, and forgets how far it
+got when it boots, since that may be from another disk.
 """
 
 from functools import partial
@@ -12,24 +13,24 @@ from msgspec.structs import replace
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
-from wakemap.replication.saving.bequest import LAST, LAST_CHECKSUM, Item
+from wakemap.replication.saving.bequest import LAST, Item
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Held, unpacked
+from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver
 
 _TOLD_OF = 3
 _MOST_AT_ONCE = 64  # Only a bound on memory: a bequest that is forgotten starts again.
-_MOST_TAKEN = 4096
 
 
 class Estate(Part):
-    def __init__(self, shared: Shared, keeper: Keeper) -> None:
+    def __init__(self, shared: Shared, keeper: Keeper, heard: Heard) -> None:
         super().__init__(shared)
-        self._keeper = keeper
-        self._coming: dict[tuple[int, int], bytes] = {}
-        """By craft and checksum, the bytes so far."""
-        self._taken: dict[tuple[int, int], None] = {}
-        """Likewise, those that are on disk."""
+        self._keeper, self._heard = keeper, heard
+        self._known = -1
+        """The replica's changes when it last spared a retired craft the sending of a head."""
+        self._coming: dict[tuple[int, int], tuple[int, bytes]] = {}
+        """By craft and checksum: the item that is due, and its bytes so far."""
         self._finished = frozenset[int]()
         self.show()
 
@@ -68,20 +69,20 @@ class Estate(Part):
         key, roster = (craft, bequest.checksum), self._members.roster
         if self._members.retired or not (craft in roster.handing_over or bequest.tips == ()):
             return None
-        if bequest.checksum == LAST_CHECKSUM and craft in self._finished:
+        if bequest.data == LAST and not bequest.offset and craft in self._finished:
             return wire.Receipt(bequest.checksum, None, self._neighbours())
-        is_known = craft in roster.retired and bequest.tips is not None
-        if key in self._taken or (
-            is_known and all(map(self._replica.reflects, bequest.tips or ()))
-        ):
-            return wire.Receipt(bequest.checksum, None)
-        data = self._coming.get(key, b"")
-        if bequest.offset == len(data) < bequest.size:
-            remember(self._coming, key, data := data + bequest.data, _MOST_AT_ONCE)
-            if len(data) >= bequest.size:
-                self.take(craft, data)
-                self._io.when_durable(partial(remember, self._taken, key, None, _MOST_TAKEN))
-        return wire.Receipt(bequest.checksum, len(data))
+        item, data = self._coming.get(key, (0, b""))
+        if (bequest.item, bequest.offset) == (item, len(data)):
+            tips = bequest.tips if craft in roster.retired else None
+            if tips is not None and all(map(self._replica.reflects, tips)):
+                item, data, self._known = item + 1, b"", self._replica.changes
+            elif len(whole := data + bequest.data) < bequest.size:
+                data = whole
+            elif whole != LAST or self._heard.keep(self._known):
+                self.take(craft, whole)
+                item, data = item + 1, b""
+            remember(self._coming, key, (item, data), _MOST_AT_ONCE)
+        return wire.Receipt(bequest.checksum, (item, len(data)))
 
     def _neighbours(self) -> tuple[str, ...]:
         """A craft that has been away may know the addresses of too few that stay."""

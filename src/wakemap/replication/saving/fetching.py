@@ -1,9 +1,11 @@
-"""Finds the pages and pieces that a comparison or a mend lacks.
+"""Finds the pages, pieces and fine bodies that a comparison or a mend lacks.
 
-It asks neighbours first, and then the whole fleet by its card. Whoever has one shows it on its own
-card for as long as it is wanted, with the pages before it. Many have the same page, so each waits a
-random time first. A page that no craft shows, though all are heard, is given up. It stays wanted,
-since an old disk may bring it back.
+It asks neighbours first, and then the whole fleet by its card. Whoever has a page or piece shows it
+on its own card for as long as it is wanted. Many have the same page, so each waits a random time
+first. Whoever has a fine body settles it.
+
+A page or fine body is *lost* once every craft's card says that it lacks it. No time is long enough:
+a craft that is heard may yet hear nothing. It stays wanted, since an old disk may bring it back.
 
 A craft that was laid up only needs to know that its old heads are outdated. So on a radio it first
 asks neighbours for just the links of their tips.
@@ -11,43 +13,47 @@ asks neighbours for just the links of their tips.
 
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from itertools import chain, takewhile
+from itertools import chain, filterfalse, takewhile
 from math import inf
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.mending import Mending
-from wakemap.replication.state.cold import craft_of, is_link, is_page, link_name
-from wakemap.replication.state.registers import Card, Found, Pinned, Wanted
+from wakemap.replication.state import heads
+from wakemap.replication.state.cold import (
+    craft_of,
+    is_fine,
+    is_link,
+    is_page,
+    is_tip,
+    link_name,
+    tip_of,
+)
+from wakemap.replication.state.heard import Heard
+from wakemap.replication.state.registers import Found, HandedOver, Lacked, Pinned, Wanted
 
 _REVIEW_EVERY_S = 0.3
 _MOST_NAMES = 32  # Of one question to a neighbour.
 _MOST_NAMES_SHOWN = 512
 _MOST_BYTES = 16_000  # Of one reply, or one card. The first always goes.
 _LOOKED_FOR_S = 30.0  # A reader that got 503 has asked again by then.
-_ALL_HEARD_FOR_S = 15.0  # For a want to reach every craft, and a page to come back.
+_LACKED_AFTER_S = 5.0  # After the last turn. Most wants have ended by then, and need no answer.
 _TURN_S = 0.05  # For each craft of the fleet.
 
 
 class Fetching(Part):
-    def __init__(self, shared: Shared, mending: Mending) -> None:
+    def __init__(self, shared: Shared, heard: Heard) -> None:
         super().__init__(shared)
-        self._mending = mending
+        self._heard = heard
+        self.for_mends: set[bytes] = set()
+        self._changes: dict[bytes, int] = {}
+        """The same, each since so many changes of the replica."""
         self._since: dict[bytes, float] = {}
         """What this craft wants."""
         self._links_since: dict[bytes, float] = {}
         """The links that would spare it pages."""
-        self._asked: dict[int, tuple[bytes, ...]] = {}
-        """By craft, what its card wants."""
-        self._turns: dict[bytes, float] = {}
+        self.turns: dict[bytes, tuple[float, float]] = {}
+        """What others want, with the times to show it and to say that it is lacked."""
         self._review_at = self._ask_at = -inf
-
-    def on_card(self, card: Card) -> None:
-        self._asked.pop(card.key, None)
-        for note in card.presence.notes:
-            if isinstance(note, Wanted) and card.key != self._members.me:
-                self._asked[card.key] = note.names
-        self.on_found(card.presence.notes)
 
     def on_found(self, notes: Iterable[Pinned]) -> None:
         cold, has_pages = self._ledger.cold, False
@@ -62,10 +68,7 @@ class Fetching(Part):
             self._replica.compare_again()
             self._review_at = self._ask_at = -inf
 
-    def answer(self, wanted: Wanted) -> list[Found]:
-        return [*self._found(wanted.names)]
-
-    def _found(self, names: Iterable[bytes]) -> Iterator[Found]:
+    def found(self, names: Iterable[bytes]) -> Iterator[Found]:
         room = _MOST_BYTES // (4 if self._reach.short_range else 1)
         for name in names:
             if room > 0 and (data := self._find(name)) is not None:
@@ -88,11 +91,32 @@ class Fetching(Part):
         near.update(filter(is_link, self._since))
         self._ask_a_neighbour(sorted(near))
         shown = [name for name in self._since if name not in near][:_MOST_NAMES_SHOWN]
-        asked = (names for craft, names in self._asked.items() if not members.is_silent(craft))
-        self._turns = {name: self._turns.get(name) or self._turn(name) for name in chain(*asked)}
-        due = [name for name, at in self._turns.items() if at <= now]
-        found = self._found(chain(due, *map(self._ledger.cold.earlier, due)))
-        members.pin(self, [Wanted(tuple(shown)), *found] if shown else [*found])
+        asking = (its for its in members.noted(Wanted) if its[0] in members.others)
+        asked = (note.names for craft, note in asking if not members.is_silent(craft))
+        self.turns = {name: self.turns.get(name) or self._turn(name) for name in chain(*asked)}
+        due = [name for name, (at, _) in self.turns.items() if at <= now]
+        found = self.found(chain(due, *map(self._ledger.cold.earlier, due)))
+        lacked = [name for name, (_, at) in self.turns.items() if at <= now and self._lacks(name)]
+        lists = Wanted(tuple(shown)), Lacked(tuple(sorted(lacked)))
+        members.pin(self, [*(note for note in lists if note.names), *found])
+
+    def _lacks(self, name: bytes) -> bool:
+        """A tail counts too. A fine body may also be with a craft that has yet to hand over."""
+        cold, members, craft = self._ledger.cold, self._members, craft_of(name)
+        if not (is_fine(name) or is_tip(name)):
+            return is_page(name) and name not in cold.items
+        held = (its.head for its in self._ledger.of(craft))
+        found = [*self._replica.heads(craft), *filterfalse(self._replica.is_aside, held)]
+        if is_fine(name):
+            found = [head for head in found if head.exact is not None]
+            done = (note.crafts for _, note in members.noted(HandedOver))
+            if members.roster.handing_over.difference(*done):
+                return False
+        return not heads.any_reflects(cold, found, tip_of(name))
+
+    def is_lost(self, name: bytes) -> bool:
+        lacking = {craft for craft, note in self._members.noted(Lacked) if name in note.names}
+        return lacking >= self._members.others and self._lacks(name)
 
     def _review_wants(self) -> None:
         now, cold, missing = self._io.now, self._ledger.cold, self._replica.missing
@@ -106,16 +130,17 @@ class Fetching(Part):
         ]
         spared = {*map(craft_of, links)}
         pages = {name for name in pages if craft_of(name) not in spared}
-        wanted = sorted(chain(cold.looked_for, links, pages, *self._mending.wanted.values()))
+        wanted = *sorted(chain(cold.looked_for, links, pages)), *self._due_for_mends()
         before = self._since
         self._since = {name: before.get(name, now) for name in wanted if name not in cold.items}
-        if self._since.keys() - before.keys():
-            for card in [*self._members.cards.values()]:
-                self.on_found(card.presence.notes)
-        lost_after_s = _ALL_HEARD_FOR_S + _TURN_S * len(self._members.others)
-        if self._members.all_heard_s > lost_after_s:
-            late = (name for name, at in self._since.items() if now - at > lost_after_s)
-            self._replica.give_up(filter(is_page, late))
+        self.on_found(note for _, note in self._members.noted(Found))
+        self._replica.give_up(filter(self.is_lost, filterfalse(is_fine, self._since)))
+
+    def _due_for_mends(self) -> Iterator[bytes]:
+        """Only once this disk has the heads: no read counts a piece without one."""
+        heard, now = self._heard, self._replica.changes
+        self._changes = {name: self._changes.get(name, now) for name in sorted(self.for_mends)}
+        return (name for name, its in self._changes.items() if its <= heard.kept or heard.keep(its))
 
     def _links(self) -> Iterator[bytes]:
         replica = self._replica
@@ -125,10 +150,11 @@ class Fetching(Part):
                 names = (link_name(page, tip.stream) for head in others for tip in head.tips)
                 yield from (name for name in names if name not in self._ledger.cold)
 
-    def _turn(self, name: bytes) -> float:
+    def _turn(self, name: bytes) -> tuple[float, float]:
+        now, spread_s = self._io.now, _TURN_S * len(self._members.others)
         is_rare = not is_page(name) or craft_of(name) == self._members.me
-        spread_s = 0.0 if is_rare else _TURN_S * len(self._members.others)
-        return self._io.now + spread_s * self._io.random.random()
+        wait_s = 0.0 if is_rare else spread_s * self._io.random.random()
+        return now + wait_s, now + spread_s + _LACKED_AFTER_S
 
     def _ask_a_neighbour(self, names: list[bytes]) -> None:
         peers, random = self._peers, self._io.random

@@ -6,8 +6,8 @@
 2. It is saved like any head, under a new name.
 3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does, and then
    the next two that are heard. It waits for all other writers to be quiet.
-4. If no craft settles a head though all are heard, its fine body is lost. The coarse one then takes
-   its place. If the whole cannot be made, that head is mended alone.
+4. A coarse body takes the place of a fine one only if that is lost: see `fetching`. If the whole
+   cannot be made, such a head is mended alone.
 """
 
 from collections.abc import Callable
@@ -18,25 +18,21 @@ from math import inf
 from msgspec import msgpack, structs
 
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.recent import remember
+from wakemap.replication.saving.fetching import Fetching
 from wakemap.replication.saving.guests import cover
 from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Missing, head_name, own_name
+from wakemap.replication.state.cold import Missing, fine_name, head_name, own_name
 from wakemap.replication.state.links import Calls, Chain, Link, depth_of, union
-from wakemap.replication.state.registers import HandedOver, Summary, Whole
+from wakemap.replication.state.registers import Summary, Whole
 from wakemap.replication.state.streams import epoch_of, home
 
 _QUIET_S = 2.0
 _TRY_EVERY_S = 1.0
 _MENDERS = 3
-_MOST_HEADS = 256  # One that is forgotten may wait longer.
 _MOST_LINKS = 256  # No disk keeps the pieces of more boots of one craft.
 _TURN_S = 12.0  # For a head to settle, pieces to come, and the mend to spread.
-_ALL_HEARD_FOR_S = 20.0  # Whoever has a fine body has settled it by then.
-_COARSE_AFTER_S = 3600.0
-"""Some craft may be gone. What a coarse body lacks is then less than what a fork keeps waiting."""
 
 
 @dataclass(slots=True)
@@ -55,50 +51,39 @@ class _Sum:
 
 
 class Mending(Part):
-    def __init__(self, shared: Shared, saves: Saves, new_stream: Callable[[int], int]) -> None:
+    def __init__(
+        self, shared: Shared, saves: Saves, fetching: Fetching, new_stream: Callable[[int], int]
+    ) -> None:
         super().__init__(shared)
-        self._saves, self._new_stream = saves, new_stream
+        self._saves, self._fetching, self._new_stream = saves, fetching, new_stream
         self.wanted: dict[int, set[bytes]] = {}
         """By craft, the pieces and pages that might make the whole."""
         self._tried: dict[int, tuple[float, object]] = {}
         """By craft: when, and with what."""
-        self._came_at: dict[tuple[int, int, int], float] = {}
-        """By head. The replica dates one anew whenever it moves to another key."""
-        self._tick_at = self._handing_at = -inf
+        self._tick_at = -inf
 
     def tick(self) -> None:
-        now = self._io.now
-        if now < self._tick_at:
+        if self._io.now < self._tick_at:
             return
-        if self._awaits_a_hand_over():
-            self._handing_at = now
-        self._tick_at = now + _TRY_EVERY_S / 2
+        self._tick_at = self._io.now + _TRY_EVERY_S / 2
         due = filter(self._is_due, self._replica.head_keys)
         mine = {craft for craft in due if self._is_its_turn(craft)}
         self.wanted = {craft: names for craft, names in self.wanted.items() if craft in mine}
         self._tried = {craft: its for craft, its in self._tried.items() if craft in mine}
+        fine = set[bytes]()
         for craft in sorted(mine):
             self.try_for(craft)
+            for head in self._replica.heads(craft):
+                if self._with_fine(head).exact is None and self._quiet_s(head) > _QUIET_S:
+                    fine.add(fine_name(head.tips[-1]))
+        self._fetching.for_mends = fine.union(*self.wanted.values())
 
     def _is_due(self, craft: int) -> bool:
         """Another craft that serves may hold back a head for as long as it likes."""
-        keys, members = self._replica.head_keys.get(craft, ()), self._members
-        if len(keys) != 1:
+        keys = self._replica.head_keys.get(craft, ())
+        if len(keys) != 1 or craft in self._members.others:
             return len(keys) > 1
-        if craft in members.others:
-            return False
-        head = self._replica.summaries[keys[0]]
-        return self._with_fine(head).exact is None and self._is_lost(head)
-
-    def _is_lost(self, head: Summary) -> bool:
-        heard_s = min(self._members.all_heard_s, self._io.now - self._handing_at)
-        return min(self._quiet_s(head), heard_s) > _ALL_HEARD_FOR_S
-
-    def _awaits_a_hand_over(self) -> bool:
-        members = self._members
-        notes = (note for craft in members.cards for note in members.notes(craft))
-        done = (note.crafts for note in notes if isinstance(note, HandedOver))
-        return bool(members.roster.handing_over and members.roster.handing_over.difference(*done))
+        return self._with_fine(self._replica.summaries[keys[0]]).exact is None
 
     def _is_its_turn(self, craft: int) -> bool:
         """One that is heard may yet be unable to save. Streams of format 5 share no call, so
@@ -117,6 +102,8 @@ class Mending(Part):
         if not self._is_due(craft) or now - tried_at < _TRY_EVERY_S or self._saves.is_busy(craft):
             return
         usable = [head for head in map(self._with_fine, found) if self._is_usable(head)]
+        if len(found) == 1 and not usable:
+            return
         state = (
             [head.rank for head in (*found, *usable)],
             self._ledger.cold.serial,
@@ -136,9 +123,7 @@ class Mending(Part):
         held, entry = self._ledger.held.get(head.stream), self._replica.entries[head.key]
         if held and held.head.name == head.name and held.head.fine and not held.holders:
             return inf
-        came_at = self._came_at.get(head.name, entry.advanced_at or entry.came_at)
-        remember(self._came_at, head.name, came_at, _MOST_HEADS)
-        return self._io.now - came_at
+        return self._io.now - (entry.advanced_at or entry.came_at)
 
     def _with_fine(self, head: Summary) -> Summary:
         held = self._ledger.held.get(head.stream)
@@ -147,8 +132,7 @@ class Mending(Part):
         return head
 
     def _is_usable(self, head: Summary) -> bool:
-        is_late = self._quiet_s(head) > _COARSE_AFTER_S
-        return head.exact is not None or is_late or self._is_lost(head)
+        return head.exact is not None or self._fetching.is_lost(fine_name(head.tips[-1]))
 
     def _mend(
         self, craft: int, found: tuple[Summary, ...], usable: list[Summary], depth: float = inf
@@ -238,8 +222,9 @@ class Mending(Part):
         sealed = {
             its for head in found for its in head.chain.unfinished if its[0] not in whole.links
         }
-        chain = structs.replace(chain, unfinished=tuple(sorted(sealed))).finished(before)
-        chain, pages = chain.sealed(codec.window)
+        beside = {tip for head in found for tip in head.chain.beside} - {*tips.values()}
+        chain = structs.replace(chain, unfinished=(*sorted(sealed),), beside=(*sorted(beside),))
+        chain, pages = chain.finished(before).sealed(codec.window)
         for name, data in pages.items():
             self._ledger.cold.put(name, data)
         head = Summary(home(craft), epoch_of(stream), n, chain, body, settled=True)

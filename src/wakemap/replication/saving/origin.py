@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from wakemap.replication.effects import Fold
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.calls import ENDED, UNKNOWN, Outcome, State, Submission
+from wakemap.replication.saving.fetching import Fetching
 from wakemap.replication.saving.mending import Mending
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
@@ -35,10 +36,12 @@ _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
 
 
 class Origin(Part):
-    def __init__(self, shared: Shared, placement: Placement, saves: Saves) -> None:
+    def __init__(
+        self, shared: Shared, placement: Placement, saves: Saves, fetching: Fetching
+    ) -> None:
         super().__init__(shared)
         self._shared, self._placement, self._saves = shared, placement, saves
-        self.mending = Mending(shared, saves, self._new_stream)
+        self._mending = Mending(shared, saves, fetching, self._new_stream)
         self.caught_up = False
         self._booted_at = shared.io.now
         self._rounds: dict[int, int] = {}
@@ -54,7 +57,7 @@ class Origin(Part):
 
     def _writer(self, craft: int) -> Writer:
         if craft not in self._writers:
-            parts = self._saves, self._placement, self._new_stream, self.mending.try_for
+            parts = self._saves, self._placement, self._new_stream, self._mending.try_for
             self._writers[craft] = Writer(self._shared, craft, *parts)
         return self._writers[craft]
 
@@ -142,4 +145,4 @@ class Origin(Part):
         for writer in self._writers.values():
             writer.tick(self._may_write)
         if self.caught_up and self._may_write:
-            self.mending.tick()
+            self._mending.tick()

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.state.links import Tip
-from wakemap.replication.state.registers import Answer, Card, Pinned, RollCall
+from wakemap.replication.state.registers import Answer, Pinned, RollCall
 
 
 class Roll(Part):
@@ -19,8 +19,7 @@ class Roll(Part):
         super().__init__(shared)
         self.absent: list[int] = []
         """Those that have not answered, or whose heads have not come."""
-        self._calls: dict[int, tuple[RollCall, Answer | None]] = {}
-        """By caller."""
+        self._answers: dict[tuple[int, RollCall], Answer] = {}
 
     @property
     def is_open(self) -> bool:
@@ -35,20 +34,11 @@ class Roll(Part):
         tips = {tip.stream: tip for tip in sorted(tip for head in heads for tip in head.tips)}
         return Answer(craft, call.nonce, (*tips.values(),))
 
-    def on_card(self, card: Card) -> None:
-        before = self._calls.pop(card.key, None)
-        for note in card.presence.notes:
-            if isinstance(note, RollCall) and card.key != self._members.me:
-                self._calls[card.key] = before if before and before[0] == note else (note, None)
-
     def tick(self) -> None:
         members, state = self._members, self._ledger.state
-        notes = list[Pinned]()
-        for craft, (call, answer) in self._calls.items():
-            if craft in members.others:
-                answer = answer or self.answer(craft, call)
-                self._calls[craft] = call, answer
-                notes.append(replace(answer, tips=self._countable(answer)))
+        calls = (its for its in members.noted(RollCall) if its[0] in members.others)
+        self._answers = {call: self._answers.get(call) or self.answer(*call) for call in calls}
+        notes: list[Pinned] = [replace(a, tips=self._countable(a)) for a in self._answers.values()]
         members.pin(self, notes if state.call is None else [RollCall(state.call), *notes])
         if state.call is not None:
             self.absent = [craft for craft in sorted(members.others) if not self._is_heard(craft)]

@@ -17,7 +17,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.ledger import Held, packed
 from wakemap.replication.saving.placement import Placement
-from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.registers import RollCall, Summary
 from wakemap.replication.state.replica import LOGGED_STEPS
 from wakemap.replication.state.streams import owner
 
@@ -121,8 +121,10 @@ class Saves(Part):
             self._ask(tail, keeper)
 
     def _is_delayed(self, craft: int) -> bool:
-        """It lives, and only the radio holds it up."""
-        return self._peers.air_load > _LOADED and not self._members.is_silent(craft)
+        """It lives, and only the radio holds it up. One that calls the roll may lack the tail."""
+        has_forgotten = craft in dict(self._members.noted(RollCall))
+        is_gone = has_forgotten or self._members.is_silent(craft)
+        return self._peers.air_load > _LOADED and not is_gone
 
     def _likeliest(self, tail: _Tail, keepers: set[int]) -> set[int]:
         """One, if that makes enough. A craft that relays for many would fill its link otherwise."""

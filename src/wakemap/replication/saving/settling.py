@@ -10,10 +10,9 @@ outlast the 30 s in which craft must agree. There a stream settles only:
 
 1. at its turn, on a clock that runs only while some stream's batches flow;
 2. just after the fleet's last batch, if all streams like it would fit in a few seconds;
-3. by an order on any craft's card, or by its own craft's roll call;
-4. as on direct links, if its craft has several heads: a mend needs the fine bodies.
+3. by an order on any craft's card.
 
-A retired craft's streams settle at once.
+A head settles at once if its craft is retired, or a mend wants its fine body.
 """
 
 from dataclasses import dataclass
@@ -21,7 +20,9 @@ from math import inf
 from random import Random
 
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.state.registers import Card, Order, RollCall, Summary
+from wakemap.replication.saving.fetching import Fetching
+from wakemap.replication.state.cold import fine_name
+from wakemap.replication.state.registers import Card, Order, Summary
 from wakemap.replication.state.streams import owner
 
 QUIET_S = 6.0
@@ -52,8 +53,9 @@ class _Quiet:
 
 
 class Settling(Part):
-    def __init__(self, shared: Shared) -> None:
+    def __init__(self, shared: Shared, fetching: Fetching) -> None:
         super().__init__(shared)
+        self._fetching = fetching
         self._quiet: dict[tuple[int, int], _Quiet] = {}
         """By stream and count."""
         self._flowed_s = 0.0
@@ -61,7 +63,6 @@ class Settling(Part):
         self._orders: dict[int, Order | None] = {}
         """By craft, the last seen on its card."""
         self._ordered_at = self._shown_at = -inf
-        self._called_at: dict[int, float] = {}
 
     def order(self) -> None:
         self._ordered_at = self._shown_at = self._io.now
@@ -73,8 +74,6 @@ class Settling(Part):
         if order and order != self._orders.get(card.key, order):
             self._ordered_at = self._io.now
         self._orders[card.key] = order
-        if any(isinstance(note, RollCall) for note in card.presence.notes):
-            self._called_at[card.key] = self._io.now
 
     def tick(self) -> None:
         if self._io.now - self._shown_at > _ORDER_SHOWN_S:
@@ -98,14 +97,12 @@ class Settling(Part):
 
     def _is_due(self, summary: Summary, quiet: _Quiet, as_keeper: bool) -> bool:
         now, retired = self._io.now - _KEEPERS_WAIT_S * as_keeper, self._members.roster.retired
-        if owner(summary.key) in retired:
+        if owner(summary.key) in retired or fine_name(summary.tips[-1]) in self._fetching.turns:
             return True
-        ordered_at = max(self._ordered_at, self._called_at.get(owner(summary.key), -inf))
-        if quiet.since < ordered_at + _ORDER_SLACK_S:
-            return now > max(quiet.since + _ORDER_SLACK_S, ordered_at)
+        if quiet.since < self._ordered_at + _ORDER_SLACK_S:
+            return now > max(quiet.since + _ORDER_SLACK_S, self._ordered_at)
         is_quiet = (now - quiet.since) * self._io.slowness > QUIET_S  # In the sensor's seconds.
-        is_forked = len(self._replica.head_keys[owner(summary.key)]) > 1
-        if is_forked or not (is_quiet and self._reach.short_range):
+        if not (is_quiet and self._reach.short_range):
             return is_quiet
         if quiet.size is None:
             step = self._codec.diff(summary.body, summary.exact or b"")

@@ -33,7 +33,7 @@ from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import MOST_PAGES, Missing
 from wakemap.replication.state.links import Call, FeedId, Link, depth_of
-from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.registers import Beside, Summary
 from wakemap.replication.state.streams import owner, round_of
 
 MAX_QUEUED = 2 * calls.MOST_IN_FLIGHT
@@ -248,7 +248,7 @@ class Writer(Part):
         if old.stream == self._stream:
             step = codec.batch_step(old, call, folded.body)
         else:
-            step = codec.link_step(old, self._stream, self._is_whole(old), call, folded.body)
+            step = codec.link_step(old, self._stream, self._beside(old), call, folded.body)
         round_.head = head = replace(codec.after(old, step), fine=folded.fine)
         round_.calls.append(call)
         round_.steps.append(step)
@@ -264,19 +264,17 @@ class Writer(Part):
         else:
             self._await(batch)
 
-    def _is_whole(self, base: Summary) -> bool:
-        """Whether it has no reason to think that its craft has saved more.
+    def _beside(self, base: Summary) -> Beside:
+        """The tips of all else that its craft has saved, or None if it is to finish no round.
 
-        A head that can never be mended must not let `version` grow for ever. Gossip has long
-        carried it everywhere.
+        A second head is soon mended. One that cannot be must not let `version` grow for ever.
         """
-        members, replica = self._members, self._replica
-        if self._craft != members.me or self._ledger.state.call is not None:
-            return False
-        if len(base.chain.unfinished) > _MOST_UNFINISHED:
-            return True
-        others = (head for head in replica.heads(self._craft) if head.name != base.name)
-        return not any(others) and self._craft not in replica.aside
+        craft, replica, is_doubted = self._craft, self._replica, self._ledger.state.call is not None
+        if craft != self._members.me or is_doubted or craft in replica.missing:
+            return None
+        tips = [tip for head in replica.heads(craft) if head.name != base.name for tip in head.tips]
+        is_forked = tips or craft in replica.aside
+        return None if is_forked and len(base.chain.unfinished) <= _MOST_UNFINISHED else (*tips,)
 
     def _save(self, round_: _Round) -> None:
         base, head, diff = round_.base, round_.head, self._codec.diff

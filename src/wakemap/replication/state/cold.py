@@ -3,6 +3,8 @@
     page    sealed links: see `links`
     piece   the sum of a boot's own feeds, of one guest or of a block of them; a boot's last head
     link    one link of the pages up to some page, which a neighbour has looked up. It is not stored
+    tip     any head that has some tip. It comes by gossip, and is not stored here
+    fine    the fine body of such a head, which comes by settling
 
 A craft keeps the newest pages of every craft, and the earlier ones of itself and a few others. It
 keeps the newest pieces that it has made or been given. `saving.fetching` finds the rest.
@@ -54,6 +56,27 @@ def head_name(tip: Tip) -> bytes:
 
 def link_name(page: Page, stream: int) -> bytes:
     return b"l" + owner(stream).to_bytes(2) + (stream >> 16).to_bytes(6) + page.name[-5:]
+
+
+def tip_name(tip: Tip) -> bytes:
+    stream = owner(tip.stream).to_bytes(2) + (tip.stream >> 16).to_bytes(6)
+    return b"t" + stream + tip.batches.to_bytes(6)[1:]
+
+
+def fine_name(tip: Tip) -> bytes:
+    return b"f" + tip_name(tip)[1:]
+
+
+def tip_of(name: bytes) -> Tip:
+    return Tip(int.from_bytes(name[3:9] + name[1:3]), 0, int.from_bytes(name[9:]))
+
+
+def is_tip(name: bytes) -> bool:
+    return name.startswith(b"t")
+
+
+def is_fine(name: bytes) -> bool:
+    return name.startswith(b"f")
 
 
 def is_link(name: bytes) -> bool:
@@ -125,7 +148,7 @@ class Cold:
 
     def look_up(self, name: bytes, newest: Page | None) -> bytes | None:
         """The link of that name, if the pages from `newest` back lead to it."""
-        stream, page, is_within = int.from_bytes(name[3:9] + name[1:3]), newest, False
+        stream, page, is_within = tip_of(name).stream, newest, False
         while page and page.name in self.items and page.top >= round_of(stream):
             is_within |= link_name(page, stream) == name
             page, links = self.leaves(page)

@@ -7,7 +7,8 @@
 Whatever else needs a page that is not at hand raises `Missing`.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
 from operator import attrgetter
@@ -176,6 +177,15 @@ def reflects(cold: Cold, head: Summary, tip: Tip) -> bool:
     if round_of(tip.stream) < head.chain.ended[0]:
         return True
     return link is not None and (link.tip >= tip if tip.term else link.batches >= tip.batches)
+
+
+def any_reflects(cold: Cold, among: Iterable[Summary], tip: Tip) -> bool:
+    """As far as the pages at hand tell."""
+    for head in among:
+        with suppress(Missing):
+            if reflects(cold, head, tip):
+                return True
+    return False
 
 
 def totals(chains: Sequence[Chain], parts: Sequence[Calls], whole: Calls) -> tuple[int, int]:

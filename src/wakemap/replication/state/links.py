@@ -168,6 +168,8 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """A round, and the batches of all format-5 streams before it."""
     unfinished: tuple[tuple[Stream, Count], ...] = ()
     """The sealed links from the round `before` on, with their batches: `version` lists them."""
+    beside: tuple[Tip, ...] = ()
+    """Those of other heads, which could not be mended. `before` holds only together with them."""
 
     def at(self, n: int, rows: int) -> "Chain":
         """With the batches that have followed."""
@@ -188,12 +190,12 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         links = *self.links[:-1], last
         return replace(self, links=links, n=self.n + 1, rows=rows, batches=self.batches + 1)
 
-    def linked(self, stream: int, is_whole: bool, window: int) -> "Chain":
-        """As a new boot goes on from it. `is_whole`: no other history of the craft is likely."""
+    def linked(self, stream: int, beside: tuple[Tip, ...] | None, window: int) -> "Chain":
+        """As a new boot goes on from it. `beside` is None if that finishes no round."""
         chain = self.sealed(window)[0]
-        before = round_of(stream) if is_whole else chain.before
-        links = *chain.links, Link(stream)
-        return replace(chain, stream=stream, links=links, tips=()).finished(before)
+        if beside is not None:
+            chain = replace(chain, beside=beside).finished(round_of(stream))
+        return replace(chain, stream=stream, links=(*chain.links, Link(stream)), tips=())
 
     def finished(self, before: int) -> "Chain":
         unfinished = tuple(its for its in self.unfinished if round_of(its[0]) >= before)

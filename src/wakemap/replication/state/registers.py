@@ -44,6 +44,7 @@ Serial = Annotated[int, Meta(ge=0, lt=1 << 32)]
 Step = Annotated[bytes, Meta(min_length=1)]
 Address = Annotated[str, Meta(pattern=r"^([0-9a-f.:\[\]]{3,47}:[0-9]{1,5})?$")]
 Version = tuple[int, int]
+Beside = tuple[Tip, ...] | None
 
 ROSTER_KEY = 1 << 16
 VACANT_KEY = ROSTER_KEY + 1
@@ -175,6 +176,12 @@ class Found(_Note, frozen=True, tag=7):
     data: bytes
 
 
+class Lacked(_Note, frozen=True, tag=8):
+    """This craft has none of these, which another wants."""
+
+    names: tuple[Name, ...]
+
+
 class Order(_Note, frozen=True, tag=15):
     """To every craft: settle all streams now."""
 
@@ -214,7 +221,7 @@ class SlowDisk(_Note, frozen=True, tag=21):
 
 Pinned = (
     Health | Site | HandedOver | RollCall | Answer | Wanted | Found | Order | Unwritten
-    | SlowDisk
+    | SlowDisk | Lacked
 )  # fmt: skip
 
 
@@ -244,7 +251,7 @@ _R = TypeVar("_R", bound=Register)
 _summary_decoder = msgpack.Decoder(tuple[Chain, bytes, bytes | None])
 _feed_decoder = msgpack.Decoder(tuple[Number, bytes])
 _guest_decoder = msgpack.Decoder(tuple[Stream, Number, Count, bytes])
-_link_decoder = msgpack.Decoder(tuple[Count, Serial, bool, Step])
+_link_decoder = msgpack.Decoder(tuple[Count, Serial, Beside, Step])
 _notes_decoder = msgpack.Decoder(tuple[frozenset[int], tuple[Pinned, ...]])
 
 
@@ -306,16 +313,16 @@ class Codec:
         return bytes([_NEW_FEED]) + msgpack.encode((call.serial, change))
 
     def link_step(
-        self, old: Summary, stream: int, is_whole: bool, call: Call, body: bytes
+        self, old: Summary, stream: int, beside: Beside, call: Call, body: bytes
     ) -> bytes:
         """The same for a new boot's first batch."""
         round_, serial = split(stream)
-        step = self.batch_step(self._linked(old, stream, is_whole), call, body)
+        step = self.batch_step(self._linked(old, stream, beside), call, body)
         rise = round_ - round_of(old.stream)
-        return bytes([_LINK]) + msgpack.encode((rise, serial, is_whole, step))
+        return bytes([_LINK]) + msgpack.encode((rise, serial, beside, step))
 
-    def _linked(self, old: Summary, stream: int, is_whole: bool) -> Summary:
-        chain = self.chain(old).linked(stream, is_whole, self.window)
+    def _linked(self, old: Summary, stream: int, beside: Beside) -> Summary:
+        chain = self.chain(old).linked(stream, beside, self.window)
         return replace(old, epoch=epoch_of(stream), chain=chain)
 
     def step_between(self, old: Register, new: Register) -> bytes | None:
@@ -358,11 +365,11 @@ class Codec:
         if step[0] == _SETTLE and not old.settled:
             return replace(old, body=self.patch(old.body, step[1:]), fine=None, settled=True)
         if step[0] == _LINK:
-            rise, serial, is_whole, step = _link_decoder.decode(step[1:])
+            rise, serial, beside, step = _link_decoder.decode(step[1:])
             stream = joined(owner(old.key), round_of(old.stream) + rise, serial)
             if not old.stream < stream <= LAST_KEY:
                 raise ValueError("a link to an earlier boot")
-            new = self._after_batch(self._linked(old, stream, is_whole), step)
+            new = self._after_batch(self._linked(old, stream, beside), step)
             return _checked(replace(new, key=home(owner(stream))))
         return self._after_batch(old, step)
 

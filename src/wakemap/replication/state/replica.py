@@ -6,6 +6,7 @@ A card or roster replaces the one that is held if its `(epoch, mark)` is greater
 2. A craft's greatest head has the key `home`. Any other has that of its stream, until it is mended.
 3. Those that are held can all be compared. One that cannot, for want of a page, waits *aside*: it
    is kept, but neither counted nor passed on. If it had been counted, answers are `withheld`.
+4. So they are while a head has finished rounds `beside` another that has not come.
 """
 
 from array import array
@@ -23,7 +24,7 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.recent import remember
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import NEWEST_PAGES, Cold, Missing
+from wakemap.replication.state.cold import NEWEST_PAGES, Cold, Missing, tip_name
 from wakemap.replication.state.heads import Reading, Sorted
 from wakemap.replication.state.landmarks import EVERY, Hops, Landmarks
 from wakemap.replication.state.links import Tip, depth_of
@@ -119,11 +120,11 @@ class Replica:
         """By craft, the greatest head's first."""
         self.aside: dict[int, list[Summary]] = {}
         self.missing: dict[int, set[bytes]] = {}
-        """By craft: the pages for want of which its heads could not all be compared."""
+        """By craft: the pages for want of which its heads could not all be compared, and tips."""
         self.withheld: set[int] = set()
         """The craft of which a read would show less than an earlier one, until those come."""
         self.lost: set[bytes] = set()
-        """The pages that it has given up."""
+        """Those that it has given up."""
         self._readings: dict[int, Reading] = {}
         self.slots: list[Entry[Any]] = []
         """Slot 0 stands for "not held", so this lacks it. A vacant slot has its last entry."""
@@ -143,7 +144,6 @@ class Replica:
         """Told of each change but other craft's summaries and heartbeats."""
         self.on_step: Callable[[Entry[Any], int, int], None] | None = None
         """Told of every change, with the epoch and mark before it."""
-        self.on_vacated: Callable[[int], None] = lambda slot: None
 
     def version(self, key: int) -> Version:
         entry = self.entries.get(key)
@@ -299,6 +299,7 @@ class Replica:
         result = heads.sort_out(self.cold, found)
         result.missing -= self.lost
         self._note_aside(craft, result, shown, new)
+        self._await_beside(craft, result)
         keys = [head.stream for head in result.placed]
         if not result.placed[0].is_of_format_5:
             keys[0] = home(craft)
@@ -330,6 +331,14 @@ class Replica:
                 self.withheld.add(craft)
         if new and new in result.aside and self.unwritten is not None:
             self.unwritten.append(new)
+
+    def _await_beside(self, craft: int, result: Sorted) -> None:
+        found = result.placed if result.missing else result.placed + result.aside
+        tips = (tip for head in result.placed for tip in head.chain.beside)
+        absent = {tip_name(tip) for tip in tips if not heads.any_reflects(self.cold, found, tip)}
+        if absent := absent - self.lost:
+            self.missing[craft] = result.missing | absent
+            self.withheld.add(craft)
 
     def _note_dropped(self, head: Summary) -> None:
         version = max((head.epoch, head.mark), self._dropped.get(head.key, _NO_VERSION))
@@ -425,7 +434,6 @@ class Replica:
         self.changes += 1
         self.advanced.add(key)
         self._vacant.append(slot)
-        self.on_vacated(slot)
 
     def _set(self, entry: Entry[Any], register: Any, step: bytes | None, tell: bool = True) -> None:
         if self.on_step:

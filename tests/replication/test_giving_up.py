@@ -1,0 +1,132 @@
+"""Nothing is given up for lost while a craft has it, however long that craft cannot be asked."""
+
+import pytest
+from replication.script import Script, all_in_range
+from replication.test_links import forget, forked_for_good, with_short_window
+
+from wakemap.lab.dst import toy
+from wakemap.lab.dst.answers import answer, pieces_in
+from wakemap.lab.dst.hosts import Disk
+from wakemap.replication import round_of
+from wakemap.replication.saving import saves, writer
+
+
+@pytest.mark.parametrize("disk", ["lost", "image"])
+def test_a_mend_waits_for_the_fine_body_of_keepers_that_are_heard_but_cannot_publish(disk):
+    """Their receivers are jammed, so they never learn that three disks have the batch."""
+    s = Script(6, all_in_range)
+    image, keepers = s.backup(s.origin), s.keepers[:2]
+    rest = [host for host in s.hosts[1:] if host not in keepers]
+    s.partition([s.origin, *keepers])
+    call = s.send(s.feed, 2)
+    assert s.clock.run_to(lambda: len(s.checker.holders(call.batch)) == 3, 5)
+    jam = [(host, keeper) for keeper in keepers for host in s.hosts if host is not keeper]
+    s.cut([*jam, *((s.origin, host) for host in rest)])
+    assert s.clock.run_to(lambda: call.outcome, 5)
+    assert call.outcome.state == "saved"
+    s.cut(jam)
+    assert s.clock.run_until(lambda: all(s.counted(host) == 2 for host in rest), 5)
+    s.put_back({s.origin: image}, as_images=True) if disk == "image" else s.lose_disks(s.origin)
+    s.fresh()
+    s.wait(60)
+    assert not s.origin.craft.face.silent()
+    s.end(batches=3)
+    s.settle(finely=True)
+
+
+def test_a_mend_waits_for_the_fine_body_of_keepers_that_have_yet_to_hand_over():
+    s = Script(8)
+    holders, witness = s.hosts[1:4], s.hosts[4]
+    s.on_island(holders)
+    s.stop(s.origin)
+    s.partition([*holders, witness])
+    assert s.clock.run_until(lambda: s.counted(witness) == 2, 5)
+    s.stop(*holders)
+    s.mend()
+    s.retire_all(holders)
+    s.lose_disks(s.origin)
+    s.wait(60)
+    s.start(*holders)
+    s.settle(finely=True)
+
+
+def test_on_radios_a_lost_disk_has_its_head_settled_without_an_order():
+    s = Script(6, all_in_range)
+    assert s.put(s.feed, 2) == "saved"
+    s.lose_disks(s.origin)
+    s.wait(9)
+    assert (s.counted(s.origin), answer(s.origin.craft).holding_back) == (2, set())
+
+
+def test_a_batch_whose_piece_a_mender_has_fetched_is_counted_after_all_other_disks_are_lost():
+    forked_for_good(s := Script(6))
+    s.sink(s.origin)
+    s.retire_all([s.origin], stolen=True)
+    mender, *rest = s.hosts
+    mender.checkpoint_every_s = 1000.0
+    s.lose_disks(mender)
+    assert s.clock.run_until(lambda: pieces_in(mender.disk.records), 60)
+    s.stop(*s.hosts)
+    s.lose_disks(*rest)
+    s.start(mender)
+    s.settle(finely=True)
+
+
+def test_a_page_is_not_lost_while_craft_that_have_it_are_heard_but_cannot_hear():
+    s = with_short_window(6, all_in_range)
+    s.fly(6, 1)
+    s.copies()
+    island, deaf = s.hosts[:3], s.hosts[3:]
+    s.cut((host, other) for host in island for other in deaf)
+    forget(s, "p", island)
+    for _ in range(60):
+        assert s.put(s.feed, 2) == "pending"
+        s.wait(1)
+    assert not s.origin.craft.face.silent()
+    s.mend()
+    assert s.decide(s.feed, 2) == "saved"
+    s.end(batches=8)
+
+
+def test_on_a_busy_channel_keepers_leave_no_tail_to_an_origin_that_has_forgotten_it(monkeypatch):
+    monkeypatch.setattr(saves, "_LOADED", -1.0)
+    s = Script(6, all_in_range)
+    image = s.backup(s.origin)
+    s.partition([s.origin, *s.keepers[:2]])
+    call = s.send(s.feed, 2)
+    assert s.clock.run_to(lambda: len(s.checker.holders(call.batch)) == 3, 5)
+    s.put_back({s.origin: image}, as_images=True)
+    s.mend()
+    assert s.clock.run_until(lambda: {s.counted(host) for host in s.hosts} == {2}, 10)
+
+
+def finished_beside_a_fork(monkeypatch):
+    """All but the last craft then lose the lesser history. Those run, and that one is off."""
+    monkeypatch.setattr(writer, "_MOST_UNFINISHED", 2)
+    forked_for_good(s := with_short_window(6))
+    s.fly(10, 1)
+    s.copies()
+    greater, lesser = s.origin.craft.face.readings[0].heads
+    assert s.origin.craft.face.readings[0].before > round_of(lesser.stream)
+    s.stop(*s.hosts)
+    for host in s.hosts[:-1]:
+        records = {k: v for k, v in host.disk.records.items() if str(lesser.stream) not in k}
+        checkpoint = [whole for whole in host.disk.checkpoint if whole.key != lesser.key]
+        rest = toy.batches(greater.body)
+        s.restore(host, Disk(records, checkpoint, held=rest, vouched=rest))
+    s.start(*s.hosts[:-1])
+    return s
+
+
+def test_no_read_says_that_rounds_are_finished_without_the_fork_that_has_some(monkeypatch):
+    s = finished_beside_a_fork(monkeypatch)
+    assert not s.ready(s.hosts[1], 60)
+    s.start(s.hosts[-1])
+    assert s.ready(s.hosts[1], 10)
+    assert s.counted(s.hosts[1]) == 15
+
+
+def test_nor_does_it_await_a_fork_that_every_craft_has_lost(monkeypatch):
+    s = finished_beside_a_fork(monkeypatch)
+    s.lose_disks(s.hosts[-1])
+    s.end(batches=13)
