@@ -7,15 +7,19 @@ import time
 import weakref
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from itertools import permutations
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import uvloop
 from aiohttp import web
+from calls import rows
 
 from wakemap import model
+from wakemap.area import Area
 from wakemap.credentials import key_hash
-from wakemap.node.api import server, views
+from wakemap.node.api import batches, server, views
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.watch import Watch
 from wakemap.replication import Reading, owner, stream_name
@@ -318,3 +322,25 @@ def test_a_watched_craft_keeps_up_with_a_reader_when_its_fuses_wait_for_a_proces
             assert await read(replica) == (1, 61)
 
     uvloop.run(scenario())
+
+
+def test_totals_are_the_same_to_the_last_digit_in_whatever_order_the_heads_came():
+    """Cells are rounded, so the order matters only for unequal ones that a restore has been through."""
+    rng, bodies, found = np.random.default_rng(1), {}, set()
+    for craft in range(5):
+        learner, seconds = model.Learner(), np.geomspace(0.02, 120, 200)
+        x, vx = np.sort(rng.uniform(0, 40_000, 200)), seconds / 3 + rng.random(200)
+        columns = rows(200, x=x.tolist(), vx=vx.tolist(), seconds=seconds.tolist())
+        for minute in range(0, 20, 2):
+            columns |= {"t": [1.7e9 + 60 * minute] * 200, "track": [*range(200)]}
+            bodies[5 << 16 | craft] = learner.fold(batches.read(columns, Area(), 200))
+            learner = model.Learner.resume(bodies[5 << 16 | craft])
+    for order in permutations(bodies):
+        replica = Replica()
+        for stream in order:
+            heads = (SimpleNamespace(stream=stream, body=bodies[stream], settled=True),)
+            replica.publish({stream: 1}, heads=heads, mapped=heads)
+            snapshot = replica.views.snapshot()
+        found.add((snapshot.fields["digest"], snapshot.totals))
+    assert len(found) == 1
+    assert snapshot.totals.cells[0] > 0

@@ -172,6 +172,12 @@ def by_round(_):
     return lambda cold, head, other: head.rank >= other.rank
 
 
+def by_tips_alone(contains):
+    return lambda cold, head, other: (
+        contains(cold, head, other) and all(heads.has_tip(cold, head, tip) for tip in other.tips)
+    )
+
+
 def by_silence(_):
     def is_lost(self, name):
         is_late = self._io.now - self._since.get(name, inf) > 15
@@ -341,6 +347,18 @@ MUTANTS = {
         "sort_out",
         lambda sort: lambda *args: heads.Sorted(sort(*args).placed),
         links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
+    ),
+    "a page that two heads share is not needed": Swap(
+        heads,
+        "contains",
+        by_tips_alone,
+        links.test_rival_mends_become_one_although_a_page_that_both_have_is_lost,
+    ),
+    "a fine body that a tail has is not wanted": Mutant(
+        Fetching._review_wants,
+        "not self._has(name)",
+        "name not in cold.items",
+        giving_up.test_a_craft_whose_save_is_slow_does_not_take_its_last_fine_body_for_lacking,
     ),
     "a repeat is counted once": Swap(
         heads,

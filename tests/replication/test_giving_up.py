@@ -130,3 +130,13 @@ def test_nor_does_it_await_a_fork_that_every_craft_has_lost(monkeypatch):
     s = finished_beside_a_fork(monkeypatch)
     s.lose_disks(s.hosts[-1])
     s.end(batches=13)
+
+
+def test_a_craft_whose_save_is_slow_does_not_take_its_last_fine_body_for_lacking():
+    s = Script(4, all_in_range)
+    assert s.put(s.feed, 2) == "saved"
+    for host in s.keepers:
+        host.disk_full = True
+    s.send(s.feed, 3)
+    s.wait(5)
+    assert not s.origin.craft.face.cards[0].presence.notes

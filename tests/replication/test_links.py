@@ -1,5 +1,6 @@
 """Links and pages, against sets of calls; and scenarios that reach beyond a head's window."""
 
+from contextlib import suppress
 from dataclasses import replace
 from itertools import count
 from random import Random
@@ -14,7 +15,7 @@ from wakemap.replication import Effects, Summary, round_of
 from wakemap.replication.saving import keeper, origin, writer
 from wakemap.replication.state import cold as cold_module
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Cold
+from wakemap.replication.state.cold import Cold, Missing
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.streams import new_stream
 
@@ -85,6 +86,20 @@ def test_any_heads_are_compared_and_counted_as_their_sets_of_calls_are(seed, win
         assert past.codec.rows(mapped) + read.unmapped_rows == rows
         call = past.random.choice([*past.batch_of])
         assert bool(heads.find(past.cold, some[0], call)) == (call in past.heads[some[0]][0])
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_without_some_pages_heads_are_compared_rightly_or_not_at_all(seed):
+    past = Histories(seed, 20)
+    for _ in range(70):
+        past.boot()
+    for name in past.random.sample(sorted(past.cold.items), len(past.cold.items) // 3):
+        del past.cold.items[name]
+    for _ in range(3000):
+        head, other = past.random.sample([*past.heads][1:], 2)
+        with suppress(Missing):
+            is_within = past.heads[other][1] <= past.heads[head][1]
+            assert heads.contains(past.cold, head, other) == is_within
 
 
 def test_a_boot_costs_gossip_under_20_bytes_more_than_a_batch():
@@ -567,3 +582,25 @@ def test_a_lost_disk_answers_without_a_history_whose_page_is_on_no_disk():
     s.mend()
     assert s.ready(s.origin, 60)
     s.end(batches=8)
+
+
+def test_rival_mends_become_one_although_a_page_that_both_have_is_lost():
+    s = with_short_window(9)
+    image, first, second = s.backup(s.origin), s.hosts[1:5], s.hosts[5:]
+    s.on_island(first)
+    s.wait(8)
+    s.partition(first)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(6, 1)
+    s.wait(8)
+    s.sink(s.origin)
+    s.partition(first[:2] + second[:2])
+    s.wait(40)
+    found = [host.craft.face.readings[0].heads for host in (first[0], first[-1])]
+    assert [[head.counts.batches for head in its] for its in found] == [[8], [8]]
+    assert found[0] != found[1]
+    for host in s.hosts:
+        host.write_checkpoint()
+    forget(s, "p", s.hosts)
+    s.end(batches=8)
+    assert {len(host.craft.face.readings[0].heads) for host in s.hosts} == {1}

@@ -100,19 +100,21 @@ class Fetching(Part):
         lists = Wanted(tuple(shown)), Lacked(tuple(sorted(lacked)))
         members.pin(self, [*(note for note in lists if note.names), *found])
 
-    def _lacks(self, name: bytes) -> bool:
-        """A tail counts too. A fine body may also be with a craft that has yet to hand over."""
-        cold, members, craft = self._ledger.cold, self._members, craft_of(name)
+    def _has(self, name: bytes) -> bool:
+        """A tail counts too."""
+        cold, craft = self._ledger.cold, craft_of(name)
         if not (is_fine(name) or is_tip(name)):
-            return is_page(name) and name not in cold.items
+            return name in cold.items
         held = (its.head for its in self._ledger.of(craft))
-        found = [*self._replica.heads(craft), *filterfalse(self._replica.is_aside, held)]
-        if is_fine(name):
-            found = [head for head in found if head.exact is not None]
-            done = (note.crafts for _, note in members.noted(HandedOver))
-            if members.roster.handing_over.difference(*done):
-                return False
-        return not heads.any_reflects(cold, found, tip_of(name))
+        found = *self._replica.heads(craft), *filterfalse(self._replica.is_aside, held)
+        fit = (head for head in found if is_tip(name) or head.exact is not None)
+        return heads.any_reflects(cold, fit, tip_of(name))
+
+    def _lacks(self, name: bytes) -> bool:
+        """No piece is given up. Nor is a fine body, while a craft has yet to hand over."""
+        done = (note.crafts for _, note in self._members.noted(HandedOver))
+        may_be_lost = is_fine(name) and not self._members.roster.handing_over.difference(*done)
+        return (may_be_lost or is_page(name) or is_tip(name)) and not self._has(name)
 
     def is_lost(self, name: bytes) -> bool:
         lacking = {craft for craft, note in self._members.noted(Lacked) if name in note.names}
@@ -132,7 +134,7 @@ class Fetching(Part):
         pages = {name for name in pages if craft_of(name) not in spared}
         wanted = *sorted(chain(cold.looked_for, links, pages)), *self._due_for_mends()
         before = self._since
-        self._since = {name: before.get(name, now) for name in wanted if name not in cold.items}
+        self._since = {name: before.get(name, now) for name in wanted if not self._has(name)}
         self.on_found(note for _, note in self._members.noted(Found))
         self._replica.give_up(filter(self.is_lost, filterfalse(is_fine, self._since)))
 

@@ -223,8 +223,8 @@ class Mending(Part):
             its for head in found for its in head.chain.unfinished if its[0] not in whole.links
         }
         beside = {tip for head in found for tip in head.chain.beside} - {*tips.values()}
-        chain = structs.replace(chain, unfinished=(*sorted(sealed),), beside=(*sorted(beside),))
-        chain, pages = chain.finished(before).sealed(codec.window)
+        chain = structs.replace(chain, unfinished=tuple(sorted(sealed)))
+        chain, pages = chain.finished(before, beside).sealed(codec.window)
         for name, data in pages.items():
             self._ledger.cold.put(name, data)
         head = Summary(home(craft), epoch_of(stream), n, chain, body, settled=True)

@@ -84,7 +84,12 @@ def contains(cold: Cold, head: Summary, other: Summary) -> bool:
     """Of two that hold the same, the one with the greater name contains the other."""
     if head.stream == other.stream or head.rank < other.rank:
         return head.rank >= other.rank
-    return all(has_tip(cold, head, tip) for tip in other.tips)
+    with suppress(Missing):
+        return all(has_tip(cold, head, tip) for tip in other.tips)
+    whole, part = opened(cold, [head.counts, other.counts])  # A page that both have is not needed.
+    tips = (t for t in other.tips if t.stream in part.links and not is_ended(t, whole.ended))
+    has_all = all(tip.stream in whole.links and whole.links[tip.stream].tip >= tip for tip in tips)
+    return has_all and part.page in (None, whole.page)
 
 
 def find(cold: Cold, head: Summary, call: Call) -> Link | None:

@@ -167,9 +167,13 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     ended: tuple[Count, Count] = (0, 0)
     """A round, and the batches of all format-5 streams before it."""
     unfinished: tuple[tuple[Stream, Count], ...] = ()
-    """The sealed links from the round `before` on, with their batches: `version` lists them."""
-    beside: tuple[Tip, ...] = ()
-    """Those of other heads, which could not be mended. `before` holds only together with them."""
+    """Links that `links` lacks, with their batches. From the round `before` on they are sealed
+    ones, which `version` lists. Any earlier ones are `beside` it."""
+
+    @property
+    def beside(self) -> list[Tip]:
+        """The tips of heads that could not be mended. `before` holds only together with those."""
+        return [Tip(its, 0, n) for its, n in self.unfinished if round_of(its) < self.before]
 
     def at(self, n: int, rows: int) -> "Chain":
         """With the batches that have followed."""
@@ -194,12 +198,13 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         """As a new boot goes on from it. `beside` is None if that finishes no round."""
         chain = self.sealed(window)[0]
         if beside is not None:
-            chain = replace(chain, beside=beside).finished(round_of(stream))
+            chain = chain.finished(round_of(stream), beside)
         return replace(chain, stream=stream, links=(*chain.links, Link(stream)), tips=())
 
-    def finished(self, before: int) -> "Chain":
-        unfinished = tuple(its for its in self.unfinished if round_of(its[0]) >= before)
-        return replace(self, before=before, unfinished=unfinished)
+    def finished(self, before: int, beside: Iterable[Tip]) -> "Chain":
+        earlier = {(tip.stream, tip.batches) for tip in beside if round_of(tip.stream) < before}
+        later = (its for its in self.unfinished if round_of(its[0]) >= before)
+        return replace(self, before=before, unfinished=(*sorted(earlier), *later))
 
     def sealed(self, window: int) -> tuple["Chain", dict[bytes, bytes]]:
         """Within its window, and the pages that this takes."""
@@ -217,7 +222,7 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         page = Page(name_of(b"p", owner(self.stream), data, depth_of(self.page) + 1), top)
         unfinished = *self.unfinished, *((link.stream, link.batches) for link in links)
         chain = replace(self, links=self.links[len(links) :], page=page, unfinished=unfinished)
-        return chain.finished(self.before), page, data
+        return chain.finished(self.before, self.beside), page, data
 
 
 @dataclass(frozen=True)
