@@ -325,7 +325,7 @@ def test_a_watched_craft_keeps_up_with_a_reader_when_its_fuses_wait_for_a_proces
 
 
 def test_totals_are_the_same_to_the_last_digit_in_whatever_order_the_heads_came():
-    """Cells are rounded, so the order matters only for unequal ones that a restore has been through."""
+    """Cells are rounded, so the order matters only for unequal ones, after a restore."""
     rng, bodies, found = np.random.default_rng(1), {}, set()
     for craft in range(5):
         learner, seconds = model.Learner(), np.geomspace(0.02, 120, 200)

@@ -355,9 +355,9 @@ MUTANTS = {
         links.test_rival_mends_become_one_although_a_page_that_both_have_is_lost,
     ),
     "a fine body that a tail has is not wanted": Mutant(
-        Fetching._review_wants,
-        "not self._has(name)",
-        "name not in cold.items",
+        Fetching._due_for_mends,
+        "self._has",
+        "lambda _: False",
         giving_up.test_a_craft_whose_save_is_slow_does_not_take_its_last_fine_body_for_lacking,
     ),
     "a repeat is counted once": Swap(

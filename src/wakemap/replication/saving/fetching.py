@@ -134,14 +134,15 @@ class Fetching(Part):
         pages = {name for name in pages if craft_of(name) not in spared}
         wanted = *sorted(chain(cold.looked_for, links, pages)), *self._due_for_mends()
         before = self._since
-        self._since = {name: before.get(name, now) for name in wanted if not self._has(name)}
+        self._since = {name: before.get(name, now) for name in wanted if name not in cold.items}
         self.on_found(note for _, note in self._members.noted(Found))
         self._replica.give_up(filter(self.is_lost, filterfalse(is_fine, self._since)))
 
     def _due_for_mends(self) -> Iterator[bytes]:
         """Only once this disk has the heads: no read counts a piece without one."""
         heard, now = self._heard, self._replica.changes
-        self._changes = {name: self._changes.get(name, now) for name in sorted(self.for_mends)}
+        names = filterfalse(self._has, sorted(self.for_mends))
+        self._changes = {name: self._changes.get(name, now) for name in names}
         return (name for name, its in self._changes.items() if its <= heard.kept or heard.keep(its))
 
     def _links(self) -> Iterator[bytes]:
