@@ -1,4 +1,4 @@
-# Seven storms of 2,000 fail (open)
+# Seven storms of 2,000 failed
 
 Seeds 76000 to 77999 ran after radios got their new way of spreading. Seven failed, and each fails
 again at commit 1826a00 with `python -m wakemap.lab.dst --seed N`. To tell late from stuck, each
@@ -14,24 +14,9 @@ fleet was run on from its failure for up to 200 s, with its cuts left in place.
 | 76829 | Yes | 2 | A craft differs | 2.4 s late |
 | 77174 | Yes | 8 | Two craft differ | 4.7 s late |
 
-No fix below is in the code, and none has a test. Those that were tried were patched in for the
-named seeds only. Any change moves a storm's course, so a seed that then passes proves little: each
-fix needs a scenario of its own, and fresh storms.
-
-## 77054: a craft keeps asking for steps that cannot fit
-
-Craft 5 holds a head of craft 0 at mark 9. Its neighbours reached mark 13 from a rival head, also at
-mark 9, whose epoch is lower. An ask carries a mark but no epoch, so `Relay._steps` answers with the
-rival's steps, which do not fit.
-
-Misfits should lead to asking for the whole. But these steps are not plain batches, so `Record.end`
-is their start, which is below what craft 5 holds. `Wants.on_early` concludes that the sender has
-nothing new, and counts no misfit. Craft 5 asks again about twice a second. Nothing in this seems to
-need more than two rival heads at one mark.
-
-**Fix, tried.** In `Wants.on_early`, call `on_misfit` for a record that starts at or before the held
-mark, whatever `on_version` returns. Applied to the stuck fleet, that brings agreement in 0.85 s.
-The seed also passes from its start.
+[Giving up on answers](../giving-up-on-answers.md) has the fixes, and [steps from a rival head](steps-from-a-rival-head.md)
+that of 77054. Any change moves a storm's course, so a seed that then passes proves little. Each fix has a
+scenario of its own, in `test_giving_up.py` and `test_hand_over.py`.
 
 ## 77353 and 77819: keepers wait for an origin that has forgotten the tail
 
@@ -47,12 +32,8 @@ next mend stays coarse. One bad disk and a busy channel are enough.
 In 77819 craft 8 has the last copy of three saved batches of craft 5, in a tail. It holds back from
 64.4 s until the deadline at 92 s. Two other craft then still await a page, which was not traced.
 
-**Fixes, tried one at a time.**
-
-1. A keeper does not wait for an origin whose card shows a roll call. Both seeds pass. In 77819 it
-   was applied only from the heal on, and the wait ended at 68.6 s. Its cost in airtime is not measured.
-2. `Mending._is_lost` is false while that craft's roll call is open. 77353 passes. This also covers
-   a tail that is stalled for another reason, so both are worth having.
+**Fix.** A keeper does not wait for an origin whose card shows a roll call, and a keeper with a tail
+never says that it lacks the fine body.
 
 ## 76854: an heir loses its disk during a hand-over
 
@@ -65,8 +46,7 @@ Craft 2 has the piece, but no head names it.
 The loss took far more than two bad disks. Yet one is enough for an heir to count as having all when
 it does not.
 
-**Fix, not tried.** A receipt names the heir's boot, and the retired craft drops all receipts of
-another boot. The heir must take the last item only if that names its present boot.
+**Fix.** The heir says what it needs next, and a boot makes it start again.
 
 ## 76695: a page is given up though others have it
 
@@ -78,18 +58,18 @@ News of both still comes once, at 75.5 s, probably in delayed datagrams. So neit
 for 8 s, and `all_heard_s` reaches 33 s. At 81.9 s craft 1 gives the page up, with no peer up, and
 then replies `unknown`. The page comes 0.95 s after that reply.
 
-**Fix, not tried.** Give up a page on answers, not on time: once every craft's card shows that it has
-seen the want. A smaller step is to stop that clock while the craft's own roll call is open, as it
-was here.
+**Fix.** A page is lost only once every card says that it lacks it.
 
 ## 76829 and 77174: late agreement beside running copies
 
-Both are lulls in which second copies still run. Neither cause was traced to its end.
+Both are lulls in which second copies still run, on a channel that is a quarter to half full.
 
-In 76829 the craft that differ count the same batches. Craft 10 got a rival mend of craft 3 only
-7.6 s before the deadline, and still awaits a page to compare heads. The channel is about a quarter
-full. The next thing to find is why the page takes so long.
+In 76829 the craft that differ count the same batches. We had blamed a slow page. In fact two saves
+of one copy took 11 and 10 s, with a dozen tries each, while two keepers that could have finished them
+held back, as in 77353. Its mend thus came 22 s into the lull. A running copy calls the roll, so
+keepers no longer wait for it.
 
 In 77174 sixteen machines, about half of them copies, keep the channel half full, and 181 batches
-are still undecided at the deadline. The head that differs is under 2 s old, so spreading is not
-stuck: the backlog is saved late.
+are still undecided at the deadline. Spreading is not stuck, and keepers play no part: one craft's saves took
+up to 4.6 s, and were 3 to 10 s apart, since a full channel spaces them. No rule was changed for that,
+so it is not shown to be mended, although the seed now passes.
