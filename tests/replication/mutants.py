@@ -502,7 +502,7 @@ MUTANTS = {
     ),
     "a fine body may yet be handed over": Mutant(
         Fetching._lacks,
-        "members.roster.handing_over.difference(*done)",
+        "self._members.roster.handing_over.difference(*done)",
         "False",
         giving_up.test_a_mend_waits_for_the_fine_body_of_keepers_that_have_yet_to_hand_over,
     ),
