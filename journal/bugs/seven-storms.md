@@ -71,5 +71,10 @@ keepers no longer wait for it.
 
 In 77174 sixteen machines, about half of them copies, keep the channel half full, and 181 batches
 are still undecided at the deadline. Spreading is not stuck, and keepers play no part: one craft's saves took
-up to 4.6 s, and were 3 to 10 s apart, since a full channel spaces them. No rule was changed for that,
-so it is not shown to be mended, although the seed now passes.
+up to 4.6 s, and were 3 to 10 s apart, since a full channel spaces them.
+
+Storm 434 then showed what fills the channel. Two copies outbid each other's card every two seconds,
+each time with a new roll call, and so every other craft changed its card to answer. With several
+pairs, a craft that had just booted got no room to catch up for 90 s. Copies that know of each other
+now show one fixed call, until the other has been silent for five seconds. The answers then stand
+still. Such a copy also no longer answers the odd read between two of its rival's cards.

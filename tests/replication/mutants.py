@@ -18,6 +18,7 @@ from typing import NamedTuple
 import pytest
 from msgspec import structs
 from replication import test_admission as admission
+from replication import test_copies as copies
 from replication import test_frames as frames
 from replication import test_giving_up as giving_up
 from replication import test_hand_over as hand_over
@@ -600,6 +601,12 @@ MUTANTS = {
         "on_answer",
         lambda _: lambda self, craft, answer: self._testified.add(craft),
         partial(reads.test_an_image_asks_craft_in_reach_that_gossip_does_not_lead_to, size=9),
+    ),
+    "running copies call no new roll": Swap(
+        Roll,
+        "tick",
+        lambda tick: lambda self, _: tick(self, False),
+        partial(copies.test_two_running_copies_do_not_keep_all_other_cards_changing, None),
     ),
     "an answer names tails": Swap(
         Roll,

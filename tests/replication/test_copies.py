@@ -124,12 +124,12 @@ def test_two_running_copies_refuse_reads_until_one_is_stopped_and_say_so():
         assert s.origin.craft.ready
 
 
-@pytest.mark.xfail(reason="each read would have to ask every craft first", strict=True)
-def test_two_running_copies_both_answer_most_reads_in_a_whole_fleet():
-    s = twice()
-    s.wait(10)
-    answered = [0, 0]
+@LINKS
+def test_two_running_copies_do_not_keep_all_other_cards_changing(in_range):
+    s = twice(6, in_range)
+    s.wait(15)
+    notes = s.keepers[0].craft.face.cards[s.others[0].me].presence.notes
     for _ in range(100):
         s.wait(0.25)
-        answered = [answered[0] + s.origin.craft.ready, answered[1] + s.twin.craft.ready]
-    assert min(answered) > 75
+        assert s.keepers[0].craft.face.cards[s.others[0].me].presence.notes == notes
+        assert not (s.origin.craft.ready or s.twin.craft.ready)

@@ -48,7 +48,7 @@ _ASKED_AT_ONCE = 32
 """Each question may cost a handshake, so more craft than this first get time to send news."""
 _ASK_EVERY_S = 0.2  # Two ticks: reads wait for these answers.
 _NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each other at once.
-_RIVALS_WITHIN_S = 20.0
+_RIVALS_WITHIN_S, _COPY_GONE_S = 20.0, 5.0
 _BOOTING_S = 8.0  # By which craft that got power together have all started.
 _MOST_GAPS = 256  # Only a bound on memory.
 
@@ -114,6 +114,10 @@ class Recovery(Part):
         if next(unwritten, card.epoch) > self._ledger.state.card_epoch:
             self._call_roll()
             self._rivals.append((self._io.now, card.presence.address))
+
+    def _has_a_copy(self) -> bool:
+        rivals = self._rivals
+        return len(rivals) == rivals.maxlen and self._io.now - rivals[0][0] < _RIVALS_WITHIN_S
 
     def on_own_tips(self, tips: Iterable[Tip]) -> None:
         """From another craft, before this disk is given them."""
@@ -192,7 +196,7 @@ class Recovery(Part):
         if not self._inquired:
             self._inquire()
             self._inquired &= not keepers
-        self._roll.tick()
+        self._roll.tick(self._has_a_copy() and now - self._rivals[-1][0] < _COPY_GONE_S)
         if self._inquired:
             self._roll.end_if_all_are_heard()
 
@@ -261,9 +265,9 @@ class Recovery(Part):
         """What stands between this craft and its first answer, in words."""
         if self.ready:
             return []
-        recent = [at for since, at in self._rivals if self._io.now - since < _RIVALS_WITHIN_S]
-        if len(recent) == self._rivals.maxlen:
-            return [f"a second copy of this craft, at {recent[-1] or 'a radio'}, to be stopped"]
+        if self._has_a_copy():
+            at = self._rivals[-1][1] or "a radio"
+            return [f"a second copy of this craft, at {at}, to be stopped"]
         if self._pulled_at == inf:
             return ["a full exchange with another craft"]
         if awaited := self.awaited():

@@ -3,6 +3,9 @@
 Any two craft may have been its keepers. So every craft that is not retired must name what it has of
 the caller's heads, and all that must be published. The call is on the caller's disk and card, and
 the answers are on the others' cards, so they outlast all boots. Only reads wait for it.
+
+Beside a running copy of the caller no roll call could end, and each new one would change every
+card. So both copies then show the same call, whose answers count for nothing.
 """
 
 from itertools import filterfalse
@@ -34,14 +37,15 @@ class Roll(Part):
         tips = {tip.stream: tip for tip in sorted(tip for head in heads for tip in head.tips)}
         return Answer(craft, call.nonce, (*tips.values(),))
 
-    def tick(self) -> None:
+    def tick(self, is_beside_a_copy: bool) -> None:
         members, state = self._members, self._ledger.state
         calls = (its for its in members.noted(RollCall) if its[0] in members.others)
         self._answers = {call: self._answers.get(call) or self.answer(*call) for call in calls}
         notes: list[Pinned] = [replace(a, tips=self._countable(a)) for a in self._answers.values()]
-        members.pin(self, notes if state.call is None else [RollCall(state.call), *notes])
         if state.call is not None:
+            notes.insert(0, RollCall(0 if is_beside_a_copy else state.call))
             self.absent = [craft for craft in sorted(members.others) if not self._is_heard(craft)]
+        members.pin(self, notes)
 
     def end_if_all_are_heard(self) -> None:
         if self.is_open and not self.absent:
