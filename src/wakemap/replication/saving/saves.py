@@ -17,7 +17,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.ledger import Held, packed
 from wakemap.replication.saving.placement import Placement
-from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.registers import RollCall, Summary
 from wakemap.replication.state.replica import LOGGED_STEPS
 from wakemap.replication.state.streams import owner
 
@@ -115,14 +115,17 @@ class Saves(Part):
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
             timeouts_s = sorted(map(self._peers.timeout_for, keepers))
-            retry_s = timeouts_s[len(keepers) // 2] * (1 + tail.tries / 4)
+            first = 0.5 if self._reach.short_range else 1  # On a radio, it then waits for a beat.
+            retry_s = timeouts_s[len(keepers) // 2] * first * (1 + tail.tries / 4)
             tail.due_at, tail.tries = now + min(retry_s, self._reach.patience_s), tail.tries + 1
         for keeper in sorted(keepers):
             self._ask(tail, keeper)
 
     def _is_delayed(self, craft: int) -> bool:
-        """It lives, and only the radio holds it up."""
-        return self._peers.air_load > _LOADED and not self._members.is_silent(craft)
+        """It lives, and only the radio holds it up. One that calls the roll may lack the tail."""
+        has_forgotten = craft in dict(self._members.noted(RollCall))
+        is_gone = has_forgotten or self._members.is_silent(craft)
+        return self._peers.air_load > _LOADED and not is_gone
 
     def _likeliest(self, tail: _Tail, keepers: set[int]) -> set[int]:
         """One, if that makes enough. A craft that relays for many would fill its link otherwise."""
@@ -198,7 +201,7 @@ class Saves(Part):
         """Nothing if they do not reach back so far. A new keeper may well have all but the last."""
         n = held.head.n
         for count, advance in enumerate(reversed(held.advances), 1):
-            n -= len(advance.steps)
+            n -= advance.batches
             if acknowledged is None or n <= acknowledged:
                 return [*held.advances[-count:]]
         return []
