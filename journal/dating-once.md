@@ -68,7 +68,7 @@ moving it back is the same operation. No one rule served them all:
 | A stream whose own time keeps step with the fleet's takes that, and gives it back if the pace breaks | Eight cases of a whole craft on a wrong clock |
 | Vessels without ids sail on if they keep their line and speed, and most agree on the step | Three cases |
 | A leap of over eight days that the vessels sail across is believed from its second batch | Two cases |
-| In real time, a caller that trails takes a lag if its rows precede all others | Two callers five minutes apart, which gave 27 vessels for 46 |
+| In real time, a caller that trails adds no watched time before the others began | Two callers five minutes apart, which gave 27 vessels for 46 |
 | One that trails and keeps its dates is carried on to the present (below) | Two sensors 120 s apart |
 | A station's box stands in for its watch only for patterns that it has never seen | The young map's two cases. Boxes are whole squares, so a neighbour at another hour had halved a cell |
 | A far smaller batch does not become the present, and a lag puts no batch ahead of the other caller's | Mixes with a thin second clock, whose present read 10 to 20% low |
@@ -81,6 +81,7 @@ now is right until it catches up, and then doubles its last minutes. So it keeps
 **Wrong guesses.**
 
 - Of two streams, I let the one with fewer rows yield. A relief has few, and took the clock of a thin neighbour. So did a craft that came back on duty, since that is a leap too.
+- I first gave a lag to any trailing caller whose rows precede all others, and to any that led for longer than its lead. At each relief, a delayed sensor looks like both. Five of 120 fresh mixes failed so.
 - Taking the fleet's time after 20 s was right, but brought an extra review, so a young map differed in the third digit. It now takes five minutes, which is also safer.
 - Believing vessels that sail across any leap ahead would serve most of these at once. But a whole fleet that skips a night would then keep its old time for good, each craft being confirmed by the rest.
 

@@ -170,7 +170,7 @@ class Assumed(msgspec.Struct):
     def goes_on(self, t: float) -> bool:
         """Whether the water that it watched then is that of its latest rows."""
         at = bisect_right(self.spells, t, key=lambda spell: spell.first_t)
-        return at > 0 and self.spells[at - 1].box == self.spells[-1].box
+        return self.spells[max(at - 1, 0)].box == self.spells[-1].box
 
     def saw_them_leave(self, now: float) -> bool:
         """Whether it watches on after its rows up to `now`, though it sends nothing."""

@@ -55,7 +55,7 @@ class Clock(StreamTime):
     def date(self, batch: Batch, outside: Outside, usual_s: float) -> Batch:
         """The batch with its dates in place of its times."""
         watch, t = batch.watch, batch.t.clip(0, settings.LATEST_T)
-        self.lags.misdated, self.lags.trails = None, False
+        self.lags.misdated = self.lags.trailing = None
         name = "+" + watch.source if watch else ""
         sensor = self.sensors[name] = self.sensors.pop(name, _Sensor())
         if len(self.sensors) > _MOST_SOURCES:
@@ -82,7 +82,7 @@ class Clock(StreamTime):
         dates = dates.clip(0, settings.LATEST_T)
         dated = watch and structs.replace(watch, t=float(dates[-1]))
         batch = replace(batch, t=dates[: len(t)], watch=dated)
-        if dates.max() > self.now and not live:
+        if dates.max() > self.now and not (live or self.is_slight(batch)):
             self.lags.follow(batch)
         self.advance(batch, clock, live)
         return batch

@@ -72,8 +72,8 @@ class Lags(msgspec.Struct):
     """The last batch's own time."""
     misdated: Move | None = None
     """What it has shown of its caller's earlier ones."""
-    trails: bool = False
-    """Whether that caller is steadily late, though it has no lag."""
+    trailing: Trial | None = None
+    """Of that caller, if it is steadily late and keeps its dates."""
     doubted: Move | None = None
     """The last move that only the fleet's pace has shown."""
 
@@ -154,24 +154,24 @@ class Lags(msgspec.Struct):
         stepped = t.min() < own.now - settings.THIN_S or 0 < clock < last_t
         if stepped and (move := self._sailed(batch)):
             return move
+        if abs(lead_s := last_t - present_t) < settings.THIN_S or not (clock or _is_small(batch)):
+            return None
+        if 0 < -lead_s < (settings.TRAILING_S if clock else settings.LATE_S):  # Perhaps only late.
+            self.trailing = self._tried(last_t, present_t, True) if stepped else None
+            return None
         # A backlog fills a gap. So do the right rows after a leap that was wrong.
         if own.gap[0] - settings.GAP_S < last_t < (own.gap[1] if clock else own.now):
             return None
-        if abs(lead_s := last_t - present_t) < settings.THIN_S or not (clock or _is_small(batch)):
-            return None
         # Rows that lead may be the fresh ones beside a backlog, unless few or the fleet says not.
         most_s = settings.LATE_S if own.is_slight(batch) else settings.BACKLOG_S
-        if 0 < lead_s < most_s and not clock and abs(fleet_t - present_t) > settings.STEP_S:
-            trial = self._tried(last_t, present_t, t.min() > own.now + settings.THIN_S)
-            return trial.move if trial and trial.is_no_backlog else None
-        leapt = t.min() > own.last_t + settings.THIN_S  # A fast simulation drifts ahead instead.
-        trial = self._tried(last_t, present_t, leapt or not 0 < lead_s < settings.LATE_S)
-        # Rows that trail may only be delayed. But live ones must not lengthen the others' watch.
-        trails = 0 < -lead_s < (settings.TRAILING_S if clock else settings.LATE_S)
-        if trial and trails and not (clock and trial.since_t < own.first_t):
-            self.trails = trial.is_no_backlog
+        sure = clock or not 0 < lead_s < most_s or abs(fleet_t - present_t) < settings.STEP_S
+        # A fast simulation drifts ahead, and does not leap.
+        leapt = t.min() > (own.last_t if clock else own.now) + settings.THIN_S
+        may_begin = bool(sure and leapt) or not 0 < lead_s < settings.LATE_S
+        trial = self._tried(last_t, present_t, may_begin)
+        if not trial or 0 < trial.least_s < settings.TRAILING_S:
             return None
-        return trial.move if trial else None
+        return trial.move if sure or trial.is_no_backlog else None
 
     def _outvoted(self, batch: Batch, t: float, own: StreamTime, fleet: Outside) -> Move | None:
         """The lag of the stream's own time, if that keeps step with the fleet's."""

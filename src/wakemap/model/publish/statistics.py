@@ -211,10 +211,7 @@ class Statistics:
             watching = state.watching
             state.week.add(watched, batch.t, seconds * (ids != REST))
             if len(ids):
-                last_t = float(batch.t.max())
-                assumed = not batch.watch and watching.assumed.goes_on(last_t)
-                late_s = assumed * (watching.clock.now - last_t)
-                state.pulse.trail(ids, batch.t, seconds, late_s, watching.clock.lags.trails)
+                state.pulse.trail(ids, batch.t, seconds, *watching.lateness(batch))
                 state.pulse.observe(ids, batch, seconds, watching.spans, watching.clock.now)
 
     def move(self, ends: Ints, times: Floats, entries: Entries) -> None:

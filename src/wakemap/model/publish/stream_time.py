@@ -46,7 +46,7 @@ class StreamTime(msgspec.Struct):
             self.leap = -1.0, -1.0  # Rows lead up to where it landed.
         if last_t >= now - gap_s:
             if first_t > now + gap_s:  # A leap back to where it was shows that both times go on.
-                again = self.leap[0] < 0 and abs(first_t - self.leap[1]) < gap_s
+                again = self.leap[0] < 0 and first_t - gap_s < self.leap[1] < last_t
                 self.leap = (-1.0, -1.0) if again else (max(now, 0.0), first_t)
                 self.gap = self.gap if again or now < 0 else (now, first_t)
             if last_t > now:

@@ -45,9 +45,8 @@ class Watching(msgspec.Struct):
 
     def admit(self, batch: Batch, outside: Outside, usual_s: float) -> Scene:
         """Dates a batch, and takes note of its watch."""
-        batch, moved = self.clock.date(batch, outside, usual_s), None
-        if (misdated := self.clock.lags.misdated) and (moved := self.assumed.shift(*misdated)):
-            self.spans.shift(*moved)
+        batch = self.clock.date(batch, outside, usual_s)
+        moved = self.clock.lags.misdated and self._shift(self.clock.lags.misdated)
         if (watch := batch.watch or self.stated.lent(batch)) is None:
             unbroken = np.array([self.assumed.resumed_t(batch.t), np.full(len(batch), np.inf)])
             swept = np.zeros(len(batch), bool)
@@ -72,10 +71,26 @@ class Watching(msgspec.Struct):
     def cover(self, batch: Batch, seconds: Floats, usual_s: float) -> list[Span]:
         """Once a scene's rows are weighed. Returns the times that it adds to those watched."""
         if (watch := batch.watch) is None:
+            trial, now = self.clock.lags.trailing, self.clock.now
+            if trial and self.clock.on_time and trial.since_t < self.clock.first_t:
+                # It has watched for as long as the others, and not before them as well.
+                self._shift(Move(trial.since_t - settings.STEP_S, trial.last_t, now - trial.last_t))
+                batch = replace(batch, t=batch.t + now - trial.last_t)
             watched = self.assumed.add(batch, seconds, usual_s)
         else:
             watched = [(watch.t - watch.seconds, watch.t)] if watch.seconds else []
         return [new for span in watched for new in self.spans.add(*span, settings.JITTER_S)]
+
+    def lateness(self, batch: Batch) -> tuple[float, bool]:
+        """For how long past some rows their water is taken as watched, and whether that lasts."""
+        last_t, trial = float(batch.t.max()), self.clock.lags.trailing
+        assumed = not batch.watch and self.assumed.goes_on(last_t)
+        return assumed * (self.clock.now - last_t), bool(trial and trial.is_no_backlog)
+
+    def _shift(self, move: Move) -> Move | None:
+        if moved := self.assumed.shift(*move):
+            self.spans.shift(*moved)
+        return moved
 
     def absorb(self, its: Stays, now: float, vessels: float, saw_them_leave: bool) -> None:
         """Adds the stays of a body of this time, which had so many vessels recently."""
