@@ -17,7 +17,7 @@ from wakemap.lab.air import area_for
 from wakemap.lab.channel import Channel
 from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
-from wakemap.node.budget import FLEET_BYTES_PER_KBIT, Budget
+from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned, wire
 from wakemap.replication.spread import frames, records
 from wakemap.replication.state import landmarks

@@ -11,7 +11,7 @@ from wakemap import model
 from wakemap.lab.air import area_for
 from wakemap.lab.bench import ageing
 from wakemap.lab.worlds import make_world
-from wakemap.node.budget import Budget
+from wakemap.node.writing.budget import Budget
 
 SECTORS = range(1, 48, 3)
 REPORT_HZ = 2.5, 3.5

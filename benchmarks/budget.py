@@ -12,7 +12,7 @@ from wakemap.lab.accuracy.scoring import score_map
 from wakemap.lab.accuracy.trial import START_T
 from wakemap.lab.air import area_for
 from wakemap.lab.worlds import make_world
-from wakemap.node.budget import Budget
+from wakemap.node.writing.budget import Budget
 
 TIMES_S = 60, 120, 180, 300, 600
 

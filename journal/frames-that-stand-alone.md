@@ -93,7 +93,7 @@ A newcomer asked whoever had named each stream, and their answers collided. Neig
 ## Tried, and not yet built
 
 Reviews were held back, by running the budget's clock at a tenth while the channel was over 40% full, and starting it 15 s late. In a cold start of 300, the median batch then took 60 s at first and 26 s from the 80th second,
-against over 90 s throughout. That run also had the longer pause between saves on a full channel. It needs the core to tell `node/budget.py` of the load.
+against over 90 s throughout. That run also had the longer pause between saves on a full channel. It needs the core to tell `node/writing/budget.py` of the load.
 
 ## Not tried
 

@@ -11,7 +11,7 @@ seconds. [The final runs](#the-final-runs) have their own commits and seeds.
 ## Forking
 
 A craft holds 39 MB of private pages after its imports. Now one process imports, freezes the
-collector, and forks every craft (`cli/_nursery.py`, `lab/forks.py`). 30 craft, on one commit:
+collector, and forks every craft (`lab/commands/_nursery.py`, `lab/forks.py`). 30 craft, on one commit:
 
 | | Largest craft, MB | All, after the load, MB (PSS) | After the check | Cores |
 |---|---|---|---|---|

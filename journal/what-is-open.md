@@ -27,7 +27,7 @@ and what has not been run. Delete each line as it is done.
 
 Every row of the target that was measured is missed: see [frames that stand alone](frames-that-stand-alone.md). In order:
 
-1. In a cold start, hold reviews back while the channel is over 40% full. The core must tell `node/budget.py` of the load.
+1. In a cold start, hold reviews back while the channel is over 40% full. The core must tell `node/writing/budget.py` of the load.
 2. A planned backbone is the one idea that could gain both load and freshness.
 3. With the bodies of craft that patrol, a return after 25 minutes is about 4 Mbit, so 30 s need about 700 kbit/s. The leaps are mostly cells.
 4. After a power cut, listings and cards take 180 kB of 432.

@@ -29,6 +29,8 @@ ROOT = Path(wakemap.__file__).parent
 def imports():
     for path in ROOT.rglob("*.py"):
         part = path.relative_to(ROOT).parts[0].removesuffix(".py")
+        if path.parent == ROOT / "lab" / "commands":
+            part = "cli"
         for node in ast.walk(ast.parse(path.read_bytes())):
             if isinstance(node, ast.Import | ast.ImportFrom):
                 prefix = [node.module] if isinstance(node, ast.ImportFrom) else []

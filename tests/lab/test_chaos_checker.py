@@ -7,11 +7,11 @@ import msgspec
 import pytest
 from click.testing import CliRunner
 
-from wakemap.cli import chaos
 from wakemap.errors import WakemapError
 from wakemap.lab.chaos import checker, record, runs, text, timings
 from wakemap.lab.chaos.history import History
 from wakemap.lab.chaos.record import Event, Figure, Mark, Offer, Read, Start, Sums, Write
+from wakemap.lab.commands import chaos
 
 END = {"A": 3, "B": 1}
 ROWS = 1000 + 10 + 20 + 7

@@ -3,7 +3,7 @@ from random import Random
 from wakemap import model
 from wakemap.lab.air import area_for
 from wakemap.lab.worlds import make_world
-from wakemap.node.budget import Budget
+from wakemap.node.writing.budget import Budget
 
 
 def fines(seconds, generation=lambda second: 0):

@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from wakemap.node import crowding
 from wakemap.node.api import writes
+from wakemap.node.host import crowding
 from wakemap.replication import Outcome, State, joined
 
 

@@ -20,11 +20,12 @@ from wakemap.area import Area
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.credentials import Bundle
 from wakemap.lab.worlds import make_world
-from wakemap.node import bodies, learners
-from wakemap.node.learners import Learners
+from wakemap.node import bodies
 from wakemap.node.storage import batch_log
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog
 from wakemap.node.storage.store import Store
+from wakemap.node.writing import learners
+from wakemap.node.writing.learners import Learners
 from wakemap.replication import Fold, home
 from wakemap.roster import Roster
 

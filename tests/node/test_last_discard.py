@@ -15,9 +15,9 @@ from wakemap.batch import ONLY_COUNTED
 from wakemap.feeder import ages, backlog
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.parcel import encoded
-from wakemap.node import kernel
 from wakemap.node.api import batches
-from wakemap.node.last_discard import LastDiscard
+from wakemap.node.host import kernel
+from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.readers import Skipped
 from wakemap.roster import Roster
 

@@ -1,5 +1,5 @@
 """The `wakemap` command. Each subcommand is the `command` of the module of its name, but for those
-that change a fleet's folder, which are in `_admin`.
+that change a fleet's folder, which are in `_admin`. The lab's are in `lab/commands`.
 
 Modules load on demand, so a craft pays for none of the other commands' imports.
 """
@@ -14,18 +14,20 @@ import click
 from wakemap.errors import WakemapError
 
 _ADMIN = "add", "discard", "keys", "move", "name", "retire"
+_LAB = "bench", "chaos", "demo", "score", "sim"
 
 
 class _Commands(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
         modules = [m.name for m in pkgutil.iter_modules(__path__) if not m.name.startswith("_")]
-        return sorted([*modules, *_ADMIN])
+        return sorted([*modules, *_ADMIN, *_LAB])
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self.list_commands(ctx):
             return None
         module, name = ("_admin", cmd_name) if cmd_name in _ADMIN else (cmd_name, "command")
-        return getattr(importlib.import_module(f"{__name__}.{module}"), name)
+        package = "wakemap.lab.commands" if cmd_name in _LAB else __name__
+        return getattr(importlib.import_module(f"{package}.{module}"), name)
 
     def invoke(self, ctx: click.Context) -> Any:
         try:

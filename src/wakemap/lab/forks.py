@@ -56,7 +56,7 @@ def fork(
     `namespaces` are the paths of their network namespaces, if they have their own.
     """
     nursery = subprocess.Popen(
-        [sys.executable, "-P", "-m", "wakemap.cli._nursery"],
+        [sys.executable, "-P", "-m", "wakemap.lab.commands._nursery"],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,

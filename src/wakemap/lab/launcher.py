@@ -101,8 +101,8 @@ class LocalFleet:
     """Makes the fleet if the folder has none. As a context manager, starts it and stops it.
 
     Methods take a craft's position in `running.craft`. With `cuttable`, the craft run under
-    `cli._cuttable`, so that `partition` needs no firewall. With `air`, they have only its radios.
-    When `idle`, entering starts none, and `start_all` is the caller's to call.
+    `commands._cuttable`, so that `partition` needs no firewall. With `air`, they have only its
+    radios. When `idle`, entering starts none, and `start_all` is the caller's to call.
     """
 
     running: Running
@@ -199,7 +199,7 @@ class LocalFleet:
         described.command[at:at] = self._options
         if self._cuttable:
             at = described.command.index("wakemap")
-            described.command[at : at + 1] = ["wakemap.cli._cuttable", str(self._cuts)]
+            described.command[at : at + 1] = ["wakemap.lab.commands._cuttable", str(self._cuts)]
         return described
 
     def _log(self, index: int) -> Path:

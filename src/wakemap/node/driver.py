@@ -13,9 +13,9 @@ from random import Random
 from threading import Event, Thread
 
 from wakemap.credentials import Bundle
-from wakemap.node import kernel
 from wakemap.node.bodies import codec_of
-from wakemap.node.clock import Clock
+from wakemap.node.host import kernel
+from wakemap.node.host.clock import Clock
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.group import Core
 from wakemap.node.links.radio import Radio

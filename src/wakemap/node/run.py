@@ -19,8 +19,7 @@ from aiohttp import web
 
 from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
-from wakemap.node import kernel, memory, newcomers
-from wakemap.node.adoption import Adoption
+from wakemap.node import newcomers
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
@@ -30,17 +29,19 @@ from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.views import Views
 from wakemap.node.api.water import Water
 from wakemap.node.api.writes import Writes
-from wakemap.node.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
+from wakemap.node.host import kernel, memory
 from wakemap.node.land import Land
-from wakemap.node.last_discard import LastDiscard
-from wakemap.node.learners import Learners
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import FRAME_OVERHEAD_BYTES, Radio
 from wakemap.node.storage.journal import Damaged
 from wakemap.node.storage.place import PlacedStore
+from wakemap.node.writing.adoption import Adoption
+from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
+from wakemap.node.writing.last_discard import LastDiscard
+from wakemap.node.writing.learners import Learners
 from wakemap.replication import Face, Settings
 
 _REPORT_EVERY_S = 2.0

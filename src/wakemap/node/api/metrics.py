@@ -27,7 +27,7 @@ from wakemap.node.api.views import Snapshot, Views
 from wakemap.node.api.water import Water
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
-from wakemap.node.learners import Learners
+from wakemap.node.writing.learners import Learners
 
 _RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)

@@ -9,7 +9,7 @@ from wakemap.credentials import Bundle
 from wakemap.node.api import inputs, shapes
 from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
-from wakemap.node.last_discard import LastDiscard
+from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.replication import HandedOver, SignedRoster, Site
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.

@@ -17,8 +17,8 @@ from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
-from wakemap.node.last_discard import LastDiscard
-from wakemap.node.learners import Learners
+from wakemap.node.writing.last_discard import LastDiscard
+from wakemap.node.writing.learners import Learners
 from wakemap.replication import (
     ENDED,
     MOST_IN_FLIGHT,

@@ -15,10 +15,10 @@ from msgspec import structs
 
 from wakemap import model
 from wakemap.batch import Batch
-from wakemap.node.adoption import Adoption
 from wakemap.node.bodies import check
-from wakemap.node.budget import Budget
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
+from wakemap.node.writing.adoption import Adoption
+from wakemap.node.writing.budget import Budget
 from wakemap.replication import Face, Fold, Folded, home, owner
 
 _LONGEST_REPLAY_S = 3.0

@@ -15,7 +15,7 @@ from math import inf
 
 from msgspec import Struct, msgpack
 
-from wakemap.node import kernel
+from wakemap.node.host import kernel
 from wakemap.node.storage.batch_log import Write
 from wakemap.replication import Face
 

@@ -1,6 +1,6 @@
 """Runs a craft that can be partitioned without a firewall, and so without root.
 
-    python -m wakemap.cli._cuttable SIDES.json node ...
+    python -m wakemap.lab.commands._cuttable SIDES.json node ...
 
 The file maps peer addresses to sides. The craft's socket drops what it sends to another side.
 """

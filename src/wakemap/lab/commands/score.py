@@ -12,12 +12,12 @@ import msgspec
 import numpy as np
 
 from wakemap.area import Area
-from wakemap.cli import _question_scores, _score_text
 from wakemap.cli._options import FILE, Number, Pair, count, duration
 from wakemap.lab.accuracy import ahead, forecasts, gates, holdout, hourly, oddness
 from wakemap.lab.accuracy.central import central_rmse
 from wakemap.lab.accuracy.live import learn_live, run_live, taught
 from wakemap.lab.accuracy.trial import run_offline
+from wakemap.lab.commands import _question_scores, _score_text
 from wakemap.lab.worlds import KINDS, make_world
 from wakemap.tracks import Tracks
 

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import click
 
-from wakemap.cli import _world
 from wakemap.cli._options import FOLDER, count
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
+from wakemap.lab.commands import _world
 from wakemap.lab.oracle import Oracle
 from wakemap.lab.sim import Pace, Simulation
 from wakemap.lab.worlds import make_world

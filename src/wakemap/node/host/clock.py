@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable
 from math import inf
 
-from wakemap.node.crowding import Crowding
+from wakemap.node.host.crowding import Crowding
 
 _HARMLESS_LAG_S = 0.03
 """A third of the shortest timeouts. The clock slows until ticks are only this late by it."""

@@ -7,13 +7,13 @@ from typing import Any
 import click
 import msgspec
 
-from wakemap.cli import _world
 from wakemap.cli._options import FILE, FOLDER, count
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.chaos import runs, text
 from wakemap.lab.chaos.scenarios import FEWEST_CRAFT, SCENARIOS
 from wakemap.lab.chaos.trial import Plan
+from wakemap.lab.commands import _world
 
 
 def _listing() -> str:

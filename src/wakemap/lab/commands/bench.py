@@ -12,13 +12,14 @@ import msgspec
 from click import IntRange
 
 from wakemap.area import Area
-from wakemap.cli import _fleet, _world
+from wakemap.cli import _fleet
 from wakemap.cli._options import FOLDER, Number, count, duration, share
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab import bench
 from wakemap.lab.air import area_for
 from wakemap.lab.bench.plan import ENDINGS
+from wakemap.lab.commands import _world
 
 _DEFAULT_CRAFT = 30
 

@@ -1,0 +1,1 @@
+"""The lab's subcommands of `wakemap`, and the programs that start its craft."""

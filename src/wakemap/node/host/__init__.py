@@ -1,0 +1,1 @@
+"""What a craft asks of its machine: time, cores and memory."""

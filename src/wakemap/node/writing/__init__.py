@@ -1,0 +1,1 @@
+"""What happens to a batch between the API and the replication core."""
