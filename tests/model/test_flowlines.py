@@ -28,7 +28,9 @@ class ExactMap:
         field, cells, size_m = self.fields[index]
         velocity = self.measured.get(index, field)(cells)
         ones = np.ones(len(cells))
-        return Support(cells, velocity, size_m * ones, ones, np.outer(ones, (4, 0, 4)) / size_m**2)
+        form = np.outer(ones, (4, 0, 4)) / size_m**2
+        root = np.multiply.outer(ones, np.eye(2)) * size_m / 12**0.5
+        return Support(cells, velocity, size_m * ones, ones, form, root)
 
     def velocity(self, xy):
         x, y = xy.T
@@ -116,6 +118,17 @@ def test_a_line_that_drifts_out_of_a_narrow_channel_ends_there_and_another_takes
     lines = lines_m(next(flow_lines(fleet_map, AREA)))
     assert np.abs(np.concatenate(lines).imag - 9_000).max() < 150
     assert sum(np.ptp(line.real) for line in lines) > 12_000
+
+
+def test_a_ferry_line_ends_at_its_berths_though_its_cells_reach_ashore():
+    crossing = cells([9_000, 9_400, 9_800], [9_000])
+    fleet_map = ExactMap((uniform(4), crossing, 1024))
+    root = np.tile(np.diag([400 / 12**0.5, 30]), (3, 1, 1))
+    support = fleet_map.support(0)._replace(root=root, passes=np.full(3, 100.0))
+    fleet_map.posterior.support = lambda _: support
+    (line,) = lines_m(next(flow_lines(fleet_map, AREA)))
+    assert np.abs(line.real - 9_400).max() < 620
+    assert np.ptp(line.real) > 800
 
 
 def test_work_and_size_are_bounded_and_no_pattern_is_starved():

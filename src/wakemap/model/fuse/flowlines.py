@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Area, Floats
-from wakemap.model.fuse.posterior.footprints import Support
+from wakemap.model.fuse.posterior.footprints import Support, beyond_m
 from wakemap.model.learn import moments
 
 if TYPE_CHECKING:
@@ -35,15 +35,14 @@ _MIN_LINE_VERTICES = 4  # A shorter line is a speck on the map.
 _MAX_REACH_STEPS = 5  # Bounds the nodes that one cell covers.
 _BRIDGE_CELLS = 1.1
 """A line goes on this far from the centre of a cell with data, in cell sizes..."""
-_END_CELLS = 0.4
-"""...and is cut back to its last point that lies this near to one."""
+_END_DEVIATIONS, _END_CELLS = 1.7, 0.3
+"""...and is cut back to its last point within so many standard deviations of one's rows. A cell of
+few passes adds up to this share of its size."""
 _SAILED, _ASKEW_COS = 6.0, 0.87
 """A cell bears a line out within this squared distance in its footprint, and 30 degrees."""
 _FAINT = 0.1
 """A cell with less than this share of its pattern's median traffic is left out."""
-_SHARPEST_TURN_COS = 0.5  # 60 degrees in half a step is a seam in the field, and no bend.
 _HALF_DIAGONAL = 0.71  # Every point has a node this near.
-_KEY_ROW = 2.0**26  # Two coordinates fit a float exactly.
 
 Nodes = NDArray[np.complex128]
 """Positions as x + iy, in lattice steps."""
@@ -70,7 +69,7 @@ def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
     for index in range(len(supports)):
         own = np.flatnonzero(patterns == index)
         at, velocity = nodes[sampled[own]], velocities[own]
-        near = np.isin(_keys(at), _keys(covers[index]))
+        near = np.isin(at, covers[index])
         tracer = _Tracer(
             dict(zip(at[near].tolist(), velocity[near].tolist(), strict=True)),
             _Sailed(supports[index], step_m),
@@ -109,33 +108,22 @@ def _lattice(supports: list[Support]) -> tuple[float, list[Nodes], Nodes]:
     """
     place, _, size_m, *_ = (np.concatenate(column) for column in zip(*supports, strict=True))
     cell_m = max(_FINEST_STEP_M, float(np.median(size_m)) if len(place) else 0.0)
-    cells = len(_distinct(np.round(place / cell_m)))
+    cells = len(np.unique(np.round(place / cell_m)))
     wanted_m = cell_m * max(1 / _MAX_REACH_STEPS, math.sqrt(cells / MAX_NODES))
     rung = max(0, math.ceil(2 * math.log2(wanted_m / _FINEST_STEP_M)))
     while True:
         step_m = _FINEST_STEP_M * 2 ** (rung / 2)
-        covers = [_distinct(_cover(support, step_m, _BRIDGE_CELLS)[1]) for support in supports]
-        nodes = _distinct(np.concatenate(covers))
+        covers = [np.unique(_cover(support, step_m)[1]) for support in supports]
+        nodes = np.unique(np.concatenate(covers))
         if len(nodes) <= MAX_NODES:
             return step_m, covers, nodes
         rung += math.ceil(math.log2(len(nodes) / MAX_NODES))
 
 
-def _keys(nodes: Nodes) -> Floats:
-    """Real numbers sort much faster than complex ones."""
-    return nodes.real * _KEY_ROW + nodes.imag
-
-
-def _distinct(nodes: Nodes) -> Nodes:
-    keys = np.unique(_keys(nodes))
-    east = np.round(keys / _KEY_ROW)
-    return east + 1j * (keys - east * _KEY_ROW)
-
-
-def _cover(cells: Support, step_m: float, reach_cells: float) -> tuple[moments.Ints, Nodes]:
+def _cover(cells: Support, step_m: float) -> tuple[moments.Ints, Nodes]:
     """Pairs of a cell and a node near it: at least one for each cell."""
     centre = cells.place[:, None] / step_m
-    reach = np.clip(cells.size_m / step_m * reach_cells, _HALF_DIAGONAL, _MAX_REACH_STEPS)
+    reach = np.clip(cells.size_m / step_m * _BRIDGE_CELLS, _HALF_DIAGONAL, _MAX_REACH_STEPS)
     around = np.round(centre) + _disc(reach.max(initial=0) + _HALF_DIAGONAL)
     near = np.abs(around - centre) <= reach[:, None]
     return near.nonzero()[0], around[near]
@@ -143,7 +131,7 @@ def _cover(cells: Support, step_m: float, reach_cells: float) -> tuple[moments.I
 
 def _seeds(cells: Support, step_m: float) -> list[complex]:
     """Busiest first. Traffic counts only in doublings, so new data seldom changes the order."""
-    place, _, size_m, passes, _ = cells
+    place, _, size_m, passes, *_ = cells
     scatter = (place.real // size_m * 0.7548776662 + place.imag // size_m * 0.5698402910) % 1
     order = np.lexsort((scatter, -np.floor(np.log2(passes / size_m))))
     return (place[order] / step_m).tolist()
@@ -153,15 +141,15 @@ class _Sailed:
     """Holds a pattern's lines against its cells."""
 
     def __init__(self, cells: Support, step_m: float) -> None:
-        cell, nodes = _cover(cells, step_m, _BRIDGE_CELLS)
-        order = _keys(nodes).argsort()
+        cell, nodes = _cover(cells, step_m)
+        order = nodes.argsort()
         self._cells, self._step_m = cells, step_m
-        self._keys, self._cell = _keys(nodes)[order], cell[order]
+        self._nodes, self._cell = nodes[order], cell[order]
 
     def around(self, line: list[complex], seed: int) -> list[complex]:
         """The stretch around one vertex that cells bear out, from near one to near another."""
         at, cells = np.array(line), self._cells
-        first, end = (self._keys.searchsorted(_keys(np.round(at)), s) for s in ("left", "right"))
+        first, end = (self._nodes.searchsorted(np.round(at), s) for s in ("left", "right"))
         vertex = np.arange(len(at)).repeat(end - first)
         cell = self._cell[moments.runs(first, end - first)]
         off, (xx, xy, yy) = at[vertex] * self._step_m - cells.place[cell], cells.form[cell].T
@@ -169,7 +157,8 @@ class _Sailed:
         borne = xx * off.real**2 + 2 * xy * off.real * off.imag + yy * off.imag**2 < _SAILED
         borne &= turn.real > _ASKEW_COS * np.abs(turn)
         gaps = np.cumsum(np.bincount(vertex[borne], minlength=len(at)) == 0)
-        near = np.abs(off) < (_END_CELLS * cells.size_m[cell]).clip(_HALF_DIAGONAL * self._step_m)
+        margin_m = _END_CELLS * cells.size_m[cell] / (1 + cells.passes[cell])
+        near = beyond_m(off.real, off.imag, cells.root[cell], _END_DEVIATIONS) <= margin_m
         ends = vertex[borne & near & (gaps[vertex] == gaps[seed])]
         return line[ends[0] : ends[-1] + 1] if len(ends) else []
 
@@ -234,8 +223,7 @@ class _Tracer:
         velocity = self._velocity(at)
         for step in range(sign, sign * (max_steps + 1), sign):
             middle = velocity and self._velocity(at + sign * velocity / abs(velocity) / 2)
-            turn = middle * velocity.conjugate()
-            if turn.real <= _SHARPEST_TURN_COS * abs(turn):
+            if not middle:
                 break
             at += sign * middle / abs(middle)
             node = _node(at)

@@ -63,11 +63,13 @@ class Support(NamedTuple):
     size_m: Floats
     passes: Floats
     form: Floats  # (c, 3)
+    root: Floats  # (c, 2, 2) the lower Cholesky factor of its positions' covariance
 
 
 def support(cells: Cells, broad: float) -> Support:
     place, velocity = cells["mean"].copy().view(complex).T
-    return Support(place, velocity, cells["size_m"], cells["passes"], _shapes(cells, broad)[:3].T)
+    form, root = _shapes(cells, broad)[:3].T, cells["root"][:, :2, :2]
+    return Support(place, velocity, cells["size_m"], cells["passes"], form, root)
 
 
 def _shapes(cells: Cells, broad: Floats | float) -> Floats:
@@ -169,11 +171,16 @@ def known(tile: Tile, xy: Floats, cells: Cells, ashore: Mask) -> Mask:
         doubtful, near = np.flatnonzero(~answered), stored.widened(cells.take(tile.cells))
         points, fade, root = tile.points[doubtful], tile.fade[doubtful], near["root"]
         east, north = (xy[points, k, None] - near["mean"][:, k] for k in (0, 1))
-        first, second = standardised(east, north, root)
-        deviations = np.sqrt(first * first + second * second) + 1e-9
-        beyond_m = np.sqrt(east * east + north * north) * (1 - settings.EXTENT / deviations)
-        answered[doubtful] = ((beyond_m <= margin_m[doubtful, None]) & (fade > 0)).any(axis=1)
+        within = beyond_m(east, north, root, settings.EXTENT) <= margin_m[doubtful, None]
+        answered[doubtful] = (within & (fade > 0)).any(axis=1)
     return answered
+
+
+def beyond_m(east: Floats, north: Floats, root: Floats, deviations: float) -> Floats:
+    """How far these offsets from the cells' centroids lie outside so many standard deviations."""
+    first, second = standardised(east, north, root)
+    found = np.sqrt(first * first + second * second) + 1e-9
+    return np.sqrt(east * east + north * north) * (1 - deviations / found)
 
 
 def standardised(east: Floats, north: Floats, root: Floats) -> tuple[Floats, Floats]:
