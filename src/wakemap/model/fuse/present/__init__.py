@@ -181,7 +181,8 @@ class Present:
             silent = self._judged(np.where(silent[stream], stream, -1), len(silent)).dormant
         gone = np.where(labels < 0, silent[stream], np.r_[self.dormant, False][labels])
         beside_s = np.where(labels < 0, np.inf, _most(labels + 1, last_t)[labels + 1] - last_t)
-        late = np.minimum(self._census.ago_s[1], beside_s) > pulses.patience_s(*self._history)
+        late = self._census.ago_s[1] > pulses.patience_s(*self._history)
+        late &= beside_s > settings.LEAST_SILENCE_S
         return gone | late & (self._track_m >= settings.TELLING_M)
 
     @cached_property
