@@ -127,6 +127,15 @@ def test_the_prior_seats_a_busy_lanes_odd_vessels_with_it(monkeypatch):
     assert len(set(groups(both, DAY_S))) == 2
 
 
+def test_a_lanes_fast_and_slow_slices_are_one_but_not_a_lane_that_leaves_it(monkeypatch):
+    fast = line(speed=8)
+    assert len(set(groups(line(vessels=12) + fast, 200))) == 1
+    onward = [stretch((x, 0), (x + 2, 0), speed=8) for x in (8, 10, 12)]
+    assert len(set(groups(line(vessels=16) + fast + onward, 200))) == 2
+    monkeypatch.setattr(settings, "SLICE_SHARE", np.inf)
+    assert len(set(groups(line(vessels=12) + fast, 200))) == 2
+
+
 def test_a_far_rarer_flow_at_another_speed_is_never_taken_in():
     assert len(set(groups(line(vessels=100_000) + line(vessels=8, speed=11), DAY_S))) == 2
 

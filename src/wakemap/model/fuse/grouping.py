@@ -6,6 +6,8 @@
 2. So do the groups, once their loose ends are linked over gaps and round corners.
 3. Groups are seated by the Dirichlet process, in which the rich get richer. That decides a harbour,
    and lets a lane keep the odd vessels that it gathers over the years.
+
+Last, the fast and slow slices of one lane are put together.
 """
 
 import math
@@ -18,6 +20,7 @@ from wakemap.area import Floats
 from wakemap.kernels import graph
 from wakemap.model.fuse import join
 from wakemap.model.fuse.pieces import Pieces
+from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import join as settings
 
@@ -41,7 +44,7 @@ class Grouper:
         if not (count := len(pieces.at)):
             return pieces.at
         near, alone = self._joiner.close(pieces), np.arange(count)
-        links = join.links(pieces, near)
+        links = _joined(join.links(pieces, near), join.successors(pieces, near))
         groups = _mended(links, alone)
 
         inner = near.within(groups)
@@ -55,25 +58,25 @@ class Grouper:
 
         links = _joined(links, _of_an_age(pieces, join.onward(pieces, far, loose), groups))
         edges = _edges(count, links.where(np.not_equal(*groups[links.ends])))
-        return _seated(pieces, near.ends, near.extra, _merged(edges, groups, _doubts, _LEVELS))
+        groups = _seated(pieces, near.ends, near.extra, _merged(edges, groups, _doubts, _LEVELS))
+        return _unsliced(pieces, near, groups)
 
 
 def _loose(inner: join.Pairs, count: int) -> NDArray[np.bool_]:
     """(2, n) whether each piece's group ends at its tail, and at its head."""
-    loose, onward = np.ones((2, count), bool), np.abs(inner.ahead) > 1
+    loose, onward = np.ones((2, count), bool), np.abs(inner.ahead) > settings.BEYOND
     loose[inner.end[onward], inner.ends[onward]] = False
     return loose
 
 
 def _exposed(pieces: Pieces, inner: join.Pairs, groups: Ints) -> NDArray[np.bool_]:
-    """(2, n) whether a lane ends at each piece's right, and at its left. A field has no sides, and
-    neither have a few strays."""
+    """(2, n) whether a lane ends at each piece's right, and at its left. A field has no sides."""
     exposed, n = np.ones((2, len(groups)), bool), pieces.flow.n
     own = n[inner.ends]
     beside = (np.abs(inner.left) > settings.BESIDE) & (own[::-1] > settings.BESIDE_SHARE * own)
     exposed[inner.side[beside], inner.ends[beside]] = False
     inside = np.bincount(groups, np.where(exposed[0] | exposed[1], 0, n)) / np.bincount(groups, n)
-    return exposed & (inside[groups] < settings.FIELD) & (n > settings.STRAYS)
+    return exposed & (inside[groups] < settings.FIELD)
 
 
 def _joined(*several: join.Links) -> join.Links:
@@ -197,11 +200,28 @@ def _meanwhile(pieces: Pieces, guests: Ints, hosts: Ints) -> Floats:
     return np.where(rivals, np.minimum(ages[guests] / ages[hosts], 1), 1)
 
 
-def sum_by_pair(first: Ints, second: Ints, values: Floats) -> tuple[Ints, Ints, Floats]:
-    """The distinct pairs in order, each with the total of its values."""
-    base = second.max(initial=0) + 1
-    codes, pair = np.unique(first * base + second, return_inverse=True)
-    return codes // base, codes % base, np.bincount(pair, values).astype(float)
+def _unsliced(pieces: Pieces, near: join.Pairs, groups: Ints) -> Ints:
+    """A young lane whose vessels differ much in speed may be cut into a fast and a slow slice. So a
+    group joins a larger one of its own age, whose water and course it nearly always shares."""
+    flow, sizes = pieces.flow, np.bincount(groups, pieces.flow.n).astype(float)
+    ends = near.ends[:, (near.apart < settings.SLICE_APART) & (near.extra > 0)]
+    ends = ends[:, np.not_equal(*groups[ends]) & (pieces.disorder[ends] < 0.5).all(axis=0)]
+    guest, host = np.where(np.less(*sizes[groups[ends]]), ends, ends[::-1])
+    there = np.array(process.predict(flow.take(host), flow.place[:, guest])[:2])
+    along, across = process.turned(there / pieces.speed[guest], *flow.heading[:, guest])
+    spread2 = (np.bincount(groups, flow.n * flow.variance[0] / flow.pace2) / sizes)[groups]
+    misfit = join.soft_log(along.clip(0)) ** 2 / (spread2[guest] + spread2[host])
+    alike = misfit / settings.SLICE_SPEED + (across / settings.SLICE_COURSE) ** 2 < 1
+    as_wide = pieces.size2[1, guest] > settings.SLICE_WIDTH**2 * pieces.size2[1, host]
+    alike &= as_wide | (sizes[groups[guest]] <= settings.ESTABLISHED)
+    alike &= _meanwhile(pieces, guest, host) == 1
+    guest, host = np.unique([guest[alike], groups[host[alike]]], axis=1)
+    edges = graph.by_source(
+        len(sizes), groups[guest], host.copy(), *np.outer([1, 0], flow.n[guest])
+    )
+    seats = np.arange(len(sizes))
+    graph.reseat(*edges, seats, sizes.argsort(kind="stable"), sizes, settings.SLICE_SHARE)
+    return _renumbered(seats)[groups]
 
 
 def _renumbered(groups: Ints) -> Ints:

@@ -60,10 +60,12 @@ class Pairs(NamedTuple):
     left: Floats  # (m,) how many of their summed widths the second lies to the left, if abreast
     ahead: Floats  # (2, m) how many of its own half lengths the other lies ahead of each
 
+    def where(self, kept: NDArray[np.bool_]) -> "Pairs":
+        return Pairs._make(each.compress(kept, -1) for each in self)
+
     def within(self, groups: Ints) -> "Pairs":
         """Those of one group."""
-        kept = np.flatnonzero(groups[self.ends[0]] == groups[self.ends[1]])
-        return Pairs._make(each.take(kept, -1) for each in self)
+        return self.where(groups[self.ends[0]] == groups[self.ends[1]])
 
     @property
     def end(self) -> Ints:
@@ -98,7 +100,7 @@ class Joiner:
         return _pairs(*self._close.pairs(pieces, pieces.alike, settings.CLOSE))
 
     def far(self, pieces: Pieces, sought: NDArray[np.bool_]) -> Pairs:
-        sought = sought & (pieces.disorder < 0.75)  # Beyond that no odds are left.
+        sought = sought & ~pieces.false & (pieces.disorder < 0.75)  # Beyond that no odds are left.
         return _pairs(*self._far.pairs(pieces, np.where(sought, 1 - _OPPOSED, 0), settings.FAR))
 
 
@@ -122,6 +124,23 @@ def onward(pieces: Pieces, far: Pairs, loose: NDArray[np.bool_]) -> Links:
     odds = np.where(is_corner, far.extra, far.odds)
     odds[~(loose[0] | loose[1])[far.ends].all(axis=0)] = 0
     return links(pieces, far._replace(odds=odds))
+
+
+def successors(pieces: Pieces, near: Pairs) -> Links:
+    """A second link for two pieces of which each is the other's likeliest way on. Where lanes
+    cross, all four ends may fit. But each goes on in only one, and keeps its flux and its width."""
+    n, width2 = pieces.flow.n, pieces.size2[1]
+    is_lane = (n >= settings.LANE_VESSELS) & (width2 < settings.BROAD_M**2)
+    is_lane &= pieces.travel_m > settings.TRACED_M
+    in_turn = (near.ahead.min(axis=0) < -1) & (near.ahead.max(axis=0) > 1)
+    near = near.where(is_lane[near.ends].all(axis=0) & in_turn & (near.odds > 0))
+    ends = np.where(near.ahead[0] > 0, near.ends, near.ends[::-1])
+    odds = near.odds + settings.SUCCESSOR_ODDS
+    for steady in n * pieces.speed / (pieces.length + 100), np.sqrt(width2):
+        odds -= soft_log(np.divide(*steady[ends])) ** 2
+    ends, score, say = links(pieces, near._replace(ends=ends, odds=settings.SUCCESSOR * odds))
+    np.maximum.at(best := np.zeros((2, len(n))), ([[0], [1]], ends), np.array([score, score]))
+    return Links(ends, score, say).where((np.take_along_axis(best, ends, 1) == score).all(axis=0))
 
 
 def links(pieces: Pieces, pairs: Pairs) -> Links:

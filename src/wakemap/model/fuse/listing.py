@@ -38,11 +38,8 @@ def is_pattern(census: Census, pieces: Pieces, groups: Ints) -> NDArray[np.bool_
     share = volume / (_area(*water, settings.VAGUE_M**2) * np.pi * (usual2 + speed2 + 0.01))
     strays = n * volume * _stray_density(census, pieces, area)
 
-    able, counted = _is_sailed(pieces, groups), (n - 1) * has_course
-    listed, chance = (
-        np.zeros(len(able), bool),
-        1 + settings.CHANCE * pieces.disorder,
-    )
+    able, counted = _is_sailed(pieces, groups), (n - 1) * (has_course & ~pieces.false)
+    listed, chance = np.zeros(len(able), bool), 1 + settings.CHANCE * pieces.disorder
     for _ in range(_ROUNDS):
         crowd = n * ~listed[groups]
         expected = (np.bincount(stream, crowd)[stream] - crowd + 0.01) * share + strays

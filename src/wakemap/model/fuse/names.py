@@ -14,7 +14,6 @@ from itertools import islice
 import numpy as np
 
 from wakemap.model.fuse.census import Census
-from wakemap.model.fuse.grouping import sum_by_pair
 from wakemap.model.fuse.pieces import Pieces
 from wakemap.model.learn import stamps
 from wakemap.model.learn.moments import Ints
@@ -53,8 +52,8 @@ class Names:
         own = np.array([next(self._given(k)) for k in range(len(found))], np.int64)
         choice = np.where(adopted > 0, adopted, own[self.labels[by_age]])
         votes = np.where(adopted > 0, votes, settings.NEWCOMERS * votes)
-        patterns, names, votes = sum_by_pair(self.labels[by_age], choice, votes)
-        ballots = np.c_[patterns, names]
+        ballots, ballot = np.unique(np.c_[self.labels[by_age], choice], axis=0, return_inverse=True)
+        (patterns, names), votes = ballots.T, np.bincount(ballot.ravel(), votes).astype(float)
         self._holders: dict[int, int] = {}
         """Each id that was voted for, and the pattern that voted for it most."""
         for pattern, name in ballots[np.argsort(-votes, kind="stable")].tolist():

@@ -3,6 +3,7 @@
 from typing import Literal, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
@@ -33,6 +34,7 @@ class Pieces(NamedTuple):
     travel_m: Floats  # (n,) how far one could have sailed since it began, to a power of two
     ripeness: Floats  # (n,) from 0, where only scattered vessels are known, to 1
     disorder: Floats  # (n,) from 0, where its stream's vessels sail alike, to 1
+    false: NDArray[np.bool_]  # (n,) whether it holds only chains of false returns
     alike: Floats  # (n,) its limit for `Neighbours`
     length: Floats  # (n,) its standard deviation along the flow
     reach: Floats  # (3, n) the covariance of its positions, padded for the traffic not yet seen
@@ -77,10 +79,13 @@ def of(census: Census) -> Pieces:
     moments[[_UU, _VV]] -= n * census.noise_m_s[at] ** 2  # A sensor's error is no vessel's spread.
     scales = settings.SPREAD_ALONG, settings.SPREAD_ACROSS, settings.BEND, settings.BEND
     flow = process.fit(moments.T, np.array(scales)[:, None])
-    disorder = _disorder(census.stream[at], flow, track_m, ripeness, census.noise_m_s[at])
+    disorder = _disorder(stream, flow, track_m, ripeness, census.noise_m_s[at])
 
-    crowd = np.bincount(census.stream[at])[census.stream[at]]
-    alike = (settings.RIVALS / crowd).clip(settings.ALIKE * (1 + disorder), _ABEAM)
+    # In a shower, false returns form short tracks, which agree only roughly.
+    false = flow.variance[1] > settings.SCATTERED**2 * flow.pace2
+    false &= (rows < settings.BRIEF * usual_rows * n) & (disorder < 0.5)
+    crowd = np.bincount(stream)[stream]
+    alike = (settings.RIVALS / crowd).clip(settings.ALIKE * (1 + disorder), _ABEAM) * ~false
 
     unseen = 1 - ripeness * (1 - settings.RIPE_REACH)
     ahead = unseen * settings.AHEAD_M**2 / np.sqrt(n) + along2 / 16
@@ -102,24 +107,11 @@ def of(census: Census) -> Pieces:
         each[[2, 4]] += settings.RESOLUTION**2 * flow.pace2
     blur2 = disorder * settings.RESOLUTION_IN_DISORDER**2 * flow.pace2
     adopted = records["adopted"][at]
-    key = np.array([hash(key) >> 8 << 8 for key in census.keys], np.int64)[census.stream[at]]
+    key = np.array([hash(key) >> 8 << 8 for key in census.keys], np.int64)[stream]
     content = np.vstack([shape, n, travel_m, census.noise_m_s[at], disorder]).T.copy()
     return Pieces(
-        *(
-            at,
-            census.stream[at],
-            flow,
-            shape,
-            speed,
-            rows,
-            track_m,
-            ago_s,
-            life_t // settings.RIVAL_S,
-            travel_m,
-            ripeness,
-            disorder,
-            alike,
-        ),
+        *(at, stream, flow, shape, speed, rows, track_m),
+        *(ago_s, life_t // settings.RIVAL_S, travel_m, ripeness, disorder, false, alike),
         *(np.sqrt(along2), reach, size2, area, vessels, least, blur2),
         *(adopted, key + records["id"][at], content),
     )

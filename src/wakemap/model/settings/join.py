@@ -44,6 +44,8 @@ OVERLAP = 4.2
 """Pieces that are less apart than this, whatever their speeds."""
 FAR = 55
 """Pieces that are both at a loose end of their groups."""
+BEYOND = 1.5
+"""An end is loose unless one of its group lies so many of its half lengths beyond its middle."""
 
 # The odds that two are one flow.
 CONCENTRATION = 0.066
@@ -95,6 +97,12 @@ OPEN, STRAYS = 2.0, 4
 PARTED = 0.7
 """Established pieces of one craft that are so far beside each other are two lanes."""
 
+# Successors.
+LANE_VESSELS = 3
+"""A piece of fewer tells too little of its flux and width."""
+SUCCESSOR_ODDS, SUCCESSOR = 2.5, 1.2
+"""The nats that a pair gains if those are the same, and the weight of its second link."""
+
 # Linking.
 DOUBT = 0.54
 BREADTH = 0.1
@@ -123,7 +131,19 @@ ESTABLISHED = 8
 RIVAL_S = 900
 """Two pieces have run side by side once they have done so for more than this."""
 
+# Slices of one lane.
+SLICE_APART, SLICE_SPEED, SLICE_COURSE = 3, 10, 0.13
+"""A piece shares another's traffic within this distance, so many of their groups' variances of log
+speed, and so many radians."""
+SLICE_WIDTH = 0.5
+"""But not with less than this share of its width: that is a lane within a field."""
+SLICE_SHARE = 0.75
+"""A group is a slice if so many of its vessels share one other group's traffic."""
+
 # Listing.
+SCATTERED, BRIEF = 0.15, 0.33
+"""In tidy water, a piece is of false returns if its courses spread by more radians than the first,
+and its tracks have under this share of the rows that are usual in its stream."""
 EVIDENCE = 22
 """Nats that list a group. In otherwise empty water, that takes a handful of vessels."""
 CHANCE = 1.5
