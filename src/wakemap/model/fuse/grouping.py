@@ -202,10 +202,10 @@ def _meanwhile(pieces: Pieces, guests: Ints, hosts: Ints) -> Floats:
 
 def _unsliced(pieces: Pieces, near: join.Pairs, groups: Ints) -> Ints:
     """A young lane whose vessels differ much in speed may be cut into a fast and a slow slice. So a
-    group joins a larger one of its own age, whose water and course it nearly always shares."""
+    young group joins a larger one whose water and course it nearly always shares."""
     flow, sizes = pieces.flow, np.bincount(groups, pieces.flow.n).astype(float)
     ends = near.ends[:, (near.apart < settings.SLICE_APART) & (near.extra > 0)]
-    ends = ends[:, np.not_equal(*groups[ends]) & (pieces.disorder[ends] < 0.5).all(axis=0)]
+    ends = ends[:, np.not_equal(*groups[ends]) & (pieces.ripeness[ends] < 0.5).all(axis=0)]
     guest, host = np.where(np.less(*sizes[groups[ends]]), ends, ends[::-1])
     there = np.array(process.predict(flow.take(host), flow.place[:, guest])[:2])
     along, across = process.turned(there / pieces.speed[guest], *flow.heading[:, guest])
@@ -214,7 +214,6 @@ def _unsliced(pieces: Pieces, near: join.Pairs, groups: Ints) -> Ints:
     alike = misfit / settings.SLICE_SPEED + (across / settings.SLICE_COURSE) ** 2 < 1
     as_wide = pieces.size2[1, guest] > settings.SLICE_WIDTH**2 * pieces.size2[1, host]
     alike &= as_wide | (sizes[groups[guest]] <= settings.ESTABLISHED)
-    alike &= _meanwhile(pieces, guest, host) == 1
     guest, host = np.unique([guest[alike], groups[host[alike]]], axis=1)
     edges = graph.by_source(
         len(sizes), groups[guest], host.copy(), *np.outer([1, 0], flow.n[guest])
