@@ -204,7 +204,8 @@ def _unsliced(pieces: Pieces, near: join.Pairs, groups: Ints) -> Ints:
     """A young lane whose vessels differ much in speed may be cut into a fast and a slow slice. So a
     young group joins a larger one whose water and course it nearly always shares."""
     flow, sizes = pieces.flow, np.bincount(groups, pieces.flow.n).astype(float)
-    ends = near.ends[:, (near.apart < settings.SLICE_APART) & (near.extra > 0)]
+    abreast = (near.apart < settings.SLICE_APART) & (np.abs(near.ahead).min(axis=0) < 1)
+    ends = near.ends[:, abreast & (near.extra > 0)]
     ends = ends[:, np.not_equal(*groups[ends]) & (pieces.ripeness[ends] < 0.5).all(axis=0)]
     guest, host = np.where(np.less(*sizes[groups[ends]]), ends, ends[::-1])
     there = np.array(process.predict(flow.take(host), flow.place[:, guest])[:2])
