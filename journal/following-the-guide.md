@@ -2,7 +2,7 @@
 
 A model that wrote none of the code acted as a harbour's watch officer, and did each job of [the guide](../docs/guide.md) at commit 6a11d27:
 on the command line, from Python, and in Chromium at 1280 x 800 and 390 x 720, in day and night colours. It counted the sample files itself with pandas.
-Every job could be done. The figures are from single runs. Faults 1 and 2 have been mended since: only dates that have one meaning, weekdays and Unix seconds are read, and a weekday means the latest. The others are open.
+Every job could be done. The figures are from single runs. Faults 1 and 2 have been mended since: only dates that have one meaning, weekdays and Unix seconds are read, and a weekday means the latest. So have [faults 4 and 5](#the-rockaway-ferry-and-lines-that-ended-ashore). The others are open.
 
 ## Faults, worst first
 
@@ -59,7 +59,7 @@ Python gave the command's figure for the gate, and the map's was within 3% for a
 | Velocity replies are not compressed | Mended |
 | `Sensor.send([dict])` raises a bare `TypeError` | Mended: the error says what to give |
 | A GRIB made by CDO has NaN for unknown water, and is dated 0001-01-01 | Mended with [the manual's command](../docs/export.md), by `cdo info`. Without its `-settaxis`, the date is still wrong |
-| The Rockaway route, and the East River line | **Still there:** faults 4 and 5. The dormant direction is now the other one |
+| The Rockaway route, and the East River line | Still there at that commit, as faults 4 and 5. Mended since |
 | "Live" after every craft is restored from a copy | Mended: "Listening" |
 | A click in a silent craft's water gives no age | Mended |
 | A stale page says who is within reach, and goes blank with no reason when the period changes | Both mended |
@@ -80,3 +80,23 @@ It said that each route in each direction is a pattern, but the main channel is 
 It said that dead reckoning ends ashore, but the estuary has no land. It said that most commands give `--period all`, but two do.
 Those sentences are mended. It now also tells of the second terminal's environment, the "Sensors silent" alarm, the key that a link needs, the course that a clicked vessel
 starts with, and how to keep clear of faults 1 to 3. That advice is no fix for them.
+
+## The Rockaway ferry, and lines that ended ashore
+
+**Fault 4 was the reverse of what it seemed.** We had taken the westbound route to be dormant too soon. But when the file ends, the ferry has been gone for 21.3 hours westwards and 21.9 eastwards, and its longest night was 9.5.
+So it was the eastbound one that stayed too long. A piece of an active pattern was dropped only once the pattern had outlived it by its whole patience, and the last vessel elsewhere in that pattern came 16 hours after the ferry.
+Now the piece's own silence must exceed its patience, and the pattern need only have outlived it by half an hour. On four real craft, that point no longer offers 24.5 knots eastwards, but the 12 knots of the other traffic.
+The pattern itself is still listed as active, since that traffic belongs to it.
+
+**Fault 5 was mostly the rough shoreline's.** No vertex in that part of the East River lay over 77 m from a moving vessel's row. But three other lines did end some 300 m past their berths, because an end had only to be within 0.4 of a cell's size from its centre.
+The table counts, in maps of 4, 12 and 30 craft, the vertices that lie beside busy water but over 150 m from any track.
+
+| An end must lie | Vertices | Astray | Ends among those | Patterns without a line |
+|---|---|---|---|---|
+| Within 0.4 of a cell's size, as before | 7,736 | 24 | 10 | 0 |
+| Also in the core of its footprint | 7,409 | 16 | 4 | 0 |
+| Only there | 8,317 | 45 | 21 | 0 |
+| Within 1.5 standard deviations of its rows | 5,864 | 1 | 0 | 3 |
+| **Within 1.7, and a margin that shrinks with its passes** | 6,989 | 2 | 0 | 0 |
+
+One line still runs along Roosevelt Island. Our guess is that its two channels share cells, whose one Gaussian has its centre between them. A drawn island does the same in `model/test_open_faults.py`.

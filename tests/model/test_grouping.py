@@ -8,7 +8,7 @@ from sizes import FULL
 
 from wakemap.kernels import graph
 from wakemap.lab.worlds import make_world
-from wakemap.model.fuse import grouping, pieces
+from wakemap.model.fuse import grouping, join, listing, pieces
 from wakemap.model.fuse.census import Census
 from wakemap.model.learn import moments
 from wakemap.model.publish.body import COMPONENT
@@ -25,7 +25,7 @@ def products(z):
     return np.column_stack([np.ones(len(z)), z, z[:, moments.LOWER[0]] * z[:, moments.LOWER[1]]])
 
 
-def groups(sums, age_s=10, grouper=None, **fields):
+def census_of(sums, age_s, **fields):
     """Of pieces whose moments are weighted by their vessels."""
     sums, count = np.array(sums), len(sums)
     records = np.zeros(count, COMPONENT)
@@ -35,7 +35,11 @@ def groups(sums, age_s=10, grouper=None, **fields):
     seconds, boxes, noise = sums * min(age_s, 300), np.zeros((count, 4)), np.zeros(count)
     ago_s = records["last_t"].max() - np.array([records["first_t"], records["last_t"]])
     starts, stream = np.array([0, count]), np.zeros(count, int)
-    census = Census(["a"], starts, records, stream, seconds, boxes, noise, sums, ago_s, [])
+    return Census(["a"], starts, records, stream, seconds, boxes, noise, sums, ago_s, [])
+
+
+def groups(sums, age_s=10, grouper=None, **fields):
+    census = census_of(sums, age_s, **fields)
     return (grouper or grouping.Grouper()).group(pieces.of(census)).tolist()
 
 
@@ -159,6 +163,23 @@ def test_two_lanes_that_one_craft_has_kept_side_by_side_are_two(monkeypatch):
     assert groups(both, DAY_S) == [0, 1]
     monkeypatch.setattr(settings, "PARTED", np.inf)
     assert groups(both, DAY_S) == [0, 0]
+
+
+@pytest.mark.parametrize(("rows", "patterns"), [(20, 1), (150, 2)])
+def test_tracks_that_agree_only_roughly_are_no_pattern_if_they_are_also_brief(rows, patterns):
+    rough = sum(stretch((3, 1), (3, 2.5), 16, veer_deg=veer) for veer in (-15, 15))
+    census = census_of([*line(vessels=16), rough], 200, count=[16 * 150] * 4 + [32 * rows])
+    found = pieces.of(census)
+    assert listing.is_pattern(census, found, grouping.Grouper().group(found)).sum() == patterns
+
+
+def test_where_all_four_ends_fit_each_lane_goes_on_with_its_own_flux():
+    before = [stretch((-2, y_km), (0, 0), n) for y_km, n in ((0.02, 6), (-0.02, 14))]
+    after = [stretch((0, 0), (2, y_km), n) for y_km, n in ((0.02, 6), (-0.02, 14))]
+    found = pieces.of(census_of(before + after, 200))
+    near = join.Joiner().close(found)
+    assert (near.odds > 0).sum() == 6
+    assert join.successors(found, near).ends.T.tolist() == [[0, 2], [1, 3]]
 
 
 def test_a_gap_is_bridged_while_it_may_be_chance():

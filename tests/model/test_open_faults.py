@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
-from passages import HOUR_S, START_T, Fleet, cut, in_order
+from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 
+from wakemap import model
+from wakemap.area import Area
 from wakemap.lab.worlds.voyages import random_arc
 
 OPEN = pytest.mark.xfail(raises=AssertionError)
@@ -20,3 +22,12 @@ def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve(seed)
         rows = in_order(*(arc.voyages(rng, 2 * HOUR_S, 40) for arc in arcs[change : change + 12]))
         rows = rows[rows[:, 0] < 2 * HOUR_S] + (START_T + 2 * HOUR_S * change) * TIME
         assert len(fleet.fold("craft", *cut(rows)).map().patterns) in (12, 13)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_no_flow_line_runs_along_a_narrow_island_between_two_channels():
+    rows, area = in_order(lane(np.random.default_rng(0), 9000 + 8500j, 6, (0, 6))), Area()
+    rows = rows[np.abs(rows[:, 2] - 8500) > 60]
+    fleet_map = Fleet().fold("craft", *cut(rows)).map("all")
+    lonlat = np.vstack([line.lonlat for own in model.flow_lines(fleet_map, area) for line in own])
+    assert np.abs(area.to_xy(*lonlat.T)[1] - 8500).min() > 40

@@ -12,7 +12,8 @@ W, but not between established pieces on the same water: those are two flows tha
 Vessels do not vanish, so the *loose ends* of groups are also compared over a gap, and as a corner.
 And a lane is not in two places at once, so open water between *exposed* sides counts against.
 
-Two lanes that one craft has kept side by side are not one flow, however alike they are.
+Two lanes that one craft has kept side by side are not one flow, however alike they are. And a lane
+goes on in one *successor*, whose link counts twice.
 
 The arithmetic is + - * / and sqrt in a fixed order, so every processor makes the same choices.
 """
@@ -139,8 +140,11 @@ def successors(pieces: Pieces, near: Pairs) -> Links:
     for steady in n * pieces.speed / (pieces.length + 100), np.sqrt(width2):
         odds -= soft_log(np.divide(*steady[ends])) ** 2
     ends, score, say = links(pieces, near._replace(ends=ends, odds=settings.SUCCESSOR * odds))
-    np.maximum.at(best := np.zeros((2, len(n))), ([[0], [1]], ends), np.array([score, score]))
-    return Links(ends, score, say).where((np.take_along_axis(best, ends, 1) == score).all(axis=0))
+    best, mutual = np.zeros((2, len(n))), np.ones(len(score), bool)
+    for most, end in zip(best, ends, strict=True):
+        np.maximum.at(most, end, score)
+        mutual &= most[end] == score
+    return Links(ends, score, say).where(mutual)
 
 
 def links(pieces: Pieces, pairs: Pairs) -> Links:
