@@ -112,5 +112,4 @@ That is about 5% on the mean of all 87, so earlier figures are that much too hig
 
 ## What is left
 
-- Scraps in `radar` and `offsets`, which no trial here covered.
-- Sparse narrow lanes that bend in a gap, and swaps at shallow crossings. The swap has still not been tried as a move.
+The scraps in `radar` and `offsets`, and the swaps at shallow crossings, were taken up [afterwards](swaps-and-slices.md).

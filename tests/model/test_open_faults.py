@@ -26,8 +26,8 @@ def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve(seed)
 
 @pytest.mark.xfail(raises=AssertionError, strict=True)
 def test_no_flow_line_runs_along_a_narrow_island_between_two_channels():
-    rows, area = in_order(lane(np.random.default_rng(0), 9000 + 8500j, 6, (0, 6))), Area()
-    rows = rows[np.abs(rows[:, 2] - 8500) > 60]
+    rows = lane(np.random.default_rng(0), 9000 + 9000j, 6, (0, 2), every_s=60, length_m=6000)
+    rows, area = in_order(rows[np.abs(rows[:, 2] - 9000) > 80]), Area()
     fleet_map = Fleet().fold("craft", *cut(rows)).map("all")
     lonlat = np.vstack([line.lonlat for own in model.flow_lines(fleet_map, area) for line in own])
-    assert np.abs(area.to_xy(*lonlat.T)[1] - 8500).min() > 40
+    assert np.abs(area.to_xy(*lonlat.T)[1] - 9000).min() > 40

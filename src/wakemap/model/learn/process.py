@@ -38,9 +38,7 @@ class Fits(NamedTuple):
     gradient_cov: Floats  # (3, 2, n) (S + R)^-1
     stiffness: Floats  # (2, n) det(S + R) / det R
 
-    def take(self, which: Ints | slice) -> "Fits":
-        if isinstance(which, slice):
-            return Fits._make([column[..., which] for column in self])
+    def take(self, which: Ints) -> "Fits":
         return Fits._make([column.take(which, -1) for column in self])
 
 

@@ -1,0 +1,65 @@
+# Swaps, slices and false pieces
+
+**Problem.** After [the last work](two-lanes-in-one-piece.md), 79 of 87 simulated worlds had exactly the right patterns, for an aim of 80. One move was untried: to swap two lanes' ends at a shallow crossing.
+
+The trials join recorded pieces again. Constants were chosen on 574 worlds, mostly of the hardest kinds. Another 154, with one scan in five, were recorded later as a check. About half of those were in view when the last two small changes were chosen.
+
+## The swap cannot be a move
+
+A move helps only if the truth has a higher sum of links than what was found. In 43 wrong worlds, giving each piece its true lane was exact. The truth had the higher sum in four of them, and the lower in 34.
+So the search was good enough, and the sum was wrong. It rewards every pair that fits, and at a shallow crossing all four ends do. It does not know that a lane goes on in only one of them.
+
+| Design, on the first 550 or so | Exact | Wrong lanes |
+|---|---|---|
+| Before | 479 | 185 |
+| Match heads to tails one to one, and add 2, 5 or 12 nats to each match | 476, 472, 474 | 186, 196, 195 |
+| Begin the linking from the matched chains | 475 | 183 |
+| Take 2 nats from all pieces abreast | 478 | 181 |
+| Take 3 or 7 from those of one craft | 478, 479 | 186, 183 |
+| **Count each match's own odds again, less its misfits of flux and width** | 482 | 174 |
+
+A fixed bonus mends swaps, but joins as many lanes that meet by chance. The kept rule takes pairs that are each other's best, which needs no solver.
+Flux and width had been no help in the odds of all pairs. Here they only choose among a piece's few ways on.
+
+## What each kept change gains alone
+
+| Change | Exact of 574 | Wrong lanes | Exact of the later 154 | Wrong lanes |
+|---|---|---|---|---|
+| Before | 495 | 188 | | |
+| Pieces of four vessels or fewer have sides too, and so are sought as ends | 496 | 186 | 129 | 66 |
+| That, and successors | 500 | 177 | 130 | 59 |
+| That, and slices | 501 | 180 | 129 | 67 |
+| That, and false pieces | 497 | 183 | 129 | 66 |
+| That, and an end stays loose until its group goes 1.5 half lengths beyond, for 1 | 499 | 180 | 129 | 66 |
+| **All** | **509** | **163** | **130** | **60** |
+
+So much of the gain does not show on the later worlds. They have fewer of the faults that were mended: eight worlds of `spread`, all right before, and none of `radar`.
+
+**Slices.** `spread` had a lane in a fast and a slow half in 8 worlds of 30. No pair of pieces tells that from two lanes, but one group lies wholly on the other. Without the test of width, new lanes within a field were taken in.
+Without the limit of age, two of twelve lanes in one sector were joined after four hours, and a test failed.
+
+**False pieces.** `radar` listed a scrap in 3 worlds of 15. Each was 10 to 16 chains of false returns, of under 20 rows where vessels had over 100. Their courses spread by 0.19 to 0.31 radians, and hardly any true piece's by over 0.15.
+Such pieces also fitted any real pattern, and were joined to those.
+
+## What did not pay
+
+- A lenient match of facing ends, by geometry alone, gained 3 of 480. The looser ends gain as much with one constant.
+- Linking lengthwise first gained one. Linking afresh all groups that touch across open water gained none, or lost up to four.
+- An evolution strategy on 20 constants gave 505 to 509 for 505, on the worlds of its fit.
+- A heavier weight on density between busy pieces mended up to seven worlds, and broke six.
+- A credit of 14 nats at the origin, for 11, gave 423 of 480 for 421.
+
+## Size: missed
+
+The aim was 500 lines fewer in `learn/`, `settings/` and `fuse/`. They have about 45 more. A search for repeated code found none there.
+
+| Taken out | Effect | Kept |
+|---|---|---|
+| The density of strays, in the listing | One more wrong world of `radar` | Yes |
+| The learning of the prior's scales | 420 of 480 for 421, and 0.004 nats in New York. But [resuming](resuming.md) gains by it | Yes |
+| The ripeness of scraps, the likeness without noise, the tide's blur and the common course, together | The tests of noisy rows and of noisy crossings fail. The last two have [their own reasons](learning.md) | Yes |
+| Leaving faint cells out of flow lines | Five times the vertices astray | Yes |
+| Ending a flow line at a sharp turn | None | No |
+| Real keys for the lattice's nodes | A drawing takes about an eighth longer | No |
+
+The larger parts that are left make reads fast: the memories of pairs, bodies and equations, and the banded inverse. They were not tried.
