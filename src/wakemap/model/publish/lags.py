@@ -107,10 +107,8 @@ class Lags(msgspec.Struct):
         if unset or ahead:
             lag_s = clock - last_t if confirmed else known_t + usual_s - first_t
             return self._adopt(Move(first_t, last_t, lag_s), own.now)
-        if (
-            _is_filed(batch)
-            or abs(last_t - (clock if confirmed else fleet.fleet_t)) < settings.THIN_S
-        ):
+        right_t = clock if confirmed else fleet.fleet_t
+        if _is_filed(batch) or abs(last_t - right_t) < settings.THIN_S:
             return 0
         if move := self._shown(batch, t, own, clock * confirmed, fleet.fleet_t):
             if own.leapt_by(move.by_s) and not confirmed:  # The clock has been put right.
@@ -165,10 +163,9 @@ class Lags(msgspec.Struct):
         # Rows that lead may be the fresh ones beside a backlog, unless few or the fleet says not.
         most_s = settings.LATE_S if own.is_slight(batch) else settings.BACKLOG_S
         sure = clock or not 0 < lead_s < most_s or abs(fleet_t - present_t) < settings.STEP_S
-        # A fast simulation drifts ahead, and does not leap.
-        leapt = t.min() > (own.last_t if clock else own.now) + settings.THIN_S
-        may_begin = bool(sure and leapt) or not 0 < lead_s < settings.LATE_S
-        trial = self._tried(last_t, present_t, may_begin)
+        far = not 0 < lead_s < settings.LATE_S
+        leapt = t.min() > own.last_t + settings.THIN_S  # A fast simulation drifts ahead instead.
+        trial = self._tried(last_t, present_t, leapt or far) if sure or far else None
         if not trial or 0 < trial.least_s < settings.TRAILING_S:
             return None
         return trial.move if sure or trial.is_no_backlog else None
