@@ -18,7 +18,7 @@ from msgspec import structs
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.ledger import Held, unpacked
+from wakemap.replication.saving.ledger import Held, piece_of
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import MOST_PAGES, NEWEST_PAGES, Missing, craft_of
@@ -58,8 +58,8 @@ class Keeper(Part):
     def on_save(self, craft: int, address: str, save: wire.Append | wire.Keep) -> None:
         new: Held | None
         if isinstance(save, wire.Keep):
-            new = Held(self._codec.read_summary(save.whole), unpacked(self._codec, save.piece))
-            name = new.head.name
+            head = self._codec.read_summary(save.whole)
+            new, name = Held(head, piece_of(self._codec, head, save.piece)), head.name
         else:
             name = save.stream, save.epoch, save.n
             new = None if self._holds(name) else next(self._rebuilt(save), None)
@@ -105,7 +105,7 @@ class Keeper(Part):
         if advances and advances[-1].afresh and head and head.version == (append.epoch, append.n):
             if not head.settled:  # The others have published it meanwhile.
                 head = structs.replace(head, fine=self._codec.patch(head.body, advances[-1].fine))
-            yield Held(head, unpacked(self._codec, advances[-1].piece))
+            yield Held(head, piece_of(self._codec, head, advances[-1].piece))
 
     def _published(self, stream: int, n: int) -> Summary | None:
         """At that count, if it can tell. On a radio, later saves overtake a long one."""

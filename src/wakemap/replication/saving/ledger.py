@@ -82,7 +82,7 @@ class Held:
             head.key, *head.version, head.chain, head.body, codec.patch(start, advance.fine)
         )
         earlier = () if advance.follows else self.advances[1 - wire.MAX_ADVANCES :]
-        piece = piece if advance.piece is None else codec.patch(piece, advance.piece)
+        piece = piece if advance.piece is None else piece_of(codec, head, advance.piece, piece)
         return Held(head, piece, base=base.public(), advances=(*earlier, advance))
 
 
@@ -118,6 +118,12 @@ def provisioned() -> dict[str, bytes]:
 
 def packed(codec: Codec, piece: bytes | None) -> bytes | None:
     return None if piece is None else codec.diff(b"", piece)
+
+
+def piece_of(codec: Codec, head: Summary, sent: wire.Piece, before: bytes = b"") -> bytes | None:
+    if isinstance(sent, bytes):
+        return codec.patch(before, sent)
+    return head.fine if sent else None
 
 
 def unpacked(codec: Codec, data: bytes | None) -> bytes | None:

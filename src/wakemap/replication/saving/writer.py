@@ -303,7 +303,7 @@ class Writer(Part):
         before, earlier = (b"", ()) if follows else (base.piece or b"", base.advances)
         piece = round_.piece
         if old.chain.links:
-            change = None if piece == before else diff(before, piece)
+            change = None if piece == before else piece == head.fine or diff(before, piece)
             fine = diff(old.exact or b"", head.fine or b"")
             advance = wire.Advance(tuple(round_.steps), fine, change, old.settled, follows)
             advances = *earlier[1 - wire.MAX_ADVANCES :], advance
