@@ -16,6 +16,7 @@ SHORTEST_BEAT_S, _LONGEST_BEAT_S = 0.25, 3.0
 _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
 _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
+_USUAL_CROWD, _HUGE_FLEET = 20, 400
 _FAIR, _BUSY, _PEAK = 0.3, 0.4, 0.3
 _QUIET = 0.12
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
@@ -35,7 +36,8 @@ class Radio:
 
     def beat_s(self, fleet: int, crowd: int = 0) -> float:
         """With so many craft in all, and so many senders on one channel."""
-        senders = max(crowd, fleet / _FLEET_OVER_CROWD)
+        senders = max(crowd, min(fleet / _FLEET_OVER_CROWD, _USUAL_CROWD))
+        senders *= max(fleet / _HUGE_FLEET, 1)  # Its news leaves less room for frames.
         return min(max(senders * _BEAT_KBIT / self.kbit, SHORTEST_BEAT_S), _LONGEST_BEAT_S)
 
 
