@@ -165,6 +165,10 @@ class Air:
         world = make_world("lanes", o["seed"], area or area_for(size), size, motion=o["motion"])
         self.patrols, centres = world.patrols, world.sectors.centres
         self.places = centres + self.rng.uniform(-0.5, 0.5, centres.shape) * world.sectors.spacing_m
+        if o["port"]:
+            in_port = self.rng.choice(size, o["port"], replace=False)
+            corner = centres[:, 0].mean(), self.places[:, 1].min()
+            self.places[in_port] = corner + self.rng.uniform(0, 6e3, (o["port"], 2))
         if self.patrols:
             self.places, _ = self.patrols.at(self.age_s)
         self.nodes = [Node(self, me) for me in range(size)]

@@ -34,7 +34,7 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial.distance import cdist
 
 from wakemap.lab.bench import ageing
-from wakemap.replication import Craft, Effects, Settings, provisioned
+from wakemap.replication import Craft, Effects, Settings, owner, provisioned
 from wakemap.replication.saving.ledger import Standing
 from wakemap.replication.saving.placement import KEEPERS
 from wakemap.replication.state.landmarks import EVERY
@@ -123,10 +123,12 @@ def phase(air, name, span_s):
     def report():
         up = [node for node in air.nodes if node.craft and node.booted_at < max(began - 30, 3)]
         saved = [save for save in air.saved if began <= save[0] < began + span_s]
+        _, groups = connected_components(air.hears)
+        up = [node for node in up if groups[node.me] == np.bincount(groups).argmax()]
         fresh = [
             max(next((t for m, t in air.seen[s, node.me] if m >= n), 99 + at) for node in up) - at
             for at, _, s, n in saved
-            if not s % 8
+            if not s % 8 and groups[owner(s)] == groups[up[0].me]
         ]
         saves = [done - at for at, done, _, _ in saved]
         fresh, saves = (np.percentile(times or [0], [50, 99]) for times in (fresh, saves))
@@ -294,6 +296,7 @@ def run(air, scenario, o):
     "--detail", type=float, help="A budget of detail, B/s. The default is a real craft's."
 )
 @click.option("--km", type=(float, float), help="The area. The default has sectors of 2.3 km.")
+@click.option("--port", default=0, help="So many stand within 6 km by 6, halfway along the coast.")
 @click.option("--motion", type=MOTIONS, default="stand", help="Of a patrol, a third are off.")
 @click.option("--bodies", type=MOTIONS, help="Whose statistics to use. The default is --motion.")
 @click.option("--off-s", default=1500, help="For which those that return have been off.")

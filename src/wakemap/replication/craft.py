@@ -182,7 +182,7 @@ class Craft:
         call, answer = Call(*feed, number), self._waiting(done)
         self._recovery.on_call(call)
         if self._short_range:
-            self._radio.on_batch()
+            self._radio.pauses.on_batch(self.io.now)
         self._origin.submit(Submission(call, rows, answer, self.io.now, instead, skips))
 
     def verdict(self, feed: FeedId, number: int) -> Outcome | None:
@@ -199,7 +199,7 @@ class Craft:
 
     def take_fold(self) -> Fold | None:
         """On a full radio, batches wait so that several share a save."""
-        if self._short_range and self.io.now < self._radio.next_save_at:
+        if self._short_range and self.io.now < self._radio.pauses.next_save_at:
             return None
         return self._origin.take_fold()
 

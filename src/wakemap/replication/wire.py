@@ -47,6 +47,8 @@ Tag = Annotated[int, Meta(ge=-(1 << 31), lt=1 << 32)]
 Mark = Annotated[int, Meta(ge=0, lt=1 << 50)]
 Trail = list[tuple[Epoch, Mark, list[Step]]]
 """Consecutive steps. They get a new start wherever the mark has not risen by their batches."""
+Piece = bytes | bool | None
+"""True stands for the head's fine body, which is the piece of a craft's first boot."""
 FragmentIndex = Annotated[int, Meta(ge=0, lt=MAX_FRAGMENTS)]
 
 
@@ -119,7 +121,7 @@ class Advance(Struct, frozen=True, array_like=True, omit_defaults=True):
     steps: Annotated[tuple[Step, ...], Meta(min_length=1)]
     """Those that gossip will carry."""
     fine: bytes
-    piece: bytes | None
+    piece: Piece
     """One difference each, which may be empty. None if the piece has not changed."""
     settled: bool = False
     """Whether it starts from the settled head."""
@@ -159,7 +161,7 @@ class Keep(_Message, tag=7):
     """The same, given whole."""
 
     whole: Whole
-    piece: bytes | None
+    piece: Piece
     pieces: Pieces = ()
     holders: tuple[CraftId, ...] = ()
     relay: bool = False

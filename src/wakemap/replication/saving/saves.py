@@ -189,11 +189,12 @@ class Saves(Part):
         may_hold = self._reach.short_range and owner(head.key) in self._replica.head_keys
         if not misfits and (missed or (may_hold and not held.advances)):
             return wire.Append(*head.name, missed, *rest)
+        piece = (head.fine is not None and held.piece == head.fine) or packed(codec, held.piece)
         if misfits < _WHOLE and held.advances and head.fine is not None:
-            fine, piece = codec.diff(head.body, head.fine), packed(codec, held.piece)
+            fine = codec.diff(head.body, head.fine)
             afresh = replace(held.advances[-1], fine=fine, piece=piece, afresh=True)
             return wire.Append(*head.name, [afresh], *rest)
-        return wire.Keep(codec.whole(head), packed(codec, held.piece), *rest)
+        return wire.Keep(codec.whole(head), piece, *rest)
 
     def _missed(self, held: Held, acknowledged: int | None) -> list[wire.Advance]:
         """Nothing if they do not reach back so far. A new keeper may well have all but the last."""

@@ -19,6 +19,7 @@ from wakemap.replication.spread.backlog import NOWHERE, Backlog
 from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pace import TICK_S
+from wakemap.replication.spread.pauses import Pauses
 from wakemap.replication.spread.pieces import Inbox, Outbox
 from wakemap.replication.spread.records import Record
 from wakemap.replication.spread.relay import Relay
@@ -28,13 +29,8 @@ from wakemap.replication.state.streams import owner
 
 STRAY = 0.15
 """Of a beat. Else two senders who cannot hear each other could collide for minutes on end."""
-SAVE_BEATS, _MOST_SAVE_PAUSE_S, _LARGE_FLEET = 5, 3.5, 150
-"""After a save, none begins for so many beats. A small fleet counts only what a beat has beyond
-the shortest."""
-_BATCH_S = 1.0  # For so long after the pause, a save waits for the sensor's next batch.
-_FULL_SAVE_PAUSES = 1.6  # On a full channel. Twice the batches take only a third more bytes.
-_ACQUAINTED_BEATS = 10
-OVERDUE_BEATS, WORDS = 1.3, 3
+_ACQUAINTED_BEATS, _ACQUAINTED_S = 10, 8.0
+OVERDUE_BEATS, WORDS = 1.3, 3  # Once a step is so late, it says so in that many frames.
 TIMEOUT_BEATS = 1.25
 BACKLOG_BYTES = 400  # These are worth a frame of their own.
 HOLD_S = 0.1  # Before such a frame, in which another craft may send the same.
@@ -75,9 +71,9 @@ class Broadcasting(Part):
         self._tick_at, self._soon_at = now, inf
         self._beat_at = now + shared.io.random.random() * SHORTEST_BEAT_S
         self._is_pressed = False
-        self.next_save_at = self._paused_until = now
-        slack_s = airtime.radio.beat_s(len(shared.members.others) + 1) - SHORTEST_BEAT_S
-        self._acquainted_at = now + min(_ACQUAINTED_BEATS * slack_s, 2 * _MOST_SAVE_PAUSE_S)
+        self.pauses = Pauses(airtime, len(shared.members.others) + 1, now)
+        slack_s = airtime.radio.beat_s(self.pauses.fleet) - SHORTEST_BEAT_S
+        self._acquainted_at = now + min(_ACQUAINTED_BEATS * slack_s, _ACQUAINTED_S)
         """Until then it chooses no keepers, so that it finds those of its last boot."""
         shared.replica.on_step, shared.peers.parcels.on_air = self._on_change, self._post
         shared.reach.nearest = partial(self._neighbours.nearest, me)
@@ -85,15 +81,6 @@ class Broadcasting(Part):
     @property
     def due_at(self) -> float:
         return min(self._beat_at, self._soon_at, self._tick_at)
-
-    @property
-    def _save_pause_s(self) -> float:
-        free_s = SHORTEST_BEAT_S * (len(self._members.others) < _LARGE_FLEET)
-        return min(SAVE_BEATS * (self._airtime.beat_s - free_s), _MOST_SAVE_PAUSE_S)
-
-    def on_batch(self) -> None:
-        if self._io.now >= self._paused_until:
-            self.next_save_at = self._io.now
 
     def _on_change(self, entry: Entry, epoch: int, mark: int) -> None:
         if everyone := self._neighbours.all:
@@ -116,9 +103,7 @@ class Broadcasting(Part):
             if owner(message.stream) == self._members.me and self._letters.is_first(message):
                 stray_s = STRAY * self._airtime.beat_s * self._io.random.random()
                 self._beat_at = min(self._beat_at, now + stray_s)
-                weight = 1 if self._airtime.has_room(now) else _FULL_SAVE_PAUSES
-                self._paused_until = now + weight * self._save_pause_s
-                self.next_save_at = self._paused_until + min(self._save_pause_s, _BATCH_S)
+                self.pauses.on_save(now)
         elif not isinstance(message, wire.Kept | wire.Published):
             self._look_soon(is_pressed=True)
 
@@ -156,12 +141,12 @@ class Broadcasting(Part):
             if neighbour.is_quiet(now):
                 self._peers.off_air(neighbour.craft, neighbour.address)
         neighbours.expire(self._members.me, now)
-        fleet = len(self._members.others) + 1
+        fleet = self.pauses.fleet = len(self._members.others) + 1
         loads = (n.head.load for n in neighbours if not n.is_quiet(now, beats=2))
         self._airtime.review(fleet, neighbours.crowd, max(loads, default=0))
         self._peers.least_timeout_s = TIMEOUT_BEATS * self._airtime.beat_s
         self._peers.air_load = self._airtime.worst_load(now)
-        self._members.on_beat(self._airtime.radio.beat_s(fleet))
+        self._members.on_beat(self._airtime.radio.beat_s(fleet) * self.pauses.stretch)
         self._repair.review()
 
     def _is_worth_a_frame(self) -> bool:
@@ -206,8 +191,8 @@ class Broadcasting(Part):
 
     def _show_overdue(self) -> None:
         """It says where it is on a stream whose next steps are late. Whoever has them answers."""
-        now, beat_s, pause_s = self._io.now, self._airtime.beat_s, self._save_pause_s
-        since = now - max(pause_s + min(pause_s, _BATCH_S), _BATCH_S) - OVERDUE_BEATS * beat_s
+        now, beat_s = self._io.now, self._airtime.beat_s
+        since = now - self.pauses.steps_apart_s - OVERDUE_BEATS * beat_s
         for entry, moved_at in [*takewhile(lambda its: its[1] < since, self._flowing.items())]:
             if moved_at < since - (WORDS - 1) * beat_s:
                 del self._flowing[entry]

@@ -1,6 +1,7 @@
-"""What a craft broadcasts on a radio: two bytes about itself, and a MessagePack array of parts.
+"""What a craft broadcasts on a radio: two bytes about itself, and parts.
 
-Any frame can be read without those before it. `records` and `pieces` describe their parts.
+Those that are only a few bytes come first, each after its tag and size. The rest form a MessagePack
+array. Any frame can be read without those before it. See also `records` and `pieces`.
 """
 
 from collections.abc import Iterable
@@ -19,6 +20,7 @@ SERIALS = 32
 """Frames count round to this, so that their loss shows."""
 MOST_PART_BYTES = wire.MAX_FRAGMENTS * wire.FRAGMENT_BYTES
 _LEVELS, _BEAT_UNIT_S = 15, 0.25
+_TAGS, _ONLY_BYTES = 0x80, b"\x92\xc4"  # In MessagePack, these surround such a part's tag.
 Block = Annotated[int, Meta(ge=0, lt=1 << 11)]
 Version = tuple[int, int]
 """An epoch and a mark."""
@@ -119,8 +121,6 @@ class Save(_Part, tag=10):
     low: Count
     check: bytes
     advances: Annotated[list[wire.Advance], Meta(max_length=wire.MAX_ADVANCES)]
-    is_first_boot: bool = False
-    """Each change of the piece is left out, since it is that of the fine body."""
 
 
 class Acks(_Part, tag=11):
@@ -178,11 +178,22 @@ class Draft:
 def encode(head: Head, parts: Iterable[bytes]) -> bytes:
     flags = head.caught_up << 7 | head.able << 6 | head.has_more << 5 | head.serial % SERIALS
     load, beat = (min(round(x), _LEVELS) for x in (head.load * _LEVELS, head.beat_s / _BEAT_UNIT_S))
-    return bytes([flags, load << 4 | beat]) + encode_part([*map(Raw, parts)])
+    frame, rest = bytes([flags, load << 4 | beat]), []
+    for part in parts:
+        if part[0:3:2] == _ONLY_BYTES:
+            frame += part[1:2] + part[3:]
+        else:
+            rest.append(Raw(part))
+    return frame + encode_part(rest) if rest else frame
 
 
 def decode(frame: bytes) -> tuple[Head, list[Part]]:
-    parts, (flags, levels) = _decode_parts(frame[2:]), frame[:2]
+    (flags, levels), rest, parts = frame[:2], frame[2:], []
+    while len(rest) > 1 and rest[0] < _TAGS:
+        end = 2 + rest[1]
+        parts.append(decode_part(_ONLY_BYTES[:1] + rest[:1] + _ONLY_BYTES[1:] + rest[1:end]))
+        rest = rest[end:]
+    parts += _decode_parts(rest) if rest else []
     caught_up, able, has_more = (bool(flags >> bit & 1) for bit in (7, 6, 5))
     load, beat_s = (levels >> 4) / _LEVELS, max(levels & _LEVELS, 1) * _BEAT_UNIT_S
     return Head(flags % SERIALS, caught_up, able, has_more, load, beat_s), parts

@@ -6,7 +6,6 @@ tries again as on a direct link.
 """
 
 from msgspec import Raw
-from msgspec.structs import replace
 
 from wakemap.replication import wire
 from wakemap.replication.recent import remember
@@ -100,8 +99,6 @@ class Letters:
         if not (head := self._replica.summaries.get(home(craft))):
             return None
         name, advances = (*head.name[:2], head.n + (save.low - head.n) % _LOWS), save.advances
-        if save.is_first_boot:
-            advances = [replace(its, piece=its.fine) for its in advances]
         return wire.Append(*name, advances) if check(name) == save.check else None
 
     def _is_early(self, append: wire.Append) -> bool:
@@ -156,9 +153,6 @@ class Letters:
             is_usual = head and shared == wire.Append(*head.name[:2], shared.n, shared.advances)
             name = shared.n % _LOWS, check(_name(shared))
             save = frames.Save(pack_crafts(close), *name, shared.advances)
-            if all(its.piece == its.fine for its in save.advances):
-                save.advances = [replace(its, piece=None) for its in save.advances]
-                save.is_first_boot = True
             encoded |= dict.fromkeys(close, encoded[close[-1]])
             if may_be_short and is_usual and draft.add(save, leaving):
                 ranked = [keeper for keeper in ranked if keeper not in close]

@@ -1,0 +1,43 @@
+"""When a craft on a radio may begin its next save. All the batches that wait share it.
+
+Every craft relays each save's step, so the pause grows with the beat and with the fleet. A save
+begins as a batch arrives, since a later one would hold no more batches, and only delay them.
+"""
+
+from wakemap.replication.spread.airtime import SHORTEST_BEAT_S, Airtime
+
+BEATS, _LONGEST_S = 5, 3.5
+_LARGE_FLEET = 150  # A smaller one counts only what a beat has beyond the shortest.
+_HUGE_FLEET, _MOST_STRETCH = 500, 2
+_FULL_STRETCH = 1.6  # On a full channel. Twice the batches take only a third more bytes.
+_BATCH_S = 1.0  # For so long after the pause, a save waits for the sensor's next batch.
+
+
+class Pauses:
+    def __init__(self, airtime: Airtime, fleet: int, now: float) -> None:
+        self._airtime, self.fleet = airtime, fleet
+        self.next_save_at = self._ends_at = now
+
+    @property
+    def stretch(self) -> float:
+        return min(max(self.fleet / _HUGE_FLEET, 1), _MOST_STRETCH)
+
+    @property
+    def steps_apart_s(self) -> float:
+        """At most, for a stream with a batch each second."""
+        pause_s = self._pause_s(self.stretch)
+        return max(pause_s + min(pause_s, _BATCH_S), _BATCH_S)
+
+    def _pause_s(self, stretch: float) -> float:
+        beat_s = self._airtime.beat_s - SHORTEST_BEAT_S * (self.fleet <= _LARGE_FLEET)
+        return min(BEATS * beat_s, _LONGEST_S) * min(stretch, _MOST_STRETCH)
+
+    def on_save(self, now: float) -> None:
+        is_full = not self._airtime.has_room(now)
+        pause_s = self._pause_s(self.stretch * _FULL_STRETCH if is_full else self.stretch)
+        self._ends_at = now + pause_s
+        self.next_save_at = self._ends_at + min(pause_s, _BATCH_S)
+
+    def on_batch(self, now: float) -> None:
+        if now >= self._ends_at:
+            self.next_save_at = now
