@@ -12,7 +12,7 @@ _ANSWER_BEATS, _BACKLOG_BEATS, _CROSSING_S = 1.3, 6, 0.15
 _MOST_MISSED = 3  # More than so many in a row were out of range, as a rule.
 _MOST_NEIGHBOURS = 256  # Only a bound on memory: a channel is full long before.
 _MOST_WORTHS = 2048  # The same.
-COPIES, SPARSE, BRIDGE = 3, 16, 2
+COPIES, SPARSE, BRIDGE = 3, 16, 20
 """See `Neighbour.share`."""
 
 
@@ -35,7 +35,7 @@ class Neighbour:
         fewer than `SPARSE`: there news is easily stopped, and the channel has room. On a bridge it
         is larger, since the others that it hears are on its side."""
         heard = max(len(self.hears), 1)
-        return max(COPIES / heard * max(SPARSE / heard, 1), BRIDGE / self.reach.bit_count() ** 2)
+        return max(COPIES / heard * max(SPARSE / heard, 1), BRIDGE / self.reach.bit_count() ** 4)
 
     def is_quiet(self, now: float, beats: float = _QUIET_BEATS) -> bool:
         return now - self.heard_at > beats * self.head.beat_s

@@ -13,11 +13,12 @@ from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.records import Record
 from wakemap.replication.state.replica import Entry
 
-WORTH = 1.0
+WORTH = 1.3
 """The least `Neighbours.worth` of those that lack a change."""
 LOSS = 0.25  # So likely is it that a neighbour which was sent one copy has none.
 _SHORT_BYTES = 200
 _SLIGHT_BYTES = 80  # These cost less than asking for them would.
+REPEATED_BYTES = 24  # Of more, a repeat against loss is only the name.
 _GROUP = 40  # Of brief records. One that its reader cannot place spoils them all.
 _BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 2, 12, 150
 
@@ -27,8 +28,8 @@ class Relay(Part):
         super().__init__(shared)
         self._neighbours, self._backlog = neighbours, backlog
         self._news: dict[Entry, Debt] = {}
-        self._doubtful: dict[Entry, int] = {}
-        """For each of those, the neighbours that were sent fewer than two copies."""
+        self._doubtful: dict[Entry, tuple[int, int]] = {}
+        """For each of those, the neighbours that were sent one copy, and those sent two."""
         self._asked: dict[Entry, Debt] = {}
         self._shown: dict[Entry, bool] = {}
         """The registers whose version alone is to go, and whether by its full name."""
@@ -38,8 +39,9 @@ class Relay(Part):
         return bool(self._asked) or any(self._shown.values())
 
     def on_change(self, entry: Entry, start: int, needy: int) -> None:
-        self._news.setdefault(entry, Debt(start, 0)).needy |= needy
-        self._doubtful[entry] = self._neighbours.all
+        debt = self._news.setdefault(entry, Debt(start, 0))
+        debt.start, debt.needy = debt.start if debt.needy else start, debt.needy | needy
+        self._doubtful[entry] = self._neighbours.all & ~debt.needy, 0
 
     def on_asked(self, entry: Entry, start: int, asker: int, insists: bool) -> None:
         debt = self._asked.setdefault(entry, Debt(start, 0))
@@ -56,7 +58,9 @@ class Relay(Part):
         for debts in (self._news, self._asked):
             if (debt := debts.get(entry)) and start <= debt.start:
                 if debts is self._news:
-                    self._doubtful[entry] &= (debt.needy | ~served) & ~sender
+                    (once, twice), told = self._doubtful[entry], served & ~sender
+                    twice = twice & ~served | once & told
+                    self._doubtful[entry] = once & ~served | debt.needy & told, twice
                 debt.needy &= ~served
         self._backlog.on_copy(entry, start, served)
 
@@ -68,11 +72,10 @@ class Relay(Part):
         neighbours, entries, size = self._neighbours, self._replica.entries, 0
         for debts in (self._news, self._asked):
             for entry, debt in [*debts.items()]:
-                if debts is self._asked or entry.craft == self._members.me:
-                    is_due = bool(debt.needy & neighbours.all)
-                else:
-                    once = self._doubtful[entry] & ~debt.needy
-                    is_due = neighbours.worth(debt.needy) + LOSS * neighbours.worth(once) >= WORTH
+                is_due = self._is_needed(entry, debt)
+                if not is_due and debts is self._news:
+                    none, once, twice = map(neighbours.worth, (debt.needy, *self._doubtful[entry]))
+                    is_due = none + LOSS * (once + LOSS * twice) >= WORTH
                 if entries.get(entry.key) is not entry or not is_due:
                     del debts[entry]
                 elif entry.log and entry.log[0][1] <= debt.start:
@@ -81,6 +84,12 @@ class Relay(Part):
                     size += _LEAP_BYTES
         return size + _NAME_BYTES * sum(self._shown.values())
 
+    def _is_needed(self, entry: Entry, debt: Debt) -> bool:
+        """Even if no copy has been lost."""
+        if debt is self._asked.get(entry) or entry.craft == self._members.me:
+            return bool(debt.needy & self._neighbours.all)
+        return self._neighbours.worth(debt.needy) >= WORTH
+
     def fill_short(self, draft: Draft, leaving: int) -> None:
         self.owed_bytes()
         chosen: dict[Entry, tuple[Record, bool]] = {}
@@ -88,18 +97,23 @@ class Relay(Part):
         for debts in (self._asked, self._news):
             for entry, debt in [*debts.items()]:
                 if entry in chosen and chosen[entry][0].mark <= debt.start:
+                    continue
+                if not (_is_slight(entry, debt.start) or self._is_needed(entry, debt)):
                     del debts[entry]
+                    if entry.log:
+                        self.show(entry, in_full=False)
                 elif record := steps_from(entry, debt.start):
                     is_usual = record.epoch == entry.epoch and record.may_be_brief
                     in_full = self._shown.get(entry) or not is_usual
                     size = sum(map(len, record.steps)) + (_NAME_BYTES if in_full else _BRIEF_BYTES)
                     if size <= min(room, _SHORT_BYTES):
                         chosen[entry], room = (record, in_full), room - size
-                        del debts[entry]
+                        self.on_copy(entry, debt.start, self._neighbours.all)
                     elif size > _SHORT_BYTES:
                         self._backlog.owe(entry, debts.pop(entry), debts is self._asked)
                 else:
                     self._backlog.owe(entry, debts.pop(entry), debts is self._asked)
+        self.owed_bytes()
         self._doubtful = {entry: self._doubtful[entry] for entry in self._news}
         for entry in [*self._shown]:
             if room > 0:
@@ -116,3 +130,8 @@ class Relay(Part):
             parts.insert(0, records.named(record for record, full in chosen.values() if full))
         for part in parts:
             draft.add(part)
+
+
+def _is_slight(entry: Entry, start: int) -> bool:
+    record = steps_from(entry, start)
+    return record is not None and sum(map(len, record.steps)) <= REPEATED_BYTES
