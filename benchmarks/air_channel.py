@@ -156,7 +156,7 @@ class Air:
         diff, patch, rows = map(lru_cache(1 << 14), (model.diff, model.patch, model.measurements))
         add = itemgetter(0)  # So that a mended head stays on its tape.
         self.codec = Codec(diff, patch, lambda _: roster, rows, add)
-        self.seen, self.saved, self.seconds = defaultdict(list), [], []
+        self.seen, self.saved, self.seconds, self.senders = defaultdict(list), [], [], []
         self.sent = defaultdict(lambda: [0] * size)
         self.sensing, self.changed_at, self.refused_at = False, 0, 0
         self.channel = Channel(self.clock, range(size), 0, o["loss"])
@@ -187,6 +187,7 @@ class Air:
 
     def each_second(self):
         self.seconds.append({kind: self.hears @ np.array(sent) for kind, sent in self.sent.items()})
+        self.senders.append(dict(self.sent))
         self.sent.clear()
         if self.patrols:
             self.places, _ = self.patrols.at(self.age_s + self.clock.now)

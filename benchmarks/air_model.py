@@ -21,6 +21,7 @@ import gc
 import importlib
 import time
 from ast import literal_eval
+from collections import Counter
 from functools import cache, partial
 from pathlib import Path
 from random import Random
@@ -117,8 +118,12 @@ def phase(air, name, span_s):
     began, first, copies, lost = air.clock.now, len(air.seconds), channel.copies, channel.lost
     on_air_s = np.array([station.on_air_s for station in channel.stations])
     air.clock.run(span_s)
-    duty = max([station.on_air_s for station in channel.stations] - on_air_s) / span_s
+    duties = ([station.on_air_s for station in channel.stations] - on_air_s) / span_s
+    duty, sent = duties.max(), Counter()
+    for second in air.senders[first:]:
+        sent.update({kind: its[duties.argmax()] / span_s for kind, its in second.items()})
     load, loss = account(air, first), (channel.lost - lost) / (channel.copies - copies)
+    load += "\n    busiest craft, B/s: " + ", ".join(f"{k} {n:.0f}" for k, n in sent.most_common(6))
 
     def report():
         up = [node for node in air.nodes if node.craft and node.booted_at < max(began - 30, 3)]

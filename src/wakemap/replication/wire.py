@@ -156,6 +156,10 @@ class Append(_AboutVersion, tag=6):
     relay: bool = False
     """The sender reaches too few craft, so the keeper is to finish the save."""
 
+    @property
+    def is_afresh(self) -> bool:
+        return any(advance.afresh for advance in self.advances)
+
 
 class Keep(_Message, tag=7):
     """The same, given whole."""

@@ -115,8 +115,7 @@ class Saves(Part):
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
             timeouts_s = sorted(map(self._peers.timeout_for, keepers))
-            first = 0.5 if self._reach.short_range else 1  # On a radio, it then waits for a beat.
-            retry_s = timeouts_s[len(keepers) // 2] * first * (1 + tail.tries / 4)
+            retry_s = timeouts_s[len(keepers) // 2] * (1 + tail.tries / 4)
             tail.due_at, tail.tries = now + min(retry_s, self._reach.patience_s), tail.tries + 1
         for keeper in sorted(keepers):
             self._ask(tail, keeper)
@@ -188,6 +187,8 @@ class Saves(Part):
         pieces = self._ledger.cold.named(held.pieces)
         rest = pieces, tuple(sorted(held.holders - {self._members.me})), self._needs_relay(tail)
         missed, misfits = self._missed(held, self._acknowledged.get(key)), self._misfits[key]
+        if keeper in tail.holders and not misfits and self._reach.short_range:
+            return wire.Append(*head.name, [], (), *rest[1:])
         may_hold = self._reach.short_range and owner(head.key) in self._replica.head_keys
         if not misfits and (missed or (may_hold and not held.advances)):
             return wire.Append(*head.name, missed, *rest)

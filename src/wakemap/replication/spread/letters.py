@@ -1,15 +1,18 @@
 """Messages to single neighbours, which ride in the frames that all of them hear.
 
 A message to several, such as a save to its keepers, is sent once. The usual save and its
-acknowledgement name their version by a checksum. What finds no room is dropped, since its sender
-tries again as on a direct link.
+acknowledgement name their version by a checksum. Saves are repeated by `appends`, and any other
+letter by its sender, as on a direct link.
 """
+
+from functools import partial
 
 from msgspec import Raw
 
 from wakemap.replication import wire
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
+from wakemap.replication.spread.appends import Appends
 from wakemap.replication.spread.frames import Draft
 from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.pieces import Outbox
@@ -28,25 +31,19 @@ _Name = tuple[int, int, int]
 """A stream, an epoch and a count."""
 
 
-def _name(about: wire.Append | wire.Kept | wire.Published) -> _Name:
+def _name(about: wire.Append | wire.Kept) -> _Name:
     return about.stream, about.epoch, about.n
-
-
-def _is_afresh(append: wire.Append) -> bool:
-    return any(advance.afresh for advance in append.advances)
 
 
 class Letters:
     def __init__(self, me: int, replica: Replica, outbox: Outbox, near: Neighbours) -> None:
-        self._neighbours = near
         self._me, self._replica, self._outbox = me, replica, outbox
         self._waiting: dict[bytes, list[int]] = {}
-        self._appends: dict[_Name, dict[int, wire.Append]] = {}
-        """Then by keeper."""
+        self._appends = Appends(near)
         self._acks: dict[bytes, int] = {}
         """How often each is yet to go."""
-        self._sent: dict[bytes, tuple[_Name, int, float]] = {}
-        """By checksum, with its tries and the time of the last."""
+        self._sent: dict[bytes, tuple[_Name, int]] = {}
+        """By checksum, with its tries."""
         self._long: dict[int, tuple[int, float]] = {}
         """By reader: its letter that goes in pieces, and by when. An answer ends that."""
         self._early: dict[int, tuple[wire.Append, int]] = {}
@@ -57,9 +54,9 @@ class Letters:
 
     def post(self, craft: int, message: wire.Message) -> None:
         if isinstance(message, wire.Published):  # The step itself tells the keepers.
-            self._appends.get(_name(message), {}).pop(craft, None)
+            self._appends.on_published(craft, message)
         elif isinstance(message, wire.Append):
-            self._appends.setdefault(_name(message), {})[craft] = message
+            self._appends.post(craft, message)
         elif isinstance(message, wire.Kept) and (its := check(_name(message))) in self._acks:
             self._acks[its] = _ACK_COPIES
         else:
@@ -91,19 +88,20 @@ class Letters:
                 remember(self._acks, its, self._acks.get(its, 0), _SENT)
             elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes):
                 self._long.pop(craft, None)
-                if isinstance(message, wire.Kept):
-                    self._appends.get(_name(message), {}).pop(craft, None)
+                if not isinstance(message, wire.Notes):
+                    self._appends.on_answer(craft, message)
         return messages
 
     def _in_full(self, craft: int, save: frames.Save) -> wire.Append | None:
         if not (head := self._replica.summaries.get(home(craft))):
             return None
-        name, advances = (*head.name[:2], head.n + (save.low - head.n) % _LOWS), save.advances
-        return wire.Append(*name, advances) if check(name) == save.check else None
+        least = head.n - _LOWS // 4
+        name = *head.name[:2], least + (save.low - least) % _LOWS
+        return wire.Append(*name, save.advances) if check(name) == save.check else None
 
     def _is_early(self, append: wire.Append) -> bool:
         """It builds on steps that have yet to come. Refusing it would bring the whole."""
-        if not _is_afresh(append):
+        if not append.is_afresh:
             return False
         held = self._replica.summaries.get(home(owner(append.stream)))
         return held is not None and held.n < append.n - append.advances[-1].batches
@@ -118,15 +116,7 @@ class Letters:
         if acks := [its for its, copies in self._acks.items() if copies][:_MOST_ACKS]:
             draft.add(frames.Acks(b"".join(acks)))
             self._acks |= {its: self._acks[its] - 1 for its in acks}
-        posted, self._appends = self._appends, {}
-        for name, appends in posted.items():
-            _, tries, sent_at = self._sent.get(check(name), (name, 0, now))
-            keepers = [its for its in self._neighbours if its.craft in appends]
-            if tries and keepers and not any(its.had_its_turn(sent_at, now) for its in keepers):
-                self._appends[name] = appends  # They may all have it.
-            elif keepers:
-                remember(self._sent, check(name), (name, tries + 1, now), _SENT)
-                self._merge(draft, appends, (tries + 1) % _LONG_EVERY_TRIES > 0, leaving)
+        self._appends.send(now, partial(self._add_save, draft, leaving))
         waiting, self._waiting = self._waiting, {}
         for message, to in waiting.items():
             if len(message) > wire.LONG_BYTES:
@@ -141,20 +131,17 @@ class Letters:
             blob = self._outbox.add(frames.Letter([], Raw(message)), now, to)
             self._long |= dict.fromkeys(to, (blob, now + len(message) / _SLOWEST_BYTES_S))
 
-    def _merge(
-        self, draft: Draft, appends: dict[int, wire.Append], may_be_short: bool, leaving: int
-    ) -> None:
-        """Keepers that missed a save share a letter. One far behind must not hold it up."""
-        encoded = {keeper: wire.encode(append) for keeper, append in appends.items()}
-        ranked = sorted(appends, key=lambda keeper: len(encoded[keeper]))
-        most = max(len(encoded[ranked[0]]), wire.LONG_BYTES)
-        if close := [k for k in ranked if len(encoded[k]) <= most and not _is_afresh(appends[k])]:
-            shared, head = appends[close[-1]], self._replica.summaries.get(home(self._me))
-            is_usual = head and shared == wire.Append(*head.name[:2], shared.n, shared.advances)
-            name = shared.n % _LOWS, check(_name(shared))
-            save = frames.Save(pack_crafts(close), *name, shared.advances)
-            encoded |= dict.fromkeys(close, encoded[close[-1]])
-            if may_be_short and is_usual and draft.add(save, leaving):
-                ranked = [keeper for keeper in ranked if keeper not in close]
-        for keeper in ranked:
-            self._wait(keeper, encoded[keeper])
+    def _add_save(self, draft: Draft, leaving: int, to: list[int], append: wire.Append) -> bool:
+        """Whether it is on its way."""
+        head, its = self._replica.summaries.get(home(self._me)), check(name := _name(append))
+        tries, message = self._sent.get(its, (name, 0))[1] + 1, wire.encode(append)
+        is_usual = head and append == wire.Append(*head.name[:2], append.n, append.advances)
+        part: frames.Part = frames.Letter(to, Raw(message))
+        if is_usual and tries % _LONG_EVERY_TRIES and not append.is_afresh:
+            part = frames.Save(pack_crafts(to), append.n % _LOWS, its, append.advances)
+        if len(message) > wire.LONG_BYTES:
+            self._waiting[message] = to
+        elif not draft.add(part, leaving):
+            return False
+        remember(self._sent, its, (name, tries), _SENT)
+        return True

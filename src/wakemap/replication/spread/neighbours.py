@@ -47,8 +47,10 @@ class Neighbour:
         return self.had_its_turn(since, now, asked)
 
     def had_its_turn(self, since: float, now: float, asked: bool = True) -> bool:
-        has_spoken = self.heard_at >= since + _CROSSING_S * asked
-        return has_spoken or now - since > _ANSWER_BEATS * self.head.beat_s
+        return self.has_spoken(since, asked) or now - since > _ANSWER_BEATS * self.head.beat_s
+
+    def has_spoken(self, since: float, asked: bool = True) -> bool:
+        return self.heard_at >= since + _CROSSING_S * asked
 
     def is_deaf_to(self, craft: int) -> bool:
         has_had_time = self.heard_at - self.met_at > _LISTED_WITHIN_BEATS * self.head.beat_s
