@@ -19,7 +19,7 @@ from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
 from wakemap.node.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned, wire
-from wakemap.replication.spread import frames, records
+from wakemap.replication.spread import frames, records, versions
 from wakemap.replication.state import landmarks
 from wakemap.roster import Roster
 
@@ -43,6 +43,7 @@ def share_work():
         return call
 
     frames.decode = lru_cache(64)(frames.decode)
+    versions.unpack = lru_cache(64)(versions.unpack)
     records.unpack = lru_cache(64)(records.unpack)
     landmarks.after_leap = shared(landmarks.after_leap, lambda _, base, data: (base.name, data))
     landmarks.leap = shared(landmarks.leap, lambda _, base, goal: (id(base), id(goal)))

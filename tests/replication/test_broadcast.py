@@ -16,7 +16,7 @@ from wakemap.lab.dst.world import Weather
 from wakemap.replication import home, wire
 from wakemap.replication.spread import frames
 
-BACKLOG_KBIT = 2000
+BACKLOG_KBIT = 450
 
 
 def chain(size, reach=3, seed=0, **radio):
@@ -81,7 +81,7 @@ def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
 
 
 def with_backlog():
-    fleet = chain(10, reach=4, radio_kbit=BACKLOG_KBIT)
+    fleet = chain(10, reach=4)
     fleet.clock.run(25)
     heads.plant(fleet, fleet.hosts[0], [heads.first(c, 1000).settle() for c in range(100, 500)])
     return fleet
@@ -104,7 +104,7 @@ def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
         fleet.save(host, within_s=0.4)
         fleet.clock.run(0.4)
     channel = sum(len(frame) + 46 for craft, frame in heard if craft <= 8)
-    assert 0.3 < 8e-3 * channel / (fleet.clock.now - began) / (BACKLOG_KBIT / 2) < 1.15
+    assert 0.3 < 8e-3 * channel / (fleet.clock.now - began) / BACKLOG_KBIT < 1.15
     far = fleet.hosts[9].craft.replica.summaries
     assert fleet.clock.run_until(lambda: len(far) == 410, 60)
 

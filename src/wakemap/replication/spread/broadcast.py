@@ -59,7 +59,7 @@ class Broadcasting(Part):
         self._backlog = backlog = Backlog(shared, self._neighbours, airtime, self._outbox)
         self._relay = relay = Relay(shared, self._neighbours, backlog)
         radio = Parts(self._neighbours, airtime, relay, backlog, self._outbox, self._inbox)
-        self._repair = Repair(shared, radio, on_exchanged, self._on_records, self._look_soon)
+        self._repair = Repair(shared, radio, on_exchanged, self._look_soon, self._emit)
         self._wants = self._repair.wants
         self._served = 0
         """The neighbours that heard the frame which is being read."""
@@ -153,7 +153,7 @@ class Broadcasting(Part):
         now, airtime = self._io.now, self._airtime
         if self._is_pressed and airtime.is_quiet(now):
             return True
-        return airtime.has_room(now) and (
+        return airtime.may_borrow(now) and (
             self._outbox.has_more
             or self._repair.is_worth_a_frame()
             or self._relay.owed_bytes() >= BACKLOG_BYTES
@@ -174,6 +174,10 @@ class Broadcasting(Part):
         self._relay.fill_short(draft, _LONG_BYTES)
         self._repair.answer(draft)
         self._outbox.fill(draft, now, with_letters=True)
+        self._emit(draft, caught_up)
+
+    def _emit(self, draft: frames.Draft, caught_up: bool) -> None:
+        now, beat_s = self._io.now, self._airtime.beat_s
         self._frames += 1
         has_more = self._relay.has_more or self._backlog.has_more or self._outbox.has_more
         load = self._airtime.load(now)
@@ -230,8 +234,6 @@ class Broadcasting(Part):
                 self._on_records(sender, part)
             case frames.Save() | frames.Acks() | frames.Letter():
                 self._served = 0
-                if isinstance(part, frames.Acks):
-                    self._backlog.saved_at = self._io.now
                 for message in self._letters.open(sender.craft, part):
                     self._deliver(sender.craft, sender.address, message)
             case frames.Hears():
@@ -247,18 +249,16 @@ class Broadcasting(Part):
             case _:
                 self._repair.on_part(sender, part)
 
-    def _on_records(self, sender: Neighbour, part: frames.Brief | frames.Named) -> list[Record]:
-        """Returns them, unless it cannot read them."""
+    def _on_records(self, sender: Neighbour, part: frames.Brief | frames.Named) -> None:
         if isinstance(part, frames.Named):
             found = records.read_named(part)
         else:
             found, is_read = records.read_brief(part, self._wants.known)
             if not is_read:
                 self._wants.on_unread(sender, found)
-                return []
+                return
         for record in found:
             self._on_record(sender, record)
-        return found
 
     def _on_record(self, sender: Neighbour, record: Record) -> None:
         key, epoch, mark, steps = record
@@ -267,8 +267,6 @@ class Broadcasting(Part):
         self._served = 0
         if steps and entry and self._replica.offer_steps(entry, epoch, mark, steps):
             self._relay.on_copy(entry, mark, sender.reach, sender.bit)
-            if held != (entry.epoch, entry.mark):
-                self._wants.take_early(entry)
         elif steps:
             self._wants.on_early(sender, record)
         elif not self._wants.on_version(sender, key, (epoch, mark)) and entry:

@@ -47,11 +47,13 @@ class Hears(_Part, tag=0):
 
 
 class Hail(_Part, tag=1):
-    """The sender has just booted, and takes only a listing that echoes this."""
+    """To `craft`: list your versions."""
 
-    nonce: Serial
+    craft: CraftId
     listed: Annotated[bytes, Meta(max_length=256)]
-    """A bit for each block of which it has one."""
+    """A bit for each block of which the sender has a listing."""
+    nonce: Serial | None = None
+    """It has just booted, and takes only a listing that echoes this."""
 
 
 class Brief(_Part, tag=2):
@@ -71,39 +73,46 @@ class Listing(_Part, tag=4):
 
     block: Block
     last: Block
-    records: list[Brief | Named]
+    data: bytes
     echoes: list[Serial] = []
 
 
-class Which(_Part, tag=5):
-    """To `craft`: name your versions of these registers in full."""
+class Offer(_Part, tag=5):
+    """Versions that the sender holds, and some neighbours may lack."""
 
-    craft: CraftId
     data: bytes
 
 
 class Wants(_Part, tag=6):
-    """To `craft`: send what follows these marks of these registers."""
+    """To `craft`: send what follows these versions."""
 
     craft: CraftId
     data: bytes
+    is_tutor: bool = False
 
 
 class Leap(_Part, tag=7):
-    """From the stream's landmark of count `base`, to a version `rise` batches later."""
+    """From the stream's landmark of that number, to a version `rise` marks later."""
 
-    key: Key
-    base: Count
+    place: Key
+    landmark: Count
     rise: Count
     data: bytes
     steps: bytes = b""
-    """One run. With it, `data` leads only to a later landmark, and these go on from there."""
+    """Run 0 is a trail. With run 1, `data` leads only to a later landmark, and that goes on."""
 
 
 class Entire(_Part, tag=8):
     whole: Whole
     trail: bytes = b""
     """One run, of the last batches that led to it: see `trails`."""
+
+
+class Wholes(_Part, tag=20):
+    """Several short ones. After a power cut all cards are new, and they are much alike."""
+
+    versions: bytes
+    deflated: bytes
 
 
 class Letter(_Part, tag=9):
@@ -149,9 +158,21 @@ class Missing(_Part, tag=13):
     cells: bytes
 
 
+class Probe(_Part, tag=21):
+    """To `craft`: echo this at once. The sender has lately proved that rate, or none."""
+
+    craft: CraftId
+    stamp: Serial
+    kbit: Serial
+
+
+class Echo(_Part, tag=22):
+    stamp: Serial
+
+
 Part = (
-    Hears | Hail | Brief | Named | Listing | Which | Wants | Leap | Entire
-    | Letter | Save | Acks | Piece | Missing
+    Hears | Hail | Brief | Named | Listing | Offer | Wants | Leap | Entire | Wholes
+    | Letter | Save | Acks | Piece | Missing | Probe | Echo
 )  # fmt: skip
 
 encode_part = msgpack.Encoder().encode

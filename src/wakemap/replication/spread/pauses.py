@@ -16,7 +16,7 @@ _BATCH_S = 1.0  # For so long after the pause, a save waits for the sensor's nex
 class Pauses:
     def __init__(self, airtime: Airtime, fleet: int, now: float) -> None:
         self._airtime, self.fleet = airtime, fleet
-        self.next_save_at = self._ends_at = now
+        self.next_save_at = self._ends_at = self._saved_at = now
 
     @property
     def stretch(self) -> float:
@@ -35,9 +35,10 @@ class Pauses:
     def on_save(self, now: float) -> None:
         is_full = not self._airtime.has_room(now)
         pause_s = self._pause_s(self.stretch * _FULL_STRETCH if is_full else self.stretch)
-        self._ends_at = now + pause_s
+        self._saved_at, self._ends_at = now, now + pause_s
         self.next_save_at = self._ends_at + min(pause_s, _BATCH_S)
 
     def on_batch(self, now: float) -> None:
-        if now >= self._ends_at:
+        """The beat may have become much shorter since the last save."""
+        if now >= min(self._ends_at, self._saved_at + self._pause_s(_MOST_STRETCH)):
             self.next_save_at = now

@@ -43,15 +43,11 @@ class Relay(Part):
         debt.start, debt.needy = debt.start if debt.needy else start, debt.needy | needy
         self._doubtful[entry] = self._neighbours.all & ~debt.needy, 0
 
-    def on_asked(self, entry: Entry, start: int, asker: int, insists: bool) -> None:
-        debt = self._asked.setdefault(entry, Debt(start, 0))
-        debt.start, debt.needy = min(debt.start, start), debt.needy | asker
-        debt.insists |= insists
-
     def on_behind(self, entry: Entry, epoch: int, mark: int, neighbour: int) -> None:
         steps = entry.steps_from(epoch, mark)
         if steps and sum(map(len, steps)) <= _SLIGHT_BYTES:
-            self.on_asked(entry, mark, neighbour, False)
+            debt = self._asked.setdefault(entry, Debt(mark, 0))
+            debt.start, debt.needy = min(debt.start, mark), debt.needy | neighbour
 
     def on_copy(self, entry: Entry, start: int, served: int, sender: int = 0) -> None:
         """These have been sent all that this craft holds of the register, from `start` on."""
@@ -104,15 +100,17 @@ class Relay(Part):
                         self.show(entry, in_full=False)
                 elif record := steps_from(entry, debt.start):
                     is_usual = record.epoch == entry.epoch and record.may_be_brief
-                    in_full = self._shown.get(entry) or not is_usual
+                    in_full = (
+                        self._shown.get(entry) or not is_usual or self._backlog.has_leapt(entry)
+                    )
                     size = sum(map(len, record.steps)) + (_NAME_BYTES if in_full else _BRIEF_BYTES)
                     if size <= min(room, _SHORT_BYTES):
                         chosen[entry], room = (record, in_full), room - size
                         self.on_copy(entry, debt.start, self._neighbours.all)
                     elif size > _SHORT_BYTES:
-                        self._backlog.owe(entry, debts.pop(entry), debts is self._asked)
+                        self._backlog.owe(entry, debts.pop(entry))
                 else:
-                    self._backlog.owe(entry, debts.pop(entry), debts is self._asked)
+                    self._backlog.owe(entry, debts.pop(entry))
         self.owed_bytes()
         self._doubtful = {entry: self._doubtful[entry] for entry in self._news}
         for entry in [*self._shown]:

@@ -4,7 +4,7 @@ Without them, its taker could serve a neighbour that is one batch behind only wi
 one would then have no steps either, and on full links the wholes would never end.
 """
 
-from wakemap.replication.state.registers import Whole, batches
+from wakemap.replication.state.registers import Summary, Whole, batches
 from wakemap.replication.state.replica import Entry
 from wakemap.replication.wire import Trail
 
@@ -23,7 +23,7 @@ def of(entry: Entry) -> Trail:
     return trail
 
 
-def extend_log(entry: Entry, whole: Whole, trail: Trail) -> None:
+def extend_log(entry: Entry, whole: Whole | Summary, trail: Trail) -> None:
     """If the entry has just become that whole."""
     if not entry.log and (entry.epoch, entry.mark) == (whole.epoch, whole.mark):
         for epoch, mark, steps in trail:
