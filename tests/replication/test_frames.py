@@ -1,6 +1,7 @@
 """What a radio's frames hold, and how much of the air they may take."""
 
 from random import Random
+from unittest.mock import patch
 
 import pytest
 from replication import heads
@@ -46,8 +47,9 @@ def test_a_craft_that_is_a_whole_turn_of_the_low_bits_behind_takes_no_wrong_step
         fleet.save(fleet.hosts[0])
     fleet.clock.run(1)
     fleet.mend()
-    for _ in range(3):
-        fleet.save(fleet.hosts[0])
+    with patch.object(fleet.hosts[4].craft._radio._repair, "on_part"):  # No listing warns it.
+        for _ in range(3):
+            fleet.save(fleet.hosts[0])
     assert spreads(fleet, 8)
     fleet.settle()
 
@@ -103,6 +105,8 @@ def test_on_a_channel_in_use_loss_adds_no_frames():
 
 def test_craft_that_all_have_a_backlog_leave_a_third_of_the_channel_free():
     fleet = chain(8, reach=7)
+    fleet.network.set_weather(Weather(kbit=300))  # Else they find that it is faster.
+    fleet.clock.run(20)
     for host in fleet.hosts:
         own = range(100 + 20 * host.me, 120 + 20 * host.me)
         heads.plant(fleet, host, [heads.first(craft, 2000).settle() for craft in own])

@@ -17,10 +17,14 @@ from wakemap.replication.state.landmarks import EVERY, Landmarks
 from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
 
-def test_a_leap_gives_its_goal_from_its_base_and_nothing_from_any_other():
+@pytest.mark.parametrize("is_plain_boot", [False, True])
+def test_a_leap_gives_its_goal_from_its_base_and_nothing_from_any_other(is_plain_boot):
     summaries, random = versions(200), Random(1)
     goal = advanced(summaries[200], 200, boots=True).settle()
+    if is_plain_boot:
+        goal = advanced(advanced(summaries[90], 90, boots=True), 91)
     data = landmarks.leap(toy.CODEC, summaries[64], goal)
+    assert (len(data) - len(toy.CODEC.diff(summaries[64].body, goal.body)) < 24) == is_plain_boot
     assert landmarks.after_leap(toy.CODEC, summaries[64], data) == goal
     for other in summaries[1:64] + summaries[65:]:
         assert landmarks.after_leap(toy.CODEC, other, data) in (None, goal)

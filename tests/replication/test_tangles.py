@@ -14,10 +14,6 @@ from wakemap.replication import wire
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.spread.vectors import Vector
 
-FILLS_A_NARROW_RADIO = 38
-fills_the_radio = pytest.mark.xfail(
-    reason="wholes of 11 kB can take over 30 s on 300 kbit/s", raises=tangles.Late, strict=False
-)
 ONCE_LATE = 7020, 7021, 8062, 10231, 10433, 10487, 10617, 10757
 EDGE = both([(3, 12)], loss=0.75)
 """Enough frames pass that neither end falls silent."""
@@ -37,13 +33,7 @@ def star(hub, leaves, **weather):
 @pytest.mark.parametrize("seed", [*range(60), *ONCE_LATE] if FULL else [7021])
 @pytest.mark.long
 def test_everything_spreads_in_every_tangle(seed):
-    tangles.weather_one(seed, radio_kbit=1000 if seed == FILLS_A_NARROW_RADIO else 300)
-
-
-@pytest.mark.long
-@fills_the_radio
-def test_ten_narrow_radios_with_long_summaries_agree_in_30_s():
-    tangles.weather_one(FILLS_A_NARROW_RADIO)
+    tangles.weather_one(seed)
 
 
 @pytest.mark.long
@@ -281,9 +271,8 @@ def test_a_returning_bridge_on_a_lossy_radio_soon_brings_news_of_the_far_side(se
 
 @pytest.mark.long
 @pytest.mark.parametrize(("loss", "busy"), [(0.3, ()), (0.15, range(8)), (0.3, range(8))])
-@pytest.mark.parametrize("kbit", [1000, pytest.param(300, marks=fills_the_radio)])
-def test_long_summaries_cross_a_lossy_radio_also_while_they_change(loss, busy, kbit):
-    fleet = Tangle("r" * 8, whole_bytes=11_000, radio_kbit=kbit)
+def test_long_summaries_cross_a_lossy_radio_also_while_they_change(loss, busy):
+    fleet = Tangle("r" * 8, whole_bytes=11_000)
     fleet.join({}, clique(range(4)) | clique(range(4, 8)))
     fleet.pour(150, range(8))
     fleet.busy = busy

@@ -55,7 +55,6 @@ class Tangle(Fleet):
         seed: int = 0,
         whole_bytes: int = 0,
         trace: Trace | None = None,
-        radio_kbit: float = 300,
     ) -> None:
         super().__init__(len(kinds), seed, trace)
         self.busy: Collection[int] = ()
@@ -64,7 +63,6 @@ class Tangle(Fleet):
         for host, kind in zip(self.hosts, kinds, strict=True):
             host.crash()
             host.settings = replace(host.settings, short_range=kind != DIRECT, direct=kind != RADIO)
-            host.settings = replace(host.settings, radio_kbit=radio_kbit)
             host.codec = toy.bulky(whole_bytes)
         for host in self.hosts:
             self.boot(host)
@@ -173,13 +171,11 @@ def _kinds(random: Random) -> str:
     return random.choice([DIRECT * size] * 3 + [RADIO * size, mixed] * 2 + [DIRECT * 30])
 
 
-def weather_one(
-    seed: int, trace: Trace | None = None, within_s: float = CONVERGE_S, radio_kbit: float = 300
-) -> float:
+def weather_one(seed: int, trace: Trace | None = None, within_s: float = CONVERGE_S) -> float:
     """The longest that anything took to spread. Raises Violation."""
     random, worse = Random(seed), Random(f"{seed} worse")
     kinds = _kinds(random)
-    fleet = Tangle(kinds, seed, random.choice([0, 2000, 11_000]), trace, radio_kbit)
+    fleet = Tangle(kinds, seed, random.choice([0, 2000, 11_000]), trace)
     everyone = range(len(kinds))
     wired, heard = ([c for c in everyone if kinds[c] != kind] for kind in (RADIO, DIRECT))
     fleet.busy = random.sample(everyone, random.choice([0, 2, min(len(kinds), 14)]))

@@ -3,11 +3,12 @@
 1. A frame goes on each *beat*. The beat is longer on a slow radio, and among many craft.
 2. A craft has its share of `_FAIR` of the channel. In debt to that, it sends nothing, so that all
    in range together cannot jam.
-3. It may borrow, up to `_PEAK`, only while other craft make no channel in its range `_BUSY`.
+3. For a backlog it may borrow, up to `_PEAK`, while no channel in its range is `_FULL`. It leaves
+   a turn to each other craft that it or its neighbours have asked for one: those may not hear it.
 4. Nothing borrows from a duty cycle.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from math import exp
 
 from wakemap.replication.spread.frames import ROOM_BYTES
@@ -17,8 +18,11 @@ _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
 _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
 _USUAL_CROWD, _HUGE_FLEET = 20, 400
-_FAIR, _BUSY, _PEAK = 0.3, 0.4, 0.3
-_QUIET = 0.12
+_FAIR, _PEAK = 0.3, 0.45
+_QUIET, _BUSY, _FULL, _FULL_ALONE = 0.12, 0.4, 0.6, 0.75
+_TURN = 1.2  # Times the length of its own frame.
+PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 900
+"""See `probing`. Other uses may need the rest of a fast radio, unless its craft is told of it."""
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
 _HOUR_S, _SAVED_SHARE = 3600.0, 0.1
 """Of an hour's duty, so much may be saved up. A boot begins a frame in debt."""
@@ -43,10 +47,13 @@ class Radio:
 
 class Airtime:
     def __init__(self, radio: Radio, now: float) -> None:
-        self.radio = radio
+        self.radio = self._proved = radio
+        self._proved_at = now
         self.usual_beat_s = self.beat_s = SHORTEST_BEAT_S
         """The second is longer while debts hold its frames back. Every timeout follows it."""
         self._share = _FAIR
+        self.other_tutors = 0
+        """That its neighbours, or it, have asked for a backlog."""
         self.on_air_s = self._load = self._own_load = self._worst_load = 0.0
         self._load_at = self._peak_until = self._fair_until = now
         self._duty_until = now + (radio.span_s(ROOM_BYTES) / radio.duty if radio.duty else 0)
@@ -69,30 +76,48 @@ class Airtime:
         """Its own frames do not count: one sender alone does not collide."""
         return self.worst_load(now) - self._own_load * self._kept(now) < _BUSY
 
+    def may_borrow(self, now: float) -> bool:
+        return self.worst_load(now) < (_FULL if self.other_tutors else _FULL_ALONE)
+
     def free_at(self, now: float) -> float:
         """No frame may go sooner."""
-        fair_at = now if self.has_room(now) else self._fair_until
+        fair_at = now if self.may_borrow(now) else self._fair_until
         return max(fair_at, self._peak_until, self._duty_until)
+
+    def has_duty(self, now: float) -> bool:
+        return now >= self._duty_until - self.usual_beat_s
 
     def take(self, now: float, packet_bytes: int) -> bool:
         """For a rare packet beside the frames, which only the duty cycle holds back."""
-        if has_duty := now >= self._duty_until - self.usual_beat_s:
+        if has_duty := self.has_duty(now):
             self.on_sent(now, packet_bytes)
         return has_duty
 
+    def on_proved(self, now: float, kbit: float) -> None:
+        if (kbit := min(round(kbit), MOST_PROVED_KBIT)) >= self._proved.kbit:
+            self._proved, self._proved_at = replace(self.radio, kbit=kbit), now
+
+    def _span_s(self, now: float, frame_bytes: int) -> float:
+        if now > self._proved_at + PROVED_FOR_S:
+            self._proved = self.radio
+        return self._proved.span_s(frame_bytes)
+
     def on_heard(self, now: float, frame_bytes: int, missed: int) -> None:
         """The sender's frames that were missed took their time too."""
-        self._count(now, self.radio.span_s(frame_bytes) * (1 + missed))
+        self._count(now, self._span_s(now, frame_bytes) * (1 + missed))
 
     def on_sent(self, now: float, frame_bytes: int) -> None:
-        span_s = self.radio.span_s(frame_bytes)
-        self.on_air_s += span_s
-        self._peak_until = now + span_s / _PEAK
+        """A duty cycle goes by the rate that it was told."""
+        span_s, told_s = self._span_s(now, frame_bytes), self.radio.span_s(frame_bytes)
+        self.on_air_s += told_s
+        self._peak_until = max(now, self._peak_until) + span_s * max(
+            1 / _PEAK, 1 + _TURN * self.other_tutors
+        )
         since = min(max(self._fair_until, now - self.usual_beat_s), now)
-        self._fair_until = since + span_s / self._share
+        self._fair_until = now if self.may_borrow(now) else since + span_s / self._share
         if duty := self.radio.duty:
             since = max(self._duty_until, now - _SAVED_SHARE * _HOUR_S)
-            self._duty_until = since + span_s / (duty * (1 - _SAVED_SHARE))
+            self._duty_until = since + told_s / (duty * (1 - _SAVED_SHARE))
         self._count(now, span_s, is_own=True)
         pause_s = min(max(self.free_at(now) - now, self.usual_beat_s), _LONGEST_BEAT_S)
         self.beat_s = max(self.beat_s + (pause_s - self.beat_s) / 4, self.usual_beat_s)
@@ -104,5 +129,7 @@ class Airtime:
 
     def review(self, fleet: int, crowd: int, worst_load: float) -> None:
         """`crowd` is the most senders on any channel that this craft loads."""
-        self.usual_beat_s = self.radio.beat_s(fleet, crowd)
+        before_s, self.usual_beat_s = self.usual_beat_s, self._proved.beat_s(fleet, crowd)
+        if self.usual_beat_s < before_s:
+            self.beat_s = self.usual_beat_s
         self._share, self._worst_load = _FAIR / crowd, worst_load

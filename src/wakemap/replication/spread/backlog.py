@@ -1,34 +1,69 @@
-"""What this craft owes to neighbours that are far behind.
+"""What this craft owes to neighbours that are behind, and in which form that goes.
 
-An answer is many steps; else a leap from a landmark; else the whole.
+An answer is steps; else a leap from a landmark; else the whole. A neighbour's asks stand until it
+asks again. Whoever is heard sending the same has served the neighbours in its reach.
+
+Unasked, only short parts go, and leaps only while they are few. Otherwise a craft that has leapt
+*offers* its new version, and the neighbours that lack it choose whom to ask.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
-from math import inf
+from enum import IntEnum
+from typing import NamedTuple
 
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.recent import remember
-from wakemap.replication.spread import frames, records, runs
+from wakemap.replication.recent import remember, since
+from wakemap.replication.spread import frames, records, runs, versions
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.frames import Draft
-from wakemap.replication.spread.neighbours import Neighbours
+from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pieces import Outbox
 from wakemap.replication.spread.records import Record
 from wakemap.replication.state import landmarks
-from wakemap.replication.state.registers import batches
-from wakemap.replication.state.replica import LOGGED_STEPS, Entry
+from wakemap.replication.state.landmarks import EVERY
+from wakemap.replication.state.registers import ROSTER_KEY, Whole, batches
+from wakemap.replication.state.replica import Entry
 
 NOWHERE = -1
 """The mark of one that needs the whole."""
-WORTH, WORTH_A_LEAP = 0.8, 1.5
-"""The least `Neighbours.worth` of those that lack a change. A leap is of use to fewer of them."""
-_PUSHED_BYTES = 400  # A longer leap or whole is only named, and goes if it is asked for.
-_SHORT_BYTES, _TRAIL_BYTES, _LEAP_BYTES = 200, 48, 150
+_PUSHED_BYTES, _PUSHED_LEAPS = 400, 3
+_SHORT_BYTES, _TRAIL_BYTES, _LEAP_TRAIL_BYTES = 200, 48, 7
+_BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 3, 14, 100
+_UNCUT_BYTES = 1100  # A shorter part waits for a frame that has room for all of it.
 _FOLLOWING_BYTES = 600
 """Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
-_FLOWING_BEATS = 4
+_LEAPT_BEATS = 6
+OFFERS, _MOST_OFFERS = 2, 64
+_SPARED_BYTES = 550  # Of a frame, among other tutors. Shorter frames collide less.
+_DEFLATED = 1.2  # Short wholes shrink by more than this.
 _MOST_CUT = 32
+
+
+class Urge(IntEnum):
+    FIRST = 0
+    AGAIN = 1
+    """It may have been unable to read a brief answer."""
+    INSISTS = 2
+    """On a long leap or the whole, if the steps are not here. Another neighbour may have those."""
+    NO_STEPS = 3
+
+
+class Ask(NamedTuple):
+    epoch: int
+    mark: int
+    base: int
+    """The count of the asker's last landmark; 0 if only the whole will do."""
+    urge: Urge
+
+    def numbers(self) -> tuple[int, int, int]:
+        back = self.base and 1 + (self.mark // 2 - self.base) // EVERY
+        return self.epoch, self.mark, (back ^ 1) * len(Urge) + self.urge
+
+    @staticmethod
+    def of_numbers(epoch: int, mark: int, rest: int) -> "Ask":
+        back = rest // len(Urge) ^ 1
+        base = back and (mark // 2 // EVERY + 1 - back) * EVERY
+        return Ask(epoch, mark, base, Urge(rest % len(Urge)))
 
 
 @dataclass(slots=True)
@@ -36,14 +71,12 @@ class Debt:
     start: int
     """The mark from which they need it."""
     needy: int
-    insists: bool = False
-    """On a leap or the whole, if the steps are not here. Another neighbour may have those."""
 
 
 def steps_from(entry: Entry, start: int) -> Record | None:
     """Marks rise along a log, also from one epoch into the next."""
     epoch = next((epoch for epoch, mark, _ in reversed(entry.log) if mark == start), None)
-    if epoch is None or entry.mark - start > 2 * LOGGED_STEPS:  # Its asker expects a leap.
+    if epoch is None:
         return None
     return Record(entry.key, epoch, start, entry.steps_from(epoch, start) or ())
 
@@ -55,103 +88,239 @@ class Backlog(Part):
         super().__init__(shared)
         self._neighbours, self._airtime, self._outbox = neighbours, airtime, outbox
         self._news: dict[Entry, Debt] = {}
-        self._asked: dict[Entry, Debt] = {}
+        self._asked: dict[Entry, dict[Neighbour, Ask]] = {}
+        self._last_asker: tuple[Neighbour, int] | None = None
+        self._offers: dict[Entry, int] = {}
+        """How often each is yet to go."""
+        self._put_off: Entry | None = None
+        """For want of room. It opens the next frame."""
+        self._rivalled: set[int] = set()
+        self._leapt_at: dict[Entry, float] = {}
         self._cut: dict[int, tuple[int, frames.Version, int]] = {}
-        """By key, of the last part that went in pieces: its start, its end and its checksum."""
-        self.saved_at = -inf
-        """When a neighbour last acknowledged a save. Steps may be of a backlog."""
+        """By key, of the last part that went in pieces: its base, its end and its checksum."""
 
     @property
     def has_more(self) -> bool:
         return bool(self._asked)
 
-    def owe(self, entry: Entry, new: Debt, is_asked: bool) -> None:
-        debt = (self._asked if is_asked else self._news).setdefault(entry, new)
+    def is_worth_a_frame(self) -> bool:
+        """Whether it owes more than the few steps that can wait for a beat."""
+        size = 0
+        for entry, asks in self._asked.items():
+            record = self._steps(entry, [*asks.values()])
+            rest = _LEAP_BYTES if entry.is_stream else _NAME_BYTES
+            size += _BRIEF_BYTES + _size(record) if record else rest
+            if size >= _SHORT_BYTES:
+                return True
+        return self._put_off in self._asked
+
+    def has_leapt(self, entry: Entry) -> bool:
+        """Lately, so that some neighbours may still be far behind on it."""
+        return entry in self._leapt_at
+
+    def on_leapt(self, entry: Entry, is_news: bool) -> None:
+        if entry.is_stream:
+            self._leapt_at[entry] = self._io.now
+        if is_news:
+            self._offers[entry] = OFFERS if entry.is_stream else 1
+
+    def on_rival(self, entry: Entry) -> None:
+        self._offers.setdefault(entry, 1)
+        self._rivalled.add(entry.key)
+
+    def owe(self, entry: Entry, new: Debt) -> None:
+        """A change that a few steps cannot tell."""
+        debt = self._news.setdefault(entry, new)
         debt.start, debt.needy = min(debt.start, new.start), debt.needy | new.needy
-        debt.insists |= new.insists
+
+    def on_wants(self, asker: Neighbour, wants: frames.Wants) -> None:
+        entries = self._replica.entries
+        if self._last_asker != (asker, asker.head.serial):
+            self._last_asker = asker, asker.head.serial
+            for its in [entry for entry, asks in self._asked.items() if asker in asks]:
+                self._forget(its, [asker])
+        if wants.craft == self._members.me:
+            for key, epoch, mark, rest in versions.read(wants.data, entries, 1):
+                if not (entry := entries.get(key)):
+                    continue
+                ask = Ask.of_numbers(epoch, mark, rest)
+                if epoch == versions.RIVAL:
+                    self.on_rival(entry)
+                if (epoch, mark) < (entry.epoch, entry.mark):
+                    self._asked.setdefault(entry, {})[asker] = ask
+
+    def _forget(self, entry: Entry, askers: list[Neighbour]) -> None:
+        asks = self._asked[entry]
+        for asker in askers:
+            del asks[asker]
+        if not asks:
+            del self._asked[entry]
 
     def on_copy(self, entry: Entry, start: int, served: int) -> None:
         """These have been sent all that this craft holds of the register, from `start` on."""
-        for debts in (self._news, self._asked):
-            if (debt := debts.get(entry)) and start <= debt.start:
-                debt.needy &= ~served
+        if (debt := self._news.get(entry)) and start <= debt.start:
+            debt.needy &= ~served
+        if asks := self._asked.get(entry):
+            self._forget(
+                entry, [n for n, ask in asks.items() if n.bit & served and start <= ask.mark]
+            )
 
-    def owed_bytes(self) -> int:
-        """About so many, once all that is no longer worth sending has been dropped."""
-        neighbours, entries = self._neighbours, self._replica.entries
-        for debts in (self._news, self._asked):
-            for entry, debt in [*debts.items()]:
-                needy = debt.needy & neighbours.all
-                is_due = debts is self._asked or entry.craft == self._members.me
-                if entries.get(entry.key) is not entry or not (
-                    needy and (is_due or neighbours.worth(needy) >= WORTH)
-                ):
-                    del debts[entry]
-        return _LEAP_BYTES * (len(self._news) + len(self._asked))
+    def fill_short(self, draft: Draft, is_beat: bool, leaving: int) -> None:
+        """With offers, and the answers that are a few steps."""
+        now, entries = self._io.now, self._replica.entries
+        self._leapt_at = since(self._leapt_at, now - _LEAPT_BEATS * self._airtime.beat_s)
+        for owed in (self._asked, self._news, self._offers):
+            for entry in [entry for entry in owed if entries.get(entry.key) is not entry]:
+                del owed[entry]
+        self._offer(draft, is_beat, leaving)
+        chosen: dict[bool, list[Record]] = {True: [], False: []}
+        room = 0.8 * (draft.room - leaving)
+        for entry, asks in [*self._asked.items()]:
+            if room > 0 and (record := self._steps(entry, [*asks.values()])):
+                is_usual = record.epoch == entry.epoch and record.may_be_brief
+                in_full = not is_usual or any(ask.urge for ask in asks.values())
+                size = _size(record) + (_NAME_BYTES if in_full else _BRIEF_BYTES)
+                if size <= min(room, _SHORT_BYTES):
+                    chosen[in_full].append(record)
+                    room -= size
+                    del self._asked[entry]
+        for in_full, its in chosen.items():
+            if its:
+                draft.add((records.named if in_full else records.brief)(its))
 
-    def fill(self, draft: Draft, show: Callable[[Entry, bool], None]) -> None:
-        """Those that serve the most go first, so that the others are served meanwhile."""
-        self.owed_bytes()
-        worth = self._neighbours.worth
+    def _fill_wholes(self, draft: Draft) -> None:
+        """With new cards, and the first heads of a new fleet."""
+        starts = [(e, debt.start == NOWHERE) for e, debt in self._news.items() if debt.needy]
+        starts += ((e, not min(asks.values()).epoch) for e, asks in self._asked.items())
+        short, room = dict[Entry, Whole](), _DEFLATED * draft.room
+        for entry, is_new in starts:
+            if entry.key < ROSTER_KEY or (is_new and entry.is_stream and entry.n < EVERY):
+                size = _NAME_BYTES + len((whole := entry.whole(self._codec)).data)
+                if size < min(_SHORT_BYTES, room):
+                    short[entry], room = whole, room - size
+        if len(short) > 1 and draft.add(versions.wholes([*short.values()], self._io.random)):
+            for entry in short:
+                self.on_copy(entry, NOWHERE, self._neighbours.all)
+
+    def _offer(self, draft: Draft, is_beat: bool, leaving: int) -> None:
+        offered = [*self._offers][:_MOST_OFFERS]
+        if offered and (is_beat or self._airtime.is_quiet(self._io.now)):
+            rows = [(entry.key, entry.epoch, entry.mark) for entry in offered]
+            data = versions.pack(rows, self._io.random, self._rivalled)
+            for entry in offered if draft.add(frames.Offer(data), leaving) else ():
+                self._rivalled.discard(entry.key)
+                if left := self._offers.pop(entry) - 1:
+                    self._offers[entry] = left
+
+    def fill_news(self, draft: Draft) -> None:
+        self._fill_wholes(draft)
+        for entry, debt in [*self._news.items()]:
+            if draft.room < _LEAP_BYTES:
+                return
+            del self._news[entry]
+            if part := debt.needy and self._unasked(entry, debt):
+                self._send(draft, entry, part, debt.start // 2)
+
+    def fill_long(self, draft: Draft) -> None:
+        """What most have asked for goes first, so that the others are served meanwhile."""
         self._outbox.fill(draft, self._io.now, with_letters=False)
-        for debts in (self._asked, self._news):
-            for entry, debt in sorted(debts.items(), key=lambda its: -worth(its[1].needy)):
-                if draft.room < _LEAP_BYTES:
+        may_wait = self._airtime.may_borrow(self._io.now)
+        least = _SPARED_BYTES if self._airtime.other_tutors else _LEAP_BYTES
+        for entry, asks in sorted(self._asked.items(), key=lambda its: -len(its[1])):
+            if draft.room < least:
+                return
+            base = min(ask.base for ask in asks.values())
+            if self._remind(entry, base, max(ask.mark for ask in asks.values())):
+                self._outbox.fill(draft, self._io.now, with_letters=False)
+            elif part := self._answer(entry, [*asks.values()], base):
+                is_uncut = draft.room < len(frames.encode_part(part)) <= _UNCUT_BYTES
+                if is_uncut and may_wait and entry is not self._put_off:
+                    self._put_off = entry
                     return
-                del debts[entry]
-                if self._remind(entry, debt.start):
-                    self._outbox.fill(draft, self._io.now, with_letters=False)
-                    continue
-                if not (part := self._long_part(entry, debt, debts is self._asked)):
-                    show(entry, True)
-                    continue
-                self.on_copy(entry, debt.start, self._neighbours.all)
-                if not draft.add(part):
-                    version = entry.epoch, entry.mark
-                    blob = self._outbox.add(part, self._io.now, [], (entry.key, *version))
-                    remember(self._cut, entry.key, (debt.start, version, blob), _MOST_CUT)
-                    self._outbox.fill(draft, self._io.now, with_letters=False)
+                self._send(draft, entry, part, base)
+            else:
+                self._offers.setdefault(entry, 1)
+            del self._asked[entry]
+            self._put_off = None
 
-    def _remind(self, entry: Entry, start: int) -> bool:
+    def _send(self, draft: Draft, entry: Entry, part: frames.Part, base: int) -> None:
+        if not draft.add(part):
+            version = entry.epoch, entry.mark
+            blob = self._outbox.add(part, self._io.now, [], (entry.key, *version))
+            if not isinstance(part, frames.Named):
+                base *= isinstance(part, frames.Leap)
+                remember(self._cut, entry.key, (base, version, blob), _MOST_CUT)
+            self._outbox.fill(draft, self._io.now, with_letters=False)
+
+    def _remind(self, entry: Entry, base: int, held_mark: int) -> bool:
         """Of a part that went in pieces, if steps lead on from it. Its readers have most of it."""
         if not (cut := self._cut.get(entry.key)):
             return False
-        its_start, (epoch, mark), blob = cut
-        is_of_use = its_start <= start < mark and entry.steps_from(epoch, mark) is not None
-        return is_of_use and bool(steps_from(entry, mark)) and self._outbox.remind(blob)
+        its_base, (epoch, mark), blob = cut
+        is_of_use = its_base <= base and held_mark < mark and entry.steps_from(epoch, mark)
+        return bool(is_of_use) and self._outbox.remind(blob)
 
-    def _long_part(self, entry: Entry, debt: Debt, is_asked: bool) -> frames.Part | None:
-        if record := steps_from(entry, debt.start):
-            size = sum(map(len, record.steps))
-            is_less = size <= entry.whole_bytes or size <= len(entry.whole(self._codec).data)
-            return records.named([record]) if is_less else self._leap(entry, debt.start)
-        if debt.insists:
-            return self._leap(entry, debt.start)
-        if entry.is_stream and (is_asked or self._neighbours.worth(debt.needy) < WORTH_A_LEAP):
+    def _steps(self, entry: Entry, asks: list[Ask]) -> Record | None:
+        """If they will do for all of these."""
+        epoch, mark, *_ = min(asks)
+        if any(ask.urge == Urge.NO_STEPS for ask in asks):
             return None
-        part = self._leap(entry, debt.start)
-        return part if len(frames.encode_part(part)) <= _PUSHED_BYTES else None
+        steps = entry.steps_from(epoch, mark)
+        return Record(entry.key, epoch, mark, steps) if steps else None
 
-    def _leap(self, entry: Entry, start: int) -> frames.Leap | frames.Entire:
-        """While batches flow, it ends at the newest landmark, and steps follow. Its readers can
-        then serve with steps all that are less far behind, and will need only steps themselves."""
+    def _is_less_than_whole(self, entry: Entry, size: int) -> bool:
+        return size <= max(entry.whole_bytes, _SHORT_BYTES) or size <= len(
+            entry.whole(self._codec).data
+        )
+
+    def _unasked(self, entry: Entry, debt: Debt) -> frames.Part | None:
+        record = steps_from(entry, debt.start)
+        if record and self._is_less_than_whole(entry, _size(record)):
+            return records.named([record])
+        if not entry.is_stream or len(self._leapt_at) + len(self._news) <= _PUSHED_LEAPS:
+            part = self._leap(entry, debt.start // 2)
+            if len(frames.encode_part(part)) <= _PUSHED_BYTES:
+                return part
+        if entry not in self._leapt_at:
+            self._offers[entry] = OFFERS
+        return None
+
+    def _answer(self, entry: Entry, asks: list[Ask], base: int) -> frames.Part | None:
+        parts: list[frames.Part] = []
+        if record := self._steps(entry, asks):
+            parts.append(records.named([record]))
+        is_near = record and entry.mark - record.mark <= 2 * EVERY
+        if not (record and is_near and self._is_less_than_whole(entry, _size(record))):
+            parts.append(self._leap(entry, base))
+        part = min(parts, key=lambda its: len(frames.encode_part(its)))
+        insists = record or any(ask.urge >= Urge.INSISTS for ask in asks)
+        return part if insists or len(frames.encode_part(part)) <= _PUSHED_BYTES else None
+
+    def _leap(self, entry: Entry, base_n: int) -> frames.Leap | frames.Entire:
+        """A long one ends at the newest landmark, and steps follow. Its readers can then serve
+        with steps, or a short leap, all that are less far behind."""
         codec, held = self._codec, entry.landmarks
-        if start < entry.mark and (base := held.at(codec, held.before(start >> 1))):
-            goal, steps = held.newest, [step for *_, step in entry.since_landmark()]
-            do_flow = self._io.now - self.saved_at < _FLOWING_BEATS * self._airtime.beat_s
-            are_few = 0 < sum(map(len, steps)) < _FOLLOWING_BYTES
-            if not (goal and goal.n > base.n and do_flow and are_few):
-                goal, steps = entry.register, []
-            data = landmarks.leap(codec, base, goal)
-            if steps or len(data) < _SHORT_BYTES or len(data) < len(entry.whole(codec).data):
-                rest = runs.pack([(0, steps)])
-                return frames.Leap(entry.key, base.n, entry.n - base.n, data, rest)
-        return frames.Entire(entry.whole(codec), runs.pack([(0, _trail(entry))]))
+        if base := held.at(codec, held.before(base_n)):
+            data, steps = landmarks.leap(codec, base, entry.register), list[bytes]()
+            if len(data) > _PUSHED_BYTES and held.newest and held.newest.n > base.n:
+                later = [step for *_, step in entry.since_landmark()]
+                if 0 < sum(map(len, later)) < min(_FOLLOWING_BYTES, len(data) // 4):
+                    data, steps = landmarks.leap(codec, base, held.newest), later
+            if self._is_less_than_whole(entry, len(data)):
+                trail = [] if steps else _trail(entry, _LEAP_TRAIL_BYTES)
+                rest = runs.pack([(0, trail), (1, steps)])
+                rise = entry.mark - base.mark
+                return frames.Leap(records.place(entry.key), base.n // EVERY, rise, data, rest)
+        return frames.Entire(entry.whole(codec), runs.pack([(0, _trail(entry, _TRAIL_BYTES))]))
 
 
-def _trail(entry: Entry) -> list[bytes]:
-    steps, room = list[bytes](), _TRAIL_BYTES * entry.is_stream
-    for epoch, mark, step in reversed(entry.log):
+def _size(record: Record) -> int:
+    return sum(map(len, record.steps))
+
+
+def _trail(entry: Entry, room: int) -> list[bytes]:
+    steps = list[bytes]()
+    for epoch, mark, step in reversed(entry.log) if entry.is_stream else ():
         room -= len(step)
         if room < 0 or (epoch, mark) != (entry.epoch, entry.mark - 2 * batches([*steps, step])):
             break

@@ -1,129 +1,170 @@
 """Each craft lists all its versions in turn, one *block* of craft at a time.
 
-That finds whatever relaying has missed, so news crosses any two-way link in bounded time. It also
-tells a craft when it is level: once it holds, for each block, all that some neighbour has listed.
-Until its first answer, it takes only listings that echo its own nonce. Others may be recordings.
+That finds whatever relaying has missed, so news crosses any two-way link in bounded time. A craft
+that has booted, or has had to leap, *hails* one neighbour, which then lists all at once. It has
+caught up once it holds all that was listed. Until its first answer, it takes only listings that
+echo its own nonce. Others may be recordings.
 """
 
-from collections import defaultdict
 from dataclasses import dataclass
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.recent import remember
-from wakemap.replication.spread import OnExchanged, frames, records
+from wakemap.replication.spread import OnExchanged, frames, versions
 from wakemap.replication.spread.airtime import Airtime
+from wakemap.replication.spread.frames import Version
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
-from wakemap.replication.spread.records import Record
-from wakemap.replication.spread.wants import MOST_FAR, Wants
-from wakemap.replication.state.replica import Entry
+from wakemap.replication.spread.wants import Wants
 
-_BLOCK = 32
-_LEAST_BYTES, _USUAL_BYTES, _MOST_BYTES = 8, 60, 150
-"""For each beat. The least is while batches flow, unless it is a lone bridge. The most is for a
-newcomer, and after a backlog."""
-_STOPPED_BEATS, _JUST_LEAPT_BEATS, _BACKLOG_BEATS = 4, 3, 16
-_SPARE_LOAD = 0.3
-_NEAR_MARKS = 16
+_BLOCK = 64
+FLOWING_SHARE, STOPPED_SHARE = 0.005, 0.02
+"""Of the channel, for the listings of all on it: while batches flow, and once they have stopped."""
+_MOST_BYTES = 120  # For each beat.
+_STOPPED_BEATS, _HAIL_EVERY_BEATS, _ACQUAINTED_BEATS = 4, 10, 8
+_CALM_LOAD = 0.25
 _MOST_ECHOES = 24
-_NEWCOMERS_WAIT_BEATS = 6  # To hear whether any neighbour has caught up.
+_IN_TRANSIT_S = 1.0  # After a boot, `recovery` takes no earlier listing for complete.
+_NEWCOMERS_WAIT_BEATS = 3  # To hear whether any neighbour has caught up.
 
 
 @dataclass(slots=True)
 class _Target:
     since: float
     is_a_veterans: bool
-    lacking: list[Record]
+    lacking: dict[int, Version]
 
 
 class Listings(Part):
     def __init__(
-        self, shared: Shared, neighbours: Neighbours, wants: Wants, on_exchanged: OnExchanged
+        self,
+        shared: Shared,
+        neighbours: Neighbours,
+        airtime: Airtime,
+        wants: Wants,
+        on_exchanged: OnExchanged,
     ) -> None:
         super().__init__(shared)
-        self._neighbours, self._wants, self._on_exchanged = neighbours, wants, on_exchanged
-        self._booted_at = shared.io.now
+        self._neighbours, self._airtime = neighbours, airtime
+        self._wants, self._on_exchanged = wants, on_exchanged
+        self._booted_at = self._listed_at = shared.io.now
         self.nonce: int | None = shared.io.random.getrandbits(32)
-        self._turn, self._credit = self.nonce, 0.0
-        self._hails: dict[int, int] = {}
-        """By nonce, since its last listing."""
-        self._targets: dict[int, _Target] = {}
+        self._turn, self._credit = self.nonce, -_MOST_BYTES * shared.io.random.random()
+        self._hails: dict[Neighbour, tuple[frames.Hail, float]] = {}
+        self.owed = 0
+        """A bit for each block for which it has been hailed."""
+        self._targets: dict[int, _Target] | None = {}
+        """By block, while it is catching up."""
         self._blocks = 1
 
-    def on_hail(self, hail: frames.Hail) -> None:
-        remember(self._hails, hail.nonce, int.from_bytes(hail.listed), _MOST_ECHOES)
+    @property
+    def _own_blocks(self) -> int:
+        return 1 + (len(self._replica.heard_at) - 1) // _BLOCK
 
-    def due(self, airtime: Airtime) -> list[frames.Hail | frames.Listing]:
-        """On each beat."""
-        parts: list[frames.Hail | frames.Listing] = []
-        now = self._io.now
-        if self._neighbours.all:
-            self._credit = min(self._credit, 0) + self._bytes_a_beat(airtime)
-            while self._credit > 0 and len(parts) < self._blocks:
-                parts.append(listing := self._next(now - _JUST_LEAPT_BEATS * airtime.beat_s))
-                self._credit -= len(frames.encode_part(listing.records))
-        is_busy = len(self._wants.lacks) > 2 * MOST_FAR
-        if self.nonce is not None and len(self._targets) < self._blocks and not is_busy:
-            listed = sum(1 << block for block in self._targets)
-            parts.append(frames.Hail(self.nonce, listed.to_bytes((listed.bit_length() + 7) // 8)))
-        return parts
+    # Listing.
 
-    def _bytes_a_beat(self, airtime: Airtime) -> float:
-        now, replica = self._io.now, self._replica
-        have_stopped = now - replica.stepped_at > _STOPPED_BEATS * airtime.beat_s
-        has_room = airtime.load(now) < _SPARE_LOAD
-        if self._hails:
-            return _MOST_BYTES if has_room else _USUAL_BYTES
-        is_spare = have_stopped and has_room
-        if is_spare and now - replica.leapt_at < _BACKLOG_BEATS * airtime.beat_s:
-            return _MOST_BYTES
-        ways = 1 if is_spare else self._neighbours.fewest_ways
-        return max(_USUAL_BYTES / ways**2, _LEAST_BYTES)
+    def on_hail(self, sender: Neighbour, hail: frames.Hail) -> None:
+        self._hails[sender] = hail, self._io.now
+        if hail.craft == self._members.me:
+            self.owed |= ~int.from_bytes(hail.listed) & (1 << self._own_blocks) - 1
 
-    def _next(self, lately: float) -> frames.Listing:
-        entries, hails, self._hails = self._replica.entries.values(), self._hails, {}
-        blocks = 1 + max(entry.craft for entry in entries) // _BLOCK
+    def due(self, is_beat: bool) -> frames.Listing | None:
+        """The next that is owed, or else that of its turn."""
+        blocks = self._own_blocks
         turns = [(self._turn + later) % blocks for later in range(1, blocks + 1)]
-        needed = (turn for turn in turns if any(~listed >> turn & 1 for listed in hails.values()))
-        self._turn = next(needed, turns[0])
-        forms = defaultdict(list)
-        for entry in entries:
-            if entry.craft // _BLOCK == self._turn:
-                record = Record(entry.key, entry.epoch, entry.mark)
-                forms[record.may_be_brief and self._is_expected(entry, lately)].append(record)
-        parts = [(records.brief if its else records.named)(forms[its]) for its in sorted(forms)]
-        return frames.Listing(self._turn, blocks - 1, parts, [*hails])
+        if self.owed:
+            return self._listing(next(turn for turn in turns if self.owed >> turn & 1))
+        return self._listing(turns[0]) if is_beat and self._credit > 0 else None
 
-    def _is_expected(self, entry: Entry, lately: float) -> bool:
-        """Whether its neighbours will look for it near this version."""
-        epoch, mark = self._wants.known(entry.key)
-        has_leapt = not entry.log and self._wants.moved_at.get(entry.key, lately) > lately
-        return epoch == entry.epoch and mark - entry.mark <= _NEAR_MARKS and not has_leapt
+    def on_sent(self, listing: frames.Listing) -> None:
+        self._turn, self._credit = listing.block, -len(listing.data)
+        self.owed &= ~(1 << listing.block)
 
-    def on_listing(self, sender: Neighbour, listing: frames.Listing, listed: list[Record]) -> None:
-        now, is_a_veteran = self._io.now, sender.head.caught_up
-        if self.nonce is not None and self.nonce not in listing.echoes:
-            return
-        if not is_a_veteran and (
-            now - self._booted_at < _NEWCOMERS_WAIT_BEATS * sender.head.beat_s
-            or any(
-                n.head.caught_up and not n.is_deaf_to(self._members.me) for n in self._neighbours
+    def on_beat(self) -> None:
+        """It lists for the neighbour that fewest others can list the same for."""
+        now, airtime = self._io.now, self._airtime
+        self._hails = {n: its for n, its in self._hails.items() if now - its[1] < 2 * n.head.beat_s}
+        if self._neighbours.all:
+            have_stopped = now - self._replica.stepped_at > _STOPPED_BEATS * airtime.beat_s
+            share = STOPPED_SHARE if have_stopped and airtime.has_room(now) else FLOWING_SHARE
+            all_bytes = share * 125 * airtime.radio.kbit * airtime.usual_beat_s
+            senders = min(self._neighbours.fewest_ways**2, self._neighbours.all.bit_count())
+            self._credit += min(all_bytes / senders, _MOST_BYTES)
+
+    def _listing(self, block: int) -> frames.Listing:
+        entries = self._replica.entries.values()
+        rows = [(its.key, its.epoch, its.mark) for its in entries if its.craft // _BLOCK == block]
+        echoes = [
+            hail.nonce
+            for hail, _ in sorted(
+                self._hails.values(), key=lambda its: its[0].craft != self._members.me
             )
-        ):
-            return
-        self._blocks = listing.last + 1
-        self._targets.setdefault(listing.block, _Target(now, is_a_veteran, listed))
+            if hail.nonce is not None and ~int.from_bytes(hail.listed) >> block & 1
+        ]
+        data = versions.pack(rows, self._io.random)
+        return frames.Listing(block, self._own_blocks - 1, data, echoes[:_MOST_ECHOES])
 
-    def review(self) -> None:
-        """A target ends if no neighbour has what it awaits: its own may have restarted without."""
-        for block, target in [*self._targets.items()]:
-            target.lacking = [its for its in target.lacking if self._replica.lacks(*its[:3])]
-            is_lost = any(self._wants.known(its.key) < its.end for its in target.lacking)
-            if is_lost or block >= self._blocks:
-                del self._targets[block]
-        targets = self._targets.values()
-        if len(targets) == self._blocks and not any(target.lacking for target in targets):
-            are_veterans = all(target.is_a_veterans for target in targets)
-            extent = wire.Extent.ALL if are_veterans else wire.Extent.ALL_OF_A_NEWCOMER
-            self._on_exchanged(extent, min(target.since for target in targets))
+    # Catching up.
+
+    def _may_list(self) -> list[Neighbour]:
+        """Those that have caught up; or any, once it is clear that there are none."""
+        now, me = self._io.now, self._members.me
+        near = [its for its in self._neighbours if not its.is_deaf_to(me)]
+        veterans = [its for its in near if its.head.caught_up]
+        beats = 0 if veterans else _NEWCOMERS_WAIT_BEATS
+        has_waited = now - self._booted_at > _IN_TRANSIT_S + beats * self._airtime.usual_beat_s
+        strange = self._wants.strangers if self._wants.caught_up else ()
+        strangers = [its for its in veterans if its.craft in strange and not its.is_quiet(now)]
+        return (strangers or veterans or near) if has_waited else []
+
+    def hail(self) -> frames.Hail | None:
+        """It names this craft itself while it knows of no neighbour to ask."""
+        if self._targets is None or len(self._targets) >= self._blocks:
+            return None
+        draw = self._io.random.random  # So that no deaf one is asked for ever.
+        best = self._wants.best((its, draw()) for its in self._may_list())
+        listed = sum(1 << block for block in self._targets)
+        bits = listed.to_bytes((listed.bit_length() + 7) // 8)
+        return frames.Hail(best.craft if best else self._members.me, bits, self.nonce)
+
+    def on_listing(
+        self, sender: Neighbour, listing: frames.Listing, lacking: dict[int, Version]
+    ) -> None:
+        is_fresh = self.nonce is None or self.nonce in listing.echoes
+        if self._targets is not None and is_fresh and sender in self._may_list():
+            self._blocks = listing.last + 1
+            target = _Target(self._io.now, sender.head.caught_up, lacking)
+            self._targets.setdefault(listing.block, target)
+
+    def review(self, ready: bool) -> None:
+        now, beat_s, lacks = self._io.now, self._airtime.beat_s, self._wants.lacks.values()
+        if ready:
+            self.nonce = None
+        if self._targets is not None:
+            self._review_targets(self._targets)
+            return
+        is_calm = not lacks and self._airtime.worst_load(now) < _CALM_LOAD
+        has_leapt = is_calm and self._replica.leapt_at > self._listed_at
+        if (
+            has_leapt or self._wants.strangers
+        ) and now - self._listed_at > _HAIL_EVERY_BEATS * beat_s:
             self._targets = {}
+        elif any(
+            now - its.met_at > _ACQUAINTED_BEATS * beat_s and not its.is_quiet(now, beats=2)
+            for its in self._may_list()
+        ):
+            self._on_exchanged(wire.Extent.ALL, min((its.since for its in lacks), default=now))
+
+    def _review_targets(self, targets: dict[int, _Target]) -> None:
+        """A target ends if no neighbour has what it awaits: its own may have restarted without."""
+        wants, lacks = self._wants, self._replica.lacks
+        for block, target in [*targets.items()]:
+            found = ((key, wants.completed(key, its)) for key, its in target.lacking.items())
+            target.lacking = {key: its for key, its in found if lacks(key, *its)}
+            if block >= self._blocks or not target.lacking.keys() <= wants.lacks.keys():
+                del targets[block]
+        if len(targets) == self._blocks and not any(its.lacking for its in targets.values()):
+            are_veterans = all(target.is_a_veterans for target in targets.values())
+            extent = wire.Extent.ALL if are_veterans else wire.Extent.ALL_OF_A_NEWCOMER
+            self._on_exchanged(extent, min(target.since for target in targets.values()))
+            self._targets, self._listed_at = None, self._io.now
+            wants.strangers.clear()

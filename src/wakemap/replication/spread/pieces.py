@@ -106,17 +106,20 @@ class Inbox:
     def _is_needed(self, piece: Piece) -> bool:
         return self._lacks(*piece.version) if piece.version else self._me in piece.to
 
-    def coming(self) -> set[int]:
-        """The keys of the registers whose pieces it is fetching."""
-        return {begun.label.version[0] for begun in self._fetched() if begun.label.version}
+    def _answers(self, sender: Neighbour, now: float) -> bool:
+        return self._me in sender.hears and not sender.is_quiet(now)
 
-    def _fetched(self) -> list[_Begun]:
+    def coming(self, now: float) -> set[int]:
+        """The keys of the registers whose pieces it is fetching."""
+        return {begun.label.version[0] for begun in self._fetched(now) if begun.label.version}
+
+    def _fetched(self, now: float) -> list[_Begun]:
         """Of one register's parts, only that which is nearest to its end."""
         chosen: dict[object, _Begun] = {}
         for name, begun in sorted(self._begun.items(), key=lambda its: its[1].missing.bit_count()):
             if not self._is_needed(label := begun.label):
                 del self._begun[name]
-            elif begun.missing and begun.tries < _TRIES and self._me in begun.sender.hears:
+            elif begun.missing and begun.tries < _TRIES and self._answers(begun.sender, now):
                 chosen.setdefault(label.version[0] if label.version else name, begun)
         return [*chosen.values()]
 
@@ -148,7 +151,7 @@ class Inbox:
 
     def ask(self, draft: Draft, now: float, leaving: int) -> None:
         self._begun = {k: its for k, its in self._begun.items() if now - its.active_at < _KEPT_S}
-        for begun in self._fetched():
+        for begun in self._fetched(now):
             if begun.sender.has_failed(begun.active_at, now, asked=begun.tries > 0):
                 first = _lowest(begun.missing)
                 cells = begun.missing >> first & (1 << _ASKED_CELLS) - 1

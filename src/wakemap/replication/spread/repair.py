@@ -6,20 +6,25 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.spread import OnExchanged, frames, records, runs, trails
+from wakemap.replication.spread import OnExchanged, frames, records, runs, trails, versions
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.backlog import NOWHERE, Backlog
+from wakemap.replication.spread.frames import Version
 from wakemap.replication.spread.listings import Listings
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pieces import Inbox, Outbox
+from wakemap.replication.spread.probing import Probing
 from wakemap.replication.spread.relay import Relay
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import landmarks
-from wakemap.replication.state.registers import batches
+from wakemap.replication.state.registers import Summary, Whole, batches
 from wakemap.replication.state.replica import Entry
 
-_BACKLOG_BYTES = 400  # These are worth a frame of their own.
+_WAIT_BEATS = 4
+_ONE_SAVE = 8  # Batches, at most.
 
 
 class Parts(NamedTuple):
@@ -39,61 +44,121 @@ class Repair(Part):
         shared: Shared,
         parts: Parts,
         on_exchanged: OnExchanged,
-        on_records: Callable[[Neighbour, frames.Brief | frames.Named], list[records.Record]],
         look_soon: Callable[[bool], None],
+        emit: Callable[[frames.Draft, bool], None],
     ) -> None:
         super().__init__(shared)
         self._neighbours, self._airtime, self._relay, self._backlog = parts[:4]
-        self._outbox, self._inbox = parts.outbox, parts.inbox
-        self._on_records, self._look_soon = on_records, look_soon
-        self.wants = Wants(shared, parts.neighbours, parts.airtime)
-        self._listings = Listings(shared, parts.neighbours, self.wants, on_exchanged)
+        self._outbox, self._inbox, self._look_soon = parts.outbox, parts.inbox, look_soon
+        self.wants = wants = Wants(shared, parts.neighbours, parts.airtime)
+        self._listings = Listings(shared, parts.neighbours, parts.airtime, wants, on_exchanged)
+        self._probing, self._emit = Probing(shared, parts.airtime), emit
+        self._pupil: Neighbour | None = None
+        """The last that took this craft as its tutor, until nothing is owed."""
+        self._ready, self._answered_at = False, shared.io.now
 
     def tick(self, caught_up: bool, ready: bool) -> None:
-        self.wants.caught_up = caught_up
-        if ready:
-            self._listings.nonce = None
+        self.wants.caught_up, self._ready = caught_up, ready
 
     def review(self) -> None:
-        self._listings.review()
+        self._listings.review(self._ready)
 
     def is_worth_a_frame(self) -> bool:
-        return self.wants.is_hungry() or self._backlog.owed_bytes() >= _BACKLOG_BYTES
+        return bool(self._listings.owed) or self._backlog.is_worth_a_frame()
 
     def ask(self, draft: frames.Draft, is_beat: bool, leaving: int) -> None:
-        self.wants.ask(draft, self._inbox.coming())
-        for part in self._listings.due(self._airtime) if is_beat else ():
-            if not draft.add(part, leaving):
-                self._outbox.add(part, self._io.now, [its.craft for its in self._neighbours])
+        """Adds all that is short. On a channel in use, hurried asks would only collide."""
+        if is_beat or self._airtime.is_quiet(self._io.now):
+            self.wants.ask(draft, self._inbox.coming(self._io.now))
+            if hail := self._listings.hail():
+                draft.add(hail)
+        if is_beat:
+            self._listings.on_beat()
+        self._list(draft, is_beat, leaving * is_beat)
+        self._backlog.fill_short(draft, is_beat, leaving)
+
+    def _list(self, draft: frames.Draft, is_beat: bool, leaving: int) -> None:
+        while listing := self._listings.due(is_beat):
+            if len(listing.data) > frames.ROOM_BYTES // 2:
+                self._outbox.add(listing, self._io.now, [its.craft for its in self._neighbours])
+            elif not draft.add(listing, leaving):
+                return
+            self._listings.on_sent(listing)
 
     def answer(self, draft: frames.Draft) -> None:
-        self._backlog.fill(draft, self._relay.show)
+        """A backlog waits while the channel is full, so that saves keep the craft's own share."""
+        now, airtime = self._io.now, self._airtime
+        self._backlog.fill_news(draft)
+        if not airtime.may_borrow(now) and now < self._answered_at + _WAIT_BEATS * airtime.beat_s:
+            return
+        self._answered_at = now
+        probe = self._pupil and self._probing.probe(self._pupil)
+        is_probed = probe and draft.add(probe)
+        self._backlog.fill_long(draft)
+        if is_probed:
+            self._probing.frame_bytes = frames.ROOM_BYTES - draft.room
+        if not (self._backlog.has_more or self._outbox.has_more):
+            self._pupil = None
 
     def on_part(self, sender: Neighbour, part: frames.Part) -> None:
-        me, replica = self._members.me, self._replica
+        me = self._members.me
         match part:
-            case frames.Wants() if part.craft == me:
-                for entry, start, insists in self.wants.read(part):
-                    self._relay.on_asked(entry, start, sender.bit, insists)
-                self._look_soon(True)
             case frames.Wants():
-                self.wants.on_overheard(part)
-            case frames.Listing():
-                groups = [self._on_records(sender, group) for group in part.records]
-                if all(groups):
-                    self._listings.on_listing(sender, part, [r for its in groups for r in its])
+                self._backlog.on_wants(sender, part)
+                if part.is_tutor:
+                    self.wants.on_tutor(sender, part.craft)
+                if part.craft == me:
+                    self._pupil = sender if part.is_tutor else self._pupil
+                    self._look_soon(True)
+            case frames.Probe():
+                self._airtime.on_proved(self._io.now, part.kbit)
+                if part.craft == me and self._airtime.has_duty(self._io.now):
+                    (draft := frames.Draft()).add(frames.Echo(part.stamp))
+                    self._emit(draft, self.wants.caught_up)
+            case frames.Echo():
+                self._probing.on_echo(part)
             case frames.Hail():
-                self._listings.on_hail(part)
-                self._neighbours.changed |= not sender.head.caught_up  # It knows no list yet.
-            case frames.Which() if part.craft == me:
-                for (place,) in records.unpack_rows(part.data, 1):
-                    if known := replica.entries.get(records.place(place)):
-                        self._relay.show(known, in_full=True)
-                self._look_soon(True)
+                self._listings.on_hail(sender, part)
+                self._neighbours.changed |= part.craft == sender.craft  # It knows no list yet.
+                if part.craft != sender.craft:
+                    self.wants.on_tutor(sender, part.craft)
+                if part.craft == me:
+                    self._look_soon(True)
+            case frames.Listing():
+                lacking = self._on_versions(sender, part.data)
+                if lacking is not None:
+                    self._listings.on_listing(sender, part, lacking)
+            case frames.Offer():
+                self._on_versions(sender, part.data)
             case frames.Entire():
                 self._on_entire(sender, part)
-            case frames.Leap() if (known := replica.entries.get(part.key)) and known.is_stream:
-                self._on_leap(sender, known, part)
+            case frames.Wholes():
+                for whole in versions.read_wholes(part):
+                    self._on_entire(sender, frames.Entire(whole))
+            case frames.Leap():
+                entry = self._replica.entries.get(records.place(part.place))
+                if entry and entry.is_stream:
+                    self._on_leap(sender, entry, part)
+
+    def _on_versions(self, sender: Neighbour, data: bytes) -> dict[int, Version] | None:
+        """Those that it lacks. None if a rival leaves that open."""
+        entries, wants = self._replica.entries, self.wants
+        lacking, is_open = {}, False
+        for key, epoch, mark in versions.read(data, entries):
+            entry = entries.get(key)
+            if entry and entry.epoch == epoch and entry.mark >= mark and key not in wants.lacks:
+                continue
+            if entry and (
+                epoch == versions.RIVAL or entry.epoch & ~versions.RANDOM <= epoch < entry.epoch
+            ):
+                self._backlog.on_rival(entry)
+            if epoch == versions.RIVAL:
+                is_open = True
+            elif lack := wants.on_version(sender, key, (epoch, mark)):
+                lacking[key] = epoch, mark
+                if not lack.tries and lack.due_at <= self._io.now:
+                    self._look_soon(True)
+        return None if is_open else lacking
 
     def _on_entire(self, sender: Neighbour, entire: frames.Entire) -> None:
         whole = entire.whole
@@ -102,22 +167,32 @@ class Repair(Part):
         entry = self._replica.entries.get(whole.key)
         if entry and (entry.epoch, entry.mark) == (whole.epoch, whole.mark):
             self._relay.on_copy(entry, NOWHERE, sender.reach)
-            for _, steps in runs.unpack(entire.trail, 1):
-                start = whole.mark - 2 * batches(steps)
-                trails.extend_log(entry, whole, [(whole.epoch, start, steps)])
-        if entry and was_lacked:
-            self.wants.take_early(entry)
+            if was_lacked:
+                self._on_leapt(entry, whole, dict(runs.unpack(entire.trail, 1)).get(0, []))
 
     def _on_leap(self, sender: Neighbour, entry: Entry, leap: frames.Leap) -> None:
-        n = leap.base + leap.rise
-        if n > entry.n or (n == entry.n and entry.key in self.wants.lacks):
-            base = entry.landmarks.at(self._codec, leap.base)
+        base_n = leap.landmark * landmarks.EVERY
+        mark = 2 * base_n + leap.rise
+        if mark > entry.mark or self.wants.known(entry.key)[0] > entry.epoch:
+            base = entry.landmarks.at(self._codec, base_n)
             if not (goal := base and landmarks.after_leap(self._codec, base, leap.data)):
-                if leap.base <= entry.n:
-                    self.wants.on_misfit(sender, entry, leap.base)
+                if base_n <= entry.n:
+                    self.wants.on_misfit(sender, entry.key, base_n)
                 return
-            steps = [step for _, run in runs.unpack(leap.steps, 1) for step in run]
-            self._replica.offer_chain(goal, steps)
-            self.wants.take_early(entry)
-        if n == entry.n:
-            self._relay.on_copy(entry, 2 * leap.base, sender.reach)
+            held, steps = entry.register, dict(runs.unpack(leap.steps, 2))
+            self._replica.offer_chain(goal, steps.get(1, []))
+            if entry.register is not held:
+                self._on_leapt(entry, goal, steps.get(0) or self._as_steps(held, goal))
+        if mark == entry.mark:
+            self._relay.on_copy(entry, 2 * base_n, sender.reach)
+
+    def _as_steps(self, held: Summary, goal: Summary) -> list[bytes]:
+        """A power cut takes a stream's last step, but not its head. Others can be sent it anew."""
+        count = goal.n - held.n
+        is_usual = goal == replace(held, n=goal.n, body=goal.body) and not goal.settled
+        fits = 1 < count <= min(_ONE_SAVE, landmarks.EVERY - held.n % landmarks.EVERY)
+        return [self._codec.usual_step(held, count, goal.body)] if is_usual and fits else []
+
+    def _on_leapt(self, entry: Entry, goal: Whole | Summary, trail: list[bytes]) -> None:
+        trails.extend_log(entry, goal, [(goal.epoch, goal.mark - 2 * batches(trail), trail)])
+        self._backlog.on_leapt(entry, is_news=self.wants.caught_up)

@@ -1,52 +1,56 @@
-"""Notes what the neighbours have and this craft lacks, and asks one of them for it.
+"""Notes what the neighbours have and this craft lacks, and asks for it on every beat.
 
-A craft follows where a register is even while it is far behind on it. It can then read brief
-records, and keeps their steps until its leap comes. Where it cannot read them, it asks for the full
-names of those that it doubts. Steps and leaps are shortcuts: where they do not fit, it asks for
-the whole.
+Each frame's asks replace the last, so a lost ask or answer needs no timeout. Whatever is far behind
+is asked of one neighbour, its *tutor*: the answers of two would collide. Craft prefer a tutor that
+is near, and that others have, so that one answer serves them all.
+
+Where it cannot read a group of records, it asks about those that it doubts. Steps and leaps are
+shortcuts: where they do not fit, it asks for the whole.
 """
 
-from collections import defaultdict
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
 
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.recent import remember, since
-from wakemap.replication.spread import frames
+from wakemap.replication.recent import since
+from wakemap.replication.spread import frames, versions
 from wakemap.replication.spread.airtime import Airtime
-from wakemap.replication.spread.backlog import NOWHERE
+from wakemap.replication.spread.backlog import Ask, Urge
 from wakemap.replication.spread.frames import Draft, Version
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
-from wakemap.replication.spread.records import Record, pack_rows, place, unpack_rows
-from wakemap.replication.state.replica import LOGGED_STEPS, Entry
+from wakemap.replication.spread.records import Record
 
 _UNKNOWN = (0, 0)
-_MOST_NEAR, _MOST_DOUBTS = 48, 96  # In one frame.
-MOST_FAR = 32  # Leaps and wholes that are awaited at once.
+MOST_NEAR, MOST_FAR = 96, 48  # In one frame.
+_LEAST_ASKED = 16  # On a busy channel, it asks for only so many more than it has lately got.
+_MOST_DOUBTS, _STRANGE_BEATS = 3, 24
+_FAR_MARKS = 128
+_MOST_HELPERS = 3
 _TRIES = 8  # Of one neighbour. It may have lost what it had; if not, it will list that again.
-_QUEUED_SHARE = 0.75
-_STEPS_TRIES = 2  # Then a leap will do.
+_QUEUED_TRY = 0.1  # What an ask counts for while its answer may be in a queue.
+_TRIED = 0.4  # Each try multiplies a neighbour's appeal by this.
+_STEPS_TRIES = 2  # Then a long leap will do, or the whole.
 _MISFITS = 2  # The first may have been an answer to another craft.
-_EARLY_RUNS = 32
 _SURE_BEATS = 8  # For so long after it has moved, a register is where this craft thinks.
-_ALL_DOUBTED_BEATS = 12
+_ALL_DOUBTED_BEATS = 4
+SHARED, NEARNESS = 2, 2
+"""How much a neighbour gains for each craft that has it as its tutor, and for being near."""
 
 
 @dataclass(slots=True)
 class _Lack:
+    held: Version
+    since: float
     due_at: float
-    goal: Version = _UNKNOWN
     holders: dict[Neighbour, Version] = field(default_factory=dict)
-    tries: dict[Neighbour, float] = field(default_factory=dict)
-    asked: tuple[Neighbour, float] | None = None
-    has_overheard: bool = False
-    """Since it last asked."""
+    goal: Version = _UNKNOWN
+    tries: defaultdict[Neighbour, float] = field(default_factory=lambda: defaultdict(float))
+    asked: Neighbour | None = None
     misfits: int = 0
     ceiling: float = inf
     """The last count that a leap may start from."""
-    early: dict[Version, Sequence[bytes]] = field(default_factory=dict)
-    """Steps that came before those that they follow."""
 
 
 class Wants(Part):
@@ -55,24 +59,37 @@ class Wants(Part):
         self._neighbours, self._airtime = neighbours, airtime
         self.lacks: dict[int, _Lack] = {}
         self.moved_at: dict[int, float] = {}
-        """When a register last moved, here or at a neighbour. These two are by key."""
+        """When a register last moved, here or at a neighbour. These three are by key."""
         self._doubts: dict[int, Neighbour] = {}
         self._all_doubted_at = -inf
         self.caught_up = False
-        self._tutor: Neighbour | None = None
-        """A newcomer's backlog comes from its nearest veteran alone, so that it seldom collides."""
+        self._gained = 0
+        self.strangers: set[int] = set()
+        """New neighbours that have named many versions of which this craft knows nothing."""
+        self.tutor: Neighbour | None = None
+        self._tutors: dict[Neighbour, tuple[int, float]] = {}
+        """Those of its neighbours, and when they were last named."""
+
+    def _held(self, key: int) -> Version:
+        entry = self._replica.entries.get(key)
+        return (entry.epoch, entry.mark) if entry else _UNKNOWN
 
     def known(self, key: int) -> Version:
         """The newest version that it has heard of."""
-        entry, lack = self._replica.entries.get(key), self.lacks.get(key)
-        held = (entry.epoch, entry.mark) if entry else _UNKNOWN
-        return max(held, lack.goal) if lack else held
+        lack = self.lacks.get(key)
+        return max(self._held(key), lack.goal) if lack else self._held(key)
+
+    def completed(self, key: int, version: Version) -> Version:
+        """With its epoch's random part, if that was unknown and has come since."""
+        epoch, _ = self._held(key)
+        return (epoch, version[1]) if epoch & ~versions.RANDOM == version[0] else version
 
     def near_holders(self, key: int) -> int:
         """The neighbours that have what it lacked, or can ask the same craft for it."""
         served = 0
         for holder in lack.holders if (lack := self.lacks.get(key)) else ():
-            served |= holder.reach
+            is_old_news = holder.head.caught_up and not self.caught_up
+            served |= self._neighbours.all if is_old_news else holder.reach
         return served
 
     def on_version(self, sender: Neighbour, key: int, version: Version) -> _Lack | None:
@@ -83,7 +100,8 @@ class Wants(Part):
                 lack.holders.pop(sender, None)
             return None
         if lack is None:  # What has just moved may still be on its way.
-            lack = self.lacks[key] = _Lack(now + self._airtime.beat_s * self._is_sure(key))
+            due_at = now + self._airtime.beat_s * self._is_sure(key)
+            lack = self.lacks[key] = _Lack(self._held(key), now, due_at)
         if version > lack.goal:
             lack.goal, self.moved_at[key] = version, now
         lack.holders[sender] = version
@@ -93,22 +111,14 @@ class Wants(Part):
         """Steps that do not start from what it holds. They may lead further than it can tell."""
         is_new = self._replica.lacks(record.key, *record.end)
         if is_new and (lack := self.on_version(sender, record.key, record.end)):
-            remember(lack.early, (record.epoch, record.mark), record.steps, _EARLY_RUNS)
             lack.due_at = self._io.now
-        if (entry := self._replica.entries.get(record.key)) and record.mark <= entry.mark:
-            self.on_misfit(sender, entry, entry.n + 1)
+        if record.mark <= self._held(record.key)[1]:
+            self.on_misfit(sender, record.key, inf)
 
-    def take_early(self, entry: Entry) -> None:
-        if lack := self.lacks.get(entry.key):
-            for start in sorted(lack.early):
-                if start <= (entry.epoch, entry.mark):
-                    self._replica.offer_steps(entry, *start, lack.early.pop(start))
-            lack.tries, lack.asked, lack.misfits, lack.ceiling = {}, None, 0, inf
-
-    def on_misfit(self, sender: Neighbour, entry: Entry, base: int) -> None:
-        """What starts from that count is of no use here."""
-        lack = self.lacks.get(entry.key)
-        if lack and lack.asked and lack.asked[0] is sender:
+    def on_misfit(self, sender: Neighbour, key: int, base: float) -> None:
+        """Steps, or a leap from that count, are of no use here."""
+        lack = self.lacks.get(key)
+        if lack and lack.asked is sender:
             lack.asked, lack.misfits = None, lack.misfits + 1
             lack.ceiling = min(lack.ceiling, base - 1)
 
@@ -117,122 +127,120 @@ class Wants(Part):
 
     def on_unread(self, sender: Neighbour, seeming: list[Record]) -> None:
         """Some of these are not what they seem."""
-        now = self._io.now
         if self._members.me not in sender.hears:
             return
+        now, others = self._io.now, [record for record in seeming if record.key not in self.lacks]
         keys = [
             key
-            for key, epoch, mark, steps in seeming
-            if not self._is_sure(key)
-            and (steps or (key not in self.lacks and (epoch, mark) != self.known(key)))
+            for key, epoch, mark, steps in others
+            if not self._is_sure(key) and (steps or (epoch, mark) != self._held(key))
         ]
-        beats = _ALL_DOUBTED_BEATS if self.lacks else _ALL_DOUBTED_BEATS / 3
-        is_due = now - self._all_doubted_at > beats * self._airtime.beat_s
-        if is_due and not keys and not any(record.key in self.lacks for record in seeming):
+        is_due = now - self._all_doubted_at > _ALL_DOUBTED_BEATS * self._airtime.beat_s
+        if is_due and not keys and len(others) == len(seeming):
             keys, self._all_doubted_at = [record.key for record in seeming], now
             for key in keys:
                 self.moved_at.pop(key, None)
+        if len(keys) > _MOST_DOUBTS and now - sender.met_at < _STRANGE_BEATS * sender.head.beat_s:
+            self.strangers.add(sender.craft)
         self._doubts |= dict.fromkeys(keys, sender)
 
-    def on_overheard(self, wants: frames.Wants) -> None:
-        """The answer to a neighbour's ask may do for this craft too."""
-        helper = next((n for n in self._neighbours if n.craft == wants.craft), None)
-        for its, *_ in unpack_rows(wants.data, 3) if self.lacks else ():
-            lack = self.lacks.get(place(its))
-            if helper and lack and not (lack.asked or lack.has_overheard):
-                lack.asked, lack.has_overheard = (helper, self._io.now), True
+    def on_tutor(self, pupil: Neighbour, tutor: int) -> None:
+        self._tutors[pupil] = tutor, self._io.now
 
-    def is_hungry(self) -> bool:
-        """Whether it has much to ask for, and awaits little."""
-        awaited = sum(lack.asked is not None for lack in self.lacks.values())
-        return awaited <= MOST_FAR // 2 <= len(self.lacks) + len(self._doubts) - awaited
+    def best(self, offers: Iterable[tuple[Neighbour, float]]) -> Neighbour | None:
+        """Of these neighbours, each with how much it has to give. One that hears most of the same
+        craft is near, and few of its frames collide here."""
+        now, me = self._io.now, self._members.me
+        pupils = Counter(tutor for tutor, _ in self._tutors.values())
+
+        def appeal(offer: tuple[Neighbour, float]) -> tuple[bool, float]:
+            its, amount = offer
+            shared = 1 + SHARED * (pupils[its.craft] + (its is self.tutor))
+            return not its.is_quiet(now), amount * shared * its.reach.bit_count() ** NEARNESS
+
+        return max((its for its in offers if me in its[0].hears), key=appeal, default=[None])[0]
 
     def ask(self, draft: Draft, coming: set[int]) -> None:
         """But not for what is `coming` in pieces."""
-        doubts: defaultdict[int, list[tuple[int]]] = defaultdict(list)
-        for key in [key for key in self._doubts if not self._is_sure(key)][:_MOST_DOUBTS]:
-            doubts[self._doubts[key].craft].append((place(key),))
-        self._doubts = {}
-        if len(self.moved_at) > 2 * len(self._replica.entries) + len(self.lacks):
-            self.moved_at = since(self.moved_at, self._io.now - _SURE_BEATS * self._airtime.beat_s)
-        for craft, rows in doubts.items():
-            draft.add(frames.Which(craft, pack_rows(sorted(rows))))
-        for craft, wanted in self._wanted(coming).items():
-            draft.add(frames.Wants(craft, pack_rows(sorted(wanted))))
+        self.review()
+        now, me, last_tutor = self._io.now, self._members.me, self.tutor
+        due = [key for key, lack in self.lacks.items() if now >= lack.due_at and key not in coming]
+        far, near = sorted(filter(self._is_far, due)), [k for k in due if not self._is_far(k)]
+        window = MOST_NEAR if self._airtime.has_room(now) else _LEAST_ASKED + 2 * self._gained
+        self._gained //= 3
+        self.tutor, asked = self._choose(far, min(window, MOST_FAR))
+        room = min(window, MOST_NEAR) + len(asked)
+        for _ in range(_MOST_HELPERS if len(far) < _LEAST_ASKED else 1):
+            asked |= self._choose([key for key in near if key not in asked], room - len(asked))[1]
+        rows = defaultdict[int, list[versions.Row]](list)
+        for key, helper in asked.items():
+            rows[helper.craft].append(self._ask_for(key, helper))
+        doubts, self._doubts = self._doubts, {}
+        doubted = [key for key in doubts if key not in self.lacks and not self._is_sure(key)]
+        for key in doubted[: room - len(asked)] if len(far) < _LEAST_ASKED else ():
+            rows[doubts[key].craft].append(self._row(key, Urge.FIRST, inf))
+        if last_tutor and not rows:
+            rows[me] = []  # So that it stops.
+        for craft, its in rows.items():
+            is_tutor = self.tutor is not None and craft == self.tutor.craft
+            draft.add(frames.Wants(craft, versions.pack(its, self._io.random), is_tutor))
 
-    def _wanted(self, coming: set[int]) -> dict[int, list[tuple[int, int, int]]]:
-        now, due, room = self._io.now, [], {False: _MOST_NEAR, True: MOST_FAR}
-        for key, lack in [*self.lacks.items()]:
-            if not self._review(key, lack):
-                del self.lacks[key]
-            elif key in coming or lack.asked:
-                room[self._is_far(key, lack)] -= 1
-            elif now >= lack.due_at:
-                due.append((key, lack))
-        wanted, me = defaultdict(list), self._members.me
-        near = (n for n in self._neighbours if me in n.hears and not n.is_quiet(now))
-        veterans = (n for n in near if n.head.caught_up and len(self.lacks) > MOST_FAR)
-        self._tutor = max(
-            veterans, key=lambda n: 2 * n.reach.bit_count() - len(n.hears), default=None
-        )
-        for key, lack in due:
-            is_far = self._is_far(key, lack)
-            if room[is_far] > 0 and (helper := self._helper(lack, is_far)):
-                insists = is_far or sum(lack.tries.values()) >= _STEPS_TRIES
-                start = self._start(key, lack, is_far)
-                wanted[helper.craft].append((place(key), start - NOWHERE, int(insists)))
-                lack.asked, lack.tries[helper] = (helper, now), lack.tries.get(helper, 0) + 1
-                lack.has_overheard = False
-                room[is_far] -= 1
-        return wanted
+    def _choose(self, keys: list[int], most: int) -> tuple[Neighbour | None, dict[int, Neighbour]]:
+        """The best neighbour to ask for these, and those of them to ask it for."""
+        offers = defaultdict[Neighbour, float](float)
+        for lack in map(self.lacks.__getitem__, keys):
+            for holder in lack.holders:
+                offers[holder] += _TRIED ** lack.tries.get(holder, 0)
+        if not offers or not (helper := self.best(offers.items())):
+            return None, {}
+        held = [key for key in keys if helper in self.lacks[key].holders]
+        return helper, dict.fromkeys(held[:most], helper)
 
-    def _review(self, key: int, lack: _Lack) -> bool:
-        """Whether any neighbour is still taken to have more."""
-        if lack.asked and lack.asked[0].has_failed(lack.asked[1], self._io.now):
-            (helper, _), lack.asked = lack.asked, None
-            if helper.head.has_more and helper in lack.tries:  # The answer may be in its queue.
-                lack.tries[helper] -= _QUEUED_SHARE
-        lack.holders = {
-            holder: version
-            for holder, version in lack.holders.items()
-            if holder in self._neighbours
-            and self._replica.lacks(key, *version)
-            and not holder.is_deaf_to(self._members.me)
-            and (lack.asked or lack.tries.get(holder, 0) < _TRIES)
+    def _ask_for(self, key: int, helper: Neighbour) -> versions.Row:
+        lack = self.lacks[key]
+        tries = sum(lack.tries.values())
+        if lack.misfits:
+            urge = Urge.NO_STEPS
+        elif self._is_far(key) or tries >= _STEPS_TRIES or lack.held[0] != lack.goal[0]:
+            urge = Urge.INSISTS
+        else:
+            urge = Urge.AGAIN if tries else Urge.FIRST
+        lack.asked = helper
+        lack.tries[helper] += _QUEUED_TRY if helper.head.has_more and urge >= Urge.INSISTS else 1
+        return self._row(key, urge, lack.ceiling if lack.misfits <= _MISFITS else 0)
+
+    def _row(self, key: int, urge: Urge, ceiling: float) -> versions.Row:
+        entry = self._replica.entries.get(key)
+        base = entry.landmarks.before(int(min(entry.n, ceiling))) if entry else 0
+        return key, *Ask(*self._held(key), base, urge).numbers()
+
+    def _is_far(self, key: int) -> bool:
+        """Cards are short, whatever has become of them."""
+        lack = self.lacks[key]
+        is_near = lack.held != _UNKNOWN and 0 < lack.goal[1] - lack.held[1] <= _FAR_MARKS
+        return key >> 16 > 0 and (lack.misfits > 0 or not is_near)
+
+    def review(self) -> None:
+        """A lack ends once no neighbour is taken to have more. One that has moved begins anew."""
+        now, beat_s, me = self._io.now, self._airtime.beat_s, self._members.me
+        self._tutors = {n: its for n, its in self._tutors.items() if now - its[1] < 2 * beat_s}
+        tutors = {its for its, _ in self._tutors.values()} | {
+            self.tutor.craft if self.tutor else me
         }
-        lack.goal = max(lack.holders.values(), default=_UNKNOWN)
-        return bool(lack.holders)
-
-    def _helper(self, lack: _Lack, is_far: bool) -> Neighbour | None:
-        """All prefer the same, so that one answer serves several. A second may repeat a leap."""
-        now, turn = self._io.now, 3 if is_far else 1
-        if is_far and not self.caught_up and sum(lack.tries.values()) < turn and self._tutor:
-            return self._tutor
-        return min(
-            (holder for holder in lack.holders if self._members.me in holder.hears),
-            key=lambda n: (n.is_quiet(now), lack.tries.get(n, 0) // turn, -len(n.hears), n.craft),
-            default=None,
-        )
-
-    def _is_far(self, key: int, lack: _Lack) -> bool:
-        entry = self._replica.entries.get(key)
-        return (
-            not entry or lack.misfits > 0 or not 0 < lack.goal[1] - entry.mark <= 2 * LOGGED_STEPS
-        )
-
-    def _start(self, key: int, lack: _Lack, is_far: bool) -> int:
-        entry = self._replica.entries.get(key)
-        if not entry or lack.misfits > _MISFITS or lack.goal[1] <= entry.mark:
-            return NOWHERE
-        if not is_far:
-            return entry.mark if entry.is_stream or entry.epoch == lack.goal[0] else NOWHERE
-        return 2 * entry.landmarks.before(int(min(entry.n, lack.ceiling))) or NOWHERE
-
-    def read(self, wants: frames.Wants) -> list[tuple[Entry, int, bool]]:
-        """What is asked of this craft, from which mark, and whether the asker insists."""
-        entries, rows = self._replica.entries, unpack_rows(wants.data, 3)
-        return [
-            (entry, start + NOWHERE, bool(insists))
-            for its, start, insists in rows
-            if (entry := entries.get(place(its)))
-        ]
+        self._airtime.other_tutors = len(tutors - {me})
+        if len(self.moved_at) > 2 * len(self._replica.entries) + len(self.lacks):
+            self.moved_at = since(self.moved_at, now - _SURE_BEATS * beat_s)
+        helpers = {its for its in self._neighbours if not its.is_deaf_to(me)} if self.lacks else ()
+        for key, lack in [*self.lacks.items()]:
+            if lack.held != self._held(key):
+                self._gained += 1
+                found = ((n, self.completed(key, its)) for n, its in lack.holders.items())
+                ahead = {n: its for n, its in found if self._replica.lacks(key, *its)}
+                lack = self.lacks[key] = _Lack(self._held(key), now, now, ahead)
+            for holder in [*lack.holders]:
+                if holder not in helpers or lack.tries.get(holder, 0) >= _TRIES:
+                    del lack.holders[holder]
+                    lack.tries[holder] = min(lack.tries[holder], _STEPS_TRIES)
+            lack.goal = max(lack.holders.values(), default=_UNKNOWN)
+            if not (lack.holders and self._replica.lacks(key, *lack.goal)):
+                del self.lacks[key]
