@@ -250,7 +250,10 @@ class Recovery(Part):
     def _ask(self, witnesses: list[int]) -> None:
         now, peers = self._io.now, self._peers
         for craft in witnesses:
-            if now - self._asked_at.get(craft, -inf) > _ASK_EVERY_S + peers.timeout_for(craft):
+            wait_s = (
+                peers.timeout_for(craft) if peers.is_linked(craft) else peers.least_timeout_s / 3
+            )
+            if now - self._asked_at.get(craft, -inf) > _ASK_EVERY_S + wait_s:
                 self._asked_at[craft] = now
                 peers.ask(craft, wire.Notes((self._inquiry,)))
 
