@@ -49,6 +49,23 @@ Such pieces also fitted any real pattern, and were joined to those.
 - A heavier weight on density between busy pieces mended up to seven worlds, and broke six.
 - A credit of 14 nats at the origin, for 11, gave 423 of 480 for 421.
 
+## Result
+
+**The aim was missed by one again.** Seeds 112101 to 112103 were scored once, after all tuning. A first run was stopped unread after a dozen worlds, to mend a failing test. 0.6.0 was given the same worlds.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| Exact sets of 87 | 71 | **79** |
+| RMSE, m/s | 0.145 | 0.136 |
+| Bytes a step | 2.9 | 3.2 |
+
+So one world in eleven has a wrong pattern, and 12 of 767 true patterns have no right partner. The join was not run on these seeds without this work, so its share of the gain is not known.
+Five of the eight wrong worlds have joined or swapped lanes, two a pattern in parts, and one a scrap. Three are of `harbour` and two of `many`.
+Three things are worse than in 0.6.0. `untracked` lost a set, to that scrap. `hub` gained a set, but errs by 0.253 m/s for 0.215. A step of `offsets` takes 5.5 bytes for 3.9.
+On one split of New York, the join's changes leave the unseen vessels' score as it was. Craft that move and the next half hour were not scored again.
+
+What is left is mostly beyond the join: in 11 of the 24 wrong later worlds, even each piece's true lane is not exact. The likeliest gain is for a short busy lane within a thin one of the same speed.
+
 ## Size: missed
 
 The aim was 500 lines fewer in `learn/`, `settings/` and `fuse/`. They have about 45 more. A search for repeated code found none there.
