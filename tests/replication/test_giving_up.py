@@ -24,6 +24,7 @@ def test_a_mend_waits_for_the_fine_body_of_keepers_that_are_heard_but_cannot_pub
     s.cut([*jam, *((s.origin, host) for host in rest)])
     assert s.clock.run_to(lambda: call.outcome, 5)
     assert call.outcome.state == "saved"
+    s.wait(3)  # Its repeats to the third keeper are lost too.
     s.cut(jam)
     assert s.clock.run_until(lambda: all(s.counted(host) == 2 for host in rest), 5)
     s.put_back({s.origin: image}, as_images=True) if disk == "image" else s.lose_disks(s.origin)
