@@ -608,6 +608,12 @@ MUTANTS = {
         lambda tick: lambda self, _: tick(self, False),
         partial(copies.test_two_running_copies_do_not_keep_all_other_cards_changing, None),
     ),
+    "the caller answers too": Swap(
+        Roll,
+        "_is_heard",
+        lambda heard: lambda self, craft: craft == self._members.me or heard(self, craft),
+        reads.test_a_restored_craft_awaits_a_saved_batch_that_only_its_own_copy_has_unpublished,
+    ),
     "an answer names tails": Swap(
         Roll,
         "answer",

@@ -7,6 +7,7 @@ from replication.script import LINKS, Script
 from replication.test_tails import interrupted
 
 from wakemap.lab.dst.fleet import Fleet
+from wakemap.replication import wire
 
 
 def saved_on_an_island(s):
@@ -338,3 +339,19 @@ def test_no_feed_is_opened_that_would_make_an_intact_disk_look_old():
     s.origin.step(lambda craft: craft.open_feed(feeds.append))
     s.wait(2.5)
     assert feeds == [None]
+
+
+def test_a_restored_craft_awaits_a_saved_batch_that_only_its_own_copy_has_unpublished():
+    s = Script(6)
+    s.partition([s.origin])
+    assert s.put(s.feed, 2) == "pending"
+    copy = s.backup(s.origin)
+    s.partition([s.origin, *s.keepers[:2]])
+    assert s.decide(s.feed, 2) == "saved"
+    s.stop(s.origin)
+    s.lose_disks(*s.keepers[:2])
+    s.mend()
+    s.network.drops = lambda _, __, message: isinstance(message, wire.Append | wire.Keep)
+    s.put_back({s.origin: copy})
+    assert not s.ready(s.origin, 15)
+    s.end(batches=2)

@@ -256,10 +256,10 @@ class Recovery(Part):
 
     def awaited(self) -> list[int]:
         """Those that must be started or retired. All that run will answer by themselves."""
-        absent = sorted(self._last_keepers & self._members.others) if self._is_overtaken else []
+        absent: Iterable[int] = self._last_keepers if self._is_overtaken else ()
         if self._roll.is_open and self.caught_up:
             absent = self._roll.absent
-        return [*filter(self._members.is_silent, absent)]
+        return sorted({*absent}.intersection(self._members.silent()))
 
     def waiting_for(self) -> list[str]:
         """What stands between this craft and its first answer, in words."""

@@ -1,8 +1,8 @@
 """The roll call, by which a craft whose disk is in doubt learns all that it has saved.
 
-Any two craft may have been its keepers. So every craft that is not retired must name what it has of
-the caller's heads, and all that must be published. The call is on the caller's disk and card, and
-the answers are on the others' cards, so they outlast all boots. Only reads wait for it.
+Any two craft may have been its keepers. So every craft that is not retired, the caller too, must
+name what it has of the caller's heads, and all that must be published. The call is on the caller's
+disk and card, and the answers are on cards, so they outlast all boots. Only reads wait for it.
 
 Beside a running copy of the caller no roll call could end, and each new one would change every
 card. So both copies then show the same call, whose answers count for nothing.
@@ -39,12 +39,12 @@ class Roll(Part):
 
     def tick(self, is_beside_a_copy: bool) -> None:
         members, state = self._members, self._ledger.state
-        calls = (its for its in members.noted(RollCall) if its[0] in members.others)
+        calls = (its for its in members.noted(RollCall) if its[0] not in members.roster.retired)
         self._answers = {call: self._answers.get(call) or self.answer(*call) for call in calls}
         notes: list[Pinned] = [replace(a, tips=self._countable(a)) for a in self._answers.values()]
         if state.call is not None:
             notes.insert(0, RollCall(0 if is_beside_a_copy else state.call))
-            self.absent = [craft for craft in sorted(members.others) if not self._is_heard(craft)]
+            self.absent = sorted(filterfalse(self._is_heard, (*members.others, members.me)))
         members.pin(self, notes)
 
     def end_if_all_are_heard(self) -> None:
