@@ -15,6 +15,7 @@ from wakemap.replication.effects import Effects, Fold
 from wakemap.replication.face import Face
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.overlay import Overlay
+from wakemap.replication.members.own_card import OwnCard
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.members.reach import Reach
 from wakemap.replication.part import Shared
@@ -30,7 +31,6 @@ from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
-from wakemap.replication.saving.speed import Speed
 from wakemap.replication.spread import Spread
 from wakemap.replication.spread.airtime import Airtime, Radio
 from wakemap.replication.spread.broadcast import Broadcasting
@@ -118,12 +118,13 @@ class Craft:
         self._keeper = keeper = Keeper(shared, saves, heard)
         self._fetching = fetching = Fetching(shared, heard)
         self._origin = Origin(shared, placement, saves, fetching)
-        self._settling, self._speed = Settling(shared, fetching), Speed(shared)
+        self._settling = Settling(shared, fetching)
         self.estate = Estate(shared, keeper, heard)
         self.bequeathing = Bequeathing(shared, settings.seeds)
         self._roll = roll = Roll(shared)
         presence = Presence(settings.address if settings.direct else "", settings.machine)
-        self._recovery = recovery = Recovery(shared, presence, overlay, roll, settings.copied)
+        self._card = OwnCard(shared, presence, overlay)
+        self._recovery = recovery = Recovery(shared, self._card, roll, settings.copied)
         keeper.on_own_head = lambda head: recovery.on_own_tips(head.tips)
         radio = Radio(settings.radio_kbit, settings.duty, settings.frame_overhead_bytes)
         self._airtime = airtime = Airtime(radio, io.now)
@@ -255,9 +256,9 @@ class Craft:
         self._fetching.tick()
         if self._recovery.caught_up:
             self._keeper.tick()
+            self._card.tick()
             self._recovery.tick()
             self._settling.tick()
-            self._speed.tick()
             self.members.tick()
         self._saves.tick()
         self._origin.tick()
