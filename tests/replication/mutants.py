@@ -644,7 +644,10 @@ MUTANTS = {
         ),
     ),
     "it hands over its pieces": Swap(
-        Bequeathing, "_bundles", always(()), links.test_the_pieces_of_earlier_boots_are_handed_over
+        Bequeathing,
+        "_is_bequeathed",
+        always(False),
+        links.test_the_pieces_of_earlier_boots_are_handed_over,
     ),
     "it hands over its tails": Swap(
         Bequeathing,

@@ -24,7 +24,6 @@ from wakemap.replication.state.registers import ROSTER_KEY, Whole
 
 HEIRS = 3  # One more than the bad disks that are survived.
 _CHUNK_BYTES = wire.FRAGMENT_BYTES - 128
-_BUNDLE_BYTES = 64_000  # Of pieces.
 _RETRY_S = 0.3, 3.0
 """The longest is for an heir whose disk is slow."""
 _GIVE_UP_S = 10.0
@@ -88,22 +87,13 @@ class Bequeathing(Part):
             yield msgpack.encode(item), None
         for head in (*replica.summaries.values(), *chain(*replica.aside.values())):
             yield msgpack.encode(Item(codec.whole(head))), head.tips if len(head.tips) < 3 else None
-        for bundle in self._bundles():
-            yield msgpack.encode(Item(pieces=bundle)), None
+        for piece in cold.named(filter(self._is_bequeathed, cold.items)):
+            yield msgpack.encode(Item(pieces=(piece,))), None
         yield LAST, None
 
-    def _bundles(self) -> Iterator[wire.Pieces]:
-        """All pieces, and the pages of which it may be the last holder."""
-        bundle, size = list[tuple[bytes, bytes]](), 0
-        for name, data in self._ledger.cold.items.items():
-            if not is_page(name) or craft_of(name) in self._members.roster.retired:
-                bundle.append((name, data))
-                size += len(data)
-            if size > _BUNDLE_BYTES:
-                yield tuple(bundle)
-                bundle, size = [], 0
-        if bundle:
-            yield tuple(bundle)
+    def _is_bequeathed(self, name: bytes) -> bool:
+        """All pieces are, and the pages of which it may be the last holder."""
+        return not is_page(name) or craft_of(name) in self._members.roster.retired
 
     def heard(self, source: str) -> None:
         """A neighbour on the radio, whose frames it may no longer read."""

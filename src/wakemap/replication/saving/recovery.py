@@ -15,16 +15,12 @@ power cut those may just be slower to boot, and get a few seconds. A sensor that
 disk may just have left a number out, and they get as long as that gap stays.
 """
 
-from collections import deque
 from collections.abc import Iterable
-from functools import partial
 from math import inf
-
-from msgspec.structs import replace
 
 from wakemap.replication import wire
 from wakemap.replication.members.members import HEARTBEAT_S
-from wakemap.replication.members.overlay import Overlay
+from wakemap.replication.members.own_card import OwnCard
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.placement import QUORUM
@@ -32,14 +28,7 @@ from wakemap.replication.saving.roll import Roll
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing, craft_of
 from wakemap.replication.state.links import FIRST_OLD_SERIAL, Call, Tip
-from wakemap.replication.state.registers import (
-    Answer,
-    Card,
-    Presence,
-    RollCall,
-    Unwritten,
-    epoch_after,
-)
+from wakemap.replication.state.registers import Answer, Card, RollCall
 from wakemap.replication.state.streams import owner, round_of
 
 _IN_TRANSIT_S = 0.9  # The time in which gossip reaches every craft: see `pace`.
@@ -47,30 +36,19 @@ _ALL_NEWCOMERS_S = 1.3  # Longer than gossip takes, so no neighbour still has mo
 _ASKED_AT_ONCE = 32
 """Each question may cost a handshake, so more craft than this first get time to send news."""
 _ASK_EVERY_S = 0.2  # Two ticks: reads wait for these answers.
-_NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each other at once.
-_RIVALS_WITHIN_S, _COPY_GONE_S = 20.0, 5.0
 _BOOTING_S = 8.0  # By which craft that got power together have all started.
 _MOST_GAPS = 256  # Only a bound on memory.
 
 
 class Recovery(Part):
-    def __init__(
-        self, shared: Shared, presence: Presence, overlay: Overlay, roll: Roll, copied: bool
-    ) -> None:
+    def __init__(self, shared: Shared, card: OwnCard, roll: Roll, copied: bool) -> None:
         super().__init__(shared)
         io, ledger = shared.io, shared.ledger
-        self._presence = presence
-        self._overlay = overlay
-        self._roll = roll
-        self._booted_at = self._partial_pull_at = self._introduced_at = io.now
+        self._card, self._roll = card, roll
+        self._booted_at = self._partial_pull_at = io.now
         self.caught_up = False
         self._pulled_at = inf
         """When it had pulled all that was in transit."""
-        self._card_due = True
-        self._card_at = -inf
-        self._rivals = deque[tuple[float, str]](maxlen=3)
-        """When other cards of this craft came, and from where. An old disk meets one or two."""
-        self._written_epoch = ledger.state.card_epoch
         self._inquiry = RollCall(io.random.getrandbits(32))
         self._testified: set[int] = set()
         self._witnesses: list[int] = []
@@ -110,14 +88,8 @@ class Recovery(Part):
     # Signs that the disk is old.
 
     def on_own_card(self, card: Card) -> None:
-        unwritten = (n.card_epoch for n in card.presence.notes if isinstance(n, Unwritten))
-        if next(unwritten, card.epoch) > self._ledger.state.card_epoch:
+        if self._card.is_rival(card):
             self._call_roll()
-            self._rivals.append((self._io.now, card.presence.address))
-
-    def _has_a_copy(self) -> bool:
-        rivals = self._rivals
-        return len(rivals) == rivals.maxlen and self._io.now - rivals[0][0] < _RIVALS_WITHIN_S
 
     def on_own_tips(self, tips: Iterable[Tip]) -> None:
         """From another craft, before this disk is given them."""
@@ -185,53 +157,13 @@ class Recovery(Part):
         self._roll.call()
 
     def tick(self) -> None:
-        state, now = self._ledger.state, self._io.now
-        overtaken = self._replica.version(self._members.me)[0] > state.card_epoch
-        if (self._card_due or overtaken) and now - self._card_at > _NEW_CARD_EVERY_S:
-            self._new_card()
-        self._show_unwritten()
-        if now - self._introduced_at > _NEW_CARD_EVERY_S:
-            self._introduce(filter(self._members.may_not_know_me, self._overlay.links))
         self._ask(keepers := self._review_keepers())
         if not self._inquired:
             self._inquire()
             self._inquired &= not keepers
-        self._roll.tick(self._has_a_copy() and now - self._rivals[-1][0] < _COPY_GONE_S)
+        self._roll.tick(self._card.is_beside_a_copy)
         if self._inquired:
             self._roll.end_if_all_are_heard()
-
-    def _new_card(self) -> None:
-        state = self._ledger.state
-        seen = max(state.card_epoch, self._replica.version(self._members.me)[0])
-        epoch = epoch_after(seen, self._io.random)
-        self._card_due, self._card_at = False, self._io.now
-        if epoch is not None:
-            self._ledger.put_state(replace(state, card_epoch=epoch))
-            self._io.when_durable(partial(self._on_written, epoch))
-
-    def _on_written(self, epoch: int) -> None:
-        self._written_epoch = epoch
-        self._members.pin(Unwritten, [])
-        self._show_card(epoch)
-
-    def _show_unwritten(self) -> None:
-        """Without a card, a craft that boots on a full disk would seem to be out of reach."""
-        epoch = self._ledger.state.card_epoch
-        unshown = epoch > max(self._written_epoch, self._replica.version(self._members.me)[0])
-        if unshown and self._io.disk_is_slow:
-            self._members.pin(Unwritten, [Unwritten(self._written_epoch)])
-            self._show_card(epoch)
-
-    def _show_card(self, epoch: int) -> None:
-        if self._members.show(epoch, self._presence):
-            self._introduce(self._overlay.links)
-
-    def _introduce(self, crafts: Iterable[int]) -> None:
-        """Nobody pulls from a craft before they know of it, and where it is."""
-        self._introduced_at = self._io.now
-        if card := self._members.cards.get(self._members.me):
-            for craft in crafts:
-                self._peers.tell(craft, wire.Push(self._codec.whole(card)))
 
     def _inquire(self) -> None:
         """Pulls bring all that a craft has published with its news; a radio's frames do not."""
@@ -265,8 +197,7 @@ class Recovery(Part):
         """What stands between this craft and its first answer, in words."""
         if self.ready:
             return []
-        if self._has_a_copy():
-            at = self._rivals[-1][1] or "a radio"
+        if at := self._card.copy_at:
             return [f"a second copy of this craft, at {at}, to be stopped"]
         if self._pulled_at == inf:
             return ["a full exchange with another craft"]
