@@ -4,6 +4,7 @@ It knows the calls and their replies, what each craft would answer after each of
 which batches have been written to which disk. It knows nothing of the protocol.
 """
 
+import weakref
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -34,8 +35,8 @@ class Call:
     feed: FeedId
     number: int
     skips: bool = False
-    taken: tuple[Craft, float] | None = None
-    """By which process, and when."""
+    taken: tuple[weakref.ref[Craft], float] | None = None
+    """By which process, and when. A long life has too many to keep them all."""
     outcome: Outcome | None = None
 
     def __repr__(self) -> str:
@@ -176,7 +177,7 @@ class Checker:
     def check_all_answered(self, craft: Craft, made_before: float) -> None:
         for call in self.calls:
             taker, taken_at = call.taken or (None, 0.0)
-            if taker is craft and taken_at < made_before and not call.outcome:
+            if taker and taker() is craft and taken_at < made_before and not call.outcome:
                 raise Violation(f"never answered: {call}")
 
     def on_durable(self, host: Host, stored: list[bytes]) -> None:

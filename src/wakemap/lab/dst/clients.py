@@ -1,5 +1,6 @@
 """Sensors that follow the write protocol, and readers that carry tokens."""
 
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -26,7 +27,7 @@ def put(host: Host, checker: Checker, call: Call, done: Callable[[Outcome], None
         done(outcome)
 
     def submit(craft: Craft) -> None:
-        call.taken = craft, host.now
+        call.taken = weakref.ref(craft), host.now
         checker.on_call(call)
         craft.submit(call.feed, call.number, call.batch, reply, skips=call.skips)
 

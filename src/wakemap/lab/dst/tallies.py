@@ -29,8 +29,8 @@ def _add(bodies: list[bytes]) -> bytes:
 
 _CODEC = replace(
     toy.CODEC,
-    diff=lambda old, new: new[:16] if old and new else new,
-    patch=lambda _, delta: delta and delta.ljust(_TALLY.size, b"\0"),
+    diff=lambda old, new, *_: new[:16] if old and new else new,
+    patch=lambda _, delta, *__: delta and delta.ljust(_TALLY.size, b"\0"),
     rows=lambda body: _total([body])[0],
     add=_add,
 )
