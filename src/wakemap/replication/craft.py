@@ -253,7 +253,7 @@ class Craft:
         self.heard.tick()
         if self._direct:
             self.overlay.tick()
-        self._fetching.tick()
+        self._fetching.tick(self._card.is_beside_a_copy)
         if self._recovery.caught_up:
             self._keeper.tick()
             self._card.tick()
