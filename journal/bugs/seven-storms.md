@@ -78,3 +78,8 @@ each time with a new roll call, and so every other craft changed its card to ans
 pairs, a craft that had just booted got no room to catch up for 90 s. Copies that know of each other
 now show one fixed call, until the other has been silent for five seconds. The answers then stand
 still. Such a copy also no longer answers the odd read between two of its rival's cards.
+
+In fresh storm 81554 copies still filled 70% of the channel, now with cards that showed pieces: each
+time that a copy's card came back, its wants were answered anew. A copy now leaves such mends to others.
+Applied from the lull on, that cut the cards' long parts from 283 kB to 59. The storm was still late: nine of
+its seventeen machines were copies, and heads and listings took the room.

@@ -608,6 +608,12 @@ MUTANTS = {
         lambda tick: lambda self, _: tick(self, False),
         partial(copies.test_two_running_copies_do_not_keep_all_other_cards_changing, None),
     ),
+    "nor do they fetch pieces": Swap(
+        Fetching,
+        "tick",
+        lambda tick: lambda self, _: tick(self, False),
+        copies.test_two_running_copies_leave_it_to_others_to_fetch_the_pieces_of_a_mend,
+    ),
     "the caller answers too": Swap(
         Roll,
         "_is_heard",

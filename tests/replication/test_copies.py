@@ -4,6 +4,9 @@ import pytest
 from replication.script import LINKS, Script
 
 from wakemap.lab.dst.answers import answer
+from wakemap.lab.dst.checker import mapped
+from wakemap.replication.state.cold import is_fine
+from wakemap.replication.state.registers import Wanted
 
 
 def twice(size=4, in_range=None):
@@ -133,3 +136,18 @@ def test_two_running_copies_do_not_keep_all_other_cards_changing(in_range):
         s.wait(0.25)
         assert s.keepers[0].craft.face.cards[s.others[0].me].presence.notes == notes
         assert not (s.origin.craft.ready or s.twin.craft.ready)
+
+
+def test_two_running_copies_leave_it_to_others_to_fetch_the_pieces_of_a_mend():
+    s = twice(9)
+    s.wait(15)
+    s.partition([s.origin, *s.others[:2]], [s.twin, *s.others[2:4]])
+    for number, host in (2, s.origin), (3, s.twin), (4, s.origin):
+        s.send(s.feed, number, host, skips=True)
+    s.wait(2)
+    s.mend()
+    for _ in range(120):
+        s.wait(0.25)
+        notes = s.keepers[0].craft.face.cards[0].presence.notes
+        assert all(is_fine(name) for n in notes if isinstance(n, Wanted) for name in n.names)
+    assert mapped(answer(s.keepers[0].craft)).bit_count() == 4

@@ -80,11 +80,13 @@ class Fetching(Part):
             return self._ledger.cold.look_up(name, heads[0].chain.page)
         return self._ledger.piece(name)
 
-    def tick(self) -> None:
+    def tick(self, is_beside_a_copy: bool) -> None:
         now, members = self._io.now, self._members
         if now < self._review_at:
             return
         self._review_at = now + _REVIEW_EVERY_S
+        if is_beside_a_copy:  # Each change of cards would have all the pieces shown anew.
+            self.for_mends = {*filter(is_fine, self.for_mends)}
         self._review_wants()
         late = now - self._reach.patience_s
         near = {name for name, at in self._since.items() if is_page(name) and at > late}
