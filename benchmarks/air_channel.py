@@ -19,7 +19,7 @@ from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned, wire
-from wakemap.replication.spread import frames, records
+from wakemap.replication.spread import frames, records, versions
 from wakemap.replication.state import landmarks
 from wakemap.roster import Roster
 
@@ -43,6 +43,7 @@ def share_work():
         return call
 
     frames.decode = lru_cache(64)(frames.decode)
+    versions.unpack = lru_cache(64)(versions.unpack)
     records.unpack = lru_cache(64)(records.unpack)
     landmarks.after_leap = shared(landmarks.after_leap, lambda _, base, data: (base.name, data))
     landmarks.leap = shared(landmarks.leap, lambda _, base, goal: (id(base), id(goal)))
@@ -156,7 +157,7 @@ class Air:
         diff, patch, rows = map(lru_cache(1 << 14), (model.diff, model.patch, model.measurements))
         add = itemgetter(0)  # So that a mended head stays on its tape.
         self.codec = Codec(diff, patch, lambda _: roster, rows, add)
-        self.seen, self.saved, self.seconds = defaultdict(list), [], []
+        self.seen, self.saved, self.seconds, self.senders = defaultdict(list), [], [], []
         self.sent = defaultdict(lambda: [0] * size)
         self.sensing, self.changed_at, self.refused_at = False, 0, 0
         self.channel = Channel(self.clock, range(size), 0, o["loss"])
@@ -165,6 +166,10 @@ class Air:
         world = make_world("lanes", o["seed"], area or area_for(size), size, motion=o["motion"])
         self.patrols, centres = world.patrols, world.sectors.centres
         self.places = centres + self.rng.uniform(-0.5, 0.5, centres.shape) * world.sectors.spacing_m
+        if o["port"]:
+            in_port = self.rng.choice(size, o["port"], replace=False)
+            corner = centres[:, 0].mean(), self.places[:, 1].min()
+            self.places[in_port] = corner + self.rng.uniform(0, 6e3, (o["port"], 2))
         if self.patrols:
             self.places, _ = self.patrols.at(self.age_s)
         self.nodes = [Node(self, me) for me in range(size)]
@@ -183,6 +188,7 @@ class Air:
 
     def each_second(self):
         self.seconds.append({kind: self.hears @ np.array(sent) for kind, sent in self.sent.items()})
+        self.senders.append(dict(self.sent))
         self.sent.clear()
         if self.patrols:
             self.places, _ = self.patrols.at(self.age_s + self.clock.now)

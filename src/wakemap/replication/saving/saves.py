@@ -115,8 +115,7 @@ class Saves(Part):
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
             timeouts_s = sorted(map(self._peers.timeout_for, keepers))
-            first = 0.5 if self._reach.short_range else 1  # On a radio, it then waits for a beat.
-            retry_s = timeouts_s[len(keepers) // 2] * first * (1 + tail.tries / 4)
+            retry_s = timeouts_s[len(keepers) // 2] * (1 + tail.tries / 4)
             tail.due_at, tail.tries = now + min(retry_s, self._reach.patience_s), tail.tries + 1
         for keeper in sorted(keepers):
             self._ask(tail, keeper)
@@ -188,14 +187,17 @@ class Saves(Part):
         pieces = self._ledger.cold.named(held.pieces)
         rest = pieces, tuple(sorted(held.holders - {self._members.me})), self._needs_relay(tail)
         missed, misfits = self._missed(held, self._acknowledged.get(key)), self._misfits[key]
+        if keeper in tail.holders and not misfits and self._reach.short_range:
+            return wire.Append(*head.name, [], (), *rest[1:])
         may_hold = self._reach.short_range and owner(head.key) in self._replica.head_keys
         if not misfits and (missed or (may_hold and not held.advances)):
             return wire.Append(*head.name, missed, *rest)
+        piece = (head.fine is not None and held.piece == head.fine) or packed(codec, held.piece)
         if misfits < _WHOLE and held.advances and head.fine is not None:
-            fine, piece = codec.diff(head.body, head.fine), packed(codec, held.piece)
+            fine = codec.diff(head.body, head.fine)
             afresh = replace(held.advances[-1], fine=fine, piece=piece, afresh=True)
             return wire.Append(*head.name, [afresh], *rest)
-        return wire.Keep(codec.whole(head), packed(codec, held.piece), *rest)
+        return wire.Keep(codec.whole(head), piece, *rest)
 
     def _missed(self, held: Held, acknowledged: int | None) -> list[wire.Advance]:
         """Nothing if they do not reach back so far. A new keeper may well have all but the last."""
