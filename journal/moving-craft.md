@@ -109,6 +109,13 @@ smoothing stays. Both models list the same patterns, and both fail `roam` 7102 b
 With cores within their squares, on seeds 61201 to 61203, the ratios were 1.15, 1.25 and 1.12 for `patrol`, 1.37, 1.38 and **1.53** for `overlap`, and 1.20, 0.94 and 1.26 for `roam`.
 `vessels` were 0.98 to 1.01 of the truth. In `overlap` the map sums to about 2.5% less than the counter, much of it at the area's rim. Offline, scaling that away gained 0.02 to 0.07.
 
+**The missing 2.5%** was not the density's fault. I suspected the footprints' tails, but giving the cores nearly all the mass left the sum at 0.973 and the ratio at 1.49, for 1.48. The cells themselves were 2% short.
+These sensors miss up to four scans in five. A track's gaps add up to its span, and its first row got the mean gap. But the times before the first row and after the last add up to the mean gap *by length*,
+since a moment falls into a long gap more often. So each pass lost about 8 s, where it began, and all lanes begin at the rim. With that weight, `overlap` 7101 went from 1.48 to 1.34, and its cells from 0.981 to 1.000.
+AIS keeps the plain mean, since there the long gaps are those of other vessels. Less blur, a shorter reach and more steps of the fit each lost on some world.
+
+Offline, the fresh seeds 111101 to 111103 then gave 1.19, 1.18 and 1.23 once settled, and 1.37, 1.33 and 1.38 from gossip. They were not run without the change, nor on real craft.
+
 Other sensors were tried offline, on 12 patrolling craft for 2,000 s, with one seed.
 
 | Sensors | `vessels` over the truth | Density's error (the counter's is 0.22) | RMSE, m/s | Within the 95% region |

@@ -57,3 +57,16 @@ def test_a_fast_simulation_with_refused_and_late_batches_pays_for_what_it_watche
     totals = model.totals(body)
     assert totals.cells[0] == pytest.approx(VESSELS * len(scans) * every_s, rel=0.03)
     assert sums.expected().problems(totals) == []
+
+
+def test_a_radar_that_misses_most_scans_loses_little_time_at_the_ends_of_its_tracks():
+    learner, sums, rng = model.Learner(), RowSums(), np.random.default_rng(0)
+    for scan in range(400):
+        track = np.arange(4 * scan, 4 * scan + 120)[rng.random(120) < 0.3]
+        t, one = START_T + 5.0 * scan, np.ones(len(track))
+        place = 2000 + 30.0 * (scan - track // 4), 2000 + 200.0 * (track % 4)
+        batch = Batch(t * one, *place, 6 * one, 0 * one, track, Watch(t, 5, Disc(2000, 2000, 2000)))
+        totals = model.totals(learner.fold(batch))
+        sums.add("craft", scan + 1, batch)
+    assert totals.cells[0] == pytest.approx(400 * 5 * 120, rel=0.05)
+    assert sums.expected().problems(totals) == []

@@ -165,6 +165,12 @@ class _Stream:
     """The most that one row of every track in sight at once has weighed, as `Expected.size`."""
 
 
+def _first_s(gaps_s: Floats, watch: Watch | None) -> float:
+    """The weight of a track's first row, by the gaps of its batch."""
+    by_length = np.average(gaps_s, weights=gaps_s if watch and not watch.ais else None)
+    return float(min(by_length, 2 * gaps_s.mean()))
+
+
 class RowSums:
     """Give it each stream's saved batches in their order."""
 
@@ -192,19 +198,25 @@ class RowSums:
         gaps, times, tracks = np.zeros(len(batch)), batch.t.tolist(), batch.track.tolist()
         scan_s = batch.watch.seconds if batch.watch else 0
         most_s = scan_s if _MOST_S < scan_s <= _GAP_S else _MOST_S
-        for row in sorted(range(len(batch)), key=times.__getitem__):
+        order = sorted(range(len(batch)), key=times.__getitem__)
+        last_t = {tracks[row]: times[row] for row in order}
+        for row in order:
             resumed_t, until_t = limits[row]
+            until_t = until_t if times[row] == last_t[tracks[row]] else 0
             gaps[row] = sensor.tracks[tracks[row]].weigh(times[row], resumed_t, until_t, most_s)
         seconds = gaps.clip(_LEAST_S)
         # A row whose gap may have been an outage weighs that gap, or else as a first row does.
         spans = zip((batch.t - np.nan_to_num(seconds)).tolist(), times, strict=True)
         broke = np.array([sensor.may_have_failed(*span, own.usual_s) for span in spans])
         others = (gaps > 0) & ~broke
-        else_s = float(seconds[others].mean()) if others.any() else own.usual_s
+        first_s, else_s = (
+            _first_s(seconds[which], batch.watch) if which.any() else own.usual_s
+            for which in (gaps > 0, others)
+        )
         if (gaps > 0).any():
             own.usual_s = float(seconds[gaps > 0].mean())
         for row in np.flatnonzero(np.isnan(gaps)).tolist():
-            seconds[row] = own.usual_s
+            seconds[row] = first_s
             sensor.tracks[tracks[row]].backdate(times[row], own.usual_s)
         size = np.abs(motion) @ seconds
         half_s = (else_s - seconds) * (broke | np.isnan(gaps)) / 2

@@ -159,7 +159,8 @@ class Learner:
             return seconds, float(seconds.mean())
         if batch.track is not None:
             scan_s = batch.watch.seconds if batch.watch else 0
-            seconds = memory.weigher.weigh(batch.t, batch.track, scene.unbroken, scan_s)
+            alike = bool(batch.watch and not batch.watch.ais)
+            seconds = memory.weigher.weigh(batch.t, batch.track, scene.unbroken, scan_s, alike)
             if scene.swept.any():  # A camera that pans may never see a vessel twice in a row.
                 scan_s *= len(np.unique(batch.track)) / len(batch)
                 seconds[scene.swept] = min(max(scan_s, memory.weigher.steady_s), MOST_S)

@@ -4,8 +4,13 @@
 
 A row pays for those seconds, and one within seconds that are paid for weighs LEAST_S. So a track
 weighs about its span in whatever order its rows come. A row with none in the GAP_S before it pays
-up to the track's next, if that is within GAP_S. Else it gets the mean w of the rows that followed
-another, in the latest batch that had any. No row pays across time that was not watched.
+up to the track's next, if that is within GAP_S and came in an earlier batch. Else it gets the mean
+w of the rows that followed another, in the latest batch that had any. No row pays across time that
+was not watched.
+
+A sensor that misses scans also misses a vessel before its first row and after its last. Those two
+times add up to the mean gap by length, sum(w w) / sum(w), which such a row gets instead if its
+sensor scans all vessels alike. That is taken for at most twice the mean, as of random reports.
 """
 
 from bisect import bisect_left
@@ -43,19 +48,25 @@ class Weigher(msgspec.Struct):
     """The same over many batches."""
 
     def weigh(
-        self, t: Floats, track: Ints, unbroken: Floats = _ALWAYS, scan_s: float = 0
+        self,
+        t: Floats,
+        track: Ints,
+        unbroken: Floats = _ALWAYS,
+        scan_s: float = 0,
+        alike: bool = False,
     ) -> Floats:
         """`unbroken` (2, n) is the watch around each row. A sensor that states the time of one slow
         scan, `scan_s`, may pay that much."""
         order, once, known = t.argsort(kind="stable"), self.once, self.known
         weights, firsts, most_s = [], [], scan_s if MOST_S < scan_s <= GAP_S else MOST_S
         columns = t, track, *np.broadcast_to(unbroken, (2, len(t)))
+        last_t = dict(zip(track[order].tolist(), t[order].tolist(), strict=True))
         for now, key, since, until in zip(*(own[order].tolist() for own in columns), strict=True):
             paid = known.pop(key, None) or once.pop(key, [])
             (known if paid else once)[key] = paid
             if paid and 0 < (gap_s := now - paid[-1]) <= MOST_S and paid[-1] >= since:
                 paid[-1] = now
-            elif (gap_s := _pay(paid, now, since, until, most_s)) < 0:
+            elif (gap_s := _pay(paid, now, since, until if now == last_t[key] else 0, most_s)) < 0:
                 firsts.append((paid, now))
             weights.append(gap_s)
         for table in (once, known):
@@ -63,15 +74,18 @@ class Weigher(msgspec.Struct):
                 del table[key]
         seconds = np.empty(len(t))
         seconds[order] = weights
+        first_s = self.usual_s
         if (follows := seconds > 0).any():
-            self.usual_s = float(seconds[follows].clip(LEAST_S).mean())
+            first_s = self.usual_s = float((gaps_s := seconds[follows].clip(LEAST_S)).mean())
+            if alike:
+                first_s = min(float((gaps_s**2).mean()) / first_s, 2 * first_s)
             self.steady_s += (self.usual_s - self.steady_s) / (
                 1 + _STEADY_ROWS / int(follows.sum())
             )
         for paid, now in firsts:
             if (at := bisect_left(paid, now)) % 2 == 0 and paid[at : at + 1] == [now]:
                 paid[at] = max([now - self.usual_s, *paid[max(at - 1, 0) : at]])
-        return np.where(seconds < 0, self.usual_s, seconds.clip(LEAST_S))
+        return np.where(seconds < 0, first_s, seconds.clip(LEAST_S))
 
     def forget(self) -> None:
         """Of what was paid, since those rows are gone and may come again. Tracks still go on."""
