@@ -102,6 +102,7 @@ def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
     for host in fleet.hosts:
         fleet.save(*fleet.hosts, within_s=0.4)  # Its replies wait for a beat, backlog or not.
         fleet.save(host, within_s=0.4)
+        fleet.save(host, within_s=0.2)  # Those for a sensor in a hurry do not.
         fleet.clock.run(0.4)
     channel = sum(len(frame) + 46 for craft, frame in heard if craft <= 8)
     assert 0.3 < 8e-3 * channel / (fleet.clock.now - began) / BACKLOG_KBIT < 1.15
@@ -161,12 +162,12 @@ def test_steady_batches_go_short_and_their_acknowledgements_add_no_frames():
     assert len(heard) < 70 * 5
 
 
-@pytest.mark.parametrize(("in_flight", "within_s"), [(32, 2), (1, 16)])
-def test_a_backlog_takes_a_beat_for_all_the_calls_in_flight(in_flight, within_s):
+@pytest.mark.parametrize("in_flight", [1, 32])
+def test_a_sensor_with_a_backlog_is_answered_at_once(in_flight):
     fleet = chain(4)
     fleet.sensors[0].in_flight = in_flight
     batches = [fleet.sensors[0].submit() for _ in range(50)]
-    assert fleet.clock.run_until(lambda: batches[-1] in fleet.sensors[0].saved_at, within_s)
+    assert fleet.clock.run_until(lambda: batches[-1] in fleet.sensors[0].saved_at, 2)
 
 
 def test_the_batches_of_a_save_share_a_step_which_passes_no_landmark():

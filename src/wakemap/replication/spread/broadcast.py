@@ -94,17 +94,22 @@ class Broadcasting(Part):
     # Sending.
 
     def _post(self, address: str, message: wire.Message) -> None:
-        """A save's first try moves the beat. No other letter adds a frame to a channel in use."""
+        """A save's first try moves the beat, and so does the answer to a sensor in a hurry."""
         if not (neighbour := self._neighbours.by_address.get(address)):
             return
-        now = self._io.now
-        self._letters.post(neighbour.craft, message)
+        now, letters = self._io.now, self._letters
+        letters.post(neighbour.craft, message, now)
         if isinstance(message, wire.Append):
-            if owner(message.stream) == self._members.me and self._letters.is_first(message):
-                stray_s = STRAY * self._airtime.beat_s * self._io.random.random()
-                self._beat_at = min(self._beat_at, now + stray_s)
-                self.pauses.on_save(now)
-        elif not isinstance(message, wire.Kept | wire.Published):
+            if owner(message.stream) != self._members.me or not letters.is_first(message):
+                return
+            stray_s = STRAY * self._airtime.beat_s * self._io.random.random()
+            self._beat_at = min(self._beat_at, now + stray_s)
+            self.pauses.on_save(now)
+            letters.on_first(message, now)
+        if isinstance(message, wire.Append | wire.Kept):
+            if letters.is_hurried(message) and self.pauses.may_hurry(now):
+                self._beat_at = now
+        elif not isinstance(message, wire.Published):
             self._look_soon(is_pressed=True)
 
     def _look_soon(self, is_pressed: bool = False) -> None:

@@ -130,6 +130,8 @@ class Save(_Part, tag=10):
     low: Count
     check: bytes
     advances: Annotated[list[wire.Advance], Meta(max_length=wire.MAX_ADVANCES)]
+    is_hurried: bool = False
+    """Its sensor was waiting for the last save, which needed no repeat."""
 
 
 class Acks(_Part, tag=11):

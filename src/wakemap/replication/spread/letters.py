@@ -6,6 +6,7 @@ letter by its sender, as on a direct link.
 """
 
 from functools import partial
+from math import inf
 
 from msgspec import Raw
 
@@ -24,6 +25,7 @@ _LONG_EVERY_TRIES = 3  # A keeper that has not heard of this boot cannot read a 
 _LOWS = 128
 _ACK_COPIES = 2  # The second costs six bytes, and spares a fifth of all repeats of a save.
 _EARLY_BEATS = 6
+_HURRIED_S = 0.15  # A save that follows so soon on the last was waiting for it.
 _MOST_ACKS = 32
 _SLOWEST_BYTES_S = 300  # A craft's share of a full channel.
 _SENT = 64  # A hub relays the saves of all its leaves.
@@ -31,7 +33,7 @@ _Name = tuple[int, int, int]
 """A stream, an epoch and a count."""
 
 
-def _name(about: wire.Append | wire.Kept) -> _Name:
+def _name(about: wire.Append | wire.Kept | wire.Published) -> _Name:
     return about.stream, about.epoch, about.n
 
 
@@ -48,13 +50,23 @@ class Letters:
         """By reader: its letter that goes in pieces, and by when. An answer ends that."""
         self._early: dict[int, tuple[wire.Append, int]] = {}
         """By sender, with the beats for which each may still wait."""
+        self._saved_at, self._hurried = -inf, dict[_Name, None]()
 
     def is_first(self, append: wire.Append) -> bool:
         return check(_name(append)) not in self._sent
 
-    def post(self, craft: int, message: wire.Message) -> None:
+    def on_first(self, append: wire.Append, now: float) -> None:
+        if now - self._saved_at < _HURRIED_S:
+            remember(self._hurried, _name(append), None, _SENT)
+
+    def is_hurried(self, about: wire.Append | wire.Kept) -> bool:
+        return _name(about) in self._hurried
+
+    def post(self, craft: int, message: wire.Message, now: float) -> None:
         if isinstance(message, wire.Published):  # The step itself tells the keepers.
             self._appends.on_published(craft, message)
+            if self._sent.get(check(name := _name(message))) == (name, 1):
+                self._saved_at = now
         elif isinstance(message, wire.Append):
             self._appends.post(craft, message)
         elif isinstance(message, wire.Kept) and (its := check(_name(message))) in self._acks:
@@ -97,6 +109,8 @@ class Letters:
             return None
         least = head.n - _LOWS // 4
         name = *head.name[:2], least + (save.low - least) % _LOWS
+        if save.is_hurried:
+            remember(self._hurried, name, None, _SENT)
         return wire.Append(*name, save.advances) if check(name) == save.check else None
 
     def _is_early(self, append: wire.Append) -> bool:
@@ -139,6 +153,7 @@ class Letters:
         part: frames.Part = frames.Letter(to, Raw(message))
         if is_usual and tries % _LONG_EVERY_TRIES and not append.is_afresh:
             part = frames.Save(pack_crafts(to), append.n % _LOWS, its, append.advances)
+            part.is_hurried = tries == 1 and name in self._hurried
         if len(message) > wire.LONG_BYTES:
             self._waiting[message] = to
         elif not draft.add(part, leaving):

@@ -29,8 +29,12 @@ class Pauses:
         return max(pause_s + min(pause_s, _BATCH_S), _BATCH_S)
 
     def _pause_s(self, stretch: float) -> float:
-        beat_s = self._airtime.beat_s - SHORTEST_BEAT_S * (self.fleet <= _LARGE_FLEET)
+        beat_s = self._airtime.usual_beat_s - SHORTEST_BEAT_S * (self.fleet <= _LARGE_FLEET)
         return min(BEATS * beat_s, _LONGEST_S) * min(stretch, _MOST_STRETCH)
+
+    def may_hurry(self, now: float) -> bool:
+        """Whether a save and its answers may add frames."""
+        return not self._pause_s(1) and self._airtime.has_room(now)
 
     def on_save(self, now: float) -> None:
         is_full = not self._airtime.has_room(now)
