@@ -107,7 +107,7 @@ class Broadcasting(Part):
             self.pauses.on_save(now)
             letters.on_first(message, now)
         if isinstance(message, wire.Append | wire.Kept):
-            if letters.is_hurried(message) and self.pauses.may_hurry(now):
+            if letters.is_hurried(message) and self.pauses.may_hurry:
                 self._beat_at = now
         elif not isinstance(message, wire.Published):
             self._look_soon(is_pressed=True)

@@ -10,7 +10,7 @@ BEATS, _LONGEST_S = 5, 3.5
 _LARGE_FLEET = 150  # A smaller one counts only what a beat has beyond the shortest.
 _HUGE_FLEET, _MOST_STRETCH = 500, 2
 _FULL_STRETCH = 1.6  # On a full channel. Twice the batches take only a third more bytes.
-_BATCH_S = 1.0  # For so long after the pause, a save waits for the sensor's next batch.
+_BATCH_S = 1.0  # For so long after a pause, a save waits for the sensor's next batch.
 
 
 class Pauses:
@@ -25,16 +25,17 @@ class Pauses:
     @property
     def steps_apart_s(self) -> float:
         """At most, for a stream with a batch each second."""
-        pause_s = self._pause_s(self.stretch)
-        return max(pause_s + min(pause_s, _BATCH_S), _BATCH_S)
+        return self._pause_s(self.stretch) + _BATCH_S
 
     def _pause_s(self, stretch: float) -> float:
         beat_s = self._airtime.usual_beat_s - SHORTEST_BEAT_S * (self.fleet <= _LARGE_FLEET)
-        return min(BEATS * beat_s, _LONGEST_S) * min(stretch, _MOST_STRETCH)
+        pause_s = min(BEATS * beat_s, _LONGEST_S) * min(stretch, _MOST_STRETCH)
+        return pause_s if pause_s > _BATCH_S else 0.0  # A shorter one would join no batches.
 
-    def may_hurry(self, now: float) -> bool:
+    @property
+    def may_hurry(self) -> bool:
         """Whether a save and its answers may add frames."""
-        return not self._pause_s(1) and self._airtime.has_room(now)
+        return not self._pause_s(1)
 
     def on_save(self, now: float) -> None:
         is_full = not self._airtime.has_room(now)
