@@ -608,6 +608,18 @@ MUTANTS = {
         lambda tick: lambda self, _: tick(self, False),
         partial(copies.test_two_running_copies_do_not_keep_all_other_cards_changing, None),
     ),
+    "nor do they fetch pieces": Swap(
+        Fetching,
+        "tick",
+        lambda tick: lambda self, _: tick(self, False),
+        copies.test_two_running_copies_leave_it_to_others_to_fetch_the_pieces_of_a_mend,
+    ),
+    "the caller answers too": Swap(
+        Roll,
+        "_is_heard",
+        lambda heard: lambda self, craft: craft == self._members.me or heard(self, craft),
+        reads.test_a_restored_craft_awaits_a_saved_batch_that_only_its_own_copy_has_unpublished,
+    ),
     "an answer names tails": Swap(
         Roll,
         "answer",
@@ -638,7 +650,10 @@ MUTANTS = {
         ),
     ),
     "it hands over its pieces": Swap(
-        Bequeathing, "_bundles", always(()), links.test_the_pieces_of_earlier_boots_are_handed_over
+        Bequeathing,
+        "_is_bequeathed",
+        always(False),
+        links.test_the_pieces_of_earlier_boots_are_handed_over,
     ),
     "it hands over its tails": Swap(
         Bequeathing,
