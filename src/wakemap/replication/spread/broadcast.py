@@ -8,7 +8,6 @@ adds frames, and only while the channel has room: see `airtime`.
 
 from collections.abc import Callable
 from functools import partial
-from itertools import takewhile
 from math import inf
 
 from wakemap.replication import wire
@@ -31,6 +30,8 @@ STRAY = 0.15
 """Of a beat. Else two senders who cannot hear each other could collide for minutes on end."""
 _ACQUAINTED_BEATS, _ACQUAINTED_S = 10, 8.0
 OVERDUE_BEATS, WORDS = 1.3, 3  # Once a step is so late, it says so in that many frames.
+REPEATS, _LEAST_REPEATS_BYTES = 0.007, 120
+"""For steps that go again: a share of the time, and in any frame."""
 TIMEOUT_BEATS = 1.25
 BACKLOG_BYTES = 400  # These are worth a frame of their own.
 HOLD_S = 0.1  # Before such a frame, in which another craft may send the same.
@@ -63,10 +64,6 @@ class Broadcasting(Part):
         self._wants = self._repair.wants
         self._served = 0
         """The neighbours that heard the frame which is being read."""
-        self._flowing: dict[Entry, float] = {}
-        """The streams whose next steps it expects, and since when. The oldest come first."""
-        self._spoken_of: set[Entry] = set()
-        """Those that a neighbour has called overdue in this beat. The answer to it will do."""
         self._frames = self._beats = self._lists_due = 0
         self._tick_at, self._soon_at = now, inf
         self._beat_at = now + shared.io.random.random() * SHORTEST_BEAT_S
@@ -87,9 +84,6 @@ class Broadcasting(Part):
             served = self._served | self._wants.near_holders(entry.key)
             self._relay.on_change(entry, NOWHERE if epoch < 0 else mark, everyone & ~served)
             self._wants.moved_at[entry.key] = self._io.now
-            if entry.is_stream and entry.craft != self._members.me:
-                self._flowing.pop(entry, None)
-                self._flowing[entry] = self._io.now
 
     # Sending.
 
@@ -168,7 +162,8 @@ class Broadcasting(Part):
         now, draft, beat_s = self._io.now, frames.Draft(), self._airtime.beat_s
         if is_beat:
             self._list_neighbours(draft)
-            self._show_overdue()
+            since = now - self.pauses.steps_apart_s - OVERDUE_BEATS * beat_s
+            self._relay.speak_of_overdue(since, (WORDS - 1) * beat_s, self._needs_a_word)
             for craft, append in self._letters.take_early():
                 if address := self._peers.address(craft):
                     self._deliver(craft, address, append)
@@ -176,7 +171,8 @@ class Broadcasting(Part):
         self._outbox.fill(draft, now, with_letters=True, leaving=_SPREADING_BYTES)
         self._inbox.ask(draft, now, _LONG_BYTES)
         self._repair.ask(draft, is_beat, _LONG_BYTES)
-        self._relay.fill_short(draft, _LONG_BYTES)
+        repeats_bytes = REPEATS * 125 * self._airtime.radio.kbit * self._airtime.usual_beat_s
+        self._relay.fill(draft, _LONG_BYTES, max(repeats_bytes, _LEAST_REPEATS_BYTES))
         self._repair.answer(draft)
         self._outbox.fill(draft, now, with_letters=True)
         self._emit(draft, caught_up)
@@ -184,7 +180,7 @@ class Broadcasting(Part):
     def _emit(self, draft: frames.Draft, caught_up: bool) -> None:
         now, beat_s = self._io.now, self._airtime.beat_s
         self._frames += 1
-        has_more = self._relay.has_more or self._backlog.has_more or self._outbox.has_more
+        has_more = self._backlog.has_more or self._outbox.has_more
         load = self._airtime.load(now)
         head = frames.Head(self._frames, caught_up, self._able(), has_more, load, beat_s)
         self._io.frames.append(frame := frames.encode(head, draft.parts))
@@ -198,17 +194,8 @@ class Broadcasting(Part):
         if neighbours.all and (self._lists_due or not self._beats % _LIST_EVERY_BEATS):
             draft.add(frames.Hears(records.pack_crafts(n.craft for n in neighbours)))
 
-    def _show_overdue(self) -> None:
-        """It says where it is on a stream whose next steps are late. Whoever has them answers."""
-        now, beat_s = self._io.now, self._airtime.beat_s
-        since = now - self.pauses.steps_apart_s - OVERDUE_BEATS * beat_s
-        for entry, moved_at in [*takewhile(lambda its: its[1] < since, self._flowing.items())]:
-            if moved_at < since - (WORDS - 1) * beat_s:
-                del self._flowing[entry]
-            is_news = entry not in self._spoken_of and entry.key not in self._wants.lacks
-            if is_news and self._airtime.has_room(now):
-                self._relay.show(entry, in_full=False)
-        self._spoken_of.clear()
+    def _needs_a_word(self, entry: Entry) -> bool:
+        return entry.key not in self._wants.lacks and self._airtime.has_room(self._io.now)
 
     # Receiving.
 
@@ -229,7 +216,7 @@ class Broadcasting(Part):
             self._peers.on_air(craft, address, head.able)
         else:
             self._peers.off_air(craft, address)
-        if len(frame) > BACKLOG_BYTES or self._relay.has_more:
+        if len(frame) > BACKLOG_BYTES:
             self._look_soon()
 
     def _on_part(self, sender: Neighbour, part: frames.Part) -> None:
@@ -276,7 +263,6 @@ class Broadcasting(Part):
             self._wants.on_early(sender, record)
         elif not self._wants.on_version(sender, key, (epoch, mark)) and entry:
             if held == (epoch, mark):
-                self._relay.on_copy(entry, NOWHERE, sender.bit, sender.bit)
-                self._spoken_of.add(entry)
+                self._relay.on_level(entry, sender.bit)
             elif self._io.now - self._wants.moved_at.get(key, -inf) > self._airtime.beat_s:
                 self._relay.on_behind(entry, epoch, mark, sender.bit)

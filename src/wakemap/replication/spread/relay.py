@@ -1,13 +1,22 @@
-"""What this craft owes its neighbours of its replica, and in which form that goes.
+"""Which steps this craft passes on.
 
-A change waits for the next frame. Whoever is heard sending it meanwhile has served the neighbours
-in its reach, but for loss, and it goes only if those that are left are worth it. The few that
-nobody serves notice, and say so. What a few steps cannot tell is left to the `backlog`.
+1. A step waits for the next frame. Each copy that is sent meanwhile, by any craft, makes it less
+   likely that the neighbours in that one's reach lack it. It goes for as long as those that may
+   still lack it are worth it: so seldom in a crowd, and several times over a bridge.
+2. A craft says where it is on a stream whose next step is overdue. That is a *word*, and whoever
+   has more answers it.
+
+What a few steps cannot tell is left to the `backlog`.
 """
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import takewhile
+from math import inf
 
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import frames, records
-from wakemap.replication.spread.backlog import Backlog, Debt, steps_from
+from wakemap.replication.spread.backlog import NOWHERE, Backlog, Debt, steps_from
 from wakemap.replication.spread.frames import Draft
 from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.records import Record
@@ -16,120 +25,143 @@ from wakemap.replication.state.replica import Entry
 WORTH = 1.3
 """The least `Neighbours.worth` of those that lack a change."""
 LOSS = 0.25  # So likely is it that a neighbour which was sent one copy has none.
-_SHORT_BYTES = 200
-_SLIGHT_BYTES = 80  # These cost less than asking for them would.
-REPEATED_BYTES = 24  # Of more, a repeat against loss is only the name.
-_GROUP = 40  # Of brief records. One that its reader cannot place spoils them all.
-_BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 2, 12, 150
+SHORT_BYTES, ANSWERED_BYTES, REPEATED_BYTES = 320, 80, 24
+"""Of steps that go at all, to a word, and only against loss. For longer ones a word goes."""
+_GROUP = 64  # Of brief records. One that its reader cannot place spoils them all.
+_BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 1, 12, 150
+
+
+@dataclass(slots=True)
+class _News:
+    start: int
+    needy: int = 0
+    once: int = 0
+    twice: int = 0
+    """The neighbours that were sent no copy, one, and two."""
+    askers: int = 0
+    """Those that get one, whatever their worth."""
 
 
 class Relay(Part):
     def __init__(self, shared: Shared, neighbours: Neighbours, backlog: Backlog) -> None:
         super().__init__(shared)
         self._neighbours, self._backlog = neighbours, backlog
-        self._news: dict[Entry, Debt] = {}
-        self._doubtful: dict[Entry, tuple[int, int]] = {}
-        """For each of those, the neighbours that were sent one copy, and those sent two."""
-        self._asked: dict[Entry, Debt] = {}
-        self._shown: dict[Entry, bool] = {}
-        """The registers whose version alone is to go, and whether by its full name."""
-
-    @property
-    def has_more(self) -> bool:
-        return bool(self._asked) or any(self._shown.values())
+        self._news: dict[Entry, _News] = {}
+        self._words: dict[Entry, None] = {}
+        self._flowing: dict[Entry, float] = {}
+        """The streams whose next steps it expects, and since when. The oldest come first."""
+        self._spoken_of: set[Entry] = set()
+        """Those of which a neighbour has said the same in this beat. The answer to it will do."""
 
     def on_change(self, entry: Entry, start: int, needy: int) -> None:
-        debt = self._news.setdefault(entry, Debt(start, 0))
-        debt.start, debt.needy = debt.start if debt.needy else start, debt.needy | needy
-        self._doubtful[entry] = self._neighbours.all & ~debt.needy, 0
-
-    def on_behind(self, entry: Entry, epoch: int, mark: int, neighbour: int) -> None:
-        steps = entry.steps_from(epoch, mark)
-        if steps and sum(map(len, steps)) <= _SLIGHT_BYTES:
-            debt = self._asked.setdefault(entry, Debt(mark, 0))
-            debt.start, debt.needy = min(debt.start, mark), debt.needy | neighbour
+        news = self._news.setdefault(entry, _News(start))
+        news.start, news.needy = news.start if news.needy else start, news.needy | needy
+        news.once, news.twice = self._neighbours.all & ~news.needy, 0
+        if entry.craft == self._members.me:
+            news.askers = news.needy
+        elif entry.is_stream:
+            self._flowing.pop(entry, None)
+            self._flowing[entry] = self._io.now
 
     def on_copy(self, entry: Entry, start: int, served: int, sender: int = 0) -> None:
         """These have been sent all that this craft holds of the register, from `start` on."""
-        for debts in (self._news, self._asked):
-            if (debt := debts.get(entry)) and start <= debt.start:
-                if debts is self._news:
-                    (once, twice), told = self._doubtful[entry], served & ~sender
-                    twice = twice & ~served | once & told
-                    self._doubtful[entry] = once & ~served | debt.needy & told, twice
-                debt.needy &= ~served
+        if (news := self._news.get(entry)) and start <= news.start:
+            told = served & ~sender
+            news.twice = news.twice & ~served | news.once & told
+            news.once = news.once & ~served | news.needy & told
+            news.needy, news.askers = news.needy & ~served, news.askers & ~served
         self._backlog.on_copy(entry, start, served)
 
-    def show(self, entry: Entry, in_full: bool) -> None:
-        self._shown[entry] = in_full or self._shown.get(entry, False)
+    def on_level(self, entry: Entry, neighbour: int) -> None:
+        self.on_copy(entry, NOWHERE, neighbour, neighbour)
+        self._spoken_of.add(entry)
+
+    def on_behind(self, entry: Entry, epoch: int, mark: int, neighbour: int) -> None:
+        steps = entry.steps_from(epoch, mark)
+        if steps and sum(map(len, steps)) <= ANSWERED_BYTES:
+            news = self._news.setdefault(entry, _News(mark))
+            news.start = min(news.start, mark)
+            news.needy, news.askers = news.needy | neighbour, news.askers | neighbour
+        elif steps and epoch == entry.epoch:
+            self._words[entry] = None
+
+    def speak_of_overdue(self, since: float, for_s: float, is_due: Callable[[Entry], bool]) -> None:
+        """On each beat: of the streams that have not moved since then, but only for so long."""
+        for entry, moved_at in [*takewhile(lambda its: its[1] < since, self._flowing.items())]:
+            if moved_at < since - for_s:
+                del self._flowing[entry]
+            if entry not in self._spoken_of and is_due(entry):
+                self._words[entry] = None
+        self._spoken_of.clear()
+
+    def _worth(self, news: _News) -> float:
+        if news.askers & self._neighbours.all:
+            return inf
+        none, once, twice = map(self._neighbours.worth, (news.needy, news.once, news.twice))
+        return none + LOSS * (once + LOSS * twice)
+
+    def _drop_worthless(self) -> None:
+        held = self._replica.entries
+        self._news = {
+            entry: news
+            for entry, news in self._news.items()
+            if held.get(entry.key) is entry and self._worth(news) >= WORTH
+        }
 
     def owed_bytes(self) -> int:
-        """About so many, once all that is no longer worth sending has been dropped."""
-        neighbours, entries, size = self._neighbours, self._replica.entries, 0
-        for debts in (self._news, self._asked):
-            for entry, debt in [*debts.items()]:
-                is_due = self._is_needed(entry, debt)
-                if not is_due and debts is self._news:
-                    none, once, twice = map(neighbours.worth, (debt.needy, *self._doubtful[entry]))
-                    is_due = none + LOSS * (once + LOSS * twice) >= WORTH
-                if entries.get(entry.key) is not entry or not is_due:
-                    del debts[entry]
-                elif entry.log and entry.log[0][1] <= debt.start:
-                    size += _BRIEF_BYTES + len(entry.log[-1][2])
-                else:
-                    size += _LEAP_BYTES
-        return size + _NAME_BYTES * sum(self._shown.values())
+        """About so many, without any repeats."""
+        self._drop_worthless()
+        return sum(
+            _BRIEF_BYTES + len(entry.log[-1][2])
+            if entry.log and entry.log[0][1] <= news.start
+            else _LEAP_BYTES
+            for entry, news in self._news.items()
+            if news.needy
+        )
 
-    def _is_needed(self, entry: Entry, debt: Debt) -> bool:
-        """Even if no copy has been lost."""
-        if debt is self._asked.get(entry) or entry.craft == self._members.me:
-            return bool(debt.needy & self._neighbours.all)
-        return self._neighbours.worth(debt.needy) >= WORTH
-
-    def fill_short(self, draft: Draft, leaving: int) -> None:
-        self.owed_bytes()
-        chosen: dict[Entry, tuple[Record, bool]] = {}
+    def fill(self, draft: Draft, leaving: int, repeats_bytes: float) -> None:
+        """What all have been sent gets only so many bytes, or a bridge would pass its duty."""
+        self._drop_worthless()
+        chosen: dict[Entry, Record] = {}
         room = 0.8 * (draft.room - leaving)
-        for debts in (self._asked, self._news):
-            for entry, debt in [*debts.items()]:
-                if entry in chosen and chosen[entry][0].mark <= debt.start:
-                    continue
-                if not (_is_slight(entry, debt.start) or self._is_needed(entry, debt)):
-                    del debts[entry]
-                    if entry.log:
-                        self.show(entry, in_full=False)
-                elif record := steps_from(entry, debt.start):
-                    is_usual = record.epoch == entry.epoch and record.may_be_brief
-                    in_full = (
-                        self._shown.get(entry) or not is_usual or self._backlog.has_leapt(entry)
-                    )
-                    size = sum(map(len, record.steps)) + (_NAME_BYTES if in_full else _BRIEF_BYTES)
-                    if size <= min(room, _SHORT_BYTES):
-                        chosen[entry], room = (record, in_full), room - size
-                        self.on_copy(entry, debt.start, self._neighbours.all)
-                    elif size > _SHORT_BYTES:
-                        self._backlog.owe(entry, debts.pop(entry))
-                else:
-                    self._backlog.owe(entry, debts.pop(entry))
-        self.owed_bytes()
-        self._doubtful = {entry: self._doubtful[entry] for entry in self._news}
-        for entry in [*self._shown]:
-            if room > 0:
-                record = Record(entry.key, entry.epoch, entry.mark)
-                in_full = self._shown.pop(entry) or not record.may_be_brief
-                if self._replica.entries.get(entry.key) is entry:
-                    chosen.setdefault(entry, (record, in_full))
-                room -= _NAME_BYTES if in_full else _BRIEF_BYTES
-        brief = [record for record, in_full in chosen.values() if not in_full]
-        parts: list[frames.Part] = [
-            records.brief(brief[first : first + _GROUP]) for first in range(0, len(brief), _GROUP)
-        ]
-        if len(brief) < len(chosen):  # These go first, since they may make the others readable.
-            parts.insert(0, records.named(record for record, full in chosen.values() if full))
-        for part in parts:
+        for entry, news in sorted(self._news.items(), key=self._turn):
+            record = steps_from(entry, news.start)
+            size = sum(map(len, record.steps)) if record else inf
+            is_needed = news.askers or self._neighbours.worth(news.needy) >= WORTH
+            if record and size <= (SHORT_BYTES if is_needed else REPEATED_BYTES):
+                size += _BRIEF_BYTES if self._is_brief(entry, record) else _NAME_BYTES
+                repeats_bytes -= size * (not news.needy)
+                if size <= room and (news.needy or repeats_bytes >= 0):
+                    chosen[entry], room = record, room - size
+                    self.on_copy(entry, news.start, self._neighbours.all)
+                elif not news.needy:
+                    del self._news[entry]
+                continue
+            del self._news[entry]
+            if is_needed:
+                self._backlog.owe(entry, Debt(news.start, news.needy))
+            elif record:
+                self._words[entry] = None
+        words, self._words = self._words, {}
+        for entry in words:
+            if room > 0 and self._replica.entries.get(entry.key) is entry:
+                record = chosen.setdefault(entry, Record(entry.key, entry.epoch, entry.mark))
+                room -= 2 * _BRIEF_BYTES if self._is_brief(entry, record) else _NAME_BYTES
+        for part in self._packed(chosen):
             draft.add(part)
 
+    def _turn(self, item: tuple[Entry, _News]) -> float:
+        """The oldest go first, and then repeats by their worth."""
+        return -inf if item[1].needy else -self._worth(item[1])
 
-def _is_slight(entry: Entry, start: int) -> bool:
-    record = steps_from(entry, start)
-    return record is not None and sum(map(len, record.steps)) <= REPEATED_BYTES
+    def _is_brief(self, entry: Entry, record: Record) -> bool:
+        is_expected = record.epoch == entry.epoch and not self._backlog.has_leapt(entry)
+        return is_expected and record.may_be_brief
+
+    def _packed(self, chosen: dict[Entry, Record]) -> list[frames.Part]:
+        """Full names go first, since they may make the others readable."""
+        brief, named = list[Record](), list[Record]()
+        for entry, record in chosen.items():
+            (brief if self._is_brief(entry, record) else named).append(record)
+        groups = (records.brief(brief[at : at + _GROUP]) for at in range(0, len(brief), _GROUP))
+        return [records.named(named), *groups] if named else [*groups]
