@@ -1,0 +1,70 @@
+"""The steady state on radios: how often a save or a step is sent, and when."""
+
+from unittest.mock import patch
+
+import pytest
+from replication.test_broadcast import chain, overheard, parts_of, spreads
+from replication.test_fleet_life import load
+
+from wakemap.lab.dst.world import Weather
+from wakemap.replication import home, wire
+from wakemap.replication.spread import frames
+from wakemap.replication.spread.appends import Appends
+from wakemap.replication.spread.neighbours import Neighbours
+from wakemap.replication.state.registers import usual_batches
+
+HEAD = frames.decode(bytes([0xC0, 4]))[0]
+
+
+@patch("wakemap.lab.dst.clients._TIMEOUT_S", 15)
+def test_on_a_narrow_radio_a_save_begins_with_its_fourth_batch():
+    fleet = chain(4, radio_kbit=40)
+    fleet.sensors[0].in_flight = 32
+    load(fleet, 10)
+    heard, times = overheard(fleet), []
+    for second in range(12):
+        fleet.sensors[0].submit()
+        for part in range(2):
+            fleet.clock.run(0.5)
+            own = parts_of(its for its in heard if its[0] == 0)
+            times += [(second, part) for its in own if isinstance(its, frames.Save)]
+            heard.clear()
+    assert times == [(times[0][0] + later, 0) for later in (0, 4, 8)]
+    *_, (_, _, step) = fleet.hosts[3].craft.replica.entries[home(0)].log
+    assert usual_batches(step) == 4
+
+
+@pytest.mark.long
+def test_a_lossy_chain_repeats_steps_without_being_asked():
+    fleet, times_s = chain(10, reach=1), []
+    fleet.network.set_weather(Weather(loss=0.25))
+    with patch("wakemap.replication.spread.listings.Listings.due", return_value=[]):
+        for _ in range(21):
+            fleet.save(fleet.hosts[1], within_s=10)
+            began = fleet.clock.now
+            spreads(fleet, 5)
+            times_s.append(fleet.clock.now - began)
+    assert sorted(times_s)[14] < 2.5
+
+
+def test_a_keeper_that_missed_more_than_a_frame_gets_the_oldest_saves_first():
+    neighbours, sent = Neighbours(), []
+    neighbours.heard(1, "a", HEAD, 0)
+    saves = [wire.Advance((b"\0",), bytes([n]) * 350, None) for n in range(5)]
+    (appends := Appends(neighbours)).post(1, wire.Append(home(0), 1, 5, saves))
+    for _ in range(4):
+        appends.send(0, lambda _, append: not sent.append(append))
+        appends.on_answer(1, wire.Kept(home(0), 1, sent[-1].n))
+    assert [(its.n, its.advances) for its in sent] == [
+        (2, saves[:2]),
+        (4, saves[2:4]),
+        (5, saves[4:]),
+    ]
+
+
+def test_parts_come_back_from_a_frame_whatever_their_size():
+    parts = [frames.Acks(b""), frames.Brief(bytes(255)), frames.Named(bytes(256))]
+    frame = frames.encode(HEAD, map(frames.encode_part, parts))
+    assert frames.decode(frame) == (HEAD, parts)
+    with pytest.raises(ValueError, match="truncated"):
+        frames.decode(frame[:100])
