@@ -57,3 +57,14 @@ def test_a_fast_simulation_with_refused_and_late_batches_pays_for_what_it_watche
     totals = model.totals(body)
     assert totals.cells[0] == pytest.approx(VESSELS * len(scans) * every_s, rel=0.03)
     assert sums.expected().problems(totals) == []
+
+
+@pytest.mark.parametrize("under_way_s", [10, 250, 400])
+def test_a_long_gap_is_paid_for_the_time_under_way(under_way_s):
+    t, one, sums = np.r_[0:100:10, 490:590:10].astype(float), np.ones(20), RowSums()
+    sailed_s = t - (t > 100) * (400 - under_way_s)
+    batch = Batch(START_T + t, 1000 + 5 * sailed_s, one, 5 * one, 0 * one, np.full(20, 7))
+    totals = model.totals(model.Learner().fold(batch))
+    sums.add("craft", 1, batch)
+    assert totals.cells[0] == pytest.approx(190 + under_way_s, rel=0.03)
+    assert sums.expected().problems(totals) == []

@@ -29,25 +29,17 @@ def test_a_gate_counts_each_direction_and_each_pattern(lanes):
     assert found["watched"] == 1
 
 
-@pytest.mark.parametrize(
-    "every_s",
-    [
-        100,
-        pytest.param(
-            200, marks=pytest.mark.xfail(strict=True, reason="a row weighs 120 s at most")
-        ),
-    ],
-)
+@pytest.mark.parametrize("every_s", [100, 200])
 def test_a_gate_counts_vessels_that_seldom_report(every_s):
     *_, body = map(model.Learner().fold, watched_batches(0, [EAST], every_s))
     found = gate(model.Fuser().fuse({"craft-0000": body}).during("all"), LineString(ACROSS_BOTH))
     assert found["leftward"] == pytest.approx(crossings_an_hour(EAST), rel=0.12)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gate sails vessels a minute on")
 def test_no_vessel_crosses_a_gate_beyond_its_berth(lanes):
     found = gate(lanes, LineString([(9060, 2500), (9060, 1500)]))
     assert found["margins"].leftward[0] == 0
+    assert found["leftward"] < 0.05 * crossings_an_hour(EAST)
 
 
 def test_a_gate_has_the_same_traffic_if_it_is_bent_and_the_reverse_if_it_is_turned(lanes):

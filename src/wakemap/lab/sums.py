@@ -13,7 +13,7 @@ import numpy as np
 import shapely
 from numpy.typing import NDArray
 
-from wakemap.area import Floats
+from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import SQUARE_M, Batch, Disc, Polygon, Watch
 from wakemap.model import Totals
 
@@ -74,6 +74,15 @@ class _Track:
 
     def __init__(self) -> None:
         self.paid: list[list[float]] = []
+        self._newest = -math.inf, 0j
+
+    def most_s(self, t: float, place: complex, speed: float, else_s: float) -> float:
+        """What the next row may pay: after a longer gap than `else_s`, its time under way."""
+        newest_t, there = self._newest
+        if t > newest_t:
+            self._newest = t, place
+        is_long = else_s < t - newest_t <= _GAP_S and speed >= KNOT_M_S
+        return max(abs(place - there) / speed, _LEAST_S) if is_long else else_s
 
     def weigh(self, t: float, resumed_t: float, until_t: float, most_s: float) -> float:
         """Zero if the time is paid for. NaN if no row is near: `backdate` must then follow."""
@@ -192,17 +201,19 @@ class RowSums:
         gaps, times, tracks = np.zeros(len(batch)), batch.t.tolist(), batch.track.tolist()
         scan_s = batch.watch.seconds if batch.watch else 0
         most_s = scan_s if _MOST_S < scan_s <= _GAP_S else _MOST_S
+        places, speeds = batch.x + 1j * batch.y, np.sqrt(batch.vx**2 + batch.vy**2)
         for row in sorted(range(len(batch)), key=times.__getitem__):
-            resumed_t, until_t = limits[row]
-            gaps[row] = sensor.tracks[tracks[row]].weigh(times[row], resumed_t, until_t, most_s)
+            track, (resumed_t, until_t) = sensor.tracks[tracks[row]], limits[row]
+            own_s = track.most_s(times[row], places[row], speeds[row], most_s)
+            gaps[row] = track.weigh(times[row], resumed_t, until_t, own_s)
         seconds = gaps.clip(_LEAST_S)
         # A row whose gap may have been an outage weighs that gap, or else as a first row does.
         spans = zip((batch.t - np.nan_to_num(seconds)).tolist(), times, strict=True)
         broke = np.array([sensor.may_have_failed(*span, own.usual_s) for span in spans])
         others = (gaps > 0) & ~broke
-        else_s = float(seconds[others].mean()) if others.any() else own.usual_s
+        else_s = float(seconds[others].clip(max=most_s).mean()) if others.any() else own.usual_s
         if (gaps > 0).any():
-            own.usual_s = float(seconds[gaps > 0].mean())
+            own.usual_s = float(seconds[gaps > 0].clip(max=most_s).mean())
         for row in np.flatnonzero(np.isnan(gaps)).tolist():
             seconds[row] = own.usual_s
             sensor.tracks[tracks[row]].backdate(times[row], own.usual_s)

@@ -31,7 +31,7 @@ from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
-STATE_FORMAT = 7
+STATE_FORMAT = 8
 NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel are soon merged.
 _RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
@@ -157,7 +157,7 @@ class Learner:
             return seconds, float(seconds.mean())
         if batch.track is not None:
             scan_s = batch.watch.seconds if batch.watch else 0
-            seconds = memory.weigher.weigh(batch.t, batch.track, scene.unbroken, scan_s)
+            seconds = memory.weigher.weigh(batch, scene.unbroken, scan_s)
             if scene.swept.any():  # A camera that pans may never see a vessel twice in a row.
                 scan_s *= len(np.unique(batch.track)) / len(batch)
                 seconds[scene.swept] = min(max(scan_s, memory.weigher.steady_s), MOST_S)

@@ -3,6 +3,10 @@
 Each cell is replaced by a fixed sample of vessels that has its moments. A zone counts those within
 it. A gate sails each forwards and backwards for about a minute, and counts those that cross:
 reports may be that far apart, so the rows on the line itself would be a matter of chance.
+
+So a gate has two counts each way: of those that have just crossed, and of those about to. They
+differ where traffic starts, stops or turns beside the line. A vessel that crosses is in both, so
+the answer is their mean, but at most twice the lesser. Their difference widens the margin.
 """
 
 import math
@@ -22,13 +26,15 @@ from wakemap.questions.ellipses import Array, dot, length, to_port
 from wakemap.tracks import REST_M_S, Ints, speeds
 
 _HOUR_S = 3600
-_SAIL_S, _SAIL_CELLS = 55.0, 0.15
+_SAIL_S, _SAIL_CELLS = 50.0, 0.07
 _MOST_DRAWS, _LEAST_DRAWS, _DRAWS_IN_ALL, _DRAWS_AT_ONCE = 2048, 16, 1 << 20, 1 << 15
 _WIDEST = 3.7
 """Of the draws, in standard deviations."""
 _PROBES = 400
 _DOUBT = {"all": 0.115, "present": 0.25}
 """The map's own standard error, as a share, however many vessels it has seen."""
+_UNEVEN = 0.3
+"""A gate's further standard error, as a share of the difference between its two counts."""
 
 
 def gate(fleet_map: FleetMap, line: shapely.LineString) -> dict[str, Any]:
@@ -38,7 +44,8 @@ def gate(fleet_map: FleetMap, line: shapely.LineString) -> dict[str, Any]:
     sail_s = _SAIL_S + _SAIL_CELLS * cells.size_m / speeds(cells.mean).clip(REST_M_S)
     reach_m = _reach(cells, 0) + sail_s * (speeds(cells.mean) + _reach(cells, 2))
     nearby = [_near(cells, reach_m, *leg) for leg in legs]
-    rightward, leftward, speed = np.zeros((3, len(sail_s)))  # A second, for each vessel in a cell.
+    # A second, for each vessel in a cell: rightward and leftward, each from before and from after.
+    rates, speed = np.zeros((2, 2, len(sail_s))), np.zeros((2, len(sail_s)))
     for (start, end), near in zip(legs, nearby, strict=True):
         leg = end - start
         for at, place, velocity in _samples(cells, near, sum(map(len, nearby))):
@@ -47,14 +54,17 @@ def gate(fleet_map: FleetMap, line: shapely.LineString) -> dict[str, Any]:
             in_s = -dot(place, to_port(leg)) / np.where(to_left == 0, 1e-12, to_left)
             where = dot(place + in_s * velocity, leg) / dot(leg, leg)
             rate = (where >= 0) * (where < 1) * (1 - abs(in_s) / within_s).clip(0) / within_s
-            rightward[at] += (rate * (to_left < 0)).mean(axis=1)
-            leftward[at] += (rate * (to_left > 0)).mean(axis=1)
-            speed[at] += (rate * length(velocity)).mean(axis=1)
+            rate = rate * [to_left < 0, to_left > 0]
+            rates[..., at] += 2 * (rate[:, None] * [in_s > 0, in_s <= 0]).mean(axis=3)
+            speed[:, at] += (rate * length(velocity)).mean(axis=2)
 
+    counts = _HOUR_S * rates @ cells.vessels
+    through = (2 * counts.min(axis=1) / counts.mean(axis=1).clip(1e-300)).clip(max=1)[:, None]
+    passes, doubts = through * rates.mean(axis=1), _UNEVEN * np.ptp(counts, axis=1)
     probes = shapely.line_interpolate_point(line, _evenly(_PROBES), normalized=True)
-    count = _Count(fleet_map, line, speed > 0, probes, np.ones(_PROBES))
-    right, left = (count.total(_HOUR_S * each, each, _HOUR_S) for each in (rightward, leftward))
-    patterns = count.by_pattern([_HOUR_S * rightward, _HOUR_S * leftward], _HOUR_S * speed)
+    count = _Count(fleet_map, line, speed.any(axis=0), probes, np.ones(_PROBES))
+    right, left = (count.total(_HOUR_S * passes[k], passes[k], _HOUR_S, doubts[k]) for k in (0, 1))
+    patterns = count.by_pattern(list(_HOUR_S * passes), _HOUR_S * (through * speed).sum(axis=0))
     return {
         "rightward": right[0],
         "leftward": left[0],
@@ -102,16 +112,18 @@ class _Count:
         self._watched_s = max(np.average(watched_s, weights=weights) / (self.watched or 1), 1)
         self._map, self._vessels = fleet_map, fleet_map.cells.vessels * (self.watched > 0)
 
-    def total(self, gain: Floats, passes: Floats, one_s: float) -> tuple[float, replies.Pair]:
+    def total(
+        self, gain: Floats, passes: Floats, one_s: float, doubt: float = 0
+    ) -> tuple[float, replies.Pair]:
         """With its margin. `passes` are those behind each second that was measured in a cell, and
         `one_s` is what one more pass would add, times the watched time.
 
-        The margin is Wilson's for a Poisson count, with the map's own doubt. Its top is as if the
-        water that was not watched were as busy as the rest.
+        The margin is Wilson's for a Poisson count, with `doubt` and the map's own. Its top is as if
+        the water that was not watched were as busy as the rest.
         """
         total, seen = float(self._vessels @ gain), float(self._map.cells.seconds @ passes)
         each = (total + one_s / self._watched_s) / (seen * (total > 0) + 1)
-        doubt = _DOUBT[self._map.period] * total
+        doubt = math.hypot(doubt, _DOUBT[self._map.period] * total)
         middle, half = total + 1.92 * each, 1.96 * math.sqrt(each * (total + each) + doubt**2)
         low, high = max(middle - half, 0), (middle + half) / (self.watched or 1)
         return _rounded(total), (_rounded(low), _rounded(high))

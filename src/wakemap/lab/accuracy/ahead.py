@@ -95,7 +95,7 @@ class Trial:
                 " Give a longer file, a shorter --step-minutes, or another --centre."
             )
         files = [rows[(end_t - step_s <= rows.t) & (rows.t < end_t)] for end_t in ends_t]
-        seconds = Weigher().weigh(rows.t, rows.track)[moves]
+        seconds = Weigher().weigh(rows)[moves]
         moving = rows[moves]
         return cls(files, ends_t.tolist(), moving, seconds, _water(moving, area))
 

@@ -31,7 +31,7 @@ def score(rows: Batch, craft: int, processes: int = 1) -> HourlyScore | None:
     day, hour = rows.t // _DAY_S, rows.t // _HOUR_S
     if rows.track is None or len(days := np.unique(day)) < _FEWEST_DAYS:
         return None
-    seconds = Weigher().weigh(rows.t, rows.track) * (np.hypot(rows.vx, rows.vy) >= KNOT_M_S)
+    seconds = Weigher().weigh(rows) * (np.hypot(rows.vx, rows.vy) >= KNOT_M_S)
     whole_hours, found = np.unique(hour)[1:-1], []
     for held in days:
         fleet_map = _learned(rows[day != held], craft, processes)

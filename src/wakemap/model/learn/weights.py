@@ -6,18 +6,22 @@ A row pays for those seconds, and one within seconds that are paid for weighs LE
 weighs about its span in whatever order its rows come. A row with none in the GAP_S before it pays
 up to the track's next, if that is within GAP_S. Else it gets the mean w of the rows that followed
 another, in the latest batch that had any. No row pays across time that was not watched.
+
+In a gap of over MOST_S, the vessel may have sailed on unheard, or lain at its berth. So a track's
+newest row then pays for as much of the gap as its own speed needs for the distance made good.
 """
 
+import math
 from bisect import bisect_left
 
 import msgspec
 import numpy as np
 
-from wakemap.area import Floats
-from wakemap.model.learn.moments import Ints
+from wakemap.area import KNOT_M_S, Floats
+from wakemap.batch import Batch
 from wakemap.model.settings.learn import GAP_S
 
-LEAST_S, MOST_S = 0.02, 120.0  # A repeated row keeps some weight, and none stands for kilometres.
+LEAST_S, MOST_S = 0.02, 120.0  # A repeated row keeps some weight.
 MOST_STATED_S = 3600.0
 """Of a row whose sensor gives its weight."""
 FIRST_S = 1.0
@@ -38,33 +42,40 @@ class Weigher(msgspec.Struct):
     """The tracks with one row, which are mostly false returns, in order of that row."""
     known: dict[int, Paid] = {}
     """The others, in order of their last row."""
+    places: dict[int, tuple[float, float]] = {}
+    """Of each track's newest row."""
     usual_s: float = FIRST_S
     steady_s: float = FIRST_S
     """The same over many batches."""
 
-    def weigh(
-        self, t: Floats, track: Ints, unbroken: Floats = _ALWAYS, scan_s: float = 0
-    ) -> Floats:
+    def weigh(self, rows: Batch, unbroken: Floats = _ALWAYS, scan_s: float = 0) -> Floats:
         """`unbroken` (2, n) is the watch around each row. A sensor that states the time of one slow
         scan, `scan_s`, may pay that much."""
-        order, once, known = t.argsort(kind="stable"), self.once, self.known
+        order, once, known = rows.t.argsort(kind="stable"), self.once, self.known
         weights, firsts, most_s = [], [], scan_s if MOST_S < scan_s <= GAP_S else MOST_S
-        columns = t, track, *np.broadcast_to(unbroken, (2, len(t)))
-        for now, key, since, until in zip(*(own[order].tolist() for own in columns), strict=True):
+        watch, speeds = np.broadcast_to(unbroken, (2, len(rows))), np.sqrt(rows.vx**2 + rows.vy**2)
+        columns = rows.t, np.asarray(rows.track), rows.x, rows.y, speeds, *watch
+        table = zip(*(own[order].tolist() for own in columns), strict=True)
+        for now, key, x, y, speed, since, until in table:
             paid = known.pop(key, None) or once.pop(key, [])
             (known if paid else once)[key] = paid
-            if paid and 0 < (gap_s := now - paid[-1]) <= MOST_S and paid[-1] >= since:
+            gap_s, own_s = now - paid[-1] if paid else math.inf, most_s
+            if most_s < gap_s <= GAP_S and speed >= KNOT_M_S:
+                own_s = max(math.dist((x, y), self.places[key]) / speed, LEAST_S)
+            if gap_s > 0:
+                self.places[key] = x, y
+            if 0 < gap_s <= MOST_S and paid[-1] >= since:
                 paid[-1] = now
-            elif (gap_s := _pay(paid, now, since, until, most_s)) < 0:
+            elif (gap_s := _pay(paid, now, since, until, own_s)) < 0:
                 firsts.append((paid, now))
             weights.append(gap_s)
-        for table in (once, known):
-            for key in list(table)[: MAX_TRACKS // 4] if len(table) > MAX_TRACKS else ():
-                del table[key]
-        seconds = np.empty(len(t))
+        for tracks in (once, known):
+            for key in list(tracks)[: MAX_TRACKS // 4] if len(tracks) > MAX_TRACKS else ():
+                del tracks[key], self.places[key]
+        seconds = np.empty(len(rows))
         seconds[order] = weights
         if (follows := seconds > 0).any():
-            self.usual_s = float(seconds[follows].clip(LEAST_S).mean())
+            self.usual_s = float(seconds[follows].clip(LEAST_S, most_s).mean())
             self.steady_s += (self.usual_s - self.steady_s) / (
                 1 + _STEADY_ROWS / int(follows.sum())
             )
