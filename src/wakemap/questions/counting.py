@@ -31,9 +31,9 @@ _MOST_DRAWS, _LEAST_DRAWS, _DRAWS_IN_ALL, _DRAWS_AT_ONCE = 2048, 16, 1 << 20, 1 
 _WIDEST = 3.7
 """Of the draws, in standard deviations."""
 _PROBES = 400
-_DOUBT = {"all": 0.115, "present": 0.25}
+_DOUBT = {"all": 0.1, "present": 0.25}
 """The map's own standard error, as a share, however many vessels it has seen."""
-_UNEVEN = 0.3
+_UNEVEN = 0.35
 """A gate's further standard error, as a share of the difference between its two counts."""
 
 
