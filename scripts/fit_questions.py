@@ -45,7 +45,7 @@ class Case(NamedTuple):
     craft: int = 12
     asked: str = "rest"
     """The other rows; those with `noisy` or with `backward` velocities; the other vessels of the
-    `hour`; or `strangers`, from another seed's world."""
+    `hour`; `strangers`, from another seed's world; or strangers on routes of one of BENDS."""
 
 
 # With the number of questions of each.
@@ -73,6 +73,11 @@ TUNING = {
     Case("mixed", 101, craft=60, asked="strangers"): 1000,
     Case("lanes", 101, craft=60, asked="strangers"): 1000,
     Case("harbour", 101, craft=60, asked="strangers"): 1000,
+    Case("harbour", 102, craft=60, asked="strangers"): 1500,
+    Case("lanes", 102, craft=60, asked="strangers"): 1500,
+    Case("lanes", 101, craft=60, asked="bends"): 800,
+    Case("straight", 102, asked="straight"): 500,
+    **{Case(on, 101, asked=asked): 700 for on in ("arcs", "estuary") for asked in BENDS},
     Case("harbour", 101, craft=60): 800,
     Case("lanes", 101, craft=60): 600,
 }
@@ -85,6 +90,8 @@ REPORT = [
     *(Case(traffic, 1) for traffic in ("hour", "estuary", *BENDS)),
     *(Case(kind, 1, craft=60) for kind in ("lanes", "forks", "fields4", "harbour")),
     *(Case("lanes", 1, craft=60, asked=asked) for asked in ("noisy", "strangers")),
+    *(Case(kind, 1, craft=60, asked="strangers") for kind in ("forks", "fields4", "harbour")),
+    *(Case(on, 1, asked=asked) for on in ("estuary", "arcs") for asked in ("straight", "arcs")),
 ]
 
 
@@ -135,6 +142,13 @@ def an_hour_later(made):
     return as_rows(np.vstack(tables))
 
 
+def on_arcs(bend, seed, count, vessels_an_hour):
+    rng = np.random.default_rng(seed)
+    arcs = [voyages.random_arc(rng, 30_000, vessels_an_hour) for _ in range(count)]
+    arcs = [voyages.Arc(**vars(arc) | {"turn": BENDS[bend] * arc.turn}) for arc in arcs]
+    return as_rows(np.vstack([arc.voyages(rng, 4 * 3600, 30) for arc in arcs]))
+
+
 def learn(traffic, seed, taught, craft):
     """The bodies, the rows that they hold if those are few, and other rows."""
     learners, bodies = [model.Learner() for _ in range(craft)], [b""] * craft
@@ -145,10 +159,7 @@ def learn(traffic, seed, taught, craft):
                 bodies[index] = model.publish(bodies[index], learners[index].fold(batch))
         return bodies, None, an_hour_later(made)
     if traffic in BENDS:
-        rng = np.random.default_rng(seed)
-        arcs = [voyages.random_arc(rng, 30_000, 10) for _ in range(8)]
-        arcs = [voyages.Arc(**vars(arc) | {"turn": BENDS[traffic] * arc.turn}) for arc in arcs]
-        rows = as_rows(np.vstack([arc.voyages(rng, 4 * 3600, 30) for arc in arcs]))
+        rows = on_arcs(traffic, seed, 8, 10)
     else:
         rows = Estuary(seed).reports(3) if traffic == "estuary" else ais(traffic)
     training, others = split(rows, taught, seed)
@@ -171,6 +182,8 @@ def prepared(case):
         rows = ais("hour")[~np.isin(vessels(ais("hour")), vessels(training))]
     elif case.asked == "strangers":
         rows = an_hour_later(world(case.traffic, case.seed + 10, case.craft))
+    elif case.asked in BENDS:
+        rows = on_arcs(case.asked, case.seed + 10, 100, 1)
     tracks, allowed = Tracks(rows), np.ones(len(rows), bool)
     if case.traffic in ("week", "hour"):
         allowed = vessels(rows) % 2 == (case not in TUNING)

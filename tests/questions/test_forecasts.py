@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -9,6 +11,7 @@ from wakemap import questions
 from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.lab.accuracy.forecasts import SECONDS, TEN_MINUTES, Trial, density_and_rank
+from wakemap.lab.worlds.voyages import random_arc
 from wakemap.tracks import Tracks
 
 
@@ -25,7 +28,16 @@ def test_a_vessel_is_expected_to_follow_the_bend_at_its_own_pace(lanes):
         assert sum(path.weight for path in found.paths if path.kind == "map") > 0.8
 
 
-@pytest.mark.parametrize(("arcs", "most"), [([BEND], 0.25), ([EAST, WEST], 1.05)])
+def unseen_routes(turn):
+    """They cross the known lanes at all angles."""
+    rng = np.random.default_rng(0)
+    return [replace(random_arc(rng, 10_000, 1), length_m=12_000, turn=turn) for _ in range(100)]
+
+
+@pytest.mark.parametrize(
+    ("arcs", "most"),
+    [([BEND], 0.25), ([EAST, WEST], 1.05), (unseen_routes(0), 1.05), (unseen_routes(-0.8), 1.05)],
+)
 def test_other_vessels_beat_dead_reckoning_and_mostly_lie_in_their_regions(lanes, arcs, most):
     parts = [batch.columns() for batch in watched_batches(1, arcs)]
     rows = Batch(**{name: np.concatenate([part[name] for part in parts]) for name in parts[0]})

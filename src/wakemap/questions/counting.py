@@ -62,7 +62,7 @@ def gate(fleet_map: FleetMap, line: shapely.LineString) -> dict[str, Any]:
     through = (2 * counts.min(axis=1) / counts.mean(axis=1).clip(1e-300)).clip(max=1)[:, None]
     passes, doubts = through * rates.mean(axis=1), _UNEVEN * np.ptp(counts, axis=1)
     probes = shapely.line_interpolate_point(line, _evenly(_PROBES), normalized=True)
-    count = _Count(fleet_map, line, speed.any(axis=0), probes, np.ones(_PROBES))
+    count = _Count(fleet_map, line, speed.sum(axis=0) > 0, probes, np.ones(_PROBES))
     right, left = (count.total(_HOUR_S * passes[k], passes[k], _HOUR_S, doubts[k]) for k in (0, 1))
     patterns = count.by_pattern(list(_HOUR_S * passes), _HOUR_S * (through * speed).sum(axis=0))
     return {

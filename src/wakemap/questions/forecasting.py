@@ -23,6 +23,9 @@ _KINDS += ["straight", "other"]
 _LEAST_WEIGHT = 0.002
 _CAUTION = 1.2
 """On variances, since other traffic strays more than that to which the network was fitted."""
+_GAINS = 0.04, 0.15
+"""Shares of dead reckoning's error. A best guess must promise to save the first to leave dead
+reckoning at all, and the second to be taken in full."""
 _NETWORK = list(map(np.array, astuple(FITTED.network)))
 
 
@@ -49,7 +52,8 @@ def forecast(
 def best_guess(found: Guesses, mixture: Mixture) -> Array:
     """(2, times, vessels, 1): the place with the least expected root of its error, by Weiszfeld's
     steps from the best of the guesses. With the root it takes one arm of a fork, not the land
-    between them."""
+    between them. For a slight gain it keeps to dead reckoning: a vessel that only crosses a lane
+    would lose more."""
     weight, moved, cov = mixture
     own_m2 = 2 * (cov[0] + cov[2])
     error = np.sqrt(np.sqrt(weighing.apart2(moved) + own_m2[..., None, :].astype("f4")))
@@ -59,7 +63,9 @@ def best_guess(found: Guesses, mixture: Mixture) -> Array:
         pull = weight * (dot(moved - best, moved - best) + own_m2) ** -0.75
         best = (moved * pull).sum(axis=3, keepdims=True) / pull.sum(axis=2, keepdims=True)
     straight = found.moved[..., STRAIGHT, None]
-    return straight + (best - straight) * (10 * found.followed[..., STRAIGHT, None]).clip(max=1)
+    gain = 1 - (expected.min(axis=2) / expected[..., STRAIGHT]) ** 2
+    trust = np.interp(gain, _GAINS, (0, 1)) * (10 * found.followed[..., STRAIGHT]).clip(max=1)
+    return straight + (best - straight) * trust[..., None]
 
 
 def _paths(found: Guesses, mixture: Mixture) -> Mixture:
