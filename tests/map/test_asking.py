@@ -4,7 +4,7 @@ import re
 
 import numpy as np
 import pytest
-from map_screen import PHONE, on_screen, open_map, shows
+from map_screen import PHONE, alter, on_screen, open_map, shows
 from playwright.sync_api import expect
 from watched_water import BUSY, UNWATCHED, watched_water
 
@@ -75,6 +75,25 @@ def test_a_dropped_vessel_sails_with_the_traffic_until_it_is_told_otherwise(page
     page.reload()
     expect(page.locator("#probe")).to_contain_text("In 15 min")
     assert shows(page, (6500, 4000), INK, 30)
+
+
+def test_a_dropped_vessel_has_its_pattern_and_is_odd_against_the_traffic(page, fleet):
+    open_map(page, fleet)
+    ask(page, "is it odd", BUSY)
+    expect(page.locator("#probe .who button")).to_have_count(1)
+    expect(page.locator("#probe")).to_contain_text("finds nothing odd")
+    page.get_by_label("Course", exact=True).fill("270")
+    page.keyboard.press("Tab")
+    expect(page.locator("#probe")).to_contain_text("Odd. Against the traffic")
+    expect(page.locator("#probe .who")).to_have_text("No pattern")
+
+
+def test_a_long_name_leaves_room_for_a_gates_speeds(page, fleet):
+    alter(page, "patterns", lambda reply: reply["patterns"][0].update(name="Northbound" * 6))
+    open_map(page, fleet)
+    ask(page, "cross a line", (4000, 5000), (4000, 3200))
+    expect(page.locator("#probe")).to_contain_text("Northbound")
+    assert page.locator("#probe-body").evaluate("body => body.scrollWidth <= body.clientWidth")
 
 
 def test_every_read_follows_the_hour_on_a_phone_at_night(page, fleet):

@@ -40,7 +40,8 @@ export function makeChart(area) {
     context.fillStyle = paint("--water");
     context.fillRect(...sheet.rectangle(area));
   });
-  new Sheet(map, "grid", 300, drawGrid);
+  const grid = new Sheet(map, "grid", 300, drawGrid);
+  new ResizeObserver(() => grid.redraw()).observe(byId("water-key"));
   L.control.zoom({ position: "bottomright" }).addTo(map);
   addScale(map);
   map.on("mousemove", ({ latlng }) => (byId("cursor").value = position(latlng)));
@@ -61,10 +62,11 @@ function drawGrid(context, sheet) {
     if (x > 40 && x < width - 40) label(context, longitude(lon, decimals), x, height - 10, text, halo);
   }
   context.textAlign = "left";
+  const keyTop = byId("water-key").offsetTop;
   for (const [lat, decimals] of ticks(view.getSouth(), view.getNorth(), height)) {
     const { y } = sheet.point(view.getWest(), lat);
     rule(0, y, width, 1);
-    if (y > 20 && y < height - 50) label(context, latitude(lat, decimals), 6, y - 8, text, halo);
+    if (y > 20 && y < keyTop) label(context, latitude(lat, decimals), 6, y - 8, text, halo);
   }
 }
 

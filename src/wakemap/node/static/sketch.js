@@ -12,6 +12,7 @@ const KINDS = {
 };
 const KNOT_M_S = NAUTICAL_MILE_M / 3600;
 const STEPS = 10;
+const REPORTS_AGO_S = [90, 60, 30, 0];
 const DEVIATIONS_90 = Math.sqrt(2 * Math.log(10));
 const REST_MS = { least: 2000, perMsRead: 30 };
 export const LEAST_CHANCE = 0.05;
@@ -83,15 +84,16 @@ export class Sketch {
     this.#edited();
   }
 
-  /** The craft's reply, or null if the question has changed meanwhile. The same one is asked again only after a rest. */
+  /** The craft's replies by call, or null if the question has changed meanwhile. The same one is asked again only after a rest. */
   async read() {
-    const [path, body] = [`v1/${this.kind === "vessel" ? "forecast" : this.kind}?${when()}`, this.#body()];
-    const [key, beganMs] = [path + JSON.stringify(body), performance.now()];
+    const bodies = this.#bodies();
+    const [key, beganMs] = [when() + JSON.stringify(bodies), performance.now()];
+    const ask = async ([call, body]) => [call, await (await this.#session.readAside(`v1/${call}?${when()}`, "application/json", body)).json()];
     if (key !== this.#asked.key) this.#asked = { key, nextMs: 0 };
     const asked = this.#asked;
     if (beganMs >= asked.nextMs) {
       asked.nextMs = Infinity;
-      asked.coming = this.#session.readAside(path, "application/json", body).then((response) => response.json());
+      asked.coming = Promise.all(Object.entries(bodies).map(ask)).then(Object.fromEntries);
       asked.reply = await asked.coming.catch(() => null);
       asked.nextMs = performance.now() + Math.max(REST_MS.least, asked.reply ? Math.min(performance.now() - beganMs, 1000) * REST_MS.perMsRead : 0);
       this.#sheet.redraw();
@@ -100,12 +102,24 @@ export class Sketch {
     return asked === this.#asked ? asked.coming : null;
   }
 
-  #body() {
+  /** By call. A match needs a track, so the vessel is taken to have held its course and speed. */
+  #bodies() {
     const places = { lon: this.#points.map(({ lng }) => near(lng, 0)), lat: this.#points.map(({ lat }) => lat) };
-    if (this.kind !== "vessel") return places;
+    if (this.kind !== "vessel") return { [this.kind]: places };
     const [knots, courseDeg, minutes] = this.#fields.map((field) => field.valueAsNumber);
-    const [vx, vy] = [Math.sin, Math.cos].map((part) => [knots * KNOT_M_S * part((courseDeg * Math.PI) / 180)]);
-    return { ...places, vx, vy, seconds: Array.from({ length: STEPS }, (_, n) => (60 * minutes * (n + 1)) / STEPS) };
+    const [vx, vy] = [Math.sin, Math.cos].map((part) => knots * KNOT_M_S * part((courseDeg * Math.PI) / 180));
+    const [[lon], [lat], degreeM] = [places.lon, places.lat, 60 * NAUTICAL_MILE_M];
+    return {
+      forecast: { ...places, vx: [vx], vy: [vy], seconds: Array.from({ length: STEPS }, (_, n) => (60 * minutes * (n + 1)) / STEPS) },
+      match: {
+        t: REPORTS_AGO_S.map((agoS) => REPORTS_AGO_S[0] - agoS),
+        lon: REPORTS_AGO_S.map((agoS) => near(lon - (vx * agoS) / degreeM / Math.cos((lat * Math.PI) / 180), 0)),
+        lat: REPORTS_AGO_S.map((agoS) => lat - (vy * agoS) / degreeM),
+        vx: REPORTS_AGO_S.map(() => vx),
+        vy: REPORTS_AGO_S.map(() => vy),
+        track: REPORTS_AGO_S.map(() => 0),
+      },
+    };
   }
 
   #pin(point) {
@@ -132,7 +146,7 @@ export class Sketch {
     };
     trace(this.kind === "zone" ? [...corners, ...corners.slice(0, 1)] : corners, 2.5, 1);
     if (this.kind === "zone") Object.assign(context, { globalAlpha: 0.08 }).fill();
-    const vessel = this.kind === "vessel" && this.#asked.reply?.vessels[0];
+    const vessel = this.kind === "vessel" && this.#asked.reply?.forecast.vessels[0];
     if (!vessel) return;
 
     const along = ({ lon, lat }) => [corners[0], ...lon.map((east, n) => sheet.point(east, lat[n]))];
@@ -147,6 +161,6 @@ export class Sketch {
     }
     for (const point of along(vessel).slice(1)) trace([point, point.add([0.01, 0])], 6, 1);
     const end = along(vessel).at(-1);
-    label(context, `${this.#asked.reply.seconds.at(-1) / 60} min`, end.x, end.y - 13, ink, halo);
+    label(context, `${this.#asked.reply.forecast.seconds.at(-1) / 60} min`, end.x, end.y - 13, ink, halo);
   }
 }

@@ -5,6 +5,7 @@ import { LEAST_CHANCE } from "./sketch.js";
 import { knots, percent, position } from "./units.js";
 
 const RARE = 0.01;
+const ODD = 0.01;
 const WAYS = { map: "With the traffic", straight: "Straight on", other: "Any other way" };
 
 const figure = (value) => String(value >= 100 ? Math.round(value) : Number((Math.round(value * 1000) / 1000).toPrecision(3)));
@@ -29,20 +30,24 @@ function counts(reply, sides, who, meaning) {
 }
 
 export const tallies = {
-  gate(reply, who, { rightwardDeg }) {
+  gate({ gate: reply }, who, { rightwardDeg }) {
     const side = (field, deg) => [Object.assign(el("span", "side", arrow("inherit", deg), "an hour"), { title: field }), field, reply.margins[field]];
     return counts(reply, [side("rightward", rightwardDeg), side("leftward", rightwardDeg + 180)], who, "The vessels that cross the line each way.");
   },
 
-  zone: (reply, who) => counts(reply, [["Vessels", "vessels", reply.margin]], who, "The vessels under way in it, on average."),
+  zone: ({ zone: reply }, who) => counts(reply, [["Vessels", "vessels", reply.margin]], who, "The vessels under way in it, on average."),
 
-  vessel({ vessels: [vessel], seconds }) {
+  vessel({ forecast, match }, who) {
+    const [[vessel], [{ patterns, rarity, text }], { seconds }] = [forecast.vessels, match.vessels, forecast];
     const end = ({ lon, lat }) => position({ lng: lon.at(-1), lat: lat.at(-1) });
     const rows = vessel.paths.filter(({ weight }) => weight >= LEAST_CHANCE).map((path) => row("td", "quiet", WAYS[path.kind], percent(path.weight), end(path)));
     return [
       el("p", "", `In ${seconds.at(-1) / 60} min, near `, el("strong", "", end(vessel))),
       el("table", "tally", ...rows),
       note("Dots are the best guess. Each way that it may go has an ellipse that holds it nine times in ten."),
+      el("table", "tally", el("thead", "", row("th", "", "It may be following", "Weight")), ...patterns.map(({ pattern, weight }) => row("td", "", who(pattern, null), percent(weight)))),
+      rarity <= ODD ? el("p", "", el("strong", "", "Odd. "), text) : el("p", "", "The map finds nothing odd."),
+      note("That is if it has held this course and speed for 90 s. In a real harbour the map misses most faults."),
     ];
   },
 };
