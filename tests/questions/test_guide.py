@@ -30,6 +30,7 @@ def test_the_guide(tmp_path):
     _, by_day, by_night = map(float, re.findall(r"All traffic +(\S+)", said))
     assert by_day > 2 * by_night > 0
     assert "0 new and 0 closed" in said and said.count("Stopped in a fairway") == 1
+    assert "Last report, UTC" in said and "expected to stay: 17 of 24 vessels" in said
     week = pd.read_csv(tmp_path / "week.csv")
     northbound = ((week.LAT > 53.835) & (week.groupby("MMSI").LAT.shift() <= 53.835)).sum()
     assert float(re.search(r"an hour: (\S+)", printed)[1]) == pytest.approx(northbound / 168, 0.12)

@@ -12,9 +12,9 @@ from wakemap import replies
 from wakemap.cli import _ask, _health, _places, _reading
 from wakemap.cli._options import FILE, Number
 from wakemap.readers import FileOptions
-from wakemap.tracks import FARTHEST_S, SECONDS
+from wakemap.tracks import FARTHEST_S, REST_M_S, SECONDS, Tracks, speeds
 
-_HEADER = "Track", "Minutes", "Way", "Chance", "Position", "Within (90%)"
+_HEADER, _ALIGNED = ("Minutes", "Way", "Chance", "Position", "Within (90%)"), "><>>>"
 _WAYS = {"map": "with the traffic", "straight": "straight on", "other": "any other"}
 _RARE = 0.05
 _DEVIATIONS_90 = math.sqrt(2 * math.log(10))
@@ -57,7 +57,8 @@ def command(
         raise click.UsageError("give one LON,LAT with --knots and --course, or else --file")
     with target.operator() as operator:
         if file:
-            rows = _reading.vessels(file, _places.area_of(operator), options).columns()
+            reports = _reading.vessels(file, _places.area_of(operator), options)
+            rows = reports.columns()
         else:
             _places.warn_if_swapped(operator, **places)
             rows = {"speed_kn": [knots], "course": [course], **places}
@@ -65,25 +66,34 @@ def command(
         if as_json:
             _ask.print_json(reply)
         else:
-            _ask.print_table(_HEADER, _rows(reply), "<><>>>")
+            if file:
+                _print_tracks(reply, Tracks(reports))
+            else:
+                _ask.print_table(_HEADER, _rows(reply.vessels[0], reply.seconds), _ALIGNED)
             _ask.say_when(when["at"])
         _health.add_doubts(operator, as_json)
 
 
-def _rows(reply: replies.Forecasts) -> Iterator[list[str]]:
+def _print_tracks(reply: replies.Forecasts, tracks: Tracks) -> None:
+    """Those under way, the last heard first."""
+    last = tracks.table[tracks.last_rows]
+    moving = [at for at in (-last[:, 0]).argsort(kind="stable") if speeds(last[at]) >= REST_M_S]
+    rows = (
+        [str(reply.vessels[at].track), _ask.utc(last[at, 0]), *row]
+        for at in moving
+        for row in _rows(reply.vessels[at], reply.seconds)
+    )
+    _ask.print_table(("Track", "Last report, UTC", *_HEADER), rows, "<<" + _ALIGNED)
+    if resting := len(last) - len(moving):
+        click.echo(f"\nAt rest, and expected to stay: {resting:,} of {len(last):,} vessels.")
+
+
+def _rows(vessel: replies.Forecast, times_s: Sequence[float]) -> Iterator[list[str]]:
     def position(its: replies.Places) -> str:
         return f"{its.lon[at]:.5f},{its.lat[at]:.5f}"
 
-    for vessel in reply.vessels:
-        for at, seconds in enumerate(reply.seconds):
-            first = str(vessel.track), f"{seconds / 60:g}"
-            yield [*first, "best guess", "", position(vessel), ""]
-            for path in (path for path in vessel.paths if path.weight >= _RARE):
-                margin = f"{_DEVIATIONS_90 * np.linalg.eigvalsh(path.cov[at])[-1] ** 0.5:,.0f} m"
-                yield [
-                    *first,
-                    f"  {_WAYS[path.kind]}",
-                    f"{path.weight:.0%}",
-                    position(path),
-                    margin,
-                ]
+    for at, seconds in enumerate(times_s):
+        yield [minutes := f"{seconds / 60:g}", "best guess", "", position(vessel), ""]
+        for path in (path for path in vessel.paths if path.weight >= _RARE):
+            margin = f"{_DEVIATIONS_90 * np.linalg.eigvalsh(path.cov[at])[-1] ** 0.5:,.0f} m"
+            yield [minutes, f"  {_WAYS[path.kind]}", f"{path.weight:.0%}", position(path), margin]

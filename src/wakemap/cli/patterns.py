@@ -1,11 +1,13 @@
 """`wakemap patterns`: the traffic patterns that the fleet has learned."""
 
+from collections.abc import Mapping
 from typing import Any
 
 import click
 
 from wakemap.area import KNOT_M_S
 from wakemap.cli import _ask, _health
+from wakemap.client import shapes
 
 _NAUTICAL_MILE_M = 1852
 _HEADER = (
@@ -65,7 +67,7 @@ def command(
         _health.add_doubts(operator, as_json)
 
 
-def _changes(patterns: list[dict[str, Any]], since_t: float) -> dict[str, Any]:
+def _changes(patterns: list[shapes.Pattern], since_t: float) -> Mapping[str, Any]:
     """By their dates. Counts would mislead, since regrouping moves rows between patterns."""
     dormant = [each for each in patterns if each["state"] == "dormant"]
     return {
@@ -74,7 +76,7 @@ def _changes(patterns: list[dict[str, Any]], since_t: float) -> dict[str, Any]:
     }
 
 
-def _print(reply: dict[str, Any], pattern_id: str | None, period: str) -> None:
+def _print(reply: Mapping[str, Any], pattern_id: str | None, period: str) -> None:
     patterns = [reply["pattern"]] if pattern_id else reply["patterns"]
     if patterns:
         by_size = sorted(patterns, key=lambda pattern: -pattern["measurements"])
@@ -90,7 +92,7 @@ def _print(reply: dict[str, Any], pattern_id: str | None, period: str) -> None:
         click.echo(f"Also known as {', '.join(aliases)}.")
 
 
-def _row(pattern: dict[str, Any]) -> list[str]:
+def _row(pattern: shapes.Pattern) -> list[str]:
     box, centre = pattern["extent"], pattern["centre"]
     width_nm = (box["x1"] - box["x0"]) / _NAUTICAL_MILE_M
     height_nm = (box["y1"] - box["y0"]) / _NAUTICAL_MILE_M

@@ -2,12 +2,11 @@
 
 import asyncio
 from collections.abc import Sequence
-from typing import Any
 
 import click
 
 from wakemap.cli import _ask, _health
-from wakemap.client import Attempt, Unavailable, session
+from wakemap.client import Attempt, Unavailable, session, shapes
 
 
 @click.command()
@@ -56,7 +55,7 @@ def _recovery(recovering: dict[str, list[str]]) -> list[tuple[str, str]]:
     ]
 
 
-def _summary(status: dict[str, Any]) -> dict[str, str]:
+def _summary(status: shapes.Status) -> dict[str, str]:
     area = status["area"]
     return {
         "Answered by": status["craft"],

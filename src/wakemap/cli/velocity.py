@@ -10,6 +10,7 @@ import numpy as np
 
 from wakemap.area import KNOT_M_S
 from wakemap.cli import _ask, _health, _places
+from wakemap.client import shapes
 from wakemap.client._operator import Period, with_period
 from wakemap.gis import NOT_WATCHED
 
@@ -64,7 +65,7 @@ def command(
 
 
 def _print(
-    reply: dict[str, Any], points: dict[str, list[float]], listed: list[dict[str, Any]]
+    reply: dict[str, Any], points: dict[str, list[float]], listed: list[shapes.Pattern]
 ) -> None:
     axes = ("x", "y") if "x" in points else ("lon", "lat")
     labels = [f"{a:.8g},{b:.8g}" for a, b in zip(*(points[n] for n in axes), strict=True)]
@@ -93,7 +94,7 @@ def _water(density: float, watched_s: float, last_t: float | None) -> list[str]:
 
 
 def _rows(
-    label: str, candidates: list[dict[str, Any]], names: dict[str, str]
+    label: str, candidates: list[dict[str, Any]], names: dict[str, str | None]
 ) -> Iterator[list[str]]:
     common = candidates[:1] + [one for one in candidates[1:] if one["weight"] >= _RARE]
     for one in common:

@@ -20,6 +20,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from wakemap.batch import MAX_ROWS
+from wakemap.client import shapes
 from wakemap.client._arrays import Body, Table
 from wakemap.client._http import ClientError, session
 from wakemap.client._operator import AsyncOperator, Period, Reply, Time
@@ -274,16 +275,18 @@ class Operator(_Threaded):
     def read(self, path: str, body: Mapping[str, Any] | None = None) -> Reply:
         return self._run(self._operator.read(path, body))
 
-    def status(self) -> Reply:
+    def status(self) -> shapes.Status:
         return self._run(self._operator.status())
 
-    def patterns(self, period: Period = "present", *, at: Time = None) -> Reply:
+    def patterns(self, period: Period = "present", *, at: Time = None) -> shapes.Patterns:
         """Those that still run, each with the `vessels` to expect under way on it. With
         `period="all"`, the dormant ones too, and `vessels` is the long run's mean. With `at`, it
         is what is usual at that time of the day and week."""
         return self._run(self._operator.patterns(period, at=at))
 
-    def pattern(self, pattern_id: str, period: Period = "present", *, at: Time = None) -> Reply:
+    def pattern(
+        self, pattern_id: str, period: Period = "present", *, at: Time = None
+    ) -> shapes.OnePattern:
         return self._run(self._operator.pattern(pattern_id, period, at=at))
 
     def resolve(self, pattern_id: str) -> str | None:
@@ -295,7 +298,7 @@ class Operator(_Threaded):
                 raise
             return None
 
-    def flows(self, period: Period = "present", *, at: Time = None) -> Reply:
+    def flows(self, period: Period = "present", *, at: Time = None) -> shapes.Flows:
         return self._run(self._operator.flows(period, at=at))
 
     def velocity(

@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
 from datetime import datetime
-from typing import Any
+from typing import Any, cast
 from urllib.parse import quote, urlencode
 
 import aiohttp
@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from wakemap.client import _vessels
+from wakemap.client import _vessels, shapes
 from wakemap.client._arrays import unix_seconds
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode, pauses_s
 from wakemap.replies import Forecasts, Gate, Matches, Zone
@@ -145,34 +145,33 @@ class AsyncOperator:
         """Asks `apis[index]` from now on."""
         self._current = index % len(self._endpoints)
 
-    async def status(self) -> Reply:
-        return await self.read("/v1/status")
+    async def status(self) -> shapes.Status:
+        return cast(shapes.Status, await self.read("/v1/status"))
 
-    async def patterns(self, period: Period = "present", *, at: Time = None) -> Reply:
-        return await self.read(with_period("/v1/patterns", period, at))
+    async def patterns(self, period: Period = "present", *, at: Time = None) -> shapes.Patterns:
+        return cast(shapes.Patterns, await self.read(with_period("/v1/patterns", period, at)))
 
     async def pattern(
         self, pattern_id: str, period: Period = "present", *, at: Time = None
-    ) -> Reply:
-        return await self.read(
-            with_period(f"/v1/patterns/{quote(pattern_id, safe='')}", period, at)
-        )
+    ) -> shapes.OnePattern:
+        path = with_period(f"/v1/patterns/{quote(pattern_id, safe='')}", period, at)
+        return cast(shapes.OnePattern, await self.read(path))
 
-    async def flows(self, period: Period = "present", *, at: Time = None) -> Reply:
-        return await self.read(with_period("/v1/flows", period, at))
+    async def flows(self, period: Period = "present", *, at: Time = None) -> shapes.Flows:
+        return cast(shapes.Flows, await self.read(with_period("/v1/flows", period, at)))
 
     async def velocity(
         self, period: Period = "present", *, at: Time = None, **points: Any
-    ) -> Reply:
+    ) -> shapes.Points:
         """At `x=, y=` or `lon=, lat=`: two columns of up to 10,000 points."""
-        return await self.read(with_period("/v1/velocity", period, at), points)
+        return cast(shapes.Points, await self.read(with_period("/v1/velocity", period, at), points))
 
     async def velocity_at(
         self, period: Period = "present", *, at: Time = None, **point: float
-    ) -> Reply:
+    ) -> shapes.Point:
         """At one point: `x=, y=` or `lon=, lat=`."""
         place = {name: float(value) for name, value in point.items()}
-        return await self.read(with_period("/v1/velocity", period, at, **place))
+        return cast(shapes.Point, await self.read(with_period("/v1/velocity", period, at, **place)))
 
     async def forecast(
         self,

@@ -18,7 +18,7 @@ from wakemap.lab.sim import Outcome
 from wakemap.lab.sums import Expected
 from wakemap.model import Totals
 
-Reply = dict[str, Any]
+Reply = Mapping[str, Any]
 
 TOLERANCE = 1e-6
 """Replicas' floats may differ by this much, relatively or absolutely."""

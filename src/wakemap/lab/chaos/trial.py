@@ -245,7 +245,7 @@ async def _at_rest(http: aiohttp.ClientSession, running: Running) -> Reply:
         await asyncio.sleep(2 if status["version"] else 0)
         before, status = status, await operator.status()
         if status["version"] == before["version"] and not status["holding_back"]:
-            return status
+            return dict(status)
     raise WakemapError("something else is writing to this fleet, so its counts cannot be checked")
 
 
