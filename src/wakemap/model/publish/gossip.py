@@ -22,7 +22,8 @@ from wakemap.model.settings import publish as settings
 _REVIEW_BATCHES = 64  # Between reviews, while the rows' time stands still.
 _MOST_PAIRS = 100_000  # Bounds the search for neighbours. Beyond it, every new cell is news.
 _NAMES = ["adopted", "tag_bytes", "tag"]
-_TRAFFIC = "usual", "now", "recent"
+_TRAFFIC = "usual", "now", "recent", "radar", "ais"
+"""What is divided by exposure, and so must not wait for a pulse while the stays go on."""
 _COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1", "live", "quiet"
 
 
@@ -117,7 +118,7 @@ def _is_due(was: np.void, head: np.void, period_s: int) -> bool:
     phase = 7 * (int(head["x0"]) >> 2) + 19 * (int(head["y0"]) >> 2)
     before, now = int(was["last_t"]), int(head["last_t"])
     if before == now:
-        return head["step"] % _REVIEW_BATCHES == 0
+        return bool(was["step"] // _REVIEW_BATCHES != head["step"] // _REVIEW_BATCHES)
     if now - was["review_t"] > 2 * present.PULSE_S:  # It had to wait.
         return True
     return (before + phase) // period_s != (now + phase) // period_s
