@@ -12,6 +12,8 @@ _ANSWER_BEATS, _BACKLOG_BEATS, _CROSSING_S = 1.3, 6, 0.15
 _MOST_MISSED = 3  # More than so many in a row were out of range, as a rule.
 _MOST_NEIGHBOURS = 256  # Only a bound on memory: a channel is full long before.
 _MOST_WORTHS = 2048  # The same.
+COPIES, SPARSE, BRIDGE = 3, 16, 2
+"""See `Neighbour.share`."""
 
 
 @dataclass(slots=True, eq=False)
@@ -27,6 +29,14 @@ class Neighbour:
     reach: int = 0
     """The neighbours that hear it, and itself."""
 
+    @property
+    def share(self) -> float:
+        """This craft's part in serving it. All that it hears share `COPIES`, and more if they are
+        fewer than `SPARSE`: there news is easily stopped, and the channel has room. On a bridge it
+        is larger, since the others that it hears are on its side."""
+        heard = max(len(self.hears), 1)
+        return max(COPIES / heard * max(SPARSE / heard, 1), BRIDGE / self.reach.bit_count() ** 2)
+
     def is_quiet(self, now: float, beats: float = _QUIET_BEATS) -> bool:
         return now - self.heard_at > beats * self.head.beat_s
 
@@ -34,6 +44,9 @@ class Neighbour:
         """Whether what it owed since then is no longer to be expected. An ask takes time."""
         if self.head.has_more:
             return now - since > _BACKLOG_BEATS * self.head.beat_s
+        return self.had_its_turn(since, now, asked)
+
+    def had_its_turn(self, since: float, now: float, asked: bool = True) -> bool:
         has_spoken = self.heard_at >= since + _CROSSING_S * asked
         return has_spoken or now - since > _ANSWER_BEATS * self.head.beat_s
 
@@ -48,6 +61,7 @@ class Neighbours:
         self.all = self._away = 0
         self.changed = False
         """Since this craft last said whom it hears."""
+        self._shares: list[tuple[int, float]] = []
         self._worths: dict[int, float] = {}
 
     def __iter__(self) -> Iterator[Neighbour]:
@@ -95,14 +109,19 @@ class Neighbours:
         """The fewest of its neighbours that any one of them is in range of, itself among them."""
         return min((n.reach.bit_count() for n in self if not n.bit & self._away), default=1)
 
+    def nearest(self, me: int) -> list[int]:
+        """The craft, by how many of their neighbours are this one's too. Equals form a ring."""
+        ranked = sorted(self, key=lambda n: (n.craft < me, n.craft))
+        ranked.sort(key=lambda n: len(n.hears) - 2 * n.reach.bit_count())
+        return [neighbour.craft for neighbour in ranked]
+
     def worth(self, needy: int) -> float:
-        """Of serving these. Each counts as one over those that could, so a lone bridge counts 1."""
+        """Of serving these."""
         if (worth := self._worths.get(needy)) is None:
             if len(self._worths) > _MOST_WORTHS:
                 self._worths.clear()
-            here = (n for n in self if n.bit & needy & ~self._away)
-            shares = (1 / (1 + (n.reach & ~needy).bit_count()) for n in here)
-            worth = self._worths[needy] = sum(shares)
+            here = (share for bit, share in self._shares if bit & needy & ~self._away)
+            worth = self._worths[needy] = sum(here)
         return worth
 
     def _review(self, changed: bool) -> None:
@@ -111,3 +130,4 @@ class Neighbours:
         self._worths.clear()
         for sender in self:
             sender.reach = sender.bit | sum(n.bit for n in self if sender.craft in n.hears)
+        self._shares = [(neighbour.bit, neighbour.share) for neighbour in self]
