@@ -1,5 +1,6 @@
 """Links and pages, against sets of calls; and scenarios that reach beyond a head's window."""
 
+from contextlib import suppress
 from dataclasses import replace
 from itertools import count
 from random import Random
@@ -14,7 +15,7 @@ from wakemap.replication import Effects, Summary, round_of
 from wakemap.replication.saving import keeper, origin, writer
 from wakemap.replication.state import cold as cold_module
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Cold
+from wakemap.replication.state.cold import Cold, Missing
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.streams import new_stream
 
@@ -41,7 +42,9 @@ class Histories:
             if place:
                 step = codec.batch_step(head, call, body)
             else:
-                step = codec.link_step(head, stream, random.random() < 0.8, call, body)
+                step = codec.link_step(
+                    head, stream, () if random.random() < 0.8 else None, call, body
+                )
             old, head = head, codec.after(head, step)
             assert codec.read(codec.whole(head)) == head
             self.cold.derive(old.chain, head.chain)
@@ -85,11 +88,25 @@ def test_any_heads_are_compared_and_counted_as_their_sets_of_calls_are(seed, win
         assert bool(heads.find(past.cold, some[0], call)) == (call in past.heads[some[0]][0])
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_without_some_pages_heads_are_compared_rightly_or_not_at_all(seed):
+    past = Histories(seed, 20)
+    for _ in range(70):
+        past.boot()
+    for name in past.random.sample(sorted(past.cold.items), len(past.cold.items) // 3):
+        del past.cold.items[name]
+    for _ in range(3000):
+        head, other = past.random.sample([*past.heads][1:], 2)
+        with suppress(Missing):
+            is_within = past.heads[other][1] <= past.heads[head][1]
+            assert heads.contains(past.cold, head, other) == is_within
+
+
 def test_a_boot_costs_gossip_under_20_bytes_more_than_a_batch():
     codec, random, head, sizes = toy.CODEC, Random(1), Summary.nothing(299), []
     for batch in range(200):
         stream, body = new_stream(299, batch, random), head.body + toy.word(batch)
-        step = codec.link_step(head, stream, True, Call(stream, 1, 1), body)
+        step = codec.link_step(head, stream, (), Call(stream, 1, 1), body)
         sizes.append(len(step) - len(codec.diff(head.body, body)))
         head = codec.after(head, step)
     assert max(sizes) < 20
@@ -247,6 +264,9 @@ def test_a_mend_waits_for_the_fine_body_of_keepers_that_are_off():
     s.lose_disks(s.origin)
     s.fresh()
     s.wait(60)
+    for host in s.hosts:
+        host.paused_until = s.clock.now + 86_400
+    s.wait(86_400 + 30)
     s.start(*holders)
     s.settle(finely=True)
 
@@ -488,12 +508,6 @@ def on_an_island_without_pages():
     return s
 
 
-@pytest.mark.xfail(reason="nothing in reach tells whether the page holds it", strict=True)
-def test_a_repeat_is_decided_although_its_page_is_out_of_reach():
-    s = on_an_island_without_pages()
-    assert s.decide(s.feed, 2) == "saved"
-
-
 def test_a_repeat_that_only_a_page_out_of_reach_can_tell_waits_and_says_why():
     s = on_an_island_without_pages()
     assert "no craft in reach lists" in s.send(s.feed, 2).outcome.why
@@ -568,3 +582,25 @@ def test_a_lost_disk_answers_without_a_history_whose_page_is_on_no_disk():
     s.mend()
     assert s.ready(s.origin, 60)
     s.end(batches=8)
+
+
+def test_rival_mends_become_one_although_a_page_that_both_have_is_lost():
+    s = with_short_window(9)
+    image, first, second = s.backup(s.origin), s.hosts[1:5], s.hosts[5:]
+    s.on_island(first)
+    s.wait(8)
+    s.partition(first)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(6, 1)
+    s.wait(8)
+    s.sink(s.origin)
+    s.partition(first[:2] + second[:2])
+    s.wait(40)
+    found = [host.craft.face.readings[0].heads for host in (first[0], first[-1])]
+    assert [[head.counts.batches for head in its] for its in found] == [[8], [8]]
+    assert found[0] != found[1]
+    for host in s.hosts:
+        host.write_checkpoint()
+    forget(s, "p", s.hosts)
+    s.end(batches=8)
+    assert {len(host.craft.face.readings[0].heads) for host in s.hosts} == {1}
