@@ -224,7 +224,8 @@ def _score_hours(path: Path, options: _Options) -> None:
     lines = (
         f"{score.days} days, with {score.vessels:.1f} vessels under way on average.\n"
         f"Error in an hour's vessels, RMS: {score.error:.2f} by the hour, and"
-        f" {score.long_run_error:.2f} by the long run."
+        f" {score.long_run_error:.2f} by the long run.\n"
+        f"The first over the second: {score.error / max(score.long_run_error, 1e-9):.2f}."
     )
     click.echo(msgspec.json.encode(score) if options.as_json else lines)
 
