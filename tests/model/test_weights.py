@@ -59,7 +59,7 @@ def test_a_fast_simulation_with_refused_and_late_batches_pays_for_what_it_watche
     assert sums.expected().problems(totals) == []
 
 
-@pytest.mark.parametrize("under_way_s", [10, 250, 400])
+@pytest.mark.parametrize("under_way_s", [130, 250, 400])
 def test_a_long_gap_is_paid_for_the_time_under_way(under_way_s):
     t, one, sums = np.r_[0:100:10, 490:590:10].astype(float), np.ones(20), RowSums()
     sailed_s = t - (t > 100) * (400 - under_way_s)

@@ -8,8 +8,8 @@
 3. A few vessels show little of a sensor's water. So where a file has under fifty under way in water
    that the ledger has stated for the nearest hours, it watched all of that too.
 4. Hours and water that the ledger has already stated are not stated again.
-5. A craft knows only its own rows, and so its own part of a track. So where reports are 30 s or
-   more apart, or their hours have saved rows, each row says how long it stands for: the
+5. A craft knows only its own rows, and lets each stand for two minutes at most. So where reports
+   are thinned to more, or their hours have saved rows, each row says how long it stands for: the
    time since its vessel's last, or none if a saved row of any file stands for that time.
 """
 
@@ -35,9 +35,8 @@ _LONGEST_S = 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
 """Of the range: how far a craft goes that moves, and that one disc stands for."""
 _SOON_S, _ENOUGH_VESSELS = 1e-3, 50
-_THINNED_S, _MOST_S, _MOST_INTERVALS, _AWAY_S = 30.0, 120.0, 2.5, 600.0
-"""A row stands for one report that was missed too. Of a longer gap, it stands for the time that its
-speed needs for the distance made good, unless its vessel was away."""
+_THINNED_S, _MOST_S, _MOST_INTERVALS = 90.0, 120.0, 2.5
+"""A row stands for one report that was missed too. After a longer gap, its vessel was away."""
 
 
 class Stretch(NamedTuple):
@@ -118,15 +117,14 @@ def _silences(t: Floats, gaps: Mask) -> Floats:
     return np.c_[t[:-1][gaps] + _SOON_S, t[1:][gaps]]
 
 
-def _weighed(rows: Batch, fresh: Mask, watched: Sequence[Stretch]) -> Batch:
+def _weighed(rows: Batch, fresh: Mask) -> Batch:
     if rows.track is None:
         return rows
     by_track = rows[order := np.lexsort((rows.t, rows.track))]
-    resumed = np.unique([stretch.until_t for stretch in watched if not stretch.is_watched])
-    (seconds, usual_s), is_paid = _seconds(by_track, resumed), np.zeros(len(rows), bool)
+    (seconds, usual_s), is_paid = _seconds(by_track), np.zeros(len(rows), bool)
     if len(saved := np.flatnonzero(~fresh[order])):
         following = saved.searchsorted(np.arange(len(rows))).clip(max=len(saved) - 1)
-        payer, paid_s = by_track[saved[following]], _seconds(by_track[saved], resumed)[0][following]
+        payer, paid_s = by_track[saved[following]], _seconds(by_track[saved])[0][following]
         early_s = payer.t - by_track.t
         is_paid = (payer.track == by_track.track) & (early_s > 0) & (early_s < paid_s)
     if usual_s < _THINNED_S and rows.t[~fresh].max(initial=0) <= rows.t[fresh].min(initial=np.inf):
@@ -134,17 +132,12 @@ def _weighed(rows: Batch, fresh: Mask, watched: Sequence[Stretch]) -> Batch:
     return replace(rows, seconds=(seconds * ~is_paid)[order.argsort()])
 
 
-def _seconds(rows: Batch, resumed: Floats) -> tuple[Floats, float]:
-    """What rows in order of track stand for, and the usual interval of those under way.
-    The sensor `resumed` at these times."""
+def _seconds(rows: Batch) -> tuple[Floats, float]:
+    """What rows in order of track stand for, and the usual interval of those under way."""
     gaps_s = np.r_[np.inf, np.where(np.diff(np.asarray(rows.track)), np.inf, np.diff(rows.t))]
-    speed = np.hypot(rows.vx, rows.vy)
-    under_way = gaps_s[(speed >= KNOT_M_S) & (gaps_s < _LONGEST_S)]
+    under_way = gaps_s[(np.hypot(rows.vx, rows.vy) >= KNOT_M_S) & (gaps_s < _LONGEST_S)]
     usual_s = float(np.median(under_way)) if len(under_way) else 1.0
-    sailed_s = abs(np.diff(rows.x + 1j * rows.y, prepend=0)) / speed.clip(KNOT_M_S)
-    is_away = (gaps_s > _AWAY_S) | (np.diff(resumed.searchsorted(rows.t, "right"), prepend=0) > 0)
-    else_s = np.where(is_away, usual_s, np.minimum(sailed_s, gaps_s))
-    return np.where(gaps_s < max(_MOST_INTERVALS * usual_s, _MOST_S), gaps_s, else_s), usual_s
+    return np.where(gaps_s < max(_MOST_INTERVALS * usual_s, _MOST_S), gaps_s, usual_s), usual_s
 
 
 class Stated:
@@ -198,8 +191,7 @@ def batches(
 ) -> Iterator[tuple[int, Rows, Batch]]:
     """Each with its sector, and the indices of its rows. `its` names the sensor. Rows that are not
     `fresh` are saved, and may be in any order."""
-    rows = _weighed(rows, fresh, watched)
-    shares = sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
+    rows, shares = _weighed(rows, fresh), sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
     unstated = list(map(stated.unstated, watched))
     for sector, (share, box) in enumerate(zip(shares, sectors.boxes(), strict=True)):
         t, cut = rows.t[share], cache(shapely.box(*box).intersection)

@@ -77,12 +77,12 @@ class _Track:
         self._newest = -math.inf, 0j
 
     def most_s(self, t: float, place: complex, speed: float, else_s: float) -> float:
-        """What the next row may pay: after a longer gap than `else_s`, its time under way."""
+        """What the next row may pay: `else_s`, or its time under way if that is longer."""
         newest_t, there = self._newest
         if t > newest_t:
             self._newest = t, place
         is_long = else_s < t - newest_t <= _GAP_S and speed >= KNOT_M_S
-        return max(abs(place - there) / speed, _LEAST_S) if is_long else else_s
+        return max(abs(place - there) / speed, else_s) if is_long else else_s
 
     def weigh(self, t: float, resumed_t: float, until_t: float, most_s: float) -> float:
         """Zero if the time is paid for. NaN if no row is near: `backdate` must then follow."""

@@ -8,7 +8,7 @@ up to the track's next, if that is within GAP_S. Else it gets the mean w of the 
 another, in the latest batch that had any. No row pays across time that was not watched.
 
 In a gap of over MOST_S, the vessel may have sailed on unheard, or lain at its berth. So a track's
-newest row then pays for as much of the gap as its own speed needs for the distance made good.
+newest row then pays for more of the gap if its own speed needs that for the distance made good.
 """
 
 import math
@@ -61,7 +61,7 @@ class Weigher(msgspec.Struct):
             (known if paid else once)[key] = paid
             gap_s, own_s = now - paid[-1] if paid else math.inf, most_s
             if most_s < gap_s <= GAP_S and speed >= KNOT_M_S:
-                own_s = max(math.dist((x, y), self.places[key]) / speed, LEAST_S)
+                own_s = max(math.dist((x, y), self.places[key]) / speed, most_s)
             if gap_s > 0:
                 self.places[key] = x, y
             if 0 < gap_s <= MOST_S and paid[-1] >= since:
