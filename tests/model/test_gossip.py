@@ -68,6 +68,25 @@ def test_new_water_is_published_with_its_batch(warm, at):
     assert np.hypot(*(bodies.read(warm.coarse).cells.mean[:, :2] - at).T).min() < 64
 
 
+def test_a_short_review_sketches_every_piece_and_later_ones_bring_its_cells(warm):
+    def moments(body):
+        sums = Decoder().census({"stream": body}).sums[FIRST:]
+        return sums[:, 1:5] / sums[:, :1]
+
+    coarse = model.publish(b"", warm.body, 6)
+    assert bodies.read(coarse).cells.component.tolist() == [FIRST, FIRST + 1, FIRST + 2]
+    assert (np.abs(moments(coarse) - moments(warm.body)) <= (80, 80, 0.1, 0.1)).all()
+    for rows in list(sail(0, 24, 400, SECTOR, step_s=1))[100:]:
+        old, coarse = (
+            coarse,
+            model.publish(coarse, warm.fold(rows, FIRST + np.arange(24) % 3, 1), 6),
+        )
+        assert len({*map(bytes, bodies.rows(coarse))} - {*map(bytes, bodies.rows(old))}) <= 6
+    cells = bodies.read(coarse).cells
+    assert cells.size_m.max() == 1024
+    assert len(cells) >= 0.9 * len(bodies.rows(warm.coarse))
+
+
 def test_names_are_published_with_their_batch(warm):
     warm.statistics.components[FIRST].tag, warm.statistics.components[FIRST].adopted = b"name", 7
     warm.fold(np.array([[100.0, 1000, 1000, 6, 0, 99]]), FIRST, 1)

@@ -17,17 +17,30 @@ def test_reviews_keep_to_the_rate_and_counts_never_wait():
     for second, fine in fines(400):
         before, body = body, budget.publish(body, fine, second)
         assert model.measurements(body) == model.measurements(fine)
-        if body != model.publish(before, fine, 0):
+        if body != (counted := model.publish(before, fine, 0)):
             assert sum(reviews) <= 3 * second
-            reviews.append(len(model.diff(before, body)))
+            reviews.append(len(model.diff(counted, body, 0)))
     assert len(reviews) > 2 and len(model.components(body))
 
 
 def test_craft_that_start_together_take_turns():
     *_, (_, fine) = fines(10)
     budgets, counted = [Budget(3, 0, Random(n)) for n in range(100)], model.publish(b"", fine, 0)
-    for second in range(10, 60, 10):
-        assert 8 < sum(budget.publish(b"", fine, second) != counted for budget in budgets) < 35
+    price_s = len(model.diff(counted, model.publish(b"", fine))) / 3
+    for fifth in range(1, 6):
+        now = fifth * price_s / 5
+        assert 8 < sum(budget.publish(b"", fine, now) != counted for budget in budgets) < 35
+
+
+def test_reviews_slow_down_on_a_crowded_channel_and_never_stop():
+    made, spent = [*fines(400)][::4], dict.fromkeys((0.3, 0.9), 0)
+    for load in spent:
+        budget, body = Budget(3, 0, Random(1)), b""
+        for second, fine in made:
+            before, body = body, budget.publish(body, fine, second, load)
+            if body != model.publish(before, fine, 0):
+                spent[load] += len(model.diff(before, body, 4))
+    assert 0 < spent[0.9] < spent[0.3] / 2
 
 
 def test_a_discard_does_not_wait_for_credit():

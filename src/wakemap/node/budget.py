@@ -1,30 +1,43 @@
 """The budget of detail: how many bytes of reviews a craft on a radio may publish.
 
-Every craft relays every review, so the fleet shares one rate. A craft out of debt publishes a
-review whatever its size, and pays for it afterwards. In debt it publishes only its exact counts.
-Each boot begins with a random debt, so that craft which start together take turns.
+Every craft relays every review, so the fleet shares one rate, which falls on a crowded channel.
+A craft out of debt publishes its most urgent cells, and pays for them afterwards. In debt it
+publishes only its exact counts. A boot's first review also waits for a random part of its price,
+so that craft which start together take turns.
 """
 
 from random import Random
 
+import numpy as np
+
 from wakemap import model
 
-FLEET_BYTES_PER_KBIT = 3.0
-"""A second. With four relays in range, reviews then take a tenth of the busiest channel."""
-_FIRST_DEBT_BYTES = 150
-_SAVED_S = 120.0  # Of credit, so that a quiet stream can tell of a new lane in several reviews.
+FLEET_BYTES_PER_KBIT = 1.5
+"""A second. The busiest channel carries nine copies of each review, which then fill a tenth."""
+_LOADS, _PACES = (0.4, 0.5), (1, 0.1)
+_SAVED_S = 240.0  # Of credit, so that a quiet stream can tell of a new lane in several reviews.
+_CELLS_PER_BYTE_S, _LEAST_CELLS = 16, 24
+"""Of a review. The least make about 230 bytes, of which the rest of the shape is a quarter."""
 
 
 class Budget:
     def __init__(self, bytes_s: float, now: float, random: Random) -> None:
-        self._bytes_s = bytes_s
-        self._paid_at = now + random.uniform(0, _FIRST_DEBT_BYTES) / bytes_s
+        self._bytes_s, self._at, self._deposit = bytes_s, now, random.random()
+        self._credit = 0.0
 
-    def publish(self, coarse: bytes, fine: bytes, now: float) -> bytes:
+    def publish(self, coarse: bytes, fine: bytes, now: float, load: float = 0) -> bytes:
+        """`load` is the share of the time for which the fullest channel nearby is in use."""
+        earned = (now - self._at) * self._bytes_s * float(np.interp(load, _LOADS, _PACES))
+        self._credit, self._at = min(self._credit + earned, _SAVED_S * self._bytes_s), now
         counted = model.publish(coarse, fine, 0)
-        if now < self._paid_at:
+        if self._credit < 0:
             return counted
-        if (body := model.publish(coarse, fine)) != counted:
-            cost_s = len(model.diff(coarse, body)) / self._bytes_s
-            self._paid_at = max(self._paid_at, now - _SAVED_S) + cost_s
+        body = model.publish(coarse, fine, max(_CELLS_PER_BYTE_S * self._bytes_s, _LEAST_CELLS))
+        if body == counted:
+            return counted
+        cost = len(model.diff(counted, body, 0))
+        self._credit, self._deposit = self._credit - self._deposit * cost, 0
+        if self._credit < 0:
+            return counted
+        self._credit -= cost
         return body

@@ -126,6 +126,11 @@ class Face(Part):
         return self._airtime.on_air_s
 
     @property
+    def air_load(self) -> float:
+        """The share of the time for which its channel is in use, or a neighbour's if fuller."""
+        return self._peers.air_load
+
+    @property
     def rtt_s(self) -> float:
         return self._peers.rtt_s
 

@@ -21,39 +21,34 @@ from wakemap.model.settings import publish as settings
 
 _REVIEW_BATCHES = 64  # Between reviews, while the rows' time stands still.
 _MOST_PAIRS = 100_000  # Bounds the search for neighbours. Beyond it, every new cell is news.
+_SKETCH_LEVEL = settings.FIRST_LEVEL + 1
 _NAMES = ["adopted", "tag_bytes", "tag"]
 _TRAFFIC = "usual", "now", "recent", "radar", "ais"
 """What is divided by exposure, and so must not wait for a pulse while the stays go on."""
 _COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1", "live", "quiet"
 
 
-def publish(coarse: bytes, fine: bytes, allowance_bytes: float = math.inf) -> bytes:
+def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf) -> bytes:
     """The coarse body that follows `coarse`, once the stream has reached `fine`.
 
-    A review that would take more than `allowance_bytes` waits, unless it is for a discard.
+    A review sends only its `most_cells` most urgent cells. With none it waits, but for a discard.
     """
     if not fine:
         return fine
-    before, coarse, fine = coarse, migrate.current(coarse), migrate.current(fine)
+    coarse, fine = migrate.current(coarse), migrate.current(fine)
     was, head = bodies.header(coarse), bodies.header(fine)
     counted = codec.counted(coarse, *bodies.position(fine))
     forced = was["generation"] != head["generation"] or was["measurements"] > head["measurements"]
-    if not (forced or allowance_bytes > 0):
+    if not (forced or most_cells):
         return counted
     pulse = forced or _is_due(was, head, present.PULSE_S) or _has_history(was, head)
     news = pulse or _has_news(coarse, fine)
     if not (news or _is_due(was, head, settings.REVIEW_S)):
         return counted
-    rows = _review(bodies.rows(coarse), bodies.rows(fine))
+    rows = _review(bodies.rows(coarse), bodies.rows(fine), math.inf if forced else most_cells)
     if not (news or rows.tobytes() != bodies.rows(coarse).tobytes() or _owns_water(fine)):
         return counted
-    reviewed = _reviewed(counted, fine, rows, pulse)
-    affordable = forced or allowance_bytes == math.inf
-    return (
-        reviewed
-        if affordable or len(migrate.diff(before, reviewed)) <= allowance_bytes
-        else counted
-    )
+    return _reviewed(counted, fine, rows, pulse)
 
 
 def only_counted(body: bytes, count: int) -> bytes:
@@ -207,21 +202,50 @@ def _has_news(coarse: bytes, fine: bytes) -> bool:
     return bool(len(fresh)) and not _are_beside(old, fresh).all()
 
 
-def _review(old: rounding.Rows, new: rounding.Rows) -> rounding.Rows:
+def _sketched(old: rounding.Rows, new: rounding.Rows, most: float) -> rounding.Rows:
+    """The fine cells, but only one for each new component that a review has no room for.
+
+    That *sketch* has the moments of the whole piece, which are all that patterns are made from.
+    """
+    owner, cells = new[:, rounding.COMPONENT], Cells.of(new)
+    waits = ~np.isin(owner, [REST, *owner[_find(old, new)[1]]])
+    if waits.sum() <= most:
+        return new
+    sums = np.c_[moments.gaussian_sums(cells.seconds, cells.mean, cells.cov), cells.runs, 0 * owner]
+    ids, sums = moments.sum_by(cells.component[waits], sums[waits])
+    sketch = np.zeros((len(ids), rounding.COLUMNS), np.int16)
+    sketch[:, :2] = moments.leaf_index(sums[:, 1:3] / sums[:, :1]) >> _SKETCH_LEVEL
+    sketch[:, rounding.LEVEL], sketch[:, rounding.COMPONENT] = _SKETCH_LEVEL, ids
+    rounding.fill(sketch, sums)
+    room = most - np.isin(ids, old[:, rounding.COMPONENT], invert=True).sum()
+    sizes = np.bincount(owner)[ids[order := np.argsort(-np.hypot(*sums[:, 3:5].T))]]
+    later = order[sizes.cumsum() - sizes >= room]
+    rows = np.r_[new[~np.isin(owner, ids[later])], sketch[later]]
+    return rows[rounding.addresses(rows).argsort()]
+
+
+def _review(old: rounding.Rows, new: rounding.Rows, most: float) -> rounding.Rows:
     """The fine cells, but with the old row where it will do, and without those that can wait."""
+    if len(new) > most:
+        new = _sketched(old, new, most / 2)
     at, held = _find(old, new)
     rows, cells = new.copy(), Cells.of(new)
     rows[held] = old[at[held]]
     moving = cells.component != REST
     send = moving & ~held
+    urgency = np.zeros(len(new))
     if send.any():
+        urgency[send] = cells.passes[send] / settings.LEAST_PASSES
         send[send] = ~_are_beside(rows[held], new[send])
+        urgency[send] += settings.NEWS_BANDS
         send |= moving & ~held & (cells.passes >= settings.LEAST_PASSES)
     changed = moving & (rows != new).any(axis=1)
     if changed.any():
         band = min(max(len(new) / settings.FULL_BAND_CELLS, settings.LEAST_BAND), 1)
         stale = significance.staleness(Cells.of(rows[changed]), Cells.of(new[changed]))
-        send[changed] = stale > band
+        send[changed], urgency[changed] = stale > band, stale
+    if send.sum() > most:
+        send[np.argsort(-np.where(send, urgency, 0), kind="stable")[int(most) :]] = False
     values, grain = new[send, rounding.VALUES], significance.grains(cells)[send]
     rows[send, rounding.VALUES] = rounding.to_grain(values, grain, values)
     rows[send, rounding.REMAINDERS] = 0

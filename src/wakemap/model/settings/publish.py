@@ -39,6 +39,8 @@ BESIDE_M = 900.0
 """A new cell this near to a published one of its component is no news,"""
 LEAST_PASSES = 0.25
 """and waits until it has this many passes."""
+NEWS_BANDS = 8
+"""In a review that is full, any other is as urgent as a cell that is off by so many dead-bands."""
 ROUGHNESS = 0.025
 """The coarsest step of velocity in a cell with one pass, as a share of its speed."""
 LEAN = 0.3
