@@ -7,7 +7,8 @@
 Whatever else needs a page that is not at hand raises `Missing`.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
 from operator import attrgetter
@@ -83,7 +84,12 @@ def contains(cold: Cold, head: Summary, other: Summary) -> bool:
     """Of two that hold the same, the one with the greater name contains the other."""
     if head.stream == other.stream or head.rank < other.rank:
         return head.rank >= other.rank
-    return all(has_tip(cold, head, tip) for tip in other.tips)
+    with suppress(Missing):
+        return all(has_tip(cold, head, tip) for tip in other.tips)
+    whole, part = opened(cold, [head.counts, other.counts])  # A page that both have is not needed.
+    tips = (t for t in other.tips if t.stream in part.links and not is_ended(t, whole.ended))
+    has_all = all(tip.stream in whole.links and whole.links[tip.stream].tip >= tip for tip in tips)
+    return has_all and part.page in (None, whole.page)
 
 
 def find(cold: Cold, head: Summary, call: Call) -> Link | None:
@@ -176,6 +182,15 @@ def reflects(cold: Cold, head: Summary, tip: Tip) -> bool:
     if round_of(tip.stream) < head.chain.ended[0]:
         return True
     return link is not None and (link.tip >= tip if tip.term else link.batches >= tip.batches)
+
+
+def any_reflects(cold: Cold, among: Iterable[Summary], tip: Tip) -> bool:
+    """As far as the pages at hand tell."""
+    for head in among:
+        with suppress(Missing):
+            if reflects(cold, head, tip):
+                return True
+    return False
 
 
 def totals(chains: Sequence[Chain], parts: Sequence[Calls], whole: Calls) -> tuple[int, int]:

@@ -11,7 +11,7 @@ travels whole, or as steps from an earlier version.
     mark   2 n, and one more once settled
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
@@ -44,6 +44,7 @@ Serial = Annotated[int, Meta(ge=0, lt=1 << 32)]
 Step = Annotated[bytes, Meta(min_length=1)]
 Address = Annotated[str, Meta(pattern=r"^([0-9a-f.:\[\]]{3,47}:[0-9]{1,5})?$")]
 Version = tuple[int, int]
+Beside = tuple[Tip, ...] | None
 
 ROSTER_KEY = 1 << 16
 VACANT_KEY = ROSTER_KEY + 1
@@ -52,9 +53,20 @@ VACANT_KEY = ROSTER_KEY + 1
 # The first byte of a step. The usual one is a batch of the feed that wrote last, or a heartbeat.
 USUAL_STEP = b"\0"
 _NEW_FEED, _GUEST, _LINK, _SETTLE = range(1, 5)
-_NOTES = 69
+_SEVERAL, _NOTES = 5, 69
+"""From the first of these up to the second, it stands for 2 to 65 usual batches."""
 _FEEDS = 128
 """From here on, it names one of the boot's feeds."""
+
+
+def usual_batches(step: bytes) -> int:
+    """For how many it stands. For any other step, none."""
+    return step[0] - _SEVERAL + 2 if _SEVERAL <= step[0] < _NOTES else int(not step[0])
+
+
+def batches(steps: Iterable[bytes]) -> int:
+    """By how many they raise a count, unless one is a settling."""
+    return sum(usual_batches(step) or 1 for step in steps)
 
 
 def epoch_after(epoch: int, random: Random) -> int | None:
@@ -175,6 +187,12 @@ class Found(_Note, frozen=True, tag=7):
     data: bytes
 
 
+class Lacked(_Note, frozen=True, tag=8):
+    """This craft has none of these, which another wants."""
+
+    names: tuple[Name, ...]
+
+
 class Order(_Note, frozen=True, tag=15):
     """To every craft: settle all streams now."""
 
@@ -214,7 +232,7 @@ class SlowDisk(_Note, frozen=True, tag=21):
 
 Pinned = (
     Health | Site | HandedOver | RollCall | Answer | Wanted | Found | Order | Unwritten
-    | SlowDisk
+    | SlowDisk | Lacked
 )  # fmt: skip
 
 
@@ -244,7 +262,7 @@ _R = TypeVar("_R", bound=Register)
 _summary_decoder = msgpack.Decoder(tuple[Chain, bytes, bytes | None])
 _feed_decoder = msgpack.Decoder(tuple[Number, bytes])
 _guest_decoder = msgpack.Decoder(tuple[Stream, Number, Count, bytes])
-_link_decoder = msgpack.Decoder(tuple[Count, Serial, bool, Step])
+_link_decoder = msgpack.Decoder(tuple[Count, Serial, Beside, Step])
 _notes_decoder = msgpack.Decoder(tuple[frozenset[int], tuple[Pinned, ...]])
 
 
@@ -252,8 +270,9 @@ _notes_decoder = msgpack.Decoder(tuple[frozenset[int], tuple[Pinned, ...]])
 class Codec:
     """Registers to bytes and back. All that is malformed raises ValueError."""
 
-    diff: Callable[[bytes, bytes], bytes]
-    patch: Callable[[bytes, bytes], bytes]
+    diff: Callable[..., bytes]
+    patch: Callable[..., bytes]
+    """A third argument, the same to both, says that the bodies are several batches apart."""
     open_roster: Callable[[bytes], Roster]
     rows: Callable[[bytes], int]
     """How many measurements a body counts."""
@@ -305,17 +324,23 @@ class Codec:
             return bytes([_FEEDS + serials.index(call.serial)]) + change
         return bytes([_NEW_FEED]) + msgpack.encode((call.serial, change))
 
+    def usual_step(self, old: Summary, count: int, body: bytes) -> bytes:
+        """For the next few calls of the feed that wrote last."""
+        if not _SEVERAL <= (kind := _SEVERAL + count - 2) < _NOTES:
+            raise ValueError("no step stands for so many batches")
+        return bytes([kind]) + self.diff(old.body, body, count)
+
     def link_step(
-        self, old: Summary, stream: int, is_whole: bool, call: Call, body: bytes
+        self, old: Summary, stream: int, beside: Beside, call: Call, body: bytes
     ) -> bytes:
         """The same for a new boot's first batch."""
         round_, serial = split(stream)
-        step = self.batch_step(self._linked(old, stream, is_whole), call, body)
+        step = self.batch_step(self._linked(old, stream, beside), call, body)
         rise = round_ - round_of(old.stream)
-        return bytes([_LINK]) + msgpack.encode((rise, serial, is_whole, step))
+        return bytes([_LINK]) + msgpack.encode((rise, serial, beside, step))
 
-    def _linked(self, old: Summary, stream: int, is_whole: bool) -> Summary:
-        chain = self.chain(old).linked(stream, is_whole, self.window)
+    def _linked(self, old: Summary, stream: int, beside: Beside) -> Summary:
+        chain = self.chain(old).linked(stream, beside, self.window)
         return replace(old, epoch=epoch_of(stream), chain=chain)
 
     def step_between(self, old: Register, new: Register) -> bytes | None:
@@ -340,7 +365,7 @@ class Codec:
 
     def after(self, old: _R, step: bytes) -> _R:
         new: Any
-        if old.n + 1 == COUNTS:
+        if step and old.n + batches([step]) >= COUNTS:
             raise ValueError("a step past the last count")
         if isinstance(old, Summary) and step:
             new = self._summary_after(old, step)
@@ -358,11 +383,11 @@ class Codec:
         if step[0] == _SETTLE and not old.settled:
             return replace(old, body=self.patch(old.body, step[1:]), fine=None, settled=True)
         if step[0] == _LINK:
-            rise, serial, is_whole, step = _link_decoder.decode(step[1:])
+            rise, serial, beside, step = _link_decoder.decode(step[1:])
             stream = joined(owner(old.key), round_of(old.stream) + rise, serial)
             if not old.stream < stream <= LAST_KEY:
                 raise ValueError("a link to an earlier boot")
-            new = self._after_batch(self._linked(old, stream, is_whole), step)
+            new = self._after_batch(self._linked(old, stream, beside), step)
             return _checked(replace(new, key=home(owner(stream))))
         return self._after_batch(old, step)
 
@@ -370,8 +395,9 @@ class Codec:
         if old.chain.tips or not old.chain.links:
             raise ValueError("a batch for a head that takes none")
         kind, change, link = step[0], step[1:], old.chain.links[-1]
-        if step.startswith(USUAL_STEP) and link.feeds:
-            return Summary(old.key, old.epoch, old.n + 1, old.chain, self.patch(old.body, change))
+        if (count := usual_batches(step)) and link.feeds:
+            body = self.patch(old.body, change, count)
+            return Summary(old.key, old.epoch, old.n + count, old.chain, body)
         chain = self.chain(old)
         if kind == _GUEST:
             stream, serial, number, change = _guest_decoder.decode(change)
