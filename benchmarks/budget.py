@@ -1,6 +1,5 @@
 """The price of the budget of detail: one fleet's learning, published under several budgets."""
 
-import math
 from random import Random
 
 import click
@@ -14,14 +13,14 @@ from wakemap.lab.air import area_for
 from wakemap.lab.worlds import make_world
 from wakemap.node.writing.budget import Budget
 
-TIMES_S = 60, 120, 180, 300, 600
+TIMES_S = 120, 180, 300, 600, 900
 
 
 @click.command()
 @click.argument("kind")
 @click.argument("seed", type=int)
 @click.option("--craft", default=48)
-@click.option("--bytes-s", "rates", default=(math.inf, 3.0), multiple=True, help="For each craft.")
+@click.option("--bytes-s", "rates", default=(1e6, 1.5), multiple=True, help="For each craft.")
 def main(kind: str, seed: int, craft: int, rates: tuple[float, ...]) -> None:
     world, random = make_world(kind, seed, area_for(craft), craft), Random(seed)
     learners = [model.Learner() for _ in range(craft)]
@@ -39,7 +38,7 @@ def main(kind: str, seed: int, craft: int, rates: tuple[float, ...]) -> None:
             fused = model.Fuser().fuse(bodies)
             score = score_map(world, now_s, from_map(fused), from_map(fused.during("all")))
             click.echo(
-                f"{kind} {seed} at {now_s:3} s, budget {rate:4}:"
+                f"{kind} {seed} at {now_s:3} s, budget {rate:5g}:"
                 f" {sent_bytes[rate] / craft / now_s:4.1f} B/s so far, {score.listed} listed,"
                 f" {score.matched} of {score.true_patterns} right, RMSE {score.rmse_m_s:.3f},"
                 f" {score.unanswered:.0%} unanswered, regions cover {score.coverage:.2f}"

@@ -110,7 +110,7 @@ class Learners:
         if not fold.ends_step:
             body = model.publish(fold.body, fine, 0)
         elif self._budget:
-            body = self._budget.publish(fold.body, fine, self._craft.real_now)
+            body = self._budget.publish(fold.body, fine, self._craft.real_now, self._craft.air_load)
         else:
             body = model.publish(fold.body, fine)
         check(fold.body, body, model.measurements(fine))
