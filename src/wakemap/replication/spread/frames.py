@@ -1,6 +1,7 @@
-"""What a craft broadcasts on a radio: two bytes about itself, and a MessagePack array of parts.
+"""What a craft broadcasts on a radio: two bytes about itself, and parts.
 
-Any frame can be read without those before it. `records` and `pieces` describe their parts.
+Those that are only a few bytes come first, each after its tag and size. The rest form a MessagePack
+array. Any frame can be read without those before it. See also `records` and `pieces`.
 """
 
 from collections.abc import Iterable
@@ -19,6 +20,7 @@ SERIALS = 32
 """Frames count round to this, so that their loss shows."""
 MOST_PART_BYTES = wire.MAX_FRAGMENTS * wire.FRAGMENT_BYTES
 _LEVELS, _BEAT_UNIT_S = 15, 0.25
+_TAGS, _ONLY_BYTES = 0x80, b"\x92\xc4"  # In MessagePack, these surround such a part's tag.
 Block = Annotated[int, Meta(ge=0, lt=1 << 11)]
 Version = tuple[int, int]
 """An epoch and a mark."""
@@ -45,11 +47,13 @@ class Hears(_Part, tag=0):
 
 
 class Hail(_Part, tag=1):
-    """The sender has just booted, and takes only a listing that echoes this."""
+    """To `craft`: list your versions."""
 
-    nonce: Serial
+    craft: CraftId
     listed: Annotated[bytes, Meta(max_length=256)]
-    """A bit for each block of which it has one."""
+    """A bit for each block of which the sender has a listing."""
+    nonce: Serial | None = None
+    """It has just booted, and takes only a listing that echoes this."""
 
 
 class Brief(_Part, tag=2):
@@ -69,39 +73,46 @@ class Listing(_Part, tag=4):
 
     block: Block
     last: Block
-    records: list[Brief | Named]
+    data: bytes
     echoes: list[Serial] = []
 
 
-class Which(_Part, tag=5):
-    """To `craft`: name your versions of these registers in full."""
+class Offer(_Part, tag=5):
+    """Versions that the sender holds, and some neighbours may lack."""
 
-    craft: CraftId
     data: bytes
 
 
 class Wants(_Part, tag=6):
-    """To `craft`: send what follows these marks of these registers."""
+    """To `craft`: send what follows these versions."""
 
     craft: CraftId
     data: bytes
+    is_tutor: bool = False
 
 
 class Leap(_Part, tag=7):
-    """From the stream's landmark of count `base`, to a version `rise` batches later."""
+    """From the stream's landmark of that number, to a version `rise` marks later."""
 
-    key: Key
-    base: Count
+    place: Key
+    landmark: Count
     rise: Count
     data: bytes
     steps: bytes = b""
-    """One run. With it, `data` leads only to a later landmark, and these go on from there."""
+    """Run 0 is a trail. With run 1, `data` leads only to a later landmark, and that goes on."""
 
 
 class Entire(_Part, tag=8):
     whole: Whole
     trail: bytes = b""
     """One run, of the last batches that led to it: see `trails`."""
+
+
+class Wholes(_Part, tag=20):
+    """Several short ones. After a power cut all cards are new, and they are much alike."""
+
+    versions: bytes
+    deflated: bytes
 
 
 class Letter(_Part, tag=9):
@@ -119,8 +130,6 @@ class Save(_Part, tag=10):
     low: Count
     check: bytes
     advances: Annotated[list[wire.Advance], Meta(max_length=wire.MAX_ADVANCES)]
-    is_first_boot: bool = False
-    """Each change of the piece is left out, since it is that of the fine body."""
 
 
 class Acks(_Part, tag=11):
@@ -149,9 +158,21 @@ class Missing(_Part, tag=13):
     cells: bytes
 
 
+class Probe(_Part, tag=21):
+    """To `craft`: echo this at once. The sender has lately proved that rate, or none."""
+
+    craft: CraftId
+    stamp: Serial
+    kbit: Serial
+
+
+class Echo(_Part, tag=22):
+    stamp: Serial
+
+
 Part = (
-    Hears | Hail | Brief | Named | Listing | Which | Wants | Leap | Entire
-    | Letter | Save | Acks | Piece | Missing
+    Hears | Hail | Brief | Named | Listing | Offer | Wants | Leap | Entire | Wholes
+    | Letter | Save | Acks | Piece | Missing | Probe | Echo
 )  # fmt: skip
 
 encode_part = msgpack.Encoder().encode
@@ -178,11 +199,22 @@ class Draft:
 def encode(head: Head, parts: Iterable[bytes]) -> bytes:
     flags = head.caught_up << 7 | head.able << 6 | head.has_more << 5 | head.serial % SERIALS
     load, beat = (min(round(x), _LEVELS) for x in (head.load * _LEVELS, head.beat_s / _BEAT_UNIT_S))
-    return bytes([flags, load << 4 | beat]) + encode_part([*map(Raw, parts)])
+    frame, rest = bytes([flags, load << 4 | beat]), []
+    for part in parts:
+        if part[0:3:2] == _ONLY_BYTES:
+            frame += part[1:2] + part[3:]
+        else:
+            rest.append(Raw(part))
+    return frame + encode_part(rest) if rest else frame
 
 
 def decode(frame: bytes) -> tuple[Head, list[Part]]:
-    parts, (flags, levels) = _decode_parts(frame[2:]), frame[:2]
+    (flags, levels), rest, parts = frame[:2], frame[2:], []
+    while len(rest) > 1 and rest[0] < _TAGS:
+        end = 2 + rest[1]
+        parts.append(decode_part(_ONLY_BYTES[:1] + rest[:1] + _ONLY_BYTES[1:] + rest[1:end]))
+        rest = rest[end:]
+    parts += _decode_parts(rest) if rest else []
     caught_up, able, has_more = (bool(flags >> bit & 1) for bit in (7, 6, 5))
     load, beat_s = (levels >> 4) / _LEVELS, max(levels & _LEVELS, 1) * _BEAT_UNIT_S
     return Head(flags % SERIALS, caught_up, able, has_more, load, beat_s), parts
