@@ -123,7 +123,10 @@ class Node(Sensor):
             tape = air.tapes[self.me % len(air.tapes)]
             at = bisect(tape, air.codec.rows(fine), key=lambda its: air.codec.rows(its[1])) - 1
         _, fine = tape[at + air.o["every"]]
-        coarse = self.budget.publish(body, fine, self.now if ends_step else -np.inf)
+        if ends_step:
+            coarse = self.budget.publish(body, fine, self.now, self.craft.face.air_load)
+        else:
+            coarse = model.publish(body, fine, 0)
         if piece is None:
             return Folded(coarse, fine, young[1][1])
         self.piece_at = air.o["every"] + (self.piece_at if piece else 0)
