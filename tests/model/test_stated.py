@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from functools import cache
+from random import Random
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from passages import HOUR_S, START_T, Fleet, batch_of, in_order, lane
 from wakemap import model
 from wakemap.batch import SQUARE_M, Batch, Disc, Polygon, Squares, Watch
 from wakemap.model.publish import body as bodies
+from wakemap.node.writing.budget import Budget
 
 HERE, LENGTH_M, SCAN_S = 20_000 + 20_000j, 9000, 10
 DISC = Disc(HERE.real, HERE.imag, 2000)
@@ -280,18 +282,18 @@ def test_the_map_for_a_time_of_the_week_follows_the_days_and_the_weekend():
 
 
 def test_a_step_that_only_counts_keeps_the_shape_and_a_review_waits_for_its_bytes():
-    learner, coarse, allowance, spent, shapes = model.Learner(), b"", 0, 0, set()
-    for rows, t in scans(0.5):
+    learner, coarse, spent, shapes = model.Learner(), b"", 0, set()
+    budget = Budget(3, 0, Random(0))
+    for step, (rows, t) in enumerate(scans(0.5)):
         watch = Watch(t, SCAN_S, patrol(t))
         fine = learner.fold(replace(batch_of(rows), watch=watch))
         assert model.shape(model.publish(coarse, fine, 0)) == model.shape(coarse) or not coarse
-        old, coarse = coarse, model.publish(coarse, fine, allowance := allowance + 3)
+        old, coarse = coarse, budget.publish(coarse, fine, step)
         assert model.measurements(coarse) == model.measurements(fine)
         if model.shape(coarse) != model.shape(old) and old:
-            spent += (size := len(model.diff(old, coarse)))
-            allowance -= size
+            assert spent <= 3 * step
+            spent += len(model.diff(model.publish(old, fine, 0), coarse, 0))
             shapes.add(model.shape(coarse))
-    assert spent <= 3 * len(scans(0.5))
     assert len(shapes) > 3
     (found,) = model.Fuser().fuse({"craft": coarse}).during("all").patterns
     assert found.vessels == pytest.approx(true_vessels(hours=0.5), rel=0.15)
