@@ -11,18 +11,22 @@ was not watched.
 A sensor that misses scans also misses a vessel before its first row and after its last. Those two
 times add up to the mean gap by length, sum(w w) / sum(w), which such a row gets instead if its
 sensor scans all vessels alike. That is taken for at most twice the mean, as of random reports.
+
+In a gap of over MOST_S, the vessel may have sailed on unheard, or lain at its berth. So a track's
+newest row then pays for more of the gap if its own speed needs that for the distance made good.
 """
 
+import math
 from bisect import bisect_left
 
 import msgspec
 import numpy as np
 
-from wakemap.area import Floats
-from wakemap.model.learn.moments import Ints
+from wakemap.area import KNOT_M_S, Floats
+from wakemap.batch import Batch
 from wakemap.model.settings.learn import GAP_S
 
-LEAST_S, MOST_S = 0.02, 120.0  # A repeated row keeps some weight, and none stands for kilometres.
+LEAST_S, MOST_S = 0.02, 120.0  # A repeated row keeps some weight.
 MOST_STATED_S = 3600.0
 """Of a row whose sensor gives its weight."""
 FIRST_S = 1.0
@@ -43,41 +47,44 @@ class Weigher(msgspec.Struct):
     """The tracks with one row, which are mostly false returns, in order of that row."""
     known: dict[int, Paid] = {}
     """The others, in order of their last row."""
+    places: dict[int, tuple[float, float]] = {}
+    """Of each track's newest row."""
     usual_s: float = FIRST_S
     steady_s: float = FIRST_S
     """The same over many batches."""
 
-    def weigh(
-        self,
-        t: Floats,
-        track: Ints,
-        unbroken: Floats = _ALWAYS,
-        scan_s: float = 0,
-        alike: bool = False,
-    ) -> Floats:
+    def weigh(self, rows: Batch, unbroken: Floats = _ALWAYS, scan_s: float = 0) -> Floats:
         """`unbroken` (2, n) is the watch around each row. A sensor that states the time of one slow
         scan, `scan_s`, may pay that much."""
-        order, once, known = t.argsort(kind="stable"), self.once, self.known
+        order, once, known = rows.t.argsort(kind="stable"), self.once, self.known
         weights, firsts, most_s = [], [], scan_s if MOST_S < scan_s <= GAP_S else MOST_S
-        columns = t, track, *np.broadcast_to(unbroken, (2, len(t)))
-        last_t = dict(zip(track[order].tolist(), t[order].tolist(), strict=True))
-        for now, key, since, until in zip(*(own[order].tolist() for own in columns), strict=True):
+        watch, speeds = np.broadcast_to(unbroken, (2, len(rows))), np.sqrt(rows.vx**2 + rows.vy**2)
+        columns = rows.t, np.asarray(rows.track), rows.x, rows.y, speeds, *watch
+        table = zip(*(own[order].tolist() for own in columns), strict=True)
+        last_t = dict(zip(columns[1][order].tolist(), rows.t[order].tolist(), strict=True))
+        for now, key, x, y, speed, since, until in table:
             paid = known.pop(key, None) or once.pop(key, [])
             (known if paid else once)[key] = paid
-            if paid and 0 < (gap_s := now - paid[-1]) <= MOST_S and paid[-1] >= since:
+            gap_s, own_s = now - paid[-1] if paid else math.inf, most_s
+            if most_s < gap_s <= GAP_S and speed >= KNOT_M_S:
+                own_s = max(math.dist((x, y), self.places[key]) / speed, most_s)
+            if gap_s > 0:
+                self.places[key] = x, y
+            if 0 < gap_s <= MOST_S and paid[-1] >= since:
                 paid[-1] = now
-            elif (gap_s := _pay(paid, now, since, until if now == last_t[key] else 0, most_s)) < 0:
+            elif (gap_s := _pay(paid, now, since, until if now == last_t[key] else 0, own_s)) < 0:
                 firsts.append((paid, now))
             weights.append(gap_s)
-        for table in (once, known):
-            for key in list(table)[: MAX_TRACKS // 4] if len(table) > MAX_TRACKS else ():
-                del table[key]
-        seconds = np.empty(len(t))
+        for tracks in (once, known):
+            for key in list(tracks)[: MAX_TRACKS // 4] if len(tracks) > MAX_TRACKS else ():
+                del tracks[key], self.places[key]
+        seconds = np.empty(len(rows))
         seconds[order] = weights
         first_s = self.usual_s
         if (follows := seconds > 0).any():
-            first_s = self.usual_s = float((gaps_s := seconds[follows].clip(LEAST_S)).mean())
-            if alike:
+            gaps_s = seconds[follows].clip(LEAST_S, most_s)
+            first_s = self.usual_s = float(gaps_s.mean())
+            if rows.watch and not rows.watch.ais:
                 first_s = min(float((gaps_s**2).mean()) / first_s, 2 * first_s)
             self.steady_s += (self.usual_s - self.steady_s) / (
                 1 + _STEADY_ROWS / int(follows.sum())
