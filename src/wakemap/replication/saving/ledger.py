@@ -123,7 +123,7 @@ def packed(codec: Codec, piece: bytes | None) -> bytes | None:
 def piece_of(codec: Codec, head: Summary, sent: wire.Piece, before: bytes = b"") -> bytes | None:
     if isinstance(sent, bytes):
         return codec.patch(before, sent)
-    return head.fine if sent else None
+    return head.exact if sent else None
 
 
 def unpacked(codec: Codec, data: bytes | None) -> bytes | None:
