@@ -161,7 +161,7 @@ class Overlay(Part):
     def _ping_seeds(self, every_s: float, known: Iterable[str | None]) -> None:
         if self._io.now - self._seeds_pinged_at >= every_s:
             self._seeds_pinged_at = self._io.now
-            for seed in sorted(set(self._seeds).difference(known)):
+            for seed in sorted({*self._seeds, *self._peers.former}.difference(known)):
                 self._peers.parcels.send(seed, self._peers.ping())
 
     def _look_for_bridges(self, elapsed_s: float) -> None:

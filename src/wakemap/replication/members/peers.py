@@ -14,6 +14,7 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.parcels import Parcels
 from wakemap.replication.members.paths import Paths, Times
+from wakemap.replication.recent import remember
 
 _UP_FOR_S = 6.0  # Two checks.
 _CHECK_EVERY_S = 3.0  # Only for a craft that is watched, and has answered nothing else.
@@ -25,6 +26,7 @@ _CAUTIOUS_RTT_S = 0.05
 _DISTANT_S = 0.25
 _LEAST_LASTS_S = 15.0  # Routes change. A queue seldom stands for so long.
 _ALARM_AT_MISSES = 3  # Halfway to down.
+_MOST_FORMER = 8
 
 
 @dataclass(slots=True)
@@ -57,6 +59,8 @@ class Peers:
         self._listed: dict[int, str] = {}
         self.craft_at: dict[str | None, int] = {}
         """By the address that is in use."""
+        self.former: dict[str, None] = {}
+        """The last that cards have left. A craft is still there if the later card was a copy's."""
         self.pushed_at: dict[int, float] = {}
         self._alarmed_at = -inf
         self.up: dict[int, _Peer] = {}
@@ -150,6 +154,8 @@ class Peers:
     def locate(self, craft: int, address: str) -> None:
         """The address on the craft's card, which is gone back to when any other fails."""
         if address and self._direct:
+            if (before := self._listed.get(craft, address)) != address:
+                remember(self.former, before, None, _MOST_FORMER)
             self._listed[craft] = address
             if self.is_linked(craft) or craft not in self.up:
                 self._use(craft, address)
