@@ -39,6 +39,15 @@ Reading that code showed another hole. An heir was spared a head that it had onl
 With pages given up sooner, fresh storm 80714 made a new mend of one craft every three seconds, for ever. A mend carries the tips of all its heads. One lay in a lost page, so no mend could be shown to contain the one before it. Yet
 both had that page, and so were compared and counted, and mended again. A tip in a page that two heads share now needs no looking up.
 
+## Three more from fresh storms
+
+In 82977 two bad disks lost a page, and an old token with it. A writer sent no new page with its save, since whoever has the head before can seal the same one. Strangers do not have that
+head, and fetched the page only seconds later. It now goes to the keepers like a piece, at 700 bytes every 32 boots. A retired keeper hands it over, too.
+
+In 86786 a restored craft answered without two saved batches that its own copy held as a tail. Their keepers' disks were lost, and a roll call asked everybody but its caller. The caller now answers too.
+
+In 82434 copies of three craft had replaced every live address on the cards, and were then stopped. The three that remained never found each other. A craft now also tries the last eight addresses that cards have left.
+
 ## `finished` beside a fork
 
 After 500 boots beside a head that cannot be mended, a boot finishes its rounds, or `version` would grow for ever. A craft that had only the greater head then named rounds whose batches it lacked.

@@ -281,6 +281,26 @@ MUTANTS = {
             partial(links.test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended, "another")
         ),
     ),
+    "keepers have the new pages": Swap(
+        Keeper,
+        "take",
+        on_taking(lambda held, pieces: (held, [its for its in pieces if not is_page(its[0])])),
+        partial(
+            links.test_a_page_that_is_sealed_among_strangers_outlives_its_craft_s_disk,
+            5,
+            retired=False,
+        ),
+    ),
+    "and hand them over": Swap(
+        Bequeathing,
+        "_is_bequeathed",
+        lambda _: lambda self, name: not is_page(name),
+        partial(
+            links.test_a_page_that_is_sealed_among_strangers_outlives_its_craft_s_disk,
+            5,
+            retired=True,
+        ),
+    ),
     "a piece outlives its head": Swap(
         Ledger,
         "release",
@@ -719,6 +739,12 @@ MUTANTS = {
         "self._overlay.invite(asker)",
         "pass",
         tangles.test_a_craft_that_is_only_pulled_by_its_neighbour_pulls_back,
+    ),
+    "former addresses are tried": Swap(
+        Peers,
+        "locate",
+        lambda locate: lambda self, *args: (locate(self, *args), self.former.clear()),
+        copies.test_craft_find_each_other_again_after_copies_have_taken_all_their_cards_elsewhere,
     ),
     "a craft that pushes is checked": Swap(
         Peers,

@@ -1,5 +1,8 @@
 """A craft that runs twice."""
 
+from dataclasses import replace
+from itertools import permutations
+
 import pytest
 from replication.script import LINKS, Script
 
@@ -151,3 +154,25 @@ def test_two_running_copies_leave_it_to_others_to_fetch_the_pieces_of_a_mend():
         notes = s.keepers[0].craft.face.cards[0].presence.notes
         assert all(is_fine(name) for n in notes if isinstance(n, Wanted) for name in n.names)
     assert mapped(answer(s.keepers[0].craft)).bit_count() == 4
+
+
+def test_craft_find_each_other_again_after_copies_have_taken_all_their_cards_elsewhere():
+    s = Script(3)
+    copies, originals = s.copies(), [*s.hosts]
+    for host in originals:
+        host.crash()
+        host.settings = replace(host.settings, seeds=[])
+        host.boot()
+    s.settle()
+    twins = [s.clone(host, copies[host]) for host in originals]
+    s.cut(permutations(originals, 2))
+
+    def know_only_the_copies():
+        pairs = permutations(originals, 2)
+        return all(a.craft.face.cards[b.me].presence.address != b.address for a, b in pairs)
+
+    assert s.clock.run_until(know_only_the_copies, 30)
+    s.sink(*twins)
+    s.wait(10)
+    s.end(batches=1)
+    s.fresh()

@@ -11,7 +11,7 @@ from replication.script import LINKS, Script, all_in_range
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk
-from wakemap.replication import Effects, Summary, round_of
+from wakemap.replication import Effects, Summary, round_of, wire
 from wakemap.replication.saving import keeper, origin, writer
 from wakemap.replication.state import cold as cold_module
 from wakemap.replication.state import heads
@@ -604,3 +604,25 @@ def test_rival_mends_become_one_although_a_page_that_both_have_is_lost():
     forget(s, "p", s.hosts)
     s.end(batches=8)
     assert {len(host.craft.face.readings[0].heads) for host in s.hosts} == {1}
+
+
+@pytest.mark.parametrize("flights", [4, 5])
+@pytest.mark.parametrize("retired", [False, True])
+def test_a_page_that_is_sealed_among_strangers_outlives_its_craft_s_disk(flights, retired):
+    s = with_short_window(5)
+    first, strangers = s.hosts[1:3], s.hosts[3:]
+    s.partition([s.origin, *first])
+    s.fly(flights, 1)
+    s.wait(1)
+    reader = s.read(first[0])
+    s.partition([s.origin, *strangers])
+    s.network.drops = lambda _, __, message: isinstance(message, wire.Notes | wire.News)
+    s.fly(3, 1)
+    s.lose_disks(s.origin)
+    s.retire_all(strangers * retired, told=first[0])
+    s.partition(first, strangers)
+    s.wait(40 * retired)  # Until they have let the earlier heads go.
+    s.announce_roster(s.origin)
+    s.end(batches=4 + flights)
+    assert s.decide(s.feed, 1, within_s=30) == "saved"
+    assert s.read(first[0], reader)

@@ -93,7 +93,8 @@ class Bequeathing(Part):
 
     def _is_bequeathed(self, name: bytes) -> bool:
         """All pieces are, and the pages of which it may be the last holder."""
-        return not is_page(name) or craft_of(name) in self._members.roster.retired
+        is_kept = self._ledger.of(craft := craft_of(name)) or craft in self._members.roster.retired
+        return bool(is_kept) or not is_page(name)
 
     def heard(self, source: str) -> None:
         """A neighbour on the radio, whose frames it may no longer read."""

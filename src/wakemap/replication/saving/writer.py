@@ -7,8 +7,8 @@
 2. A call is folded unless a head here has it. Once folded it is never withdrawn.
 3. The next call of one of the boot's own feeds goes into the boot's piece. Any other is a guest,
    and gets a piece of its own.
-4. It folds nothing while this disk has a tail of its craft. So every piece is on three disks
-   before a head that builds on it.
+4. It folds nothing while this disk has a tail of its craft. So every piece and page is on three
+   disks before a head that builds on it.
 """
 
 import dataclasses
@@ -270,7 +270,7 @@ class Writer(Part):
         round_.calls.append(call)
         round_.steps.append(step)
         round_.shared = (sharer, old) if sharer and usual_batches(step) else None
-        self._ledger.cold.derive(old.chain, head.chain)
+        round_.pieces += self._ledger.cold.derive(old.chain, head.chain)
         remember(self._ledger.places, call, (head.stream, head.tips[0].batches), _MOST_PLACES)
         is_news = call.stream != self._stream and call[:2] not in self._moved
         if is_news:

@@ -156,14 +156,16 @@ class Cold:
                 return msgpack.encode(found[0])
         return None
 
-    def derive(self, old: Chain, new: Chain) -> None:
-        """Keeps the pages that were sealed from one chain on the way to the other."""
+    def derive(self, old: Chain, new: Chain) -> list[bytes]:
+        """Keeps and names the pages that were sealed from one chain on the way to the other."""
         pages = {}
         while depth_of(old.page) < depth_of(new.page) and len(old.links) > 1:
             old, page, pages[page.name] = old.seal(self._window)
-        if old.page == new.page:
-            for name, data in pages.items():
-                self.put(name, data)
+        if old.page != new.page:
+            return []
+        for name, data in pages.items():
+            self.put(name, data)
+        return [*pages]
 
     def trim(
         self, in_use: Container[int], is_ward: Callable[[int], bool], latest: Container[bytes]
