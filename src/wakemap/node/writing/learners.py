@@ -88,7 +88,8 @@ class Learners:
         stamp, adopted = model.fleet_stamp(bodies.values()), self._adoption.news(body)
         fleet_time = self._fleet_time
         times = fleet_time.of(bodies, key, craft.real_now), fleet_time.error_s(time.time())
-        return model.Hint(stamp, craft.roster.generation(craft.me), adopted, *times)
+        generation = craft.roster.generation(craft.me)
+        return model.Hint(stamp, generation, adopted, *times, fleet_time.outvoted)
 
     def fold(self, fold: Fold) -> Folded:
         batch, piece = fold.rows, fold.piece or b""
@@ -110,7 +111,7 @@ class Learners:
         if not fold.ends_step:
             body = model.publish(fold.body, fine, 0)
         elif self._budget:
-            body = self._budget.publish(fold.body, fine, self._craft.real_now)
+            body = self._budget.publish(fold.body, fine, self._craft.real_now, self._craft.air_load)
         else:
             body = model.publish(fold.body, fine)
         check(fold.body, body, model.measurements(fine))
