@@ -69,9 +69,13 @@ as little as 9. So the quiet hours were missing from most of the water. A file n
 | **50** | 1.04 | 1.03 | 1.03 | 1.01 |
 | Never | 1.03 | 1.03 | 1.03 | 1.01 |
 
+`wakemap score --ahead` then misses the next half hour by 2.95 vessels, for 3.75 before and 3.24 in 0.6.0.
+
 What is left is the first night, before any file has shown the water. "Never" was not taken, since a busy file that is cropped to half a harbour would empty the other half. A *small* cropped file does that now, and nothing in
 its rows tells it from a quiet night. All the water that a ledger ever stated was not taken either: a patrol boat's day at its berth would inherit every patrol.
 
 **Overlaps** had three causes. A hull that was half stated was given half the seconds, all over; now the difference of the polygons goes in batches of its own, cut up where it has a hole. The second receiver's rows paid
 again for vessels that the first had paid for; now they are set against the saved rows of every file, which the ledger keeps anyway. With both mended, a cropped file and then the whole still read 35.2 for 32. The second file had
 other sectors, so a craft met a vessel again and paid for a gap that another craft had filled. Where hours have saved rows, the feed now weighs each row. The three cases read 31.8, 32.2 and 40.2, for 32, 32 and 40.
+
+A file that grows also gains water, which is then stated for its earlier hours. Once for each earlier run, that took 1,559 empty batches for a day of New York in 42 runs. Joining times whose new water is alike leaves 153, and 11.5 vessels for the 11.6 of one run.

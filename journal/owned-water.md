@@ -145,6 +145,7 @@ takes under twice as long as one alone, and a second. All 9,014 are saved. A fix
 Saves of 10 s had only been tried on a scripted craft. Three real ones, with 2.5 s of delay between them and an `fsync` of 2 s at the feed, saved only 40 of 150 rows a second. A craft refuses a call that has
 queued for 2 s, and the sensor then repeated only a feed's first call, so each save covered one batch of it. Reading the backlog in larger parts, and pacing by first replies alone, changed nothing by themselves. Repeating every call that
 had queued does: the feed stays 20 to 40 s behind, and all 27,222 rows count once. Where the *craft's* `fsync` takes 1.7 s, saves take 12 to 19 s and it refuses calls outright. Before that last change, 60 rows a second fell two minutes behind there.
+With it, and an `fsync` of 2 s at both the craft and the feed, 60 rows a second stay about 20 s behind, and 150 stay 25 to 45 s behind.
 
 ## A radar's trial
 
@@ -169,21 +170,31 @@ its own included. No wall clock is used. A feed on another machine that has sent
 
 ## Where it stands
 
-These are single runs on an overloaded machine, and not all of one commit.
+All of this is of 095cdd5, in single runs on three busy cores.
 
-`benchmarks/shared_ais.py --phase 75 --seed 22` at 9b94fc5, with 24 real craft whose receivers roam, gave these `vessels` over the truth. Nothing was tuned on that seed.
+`benchmarks/shared_ais.py --phase 75` runs 24 real craft whose receivers roam. These are `vessels` over the truth, for all time and now, on three fresh seeds:
 
-| | All time | Now | Rows, of those heard |
-|---|---|---|---|
-| The first 75 s | 1.03 | 1.02 | 5.3 |
-| A partition | 1.01 | 1.00 | 3.9 |
-| Reboots | 1.01 | 0.98 | 3.2 |
-| Clock steps | 1.00 | 0.99 | 3.0 |
+| | Seed 41 | 42 | 43 | 41, before the rules for sparse traffic |
+|---|---|---|---|---|
+| The first 75 s | 1.01, 1.00 | 1.00, 0.98 | 1.00, 0.99 | 1.00, 0.99 |
+| A partition | 0.95, 0.94 | 0.97, 0.96 | 0.94, 0.92 | 0.99, 0.98 |
+| Reboots | 0.93, 0.92 | 0.98, 0.98 | 0.95, 0.92 | 0.98, 0.96 |
+| Clock steps | 0.93, 0.91 | 0.99, 1.00 | 0.95, 0.93 | 0.98, 0.95 |
 
-On New York, before the last change to the guess, owned water scored -4.346, -4.122 and -4.193 nats, and emulated claims -4.366, -4.130 and -4.145. So the price is 0.007 in the mean and 0.048 on the worst day, for an aim of 0.05.
+All are within 10%, but **those rules cost busy traffic about 4%.** They also save a fifth of the rows. Which rule costs it was not traced. The likely cause is that sending busy times twice had hidden what shadows and poor owners lose.
 
-Of the 46 outside scripts of the groups `feed` and `found`, 44 passed at e0e940c. One of the others showed the fixed guess. In the last, a first read took over 6 s at a craft under `faketime`, in three runs of four; that was not traced, and the script now reads at
-the craft whose clock is right. It and the other seven that check `vessels` then passed at 9b94fc5, as did the tests of the outside inputs, but for one that needs canboat. With round trips of 2 s over TLS a feed never met its craft, since a first reply takes
-three and the greeting had 5 s. It now has 8, and passes.
+On New York, before those rules, owned water scored -4.346, -4.122 and -4.193 nats, and emulated claims -4.366, -4.130 and -4.145. So the price was 0.007 in the mean and 0.048 on the worst day, for an aim of 0.05.
 
-Still wrong: a steady lane that two feeds hear reads up to 4.4% high in its first minutes, and two files that share only a part of their water and hours read 20 to 70% high.
+All 46 outside scripts of the groups `feed` and `found` pass. So does `ais_restart_doubles`, whose worst reading is 3.9% high, for a bound of 4.3. With round trips of 2 s over TLS a feed once never met its craft, since a first reply takes
+three and the greeting had 5 s. It now has 8.
+
+One script's first read had taken over 6 s at a craft under `faketime`. Stale bytecode was the first guess, and wrong. By default that library makes a wait for Python's global lock spin, so two threads on one core starve each other: a loop
+of 0.2 s took 169. With `FAKETIME_FORCE_MONOTONIC_FIX=0` it takes 0.2, and the script reads at that craft again. The slow read itself did not come back in three tries, so this cause is likely and not proved.
+
+The outside inputs pass, as do the cards of exFAT and btrfs. One test needs canboat, and was skipped. `duty_cycle.py` must save 270 of 300 batches. As written, with craft that are not told of their radio, it saves 29.
+With `--radio-kbit 214 --duty 2.8` it saves 261, and 272 after a later change to the radios.
+
+Of 202 variants of five samples, as spreadsheets save them, one kind was misread: an MMSI in the cell after a logged time became its fraction of a second. That is mended.
+
+**The size is missed.** The feeder and its calls in `node/` have about 2,780 lines, for 3,666 in 0.6.0 and an aim of 2,666. They met that before the mends above and those of [files](files-and-ledgers.md#files-that-add-up-to-one).
+The one cut of that size is the search for rows that 0.5.0 may have sent. Without it such files would count twice, and with a blunter rule a daily export would be refused.

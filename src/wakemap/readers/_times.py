@@ -32,10 +32,10 @@ _COMPACT = {
 """By their length, the ways to write a date and time in digits alone."""
 _YEAR_LAST = re.compile(r"(?<![\d./-])(\d\d?)([./-])(\d\d?)\2(\d{4}|\d\d)(?![\d./-])")
 _OF_DAY = re.compile(
-    r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+|,(?!\d{9},)(\d{3}){1,3}(?!\d))?( ?[APap](\. ?)?[Mm]\b\.?)?"
+    r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+|,(?!\d{9}[,.])(\d{3}){1,3}(?!\d))?( ?[APap](\. ?)?[Mm]\b\.?)?"
     r"( ?(Z|UTC|GMT|[A-Z]{1,2}[ESD]T)\b)?( ?[+-](0?\d|1[0-4])(:?(00|30|45))?\b(?!\.))?"
 )
-"""Nine digits between commas are an MMSI, and no fraction."""
+"""Nine digits in a cell of their own are an MMSI, and no fraction."""
 _DATE = re.compile(
     r"\d{1,4}([-/.])(\d\d?|[A-Za-z]{3,9})\1\d{1,4}"
     r"|(\d\d? [A-Za-z]{3,9}|[A-Za-z]{3,9} +\d\d?),? +\d{4}"
