@@ -75,6 +75,16 @@ moving it back is the same operation. No one rule served them all:
 | A window of rows closes only when later rows come | Four mixes of 150, in which two sensors in different water passed for one that moves |
 | Earlier rows do not join later ones across a lull | A stream whose time had come back had watched up to its wrong future, and all its lanes slept |
 
+| Silent mixes that are misread | 0.6.0 | Before | Now |
+|---|---|---|---|
+| Seeds 0 to 59, which are tests | 5 | 5 | 0 |
+| 180 to 329, which guided these rules | 12 | 25 | 8, part of the way |
+| 60 to 179, fresh then. They guided the last changes | 5 | | 14, before those |
+| **420 to 569, fresh** | 12 | | **3** |
+
+One of the three had right clocks. Files of equal length, in the order 1, 4, 3, look exactly like a clock that leapt ahead and came back, so files no longer take the time back. Most of what is left has three
+faults or more, or a relief during a fault. Leads: a late batch inflates the weight of its neighbours' first rows (seeds 221, 302), and a stream that ends while its clock is ahead stays so (407).
+
 **A late caller on the same lane** had no test, and was plainly worse than in 0.6.0. Half of a lane's vessels came ten minutes late, and the present read 16.6 for 25.9. Dating such a caller
 now is right until it catches up, and then doubles its last minutes. So it keeps its dates, and its own faded sums are carried on to the stream's time: 25.9.
 

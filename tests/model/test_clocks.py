@@ -364,3 +364,10 @@ def test_the_last_rows_of_a_file_that_leap_far_past_the_craft_s_clock_are_no_fut
     *earlier, last = minutes(0, HERE, (0, 1))
     fleet = Fleet().fold("craft", *earlier, last + 2 * YEAR_S * TIME, arrived_t=START_T + YEAR_S)
     assert fleet.map().patterns[0].last_seen == pytest.approx(START_T + HOUR_S, abs=60)
+
+
+def test_files_of_equal_length_in_another_order_do_not_take_the_time_back():
+    rows, fleet = np.vstack(minutes(0, HERE, (0, 2))), Fleet()
+    for number in 0, 3, 2, 1:
+        fleet.fold("craft", *cut(rows[(rows[:, 0] - START_T) // 1800 == number]))
+    assert fleet.map().patterns[0].last_seen == pytest.approx(rows[-1, 0], abs=60)

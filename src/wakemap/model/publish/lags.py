@@ -15,8 +15,7 @@ import numpy as np
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import Batch
-from wakemap.model.publish import stays
-from wakemap.model.publish.stream_time import StreamTime
+from wakemap.model.publish.stream_time import StreamTime, is_filed
 from wakemap.model.settings import present as settings
 
 MOST_LAGS, _FEWEST_VESSELS = 8, 3
@@ -96,7 +95,7 @@ class Lags(msgspec.Struct):
             return min(near, far + settings.STEP_S)
 
         known, unset = min(self.shown, key=misfit_s, default=0), last_t < settings.UNSET_T < known_t
-        most_s = settings.GAP_S if _is_filed(batch) else settings.LATE_S
+        most_s = settings.GAP_S if is_filed(batch) else settings.LATE_S
         most_s = settings.QUIET_S if unset and not confirmed else most_s
         if misfit_s(known) < min(misfit_s(0), most_s, max(abs(known) / 2, settings.THIN_S)):
             beside = not confirmed and abs(was_t - own.now) < settings.GAP_S < abs(known) / 2
@@ -108,7 +107,7 @@ class Lags(msgspec.Struct):
             lag_s = clock - last_t if confirmed else known_t + usual_s - first_t
             return self._adopt(Move(first_t, last_t, lag_s), own.now)
         right_t = clock if confirmed else fleet.fleet_t
-        if _is_filed(batch) or abs(last_t - right_t) < settings.THIN_S:
+        if is_filed(batch) or abs(last_t - right_t) < settings.THIN_S:
             return 0
         if move := self._shown(batch, t, own, clock * confirmed, fleet.fleet_t):
             if own.leapt_by(move.by_s) and not confirmed:  # The clock has been put right.
@@ -232,12 +231,6 @@ class Lags(msgspec.Struct):
             return None
         self.trials = [*self.trials, own][-MOST_LAGS:]
         return own if own.keeps_step else None
-
-
-def _is_filed(batch: Batch) -> bool:
-    """A live sensor sends what it has, and soon."""
-    named = batch.watch and stays.is_file(stays.source_number(batch.watch.source))
-    return bool(named or (len(batch) and np.ptp(batch.t) > settings.STEP_S))
 
 
 def _is_small(batch: Batch) -> bool:

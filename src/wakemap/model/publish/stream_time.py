@@ -4,7 +4,14 @@ import msgspec
 import numpy as np
 
 from wakemap.batch import Batch
+from wakemap.model.publish import stays
 from wakemap.model.settings import present as settings
+
+
+def is_filed(batch: Batch) -> bool:
+    """A live sensor sends what it has, and soon."""
+    named = batch.watch and stays.is_file(stays.source_number(batch.watch.source))
+    return bool(named or (len(batch) and np.ptp(batch.t) > settings.STEP_S))
 
 
 class StreamTime(msgspec.Struct):
@@ -56,6 +63,9 @@ class StreamTime(msgspec.Struct):
         if abs(first_t - ended_t) > gap_s + last_t - first_t:
             began_t, began_at = first_t, batch.arrived_t
         self.behind = began_t, last_t, began_at
+        filed = is_filed(batch) or len(batch) >= settings.FULL_ROWS
+        if filed and self.leap[0] >= 0 and self.leap[1] - self.leap[0] < settings.DOUBTED_S:
+            self.leap = -1.0, -1.0  # Files come in any order.
         if abs(now - clock) <= gap_s or (self.on_time and now < clock):
             return
         if abs(last_t - clock) < gap_s or self._is_outrun(
