@@ -46,6 +46,13 @@ def test_any_mix_reads_so_from_callers_that_say_nothing(seed):
     assert not Mix(seed, silent=True).errors()
 
 
+@pytest.mark.long
+@pytest.mark.xfail(reason="Several faults of time at once.", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("seed", [507, 518])
+def test_a_silent_clock_that_is_minutes_behind_reads_so_beside_other_faults(seed):
+    assert not Mix(seed, silent=True).errors()
+
+
 def test_a_lone_sensor_that_comes_back_in_1970_faster_than_real_time_is_the_present():
     after = [rows - START_T * TIME for rows in minutes(1, HERE, (0, 2), velocity=6j)]
     (found,) = Fleet().fold("craft", *minutes(0, HERE, (0, 2)), *after).map().patterns
