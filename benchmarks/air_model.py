@@ -70,12 +70,15 @@ def install(air, apart_s=0, running=(0, 1)):
         witness, held = Craft(settings, Effects(0, random), air.codec, provisioned()), []
         for craft, its_side in enumerate(sides):
             last = starts[craft] + apart_s * (its_side == side and side in running)
-            for at in (*range(0, last, EVERY), last):
+            for at in (
+                *range(0, last - last % EVERY, EVERY),
+                *range(last - last % EVERY, last + 1),
+            ):
                 if version(craft, at).n:
                     witness.replica.offer(version(craft, at))
             near = (parted if its_side == side and side in running else together)[craft]
             held += [(version(craft, last), near)] if version(craft, last).n else []
-            if its_side != side and side in running and side in air.sides[near]:
+            if its_side != side and side in running and (air.patrols or side in air.sides[near]):
                 witness.replica.offer(version(craft, last).settle())
         checkpoint = witness.checkpoint()()
         for node in air.nodes:

@@ -260,6 +260,8 @@ class Craft:
             self._recovery.tick()
             self._settling.tick()
             self.members.tick()
+        elif not self._direct:
+            self._recovery.inquire()
         self._saves.tick()
         self._origin.tick()
 

@@ -123,7 +123,8 @@ class Broadcasting(Part):
         if not (is_beat or is_early):
             return
         if (free_at := airtime.free_at(now)) > now:
-            later = min(free_at + HOLD_S * self._io.random.random() / 4, self._tick_at)
+            stray_s = min(free_at - now, HOLD_S) * self._io.random.random() / 4
+            later = min(free_at + stray_s, self._tick_at)
             self._beat_at, self._soon_at = max(self._beat_at, later), later
             return
         self._send(caught_up, is_beat)
@@ -226,6 +227,8 @@ class Broadcasting(Part):
                 self._on_records(sender, part)
             case frames.Save() | frames.Acks() | frames.Letter():
                 self._served = 0
+                if isinstance(part, frames.Acks):
+                    self._airtime.save_heard_at = self._io.now
                 for message in self._letters.open(sender.craft, part):
                     self._deliver(sender.craft, sender.address, message)
             case frames.Hears():

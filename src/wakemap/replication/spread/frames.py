@@ -100,6 +100,8 @@ class Leap(_Part, tag=7):
     data: bytes
     steps: bytes = b""
     """Run 0 is a trail. With run 1, `data` leads only to a later landmark, and that goes on."""
+    beyond: Count = 0
+    """A settled landmark lies so many batches after the one of that number."""
 
 
 class Entire(_Part, tag=8):
