@@ -2,12 +2,18 @@
 
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
+from replication import heads
 from replication.script import Script, all_in_range
+from replication.test_broadcast import chain, overheard
 
+from wakemap.lab.dst.world import Weather
 from wakemap.replication import home, joined
-from wakemap.replication.spread import versions
+from wakemap.replication.spread import frames, versions
+from wakemap.replication.spread.backlog import Ask, Urge
 from wakemap.replication.state.registers import ROSTER_KEY, Whole
 
 
@@ -69,3 +75,78 @@ def test_damaged_cards_raise_only_value_errors():
         except ValueError:
             refused += 1
     assert refused
+
+
+def parts_sent(heard, kind):
+    return [(c, p) for c, frame in heard for p in frames.decode(frame)[1] if isinstance(p, kind)]
+
+
+def plant_backlog(fleet, streams=100):
+    heads.plant(fleet, fleet.hosts[0], [heads.first(100 + c, 600).settle() for c in range(streams)])
+
+
+def test_craft_that_boot_at_one_dock_share_one_tutor_and_its_answers():
+    fleet = chain(8, reach=7)
+    for host in (docked := fleet.hosts[4:]):
+        host.crash()
+    plant_backlog(fleet)
+    fleet.clock.run(10)
+    heard = overheard(fleet)
+    for host in docked:
+        fleet.boot(host)
+    assert fleet.clock.run_until(lambda: all(host.craft.ready for host in docked), 10)
+    assert all(len(host.craft.replica.summaries) == 108 for host in docked)
+    long = [part for _, part in parts_sent(heard, frames.Entire) if len(part.whole.data) > 600]
+    assert 90 < len(long) < 150
+
+
+@pytest.mark.parametrize(("kbit", "least", "most"), [(300, 60, 200), (2000, 300, 700)])
+def test_a_backlog_takes_more_of_a_radio_only_if_that_is_faster_than_told(kbit, least, most):
+    fleet = chain(4)
+    fleet.network.set_weather(Weather(kbit=kbit))
+    fleet.clock.run(20)
+    plant_backlog(fleet, 600)
+    heard = overheard(fleet)
+    fleet.clock.run(5)
+    assert least < sum(len(frame) + 46 for _, frame in heard) * 8e-3 / 5 < most
+
+
+def test_a_craft_that_holds_a_settled_head_is_not_sent_that_settling_again():
+    fleet, head = chain(4), heads.first(99, 3000).settle()
+    heads.plant(fleet, fleet.hosts[0], [head])
+    fleet.clock.run(5)
+    fleet.partition(fleet.hosts[3:])
+    for batch in range(1, 80):
+        heads.plant(fleet, fleet.hosts[0], [head := heads.advanced(head, batch, boots=batch == 1)])
+    fleet.clock.run(5)
+    heard, summaries = overheard(fleet), fleet.hosts[3].craft.replica.summaries
+    fleet.mend()
+    assert fleet.clock.run_until(lambda: summaries[head.key] == head, 10)
+    assert parts_sent(heard, frames.Leap) and not parts_sent(heard, frames.Piece)
+
+
+def test_a_newcomer_answers_without_awaiting_a_long_settling():
+    fleet, found = chain(4), heads.versions(200, craft=99)
+    for host in fleet.hosts:
+        heads.plant(fleet, host, found[1:70])
+    fleet.clock.run(5)
+    (newcomer := fleet.hosts[3]).write_checkpoint()
+    newcomer.crash()
+    settled = replace(found[-1], fine=found[-1].body + bytes(5000)).settle()
+    for host in fleet.hosts[:3]:
+        heads.plant(fleet, host, [*found[70:], settled])
+    fleet.clock.run(5)
+    fleet.boot(newcomer)
+    summaries = newcomer.craft.replica.summaries
+    with patch.object(newcomer.craft._radio._inbox, "add", return_value=None):
+        assert fleet.clock.run_until(lambda: newcomer.craft.ready, 5)
+        assert summaries[settled.key] == found[-1]
+    assert fleet.clock.run_until(lambda: summaries[settled.key] == settled, 10)
+
+
+def test_every_base_of_an_ask_comes_back_as_it_went():
+    for mark in range(2, 600):
+        own = [mark // 2] * (mark % 2)
+        for base in (*range(0, mark // 2 + 1, 64), *own):
+            ask = Ask(5, mark, base, Urge(mark % 4))
+            assert Ask.of_numbers(*ask.numbers()) == ask

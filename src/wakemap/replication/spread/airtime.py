@@ -18,11 +18,13 @@ _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
 _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
 _USUAL_CROWD, _HUGE_FLEET = 20, 400
-_FAIR, _PEAK = 0.3, 0.45
-_QUIET, _BUSY, _FULL, _FULL_ALONE = 0.12, 0.4, 0.6, 0.75
+_FAIR, _PEAK = 0.3, 0.55
+_QUIET, _BUSY, _CROWDED, _FULL = 0.12, 0.4, 0.6, 0.8
+_SAVING_BEATS = 1
 _TURN = 1.2  # Times the length of its own frame.
-PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 900
+PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 1000
 """See `probing`. Other uses may need the rest of a fast radio, unless its craft is told of it."""
+_RESERVE_S = 20.0
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
 _HOUR_S, _SAVED_SHARE = 3600.0, 0.1
 """Of an hour's duty, so much may be saved up. A boot begins a frame in debt."""
@@ -52,6 +54,7 @@ class Airtime:
         self.usual_beat_s = self.beat_s = SHORTEST_BEAT_S
         """The second is longer while debts hold its frames back. Every timeout follows it."""
         self._share = _FAIR
+        self.save_heard_at = now
         self.other_tutors = 0
         """That its neighbours, or it, have asked for a backlog."""
         self.on_air_s = self._load = self._own_load = self._worst_load = 0.0
@@ -77,12 +80,20 @@ class Airtime:
         return self.worst_load(now) - self._own_load * self._kept(now) < _BUSY
 
     def may_borrow(self, now: float) -> bool:
-        return self.worst_load(now) < (_FULL if self.other_tutors else _FULL_ALONE)
+        """Several tutors collide, so they stop sooner, and sooner still beside saves."""
+        is_saving = now - self.save_heard_at < _SAVING_BEATS * self.usual_beat_s
+        load = self.worst_load(now) if is_saving else self.load(now)
+        is_crowded = self.other_tutors and load >= _CROWDED
+        return self.worst_load(now) < _FULL and not is_crowded and self.has_spare_duty(now)
 
     def free_at(self, now: float) -> float:
         """No frame may go sooner."""
         fair_at = now if self.may_borrow(now) else self._fair_until
         return max(fair_at, self._peak_until, self._duty_until)
+
+    def has_spare_duty(self, now: float) -> bool:
+        """So that a backlog leaves it enough for its own saves."""
+        return not self.radio.duty or now > self._duty_until + _RESERVE_S
 
     def has_duty(self, now: float) -> bool:
         return now >= self._duty_until - self.usual_beat_s

@@ -30,8 +30,7 @@ _PUSHED_BYTES, _PUSHED_LEAPS = 400, 3
 _SHORT_BYTES, _TRAIL_BYTES, _LEAP_TRAIL_BYTES = 200, 48, 7
 _BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 3, 14, 100
 _UNCUT_BYTES = 1100  # A shorter part waits for a frame that has room for all of it.
-_FOLLOWING_BYTES = 600
-"""Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
+_FOLLOWING_BYTES = 600  # Of steps after a leap.
 _LEAPT_BEATS = 6
 OFFERS, _MOST_OFFERS = 2, 64
 _SPARED_BYTES = 550  # Of a frame, among other tutors. Shorter frames collide less.
@@ -56,14 +55,20 @@ class Ask(NamedTuple):
     urge: Urge
 
     def numbers(self) -> tuple[int, int, int]:
-        back = self.base and 1 + (self.mark // 2 - self.base) // EVERY
-        return self.epoch, self.mark, (back ^ 1) * len(Urge) + self.urge
+        """The usual base, the last that it can have, takes the least bits."""
+        back = -((self.base - _last_base(self.mark)) // EVERY)
+        return self.epoch, self.mark, (2 * back if self.base else 1) * len(Urge) + self.urge
 
     @staticmethod
     def of_numbers(epoch: int, mark: int, rest: int) -> "Ask":
-        back = rest // len(Urge) ^ 1
-        base = back and (mark // 2 // EVERY + 1 - back) * EVERY
-        return Ask(epoch, mark, base, Urge(rest % len(Urge)))
+        (back, has_none), base = divmod(rest // len(Urge), 2), _last_base(mark)
+        if back:
+            base = (-(-base // EVERY) - back) * EVERY
+        return Ask(epoch, mark, 0 if has_none else base, Urge(rest % len(Urge)))
+
+
+def _last_base(mark: int) -> int:
+    return mark // 2 if mark & 1 else mark // 2 // EVERY * EVERY
 
 
 @dataclass(slots=True)
@@ -101,7 +106,8 @@ class Backlog(Part):
 
     @property
     def has_more(self) -> bool:
-        return bool(self._asked)
+        """Without duty to spare, it lets its askers turn to others."""
+        return bool(self._asked) and self._airtime.has_spare_duty(self._io.now)
 
     def is_worth_a_frame(self) -> bool:
         """Whether it owes more than the few steps that can wait for a beat."""
@@ -297,21 +303,32 @@ class Backlog(Part):
         return part if insists or len(frames.encode_part(part)) <= _PUSHED_BYTES else None
 
     def _leap(self, entry: Entry, base_n: int) -> frames.Leap | frames.Entire:
-        """A long one ends at the newest landmark, and steps follow. Its readers can then serve
-        with steps, or a short leap, all that are less far behind."""
         codec, held = self._codec, entry.landmarks
         if base := held.at(codec, held.before(base_n)):
-            data, steps = landmarks.leap(codec, base, entry.register), list[bytes]()
+            data, mark = landmarks.leap(codec, base, entry.register), entry.mark
+            trail, steps = _trail(entry, _LEAP_TRAIL_BYTES), list[bytes]()
             if len(data) > _PUSHED_BYTES and held.newest and held.newest.n > base.n:
-                later = [step for *_, step in entry.since_landmark()]
-                if 0 < sum(map(len, later)) < min(_FOLLOWING_BYTES, len(data) // 4):
-                    data, steps = landmarks.leap(codec, base, held.newest), later
+                steps, mark = _following(entry, len(data))
+                if steps:
+                    data, trail = landmarks.leap(codec, base, held.newest), []
             if self._is_less_than_whole(entry, len(data)):
-                trail = [] if steps else _trail(entry, _LEAP_TRAIL_BYTES)
-                rest = runs.pack([(0, trail), (1, steps)])
-                rise = entry.mark - base.mark
-                return frames.Leap(records.place(entry.key), base.n // EVERY, rise, data, rest)
+                (number, beyond), rest = divmod(base.n, EVERY), runs.pack([(0, trail), (1, steps)])
+                place = records.place(entry.key)
+                return frames.Leap(place, number, mark - 2 * base.n, data, rest, beyond)
         return frames.Entire(entry.whole(codec), runs.pack([(0, _trail(entry, _TRAIL_BYTES))]))
+
+
+def _following(entry: Entry, leap_bytes: int) -> tuple[list[bytes], int]:
+    """A long leap ends at the newest landmark, and these steps follow, up to that mark.
+
+    Its readers can then serve all that are less far behind with steps, or with a short leap. A long
+    settling is left for later, since no read waits for it.
+    """
+    steps, mark = [step for *_, step in entry.since_landmark()], entry.mark
+    if mark & 1 and steps and len(steps[-1]) > _PUSHED_BYTES:
+        steps, mark = steps[:-1], mark - 1
+    are_few = 0 < sum(map(len, steps)) < min(_FOLLOWING_BYTES, leap_bytes // 4)
+    return (steps, mark) if are_few else ([], entry.mark)
 
 
 def _size(record: Record) -> int:

@@ -2,8 +2,8 @@
 
 That finds whatever relaying has missed, so news crosses any two-way link in bounded time. A craft
 that has booted, or has had to leap, *hails* one neighbour, which then lists all at once. It has
-caught up once it holds all that was listed. Until its first answer, it takes only listings that
-echo its own nonce. Others may be recordings.
+caught up once it holds all that was listed, settled or not. Until its first answer, it takes only
+listings that echo its own nonce. Others may be recordings.
 """
 
 from dataclasses import dataclass
@@ -17,10 +17,11 @@ from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.wants import Wants
 
 _BLOCK = 64
-FLOWING_SHARE, STOPPED_SHARE = 0.005, 0.02
+FLOWING_SHARE, STOPPED_SHARE = 0.003, 0.02
 """Of the channel, for the listings of all on it: while batches flow, and once they have stopped."""
+_MOST_KBIT = 300  # A faster radio has no more to list.
 _MOST_BYTES = 120  # For each beat.
-_STOPPED_BEATS, _HAIL_EVERY_BEATS, _ACQUAINTED_BEATS = 4, 10, 8
+_HAIL_EVERY_BEATS, _ACQUAINTED_BEATS = 10, 8
 _CALM_LOAD = 0.25
 _MOST_ECHOES = 24
 _IN_TRANSIT_S = 1.0  # After a boot, `recovery` takes no earlier listing for complete.
@@ -84,9 +85,9 @@ class Listings(Part):
         now, airtime = self._io.now, self._airtime
         self._hails = {n: its for n, its in self._hails.items() if now - its[1] < 2 * n.head.beat_s}
         if self._neighbours.all:
-            have_stopped = now - self._replica.stepped_at > _STOPPED_BEATS * airtime.beat_s
+            have_stopped = self._wants.have_batches_stopped()
             share = STOPPED_SHARE if have_stopped and airtime.has_room(now) else FLOWING_SHARE
-            all_bytes = share * 125 * airtime.radio.kbit * airtime.usual_beat_s
+            all_bytes = share * 125 * min(airtime.radio.kbit, _MOST_KBIT) * airtime.usual_beat_s
             senders = min(self._neighbours.fewest_ways**2, self._neighbours.all.bit_count())
             self._credit += min(all_bytes / senders, _MOST_BYTES)
 
@@ -159,7 +160,7 @@ class Listings(Part):
         wants, lacks = self._wants, self._replica.lacks
         for block, target in [*targets.items()]:
             found = ((key, wants.completed(key, its)) for key, its in target.lacking.items())
-            target.lacking = {key: its for key, its in found if lacks(key, *its)}
+            target.lacking = {key: its for key, its in found if lacks(key, its[0], its[1] & ~1)}
             if block >= self._blocks or not target.lacking.keys() <= wants.lacks.keys():
                 del targets[block]
         if len(targets) == self._blocks and not any(its.lacking for its in targets.values()):

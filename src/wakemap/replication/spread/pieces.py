@@ -16,6 +16,7 @@ from wakemap.replication.spread.neighbours import Neighbour
 _CELL_BYTES = 32
 _ASKED_CELLS = 384  # Ten frames.
 _TRIES = 6  # Without one more piece. Then their sender no longer has them, or has gone.
+_QUEUED_TRY = 0.2  # What an ask counts for while its answer may be in a queue.
 _MOST_PARTS = 64  # Three for each neighbour on a busy channel.
 _MOST_BYTES = 8 << 20  # Only a bound on memory.
 _KEPT_S = 30.0
@@ -94,7 +95,7 @@ class _Begun:
     missing: int
     sender: Neighbour
     active_at: float
-    tries: int = 0
+    tries: float = 0
     data: bytearray = field(default_factory=bytearray)
 
 
@@ -152,9 +153,12 @@ class Inbox:
     def ask(self, draft: Draft, now: float, leaving: int) -> None:
         self._begun = {k: its for k, its in self._begun.items() if now - its.active_at < _KEPT_S}
         for begun in self._fetched(now):
-            if begun.sender.has_failed(begun.active_at, now, asked=begun.tries > 0):
+            sender = begun.sender
+            has_failed = sender.has_failed(begun.active_at, now, asked=begun.tries > 0)
+            has_gone_on = sender.heard_at - begun.active_at > sender.head.beat_s / 2
+            if has_failed or (has_gone_on and begun.label.version):
                 first = _lowest(begun.missing)
                 cells = begun.missing >> first & (1 << _ASKED_CELLS) - 1
                 data = cells.to_bytes((cells.bit_length() + 7) // 8)
                 if draft.add(Missing(begun.sender.craft, begun.label.blob, first, data), leaving):
-                    begun.active_at, begun.tries = now, begun.tries + 1
+                    begun.active_at, begun.tries = now, begun.tries + (has_failed or _QUEUED_TRY)

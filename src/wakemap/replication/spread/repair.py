@@ -58,7 +58,9 @@ class Repair(Part):
         self._ready, self._answered_at = False, shared.io.now
 
     def tick(self, caught_up: bool, ready: bool) -> None:
-        self.wants.caught_up, self._ready = caught_up, ready
+        if caught_up and not self.wants.caught_up:
+            self.wants.caught_up, self.wants.caught_up_at = True, self._io.now
+        self._ready = ready
 
     def review(self) -> None:
         self._listings.review(self._ready)
@@ -171,10 +173,11 @@ class Repair(Part):
                 self._on_leapt(entry, whole, dict(runs.unpack(entire.trail, 1)).get(0, []))
 
     def _on_leap(self, sender: Neighbour, entry: Entry, leap: frames.Leap) -> None:
-        base_n = leap.landmark * landmarks.EVERY
+        base_n = leap.landmark * landmarks.EVERY + leap.beyond
         mark = 2 * base_n + leap.rise
         if mark > entry.mark or self.wants.known(entry.key)[0] > entry.epoch:
-            base = entry.landmarks.at(self._codec, base_n)
+            is_own = leap.beyond and base_n == entry.n
+            base = entry.register if is_own else entry.landmarks.at(self._codec, base_n)
             if not (goal := base and landmarks.after_leap(self._codec, base, leap.data)):
                 if base_n <= entry.n:
                     self.wants.on_misfit(sender, entry.key, base_n)

@@ -26,6 +26,7 @@ _UNKNOWN = (0, 0)
 MOST_NEAR, MOST_FAR = 96, 48  # In one frame.
 _LEAST_ASKED = 16  # On a busy channel, it asks for only so many more than it has lately got.
 _MOST_DOUBTS, _STRANGE_BEATS = 3, 24
+_STOPPED_BEATS, _TRICKLE = 4, 1
 _FAR_MARKS = 128
 _MOST_HELPERS = 3
 _TRIES = 8  # Of one neighbour. It may have lost what it had; if not, it will list that again.
@@ -62,7 +63,7 @@ class Wants(Part):
         """When a register last moved, here or at a neighbour. These three are by key."""
         self._doubts: dict[int, Neighbour] = {}
         self._all_doubted_at = -inf
-        self.caught_up = False
+        self.caught_up, self.caught_up_at = False, inf
         self._gained = 0
         self.strangers: set[int] = set()
         """New neighbours that have named many versions of which this craft knows nothing."""
@@ -86,9 +87,11 @@ class Wants(Part):
 
     def near_holders(self, key: int) -> int:
         """The neighbours that have what it lacked, or can ask the same craft for it."""
+        if not (lack := self.lacks.get(key)):
+            return 0
         served = 0
-        for holder in lack.holders if (lack := self.lacks.get(key)) else ():
-            is_old_news = holder.head.caught_up and not self.caught_up
+        for holder in lack.holders:
+            is_old_news = holder.head.caught_up and lack.since <= self.caught_up_at
             served |= self._neighbours.all if is_old_news else holder.reach
         return served
 
@@ -168,6 +171,7 @@ class Wants(Part):
         far, near = sorted(filter(self._is_far, due)), [k for k in due if not self._is_far(k)]
         window = MOST_NEAR if self._airtime.has_room(now) else _LEAST_ASKED + 2 * self._gained
         self._gained //= 3
+        far = self._settlings_last(far)
         self.tutor, asked = self._choose(far, min(window, MOST_FAR))
         room = min(window, MOST_NEAR) + len(asked)
         for _ in range(_MOST_HELPERS if len(far) < _LEAST_ASKED else 1):
@@ -185,13 +189,27 @@ class Wants(Part):
             is_tutor = self.tutor is not None and craft == self.tutor.craft
             draft.add(frames.Wants(craft, versions.pack(its, self._io.random), is_tutor))
 
+    def _settlings_last(self, keys: list[int]) -> list[int]:
+        """No read waits for those, so they trickle while they would crowd out batches."""
+        lacks, others = self.lacks, list[int]()
+        settlings = list[int]()
+        for key in keys:
+            (settlings if lacks[key].goal[1] == lacks[key].held[1] + 1 else others).append(key)
+        may_hurry = self.have_batches_stopped() or self._airtime.is_quiet(self._io.now)
+        return others + (settlings if may_hurry else settlings[:_TRICKLE])
+
+    def have_batches_stopped(self) -> bool:
+        return self._io.now - self._replica.stepped_at > _STOPPED_BEATS * self._airtime.beat_s
+
     def _choose(self, keys: list[int], most: int) -> tuple[Neighbour | None, dict[int, Neighbour]]:
         """The best neighbour to ask for these, and those of them to ask it for."""
-        offers = defaultdict[Neighbour, float](float)
+        counts, tries = Counter[Neighbour](), defaultdict[Neighbour, float](float)
         for lack in map(self.lacks.__getitem__, keys):
-            for holder in lack.holders:
-                offers[holder] += _TRIED ** lack.tries.get(holder, 0)
-        if not offers or not (helper := self.best(offers.items())):
+            counts.update(lack.holders.keys())
+            for holder, its in lack.tries.items():
+                tries[holder] = max(tries[holder], its)
+        offers = ((holder, count * _TRIED ** tries[holder]) for holder, count in counts.items())
+        if not counts or not (helper := self.best(offers)):
             return None, {}
         held = [key for key in keys if helper in self.lacks[key].holders]
         return helper, dict.fromkeys(held[:most], helper)
@@ -211,14 +229,14 @@ class Wants(Part):
 
     def _row(self, key: int, urge: Urge, ceiling: float) -> versions.Row:
         entry = self._replica.entries.get(key)
-        base = entry.landmarks.before(int(min(entry.n, ceiling))) if entry else 0
+        base = entry.base(ceiling) if entry else 0
         return key, *Ask(*self._held(key), base, urge).numbers()
 
     def _is_far(self, key: int) -> bool:
-        """Cards are short, whatever has become of them."""
+        """Or settled, which can be as long. Cards are short, whatever has become of them."""
         lack = self.lacks[key]
         is_near = lack.held != _UNKNOWN and 0 < lack.goal[1] - lack.held[1] <= _FAR_MARKS
-        return key >> 16 > 0 and (lack.misfits > 0 or not is_near)
+        return key >> 16 > 0 and (lack.misfits > 0 or not is_near or lack.goal[1] % 2 == 1)
 
     def review(self) -> None:
         """A lack ends once no neighbour is taken to have more. One that has moved begins anew."""

@@ -3,6 +3,8 @@
 A *landmark* is a summary whose count is a multiple of 64. A *leap* leads from one to any other
 version of the stream. It ends with a checksum of the result, so a wrong base only wastes it.
 Craft that fell behind at different moments share a landmark, and one broadcast serves them all.
+
+So is a settled summary, for those that stopped at it: a settling is the largest change of a sortie.
 """
 
 import zlib
@@ -116,15 +118,15 @@ class Landmarks:
 
     def after(self, codec: Codec, summary: Summary) -> "Landmarks":
         """With that later version, if it is a landmark."""
-        if summary.n % EVERY or summary.settled or summary.n <= self.before(summary.n):
+        is_one = summary.settled == bool(summary.n % EVERY)
+        if not is_one or summary.n <= (self.newest.n if self.newest else 0):
             return self
         return Landmarks(summary, self.hops_from(codec, summary)[: MOST - 1])
 
     def before(self, n: int) -> int:
-        """The count of the newest that is no later; 0 if there is none."""
-        if self.newest and self.newest.n <= n:
-            return self.newest.n
-        return next((its for its, _ in self.earlier if its <= n), 0)
+        """The count of the newest that a craft at that count is likely to hold, or else 0."""
+        counts = [self.newest.n, *(its for its, _ in self.earlier)] if self.newest else []
+        return next((its for its in counts if its == n or (its < n and not its % EVERY)), 0)
 
     def at(self, codec: Codec, n: int) -> Summary | None:
         found = self.newest

@@ -85,6 +85,11 @@ class Entry(Generic[_R]):
             self.whole_bytes = len(self.packed.data)
         return self.packed
 
+    def base(self, most: float = inf) -> int:
+        """The count, up to `most`, from which it can best take a leap; 0 if there is none."""
+        is_own = self.mark & 1 and self.n % EVERY and self.n <= most
+        return self.n if is_own else self.landmarks.before(int(min(self.n, most)))
+
     def since_landmark(self) -> Log:
         """The log from the newest landmark on; nothing if it does not reach back to there."""
         newest = self.landmarks.newest
@@ -453,6 +458,8 @@ class Replica:
                 self.leapt_at = self._io.now
             elif entry.is_stream:
                 self.stepped_at = self._io.now
+        if self._on_air and entry.is_stream and entry.mark & 1 and register.n > entry.n:
+            entry.landmarks = entry.landmarks.after(self._codec, entry.register)
         entry.register, entry.packed = register, None
         entry.epoch = self.epochs[entry.slot] = register.epoch
         entry.mark = self.marks[entry.slot] = register.mark
