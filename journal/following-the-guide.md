@@ -2,7 +2,7 @@
 
 A model that wrote none of the code acted as a harbour's watch officer, and did each job of [the guide](../docs/guide.md) at commit 6a11d27:
 on the command line, from Python, and in Chromium at 1280 x 800 and 390 x 720, in day and night colours. It counted the sample files itself with pandas.
-Every job could be done. The figures are from single runs. Faults 1 and 2 have been mended since: only dates that have one meaning, weekdays and Unix seconds are read, and a weekday means the latest. So have [faults 4 and 5](#the-rockaway-ferry-and-lines-that-ended-ashore). The others are open.
+Every job could be done. The figures are from single runs. Faults 1 and 2 have been mended since: only dates that have one meaning, weekdays and Unix seconds are read, and a weekday means the latest. So have [faults 4 and 5](#the-rockaway-ferry-and-lines-that-ended-ashore). Faults 6 to 9 are mended too, and [fault 3 is eased](gates-and-zones.md#two-counts-beside-a-berth). A file's forecast now lists only the vessels under way, with their times.
 
 ## Faults, worst first
 
@@ -55,7 +55,7 @@ Python gave the command's figure for the gate, and the map's was within 3% for a
 | `Operator.read("/v1/grid.csv")` ends in `Unavailable` | Mended: it gives `{"text": ...}` |
 | Moving traffic without a pattern does 0.0 kn at -73.985,40.7075 | Mended: 6.6 kn |
 | The heaviest pattern exceeds 30 kn at 113 of New York's grid points | **Still there,** at 117, up to 38 kn. The file has 244 rows over 30 kn, so some may be true |
-| A browser's preflight gets 405 | **Still there** |
+| A browser's preflight gets 405 | Still there at that commit. Mended since |
 | Velocity replies are not compressed | Mended |
 | `Sensor.send([dict])` raises a bare `TypeError` | Mended: the error says what to give |
 | A GRIB made by CDO has NaN for unknown water, and is dated 0001-01-01 | Mended with [the manual's command](../docs/export.md), by `cdo info`. Without its `-settaxis`, the date is still wrong |

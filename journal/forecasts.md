@@ -66,7 +66,21 @@ The weighed forecast got worse, probably since that blur did the hedging that th
 | With still more of that | 0.374 | |
 
 **Strangers.** Vessels on routes that the map never saw were at first forecast 15% worse than by dead reckoning, where they crossed tidy lanes. With more of them in the fit, and signs for how far the
-vessel's course is from the cell's, that is 6% at ten minutes and 7% at twenty. The prototype has 26%. It misses the 5% that thin maps must keep, and do keep.
+vessel's course is from the cell's, that was 6% at ten minutes and 7% at twenty. The prototype has 26%.
+
+That one world flattered it. In eleven more, the worst horizon was up to 14% worse, and up to 79% for vessels that sail straight, where dead reckoning is nearly exact and any pull from a lane shows. Two changes were tried on those worlds and the days for choosing:
+
+| Change | Week | Strangers in six worlds | Strangers on straight lines and arcs |
+|---|---|---|---|
+| None | 0.379 | 1.02 to 1.14 | 1.24 to 1.79 |
+| Keep to dead reckoning unless the mixture promises a gain of 3 to 10% | 0.383 | 1.01 to 1.14 | 1.03 to 1.09 |
+| Of 10 to 30% | 0.395 | 1.00 to 1.09 | 1.00 to 1.07 |
+| Fit on more strangers, straight ones too | 0.382 | 1.01 to 1.11 | 1.01 to 1.03 |
+| That, and a gain of 5 to 20% | 0.391 | 1.00 to 1.04, and one 1.11 | 1.00 to 1.01 |
+
+Both are kept, with a gain of 4 to 15%. That first fit had mostly straight strangers, and its 90% regions held only 75% of those that turn, so the last fit has as many of each kind.
+The report's eight cases of strangers are now within 1.04 at every horizon. No setting mended the one world at 1.11, where the map is sure of some vessels, presumably since their route runs along a known lane.
+Means are up to 1.6 of dead reckoning's, as a few vessels are sent round bends. The price on the five splits of the week is 0.43 for 0.41, and 0.08 nats. The tables below are from before this.
 
 **Paths.** The 34 guesses are merged into at most eight paths, which loses 0.17 nats on the week. Merging by width as well as by place won back only 0.05, and was not kept.
 Regions of 90% held as little as 82% of unseen traffic, so variances are now 1.2 times those fitted. In simulated worlds they are too wide, and hold up to 100%.

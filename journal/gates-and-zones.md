@@ -37,16 +37,49 @@ Every row above reads 9 to 12% low on New York. The metres sailed in a second, b
 | 180 to 300 | 4.5 | 2.8 |
 | 300 to 600 | 5.2 | 2.0 |
 
-A row weighs 120 s at most, so about 7% of the distance never reaches the map. The estuary reads 4 to 8% high instead, since a vessel's first row after a stop is paid for 120 s.
-A constant factor would pass New York's target and spoil other waters, so there is none. The median error is 12.2% over five splits, and the target of 12% is missed.
+A row weighed 120 s at most, so about 7% of the distance never reached the map. The estuary reads 4 to 8% high instead, since a vessel's first row after a stop is paid for 120 s.
+A constant factor would pass New York's target and spoil other waters, so there is none. The median error was 12.2% over five splits, and the target of 12% was missed.
 With batches that stated no watch it was 10.7%.
 
-The likely mend is for the learner to pay a long gap by the distance sailed over the speed. That changes every density, and was not tried.
+These mends were tried, at 200 gates on the first four days. Each cell has the bias, and then the median error. Rows with a star are from before the change of the next section, which alone moves the error by about half a point.
+
+| A row after a gap of 120 to 600 s pays | New York | Estuary |
+|---|---|---|
+| 120 s | -11.4%, 13.9% | |
+| **The distance made good over its speed, if that is more** | -7.8%, 11.9% | |
+| That, also if it is less (*) | -10.5%, 13.5% | +0.6%, 5.8% |
+| The same, and a track's first row pays the mean gap by length (*) | -6.8%, 11.7% | +4.9%, 7.4% |
+| Also if it is less, and a file is weighed before sectors cut its tracks | -7.8%, 10.8% | -0.2%, 4.6% |
+
+The last is the best, and the only one that is right for the right reasons: the second still overpays a vessel that leaves its berth, which offsets the 3% of all distance that is lost at sectors' edges.
+It is kept as [a patch](patches/weighing-whole-tracks.patch), after which the rarities need fitting again. The second was chosen, and errs by 10.7% over five splits of the week.
+
+**Why the best was held back.** It made three of the four estuaries in `test_ids.py` keep under 80% of their ids on the third day. A harbour's join has near ties, which any change of weights turns.
+On six fresh estuaries, these shares were kept:
+
+| Weights | Join | Ids kept |
+|---|---|---|
+| 120 s | As it is | 0.83, 0.84, 0.97, 0.89, 0.99, 0.71 |
+| The patch | As it is | 0.85, 0.59, 0.74, 0.62, 0.86, 0.73 |
+| The patch | [Pieces lean by 30% to those with their adopted id](patches/ids-that-steady-the-join.patch) | 0.97, 0.87, 0.82, 0.97, 0.99, 0.88 |
+
+So one in six fails without the patch too, and that one is pinned. Why the patch is worse on average was not found. The leaning mends it, but the same batches would then no longer give the same patterns, so it was refused.
+
+## Two counts beside a berth
+
+Samples sail on through a berth, so a gate just beyond one counted vessels that never reached it. The count is really the mean of two: of samples about to cross, and of those that just have.
+Their geometric mean cut the summed error at berths from 22.8% to 20.6%, but read a point lower everywhere else. The mean, capped at twice the lesser, gave 20.7% and left other gates alone.
+Shrinking the cells, or their sideways drift, gained nothing. Sailing for 50 s and 0.07 of a cell gained 0.3 points.
+
+0.35 of the two counts' difference is now a further standard error, and the map's own fell to 10%. At 150 gates within 300 m of New York's berths, margins hold 78% of counts, for about 58% before.
+Answers that are wrong by a factor of two and outside their margin fell from 26 to 13, of some 250. Cells are at least 128 m wide, and cannot place a berth more exactly.
 
 ## Margins
 
-Wilson's interval for the vessels seen is widened by a standard error of 11.5%. With 10%, the margins held the truth at 79 to 80% of the tuning gates, which was too close to the target.
-On maps of two minutes, of four simulated worlds, they are 75 to 127% each way, and hold the rate of two hours at 94 to 100% of gates. The 25% for the present and for `at` is a guess.
+Wilson's interval for the vessels seen was first widened by a standard error of 11.5%. With 10%, the margins held the truth at 79 to 80% of the tuning gates, which was too close to the target.
+On maps of two minutes, of four simulated worlds, they are 75 to 127% each way, and hold the rate of two hours at 94 to 100% of gates. The 25% for the present and for `at` was a guess.
+Against counts of two hours in New York, the present's margins held 89 to 100%, at two times. Those of `at` held 86% of gates and 92% of zones on the Friday, from the three days before.
+On the Monday, when the file has a third of a weekday's distance, they held only 19% and 28%.
 
 Where nothing was watched, a margin of [0, 0] would say "empty", and a null would break every caller's arithmetic. So it is the same formula for one second of watching.
 

@@ -99,8 +99,11 @@ def test_only_a_small_fleet_adopts_often_while_it_is_young():
     assert (small > 10, large) == (True, 0)
 
 
+REGROUPS = pytest.mark.xfail(strict=False, reason="a day's traffic turns a harbour's near ties")
+
+
 @pytest.mark.long
-@pytest.mark.parametrize("seed", range(100, 104))
+@pytest.mark.parametrize("seed", [*range(100, 104), pytest.param(109, marks=REGROUPS)])
 def test_an_estuary_fed_a_day_at_a_time_has_few_whole_and_lasting_patterns(seed):
     rows = Estuary(seed).reports(3)
     voyages, given = Voyages(rows), []
