@@ -4,8 +4,13 @@
 
 A row pays for those seconds, and one within seconds that are paid for weighs LEAST_S. So a track
 weighs about its span in whatever order its rows come. A row with none in the GAP_S before it pays
-up to the track's next, if that is within GAP_S. Else it gets the mean w of the rows that followed
-another, in the latest batch that had any. No row pays across time that was not watched.
+up to the track's next, if that is within GAP_S and came in an earlier batch. Else it gets the mean
+w of the rows that followed another, in the latest batch that had any. No row pays across time that
+was not watched.
+
+A sensor that misses scans also misses a vessel before its first row and after its last. Those two
+times add up to the mean gap by length, sum(w w) / sum(w), which such a row gets instead if its
+sensor scans all vessels alike. That is taken for at most twice the mean, as of random reports.
 
 In a gap of over MOST_S, the vessel may have sailed on unheard, or lain at its berth. So a track's
 newest row then pays for more of the gap if its own speed needs that for the distance made good.
@@ -56,6 +61,7 @@ class Weigher(msgspec.Struct):
         watch, speeds = np.broadcast_to(unbroken, (2, len(rows))), np.sqrt(rows.vx**2 + rows.vy**2)
         columns = rows.t, np.asarray(rows.track), rows.x, rows.y, speeds, *watch
         table = zip(*(own[order].tolist() for own in columns), strict=True)
+        last_t = dict(zip(columns[1][order].tolist(), rows.t[order].tolist(), strict=True))
         for now, key, x, y, speed, since, until in table:
             paid = known.pop(key, None) or once.pop(key, [])
             (known if paid else once)[key] = paid
@@ -66,7 +72,7 @@ class Weigher(msgspec.Struct):
                 self.places[key] = x, y
             if 0 < gap_s <= MOST_S and paid[-1] >= since:
                 paid[-1] = now
-            elif (gap_s := _pay(paid, now, since, until, own_s)) < 0:
+            elif (gap_s := _pay(paid, now, since, until if now == last_t[key] else 0, own_s)) < 0:
                 firsts.append((paid, now))
             weights.append(gap_s)
         for tracks in (once, known):
@@ -74,15 +80,19 @@ class Weigher(msgspec.Struct):
                 del tracks[key], self.places[key]
         seconds = np.empty(len(rows))
         seconds[order] = weights
+        first_s = self.usual_s
         if (follows := seconds > 0).any():
-            self.usual_s = float(seconds[follows].clip(LEAST_S, most_s).mean())
+            gaps_s = seconds[follows].clip(LEAST_S, most_s)
+            first_s = self.usual_s = float(gaps_s.mean())
+            if rows.watch and not rows.watch.ais:
+                first_s = min(float((gaps_s**2).mean()) / first_s, 2 * first_s)
             self.steady_s += (self.usual_s - self.steady_s) / (
                 1 + _STEADY_ROWS / int(follows.sum())
             )
         for paid, now in firsts:
             if (at := bisect_left(paid, now)) % 2 == 0 and paid[at : at + 1] == [now]:
                 paid[at] = max([now - self.usual_s, *paid[max(at - 1, 0) : at]])
-        return np.where(seconds < 0, self.usual_s, seconds.clip(LEAST_S))
+        return np.where(seconds < 0, first_s, seconds.clip(LEAST_S))
 
     def forget(self) -> None:
         """Of what was paid, since those rows are gone and may come again. Tracks still go on."""
