@@ -159,13 +159,13 @@ class Recovery(Part):
     def tick(self) -> None:
         self._ask(keepers := self._review_keepers())
         if not self._inquired:
-            self._inquire()
+            self.inquire()
             self._inquired &= not keepers
         self._roll.tick(self._card.is_beside_a_copy)
         if self._inquired:
             self._roll.end_if_all_are_heard()
 
-    def _inquire(self) -> None:
+    def inquire(self) -> None:
         """Pulls bring all that a craft has published with its news; a radio's frames do not."""
         now, peers, members = self._io.now, self._peers, self._members
         self._witnesses = [
