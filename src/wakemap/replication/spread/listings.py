@@ -51,8 +51,8 @@ class Listings(Part):
         self.nonce: int | None = shared.io.random.getrandbits(32)
         self._turn, self._credit = self.nonce, -_MOST_BYTES * shared.io.random.random()
         self._hails: dict[Neighbour, tuple[frames.Hail, float]] = {}
-        self.owed = 0
-        """A bit for each block for which it has been hailed."""
+        self._hailed_for = self._sent = 0
+        """These have a bit for each block."""
         self._targets: dict[int, _Target] | None = {}
         """By block, while it is catching up."""
         self._blocks = 1
@@ -66,7 +66,12 @@ class Listings(Part):
     def on_hail(self, sender: Neighbour, hail: frames.Hail) -> None:
         self._hails[sender] = hail, self._io.now
         if hail.craft == self._members.me:
-            self.owed |= ~int.from_bytes(hail.listed) & (1 << self._own_blocks) - 1
+            self._hailed_for |= ~int.from_bytes(hail.listed) & (1 << self._own_blocks) - 1
+
+    @property
+    def owed(self) -> int:
+        """A block goes once in a beat, however many hail for it."""
+        return self._hailed_for & ~self._sent
 
     def due(self, is_beat: bool) -> frames.Listing | None:
         """The next that is owed, or else that of its turn."""
@@ -78,11 +83,12 @@ class Listings(Part):
 
     def on_sent(self, listing: frames.Listing) -> None:
         self._turn, self._credit = listing.block, -len(listing.data)
-        self.owed &= ~(1 << listing.block)
+        self._hailed_for &= ~(1 << listing.block)
+        self._sent |= 1 << listing.block
 
     def on_beat(self) -> None:
         """It lists for the neighbour that fewest others can list the same for."""
-        now, airtime = self._io.now, self._airtime
+        now, airtime, self._sent = self._io.now, self._airtime, 0
         self._hails = {n: its for n, its in self._hails.items() if now - its[1] < 2 * n.head.beat_s}
         if self._neighbours.all:
             have_stopped = self._wants.have_batches_stopped()

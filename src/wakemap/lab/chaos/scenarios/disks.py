@@ -10,7 +10,8 @@ from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.scenarios.partitions import halves
 from wakemap.lab.chaos.stage import Stage
 from wakemap.lab.chaos.writers import ExtraSensor
-from wakemap.lab.oracle import SETTLED_WITHIN_S
+from wakemap.lab.oracle import SETTLED_WITHIN_S, order_settling
+from wakemap.replication import QUORUM
 
 DAMAGE = ("with flipped bits", "cut short", "overwritten")
 
@@ -168,7 +169,12 @@ async def restore(stage: Stage) -> None:
     for craft in restored:
         copies[craft] = stage.copy_disk(craft)
         await sleep(4 / third)
+    keepers = [await _keepers(stage, stage.trial.extra_sensor(craft)) for craft in restored]
     stage.trial.hold_inputs(restored)
+    if stage.plan.range_km and any(len({*its} & {*restored}) >= QUORUM for its in keepers):
+        fleet = stage.fleet.running
+        async with session() as http:  # Else a fine body may be on those three disks alone.
+            await order_settling(http, fleet, [fleet.craft[craft] for craft in restored])
     await sleep(SETTLED_WITHIN_S)
     await stage.trial.readers.poll(stage.living)
     stage.kill(stage.living)
