@@ -118,6 +118,29 @@ def test_fetches_that_are_lost_by_chance_are_repeated_soon():
     assert io.now < 12 * timeout_s
 
 
+def test_a_fetch_that_is_repeated_while_its_burst_waits_in_a_queue_brings_no_fragment_twice():
+    ios = [Effects(0.0, Random(end)) for end in range(2)]
+    sender, receiver = (Parcels(io, Paths(lambda _: Times(0.0, 0.2))) for io in ios)
+
+    def taken(io):
+        return [wire.decode(datagram) for _, datagram in io.take_datagrams()]
+
+    def answers_after(span_s):
+        for _ in range(10 * span_s):
+            ios[1].now += 0.1
+            receiver.tick()
+        for fetch in taken(ios[1]):
+            sender.on_fetch("receiver", fetch)
+        return taken(ios[0])
+
+    sender.send_numbered("receiver", wire.News(0, wire.Extent.ALL, bytes(3000), []), window=1)
+    receiver.on_fragment("sender", *taken(ios[0]))
+    answers = answers_after(2)
+    assert len(answers) > 3 and [its.index for its in answers if its.data] == [1, 2]
+    receiver.on_fragment("sender", answers[-1])  # Only the reminder comes, so the burst was lost.
+    assert [its.index for its in answers_after(1) if its.data] == [1, 2]
+
+
 def test_a_near_link_among_distant_ones_is_retried_at_its_own_pace():
     fleet, far = with_backlog(7), both([(3, 4), (3, 5), (3, 6)], 2.0)
     fleet.join(SITE | far | both([(2, 3)]))
@@ -183,6 +206,7 @@ def test_fragments_that_a_long_bridge_loses_cost_no_round_trip():
     fleet.join(SITE | both([(0, 3)], 2.0))
     fleet.clock.run(40)
     watch(fleet, 3, 0, lambda message: isinstance(message, wire.Pull))
+    fleet.clock.run(2)  # Or those that are on their way fetch the summary while it is short.
     fleet.pour(60, [1])
     seen = watch(fleet, 0, 3, lambda its: isinstance(its, wire.Fragment) and its.index in lost)
     fleet.spreads(10)

@@ -6,7 +6,6 @@ from itertools import pairwise
 import pytest
 
 from wakemap.lab.dst import toy, world
-from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.tangles import Tangle, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
@@ -71,10 +70,7 @@ def test_a_bridge_that_is_offered_more_than_it_carries_wastes_little(seed, monke
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    "kbit",
-    [256, pytest.param(64, marks=pytest.mark.xfail(reason="all fetch alike", raises=Violation))],
-)
+@pytest.mark.parametrize("kbit", [256, 64])
 def test_two_sites_whose_links_share_one_line_agree_in_30_s(kbit):
     fleet, sites = Tangle("d" * 12, whole_bytes=2000), clique(range(6)) | clique(range(6, 12))
     fleet.busy = range(12)

@@ -36,7 +36,9 @@ LONG_BYTES = 850
 """On a radio, a longer message goes in pieces."""
 MAX_FRAGMENTS = 2048
 WIDEST_WINDOW = 32  # Of fragments. A third of a socket's stock buffer.
+USUAL_WINDOW = 4  # 5 KB: a save waits 40 ms behind it at 1 Mbit/s.
 AWAITED_PULLS = 4  # On one link. A reply to any of them is taken.
+FETCH_TURNS = 127  # Each takes one byte.
 LANES = 3
 ALL_LANES = (1 << LANES) - 1
 MAX_ADVANCES = 8  # A keeper that missed more saves starts afresh.
@@ -80,8 +82,12 @@ class Pull(_Message, tag=2, omit_defaults=True):
     """A bit for each remainder of a key by `LANES`: the registers that it asks for."""
     turn: Count = 0
     """Tells apart pulls from one base, so that a reply's tag says which it answers."""
-    spares: Count = 0
-    """At most so many may follow the fragments of a long reply."""
+    window: Annotated[int, Meta(ge=1, le=WIDEST_WINDOW)] = USUAL_WINDOW
+    """So many fragments of the reply may come at once."""
+    wholes: bool = True
+    """Whether the reply may hold whole summaries."""
+    is_long_bridge: bool = False
+    """The asker has no other way to this news, and a round trip costs more than spare fragments."""
 
 
 class Extent(IntEnum):
@@ -198,7 +204,7 @@ class Fragment(_Message, tag=16):
     index: FragmentIndex
     last: FragmentIndex
     data: Annotated[bytes, Meta(max_length=FRAGMENT_BYTES)]
-    """Empty in a reminder."""
+    """Empty in a reminder, whose index is the turn of the last fetch that was answered, or 0."""
     unasked: Annotated[int, Meta(ge=0, le=WIDEST_WINDOW)] = 1
     """How many of the first fragments are on their way without a fetch."""
 
@@ -208,6 +214,8 @@ class Fetch(_Message, tag=17):
     indices: Annotated[list[FragmentIndex], Meta(max_length=WIDEST_WINDOW)]
     window: Annotated[int, Meta(ge=1, le=WIDEST_WINDOW)] = 1
     """How many the next parcel may begin with."""
+    turn: Annotated[int, Meta(ge=1, le=FETCH_TURNS)] = 1
+    """A repeat has the same. If the first was answered, it brings only a reminder."""
 
 
 class Bequest(_Message, tag=30):

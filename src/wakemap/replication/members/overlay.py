@@ -52,29 +52,23 @@ class Overlay(Part):
         self._hunt_ticks = 0
         self._hunted_at = shared.io.now
         self.links: list[int] = []
-        self.guests: list[int] = []
-        """Those of the links that are known to be needed."""
         self.checked: list[int] = []
         self._added_at = self.backlog_at = -inf
         """When it last took a guest, and when gossip last ran behind."""
 
-    def invite(self, craft: int) -> None:
+    def invite(self, craft: int, at_once: bool = False) -> None:
         """In a backlog the links that it has are full, so new ones come one by one."""
         now = self._io.now
-        if craft not in self.links:
+        if craft not in self.links and not at_once:
             if self._in_backlog and now - self._added_at < _BACKLOG_S * self._peers.patience:
                 return
             self._added_at = now
         self._invited_at[craft] = now
 
-    def needs(self, craft: int) -> bool:
-        """Whether that link may be the only way to some craft."""
-        return craft in self.guests or (self.is_sparse and craft in self.links)
-
     @property
     def is_sparse(self) -> bool:
         """Whether too few craft are in reach to fill the rings."""
-        return len(self.links) < RINGS
+        return len(self.links) < RINGS and len(self._up()) < 2 * RINGS
 
     def is_cheap(self, craft: int) -> bool:
         """Whether pulling from it adds no link, or one to very few."""
@@ -110,8 +104,7 @@ class Overlay(Part):
         invited = [c for c, at in self._invited_at.items() if now - at < _STAY_S]
         for craft in invited:
             peers.watch(craft)
-        self.guests = [craft for craft in invited if craft in up]
-        links += [craft for craft in self.guests if craft not in links]
+        links += [craft for craft in invited if craft in up and craft not in links]
         spare = (c for c in dict.fromkeys([*self.links, *up]) if c in up and c not in links)
         self.links = [*links, *islice(spare, max(_FEWEST_LINKS - len(set(links)), 0))]
         others = sorted({*self._invited_at, *peers.pushed_at}.difference(self.links))

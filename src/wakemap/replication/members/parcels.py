@@ -5,8 +5,9 @@ rest as they come, so that a window stays on its way: see `paths`. A transfer th
 narrowest link, and queues little in front of a save.
 
 What one fetch asks for is a *burst*. Once some of it, or of a later one, has come and no more
-follows, the rest is lost. If nothing comes, a timeout decides. On a long link that costs a round
-trip, so its receiver may ask for `spares` to follow the last fragment.
+follows, the rest is lost. If nothing comes, the fetch is repeated. A sender that has answered it
+only says so, in a *reminder*, since the burst may be waiting in a queue. On a long link each loss
+costs a round trip, so its receiver may ask for `spares` to follow the last fragment.
 """
 
 from collections.abc import Callable
@@ -16,8 +17,9 @@ from math import ceil, inf
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members import spares
-from wakemap.replication.members.paths import LEAST_WINDOW, USUAL_WINDOW, Paths
+from wakemap.replication.members.paths import LEAST_WINDOW, Paths
 from wakemap.replication.recent import remember
+from wakemap.replication.wire import USUAL_WINDOW
 
 _PUSH_WINDOW = 24
 _NEWS = 1  # The bit of a parcel's number that tells the reply to a pull.
@@ -30,7 +32,7 @@ _LONGEST_PAUSE_S = 4.0  # Between fetches: twice the longest round trip that is 
 _KEEP_S = 15.0  # Three of those pauses.
 _GAPS_OF_QUIET = 3  # A fragment from each lane may come between two of a burst.
 _MOST_COPIES = 3  # At 15% loss each way, all fail once in 45 times.
-_SPARE_SHARE = 0.3  # Of a window, and one more. At 15% loss they suffice 49 times in 50.
+_SPARE_SHARE = 0.3  # Of a parcel, and one more. At 15% loss they suffice 49 times in 50.
 
 
 @dataclass(slots=True)
@@ -39,8 +41,10 @@ class _Outgoing:
     active_at: float
     unasked: int
     """How many fragments went at once."""
-    spares: int
-    """At most so many are yet to follow its last."""
+    has_spares: bool
+    """Whether those are yet to follow its last."""
+    turn: int = 0
+    """Of the last fetch that it has answered."""
 
     @property
     def last(self) -> int:
@@ -51,9 +55,9 @@ class _Outgoing:
 
     def take_spares(self) -> list[tuple[int, bytes]]:
         """The last fragment is short, so it is repeated instead."""
-        last, wanted, self.spares = self.last, self.spares, 0
-        count = min(wanted, ceil(_SPARE_SHARE * min(last, self.unasked)) + 1)
-        if not count or last + count >= spares.INDICES:
+        last, are_wanted, self.has_spares = self.last, self.has_spares, False
+        count = ceil(_SPARE_SHARE * min(last, 2 * self.unasked)) + 1
+        if not are_wanted or last + count >= spares.INDICES:
             return []
         full = [*map(self.fragment, range(last))]
         made = [(index, spares.make(full, index)) for index in range(last + 1, last + 1 + count)]
@@ -74,6 +78,8 @@ class _Incoming:
     came_at: float | None = None
     came_in: _Burst | None = None
     """Of its last fragment."""
+    fetch: wire.Fetch | None = None
+    """The last."""
     fruitless_fetches: int = 0
     fragments: dict[int, bytes] = field(default_factory=dict)
     """Spares too."""
@@ -111,7 +117,7 @@ class Parcels:
         self.send_numbered(address, message)
 
     def send_numbered(
-        self, address: str, message: wire.Message, most_spares: int = 0
+        self, address: str, message: wire.Message, window: int = 0, has_spares: bool = False
     ) -> int | None:
         """The number of its parcel, if it needs one."""
         if self.on_air and address.startswith(wire.ON_AIR):
@@ -125,9 +131,8 @@ class Parcels:
         parcel = self._boot | self._serial << 1 | _NEWS * isinstance(message, wire.News)
         outgoing = self._outgoing
         # A push may be for a retired craft, which cannot fetch.
-        window = _PUSH_WINDOW if isinstance(message, wire.Push) else self.window_to(address)
-        most_spares *= not self._paths.are_crowded(self._io.now)
-        outgoing[address, parcel] = _Outgoing(data, self._io.now, window, most_spares)
+        window = window or _PUSH_WINDOW * isinstance(message, wire.Push) or self._window_to(address)
+        outgoing[address, parcel] = _Outgoing(data, self._io.now, window, has_spares)
         while (
             len(outgoing) > _MAX_PARCELS or sum(len(p.data) for p in outgoing.values()) > _MAX_BYTES
         ):
@@ -139,11 +144,7 @@ class Parcels:
         self._paths.count(len(datagram), self._io.now, outward=True)
         self._io.datagrams.append((address, datagram))
 
-    def spares_from(self, address: str | None) -> int:
-        """So many fit the round trip for which that link idles after a reply."""
-        return int(self._paths.times(address).least_s / self._paths.gap_s(address or ""))
-
-    def window_to(self, address: str) -> int:
+    def _window_to(self, address: str) -> int:
         """What it has lately said that it can take. Else the way there is like the way back."""
         window, at = self._granted.get(address, (0, -inf))
         return window if self._io.now - at < _KEEP_S else self._paths.window(address)
@@ -153,7 +154,7 @@ class Parcels:
         parcel = self._outgoing.get((address, serial))
         if parcel is None or self._io.now - parcel.active_at > _LONGEST_PAUSE_S:
             return False
-        self.send(address, wire.Fragment(serial, 0, parcel.last, b"", 0))
+        self.send(address, wire.Fragment(serial, parcel.turn, parcel.last, b"", 0))
         return True
 
     def _lately(self, address: str | None) -> float:
@@ -186,13 +187,21 @@ class Parcels:
 
     def on_fetch(self, address: str, fetch: wire.Fetch) -> None:
         remember(self._granted, address, (fetch.window, self._io.now), _MAX_PARCELS)
-        self._send_burst(address, fetch.parcel, fetch.indices)
+        if not (parcel := self._outgoing.get((address, fetch.parcel))):
+            return
+        is_answered, parcel.turn, parcel.active_at = (
+            parcel.turn == fetch.turn,
+            fetch.turn,
+            self._io.now,
+        )
+        if is_answered:
+            self.remind(address, fetch.parcel)
+        else:
+            self._send_burst(address, fetch.parcel, fetch.indices)
 
     def _send_burst(self, address: str, serial: int, indices: list[int]) -> None:
-        parcel = self._outgoing.get((address, serial))
-        if parcel is None:
+        if not (parcel := self._outgoing.get((address, serial))):
             return
-        parcel.active_at = self._io.now
         burst = [(index, parcel.fragment(index)) for index in indices if index <= parcel.last]
         for index, data in burst + (parcel.take_spares() if parcel.last in indices else []):
             fragment = wire.Fragment(serial, index, parcel.last, data, parcel.unasked)
@@ -208,6 +217,9 @@ class Parcels:
             raise ValueError("a fragment that does not fit its parcel")
         if fragment.data and fragment.index not in parcel.fragments:
             self._take(address, parcel, fragment)
+        elif not fragment.data and parcel.fetch and fragment.index == parcel.fetch.turn:
+            for burst in parcel.bursts:
+                burst.over_at = min(burst.over_at, self._io.now + self._jitter_s(address))
         if whole := parcel.whole():
             del self.incoming[key]
             remember(self._done, key, None, _MAX_PARCELS)
@@ -234,14 +246,17 @@ class Parcels:
             paths.on_fragment(address, now, parcel.came_at, its is parcel.came_in is not None)
             parcel.came_at, parcel.came_in = now, its
         parcel.fragments[index], parcel.active_at, parcel.fruitless_fetches = fragment.data, now, 0
-        least_s, timeout_s = paths.times(address)
-        over_at = now + _GAPS_OF_QUIET * paths.gap_s(address) + (timeout_s - least_s) / 2
+        over_at = now + _GAPS_OF_QUIET * paths.gap_s(address) + self._jitter_s(address)
         for place, burst in enumerate(parcel.bursts):
             if index in burst.awaited or index > parcel.last:
                 burst.awaited.discard(index)
                 burst.over_at = over_at
                 for earlier in parcel.bursts[:place]:
                     earlier.over_at = min(earlier.over_at, over_at)
+
+    def _jitter_s(self, address: str) -> float:
+        least_s, timeout_s = self._paths.times(address)
+        return (timeout_s - least_s) / 2
 
     def tick(self) -> None:
         now = self._io.now
@@ -254,8 +269,10 @@ class Parcels:
             ) + _GAPS_OF_QUIET * self._paths.gap_s(key[0])
             if now - parcel.active_at > min(pause_s, _LONGEST_PAUSE_S):
                 parcel.fruitless_fetches = tries
-                for burst in parcel.bursts:
-                    burst.over_at = now
+                if parcel.fetch:
+                    self._send_fetch(key[0], parcel, parcel.fetch)
+                else:
+                    parcel.bursts.clear()
             if parcel.fruitless_fetches > _MAX_FETCHES:
                 del self.incoming[key]
             else:
@@ -265,7 +282,7 @@ class Parcels:
         """Once half of the window is free. Where that is wide, bytes cost less than another round
         trip, so the last few that were lost are fetched several times over."""
         now, window = self._io.now, self._paths.window(key[0])
-        if self._paths.are_narrow:  # They share one radio.
+        if self._paths.are_narrow and key[0] not in self._paths.bridges:  # They share one radio.
             window = max(max(window, LEAST_WINDOW) // len(self.incoming), 1)
         else:
             sharing = {key, *(other for other in self._under_way() if other[0] == key[0])}
@@ -277,8 +294,14 @@ class Parcels:
         room = window - len(awaited)
         if not missing or room < min(window / 2, len(missing)):
             return
-        parcel.active_at = now
         parcel.bursts.append(_Burst({*missing[:room]}))
-        copies = room // len(missing) if lost >= {*missing} and window > 2 * USUAL_WINDOW else 1
-        for _ in range(min(max(copies, 1), _MOST_COPIES)):
-            self.send(key[0], wire.Fetch(key[1], missing[:room], window))
+        are_few = lost >= {*missing} and 2 * len(missing) <= parcel.last + 1
+        copies = room // len(missing) if are_few and window > USUAL_WINDOW else 1
+        indices = missing[:room] * min(max(copies, 1), _MOST_COPIES)
+        turn = parcel.fetch.turn % wire.FETCH_TURNS + 1 if parcel.fetch else 1
+        self._send_fetch(key[0], parcel, wire.Fetch(key[1], indices, window, turn))
+
+    def _send_fetch(self, address: str, parcel: _Incoming, fetch: wire.Fetch) -> None:
+        parcel.fetch, parcel.active_at = fetch, self._io.now
+        for _ in range(1 + (fetch.window > USUAL_WINDOW)):
+            self.send(address, fetch)

@@ -6,6 +6,9 @@ The *gap* is the time that one fragment takes on the narrowest link of the way. 
 parcel come no closer together than that, unless jitter bunches them, while loss, queues and waits
 for a fetch only part them further. So it is the lower quartile of the last few such intervals.
 A queue lengthens the round trip, but not the least one, and so cannot widen the window.
+
+Jitter and loss can make a few intervals far too long. Other links would make up for that, but
+nothing does for a bridge, so its window is at least that of the presumed rate.
 """
 
 from collections import deque
@@ -15,13 +18,15 @@ from typing import NamedTuple
 
 from wakemap.replication import wire
 from wakemap.replication.recent import remember
+from wakemap.replication.wire import USUAL_WINDOW
 
-USUAL_WINDOW = 4  # 5 KB: a save waits 40 ms behind it at 1 Mbit/s.
+DISTANT_S = 0.25  # Of a round trip.
 _GAIN = 1.5  # Fetches wait for half of the window, and some are lost.
 LEAST_WINDOW = 2  # One fragment alone shows no gap.
 _LEAST_GAP_S = 0.01  # 1 Mbit/s. A busy craft reads many at once, which shows no faster link.
 _PRESUMED_GAP_S = 0.08  # 128 kbit/s.
 _NARROW_GAP_S = 0.04  # 250 kbit/s.
+_JITTERY_S = 0.8  # A long round trip of a short link with half a second of jitter.
 _INTERVALS = 16
 _SURE_INTERVALS = 3  # One or two may have waited for a fragment that was lost.
 _CROWDED_SHARE = 0.25  # Of a radio's rate.
@@ -52,6 +57,7 @@ class Paths:
     def __init__(self, times: Callable[[str | None], Times]) -> None:
         self.times = times
         self._gaps: dict[str, _Gap] = {}
+        self.bridges: set[str | None] = set()
         self._own = _Gap()
         """Between fragments of any parcels."""
         self._came_at = 0.0
@@ -97,6 +103,16 @@ class Paths:
 
     def window(self, address: str) -> int:
         """In fragments."""
-        span_s = _GAIN * self.times(address).least_s + USUAL_WINDOW * _LEAST_GAP_S
+        least_s, timeout_s = self.times(address)
+        span_s = _GAIN * least_s + USUAL_WINDOW * _LEAST_GAP_S
         least = 1 if self.are_narrow else LEAST_WINDOW if address in self._gaps else USUAL_WINDOW
+        if address in self.bridges:
+            presumed = max(span_s, min(timeout_s, _JITTERY_S)) / _PRESUMED_GAP_S
+            least = max(USUAL_WINDOW, int(presumed))
         return min(max(round(span_s / self.gap_s(address)), least), wire.WIDEST_WINDOW)
+
+    def first_window(self, address: str) -> int:
+        """For a reply. Many craft may begin on one thin line at once, so a new way gets little."""
+        is_new = address not in self._gaps and address not in self.bridges
+        is_distant = self.times(address).least_s > DISTANT_S
+        return LEAST_WINDOW if is_new and is_distant else self.window(address)

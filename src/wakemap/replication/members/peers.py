@@ -13,7 +13,7 @@ from statistics import median_low
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.parcels import Parcels
-from wakemap.replication.members.paths import Paths, Times
+from wakemap.replication.members.paths import DISTANT_S, Paths, Times
 from wakemap.replication.recent import remember
 
 _UP_FOR_S = 6.0  # Two checks.
@@ -23,7 +23,6 @@ _DOWN_AFTER_MISSES = 6  # With a tenth lost each way, seven in a row are 1 in 10
 _NARROW_PATIENCE = 4.0
 _NARROW_RTT_S = 0.005  # A ping and its reply take longer on any narrow radio.
 _CAUTIOUS_RTT_S = 0.05
-_DISTANT_S = 0.25
 _LEAST_LASTS_S = 15.0  # Routes change. A queue seldom stands for so long.
 _ALARM_AT_MISSES = 3  # Halfway to down.
 _MOST_FORMER = 8
@@ -73,10 +72,10 @@ class Peers:
         """On radios, a reply may wait for a frame that goes anyway."""
         self.air_load = 0.0
         """The share of the time for which the busiest channel in its range is in use."""
-        self._long_rtt_s = self._usual_least_s = 0.0
+        self._long_rtt_s = 0.0
         self._sampled = False
-        self._paths = Paths(self._times)
-        self.parcels = Parcels(io, self._paths)
+        self.paths = Paths(self._times)
+        self.parcels = Parcels(io, self.paths)
 
     @property
     def timeout_s(self) -> float:
@@ -86,7 +85,7 @@ class Peers:
     @property
     def narrow(self) -> bool:
         """Whether this craft's own radio is, for what it carries."""
-        return self._paths.are_crowded(self._io.now) and self.rtt_s > _NARROW_RTT_S
+        return self.paths.are_crowded(self._io.now) and self.rtt_s > _NARROW_RTT_S
 
     @property
     def patience(self) -> float:
@@ -107,31 +106,33 @@ class Peers:
 
     def timeout_for(self, craft: int) -> float:
         """By its second longest round trip of the last few, which jitter raises."""
-        return max(self.timeout_s, self._timeout_by(craft, self.rtt_s))
-
-    def _timeout_by(self, craft: int, least_s: float) -> float:
-        peer = self._peers.get(craft)
-        long_s = sorted(peer.samples_s)[-2] if peer and peer.samples_s[1:] else 0.0
-        return self.least_timeout_s + 1.25 * max(least_s, long_s)
+        samples_s = self._samples_s(craft)
+        long_s = sorted(samples_s)[-2] if samples_s[1:] else 0.0
+        return max(self.timeout_s, self.least_timeout_s + 1.25 * max(self.rtt_s, long_s))
 
     def retry_s(self, craft: int) -> float:
-        """The same, but a near craft among distant ones goes by its own round trips alone."""
-        least_s = self._least_s(craft)
-        if least_s is not None and least_s < self._usual_least_s - _DISTANT_S:
-            return self._timeout_by(craft, least_s)
-        return self.timeout_for(craft)
+        """The same, but a near craft among distant ones goes by its own round trips alone, and a
+        distant one by its very first."""
+        if not (samples_s := self._samples_s(craft)):
+            return self.timeout_for(craft)
+        own_s = self.least_timeout_s + 1.5 * self.patience * max(samples_s)
+        return (min if samples_s[1:] else max)(self.timeout_for(craft), own_s)
 
-    def _least_s(self, craft: int) -> float | None:
+    def _samples_s(self, craft: int) -> list[float]:
         peer = self._peers.get(craft)
-        return peer.least[0] if peer and peer.samples_s[1:] else None
+        return peer.samples_s if peer else []
+
+    def _least_s(self, craft: int) -> float:
+        peer = self._peers.get(craft)
+        return peer.least[0] if peer else 0.0
 
     def is_distant(self, craft: int) -> bool:
         """Whether its round trip is long even without a queue."""
-        return (self._least_s(craft) or 0.0) > _DISTANT_S
+        return self._least_s(craft) > DISTANT_S
 
     def _times(self, address: str | None) -> Times:
         craft = self.craft_at.get(address, -1)
-        return Times(self._least_s(craft) or 0.0, self.retry_s(craft))
+        return Times(self._least_s(craft), self.retry_s(craft))
 
     @property
     def worried(self) -> bool:
@@ -210,7 +211,7 @@ class Peers:
 
     def time(self, craft: int) -> None:
         """Until its round trip is known. Long replies do not show it, and most need it."""
-        if self._least_s(craft) is None:
+        if not self._samples_s(craft)[1:]:
             self.probe(craft, self.timeout_for(craft))
 
     def seek(self, craft: int, every_s: float) -> None:
@@ -282,7 +283,7 @@ class Peers:
             if low_s <= peer.least[0] or peer.least[1] == -inf:
                 peer.least = low_s, self._io.now
             elif self._io.now - peer.least[1] > lasts_s:
-                queue_s = self._paths.queue_s(peer.address) * self.busy(craft)
+                queue_s = self.paths.queue_s(peer.address) * self.busy(craft)
                 peer.least = max(peer.least[0], low_s - queue_s), self._io.now
         if craft not in self.up:
             self.up[craft] = peer
@@ -351,7 +352,6 @@ class Peers:
         if self._sampled and (timed := [peer for peer in lately if peer.samples_s]):
             self._sampled = False
             self.rtt_s = median_low([peer.rtt_s for peer in timed])
-            self._usual_least_s = median_low([peer.least[0] for peer in timed])
             self._long_rtt_s = min(median_low([max(peer.samples_s) for peer in timed]), 2.0)
         for craft, peer in list(self._awaited.items()):
             apart_s = max(self._long_rtt_s, peer.rtt_s)

@@ -8,14 +8,16 @@ When replies take long, waiting for each would leave the radio half idle. The re
 split into lanes, and each lane is pulled from another neighbour at the same time.
 
 Whatever has waited longest goes next, so every lane of every link has its turn. A link that is far
-slower than the rest holds up no other. A guest whose turn is late is pulled from out of turn.
-On a long bridge several pulls are awaited at once, so that neither a round trip nor a loss adds up
-along a chain. While a long reply is on its way, the other end answers no other.
+slower than the rest holds up no other. `bridges` are also pulled out of turn, with several pulls
+awaited at once, so that neither a round trip nor a loss adds up along a chain. While a long reply
+is on its way, the other end answers no other.
+
+The other distant links may all cross one thin line, where copies of one backlog would crowd each
+other out. So only one of them at a time may bring the wholes of a lane.
 """
 
 from dataclasses import dataclass, field
-from itertools import islice, takewhile
-from math import ceil, inf
+from math import inf
 from typing import NamedTuple
 
 from wakemap.replication import wire
@@ -23,6 +25,7 @@ from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import OnExchanged, pace, runs, trails
+from wakemap.replication.spread.bridges import Bridges
 from wakemap.replication.spread.replies import REMEMBERED_S, Replies
 from wakemap.replication.spread.vectors import Vector
 
@@ -30,7 +33,10 @@ _SLOW_REPLY_S = 0.25  # Two pulls' time: waiting for each then halves the pace.
 _LONGEST_BACK_OFF_S = 2.0  # A neighbour that is back is pulled from this soon.
 _BACK_OFF_S = 0.5  # At most, for each pull that was not answered.
 _CHECK_EVERY_S = 3.0  # A heartbeat.
-_GUESTS_TURN_S = 2.0  # So a chain of ten lone links still agrees in time.
+_BRIDGES_TURN_S = 0.45, 2.0  # At least and at most. So a chain of ten still agrees in time.
+_BRIDGES_A_SECOND = 45  # Between those two. It bounds the work of a hub.
+_LONG_TIMEOUT_S = 0.3  # Four fragments at 128 kbit/s.
+_QUEUED_S = 8.0  # A pull and its reply may wait so long on a full line.
 _PASSED_OVER_S = 1.5  # Two rounds of the lanes, on links of a quarter of a second.
 _KEPT_PULLS = 3 * wire.AWAITED_PULLS  # A long reply may outlast many repeats of its pull.
 _FAR_TIMEOUTS = 3  # Of a typical link. Loss and jitter alone make no link so slow.
@@ -42,6 +48,7 @@ class _Sent(NamedTuple):
     at: float
     parcel: int | None
     """If the pull itself is long."""
+    wholes: bool
 
 
 @dataclass(slots=True)
@@ -57,6 +64,8 @@ class _Source:
     unanswered: int = 0
     """The same, but not counting those from before it was last out of reach."""
     has_more: bool = False
+    held_back_at: float = inf
+    """Since when it has had wholes that it was not to bring."""
 
     @property
     def sent_at(self) -> float:
@@ -79,7 +88,8 @@ class Pulling(Part):
         super().__init__(shared)
         self._overlay = overlay
         self._on_exchanged = on_exchanged
-        self.replies = Replies(shared)
+        self._bridges = Bridges(shared, overlay)
+        self.replies = Replies(shared, self._bridges)
         self.due_at = shared.io.now
         self._sources: dict[int, _Source] = {}
         self._awaited: dict[int, _Sent] = {}
@@ -96,14 +106,13 @@ class Pulling(Part):
                 peers.timeout_s, peers.retry_s(craft)
             ) and not self._is_under_way(craft):
                 del self._awaited[craft]
-        for address in self.replies.take_needed(self._overlay.is_cheap):
-            if (asker := peers.craft_at.get(address)) is not None:
-                self._overlay.invite(asker)
-        if peers.narrow and peers.parcels.paced:
+        self.replies.forget_idle_askers()
+        self._bridges.tick()
+        if peers.parcels.paced:
             self._overlay.backlog_at = io.now
         self._review_sources()
+        self._pull_bridges()
         self._pull_next()
-        self._pull_guests()
         calm = ready and not peers.worried and peers.rtt_s <= pace.TICK_S / 2
         size = len(self._members.others) + 1
         self.due_at = io.now + pace.pause_s(size, calm, io.random)
@@ -124,25 +133,23 @@ class Pulling(Part):
     def _is_far(self, craft: int) -> bool:
         peers = self._peers
         usual_s = _FAR_TIMEOUTS * peers.caution * peers.timeout_s
-        return peers.timeout_for(craft) > usual_s or self._is_long_bridge(craft)
-
-    def _is_long_bridge(self, craft: int) -> bool:
-        """On a narrow radio, many would bring the same steps and crowd each other out."""
-        peers = self._peers
-        is_open = (self._overlay.is_sparse or not peers.narrow) and not peers.is_down(craft)
-        return peers.is_distant(craft) and is_open and self._overlay.needs(craft)
+        if peers.is_distant(craft) and (craft in self._bridges.all or self._bridges.is_hub):
+            return True
+        return peers.retry_s(craft) > usual_s
 
     def _is_free(self, craft: int) -> bool:
-        source, timeout_s = self._sources[craft], self._peers.retry_s(craft)
-        if source.unanswered < _KEPT_PULLS and self._is_long_bridge(craft):
-            due = source.has_more or self._io.now - source.sent_at > timeout_s / wire.AWAITED_PULLS
-            return due and not self._peers.parcels.news_is_coming(self._peers.address(craft))
+        if not (source := self._sources[craft]).unanswered:
+            return True
+        timeout_s, waited_s = self._peers.retry_s(craft), self._io.now - source.sent_at
+        if source.unanswered < _KEPT_PULLS and craft in self._bridges.all:
+            is_due = waited_s > max(timeout_s / wire.AWAITED_PULLS, _BRIDGES_TURN_S[0])
+            if is_due and not self._peers.parcels.news_is_coming(self._peers.address(craft)):
+                return True
         back_off_s = min(
             min(timeout_s, _BACK_OFF_S * self._peers.patience) * source.unanswered,
             _LONGEST_BACK_OFF_S,
         )
-        is_due = self._io.now - source.sent_at > timeout_s + back_off_s
-        return not source.unanswered or (is_due and not self._is_under_way(craft))
+        return waited_s > timeout_s + back_off_s and not self._is_under_way(craft)
 
     def _is_under_way(self, craft: int) -> bool:
         """A long pull, or its reply. What this craft serves meanwhile is no reason to wait."""
@@ -168,7 +175,7 @@ class Pulling(Part):
         for at, craft, lane in turns:
             if self._is_free(craft):
                 far, self._due = self._is_far(craft), False
-                one = slow and not far and not self._is_late(craft)
+                one = slow and not far and craft not in self._bridges.all
                 sent = self._pull(craft, self._lane(craft, lane, at) if one else wire.ALL_LANES)
                 if not far:
                     self._awaited[craft] = sent._replace(lanes=1 << lane) if slow else sent
@@ -180,26 +187,48 @@ class Pulling(Part):
         passed_over = its_at - source.waits_since > _PASSED_OVER_S * self._peers.patience
         return 1 << (source.pulled_at.index(source.waits_since) if passed_over else free)
 
-    def _is_late(self, craft: int) -> bool:
-        """On a narrow or full radio, a guest waits like any other: more pulls would only queue."""
-        return (
-            self._io.now - self._sources[craft].waits_since > _GUESTS_TURN_S
-            and craft in self._overlay.guests
-            and not (self._peers.narrow or self._peers.parcels.paced)
-        )
+    def _pull_bridges(self) -> None:
+        bridges, (least_s, most_s) = self._bridges.all, _BRIDGES_TURN_S
+        due_by = self._io.now - min(max(len(bridges) / _BRIDGES_A_SECOND, least_s), most_s)
+        for craft in sorted(bridges):
+            source = self._sources[craft]
+            if (source.has_more or source.waits_since < due_by) and self._is_free(craft):
+                self._pull(craft, wire.ALL_LANES)
 
-    def _pull_guests(self) -> None:
-        guests = sorted(self._overlay.guests, key=lambda craft: self._sources[craft].waits_since)
-        late = filter(self._is_free, takewhile(self._is_late, guests))
-        for craft in islice(late, ceil(len(guests) * pace.TICK_S / _GUESTS_TURN_S)):
-            self._pull(craft, wire.ALL_LANES)
+    def _may_share_a_line(self, craft: int) -> bool:
+        return self._peers.is_distant(craft) and craft not in self._bridges.all
+
+    def _may_bring_wholes(self, craft: int, lanes: int) -> bool:
+        """Not while another such link may bring the same, or has been held back for longer."""
+        if not self._may_share_a_line(craft):
+            return True
+        lately, held_back_at = self._io.now - _QUEUED_S, self._sources[craft].held_back_at
+        for other, its in self._sources.items():
+            if other == craft or not (its.sent_at > lately or self._is_under_way(other)):
+                continue
+            is_first = its.held_back_at < held_back_at or any(
+                sent.wholes and sent.lanes & lanes for sent in its.sent.values()
+            )
+            if (
+                is_first
+                and self._may_share_a_line(other)
+                and self._bridges.may_overlap(craft, other)
+            ):
+                return False
+        return True
 
     def _pull(self, craft: int, lanes: int) -> _Sent:
         replica, source, now = self._replica, self._sources[craft], self._io.now
         peers, versions = self._peers, (replica.keys, replica.epochs, replica.marks)
-        spares = peers.parcels.spares_from(peers.address(craft)) * self._is_long_bridge(craft)
-        pull, vector = source.agreed.pull_to(*versions, lanes, source.turn, spares)
-        sent = _Sent(vector, lanes, now, peers.ask(craft, pull))
+        pull, vector = source.agreed.pull_to(
+            *versions,
+            lanes=lanes,
+            turn=source.turn,
+            window=peers.paths.first_window(peers.address(craft) or ""),
+            wholes=self._may_bring_wholes(craft, lanes),
+            is_long_bridge=craft in self._bridges.all and peers.retry_s(craft) > _LONG_TIMEOUT_S,
+        )
+        sent = _Sent(vector, lanes, now, peers.ask(craft, pull), pull.wholes)
         peers.time(craft)
         remember(source.sent, vector.tag, sent, _KEPT_PULLS)
         source.pulled_at = [now if lanes >> i & 1 else at for i, at in enumerate(source.pulled_at)]
@@ -228,10 +257,19 @@ class Pulling(Part):
         source.sent = {tag: its for tag, its in source.sent.items() if its.at > sent.at}
         source.unanswered = source.turn = 0
         self._awaited.pop(craft, None)
-        misfit = self._take(sent.vector, runs.unpack(news.steps, len(sent.vector.ranked)))
+        vector = sent.vector
+        taken = runs.unpack(news.steps, len(vector.ranked))
+        if self._bridges.are_possible:
+            keys = [vector.keys[vector.ranked[rank]] for rank, _ in taken]
+            self._bridges.on_brought(craft, keys + [whole.key for whole in news.wholes])
+        misfit = self._take(vector, taken)
         self._take_wholes(news)
         self._count_reply(sent, news.extent)
-        source.has_more = news.extent == wire.Extent.PART and not misfit
+        is_part = news.extent == wire.Extent.PART and not misfit
+        source.has_more, is_held_back = is_part and sent.wholes, is_part and not sent.wholes
+        source.held_back_at = min(source.held_back_at, self._io.now) if is_held_back else inf
+        if source.has_more:
+            self._pull_bridges()
         links = filter(None, map(self._sources.get, self._overlay.links))
         if self._due or any(link.has_more for link in links):
             self._pull_next()

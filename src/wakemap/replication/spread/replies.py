@@ -1,8 +1,9 @@
-"""Answers other craft's pulls, and notices those that have what this craft lacks."""
+"""Answers other craft's pulls."""
 
 from array import array
-from collections.abc import Callable, Container
+from collections.abc import Container
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
@@ -11,12 +12,12 @@ from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember, since
 from wakemap.replication.spread import runs, trails
+from wakemap.replication.spread.bridges import LACK_S, Bridges
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
 REMEMBERED_S = 30.0  # Of a link that is not pulled. Its next pull then names every register.
 _MOST_ASKERS = 4096  # Only a bound on memory.
-_LACK_S = 2.0  # Twice what gossip takes, where the links that are pulled suffice.
 _REPLY_WINDOWS = 2  # Nothing of a reply is passed on before its end, and a pull costs a round trip.
 _KEPT_VECTORS = 2 * wire.AWAITED_PULLS + 1  # Those that are awaited, and the base of each.
 _SHORT_GAP = 4  # So few steps are smaller than a whole, without packing it to see.
@@ -38,8 +39,7 @@ class _Asker:
     pulled_at: float
     apart_s: float = 0.0
     """Between its last two pulls."""
-    shown: tuple[float, Vector] | None = None
-    """What it had then, and this craft should soon have too."""
+    compared_at: float = -inf
     owed: tuple[int, int] | None = None
     """The tag and the parcel of a long reply that it has not yet built on."""
     vectors: dict[int, Vector] = field(default_factory=dict)
@@ -53,8 +53,9 @@ class _Asker:
 
 
 class Replies(Part):
-    def __init__(self, shared: Shared) -> None:
+    def __init__(self, shared: Shared, bridges: Bridges) -> None:
         super().__init__(shared)
+        self._bridges = bridges
         self._askers: dict[str, _Asker] = {}
 
     def on_pull(self, address: str, pull: wire.Pull, caught_up: bool) -> None:
@@ -75,33 +76,26 @@ class Replies(Part):
         vector = base.after(pull)
         repeated = vector.tag in asker.vectors
         remember(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
-        asker.shown = asker.shown or (now, vector)
+        self._match(asker, vector.keys)
+        if now - asker.compared_at > LACK_S and address in self._peers.craft_at:
+            asker.compared_at, ahead = now, vector.ahead_of(self._replica, asker.own_slots)
+            self._bridges.on_shown(self._peers.craft_at[address], ahead)
         given = since(asker.given.get(base.tag, {}), now - _GIVEN_FOR_S)
         if vector.keys is not base.keys:  # What it has dropped is contained in another.
             given |= dict.fromkeys({*base.keys} - {*vector.keys}, now)
-        room = _REPLY_WINDOWS * parcels.window_to(address) * wire.FRAGMENT_BYTES
-        news = self._news(asker, vector, pull.lanes, caught_up, given, room)
+        news = self._news(asker, vector, pull, caught_up, given)
         sent = given | {whole.key: now for whole in news.wholes}
         if repeated:  # It may take either reply.
             sent = {key: at for key, at in asker.given.get(vector.tag, {}).items() if key in sent}
         asker.given = {tag: its for tag, its in asker.given.items() if tag in asker.vectors}
         asker.given[vector.tag] = sent
-        parcel = parcels.send_numbered(address, news, pull.spares)
+        parcel = parcels.send_numbered(address, news, pull.window, pull.is_long_bridge)
         asker.owed = None if parcel is None else (vector.tag, parcel)
 
-    def take_needed(self, is_cheap: Callable[[int], bool]) -> list[str]:
-        """The askers that have long had what this craft still lacks. It forgets idle ones."""
-        now, peers, needed = self._io.now, self._peers, []
-        patience, caution = peers.patience, peers.caution
-        for address, asker in list(self._askers.items()):
-            lack_s = _LACK_S * (patience if is_cheap(peers.craft_at.get(address, -1)) else caution)
-            if asker.shown and now - asker.shown[0] > lack_s:
-                (_, vector), asker.shown = asker.shown, None
-                self._match(asker, vector.keys)
-                needed += [address] * bool(vector.ahead_of(self._replica, asker.own_slots))
-            elif now - asker.pulled_at > 2 * REMEMBERED_S:
-                del self._askers[address]
-        return needed
+    def forget_idle_askers(self) -> None:
+        idle_since = self._io.now - 2 * REMEMBERED_S
+        for address in [a for a, asker in self._askers.items() if asker.pulled_at < idle_since]:
+            del self._askers[address]
 
     def _match(self, asker: _Asker, keys: "array[int]") -> None:
         rekeyed = self._replica.rekeyed
@@ -111,16 +105,11 @@ class Replies(Part):
         asker.own_slots, asker.lacking = self._replica.paired(keys)
 
     def _news(
-        self,
-        asker: _Asker,
-        vector: Vector,
-        lanes: int,
-        caught_up: bool,
-        given: Container[int],
-        room: int,
+        self, asker: _Asker, vector: Vector, pull: wire.Pull, caught_up: bool, given: Container[int]
     ) -> wire.News:
-        self._match(asker, vector.keys)
-        replica, extent = self._replica, wire.Extent.ALL
+        replica, lanes, extent = self._replica, pull.lanes, wire.Extent.ALL
+        room = _REPLY_WINDOWS * pull.window * wire.FRAGMENT_BYTES
+        has_others = caught_up and not pull.is_long_bridge
         if not caught_up:
             extent = wire.Extent.ALL_OF_A_NEWCOMER
         lacking = (e for e in asker.lacking if lanes >> e.key % wire.LANES & 1)
@@ -141,7 +130,7 @@ class Replies(Part):
                 far.append((rank, entry))
             elif entry.log and entry.log[0][:2] <= (epoch, mark):
                 logged.append((rank, entry))
-            elif caught_up and _others_have_steps(entry, vector, slot, apart_s):
+            elif has_others and _others_have_steps(entry, vector, slot, apart_s):
                 extent = wire.Extent.NEARLY_ALL
             else:
                 unlogged.append((rank, entry))
@@ -156,7 +145,7 @@ class Replies(Part):
             is_fresh = entry.mark - vector.marks[vector.ranked[rank]] < _FRESH_MARKS
             (fresh if is_fresh and entry.is_stream else urgent).append((rank, entry))
         turns = [self._turned(lacks) for lacks in (urgent, far, fresh, unlogged)]
-        news = self._fill(vector, turns, room)
+        news = self._fill(vector, turns, room, pull.wholes)
         return replace(news, extent=max(news.extent, extent))
 
     def _turned(self, lacks: list[_Lack]) -> list[_Lack]:
@@ -164,7 +153,9 @@ class Replies(Part):
         first = int(self._io.random.random() * len(lacks))
         return sorted(lacks[first:] + lacks[:first], key=lambda lack: lack[1].is_stream)
 
-    def _fill(self, vector: Vector, turns: list[list[_Lack]], room: int) -> wire.News:
+    def _fill(
+        self, vector: Vector, turns: list[list[_Lack]], room: int, may_be_whole: bool
+    ) -> wire.News:
         """One reply's worth. It touches nothing else, or a backlog would slow its own cure.
 
         The first of each list always goes, so that none starves.
@@ -179,6 +170,8 @@ class Replies(Part):
                 size = sum(map(len, steps))
                 may_be_larger = len(steps) > _SHORT_GAP and size > entry.whole_bytes
                 if not steps or (may_be_larger and size > len(entry.whole(self._codec).data)):
+                    if entry.is_stream and not may_be_whole:
+                        continue
                     wholes.append(entry)
                     room -= len(entry.whole(self._codec).data) + _WHOLE_HEAD_BYTES
                 else:

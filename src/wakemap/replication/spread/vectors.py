@@ -10,6 +10,7 @@ import zlib
 from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from wakemap.kernels import rice, scans
 from wakemap.replication import wire
@@ -39,20 +40,17 @@ class Vector:
         return Vector(tag, none, none, array("q", [0]), bytearray(1), array("i", [0]))
 
     def pull_to(
-        self,
-        keys: "array[int]",
-        epochs: "array[int]",
-        marks: "array[int]",
-        lanes: int = wire.ALL_LANES,
-        turn: int = 0,
-        spares: int = 0,
+        self, keys: "array[int]", epochs: "array[int]", marks: "array[int]", **wishes: Any
     ) -> tuple[wire.Pull, "Vector"]:
-        """The pull that tells the other end of these versions, and the vector it will then have."""
+        """The pull that tells the other end of these versions, and the vector it will then have.
+
+        `wishes` are the pull's optional fields.
+        """
         names = scans.unnamed(keys, epochs, marks, self.keys, self.epochs, self.marks)
         vector = self._named(names)
         rises = scans.rises(vector.ranked, vector.marks, marks, vector.quiet)
         packed = naming.pack(names, self.keys, self.epochs)
-        pull = wire.Pull(self.tag, packed, rice.pack(*rises, tight=True), lanes, turn, spares)
+        pull = wire.Pull(self.tag, packed, rice.pack(*rises, tight=True), **wishes)
         return pull, vector._risen(pull, rises)
 
     def after(self, pull: wire.Pull) -> "Vector":
@@ -62,11 +60,12 @@ class Vector:
         except IndexError:
             raise ValueError("a pull refers to slots that it never named") from None
 
-    def ahead_of(self, replica: Replica, own_slots: "array[int]") -> list[int]:
-        """The slots in which it has what the replica lacks. See `Replica.paired`."""
+    def ahead_of(self, replica: Replica, own_slots: "array[int]") -> dict[int, tuple[int, int]]:
+        """By key, its epoch and mark where the replica lacks those. See `Replica.paired`."""
         slots = scans.ahead(self.epochs, self.marks, own_slots, replica.epochs, replica.marks)
         keys, epochs, marks = self.keys, self.epochs, self.marks
-        return [s for s in slots if replica.lacks(keys[s], epochs[s], marks[s])]
+        versions = ((keys[slot], (epochs[slot], marks[slot])) for slot in slots)
+        return {key: version for key, version in versions if replica.lacks(key, *version)}
 
     def _named(self, names: list[naming.Name]) -> "Vector":
         keys, epochs, marks, quiet = self.keys, self.epochs, self.marks[:], self.quiet[:]
