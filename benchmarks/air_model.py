@@ -78,7 +78,8 @@ def install(air, apart_s=0, running=(0, 1)):
                     witness.replica.offer(version(craft, at))
             near = (parted if its_side == side and side in running else together)[craft]
             held += [(version(craft, last), near)] if version(craft, last).n else []
-            if its_side != side and side in running and (air.patrols or side in air.sides[near]):
+            has_landed = air.patrols and its_side not in running
+            if its_side != side and side in running and (has_landed or side in air.sides[near]):
                 witness.replica.offer(version(craft, last).settle())
         checkpoint = witness.checkpoint()()
         for node in air.nodes:
