@@ -150,3 +150,12 @@ def test_every_base_of_an_ask_comes_back_as_it_went():
         for base in (*range(0, mark // 2 + 1, 64), *own):
             ask = Ask(5, mark, base, Urge(mark % 4))
             assert Ask.of_numbers(*ask.numbers()) == ask
+
+
+def test_a_craft_soon_stops_asking_for_a_head_that_its_neighbours_have_dropped():
+    fleet, gone = chain(8, reach=7), joined(3, 1, 5)
+    radio = fleet.hosts[0].craft._radio
+    for neighbour in radio._neighbours:
+        radio._wants.on_version(neighbour, gone, (1 << 32 | 5, 8))
+    assert gone in radio._wants.lacks
+    assert fleet.clock.run_until(lambda: gone not in radio._wants.lacks, 2)

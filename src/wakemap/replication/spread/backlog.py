@@ -95,8 +95,8 @@ class Backlog(Part):
         self._news: dict[Entry, Debt] = {}
         self._asked: dict[Entry, dict[Neighbour, Ask]] = {}
         self._last_asker: tuple[Neighbour, int] | None = None
-        self._offers: dict[Entry, int] = {}
-        """How often each is yet to go."""
+        self._offers: dict[int, int] = {}
+        """By key: how often its version is yet to go."""
         self._put_off: Entry | None = None
         """For want of room. It opens the next frame."""
         self._rivalled: set[int] = set()
@@ -128,10 +128,10 @@ class Backlog(Part):
         if entry.is_stream:
             self._leapt_at[entry] = self._io.now
         if is_news:
-            self._offers[entry] = OFFERS if entry.is_stream else 1
+            self._offers[entry.key] = OFFERS if entry.is_stream else 1
 
     def on_rival(self, entry: Entry) -> None:
-        self._offers.setdefault(entry, 1)
+        self._offers.setdefault(entry.key, 1)
         self._rivalled.add(entry.key)
 
     def owe(self, entry: Entry, new: Debt) -> None:
@@ -147,13 +147,13 @@ class Backlog(Part):
                 self._forget(its, [asker])
         if wants.craft == self._members.me:
             for key, epoch, mark, rest in versions.read(wants.data, entries, 1):
-                if not (entry := entries.get(key)):
-                    continue
-                ask = Ask.of_numbers(epoch, mark, rest)
-                if epoch == versions.RIVAL:
+                entry, ask = entries.get(key), Ask.of_numbers(epoch, mark, rest)
+                if entry and epoch == versions.RIVAL:
                     self.on_rival(entry)
-                if (epoch, mark) < (entry.epoch, entry.mark):
+                if entry and (epoch, mark) < (entry.epoch, entry.mark):
                     self._asked.setdefault(entry, {})[asker] = ask
+                elif ask.urge:  # The asker takes this craft to have more than it does.
+                    self._offers.setdefault(key, 1)
 
     def _forget(self, entry: Entry, askers: list[Neighbour]) -> None:
         asks = self._asked[entry]
@@ -175,7 +175,7 @@ class Backlog(Part):
         """With offers, and the answers that are a few steps."""
         now, entries = self._io.now, self._replica.entries
         self._leapt_at = since(self._leapt_at, now - _LEAPT_BEATS * self._airtime.beat_s)
-        for owed in (self._asked, self._news, self._offers):
+        for owed in (self._asked, self._news):
             for entry in [entry for entry in owed if entries.get(entry.key) is not entry]:
                 del owed[entry]
         self._offer(draft, is_beat, leaving)
@@ -211,12 +211,13 @@ class Backlog(Part):
     def _offer(self, draft: Draft, is_beat: bool, leaving: int) -> None:
         offered = [*self._offers][:_MOST_OFFERS]
         if offered and (is_beat or self._airtime.is_quiet(self._io.now)):
-            rows = [(entry.key, entry.epoch, entry.mark) for entry in offered]
+            held = ((key, self._replica.entries.get(key)) for key in offered)
+            rows = [(key, its.epoch, its.mark) if its else (key, 0, 0) for key, its in held]
             data = versions.pack(rows, self._io.random, self._rivalled)
-            for entry in offered if draft.add(frames.Offer(data), leaving) else ():
-                self._rivalled.discard(entry.key)
-                if left := self._offers.pop(entry) - 1:
-                    self._offers[entry] = left
+            for key in offered if draft.add(frames.Offer(data), leaving) else ():
+                self._rivalled.discard(key)
+                if left := self._offers.pop(key) - 1:
+                    self._offers[key] = left
 
     def fill_news(self, draft: Draft) -> None:
         self._fill_wholes(draft)
@@ -245,7 +246,7 @@ class Backlog(Part):
                     return
                 self._send(draft, entry, part, base)
             else:
-                self._offers.setdefault(entry, 1)
+                self._offers.setdefault(entry.key, 1)
             del self._asked[entry]
             self._put_off = None
 
@@ -288,7 +289,7 @@ class Backlog(Part):
             if len(frames.encode_part(part)) <= _PUSHED_BYTES:
                 return part
         if entry not in self._leapt_at:
-            self._offers[entry] = OFFERS
+            self._offers[entry.key] = OFFERS
         return None
 
     def _answer(self, entry: Entry, asks: list[Ask], base: int) -> frames.Part | None:

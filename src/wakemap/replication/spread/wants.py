@@ -98,9 +98,10 @@ class Wants(Part):
     def on_version(self, sender: Neighbour, key: int, version: Version) -> _Lack | None:
         """The sender holds that."""
         now, lack = self._io.now, self.lacks.get(key)
-        if not self._replica.lacks(key, *version) or sender.is_deaf_to(self._members.me):
-            if lack:
-                lack.holders.pop(sender, None)
+        is_new = version > _UNKNOWN and self._replica.lacks(key, *version)
+        if not is_new or sender.is_deaf_to(self._members.me):
+            if lack and lack.holders.pop(sender, None) and version == _UNKNOWN:
+                del self.lacks[key]  # A later head contains it, so the others will drop it too.
             return None
         if lack is None:  # What has just moved may still be on its way.
             due_at = now + self._airtime.beat_s * self._is_sure(key)
