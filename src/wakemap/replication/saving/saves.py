@@ -26,7 +26,7 @@ _WHOLE = 2
 """After so many misfits a keeper is sent the whole head, and after one the last save afresh."""
 _LOADED, _FULL = 0.25, 0.45  # Of a radio's time.
 _HEEDED_WAITS = 12
-_TRIES_WITH_ONE = 2
+_TRIES_WITH_ONE = 2, 5  # The second on radios, where another keeper needs a long letter first.
 _SPARE_S = 30.0  # Between long messages to a keeper that keeps falling behind.
 _GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
 
@@ -109,7 +109,7 @@ class Saves(Part):
         keepers = {*self._placement.keepers()}
         if not (tail.tries and self._needs_relay(tail)):  # Else one may have lost it since.
             keepers -= tail.holders
-        if tail.held.holders and tail.tries < _TRIES_WITH_ONE:
+        if tail.held.holders and tail.tries < _TRIES_WITH_ONE[self._reach.short_range]:
             keepers = self._likeliest(tail, keepers)
         if now < tail.due_at:
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
