@@ -10,6 +10,7 @@ from random import Random
 import numpy as np
 from air_tapes import tapes
 from modelled_sensor import Sensor
+from scipy.sparse.csgraph import connected_components
 
 from wakemap import model
 from wakemap.area import Area
@@ -130,7 +131,9 @@ class Node(Sensor):
             coarse = model.publish(body, fine, 0)
         if piece is None:
             return Folded(coarse, fine, young[1][1])
-        self.piece_at = air.o["every"] + (self.piece_at if piece else 0)
+        if not piece:
+            self.piece_at = self.me * 7919 % air.o["up_s"] if self.booted_at < 3 else 0
+        self.piece_at += air.o["every"]
         return Folded(coarse, fine, young[self.piece_at][1])
 
     def on_saved(self, since, stream, n):
@@ -176,6 +179,8 @@ class Air:
         if self.patrols:
             self.places, _ = self.patrols.at(self.age_s)
         self.nodes = [Node(self, me) for me in range(size)]
+        self.apart_at = np.zeros(size)
+        """When each craft was last out of touch with most others."""
         self.part(np.zeros(size, int))
         self.clock.after(1, self.each_second)
         for node in self.nodes:
@@ -196,6 +201,9 @@ class Air:
         if self.patrols:
             self.places, _ = self.patrols.at(self.age_s + self.clock.now)
             self.part(self.sides)
+        on = np.array([bool(node.craft) for node in self.nodes])
+        _, groups = connected_components(self.hears & on & on[:, None])
+        self.apart_at[groups != np.bincount(groups).argmax()] = self.clock.now
         self.clock.after(1, self.each_second)
 
     def send(self, node, frame):

@@ -126,14 +126,13 @@ def phase(air, name, span_s):
     load += "\n    busiest craft, B/s: " + ", ".join(f"{k} {n:.0f}" for k, n in sent.most_common(6))
 
     def report():
-        up = [node for node in air.nodes if node.craft and node.booted_at < max(began - 30, 3)]
+        joined = air.apart_at < max(began - 30, 3)
+        up = [node for node in air.nodes if node.craft and joined[node.me]]
         saved = [save for save in air.saved if began <= save[0] < began + span_s]
-        _, groups = connected_components(air.hears)
-        up = [node for node in up if groups[node.me] == np.bincount(groups).argmax()]
         fresh = [
             max(next((t for m, t in air.seen[s, node.me] if m >= n), 99 + at) for node in up) - at
             for at, _, s, n in saved
-            if not s % 8 and groups[owner(s)] == groups[up[0].me]
+            if not s % 8 and joined[owner(s)]
         ]
         saves = [done - at for at, done, _, _ in saved]
         fresh, saves = (np.percentile(times or [0], [50, 99]) for times in (fresh, saves))
@@ -304,6 +303,7 @@ def run(air, scenario, o):
 @click.option("--port", default=0, help="So many stand within 6 km by 6, halfway along the coast.")
 @click.option("--motion", type=MOTIONS, default="stand", help="Of a patrol, a third are off.")
 @click.option("--bodies", type=MOTIONS, help="Whose statistics to use. The default is --motion.")
+@click.option("--up-s", default=1, help="The first boots' pieces are of any age up to this.")
 @click.option("--off-s", default=1500, help="For which those that return have been off.")
 @click.option("--after", default=12, help="Seconds of traffic after the power cut of `shift`.")
 @click.option("--every", default=1, help="Seconds between a sensor's batches.")

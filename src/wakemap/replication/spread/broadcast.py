@@ -29,7 +29,7 @@ from wakemap.replication.state.streams import owner
 STRAY = 0.15
 """Of a beat. Else two senders who cannot hear each other could collide for minutes on end."""
 _ACQUAINTED_BEATS, _ACQUAINTED_S = 10, 8.0
-OVERDUE_BEATS, WORDS = 1.3, 3  # Once a step is so late, it says so in that many frames.
+OVERDUE_BEATS, WORDS = 1.3, 5  # Once a step is so late, it says so in that many frames.
 REPEATS, _LEAST_REPEATS_BYTES = 0.007, 120
 """For steps that go again: a share of the time, and in any frame."""
 TIMEOUT_BEATS = 1.25
@@ -163,7 +163,7 @@ class Broadcasting(Part):
         if is_beat:
             self._list_neighbours(draft)
             since = now - self.pauses.steps_apart_s - OVERDUE_BEATS * beat_s
-            self._relay.speak_of_overdue(since, (WORDS - 1) * beat_s, self._needs_a_word)
+            self._relay.speak_of_overdue(since, (WORDS - 1) * beat_s, self._wants.lacks)
             for craft, append in self._letters.take_early():
                 if address := self._peers.address(craft):
                     self._deliver(craft, address, append)
@@ -193,9 +193,6 @@ class Broadcasting(Part):
         neighbours.changed = False
         if neighbours.all and (self._lists_due or not self._beats % _LIST_EVERY_BEATS):
             draft.add(frames.Hears(records.pack_crafts(n.craft for n in neighbours)))
-
-    def _needs_a_word(self, entry: Entry) -> bool:
-        return entry.key not in self._wants.lacks and self._airtime.has_room(self._io.now)
 
     # Receiving.
 

@@ -9,7 +9,7 @@
 What a few steps cannot tell is left to the `backlog`.
 """
 
-from collections.abc import Callable
+from collections.abc import Container
 from dataclasses import dataclass
 from itertools import takewhile
 from math import inf
@@ -27,6 +27,7 @@ WORTH = 1.3
 LOSS = 0.25  # So likely is it that a neighbour which was sent one copy has none.
 SHORT_BYTES, ANSWERED_BYTES, REPEATED_BYTES = 320, 80, 24
 """Of steps that go at all, to a word, and only against loss. For longer ones a word goes."""
+MOST_WORDS = 32  # In a frame. More are overdue only where batches have stopped.
 _GROUP = 64  # Of brief records. One that its reader cannot place spoils them all.
 _BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 1, 12, 150
 
@@ -85,12 +86,13 @@ class Relay(Part):
         elif steps and epoch == entry.epoch:
             self._words[entry] = None
 
-    def speak_of_overdue(self, since: float, for_s: float, is_due: Callable[[Entry], bool]) -> None:
+    def speak_of_overdue(self, since: float, for_s: float, asked: Container[int]) -> None:
         """On each beat: of the streams that have not moved since then, but only for so long."""
         for entry, moved_at in [*takewhile(lambda its: its[1] < since, self._flowing.items())]:
             if moved_at < since - for_s:
                 del self._flowing[entry]
-            if entry not in self._spoken_of and is_due(entry):
+            is_due = entry not in self._spoken_of and entry.key not in asked
+            if is_due and len(self._words) < MOST_WORDS:
                 self._words[entry] = None
         self._spoken_of.clear()
 
