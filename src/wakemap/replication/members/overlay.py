@@ -49,7 +49,7 @@ class Overlay(Part):
         self._swept = 0.0
         """How far the sweep has come along a ring, in craft."""
         self._reviewed = shared.io.now, -1
-        self._hunt_ticks = 0
+        self._hunt_ticks = self._skipped = 0
         self._hunted_at = shared.io.now
         self.links: list[int] = []
         self.checked: list[int] = []
@@ -69,6 +69,11 @@ class Overlay(Part):
     def is_sparse(self) -> bool:
         """Whether too few craft are in reach to fill the rings."""
         return len(self.links) < RINGS and len(self._up()) < 2 * RINGS
+
+    @property
+    def reaches_few(self) -> bool:
+        """Whether the rings had to pass over most craft, so that any link may be a bridge."""
+        return self._skipped > 2 * RINGS or self.is_sparse
 
     def is_cheap(self, craft: int) -> bool:
         """Whether pulling from it adds no link, or one to very few."""
@@ -94,7 +99,7 @@ class Overlay(Part):
 
     def _choose_links(self) -> None:
         up, now, peers = self._up(), self._io.now, self._peers
-        links: list[int] = []
+        links, self._skipped = list[int](), 0
         for ring in range(RINGS):
             # In a large fleet a repeat is rare, and skipping it would overload the next craft.
             taken = links if len(self._members.others) < _SMALL_FLEET else []
@@ -122,6 +127,7 @@ class Overlay(Part):
             if not peers.is_down(craft):
                 peers.watch(craft)
                 break
+            self._skipped += 1
             probed = probed or peers.probe(craft, 30.0 if position else 1.0)
         current = self._ring_links[ring]
         return current if current in peers.up and current not in taken else None

@@ -2,7 +2,7 @@
 
 Every pull shows the asker's versions. If that asker stays ahead, it is pulled from in turn. It is
 a *bridge* if no other asker is ahead in any of the same registers. So is each link of a craft that
-has very few. Nothing that a bridge brings comes twice, so it waits for no other link.
+reaches few. Nothing that a bridge brings comes twice, so it waits for no other link.
 
 A bridge that brings what other links have brought before is *doubted*, and takes turns again.
 """
@@ -77,7 +77,7 @@ class Bridges(Part):
     @property
     def are_possible(self) -> bool:
         """Otherwise it need not be told what is brought."""
-        return bool(self._sole_at) or self._overlay.is_sparse
+        return bool(self._sole_at) or self._overlay.reaches_few
 
     def tick(self) -> None:
         now, peers, overlay = self._io.now, self._peers, self._overlay
@@ -102,7 +102,7 @@ class Bridges(Part):
 
     def _is_bridge(self, craft: int) -> bool:
         """A few distant links cost more in round trips than in what they bring twice."""
-        is_sparse, peers = self._overlay.is_sparse, self._peers
-        if peers.is_down(craft) or not (is_sparse or craft in self._sole_at):
+        overlay, peers = self._overlay, self._peers
+        if peers.is_down(craft) or not (overlay.reaches_few or craft in self._sole_at):
             return False
-        return craft not in self._doubted_at or (is_sparse and peers.is_distant(craft))
+        return craft not in self._doubted_at or (overlay.is_sparse and peers.is_distant(craft))

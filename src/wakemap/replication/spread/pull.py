@@ -65,7 +65,8 @@ class _Source:
     """The same, but not counting those from before it was last out of reach."""
     has_more: bool = False
     held_back_at: float = inf
-    """Since when it has had wholes that it was not to bring."""
+    held_back_lanes: int = 0
+    """Since when it has had wholes that it was not to bring, and in which lanes."""
 
     @property
     def sent_at(self) -> float:
@@ -112,6 +113,7 @@ class Pulling(Part):
             self._overlay.backlog_at = io.now
         self._review_sources()
         self._pull_bridges()
+        self._pull_held_back()
         self._pull_next()
         calm = ready and not peers.worried and peers.rtt_s <= pace.TICK_S / 2
         size = len(self._members.others) + 1
@@ -195,6 +197,13 @@ class Pulling(Part):
             if (source.has_more or source.waits_since < due_by) and self._is_free(craft):
                 self._pull(craft, wire.ALL_LANES)
 
+    def _pull_held_back(self) -> None:
+        for craft, source in self._sources.items():
+            if not (lanes := source.held_back_lanes) or self._peers.is_down(craft):
+                continue
+            if self._is_free(craft) and self._may_bring_wholes(craft, lanes):
+                self._pull(craft, lanes)
+
     def _may_share_a_line(self, craft: int) -> bool:
         return self._peers.is_distant(craft) and craft not in self._bridges.all
 
@@ -206,7 +215,7 @@ class Pulling(Part):
         for other, its in self._sources.items():
             if other == craft or not (its.sent_at > lately or self._is_under_way(other)):
                 continue
-            is_first = its.held_back_at < held_back_at or any(
+            is_first = (its.held_back_at < held_back_at and its.held_back_lanes & lanes) or any(
                 sent.wholes and sent.lanes & lanes for sent in its.sent.values()
             )
             if (
@@ -230,6 +239,8 @@ class Pulling(Part):
         )
         sent = _Sent(vector, lanes, now, peers.ask(craft, pull), pull.wholes)
         peers.time(craft)
+        if pull.wholes and not source.held_back_lanes & ~lanes:
+            source.held_back_at, source.held_back_lanes = inf, 0
         remember(source.sent, vector.tag, sent, _KEPT_PULLS)
         source.pulled_at = [now if lanes >> i & 1 else at for i, at in enumerate(source.pulled_at)]
         source.unanswered, source.turn, source.has_more = (
@@ -266,8 +277,10 @@ class Pulling(Part):
         self._take_wholes(news)
         self._count_reply(sent, news.extent)
         is_part = news.extent == wire.Extent.PART and not misfit
-        source.has_more, is_held_back = is_part and sent.wholes, is_part and not sent.wholes
-        source.held_back_at = min(source.held_back_at, self._io.now) if is_held_back else inf
+        source.has_more = is_part and sent.wholes
+        if is_part and not sent.wholes:
+            source.held_back_at = min(source.held_back_at, self._io.now)
+            source.held_back_lanes |= sent.lanes
         if source.has_more:
             self._pull_bridges()
         links = filter(None, map(self._sources.get, self._overlay.links))
