@@ -46,8 +46,8 @@ from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.writer import Writer
+from wakemap.replication.spread.bridges import Bridges
 from wakemap.replication.spread.broadcast import Broadcasting
-from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, is_page
 from wakemap.replication.state.links import Calls
@@ -734,10 +734,10 @@ MUTANTS = {
         "",
         links.test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_cards_say,
     ),
-    "an asker that is ahead is pulled from": Mutant(
-        Pulling.tick,
-        "self._overlay.invite(asker)",
-        "pass",
+    "an asker that is ahead is pulled from": Swap(
+        Bridges,
+        "on_shown",
+        always(None),
         tangles.test_a_craft_that_is_only_pulled_by_its_neighbour_pulls_back,
     ),
     "former addresses are tried": Swap(
