@@ -14,7 +14,7 @@ from wakemap.replication import wire
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.spread.vectors import Vector
 
-ONCE_LATE = 7020, 7021, 8062, 10231, 10433, 10487, 10617, 10757
+ONCE_LATE = 7020, 7021, 8062, 10231, 10433, 10487, 10617, 10710, 10757, 10796, 30122, 30893
 EDGE = both([(3, 12)], loss=0.75)
 """Enough frames pass that neither end falls silent."""
 
@@ -34,20 +34,6 @@ def star(hub, leaves, **weather):
 @pytest.mark.long
 def test_everything_spreads_in_every_tangle(seed):
     tangles.weather_one(seed)
-
-
-@pytest.mark.long
-@pytest.mark.xfail(reason="they take 32 to 37 s", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("seed", [10710, 10796, 30122])
-def test_deep_trees_of_long_and_lossy_links_agree_in_30_s(seed):
-    """Over a minute is no expected failure."""
-    assert tangles.weather_one(seed, within_s=60) <= 30
-
-
-@pytest.mark.long
-@pytest.mark.xfail(reason="it takes 67 s", raises=AssertionError, strict=False)
-def test_a_hub_that_takes_its_radio_for_narrow_agrees_in_30_s():
-    assert tangles.weather_one(30893, within_s=120) <= 30
 
 
 @pytest.mark.parametrize(("rtt_s", "narrow"), [(0.3, False), (1.0, False), (0.3, True)])
