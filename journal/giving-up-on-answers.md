@@ -48,6 +48,11 @@ In 86786 a restored craft answered without two saved batches that its own copy h
 
 In 82434 copies of three craft had replaced every live address on the cards, and were then stopped. The three that remained never found each other. A craft now also tries the last eight addresses that cards have left.
 
+## Three disks on one machine
+
+A craft that had saved before did not wait for craft that it had never heard, so that `add` stops nothing. But a keeper can finish its first save with another machine before any card of that
+machine has reached it. Its second batch was then saved on one machine, in three of twelve seeds. Only added craft are now passed over.
+
 ## `finished` beside a fork
 
 After 500 boots beside a head that cannot be mended, a boot finishes its rounds, or `version` would grow for ever. A craft that had only the greater head then named rounds whose batches it lacked.

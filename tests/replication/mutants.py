@@ -360,6 +360,12 @@ MUTANTS = {
             seed=0,
         ),
     ),
+    "that holds after a first save too": Mutant(
+        Placement.are_enough,
+        "members.roster.founders",
+        "1",
+        saves.test_a_craft_that_has_saved_still_awaits_a_machine_whose_cards_it_lacks,
+    ),
     "a head is dropped only for one that contains it": Swap(
         heads, "contains", by_round, restores.test_a_fork_is_mended_although_its_craft_is_gone
     ),

@@ -312,6 +312,21 @@ def test_saves_await_a_machine_that_boots_a_minute_late(there, met_before):
     save_on_two_machines(fleet, fleet.hosts, 15)
 
 
+def test_a_craft_that_has_saved_still_awaits_a_machine_whose_cards_it_lacks():
+    fleet = Fleet(6)
+    on_machines(fleet, lambda craft: 100 + craft // 3)
+    for host in fleet.hosts:
+        fleet.boot(host)
+    save_on_two_machines(fleet, fleet.hosts[:1], 6)
+    on_machines(fleet, lambda craft: 100 + craft // 3)
+    for host in fleet.hosts[:3]:
+        host.disk.checkpoint = []
+        fleet.boot(host)
+    batch = fleet.sensors[0].submit()
+    fleet.clock.run(20)
+    assert batch not in fleet.sensors[0].saved_at
+
+
 def test_what_an_earlier_boot_said_does_not_place_a_craft_on_another_machine():
     fleet = Fleet(12)
     fleet.clock.run(20)

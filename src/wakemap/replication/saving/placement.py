@@ -57,14 +57,15 @@ class Placement(Part):
         return chosen
 
     def are_enough(self, holders: Collection[int], origin: int) -> bool:
-        """A craft that was never heard may be elsewhere. That stops none that has saved here."""
+        """A craft that was never heard may be elsewhere. An added one stops none that has saved."""
         if len(holders) <= QUORUM:
             return False
         members = self._members
         if len({*map(self._machine, holders)}) > 1:
             return True
         has_saved = origin in self._replica.head_keys
-        return not members.spans_machines and (has_saved or not members.unplaced())
+        spared_from = (has_saved and members.roster.founders) or inf
+        return not members.spans_machines and min(members.unplaced(), default=inf) >= spared_from
 
     def can_save(self, origin: int) -> bool:
         """With its keepers, or through them."""
