@@ -1,7 +1,7 @@
 """The bytes of a stream's steps, coarse and fine, and the time that a reader takes for one.
 
 python benchmarks/steps.py fields12 lanes mixed
-python benchmarks/steps.py fields12 --moving    # from craft that patrol, with uneven batches
+python benchmarks/steps.py fields12 --motion patrol --age 24    # with uneven batches, a day old
 python benchmarks/steps.py --fit    # fits the codec's priors afresh, and so changes the format
 """
 
@@ -113,12 +113,12 @@ def fit(seen: np.ndarray) -> None:
 @click.command(help=__doc__)
 @click.argument("kinds", nargs=-1, type=click.Choice(list(KINDS)))
 @click.option("--seed", default=3)
-@click.option("--moving", is_flag=True)
+@click.option("--motion", type=click.Choice(["stand", "patrol", "roam"]))
 @click.option("--age", default=0, help="Hours in service.")
 @click.option("--batches", default=1, help="In a step.")
 @click.option("--fit", "fitting", is_flag=True)
 def main(
-    kinds: tuple[str, ...], seed: int, moving: bool, age: int, batches: int, fitting: bool
+    kinds: tuple[str, ...], seed: int, motion: str | None, age: int, batches: int, fitting: bool
 ) -> None:
     with multiprocessing.Pool(4) as pool:
         if fitting:
@@ -127,7 +127,7 @@ def main(
             return
         click.echo(f"Coarse steps between {SPANS_S} batches | whole | the same, fine |")
         click.echo(f"settling after 300 batches | a leap over the last {LEAP_S} | patch")
-        knobs = MOVING if moving else {}
+        knobs = UNEVEN | {"motion": motion} if motion else {}
         runs = [(kind, knobs, 3600 * age, batches, seed) for kind in kinds]
         click.echo("\n".join(pool.starmap(report, runs)))
 

@@ -158,7 +158,7 @@ class Tree(msgspec.Struct):
     def recut(self, gap_s: float) -> NDArray[np.bool_]:
         """Splits cells that deserve it, and keeps to MAX_CELLS. Returns which cells are new.
 
-        `gap_s` is the usual time between a vessel's rows.
+        `gap_s` is the usual time between a vessel's rows, or 0 if they show no noise.
         """
         self._flush()
         before = self.nodes
