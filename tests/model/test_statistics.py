@@ -104,6 +104,7 @@ def test_cells_split_only_where_one_gaussian_will_not_do():
 
 def test_the_noise_of_a_few_slow_reports_splits_no_cell():
     rng, stream = np.random.default_rng(0), Stream()
+    stream.statistics.note_noise(0.4)
     for step in range(20):
         x, y = rng.uniform(0, 8192, (2, 200))
         vx, vy = rng.normal((11, 0), (0.7, 0.4), (200, 2)).T
