@@ -67,7 +67,9 @@ class Aged(NamedTuple):
 
 
 def age(world: World, sectors: Sequence[int], age_s: int) -> dict[int, Aged]:
-    return _cached(world, sectors, partial(age_here, world, age_s), age_s)
+    """Each head is a landmark. Else a craft that begins at its dock could not catch up by leaps."""
+    aged = _cached(world, sectors, partial(age_here, world, age_s), age_s)
+    return {s: its._replace(batches=max(age_s // EVERY, 1) * EVERY) for s, its in aged.items()}
 
 
 def apart(world: World, sectors: Sequence[int], age_s: int, apart_s: int) -> dict[int, list[Aged]]:
@@ -104,9 +106,7 @@ def _cached(
 def _go_on(
     world: World, aged: dict[int, Aged], age_s: int, span_s: int, sectors: Sequence[int]
 ) -> dict[int, list[Aged]]:
-    now = {
-        s: aged[s]._replace(batches=max(age_s // EVERY, 1) * EVERY) for s in sectors if s in aged
-    }
+    now = {sector: aged[sector] for sector in sectors if sector in aged}
     learners = {sector: model.Learner.restore(its.learner) for sector, its in now.items()}
     pasts = {sector: [its._replace(fine=b"", learner=b"")] for sector, its in now.items()}
     for second, scans in enumerate(world.traffic(now, START_T, range(age_s, age_s + span_s)), 1):
