@@ -291,6 +291,7 @@ def test_a_step_that_only_counts_keeps_the_shape_and_a_review_waits_for_its_byte
             assert spent <= 3 * step
             spent += len(model.diff(model.publish(old, fine, 0), coarse, 0))
             shapes.add(model.shape(coarse))
+    assert spent <= 3 * len(scans(0.5)) + 230  # The last review is paid for afterwards.
     assert len(shapes) > 3
     (found,) = model.Fuser().fuse({"craft": coarse}).during("all").patterns
     assert found.vessels == pytest.approx(true_vessels(hours=0.5), rel=0.15)

@@ -27,6 +27,7 @@ def test_craft_that_start_together_take_turns():
     *_, (_, fine) = fines(10)
     budgets, counted = [Budget(3, 0, Random(n)) for n in range(100)], model.publish(b"", fine, 0)
     price_s = len(model.diff(counted, model.publish(b"", fine))) / 3
+    assert 30 < price_s < 150
     for fifth in range(1, 6):
         now = fifth * price_s / 5
         assert 8 < sum(budget.publish(b"", fine, now) != counted for budget in budgets) < 35
