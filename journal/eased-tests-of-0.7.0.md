@@ -1,25 +1,21 @@
 # Tests that became less strict in 0.7.0
 
 This lists the tests and checkers that are still less strict than in 0.6.0 (50300d0), or than midway through this release (9df2f2c).
-A model that wrote none of the changes read them as diffs, and did not run them. It read from 9df2f2c to 609e567, and on to 3880263,
-which has the new spreading. Rows about older changes are carried over from two earlier readings. The worst come first in each table.
+A model that wrote none of the changes read them as diffs, and ran only the few that are named under "What was put back".
+The last reading went from 3880263 to 84a8381. Rows about older changes are carried over from three earlier readings. The worst come first in each table.
 
-**Not all of the replacements are as strict.** The main gaps are backlogs on a radio with the default settings, and wrong clocks in rows that are replayed.
+**Not all of the replacements are as strict.** The main gaps are the restore on radios, and the faults of shared AIS.
 
 ## Eased, with no replacement as strict
 
 | File and test | What was eased | Verdict |
 |---|---|---|
-| `replication/test_tangles.py`: seed 38, and `long_summaries_cross_a_lossy_radio...` | They passed with the default settings, and now must pass only when told of 1,000 kbit/s. At the default of 300 they are expected to fail. The second takes 29 to 36 s there, for 30 | A step back, openly pinned. The expected failures have no upper limit. Since this reading, they take only lateness |
-| `replication/test_broadcast.py`, the tests `with_backlog` | They are told of 2,000 kbit/s. The backlog may fill 1,000 kbit/s of the channel, where it had 450 | The share follows from the new rule. But 900 kbit/s would have kept the old limit, and now the old times are met with twice the air |
-| `model/test_arrival.py`, `test_clocks.py`, `test_present.py`: each use of `expect_misread` | 17 cases of a wrong clock, in rows that come faster than real time, passed in 0.6.0. They are now expected to fail | A step back, openly pinned. They pass in real time, but for the young map, which is right only to 1%. An expected failure bounds no error |
-| `model/test_clocks.py`, the 60 silent mixes | 55 pass, as in 0.6.0, but the five that fail passed then. Half of the mixes now come in real time, with a right clock at the craft | The same count, on a kinder input |
-| `model/test_clocks.py`, `a_clock_that_began_behind...` | The craft has a right clock. In 0.6.0 it had only its uptime and its neighbours | That case is gone, and is no expected failure |
-| `replication/test_tangles.py`, seed 10710 | It passed in 0.6.0. It takes 31 s for 30, and is expected to fail, up to 60 s | A step back, openly pinned |
-| `lab/dst/fleet.py`, `is_lost` | A retired craft whose known addresses have all moved is restarted with new seeds. That came after storm 70534 failed | The simulation now helps the product. No craft could find the fleet there, but the manual's "whenever it next runs in reach" omits the condition |
+| `lab/chaos/scenarios/disks.py`, `restore`; `a_restore_on_radios_keeps_all_vessel_time` | On radios, if any restored craft has two restored keepers, the fleet is first ordered to settle. That came after the scenario failed | The old input went beyond the promise of two bad disks. But an order settles every stream, so such a run tests no fine body that only keepers have. Restoring craft that are not each other's keepers would |
 | `feeder/test_shared_water.py`, the faults of shared AIS | A takeover may double 8 s of rows, for 3 s, or none after a deaf receiver. In a backlog or a power cut, every shared row may count twice | The design accepts doubled counts where densities hold. But the tests of backlogs and power cuts check no density, so nothing replaces the limit |
-| Saves on radios, in `test_broadcast.py` and the storms | An answer gets 10 s, for 2.5. A backlog of single calls gets 16 s, for 2. The save in 200 ms is expected to fail. Sensors widen their window when faults end | The interface's ten seconds cover these in part |
-| `model/test_gossip.py`, `test_body.py` | Components' counts must sum to the total only at reviews, and not at every step | In part by design. The total is still exact |
+| Saves on radios, in the storms | An answer gets 10 s, for 2.5. Sensors widen their window when faults end | The interface's ten seconds cover these in part |
+| `lab/dst/fleet.py`, `is_lost` | A retired craft whose known addresses have all moved is restarted with new seeds. That came after storm 70534 failed | The simulation now helps the product. No craft could find the fleet there, but the manual's "whenever it next runs in reach" omits the condition |
+| `model/test_clocks.py`, the 60 silent mixes | Those that come in real time, about half, now have a right clock at the craft | All 60 pass, for 55 in 0.6.0, but on a kinder input. Their author reports that several later seeds fail which passed then |
+| `model/test_gossip.py`, `test_body.py` | Components' counts must sum to the total only at reviews, and not at every step | In part by design. The total is still exact, and every change of shape must now be such a review |
 | `test_retiring.py`; `save_lane` | The first waits 10 s for `totals`. The second's gaps are 24 s, for 4 | Small |
 
 ## Less strict, with a reason that holds
@@ -32,7 +28,7 @@ which has the new spreading. Rows about older changes are carried over from two 
 | `lab/dst/storm.py`, `_unlisted` | In a lull, a call may stay undecided if no craft in reach has its page | Sound: either answer could be wrong. It has an expected failure |
 | `lab/chaos/scenarios/disks.py`, `image` | During the cut the image must save, but need not answer reads. That came after the scenario failed | Sound, since a feed of a forgotten boot rightly stops its reads. But the excuse does not ask whether such a feed came. Neither scenario of images now demands an answer during the fault |
 | Images and copies, in both checkers | `chaos` excuses an image its earlier batches until the heal ends. The simulation excuses a witness that runs twice, and `finished` for a craft that is rolled back or stood in for | They follow from the one exception. The first is wider than it needs to be |
-| `chaos/test_limits.py`, `radios_whose_frames_collide...` | The heal's limit is stricter: 30 s, outright. But the bodies now have a budget of detail | Sound, since that is the product's budget. At first it was a lighter one. The times do not compare with earlier ones |
+| `chaos/test_limits.py`, `radios_whose_frames_collide...` | The heal's limit is stricter: 30 s, outright. But the bodies now have a budget of detail | Sound, since that is the product's budget. It has since been halved, so the times do not compare with earlier ones |
 | `readers/test_velocities.py` | A wrong tracker must now give no row, but the test's own helper holds the rows back | Only a radar shows that `feed` itself does so |
 | `lab/dst/toy.py` | No storm makes an empty difference that changes a body | One written test has that case |
 | `lab/accuracy/ahead.py` | Density is summed on staggered points. That came after its test failed, and the limit is the same | A fairer measure, since a lane could pass between rows of points. Earlier scores do not compare |
@@ -40,6 +36,28 @@ which has the new spreading. Rows about older changes are carried over from two 
 | `feed` from two ledgers | The tests of marks, claims and verdicts are gone, and the growing file has one ledger. Another ledger's file is refused | By design |
 | Tests of deleted parts | The bell, the estimate of loss, coarse pieces, snapshots of vectors, and one mutant of the old spreading | Their rules are gone |
 | Tests that are marked `long` | Dozens more run only with `CI=true` | Harmless while CI runs |
+| `replication/test_copies.py`, `test_links.py` | Two expected failures are gone: that running copies answer reads, and that a call is decided without its page | Neither ever passed, and neither was mended. Both are now stated limits, whose refusals are tested |
+| `replication/test_storms.py` | Seven seeds that were expected to fail are gone, and not kept as passing cases | They pass, but any change of the protocol redraws a storm. No scenario shows that the lateness of 77174 is wholly mended |
+| `node/test_budget.py`; `model/test_stated.py`, `a_step_that_only_counts...` | A review's cost leaves out its counts, and the total may be one review over the budget | It follows from the rule, by which a review is paid for afterwards |
+| `model/test_statistics.py`, `the_noise_of_a_few_slow_reports...` | This new test was later told its sensor's noise | A learner measures that, and the test has none |
+| `test_imports.py` | `lab/commands` may import what `cli` may | Its 1,100 lines were moved from there. They left the count of lines outside the lab without being removed |
+
+## What flatters the figures
+
+The model of collisions, `lab/channel.py`, and the modelled sensor's window did not change in this reading. These do bear on the figures:
+
+| Where | What | Effect |
+|---|---|---|
+| `benchmarks/air_model.py`, freshness | It now leaves out the batches of craft that were off or cut off, from 30 s before the window until the report. Before, it left out only readers that had just booted | Fair for a craft that is cut off, but kind to patrols that have just taken off |
+| The same, the window | The old rules were measured 30 s after the boots, and the new ones 90 s after. A save's piece shrinks with its boot's age | Part of the fall in load and freshness is the window's |
+| The budget of detail | The product's is halved, to 1.5 B/s a craft among 300, and falls to a tenth of that on a crowded channel | A real saving, paid for by a rougher young map. Freshness is that of the counts, and not of the detail |
+| `benchmarks/air_tapes.py` | All seeds share the tapes of 16 sectors of one world. The codec's priors are fitted on other seeds of that kind and age | A fresh seed varies only the places and the channel |
+| `lab/bench/ageing.py` | An aged craft has had one boot, not 18 a day, and begins at a landmark. Its past was published with no budget | Its head is shorter than a real one, and it owes no detail |
+| Radios with no `--kbit`, or before `--kbit-from` | An echo proves 1,000 kbit/s there, and a backlog then uses that | Such times say nothing about a radio of 300. That includes the tests `with_backlog` |
+| `lab/accuracy/ahead.py`, `hourly.py` | The truth is weighed by the product's own rule, which has changed for long gaps | Scores from before and after that change have different truths |
+
+Other changes make the model truer. Reviews go through the real budget, moving tapes fly real sorties, and patrols that have landed are settled.
+Modelled disks hold the steps since a landmark, as real ones do.
 
 ## Replaced, and as strict
 
@@ -47,17 +65,24 @@ which has the new spreading. Rows about older changes are carried over from two 
 pattern by the documented rule, and now checks each lane's rows. A second feed of one ledger waits, and is still refused in the end. A craft between
 cloned radios must now save. The tests of pieces, of a newcomer and of a keeper that is behind were rewritten for the new frames, with their checks.
 
+In `test_frames.py`, the channel that must stay a third free now really has 300 kbit/s, and a craft that is a whole turn behind gets no listing to warn it.
+A grown or rolling file is checked by the seconds watched at each place, and not by their sum. A discard after lost clocks is tested on a real backlog.
+`lab/sums.py` follows the two new rules of weights, with less slack than before. One mutant has another scenario, since the old one no longer needed its rule.
+`many-cuts` takes a file that has just vanished as empty, and the record of a fault run has the calls that a closing sensor cut off.
+
 ## What was put back
 
-The storms pin no seed, and their excuses cover only the craft and batches concerned. Storms with few pieces demand a whole map. A restore on radios must keep
-all vessel time, and a call that was `absent` must not count. The tests of an image after a power cut are back, as is the keeper that is behind, without its pause.
+The storms pin no seed, and their excuses cover only the craft and batches concerned. Storms with few pieces demand a whole map.
+A call that was `absent` must not count. The tests of an image after a power cut are back, as is the keeper that is behind, without its pause.
 Callers that give no ages are tested again, at 0.6.0's tolerances. `feed` has its backlog, its power cuts, its restores and its radar beside AIS back.
+
+The 17 cases of wrong clocks in replays must pass again, and so must a clock that began behind at a craft without one. A backlog on a radio has the default settings
+and 450 kbit/s again, 50 single calls have 2 s, and a sensor in a hurry has 200 ms. Tangle 38 and `long_summaries...` run at the default rate.
+The reader ran those two with echoes ignored, so that no faster radio could be proved, and they passed. So did the twelve storms that had failed while this was built.
 
 ## Not read
 
-Three repairs to the harness came after this reading. `many-cuts` takes a file that has just vanished as empty. The record of a fault run now has the calls
-that a closing sensor cut off: in `sunk-origin`, two such calls had exactly the 226 rows that the checker took for too many. `air_channel.py` goes on from a coarse mend.
-So did one easing: in `a_radar_beside_ais...`, a reading of 13.2 to 22 vessels is now an expected failure, after one run gave 18.8.
-
-New files of tests that replace none, but for `node/test_group.py`. The tests of the map. `benchmarks/air_channel.py`, on which `chaos/test_limits.py` rests.
-The adapted copies of the outside bug scripts. The earlier readings left out the fuzzing, the archives, and the deleted `node/test_sharing.py` and `node/test_fed_files.py`.
+The adapted copies of the outside bug scripts. One of them, `duty_cycle.py`, is given other settings, and its author reports that it still misses.
+The last reading did not check again the rows that it carried over, where their files had not changed, and measured none of the effects on the figures.
+The earlier readings left out the fuzzing, the archives, the tests of the map, most new files of tests that replace none,
+and the deleted `node/test_sharing.py` and `node/test_fed_files.py`.
