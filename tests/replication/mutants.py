@@ -527,6 +527,14 @@ MUTANTS = {
             disk="lost",
         ),
     ),
+    "or wait for a page": Mutant(
+        Fetching._has,
+        "craft in replica.missing",
+        "False",
+        with_patches(
+            giving_up.test_keepers_do_not_lack_the_fine_body_of_a_head_that_only_waits_for_a_page
+        ),
+    ),
     "a fine body may yet be handed over": Mutant(
         Fetching._lacks,
         "self._members.roster.handing_over.difference(*done)",

@@ -8,7 +8,7 @@ from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer, pieces_in
 from wakemap.lab.dst.hosts import Disk
 from wakemap.replication import round_of
-from wakemap.replication.saving import saves, writer
+from wakemap.replication.saving import fetching, saves, writer
 
 
 @pytest.mark.parametrize("disk", ["lost", "image"])
@@ -141,3 +141,24 @@ def test_a_craft_whose_save_is_slow_does_not_take_its_last_fine_body_for_lacking
     s.send(s.feed, 3)
     s.wait(5)
     assert not s.origin.craft.face.cards[0].presence.notes
+
+
+def test_keepers_do_not_lack_the_fine_body_of_a_head_that_only_waits_for_a_page(monkeypatch):
+    s = with_short_window(7)
+    image, holders, witness = s.backup(s.origin), s.hosts[1:3], s.hosts[3]
+    s.on_island(holders)
+    s.stop(s.origin)
+    s.partition([*holders, witness])
+    assert s.clock.run_until(lambda: s.counted(witness) == 2, 5)
+    witness.write_checkpoint()
+    s.stop(*holders, witness)
+    s.mend()
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(8, 1)
+    s.start(witness)
+    s.wait(10)
+    with monkeypatch.context() as pages_are_slow:
+        pages_are_slow.setattr(fetching, "_MOST_BYTES", 0)
+        s.start(*holders)
+        s.wait(60)
+    s.settle(finely=True)

@@ -103,13 +103,14 @@ class Fetching(Part):
         members.pin(self, [*(note for note in lists if note.names), *found])
 
     def _has(self, name: bytes) -> bool:
-        """A tail counts too."""
-        cold, craft = self._ledger.cold, craft_of(name)
+        """A tail counts too, and so does a head that waits aside for a page that may come."""
+        cold, replica, craft = self._ledger.cold, self._replica, craft_of(name)
         if not (is_fine(name) or is_tip(name)):
             return name in cold.items
-        held = (its.head for its in self._ledger.of(craft))
-        found = *self._replica.heads(craft), *filterfalse(self._replica.is_aside, held)
-        fit = (head for head in found if is_tip(name) or head.exact is not None)
+        found = [*replica.heads(craft), *replica.aside.get(craft, ())]
+        found += (its.head for its in self._ledger.of(craft))
+        counted = found if craft in replica.missing else filterfalse(replica.is_aside, found)
+        fit = (head for head in counted if is_tip(name) or head.exact is not None)
         return heads.any_reflects(cold, fit, tip_of(name))
 
     def _lacks(self, name: bytes) -> bool:
