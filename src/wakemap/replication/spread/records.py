@@ -22,8 +22,6 @@ from wakemap.replication.state.streams import COUNTS, FIRST_STREAM_KEY, LAST_KEY
 CHECK_BYTES = 6
 _MOST_BRIEF_BATCHES = 20
 _LOWS = 64  # Of marks: sixteen batches either way.
-_MORE, _WHOLE, _SIZE = 1, 2, 4
-"""A step's *shape*: whether another follows it, whether it has its first byte, and its size."""
 
 
 class Record(NamedTuple):
@@ -78,37 +76,44 @@ def unpack_crafts(data: bytes) -> frozenset[int]:
     return frozenset(craft for (craft,) in unpack_rows(data, 1))
 
 
+def _away(value: int, usual: int) -> int:
+    return 2 * abs(value - usual) - (value > usual)
+
+
+def _back(away: int, usual: int) -> int:
+    return usual + ((away + 1) // 2 if away % 2 else -away // 2)
+
+
 def _pack(records: list[Record], name: Callable[[Record], tuple[int, ...]], unit: int = 1) -> bytes:
-    """An index, in which the commonest shape takes a bit, and then the steps. Those of the
-    commonest kind go without their first byte. `unit` is that of the marks."""
-    kind = mode([step[0] for record in records for step in record.steps] or [0])
-    shapes, parts = [], []
-    for record in records:
-        for step in record.steps or [b""]:
-            is_whole = not step or step[0] != kind
-            parts.append(step if is_whole else step[1:])
-            shapes.append(_SIZE * len(parts[-1]) + _WHOLE * is_whole + _MORE)
-        shapes[-1] -= _MORE
-    rows, usual = ((place(record.key), *name(record)) for record in records), mode(shapes)
-    index = pack_rows(rows, [shape ^ usual for shape in shapes], [usual, kind, unit - 1])
-    return index + b"".join(parts)
+    """An index, and then the steps without their first bytes. `unit` is that of the marks.
+
+    The index says how far each step's size and first byte are from the commonest, and whether its
+    record has another step. A word has one of no bytes.
+    """
+    runs = [record.steps or [b""] for record in records]
+    steps = [(step, done < len(run)) for run in runs for done, step in enumerate(run, 1)]
+    size = mode(len(step) for step, _ in steps)
+    kind = mode([step[0] for step, _ in steps if step] or [0])
+    sizes = [_away(len(step), size) for step, _ in steps]
+    kinds = [2 * _away(step[0] if step else kind, kind) + more for step, more in steps]
+    rows = ((place(record.key), *name(record)) for record in records)
+    index = pack_rows(rows, sizes, kinds, [2 * size + unit - 1, kind])
+    return index + b"".join(step[1:] for step, _ in steps)
 
 
 def unpack(data: bytes, width: int) -> tuple[list[tuple[int, list[int], list[bytes]]], int]:
     """Each record's key, the numbers of its name, and its steps; and the unit."""
-    *columns, shapes, (usual, kind, is_even), (at,) = rice.unpack(data, width + 3, True, True)
+    *columns, sizes, kinds, (usual, first), (at,) = rice.unpack(data, width + 4, True, True)
     runs: list[list[bytes]] = [[]]
-    for shape in shapes:
-        shape ^= usual
-        step = data[at : (at := at + shape // _SIZE)]
-        if step := step if shape & _WHOLE else bytes([kind]) + step:
-            runs[-1].append(step)
-        if not shape & _MORE:
+    for away, kind in zip(sizes, kinds, strict=True):
+        if (size := _back(away, usual // 2)) > 0:
+            runs[-1].append(bytes([_back(kind // 2, first)]) + data[at : (at := at + size - 1)])
+        if not kind % 2:
             runs.append([])
     if at != len(data) or runs.pop():
         raise ValueError("steps of the wrong length")
     rows = zip(_rows(*columns), runs, strict=True)
-    return [(place(its), name, steps) for (its, *name), steps in rows], 2 if is_even else 1
+    return [(place(its), name, steps) for (its, *name), steps in rows], 1 + usual % 2
 
 
 def _sorted(records: Iterable[Record]) -> list[Record]:
