@@ -17,7 +17,7 @@ SHORTEST_BEAT_S, _LONGEST_BEAT_S = 0.25, 3.0
 _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
 _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
-_USUAL_CROWD, _HUGE_FLEET = 20, 400
+_USUAL_CROWD, _HUGE_FLEET = 20, 500
 _FAIR, _PEAK = 0.3, 0.55
 _QUIET, _BUSY, _CROWDED, _FULL = 0.12, 0.4, 0.6, 0.8
 _SAVING_BEATS = 1
