@@ -144,9 +144,9 @@ class Broadcasting(Part):
         fleet = self.pauses.fleet = len(self._members.others) + 1
         loads = (n.head.load for n in neighbours if not n.is_quiet(now, beats=2))
         self._airtime.review(fleet, neighbours.crowd, max(loads, default=0))
-        self._peers.least_timeout_s = TIMEOUT_BEATS * self._airtime.beat_s
+        self._peers.least_timeout_s = TIMEOUT_BEATS * self.pauses.stretch * self._airtime.beat_s
         self._peers.air_load = self._airtime.worst_load(now)
-        self._members.on_beat(self._airtime.radio.beat_s(fleet) * self.pauses.stretch)
+        self._members.on_beat(self.pauses.news_beat_s)
         self._repair.review()
 
     def _is_worth_a_frame(self) -> bool:

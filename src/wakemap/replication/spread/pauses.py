@@ -23,27 +23,35 @@ class Pauses:
         return min(max(self.fleet / _HUGE_FLEET, 1), _MOST_STRETCH)
 
     @property
+    def news_beat_s(self) -> float:
+        """The same at every craft. Heartbeats follow it, and must be rarer than saves."""
+        beat_s = self._airtime.radio.beat_s(self.fleet)
+        return max(beat_s, self._pause_for(beat_s) / (BEATS + 1))
+
+    @property
     def steps_apart_s(self) -> float:
         """At most, for a stream with a batch each second."""
-        return self._pause_s(self.stretch) + _BATCH_S
-
-    def _pause_s(self, stretch: float) -> float:
-        beat_s = self._airtime.usual_beat_s - SHORTEST_BEAT_S * (self.fleet <= _LARGE_FLEET)
-        pause_s = min(BEATS * beat_s, _LONGEST_S) * min(stretch, _MOST_STRETCH)
-        return pause_s if pause_s > _BATCH_S else 0.0  # A shorter one would join no batches.
+        return self._pause_for(self._airtime.usual_beat_s) + _BATCH_S
 
     @property
     def may_hurry(self) -> bool:
         """Whether a save and its answers may add frames."""
-        return not self._pause_s(1)
+        return not self._pause_for(self._airtime.usual_beat_s)
+
+    def _pause_for(self, beat_s: float) -> float:
+        beat_s -= SHORTEST_BEAT_S * (self.fleet <= _LARGE_FLEET)
+        pause_s = min(BEATS * self.stretch * beat_s, _LONGEST_S) * self.stretch
+        return pause_s if pause_s > _BATCH_S else 0.0  # A shorter one would join no batches.
 
     def on_save(self, now: float) -> None:
-        is_full = not self._airtime.has_room(now)
-        pause_s = self._pause_s(self.stretch * _FULL_STRETCH if is_full else self.stretch)
+        pause_s = self._pause_for(self._airtime.usual_beat_s)
+        if not self._airtime.has_room(now):
+            pause_s = min(_FULL_STRETCH * pause_s, _MOST_STRETCH * _LONGEST_S)
         self._saved_at, self._ends_at = now, now + pause_s
         self.next_save_at = self._ends_at + min(pause_s, _BATCH_S)
 
     def on_batch(self, now: float) -> None:
         """The beat may have become much shorter since the last save."""
-        if now >= min(self._ends_at, self._saved_at + self._pause_s(_MOST_STRETCH)):
+        longest_s = _MOST_STRETCH * self._pause_for(self._airtime.usual_beat_s)
+        if now >= min(self._ends_at, self._saved_at + longest_s):
             self.next_save_at = now
