@@ -179,8 +179,8 @@ class Air:
         if self.patrols:
             self.places, _ = self.patrols.at(self.age_s)
         self.nodes = [Node(self, me) for me in range(size)]
-        self.apart_at = np.zeros(size)
-        """When each craft was last out of touch with most others."""
+        self.cut_off = []
+        """By second: which craft run, but are out of touch with most others."""
         self.part(np.zeros(size, int))
         self.clock.after(1, self.each_second)
         for node in self.nodes:
@@ -203,7 +203,7 @@ class Air:
             self.part(self.sides)
         on = np.array([bool(node.craft) for node in self.nodes])
         _, groups = connected_components(self.hears & on & on[:, None])
-        self.apart_at[groups != np.bincount(groups).argmax()] = self.clock.now
+        self.cut_off.append(on & (groups != np.bincount(groups).argmax()))
         self.clock.after(1, self.each_second)
 
     def send(self, node, frame):

@@ -130,13 +130,14 @@ def phase(air, name, span_s):
     load += "\n    busiest craft, B/s: " + ", ".join(f"{k} {n:.0f}" for k, n in sent.most_common(6))
 
     def report():
-        joined = air.apart_at < max(began - 30, 3)
-        up = [node for node in air.nodes if node.craft and joined[node.me]]
+        since, cut_off = max(began - 30, 3), np.array(air.cut_off)
+        up = [node for node in air.nodes if node.craft and node.booted_at < since]
+        up = [node for node in up if not cut_off[int(since) :, node.me].any()]
         saved = [save for save in air.saved if began <= save[0] < began + span_s]
         fresh = [
             max(next((t for m, t in air.seen[s, node.me] if m >= n), 99 + at) for node in up) - at
-            for at, _, s, n in saved
-            if not s % 8 and joined[owner(s)]
+            for at, done, s, n in saved
+            if not s % 8 and not cut_off[int(at) : int(done) + 2, owner(s)].any()
         ]
         saves = [done - at for at, done, _, _ in saved]
         fresh, saves = (np.percentile(times or [0], [50, 99]) for times in (fresh, saves))
@@ -144,7 +145,7 @@ def phase(air, name, span_s):
         click.echo(
             f"{name}: fresh {fresh[0]:.2f}, p99 {fresh[1]:.2f} s; save {saves[0] * 1e3:.0f},"
             f" p99 {saves[1] * 1e3:.0f} ms; {share:.0%} saved; loss {loss:.0%};"
-            f" on the air {duty:.1%}; {load}"
+            f" {cut_off[int(since) :].any(axis=0).sum()} cut off; on the air {duty:.1%}; {load}"
         )
 
     return report
