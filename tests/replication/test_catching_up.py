@@ -159,3 +159,17 @@ def test_a_craft_soon_stops_asking_for_a_head_that_its_neighbours_have_dropped()
         radio._wants.on_version(neighbour, gone, (1 << 32 | 5, 8))
     assert gone in radio._wants.lacks
     assert fleet.clock.run_until(lambda: gone not in radio._wants.lacks, 2)
+
+
+def test_a_craft_that_missed_the_first_steps_of_a_boot_is_sent_those_and_not_the_whole():
+    fleet = chain(5, reach=4)
+    fleet.partition(fleet.hosts[4:])
+    fleet.restart(origin := fleet.hosts[0])
+    fleet.save(origin, within_s=10)
+    fleet.clock.run(3)
+    heard = overheard(fleet)
+    fleet.mend()
+    fleet.clock.run(5)
+    theirs, own = (host.craft.replica.entries[home(0)] for host in (fleet.hosts[4], origin))
+    assert theirs.register == own.register
+    assert all(part.whole.key != home(0) for _, part in parts_sent(heard, frames.Entire))

@@ -268,12 +268,11 @@ class Backlog(Part):
         return bool(is_of_use) and self._outbox.remind(blob)
 
     def _steps(self, entry: Entry, asks: list[Ask]) -> Record | None:
-        """If they will do for all of these."""
-        epoch, mark, *_ = min(asks)
+        """If they will do for all of these. Of an earlier epoch, an ask gives only the counter."""
         if any(ask.urge == Urge.NO_STEPS for ask in asks):
             return None
-        steps = entry.steps_from(epoch, mark)
-        return Record(entry.key, epoch, mark, steps) if steps else None
+        record = steps_from(entry, (first := min(asks)).mark)
+        return record if record and record.epoch >> 32 == first.epoch >> 32 else None
 
     def _is_less_than_whole(self, entry: Entry, size: int) -> bool:
         return size <= max(entry.whole_bytes, _SHORT_BYTES) or size <= len(

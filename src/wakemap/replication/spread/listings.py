@@ -162,12 +162,17 @@ class Listings(Part):
             self._on_exchanged(wire.Extent.ALL, min((its.since for its in lacks), default=now))
 
     def _review_targets(self, targets: dict[int, _Target]) -> None:
-        """A target ends if no neighbour has what it awaits: its own may have restarted without."""
+        """A target ends if no neighbour has what it awaits: its own may have restarted without.
+
+        A newcomer's also ends once a veteran is heard.
+        """
         wants, lacks = self._wants, self._replica.lacks
+        has_veteran = any(its.head.caught_up for its in self._may_list())
         for block, target in [*targets.items()]:
             found = ((key, wants.completed(key, its)) for key, its in target.lacking.items())
             target.lacking = {key: its for key, its in found if lacks(key, its[0], its[1] & ~1)}
-            if block >= self._blocks or not target.lacking.keys() <= wants.lacks.keys():
+            is_lost = block >= self._blocks or not target.lacking.keys() <= wants.lacks.keys()
+            if is_lost or (has_veteran and not target.is_a_veterans):
                 del targets[block]
         if len(targets) == self._blocks and not any(its.lacking for its in targets.values()):
             are_veterans = all(target.is_a_veterans for target in targets.values())

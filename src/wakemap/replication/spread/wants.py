@@ -21,6 +21,8 @@ from wakemap.replication.spread.backlog import Ask, Urge
 from wakemap.replication.spread.frames import Draft, Version
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.records import Record
+from wakemap.replication.state.registers import ROSTER_KEY
+from wakemap.replication.state.streams import owner
 
 _UNKNOWN = (0, 0)
 MOST_NEAR, MOST_FAR = 96, 48  # In one frame.
@@ -191,11 +193,13 @@ class Wants(Part):
             draft.add(frames.Wants(craft, versions.pack(its, self._io.random), is_tutor))
 
     def _settlings_last(self, keys: list[int]) -> list[int]:
-        """No read waits for those, so they trickle while they would crowd out batches."""
-        lacks, others = self.lacks, list[int]()
-        settlings = list[int]()
+        """Only a mend waits for one, so the rest trickle while they would crowd out batches."""
+        others, settlings = list[int](), list[int]()
         for key in keys:
-            (settlings if lacks[key].goal[1] == lacks[key].held[1] + 1 else others).append(key)
+            lack, craft = self.lacks[key], owner(key)
+            is_awaited = craft == self._members.me or len(self._replica.heads(craft)) > 1
+            may_wait = lack.goal[1] == lack.held[1] + 1 and not is_awaited
+            (settlings if may_wait else others).append(key)
         may_hurry = self.have_batches_stopped() or self._airtime.is_quiet(self._io.now)
         return others + (settlings if may_hurry else settlings[:_TRICKLE])
 
@@ -218,9 +222,10 @@ class Wants(Part):
     def _ask_for(self, key: int, helper: Neighbour) -> versions.Row:
         lack = self.lacks[key]
         tries = sum(lack.tries.values())
+        is_new_card = key < ROSTER_KEY and lack.held[0] != lack.goal[0]
         if lack.misfits:
             urge = Urge.NO_STEPS
-        elif self._is_far(key) or tries >= _STEPS_TRIES or lack.held[0] != lack.goal[0]:
+        elif self._is_far(key) or tries >= _STEPS_TRIES or is_new_card:
             urge = Urge.INSISTS
         else:
             urge = Urge.AGAIN if tries else Urge.FIRST
@@ -237,7 +242,7 @@ class Wants(Part):
         """Or settled, which can be as long. Cards are short, whatever has become of them."""
         lack = self.lacks[key]
         is_near = lack.held != _UNKNOWN and 0 < lack.goal[1] - lack.held[1] <= _FAR_MARKS
-        return key >> 16 > 0 and (lack.misfits > 0 or not is_near or lack.goal[1] % 2 == 1)
+        return key >= ROSTER_KEY and (lack.misfits > 0 or not is_near or lack.goal[1] % 2 == 1)
 
     def review(self) -> None:
         """A lack ends once no neighbour is taken to have more. One that has moved begins anew."""

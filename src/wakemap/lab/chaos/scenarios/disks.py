@@ -10,7 +10,7 @@ from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.scenarios.partitions import halves
 from wakemap.lab.chaos.stage import Stage
 from wakemap.lab.chaos.writers import ExtraSensor
-from wakemap.lab.oracle import SETTLED_WITHIN_S, order_settling
+from wakemap.lab.oracle import SETTLED_WITHIN_S
 from wakemap.replication import QUORUM
 
 DAMAGE = ("with flipped bits", "cut short", "overwritten")
@@ -28,6 +28,17 @@ async def _keepers(stage: Stage, extra: ExtraSensor) -> list[int]:
 async def _origin_and_keeper(stage: Stage) -> list[int]:
     origin = stage.living[0]
     return [origin, (await _keepers(stage, stage.trial.extra_sensor(origin)))[0]]
+
+
+async def _apart(stage: Stage, most: int) -> list[int]:
+    """Craft that never have all three disks of a save. A radio's fine body is only on those."""
+    chosen: dict[int, set[int]] = {}
+    for craft in stage.living:
+        if len(chosen) < most:
+            more = chosen | {craft: {*await _keepers(stage, stage.trial.extra_sensor(craft))}}
+            if all(len(keepers & more.keys()) < QUORUM for keepers in more.values()):
+                chosen = more
+    return [*chosen]
 
 
 @scenario()
@@ -165,16 +176,12 @@ async def images_of_most(stage: Stage) -> None:
 async def restore(stage: Stage) -> None:
     """A third of the fleet goes back to copies of mixed ages, and saves while another is off."""
     third = len(stage.living) // 3
-    restored, off, copies = stage.living[:third], stage.living[third : 2 * third], {}
+    restored = await _apart(stage, third) if stage.plan.range_km else stage.living[:third]
+    off, copies = stage.others(restored)[:third], {}
     for craft in restored:
         copies[craft] = stage.copy_disk(craft)
         await sleep(4 / third)
-    keepers = [await _keepers(stage, stage.trial.extra_sensor(craft)) for craft in restored]
     stage.trial.hold_inputs(restored)
-    if stage.plan.range_km and any(len({*its} & {*restored}) >= QUORUM for its in keepers):
-        fleet = stage.fleet.running
-        async with session() as http:  # Else a fine body may be on those three disks alone.
-            await order_settling(http, fleet, [fleet.craft[craft] for craft in restored])
     await sleep(SETTLED_WITHIN_S)
     await stage.trial.readers.poll(stage.living)
     stage.kill(stage.living)
