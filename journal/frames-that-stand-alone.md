@@ -97,6 +97,8 @@ against over 90 s throughout. That run also had the longer pause between saves o
 
 ## Not tried
 
+The first two [have been since](the-steady-state-on-radios.md).
+
 - **A planned backbone,** with a short beat on it and a long one off it. 37% of the craft relay each step, against the 15 to 20% that would do, and each hop waits half a beat. It is the one idea that could gain both load and freshness.
 - One step for all the batches of a save. A count takes a whole byte for five bits of news.
 - Sending a new keeper its piece later than the head.

@@ -5,6 +5,7 @@
 With [frames that stand alone](frames-that-stand-alone.md), 300 craft no longer jammed a channel of 300 kbit/s, but they missed all three targets: 60 kbit/s on the busiest channel (*load*),
 2.8% of the time on the air, and 10 s from a sensor to the last craft at the p99 (*fresh*). The model gave 106, 4.2% and 17 s, half a minute after all had booted.
 300 real craft gave 101 to 111 and 3.5%, with a median freshness of 14 to 22 s. So the model was right about the load, and too kind about the time.
+**Figures from different windows do not compare:** a boot's piece shrinks as it ages, and the boots themselves leave work behind.
 
 *The model* is `benchmarks/air_model.py steady --kbit 300 --loss 0.1`, which runs the real core. *The sketch* was a throw-away simulation of the same channel with only sizes and times, a hundred times as fast.
 It gave a load of 75 and 24% loss for the old rules, where the model had once given 74 and 26%. Figures are single runs unless seeds are named. The p99 moves by a second between runs.
@@ -13,7 +14,7 @@ It gave a load of 75 and 24% loss for the old rules, where the model had once gi
 
 In kbit/s on the busiest channel, which has about 20 senders. The floor has each step sent four times, no loss, and today's beat and pause.
 
-| | Before | Now | Floor | What is left |
+| | Before, at 30 s | Now, at 112 s | Floor | What is left |
 |---|---|---|---|---|
 | IP and UDP, 28 bytes | 6.3 | 6.3 | 6.3 | 28 frames a second. A longer beat costs freshness |
 | Sealing, 18 bytes, and the head, 2 | 4.6 | 4.4 | 4.4 | Four bytes less would gain 0.9, and need a new review of the keys |
@@ -37,7 +38,7 @@ Smaller [differences of fine bodies](fine-bodies.md) came at the same time, and 
 | A save is repeated on the next beat, and not on the second | 69 | 8.9 |
 | A keeper holds on to its head for 30 s after it has missed a save | 64 | 9.0 |
 | Smaller fine differences. Measured after 90 s | 54 | 7.8 |
-| Relaying from a worth of 1.3, for 1; repeats over bridges; shorter frames | 51 | 8.9 |
+| Relaying from a worth of 1.3, for 1; repeats over bridges; shorter frames; half the budget of detail. Measured after 112 s | 51 | 8.9 |
 
 The first three were built together, so only the sketch tells them apart. There shared steps and smaller saves took the load from 75 to 50, and the rule of relaying took freshness from 17 s to 9 at an equal load.
 
@@ -70,12 +71,21 @@ All in the sketch, with three batches a save, unless the model is named.
 
 ## Results
 
-RESULTS
+Each command follows `air_model.py steady --loss 0.1`. **Seeds vary only the places and the channel.** All share one set of recorded bodies, from 16 sectors of one world, of a kind on which the codec's priors were fitted.
+
+| Case | Options | Target | Load; on the air; fresh |
+|---|---|---|---|
+| 300 stand, seeds 8411 to 8413 | `--kbit 300 --kbit-from 20 --boot 12 --warm-up 100 --seconds 30 --stay 12` | 60; 2.8%; 10 s | 51; 1.8 to 2.0%; 8.7 to 9.0 s |
+| 300 on 2 Mbit/s, seeds 8421 to 8423 | `--kbit 2000 --boot 8 --warm-up 80 --seconds 15 --stay 5` | 85; 3 s | **86, 86 and 91;** 0.7%; **2.9 to 3.2 s** |
+| 36 boats that stand, seeds 8421 to 8423 | `--kbit 64 --craft 36 --km 96 96 --range-km 20 --detail 3 --boot 2 --warm-up 60 --seconds 120 --stay 40` | 30 s | 17; 8%; 18 to 28 s, among those in touch |
+
+300 real craft that stood, six hours old, in the world `ragged`, gave 41, 1.4% and **12.4 s** from their 100th to their 170th second, in one run. Their median was 5.3 s, as in the model. That p99 includes batches that a power cut held up.
+Their first 100 s had a load of 118. The model hid that, since its heads always had a landmark: without one it jammed, and showed that a craft which missed a boot's first step was sent the whole. Its ask named only its epoch's counter, by which no steps were found. That is mended.
 
 ## Open
 
-- **Patrols miss all three targets, at the docks.** Without landings they have a load of 51 to 55. A return after 25 minutes brings about 330 kB to one channel, most of it the settlings of the hundred craft that landed meanwhile.
-  Each dock has a return in four minutes, which is 15 kbit/s with losses, and some channels hear two docks. No rule of spreading can mend that: a settling must be smaller. The duty is meant for an hour, and only windows of minutes have been measured.
+- **Patrols miss all three targets, at the docks.** Without landings they have a load of 51 to 55. A return after 25 minutes brings about 380 kB to one channel, most of it the settlings of the hundred craft that landed meanwhile.
+  Each dock has a return in four minutes, which is 13 kbit/s before losses, and some channels hear two docks. No rule of spreading can mend that: a settling must be smaller. The duty is meant for an hour, and only windows of minutes have been measured.
 - A step ends at every 64th batch, for the landmarks. That costs about a twentieth of steps and names.
 - The calls of two feeds at one craft share a save, but not a step.
 - In a crowded fleet of under 150, saves are further apart than heartbeats, so both go.
