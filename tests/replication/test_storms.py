@@ -15,7 +15,10 @@ def simulate(seeds, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
-@pytest.mark.parametrize("seed", range(510 if FULL else 8))
+ONCE_FAILED = 76695, 76829, 76854, 77054, 77174, 77353, 77819, 80714, 80774, 81554, 82434, 82977
+
+
+@pytest.mark.parametrize("seed", [*range(510), *ONCE_FAILED] if FULL else range(8))
 def test_every_promise_holds_in_every_storm(seed):
     Storm(seed).run()
 
