@@ -23,6 +23,8 @@ It replaced the clock of hearing all, the clock of hand-overs, the memory of whe
 **The hour was a loss too.** With one lost disk and the keepers off for an hour, a mend made the coarse body final. Now the fork stays until they return or are shut out,
 and its rows are counted in `other` meanwhile.
 
+**The first version lost vessel time too.** A keeper said that it lacked a fine body whose head was only set aside while a page came. It now says so only once that page is lost.
+
 **A mistake on the way.** At first a craft wanted the fine body of its own last head while the next save was under way, since its disk then has only the later one. Filtering the want was not enough: it had
 already asked its disk for a checkpoint. A tangle that takes 28.8 s showed that, by taking 36. One more byte in each head also took that seed, 10231, to 34 s, so it has little margin.
 
@@ -39,12 +41,15 @@ Reading that code showed another hole. An heir was spared a head that it had onl
 With pages given up sooner, fresh storm 80714 made a new mend of one craft every three seconds, for ever. A mend carries the tips of all its heads. One lay in a lost page, so no mend could be shown to contain the one before it. Yet
 both had that page, and so were compared and counted, and mended again. A tip in a page that two heads share now needs no looking up.
 
-## Three more from fresh storms
+## Four more from fresh storms
 
 In 82977 two bad disks lost a page, and an old token with it. A writer sent no new page with its save, since whoever has the head before can seal the same one. Strangers do not have that
 head, and fetched the page only seconds later. It now goes to the keepers like a piece, at 700 bytes every 32 boots. A retired keeper hands it over, too.
 
 In 86786 a restored craft answered without two saved batches that its own copy held as a tail. Their keepers' disks were lost, and a roll call asked everybody but its caller. The caller now answers too.
+
+In 88341 two copies took over a thousand scattered calls of each other's feeds in half a minute, and disks dropped pieces that the mend needed. A disk now keeps four times as many while it knows of a fork.
+That moves the limit, and does not end it.
 
 In 82434 copies of three craft had replaced every live address on the cards, and were then stopped. The three that remained never found each other. A craft now also tries the last eight addresses that cards have left.
 

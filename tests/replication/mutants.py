@@ -457,6 +457,12 @@ MUTANTS = {
         lambda trim: lambda self, in_use, is_ward, latest: trim(self, in_use, is_ward, ()),
         with_patches(links.test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves),
     ),
+    "more pieces stay beside a fork": Mutant(
+        Cold.trim,
+        "_FORKED_FACTOR",
+        "1",
+        with_patches(links.test_a_disk_keeps_more_pieces_while_it_knows_of_a_fork),
+    ),
     "a lost page stays wanted": Swap(
         Fetching,
         "_review_wants",

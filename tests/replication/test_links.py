@@ -626,3 +626,19 @@ def test_a_page_that_is_sealed_among_strangers_outlives_its_craft_s_disk(flights
     s.end(batches=4 + flights)
     assert s.decide(s.feed, 1, within_s=30) == "saved"
     assert s.read(first[0], reader)
+
+
+def test_a_disk_keeps_more_pieces_while_it_knows_of_a_fork(monkeypatch):
+    """Two copies take calls of an old feed, too fast for a mend and too scattered for blocks."""
+    monkeypatch.setattr(cold_module, "MOST_PIECES", 24)
+    s = Script(5)
+    s.origin.write_checkpoint()
+    twin = s.clone(s.origin, s.backup(s.origin))
+    s.restart(s.origin)
+    s.wait(2)
+    for number in range(2, 120, 4):
+        for place, host in enumerate((s.origin, twin)):
+            s.send(s.feed, number + 2 * place, host, skips=True)
+        s.wait(0.25)
+    s.sink(twin)
+    s.end(batches=61)

@@ -23,6 +23,7 @@ from wakemap.replication.state.links import Call, Chain, Leaves, Link, Page, Tip
 from wakemap.replication.state.streams import owner, round_of
 
 MOST_PIECES = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
+_FORKED_FACTOR = 4  # So many times more while heads await a mend, which may need any of them.
 NEWEST_PAGES = 16  # A month of such a craft.
 MOST_PAGES = 512  # Over two years.
 BLOCK, LEVELS = 8, 6
@@ -168,7 +169,7 @@ class Cold:
         return [*pages]
 
     def trim(
-        self, in_use: Container[int], is_ward: Callable[[int], bool], latest: Container[bytes]
+        self, in_use: set[int], is_ward: Callable[[int], bool], latest: Container[bytes]
     ) -> None:
         """Spares the pages of craft whose heads are being compared, and the pieces of the `latest`
         saves. Guests go first if a block has them; then the oldest of the craft that has most, so
@@ -183,13 +184,14 @@ class Cold:
                     spared = True
                 else:
                     self._drop(name)
+        most = MOST_PIECES * (_FORKED_FACTOR if in_use else 1)
         pieces = [name for name in self.items if not (is_page(name) or name in latest)]
         spare = (name for name in pieces if any(map(self.items.__contains__, _blocks_around(name))))
-        for name in [*islice(spare, max(len(pieces) - MOST_PIECES, 0))]:
+        for name in [*islice(spare, max(len(pieces) - most, 0))]:
             self._drop(name)
         pieces = [name for name in pieces if name in self.items]
         counts = Counter(map(craft_of, pieces))
-        while len(pieces) > MOST_PIECES:
+        while len(pieces) > most:
             counts[craft := counts.most_common(1)[0][0]] -= 1
             oldest = next(place for place, name in enumerate(pieces) if craft_of(name) == craft)
             self._drop(pieces.pop(oldest))
