@@ -87,6 +87,22 @@ def test_a_short_review_sketches_every_piece_and_later_ones_bring_its_cells(warm
     assert len(cells) >= 0.9 * len(bodies.rows(warm.coarse))
 
 
+def test_a_sketch_has_its_density_in_all_of_its_pieces_water():
+    stream = Stream()
+    stream.fold_all(sail(0, 200, 100, (1000, 1000, 3300, 3300), step_s=4), seconds=4)
+    cells = bodies.read(model.publish(b"", stream.body, 2)).cells
+    x, y = np.array([[1600.0, 1600, 2700, 2700], [1600, 2700, 1600, 2700]])
+    density = posterior([cells], 100).velocity(x, y).density
+    assert len(cells) == 1
+    assert density.max() < 2 * density.min()
+
+
+def test_a_wide_piece_is_not_sketched():
+    stream = Stream()
+    stream.fold_all(sail(0, 200, 20, (0, 0, 7000, 7000), step_s=4), seconds=4)
+    assert bodies.read(model.publish(b"", stream.body, 2)).cells.size_m.tolist() == [1024, 1024]
+
+
 def test_names_are_published_with_their_batch(warm):
     warm.statistics.components[FIRST].tag, warm.statistics.components[FIRST].adopted = b"name", 7
     warm.fold(np.array([[100.0, 1000, 1000, 6, 0, 99]]), FIRST, 1)

@@ -21,7 +21,7 @@ from wakemap.model.settings import publish as settings
 
 _REVIEW_BATCHES = 64  # Between reviews, while the rows' time stands still.
 _MOST_PAIRS = 100_000  # Bounds the search for neighbours. Beyond it, every new cell is news.
-_SKETCH_LEVEL = settings.FIRST_LEVEL + 1
+_SKETCH_LEVEL = int(math.log2(settings.SKETCH_M / moments.LEAF_M))
 _NAMES = ["adopted", "tag_bytes", "tag"]
 _TRAFFIC = "usual", "now", "recent", "radar", "ais"
 """What is divided by exposure, and so must not wait for a pulse while the stays go on."""
@@ -203,7 +203,7 @@ def _has_news(coarse: bytes, fine: bytes) -> bool:
 
 
 def _sketched(old: rounding.Rows, new: rounding.Rows, most: float) -> rounding.Rows:
-    """The fine cells, but only one for each new component that a review has no room for.
+    """The fine cells, but only one for each new, compact piece that a review has no room for.
 
     That *sketch* has the moments of the whole piece, which are all that patterns are made from.
     """
@@ -219,7 +219,9 @@ def _sketched(old: rounding.Rows, new: rounding.Rows, most: float) -> rounding.R
     rounding.fill(sketch, sums)
     room = most - np.isin(ids, old[:, rounding.COMPONENT], invert=True).sum()
     sizes = np.bincount(owner)[ids[order := np.argsort(-np.hypot(*sums[:, 3:5].T))]]
-    later = order[sizes.cumsum() - sizes >= room]
+    cov = moments.gaussians(sums[order])[2]
+    is_compact = cov[:, 0, 0] + cov[:, 1, 1] < settings.SKETCH_SPREAD_M**2
+    later = order[(sizes.cumsum() - sizes >= room) & is_compact]
     rows = np.r_[new[~np.isin(owner, ids[later])], sketch[later]]
     return rows[rounding.addresses(rows).argsort()]
 

@@ -19,6 +19,7 @@ from wakemap.area import Floats
 from wakemap.model.fuse.posterior.footprints import Near, Tile
 from wakemap.model.learn.moments import ORIGIN_M, Ints
 from wakemap.model.settings import posterior as settings
+from wakemap.model.settings.publish import SKETCH_M
 
 _MOST_SCALE = 2  # At the rim of the watched water, a tail is divided by next to nothing.
 _NODES, _STEPS = 16, 5
@@ -48,6 +49,8 @@ class Cores:
         reach_m = settings.CORE_REACH * np.sqrt(cov.T[[0, 1], [0, 1]])
         corner = mean - (mean - ORIGIN_M) % size_m
         low, high = np.maximum(corner, mean - reach_m), np.minimum(corner + size_m, mean + reach_m)
+        # A sketch holds a whole piece, whose rows reach beyond its square.
+        low, high = np.where(size_m == SKETCH_M, (mean - reach_m, mean + reach_m), (low, high))
         self._near, self._box, self._sides_m = near, np.vstack([low, high]), high - low
         self._mean = (mean - low) / self._sides_m - 0.5
         self._cov = cov / (self._sides_m * self._sides_m[:, None]).T
