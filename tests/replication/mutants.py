@@ -360,6 +360,12 @@ MUTANTS = {
             seed=0,
         ),
     ),
+    "that holds after a first save too": Mutant(
+        Placement.are_enough,
+        "members.roster.founders",
+        "1",
+        saves.test_a_craft_that_has_saved_still_awaits_a_machine_whose_cards_it_lacks,
+    ),
     "a head is dropped only for one that contains it": Swap(
         heads, "contains", by_round, restores.test_a_fork_is_mended_although_its_craft_is_gone
     ),
@@ -519,6 +525,14 @@ MUTANTS = {
         partial(
             giving_up.test_a_mend_waits_for_the_fine_body_of_keepers_that_are_heard_but_cannot_publish,
             disk="lost",
+        ),
+    ),
+    "or wait for a page": Mutant(
+        Fetching._has,
+        "craft in replica.missing",
+        "False",
+        with_patches(
+            giving_up.test_keepers_do_not_lack_the_fine_body_of_a_head_that_only_waits_for_a_page
         ),
     ),
     "a fine body may yet be handed over": Mutant(
