@@ -32,10 +32,10 @@ We also let the least round trip rise at once while nothing was in transfer. A q
 **Cost.** Where traffic nearly fills the links, a queue can pass for distance. Just after the start of 120 modelled craft on 60 kbit/s, each then sends 18 to 19 kbit/s of fragments, not 14,
 and loses 17 datagrams in 19 s to full queues, not 8 (two seeds each). Without the spares, or without the near links' own timeout, it is 14 to 15 (one run each). Their heal takes 70 s, not 79.
 
-**Open.** Trees of 30 craft on such links can still take over 30 s: 10796 up to 37, and fresh seed 30122 took 32. There, a card waited 13 s behind two replies of 11 kB,
+**Left then, and [mended later](../bridges-and-thin-lines.md).** Trees of 30 craft on such links could still take over 30 s: 10796 up to 37, and fresh seed 30122 took 32. There, a card waited 13 s behind two replies of 11 kB,
 on a link of 128 kbit/s with half a second of jitter. The window was three fragments, so it carried an eighth of its rate. That is our fault, and not the link's.
 
-Fresh seed 30893 takes 67 s. A hub of 29 takes its radio for narrow, though only some of its links are. It then adds links one by one, and pulls each by lanes in turn, so a lane waits 16 s and a loss doubles that.
+Fresh seed 30893 took 67 s. A hub of 29 takes its radio for narrow, though only some of its links are. It then adds links one by one, and pulls each by lanes in turn, so a lane waits 16 s and a loss doubles that.
 Pulling a guest out of turn after 8 s, also on a narrow radio, makes it 33 s. Adding links at once as well makes it 16 s. Both rules keep [full links](../spreading-on-any-links.md) from collapsing, and we had no time to measure those, so neither was changed.
 
 **Tests.** `tests/replication/test_lossy_links.py`, and the seven seeds in `test_tangles.py`.

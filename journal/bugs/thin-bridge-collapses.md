@@ -18,8 +18,8 @@ We did not send a roster ahead of all else. An asker that kept refusing one woul
 
 **Cost.** If the acknowledgement of a long message is lost, a third keeper may be left out for 15 s. Those saves take their second round.
 
-**Open: many links that share one thin line.** Two sites of six, whose 36 links share 64 kbit/s, agree 34 to 74 s after a heal, with or without these changes. At 128 kbit/s they take 23 to 29 s, and at 256, 8.
+**Many links that share one thin line.** Two sites of six, whose 36 links share 64 kbit/s, agreed 34 to 74 s after a heal, with or without these changes. At 128 kbit/s they take 23 to 29 s, and at 256, 8.
 Some fifty pulls fetch the same 12 kB at once, and each measures the whole line's rate. Halving a window whose burst is mostly lost cut what is offered by up to a half, and no time: 44 and 70 s. It was taken out.
-A cure must have one craft fetch for its site, and craft do not know which links share a line.
+We thought that a cure must have one craft fetch for its site. [One copy for each craft was enough](../bridges-and-thin-lines.md).
 
-**Tests.** `tests/replication/test_poor_bridges.py`. The shared line of 64 kbit/s is expected to fail.
+**Tests.** `tests/replication/test_poor_bridges.py`.
