@@ -168,7 +168,7 @@ def watched_at(found, x, y):
 
 @pytest.mark.parametrize(
     ("count", "gap_s", "seconds"),
-    [(5, 200, 10_200), (5, 4000, 10_000), (2, 4000, 14_000), (2, 50_000, 10_000)],
+    [(5, 200, 10_210), (5, 4000, 10_020), (2, 4000, 14_010), (2, 50_000, 10_020)],
 )
 def test_a_file_watches_each_place_of_its_water_once_but_for_its_outages(count, gap_s, seconds):
     rows = table(np.r_[0:5001:10, 5000 + gap_s : 10_001 + gap_s : 10], count)
@@ -204,7 +204,7 @@ def test_a_file_that_is_fed_again_is_another_source_and_a_grown_one_is_not(feed,
 def test_neither_a_stray_row_nor_a_moored_vessel_makes_an_outage_watched():
     rows = table(np.r_[-36_000, 0:1001:10, 3000, 8000:9001:10])
     rows = replace(rows, vx=np.where(rows.t == T + 3000, 0, rows.vx))[4:]
-    assert watched_at(filed(rows), 3333, 9400) == pytest.approx(2000, abs=1)
+    assert watched_at(filed(rows), 3333, 9400) == pytest.approx(10 * (1 + 101 + 101), abs=1)
 
 
 def test_a_file_of_two_places_does_not_watch_the_water_between():
@@ -212,7 +212,7 @@ def test_a_file_of_two_places_does_not_watch_the_water_between():
     found = filed(replace(rows, y=rows.y + 25_000 * (rows.track > 2)), craft=3)
     assert sum(map(len, found)) == len(rows)
     seconds = [watched_at(found, 3333, y) for y in (9400, 22_000, 37_400)]
-    assert seconds == pytest.approx([5000, 0, 5000], abs=1)
+    assert seconds == pytest.approx([5010, 0, 5010], abs=1)
 
 
 def test_rows_that_a_stalled_link_held_up_are_as_old_as_their_times_say():
@@ -266,3 +266,29 @@ def test_water_that_is_new_to_many_earlier_runs_is_stated_in_one_stretch():
         (0, 6000, 15),
         (6000, 6060, 40),
     ]
+
+
+def watches_the_rest(count):
+    """Whether a file does whose vessels sail east out of it, in the middle of its ledger's water."""
+    rows = table(np.arange(0, 3600, 30), count)
+    rows = replace(rows, x=5 * (rows.t - T) - 1500 * rows.track, y=9000.0 + 50 * rows.track)
+    ledger = watches.Stated([watches.Stretch(T - 3600, T, shapely.box(0, 0, 20_000, 20_000))])
+    rows = rows[(rows.x > 0) & (rows.x < 4000)]
+    (found,) = watches.stretches(rows, np.zeros((0, 3)), None, AREA, ledger)
+    return shapely.contains_xy(found.water, 12_000, 9000)
+
+
+TOO_FEW = pytest.mark.xfail(reason="It passes for quiet hours.", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("count", [8, pytest.param(2, marks=TOO_FEW)])
+def test_a_small_cropped_file_leaves_the_rest_of_its_ledgers_water_unwatched(count):
+    assert not watches_the_rest(count)
+
+
+@pytest.mark.parametrize(("scans", "every_s"), [(1, 1), (2, 180), (6, 600), (40, 360)])
+@pytest.mark.parametrize("apart_s", [0, 7])
+def test_a_few_scans_stand_for_as_long_as_they_watched(scans, every_s, apart_s):
+    rows = table(every_s * np.arange(scans))
+    found = filed(replace(rows, t=rows.t + apart_s * rows.track))
+    assert vessels(found) == pytest.approx(5, rel=0.01)

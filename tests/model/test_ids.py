@@ -99,7 +99,9 @@ def test_only_a_small_fleet_adopts_often_while_it_is_young():
     assert (small > 10, large) == (True, 0)
 
 
-REGROUPS = pytest.mark.xfail(strict=False, reason="a day's traffic turns a harbour's near ties")
+REGROUPS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a day's traffic turns a harbour's near ties"
+)
 
 
 @pytest.mark.long

@@ -1,6 +1,8 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
-from ordered_traffic import EAST, SPAN_S, WEST, watched_batches
+from ordered_traffic import EAST, SPAN_S, START_T, WEST, watched_batches
 from shapely import LineString, Polygon, box
 
 from wakemap import model
@@ -40,6 +42,23 @@ def test_no_vessel_crosses_a_gate_beyond_its_berth(lanes):
     found = gate(lanes, LineString([(9060, 2500), (9060, 1500)]))
     assert found["margins"].leftward[0] == 0
     assert found["leftward"] < 0.05 * crossings_an_hour(EAST)
+
+
+@pytest.mark.xfail(reason="Cells reach across the gap.", raises=AssertionError, strict=True)
+def test_no_vessel_crosses_a_gate_between_two_berths_that_are_200_m_apart():
+    halves = [replace(EAST, middle=EAST.middle + by_m, length_m=4000) for by_m in (-2100, 2100)]
+    *_, body = map(model.Learner().fold, watched_batches(0, halves))
+    fleet_map = model.Fuser().fuse({"craft-0000": body}).during("all")
+    assert gate(fleet_map, LineString([(5000, 2500), (5000, 1500)]))["margins"].leftward[0] == 0
+
+
+UNFORESEEN = pytest.mark.xfail(reason="It suits usual days.", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("share", [0.4, 1.6, pytest.param(0.2, marks=UNFORESEEN)])
+def test_the_margin_for_another_day_holds_a_share_of_the_usual_traffic(lanes, share):
+    low, high = gate(lanes.at(START_T + 25 * 3600), LineString(ACROSS_BOTH))["margins"].leftward
+    assert low < share * crossings_an_hour(EAST) < high
 
 
 def test_a_gate_has_the_same_traffic_if_it_is_bent_and_the_reverse_if_it_is_turned(lanes):

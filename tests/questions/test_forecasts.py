@@ -34,9 +34,20 @@ def unseen_routes(turn):
     return [replace(random_arc(rng, 10_000, 1), length_m=12_000, turn=turn) for _ in range(100)]
 
 
+ALONG_A_LANE = pytest.mark.xfail(
+    reason="Its vessels are expected to turn with the lane.", raises=AssertionError, strict=True
+)
+
+
 @pytest.mark.parametrize(
     ("arcs", "most"),
-    [([BEND], 0.25), ([EAST, WEST], 1.05), (unseen_routes(0), 1.05), (unseen_routes(-0.8), 1.05)],
+    [
+        ([BEND], 0.25),
+        ([EAST, WEST], 1.05),
+        (unseen_routes(0), 1.05),
+        (unseen_routes(-0.8), 1.05),
+        pytest.param([replace(BEND, turn=0)], 1.05, marks=ALONG_A_LANE),
+    ],
 )
 def test_other_vessels_beat_dead_reckoning_and_mostly_lie_in_their_regions(lanes, arcs, most):
     parts = [batch.columns() for batch in watched_batches(1, arcs)]

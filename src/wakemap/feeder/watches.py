@@ -1,16 +1,19 @@
 """Cuts a file into batches that say what its sensor watched.
 
-1. It watched from its first row to its last, but for *outages*: five minutes with no vessel under
-   way, where three fall silent or appear together; and any silence of twelve hours.
+1. It watched from a scan before its first row to its last, but for *outages*: five minutes and two
+   reports with no vessel under way, where three fall silent or appear together; and any silence of
+   twelve hours.
 2. It watched the hull of each group of rows that lie near each other. If the log's own positions
    show that its craft moved, it watched a disc about each, of the stated range or else as far as
    its rows show.
 3. A few vessels show little of a sensor's water. So where a file has under fifty under way in water
-   that the ledger has stated for the nearest hours, it watched all of that too.
+   that the ledger has stated for the nearest hours, it watched all of that too, unless it is
+   *cropped*: a third of them, and three or more, come from or sail into the rest unreported.
 4. Hours and water that the ledger has already stated are not stated again.
 5. A craft knows only its own rows, and lets each stand for two minutes at most. So where reports
    are thinned to more, or their hours have saved rows, each row says how long it stands for: the
    time since its vessel's last, or none if a saved row of any file stands for that time.
+   The rows of a lone scan stand for all of its watch.
 """
 
 from collections.abc import Iterator, Sequence
@@ -34,9 +37,11 @@ _OUTAGE_S, _LATELY_S, _FIX_S = 300.0, 180.0, 60.0
 _LONGEST_S = 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
 """Of the range: how far a craft goes that moves, and that one disc stands for."""
-_SOON_S, _ENOUGH_VESSELS = 1e-3, 50
+_SOON_S, _ENOUGH_VESSELS, _BEYOND_M = 1e-3, 50, 1000.0
 _THINNED_S, _MOST_S, _MOST_INTERVALS = 90.0, 120.0, 2.5
 """A row stands for one report that was missed too. After a longer gap, its vessel was away."""
+_LONE_S = 1.0
+"""What a scan takes, where no vessel is reported twice."""
 
 
 class Stretch(NamedTuple):
@@ -48,6 +53,8 @@ class Stretch(NamedTuple):
     is_watched: bool = True
     rows: Mask | None = None
     """Which rows belong to this water, if the sensor had several at once."""
+    usual_s: float = 0.0
+    """Between a vessel's reports in its file, if that is known."""
 
 
 def stretches(
@@ -57,7 +64,8 @@ def stretches(
     at, known = fixes[:, 1] + 1j * fixes[:, 2], []
     for water in shapes.hulls(stated.nearest(shapes.hull(rows.x, rows.y), rows.t[0])):
         there = rows[shapely.contains_xy(water, rows.x, rows.y)]
-        if len(there) and _vessels(_under_way(there)) < _ENOUGH_VESSELS:
+        is_quiet = len(there) and _vessels(_under_way(there)) < _ENOUGH_VESSELS
+        if is_quiet and not _is_cropped(there, water):
             known.append(water)
     waters = list(shapes.groups(rows.x, rows.y, area, known))
     t, steps, longest_s = rows.t, np.zeros(0), EMPTY_S
@@ -71,8 +79,12 @@ def stretches(
             sailed = np.cumsum(abs(np.diff(at, prepend=at[0]))) // (_STEP * range_m)
             t, longest_s = np.union1d(t, fixes[:, 0]), _FIX_S
             steps = fixes[1:, 0][np.diff(sailed) > 0]
-    unwatched, found = np.r_[_outages(rows), _silences(t, np.diff(t) > longest_s)], []
-    edges = np.unique([t[0], t[-1] + _SOON_S, *steps, *unwatched.ravel()])
+    usual_s = _usual_s(rows)
+    unwatched, found = np.r_[_outages(rows, usual_s), _silences(t, np.diff(t) > longest_s)], []
+    watched_gaps_s = np.diff(t)[~np.isin(t[1:], unwatched[:, 1])]
+    scan_s = min(usual_s or _LONE_S, watched_gaps_s.max(initial=_LONE_S))
+    unwatched[:, 1] -= scan_s
+    edges = np.unique([t[0] - scan_s, t[-1] + _SOON_S, *steps, *unwatched.ravel()])
     for from_t, until_t in pairwise(edges.tolist()):
         is_watched = not ((unwatched[:, 0] <= from_t) & (from_t < unwatched[:, 1])).any()
         if len(steps) and range_m:
@@ -80,7 +92,7 @@ def stretches(
             waters = [(shapes.around(_disc(middle, range_m), area, 0), None)]
         cuts = [*np.arange(from_t, until_t, _LONGEST_S if is_watched else np.inf).tolist(), until_t]
         for (start_t, end_t), (water, its) in product(pairwise(cuts), waters):
-            found.append(Stretch(start_t, end_t, water, is_watched, its))
+            found.append(Stretch(start_t, end_t, water, is_watched, its, usual_s))
     return found
 
 
@@ -96,7 +108,22 @@ def _vessels(rows: Batch) -> int:
     return len(rows if rows.track is None else np.unique(rows.track))
 
 
-def _outages(rows: Batch) -> Floats:
+def _is_cropped(rows: Batch, water: shapely.Geometry) -> bool:
+    """Whether their vessels appear or vanish under way at an edge that is well within the water."""
+    if rows.track is None:
+        return False
+    rest, cut = water.buffer(-_BEYOND_M) - shapes.hull(rows.x, rows.y).buffer(_BEYOND_M / 3), set()
+    for way in 1, -1:
+        order = np.arange(len(rows))[::-way]
+        ends = _under_way(rows[order[np.unique(rows.track[order], return_index=True)[1]]])
+        ends = ends[abs(ends.t - rows.t[order[0]]) > _OUTAGE_S]
+        sail_s = way * _BEYOND_M / np.hypot(ends.vx, ends.vy)
+        beyond = shapely.contains_xy(rest, ends.x + sail_s * ends.vx, ends.y + sail_s * ends.vy)
+        cut |= set(np.asarray(ends.track)[beyond])
+    return len(cut) >= max(BUSY_VESSELS, _vessels(_under_way(rows)) / 3)
+
+
+def _outages(rows: Batch, usual_s: float) -> Floats:
     """A sensor that scans only now and then has none between scans."""
 
     def is_busy(from_t: float, until_t: float) -> bool:
@@ -106,7 +133,7 @@ def _outages(rows: Batch) -> Floats:
     moving = _under_way(rows)
     t, lately_s = np.union1d(moving.t, rows.t[[0, -1]]), 0 if rows.track is None else _LATELY_S
     gaps_s = np.diff(t)
-    found = gaps_s > max(_OUTAGE_S, 3 * float(np.median(gaps_s)) if len(gaps_s) > 2 else 0)
+    found = gaps_s > max(_OUTAGE_S, _MOST_INTERVALS * usual_s)
     for gap in np.flatnonzero(found):
         last_t, next_t = t[gap : gap + 2]
         found[gap] = is_busy(last_t - lately_s, last_t) or is_busy(next_t, next_t + lately_s / 3)
@@ -117,27 +144,42 @@ def _silences(t: Floats, gaps: Mask) -> Floats:
     return np.c_[t[:-1][gaps] + _SOON_S, t[1:][gaps]]
 
 
-def _weighed(rows: Batch, fresh: Mask) -> Batch:
-    if rows.track is None:
+def _weighed(rows: Batch, fresh: Mask, usual_s: float) -> Batch:
+    follow = rows.t[~fresh].max(initial=0) <= rows.t[fresh].min(initial=np.inf)
+    is_plain = usual_s < _THINNED_S if usual_s else np.ptp(rows.t) > _THINNED_S
+    if rows.track is None or (follow and is_plain):
         return rows
     by_track = rows[order := np.lexsort((rows.t, rows.track))]
-    (seconds, usual_s), is_paid = _seconds(by_track), np.zeros(len(rows), bool)
+    seconds, is_paid = _seconds(by_track, usual_s), np.zeros(len(rows), bool)
     if len(saved := np.flatnonzero(~fresh[order])):
         following = saved.searchsorted(np.arange(len(rows))).clip(max=len(saved) - 1)
-        payer, paid_s = by_track[saved[following]], _seconds(by_track[saved])[0][following]
+        payers = by_track[saved]
+        payer, paid_s = payers[following], _seconds(payers, _usual_s(payers))[following]
         early_s = payer.t - by_track.t
         is_paid = (payer.track == by_track.track) & (early_s > 0) & (early_s < paid_s)
-    if usual_s < _THINNED_S and rows.t[~fresh].max(initial=0) <= rows.t[fresh].min(initial=np.inf):
-        return rows
     return replace(rows, seconds=(seconds * ~is_paid)[order.argsort()])
 
 
-def _seconds(rows: Batch) -> tuple[Floats, float]:
-    """What rows in order of track stand for, and the usual interval of those under way."""
-    gaps_s = np.r_[np.inf, np.where(np.diff(np.asarray(rows.track)), np.inf, np.diff(rows.t))]
-    under_way = gaps_s[(np.hypot(rows.vx, rows.vy) >= KNOT_M_S) & (gaps_s < _LONGEST_S)]
-    usual_s = float(np.median(under_way)) if len(under_way) else 1.0
-    return np.where(gaps_s < max(_MOST_INTERVALS * usual_s, _MOST_S), gaps_s, usual_s), usual_s
+def _seconds(rows: Batch, usual_s: float) -> Floats:
+    """What rows in order of track stand for."""
+    gaps_s, span_s = _gaps_s(rows), float(np.ptp(rows.t))
+    usual_s = usual_s or _LONE_S + span_s * (span_s <= _THINNED_S)
+    return np.where(gaps_s < max(_MOST_INTERVALS * usual_s, _MOST_S), gaps_s, usual_s)
+
+
+def _gaps_s(by_track: Batch) -> Floats:
+    gaps_s = np.where(np.diff(np.asarray(by_track.track)), np.inf, np.diff(by_track.t))
+    return np.append(np.inf, gaps_s)
+
+
+def _usual_s(rows: Batch) -> float:
+    """Between the reports of a vessel under way, or without ids between scans. 0 if not known."""
+    if rows.track is None:
+        gaps_s = np.diff(np.unique(rows.t))
+        return float(np.median(gaps_s)) if len(gaps_s) > 2 else 0
+    gaps_s = _gaps_s(rows := rows[np.lexsort((rows.t, rows.track))])
+    gaps_s = gaps_s[(np.hypot(rows.vx, rows.vy) >= KNOT_M_S) & (gaps_s > 0) & (gaps_s < _LONGEST_S)]
+    return float(np.median(gaps_s)) if len(gaps_s) else 0
 
 
 class Stated:
@@ -191,7 +233,8 @@ def batches(
 ) -> Iterator[tuple[int, Rows, Batch]]:
     """Each with its sector, and the indices of its rows. `its` names the sensor. Rows that are not
     `fresh` are saved, and may be in any order."""
-    rows, shares = _weighed(rows, fresh), sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
+    rows = _weighed(rows, fresh, watched[0].usual_s)
+    shares = sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
     unstated = list(map(stated.unstated, watched))
     for sector, (share, box) in enumerate(zip(shares, sectors.boxes(), strict=True)):
         t, cut = rows.t[share], cache(shapely.box(*box).intersection)

@@ -31,7 +31,7 @@ _MOST_DRAWS, _LEAST_DRAWS, _DRAWS_IN_ALL, _DRAWS_AT_ONCE = 2048, 16, 1 << 20, 1 
 _WIDEST = 3.7
 """Of the draws, in standard deviations."""
 _PROBES = 400
-_DOUBT = {"all": 0.1, "present": 0.25}
+_DOUBT = {"all": 0.1, "present": 0.25, "at": 0.35}
 """The map's own standard error, as a share, however many vessels it has seen."""
 _UNEVEN = 0.35
 """A gate's further standard error, as a share of the difference between its two counts."""
@@ -123,7 +123,7 @@ class _Count:
         """
         total, seen = float(self._vessels @ gain), float(self._map.cells.seconds @ passes)
         each = (total + one_s / self._watched_s) / (seen * (total > 0) + 1)
-        doubt = math.hypot(doubt, _DOUBT[self._map.period] * total)
+        doubt = math.hypot(doubt, _DOUBT[self._map.period if self._map.t is None else "at"] * total)
         middle, half = total + 1.92 * each, 1.96 * math.sqrt(each * (total + each) + doubt**2)
         low, high = max(middle - half, 0), (middle + half) / (self.watched or 1)
         return _rounded(total), (_rounded(low), _rounded(high))
