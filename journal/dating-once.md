@@ -83,7 +83,17 @@ moving it back is the same operation. No one rule served them all:
 | **420 to 569, fresh** | 12 | | **3** |
 
 One of the three had right clocks. Files of equal length, in the order 1, 4, 3, look exactly like a clock that leapt ahead and came back, so files no longer take the time back. Most of what is left has three
-faults or more, or a relief during a fault. Leads: a late batch inflates the weight of its neighbours' first rows (seeds 221, 302), and a stream that ends while its clock is ahead stays so (407).
+faults or more, or a relief during a fault. A stream that ends while its clock is ahead stays so (407).
+
+Three more rules were tried, and none was kept:
+
+| Rule | Known mixes that it mends |
+|---|---|
+| A first row takes the mean gap of the last hundred rows, since a late batch inflates that of one batch | 302, but not 221 |
+| Vessels with ids sail on across a delay of up to 40 minutes, if they keep their velocity | None. If an eighth of them suffice, 81, but not 70 |
+| A new lag also moves its caller's later batches, which came ahead of the backlog that showed it | 70 and 81 |
+
+Of the first 70 seeds from 114000 that have a clock's step beside a backlog or late batches, six are misread. With the first and third rules, the same six are.
 
 **A late caller on the same lane** had no test, and was plainly worse than in 0.6.0. Half of a lane's vessels came ten minutes late, and the present read 16.6 for 25.9. Dating such a caller
 now is right until it catches up, and then doubles its last minutes. So it keeps its dates, and its own faded sums are carried on to the stream's time: 25.9.

@@ -69,13 +69,38 @@ as little as 9. So the quiet hours were missing from most of the water. A file n
 | **50** | 1.04 | 1.03 | 1.03 | 1.01 |
 | Never | 1.03 | 1.03 | 1.03 | 1.01 |
 
-`wakemap score --ahead` then misses the next half hour by 2.95 vessels, for 3.75 before and 3.24 in 0.6.0.
+`wakemap score --ahead` then misses the next half hour by 2.95 vessels, for 3.75 before. 0.6.0 gave 3.24, but the truth is weighed by the model's own rule for long gaps, which has changed since, so the two may not compare.
 
-What is left is the first night, before any file has shown the water. "Never" was not taken, since a busy file that is cropped to half a harbour would empty the other half. A *small* cropped file does that now, and nothing in
-its rows tells it from a quiet night. All the water that a ledger ever stated was not taken either: a patrol boat's day at its berth would inherit every patrol.
+What is left is the first night, before any file has shown the water. "Never" was not taken, since a busy file that is cropped to half a harbour would empty the other half. A *small* cropped file then did so, which
+[its edge](#a-cropped-file-shows-its-edge) mostly mends. All the water that a ledger ever stated was not taken either: a patrol boat's day at its berth would inherit every patrol.
 
 **Overlaps** had three causes. A hull that was half stated was given half the seconds, all over; now the difference of the polygons goes in batches of its own, cut up where it has a hole. The second receiver's rows paid
 again for vessels that the first had paid for; now they are set against the saved rows of every file, which the ledger keeps anyway. With both mended, a cropped file and then the whole still read 35.2 for 32. The second file had
 other sectors, so a craft met a vessel again and paid for a gap that another craft had filled. Where hours have saved rows, the feed now weighs each row. The three cases read 31.8, 32.2 and 40.2, for 32, 32 and 40.
 
 A file that grows also gains water, which is then stated for its earlier hours. Once for each earlier run, that took 1,559 empty batches for a day of New York in 42 runs. Joining times whose new water is alike leaves 153, and 11.5 vessels for the 11.6 of one run.
+
+## A cropped file shows its edge
+
+It seemed that nothing in its rows could tell a small cropped file from a quiet night. But a cropped file's vessels appear and vanish under way at its hull, well within the ledger's water.
+The table has New York's files of 30 minutes, one hour and three hours that have under fifty vessels under way, whole or cropped to a random square of 2 to 12 km.
+
+| Taken for cropped if | Whole files | Cropped files |
+|---|---|---|
+| Three vessels head out of the hull, or come from beyond it, at any row | 30 to 40% | 62 to 72% |
+| They are also a third of all | 0 to 2% | 62 to 72% |
+| **The same, by each vessel's first and last row only**, on other hours and squares | 0 of 361 | 158 of 318; 139 of the 165 with five vessels or more |
+
+The last spares a ferry whose berth is at the hull. Series of short files still read 1.03 to 1.04. A cropped file with fewer such vessels empties the rest, as before.
+
+## The scan before the first row
+
+Each row stands for the time since its vessel's last, and a first row for a usual interval. The watch began at the first row, so n scans stood for n intervals and watched n - 1. Where vessels report in turn,
+the first rows fill that interval themselves, which is why New York never showed it. On a lane of 32 vessels:
+
+| Fed as | Read | Cause | Now |
+|---|---|---|---|
+| Files of five minutes, with a scan a minute | 40 | The missing interval | The watch begins earlier by the longest watched gap, at most a usual interval. So it does after an outage |
+| Files of one scan | 23,638 | A second for each row, over a millisecond | The rows of a lone scan stand for its watch |
+| Each vessel's first report in six minutes | 372 | The median gap between any two rows was a second, so each bin's end passed for an outage | An outage is measured by a vessel's own interval |
+| A full hour, then a thinned file of that hour and the next | 17.8 | The saved rows set the usual interval | Each file has its own |

@@ -80,6 +80,7 @@ That one world flattered it. In eleven more, the worst horizon was up to 14% wor
 
 Both are kept, with a gain of 4 to 15%. That first fit had mostly straight strangers, and its 90% regions held only 75% of those that turn, so the last fit has as many of each kind.
 The report's eight cases of strangers are now within 1.04 at every horizon. No setting mended the one world at 1.11, where the map is sure of some vessels, presumably since their route runs along a known lane.
+A straight route that touches a known bend shows it plainly: 1.17, 1.27 and 1.48 of dead reckoning's error at two, five and ten minutes. Where they touch, its vessels look just like the lane's.
 Means are up to 1.6 of dead reckoning's, as a few vessels are sent round bends. The price on the five splits of the week is 0.43 for 0.41, and 0.08 nats. The tables below are from before this.
 
 **Paths.** The 34 guesses are merged into at most eight paths, which loses 0.17 nats on the week. Merging by width as well as by place won back only 0.05, and was not kept.

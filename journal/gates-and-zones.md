@@ -74,12 +74,25 @@ Shrinking the cells, or their sideways drift, gained nothing. Sailing for 50 s a
 0.35 of the two counts' difference is now a further standard error, and the map's own fell to 10%. At 150 gates within 300 m of New York's berths, margins hold 78% of counts, for about 58% before.
 Answers that are wrong by a factor of two and outside their margin fell from 26 to 13, of some 250. Cells are at least 128 m wide, and cannot place a berth more exactly.
 
+A larger share was tried on a later map. With 0.35, 0.7 and 1.5, there were 11, 8 and 3 such answers of 229, but ordinary gates' margins grew from 30% to 38% and 57%, so it stays.
+The plainest case is a gate between two berths, where one lane ends and another begins: both counts then agree. With 60 vessels an hour on each, and 100, 200 or 400 m between them, it reads 48, 28 and 8 for none.
+
 ## Margins
 
 Wilson's interval for the vessels seen was first widened by a standard error of 11.5%. With 10%, the margins held the truth at 79 to 80% of the tuning gates, which was too close to the target.
 On maps of two minutes, of four simulated worlds, they are 75 to 127% each way, and hold the rate of two hours at 94 to 100% of gates. The 25% for the present and for `at` was a guess.
 Against counts of two hours in New York, the present's margins held 89 to 100%, at two times. Those of `at` held 86% of gates and 92% of zones on the Friday, from the three days before.
 On the Monday, when the file has a third of a weekday's distance, they held only 19% and 28%.
+
+Each day was then asked from the days before it, at 25 gates and eight hours. These shares of counts were held, where five vessels an hour or more were expected:
+
+| Error of `at` | Margin, each way | Wednesday | Thursday | Friday | Saturday, with half the traffic | Sunday, of 9 | Monday, with a third |
+|---|---|---|---|---|---|---|---|
+| 25% | 53% | 0.83 | 0.83 | 0.78 | 0.50 | 0.89 | 0.16 |
+| **35%** | 71% | 0.94 | 0.97 | 0.90 | 0.77 | 1.00 | 0.35 |
+| 45% | 90% | 1.00 | 0.98 | 0.98 | 0.93 | 1.00 | 0.76 |
+
+So 25% was too little even for usual days. 45% says next to nothing, and still misses the Monday, which nothing in the earlier days foretells. The choice was made on these same days.
 
 Where nothing was watched, a margin of [0, 0] would say "empty", and a null would break every caller's arithmetic. So it is the same formula for one second of watching.
 

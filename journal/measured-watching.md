@@ -97,6 +97,17 @@ the weights and the exposure apart showed. A vessel that had sailed into the las
 | Twelve times | 1.04 | 1.05 | 1.00 | 1.02 |
 
 The present reads 1.06 to 1.16 of the last 20 minutes' vessels, and up to 1.25 with twelve. What is left is at the wedge's tip, which a merged stay smears as widely as its middle, and this lane runs through the tip.
+Nothing that was tried for it was kept:
+
+| The present, with a turn in | 250 s | 107 s | 630 s | 44 s |
+|---|---|---|---|---|
+| As it is | 1.09 | 1.16 | 1.16 | 1.06 |
+| No stay is ever merged | 1.00 | 1.04 | 1.03 | 0.95 |
+| 128 stays, for 64 | 1.06 | 1.09 | 1.16 | 0.99 |
+| A stay keeps the spread of its turns, and is drawn at three | 1.12 | 1.19 | 1.21 | 1.09 |
+| An outline turns about its farthest corner, and not its middle | 1.05 | 1.01 | 1.02 | 1.01 |
+
+The last looked like the cure, until it met three other outlines, each over the lane and on a random patrol. Their present reads 0.91 to 1.06 as it is, and 0.89 to 1.11 with it. Their long run went from 0.92 to 1.01, to 0.89 to 1.20.
 
 | Change | What it gained by itself |
 |---|---|

@@ -250,7 +250,7 @@ def test_a_rolling_export_stores_each_row_and_states_each_second_once(feed, tmp_
     found = [accepted(body) for body in craft.folded]
     for rows in (batch for batch in found if len(batch)):
         first = max(rows.t[-1] - T - 1499, 0)  # Of the first export that reached this water.
-        assert watched_at(found, rows.x[-1], rows.y[-1]) == pytest.approx(1799 - first, abs=1)
+        assert watched_at(found, rows.x[-1], rows.y[-1]) == pytest.approx(1800 - first, abs=1)
 
 
 def test_a_rolled_log_is_known_by_its_text_once_later_lines_date_it_anew(feed, tmp_path):

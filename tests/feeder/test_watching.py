@@ -196,9 +196,9 @@ def test_a_file_that_is_fed_again_is_another_source_and_a_grown_one_is_not(feed,
     found = [accepted(body) for body in craft.folded]
     first, wider, grown, again = (batch.watch for batch in found)
     assert first.source == wider.source == grown.source != again.source
-    assert [batch.watch.seconds for batch in found] == pytest.approx([99, 99, 50, 149], abs=0.1)
+    assert [batch.watch.seconds for batch in found] == pytest.approx([100, 100, 50, 150], abs=0.1)
     for x, y in zip(found[3].x, found[3].y, strict=True):
-        assert watched_at(found[:3], x, y) == pytest.approx(149, abs=0.1)
+        assert watched_at(found[:3], x, y) == pytest.approx(150, abs=0.1)
 
 
 def test_neither_a_stray_row_nor_a_moored_vessel_makes_an_outage_watched():
@@ -269,7 +269,7 @@ def test_water_that_is_new_to_many_earlier_runs_is_stated_in_one_stretch():
 
 
 def watches_the_rest(count):
-    """Whether a file does whose vessels sail east out of it, in the middle of its ledger's water."""
+    """Of its ledger's water, into which a file's vessels sail on unreported."""
     rows = table(np.arange(0, 3600, 30), count)
     rows = replace(rows, x=5 * (rows.t - T) - 1500 * rows.track, y=9000.0 + 50 * rows.track)
     ledger = watches.Stated([watches.Stretch(T - 3600, T, shapely.box(0, 0, 20_000, 20_000))])

@@ -8,18 +8,12 @@ from independent.test_open_faults import HOUR, START, VESSELS, feed, lane, only,
 pytestmark = pytest.mark.long
 
 
-def open_fault(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_fault("each gap is taken for an outage, although rows stand for it")
 def test_a_file_of_each_vessels_first_report_in_ten_minutes_counts_its_vessels(make_fleet):
     fleet, rows = make_fleet(3), lane(np.arange(14_400))
     feed(fleet, "binned", only(rows, (rows["t"] - START) % 600 == rows["track"] % 10))
     assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
 
 
-@open_fault("the time between two files is not watched, although rows stand for it")
 def test_short_files_that_follow_each_other_count_their_vessels(make_fleet):
     fleet = make_fleet(3)
     for start in (0, 300, 600):
@@ -27,7 +21,6 @@ def test_short_files_that_follow_each_other_count_their_vessels(make_fleet):
     assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
 
 
-@open_fault("each row stands for a second, and a millisecond is watched")
 def test_files_of_one_scan_each_count_their_vessels(make_fleet):
     fleet = make_fleet(3)
     for t in range(0, 1200, 300):
@@ -35,7 +28,6 @@ def test_files_of_one_scan_each_count_their_vessels(make_fleet):
     assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.5)
 
 
-@open_fault("the thinned rows are given the full file's interval")
 def test_a_full_file_and_then_a_longer_thinned_one_count_their_vessels(make_fleet):
     fleet = make_fleet(3)
     feed(fleet, "full", lane(HOUR))

@@ -88,6 +88,12 @@ def test_a_dropped_vessel_has_its_pattern_and_is_odd_against_the_traffic(page, f
     expect(page.locator("#probe .who")).to_have_text("No pattern")
 
 
+def test_a_vessel_in_unwatched_water_is_not_judged(page, fleet):
+    open_map(page, fleet)
+    ask(page, "is it odd", UNWATCHED)
+    expect(page.locator("#probe")).to_contain_text("too little traffic")
+
+
 def test_a_long_name_leaves_room_for_a_gates_speeds(page, fleet):
     alter(page, "patterns", lambda reply: reply["patterns"][0].update(name="Northbound" * 6))
     open_map(page, fleet)

@@ -40,13 +40,14 @@ export const tallies = {
   vessel({ forecast, match }, who) {
     const [[vessel], [{ patterns, rarity, text }], { seconds }] = [forecast.vessels, match.vessels, forecast];
     const end = ({ lon, lat }) => position({ lng: lon.at(-1), lat: lat.at(-1) });
+    const verdict = patterns[0].pattern === null ? "It follows no pattern, and the map knows too little traffic along its track to judge it." : "The map finds nothing odd.";
     const rows = vessel.paths.filter(({ weight }) => weight >= LEAST_CHANCE).map((path) => row("td", "quiet", WAYS[path.kind], percent(path.weight), end(path)));
     return [
       el("p", "", `In ${seconds.at(-1) / 60} min, near `, el("strong", "", end(vessel))),
       el("table", "tally", ...rows),
       note("Dots are the best guess. Each way that it may go has an ellipse that holds it nine times in ten."),
       el("table", "tally", el("thead", "", row("th", "", "It may be following", "Weight")), ...patterns.map(({ pattern, weight }) => row("td", "", who(pattern, null), percent(weight)))),
-      rarity <= ODD ? el("p", "", el("strong", "", "Odd. "), text) : el("p", "", "The map finds nothing odd."),
+      rarity <= ODD ? el("p", "", el("strong", "", "Odd. "), text) : el("p", "", verdict),
       note("That is if it has held this course and speed for 90 s. In a real harbour the map misses most faults."),
     ];
   },
