@@ -61,3 +61,48 @@ were blamed first, wrongly: without them it is 18% and 9%. That is open.
 Each is one run, in a fresh clone on a busy machine. The first install adds 94 s. The two cores were three quarters busy, so a third worker has little to gain, and was not tried.
 
 Without plots, NetCDF and the shoreline, a craft installs 367 MB, and they would add 286. `contourpy` stays, since the demo needs it and it is small.
+
+## Trying to break the new catching up, and the files
+
+A tester who wrote none of the code recorded every call and read while real craft failed, and held the record against the promises:
+a call counts once, a saved batch is never lost, an invalid one never counts, counts add up, reads hold their craft's batches and their
+tokens and never go back, and all craft end with one digest and one list of patterns. The radios collided and lost a further 10%.
+Fleets had 4 to 12 craft, on a very busy machine. Most scenarios ran once, and maps were compared after `settle`.
+
+| At 300 kbit/s | Broken promises |
+|---|---|
+| An empty and an old disk, whose tutor changes or is itself behind; a craft that was off from the start; a power cut during a heal; lines, one-way links and a ferry | None |
+| Three feeds of one craft with up to 48 calls in flight, killed in mid-save; power cuts that drop unsynced writes | None |
+| Two histories while their craft and one keeper stay off; two running copies; restores of mixed ages | None |
+| A hand-over whose heir loses its disk halfway; retirements in a partition | None |
+| An upgrade from 0.6.0, its rollback, and an old backup after it; an old ledger with the same, a grown and an overlapping file | None |
+
+Two alarms were false. A restored craft refused reads while another was off for good, as the promises say, and `retire` ended that.
+And a craft of 0.6.0 logged a traceback for a frame of this release, and went on. An upgrade took a lane from 32 vessels to 30.8, which was not looked into.
+
+**A retirement is slow on slow radios.** At 64 kbit/s a line of nine, with a retirement and two bad disks, agreed after 29, 36, 95 and 103 s.
+Overload was the first guess, and wrong: without the retirement it agreed at once, and a retirement alone took 55 and 72 s along seven craft.
+The likely cause is that a page of the roster fills over half a beat, so a hidden neighbour's frame mostly spoils it, and it goes again only after 9 s.
+`tests/independent/test_slow_key_change.py` runs only the keys on the channel, with eight members in a line. Of 11 seeds:
+
+| kbit/s | 64 | 64, no added loss | 150 | 300 |
+|---|---|---|---|---|
+| Median and worst seconds until all have the key | 67, 159 | 85, 147 | 46, 67 | 9, 27 |
+
+**Thinned and short files gave wrong counts.** Earlier tests had hours of scans, where a file's first interval weighs nothing.
+Full files were right when they overlapped in time, filled a hole, or were split by vessel. These are of one lane of 32 vessels:
+
+| Files | Found | Once the first rows' time was watched |
+|---|---|---|
+| Each vessel's first report in six minutes | 372 | 32 |
+| Five minutes each, with a scan a minute | 40 | 32 |
+| One scan each | 23,638 | 32 |
+| Five minutes each, with one report of each vessel at its own time | Not tried | **0.1** |
+| The same, of one minute each | Not tried | **14** |
+| One that grows by a scan every five minutes, four times | Not tried | **24** |
+| An hour with a scan every ten minutes, and its gate of 36 an hour | 38, 45 | 32, **0** |
+| The guide's week, of 7.7 vessels, cut to first reports in ten minutes | 17.6 | **11.9** |
+
+The guide's Python ran as written. In Chromium the map found "nothing odd" in water that was never watched, and now says that it cannot judge.
+It also found nothing odd at 100 knots in a lane where 40 was too fast, which was not tried again.
+A wrong guess: the straight track that the map invents would make vessels odd after a bend. Such tracks from 600 ordinary reports gave two odd ones.
