@@ -104,3 +104,4 @@ the first rows fill that interval themselves, which is why New York never showed
 | Files of one scan | 23,638 | A second for each row, over a millisecond | The rows of a lone scan stand for its watch |
 | Each vessel's first report in six minutes | 372 | The median gap between any two rows was a second, so each bin's end passed for an outage | An outage is measured by a vessel's own interval |
 | A full hour, then a thinned file of that hour and the next | 17.8 | The saved rows set the usual interval | Each file has its own |
+| Files of five minutes, whose vessels report in turn every six | 22.5, and 0.1 after the changes above | No file shows the interval | It is taken from the rows saved just before. An hour reads 29.5, as its first file still weighs next to nothing |

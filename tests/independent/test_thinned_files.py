@@ -25,11 +25,22 @@ def test_files_of_one_scan_each_count_their_vessels(make_fleet):
     fleet = make_fleet(3)
     for t in range(0, 1200, 300):
         feed(fleet, f"at-{t}", lane([t]))
-    assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.5)
+    assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
 
 
 def test_a_full_file_and_then_a_longer_thinned_one_count_their_vessels(make_fleet):
     fleet = make_fleet(3)
     feed(fleet, "full", lane(HOUR))
     feed(fleet, "thinned", lane(np.arange(7, 7200, 180)))
+    assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
+
+
+def test_files_that_are_shorter_than_a_vessels_interval_count_their_vessels(make_fleet):
+    """But for the first, which cannot know that interval."""
+    fleet = make_fleet(3)
+    for start in range(0, 3600, 300):
+        rows = lane(np.arange(start, start + 300))
+        feed(
+            fleet, f"from-{start}", only(rows, (rows["t"] - START - 37 * rows["track"]) % 360 == 0)
+        )
     assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)

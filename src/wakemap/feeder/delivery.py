@@ -98,7 +98,8 @@ class FileDelivery:
             its = rows[among := np.flatnonzero(kinds == is_ais)]
             source = self._source(kind := f"{ledger.name} {'ais' if is_ais else 'radar'}", past)
             near, range_m = ledger.near(source, its.t[0]), None if is_ais else self.range_m
-            watched = watches.stretches(its, fixes, range_m, fleet.area, stated_by(near))
+            before = ledger.rows_before(source, its.t[0])
+            watched = watches.stretches(its, fixes, range_m, fleet.area, stated_by(near), before)
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             stated = stated_by(own + [call for call in past.during if call.source == source])
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)

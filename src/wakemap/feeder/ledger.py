@@ -38,6 +38,7 @@ _OF_FILES = "fingerprints IS NOT NULL"
 _BEGUN = f"{_OF_FILES} AND (state != 'planned' OR columns IS NOT NULL)"
 _DURING = "last_t >= ? AND first_t <= ?"
 _DAY_S = 86_400
+_LATELY_S = 1800
 _COLUMNS = "t", "x", "y", "vx", "vy", "track"
 _EVERYWHERE = shapely.box(-1e7, -1e7, 1e7, 1e7)
 
@@ -130,6 +131,13 @@ class Ledger(Outbox):
         """Enough of a source's batches to hold all its water at the nearest times."""
         order = "ORDER BY max(first_t - ?2, ?2 - last_t) LIMIT 5000"
         return self._calls(f"id IN (SELECT id FROM batches WHERE source = ?1 {order})", source, t)
+
+    def rows_before(self, source: str, t: float) -> Iterator[Batch]:
+        """Those with ids that a source has sent of the last minutes before a time."""
+        for call in self._calls(f"source = ? AND {_DURING}", source, t - _LATELY_S, t):
+            if "track" in (body := self._body(call)):
+                rows = Batch.joined([{name: body[name] for name in _COLUMNS}])
+                yield rows[(t - _LATELY_S <= rows.t) & (rows.t < t)]
 
     def other_rows(self, source: str, past: History) -> Iterator[Batch]:
         """Those that a source has sent in a file's hours, and that the file lacks."""

@@ -13,10 +13,11 @@
 5. A craft knows only its own rows, and lets each stand for two minutes at most. So where reports
    are thinned to more, or their hours have saved rows, each row says how long it stands for: the
    time since its vessel's last, or none if a saved row of any file stands for that time.
-   The rows of a lone scan stand for all of its watch.
+6. A file that has no vessel twice takes its interval from the rows that were saved just before it,
+   and goes on from them. Failing those, the rows of a lone scan stand for all of its watch.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cache
 from itertools import pairwise, product
@@ -58,7 +59,12 @@ class Stretch(NamedTuple):
 
 
 def stretches(
-    rows: Batch, fixes: Floats, range_m: float | None, area: Area, stated: "Stated"
+    rows: Batch,
+    fixes: Floats,
+    range_m: float | None,
+    area: Area,
+    stated: "Stated",
+    before: Iterable[Batch] = (),
 ) -> list[Stretch]:
     """Of one sensor. `fixes` are the craft's own t, x and y."""
     at, known = fixes[:, 1] + 1j * fixes[:, 2], []
@@ -79,10 +85,10 @@ def stretches(
             sailed = np.cumsum(abs(np.diff(at, prepend=at[0]))) // (_STEP * range_m)
             t, longest_s = np.union1d(t, fixes[:, 0]), _FIX_S
             steps = fixes[1:, 0][np.diff(sailed) > 0]
-    usual_s = _usual_s(rows)
+    usual_s, since_s = _pace(rows, before)
     unwatched, found = np.r_[_outages(rows, usual_s), _silences(t, np.diff(t) > longest_s)], []
     watched_gaps_s = np.diff(t)[~np.isin(t[1:], unwatched[:, 1])]
-    scan_s = min(usual_s or _LONE_S, watched_gaps_s.max(initial=_LONE_S))
+    scan_s = min(usual_s or _LONE_S, watched_gaps_s.max(initial=since_s))
     unwatched[:, 1] -= scan_s
     edges = np.unique([t[0] - scan_s, t[-1] + _SOON_S, *steps, *unwatched.ravel()])
     for from_t, until_t in pairwise(edges.tolist()):
@@ -146,7 +152,8 @@ def _silences(t: Floats, gaps: Mask) -> Floats:
 
 def _weighed(rows: Batch, fresh: Mask, usual_s: float) -> Batch:
     follow = rows.t[~fresh].max(initial=0) <= rows.t[fresh].min(initial=np.inf)
-    is_plain = usual_s < _THINNED_S if usual_s else np.ptp(rows.t) > _THINNED_S
+    repeat = _vessels(moving := _under_way(rows)) < len(moving)
+    is_plain = repeat and usual_s < _THINNED_S if usual_s else np.ptp(rows.t) > _THINNED_S
     if rows.track is None or (follow and is_plain):
         return rows
     by_track = rows[order := np.lexsort((rows.t, rows.track))]
@@ -170,6 +177,15 @@ def _seconds(rows: Batch, usual_s: float) -> Floats:
 def _gaps_s(by_track: Batch) -> Floats:
     gaps_s = np.where(np.diff(np.asarray(by_track.track)), np.inf, np.diff(by_track.t))
     return np.append(np.inf, gaps_s)
+
+
+def _pace(rows: Batch, before: Iterable[Batch]) -> tuple[float, float]:
+    """Their usual interval. If only the rows `before` show it, also the time since those."""
+    if (usual_s := _usual_s(rows)) or rows.track is None:
+        return usual_s, _LONE_S
+    both = Batch.joined([part.columns() for part in (rows, *before)])
+    usual_s = _usual_s(both)
+    return usual_s, float(rows.t[0] - both.t[len(rows) :].max()) if usual_s else _LONE_S
 
 
 def _usual_s(rows: Batch) -> float:
