@@ -71,8 +71,15 @@ After 500 boots beside a head that cannot be mended, a boot finishes its rounds,
 
 ## What no protocol can mend
 
-[Promises](../docs/promises.md#progress) has the proofs for a call whose page is out of reach, and for reads at two running copies. Folding such a call into a new history from nothing looks like a way out,
+[Promises](../docs/promises.md#progress) has the proof for a call whose page is out of reach. Folding such a call into a new history from nothing looks like a way out,
 since a union counts it once. But that union needs the very page, so if the page never returns, one of the two histories is never counted.
+
+That two running copies refuse reads is not of this kind. No answer from a craft's own replica can be right there, but a roll call for each read could. It stays a known issue.
+
+## Size
+
+`saving/` was to lose a third of its 3,753 lines, and has about 2,500. But some 90 of those only moved to `members/own_card.py`, which is no cut. So the aim is missed by that much. What the timers and
+receipts saved went into these fixes, and into saves on radios. The rules that could still go all spare airtime.
 
 ## `totals`
 

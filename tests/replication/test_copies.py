@@ -176,3 +176,14 @@ def test_craft_find_each_other_again_after_copies_have_taken_all_their_cards_els
     s.wait(10)
     s.end(batches=1)
     s.fresh()
+
+
+@pytest.mark.xfail(reason="each read would have to ask every craft first", strict=True)
+def test_two_running_copies_both_answer_most_reads_in_a_whole_fleet():
+    s = twice()
+    s.wait(10)
+    answered = [0, 0]
+    for _ in range(100):
+        s.wait(0.25)
+        answered = [answered[0] + s.origin.craft.ready, answered[1] + s.twin.craft.ready]
+    assert min(answered) > 75
