@@ -76,6 +76,12 @@ Each command follows `air_model.py steady --loss 0.1`. **Seeds vary only the pla
 | Case | Options | Target | Load; on the air; fresh |
 |---|---|---|---|
 | 300 stand, seeds 8411 to 8413 | `--kbit 300 --kbit-from 20 --boot 12 --warm-up 100 --seconds 30 --stay 12` | 60; 2.8%; 10 s | 51; 1.8 to 2.0%; 8.7 to 9.0 s |
+| The same, seed 8433, with the old budget of detail | `--detail 3`, and no `--kbit-from` | | 50; 1.8%; 8.3 s. So the budget has no part in the gain |
+| The same, in the window that gave 106; 4.2%; 17 s | `--kbit 300` | | 58; 2.3%; 9.2 s |
+| 300 patrol, seeds 8431 and 8432 | `--kbit 300 --motion patrol --boot 12 --warm-up 50 --seconds 150 --stay 18` | 60; 2.8%; 10 s | **105 and 117; 11 and 12%; 17 and 29 s.** Leaps and settlings are 50 of each load |
+| The same, seed 8431 | `--duty 0.028 --seconds 120` | | **79;** 2.8%; **91 s.** Returns take 52 to over 155 s, but no craft had had time to save up its duty |
+| The same on 1 Mbit/s | `--kbit 1000 --boot 10 --warm-up 40 --seconds 100 --stay 10` | | 161; 4.7%; 3.9 s. Returns take 6 s |
+| 1,000 along a strait, seed 8402 | `--kbit 1000 --kbit-from 30 --craft 1000 --km 200 27 --port 30 --boot 10 --warm-up 48 --stay 15` | 100; 15 s | 97; 1.2%; 14.0 s, on the seed that chose its constants. Six batches a save, for eight, gave 117, of which listings were 8 |
 | 300 on 2 Mbit/s, seeds 8421 to 8423 | `--kbit 2000 --boot 8 --warm-up 80 --seconds 15 --stay 5` | 85; 3 s | **86, 86 and 91;** 0.7%; **2.9 to 3.2 s** |
 | 36 boats that stand, seeds 8421 to 8423 | `--kbit 64 --craft 36 --km 96 96 --range-km 20 --detail 3 --boot 2 --warm-up 60 --seconds 120 --stay 40` | 30 s | 17; 8%; 18 to 28 s, among those in touch |
 
@@ -84,7 +90,7 @@ Their first 100 s had a load of 118. The model hid that, since its heads always 
 
 ## Open
 
-- **Patrols miss all three targets, at the docks.** Without landings they have a load of 51 to 55. A return after 25 minutes brings about 380 kB to one channel, most of it the settlings of the hundred craft that landed meanwhile.
+- **Patrols miss all three targets, at the docks.** Without landings they have a load of 51 to 55, 3 to 5% on the air, and 10 to 12 s. A return after 25 minutes brings about 380 kB to one channel, most of it the settlings of the hundred craft that landed meanwhile.
   Each dock has a return in four minutes, which is 13 kbit/s before losses, and some channels hear two docks. No rule of spreading can mend that: a settling must be smaller. The duty is meant for an hour, and only windows of minutes have been measured.
 - A step ends at every 64th batch, for the landmarks. That costs about a twentieth of steps and names.
 - The calls of two feeds at one craft share a save, but not a step.
