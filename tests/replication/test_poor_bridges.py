@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 
 from wakemap.lab.dst import toy, world
-from wakemap.lab.dst.tangles import Tangle, clique
+from wakemap.lab.dst.tangles import Tangle, clique, weather_one
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.members.paths import Paths, Times
@@ -79,6 +79,12 @@ def test_two_sites_whose_links_share_one_line_agree_in_30_s(kbit):
     across = (way for way in clique(range(12)) if way not in sites)
     fleet.join(sites | {(a, b): Weather(0.15, 0, kbit=kbit, line=str(a < b)) for a, b in across})
     fleet.spreads(30)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", [88206, 88281])
+def test_a_needed_link_among_many_slow_ones_does_not_wait_for_its_turn(seed):
+    assert weather_one(seed) <= 30
 
 
 def paths_after(arrivals, least_s):

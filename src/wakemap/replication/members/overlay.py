@@ -52,6 +52,8 @@ class Overlay(Part):
         self._hunt_ticks = self._skipped = 0
         self._hunted_at = shared.io.now
         self.links: list[int] = []
+        self.guests: list[int] = []
+        """Those of the links that are known to be needed."""
         self.checked: list[int] = []
         self._added_at = self.backlog_at = -inf
         """When it last took a guest, and when gossip last ran behind."""
@@ -109,7 +111,8 @@ class Overlay(Part):
         invited = [c for c, at in self._invited_at.items() if now - at < _STAY_S]
         for craft in invited:
             peers.watch(craft)
-        links += [craft for craft in invited if craft in up and craft not in links]
+        self.guests = [craft for craft in invited if craft in up]
+        links += [craft for craft in self.guests if craft not in links]
         spare = (c for c in dict.fromkeys([*self.links, *up]) if c in up and c not in links)
         self.links = [*links, *islice(spare, max(_FEWEST_LINKS - len(set(links)), 0))]
         others = sorted({*self._invited_at, *peers.pushed_at}.difference(self.links))

@@ -33,7 +33,8 @@ _SLOW_REPLY_S = 0.25  # Two pulls' time: waiting for each then halves the pace.
 _LONGEST_BACK_OFF_S = 2.0  # A neighbour that is back is pulled from this soon.
 _BACK_OFF_S = 0.5  # At most, for each pull that was not answered.
 _CHECK_EVERY_S = 3.0  # A heartbeat.
-_BRIDGES_TURN_S = 0.45, 2.0  # At least and at most. So a chain of ten still agrees in time.
+_GUESTS_TURN_S = 2.0  # So a chain of ten lone links still agrees in time.
+_BRIDGES_TURN_S = 0.45, _GUESTS_TURN_S  # At least and at most.
 _BRIDGES_A_SECOND = 45  # Between those two. It bounds the work of a hub.
 _LONG_TIMEOUT_S = 0.3  # Four fragments at 128 kbit/s.
 _QUEUED_S = 8.0  # A pull and its reply may wait so long on a full line.
@@ -115,6 +116,7 @@ class Pulling(Part):
         self._pull_bridges()
         self._pull_held_back()
         self._pull_next()
+        self._pull_late_guest()
         calm = ready and not peers.worried and peers.rtt_s <= pace.TICK_S / 2
         size = len(self._members.others) + 1
         self.due_at = io.now + pace.pause_s(size, calm, io.random)
@@ -196,6 +198,15 @@ class Pulling(Part):
             source = self._sources[craft]
             if (source.has_more or source.waits_since < due_by) and self._is_free(craft):
                 self._pull(craft, wire.ALL_LANES)
+
+    def _pull_late_guest(self) -> None:
+        """On a narrow or full radio, a guest waits like any other: more pulls would only queue."""
+        if self._peers.narrow or self._peers.parcels.paced:
+            return
+        guests, due_by = filter(self._is_free, self._overlay.guests), self._io.now - _GUESTS_TURN_S
+        turn = min(((self._sources[craft].waits_since, craft) for craft in guests), default=None)
+        if turn and turn[0] < due_by:
+            self._pull(turn[1], wire.ALL_LANES)
 
     def _pull_held_back(self) -> None:
         for craft, source in self._sources.items():
