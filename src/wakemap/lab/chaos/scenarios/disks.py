@@ -10,7 +10,7 @@ from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.scenarios.partitions import halves
 from wakemap.lab.chaos.stage import Stage
 from wakemap.lab.chaos.writers import ExtraSensor
-from wakemap.lab.oracle import SETTLED_WITHIN_S
+from wakemap.lab.oracle import SETTLED_WITHIN_S, order_settling
 from wakemap.replication import QUORUM
 
 DAMAGE = ("with flipped bits", "cut short", "overwritten")
@@ -159,6 +159,9 @@ async def images_of_most(stage: Stage) -> None:
     stage.trial.hold_inputs(stage.living)
     await sleep(1)
     await stage.expect("heal", intact)
+    if stage.plan.range_km:  # There settling may wait, and the intact craft would lack fine bodies.
+        async with session() as http:
+            await order_settling(http, stage.fleet.running, stage.fleet.running.craft)
     await sleep(SETTLED_WITHIN_S)
     await stage.trial.readers.visit(intact[0])
     stage.kill(stage.living)
