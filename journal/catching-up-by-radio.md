@@ -16,7 +16,7 @@ A full frame takes 36 ms, so one sender alone delivers 33 kB/s.
 | A heal | 150 leaps of 90 B | 0.4 s | The border carries both sides' leaps. A sketch of the channel gives 14 s at 120 B a leap, and 11 with an ideal network code |
 | A power cut | 300 cards, and the last steps | 0.2 s | Unfinished saves come first, and the last then takes 8 s to cross the fleet: about 15 s |
 | A return among patrols | 200 leaps of 370 to 600 B, and 100 settlings of up to 2.4 kB | 2 to 4 s, and 7 more | Half of the channel, less a quarter lost: 6 to 10 s, and 20 more |
-| A new fleet's heal | 150 leaps of 1 kB | 4.6 s | Seven copies at the border are 1.1 MB, so 30 s need a radio of about 900 kbit/s |
+| A new fleet's heal | 150 leaps of 1 kB | 4.6 s | Seven copies at the border are 1.1 MB. At 45% of the channel for 20 s, that needs 1,000 kbit/s |
 
 The channel is the limit in a way that we had not counted. Even beside a lone sender, a far reader loses a third of the long frames to the beats of craft that the sender cannot hear.
 
@@ -63,3 +63,30 @@ The sketch has the real channel, 110 craft, and leaps as bits. These are means o
 | Cards in one deflated part, a lost last step made anew, borrowing up to 60%; also smaller bodies and shared steps, from other work | 27 | 23 |
 
 The first row was a surprise: the new protocol alone gained nothing on a heal. A trace by distance showed that the border passes only 7 to 10 streams a second, and that all else follows it within 3 s.
+
+| Change | Case | Before, s | After, s |
+|---|---|---|---|
+| The echo | A new fleet on 2 Mbit/s, not told so | A quarter was left at 50 | 31 |
+| A frame's random delay follows its length, a higher load, and reviews of half the size, together | The same | 33 | 20 |
+| Settlings trickle, and lost pieces are asked for without awaiting the tutor's queue | A patrol returns | 38 and more | 14 to 22 in one run, and 17 to 34 in another |
+| The tutor takes 35% of the channel, for 55 | The same | 17 to 34 | 25 to 37 |
+| Fewer asks, one offer, more sharing of tutors | A heal | 29 | 30 |
+
+## A bug that jammed every common boot
+
+An ask gives only the counter of its epoch. A helper that was already on the next boot looked for the steps by the full epoch, found none, and sent a leap or the whole.
+Its taker then had no steps for the next craft either. No test failed, since the result was right, and the model's heads all had landmarks, which made the leaps cheap.
+Real craft that had been aged had none: 300 patrols filled their channel with wholes, and no craft that took off ever caught up. In the model without landmarks, the fix took the busiest channel from 351 kbit/s to 142.
+
+## Results on fresh seeds
+
+[The manual](../docs/promises.md#where-radios-miss-30-seconds) has the table. Heals took 28 and 25 s, and 24 with the ten minutes really run. Power cuts took 23 and 26 s.
+**The aim was 20 s, and the margin is thin.** Only the last power cut ran after the fix above. Before it, 300 real craft took 42 s after a power cut, 20 of them after their sensors had drained.
+On 64 kbit/s, 36 real boats were fresh in 11, 13 and 18 s (p99), against 47 on the last one's seed.
+
+## What is left
+
+- **The tail of a heal is a late save.** Saves at the border lose half of their frames, and one that takes 15 s must still cross the fleet.
+- **Along a strait, hops add up.** Leaps go at an offer and an ask to a hop, so 100 km take about 15 s on top of the border's 22.
+- **Beside a tutor, craft lag** by eight batches or more for about ten seconds.
+- A leap's fields take 15 B, and would take 6 in columns. Its trail takes 10.
