@@ -103,6 +103,9 @@ Full files were right when they overlapped in time, filled a hole, or were split
 | An hour with a scan every ten minutes, and its gate of 36 an hour | 38, 45 | 32, **0** |
 | The guide's week, of 7.7 vessels, cut to first reports in ten minutes | 17.6 | **11.9** |
 
+A file now also takes its interval from the rows saved just before. Four files of five minutes then give 22 to 25, since the first still weighs nothing,
+but four of one minute give 8. The gate of 0 comes from the test's even lane, whose rows lie on the same 32 spots in each scan. With scans every 617 s it gives 36.
+
 The guide's Python ran as written. In Chromium the map found "nothing odd" in water that was never watched, and now says that it cannot judge.
 It also found nothing odd at 100 knots in a lane where 40 was too fast, which was not tried again.
 A wrong guess: the straight track that the map invents would make vessels odd after a bend. Such tracks from 600 ordinary reports gave two odd ones.
