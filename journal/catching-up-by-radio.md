@@ -70,6 +70,7 @@ The first row was a surprise: the new protocol alone gained nothing on a heal. A
 | A frame's random delay follows its length, a higher load, and reviews of half the size, together | The same | 33 | 20 |
 | Settlings trickle, and lost pieces are asked for without awaiting the tutor's queue | A patrol returns | 38 and more | 14 to 22 in one run, and 17 to 34 in another |
 | The tutor takes 35% of the channel, for 55 | The same | 17 to 34 | 25 to 37 |
+| A tutor's first two tries do not count against it, and settlings have no say in its choice | Eight returns, on two more seeds | 23, 15, over 41, 17, 24, 33, 27, over 26 | 17, 14, 38, 15, 20, 15, 28, over 26 |
 | Fewer asks, one offer, more sharing of tutors | A heal | 29 | 30 |
 
 ## A bug that jammed every common boot
@@ -81,12 +82,14 @@ Real craft that had been aged had none: 300 patrols filled their channel with wh
 ## Results on fresh seeds
 
 [The manual](../docs/promises.md#where-radios-miss-30-seconds) has the table. Heals took 28 and 25 s, and 24 with the ten minutes really run. Power cuts took 23 and 26 s.
-**The aim was 20 s, and the margin is thin.** Only the last power cut ran after the fix above. Before it, 300 real craft took 42 s after a power cut, 20 of them after their sensors had drained.
+**The aim was 20 s, and the margin is thin.** Only the last power cut and the last returns ran after the fix above. Before it, 300 real craft took 42 s after a power cut, 20 of them after their sensors had drained.
 On 64 kbit/s, 36 real boats were fresh in 11, 13 and 18 s (p99), against 47 on the last one's seed.
 
 ## What is left
 
 - **The tail of a heal is a late save.** Saves at the border lose half of their frames, and one that takes 15 s must still cross the fleet.
 - **Along a strait, hops add up.** Leaps go at an offer and an ask to a hop, so 100 km take about 15 s on top of the border's 22.
+  The manual's 42 s are from before the table above. With its first four rows and [offers between beats](patches/hurried-offers.patch) it took 34. That patch was not run alone, or on other cases, so it is not in the code.
+- **Two craft that return close together take twice as long.** The second needs what the first has just been sent, and their tutors share the channel.
 - **Beside a tutor, craft lag** by eight batches or more for about ten seconds.
 - A leap's fields take 15 B, and would take 6 in columns. Its trail takes 10.

@@ -34,6 +34,7 @@ _MOST_HELPERS = 3
 _TRIES = 8  # Of one neighbour. It may have lost what it had; if not, it will list that again.
 _QUEUED_TRY = 0.1  # What an ask counts for while its answer may be in a queue.
 _TRIED = 0.4  # Each try multiplies a neighbour's appeal by this.
+_TUTORS_TRIES = 2  # These are not held against it: some of its many answers are always lost.
 _STEPS_TRIES = 2  # Then a long leap will do, or the whole.
 _MISFITS = 2  # The first may have been an answer to another craft.
 _SURE_BEATS = 8  # For so long after it has moved, a register is where this craft thinks.
@@ -201,7 +202,7 @@ class Wants(Part):
             may_wait = lack.goal[1] == lack.held[1] + 1 and not is_awaited
             (settlings if may_wait else others).append(key)
         may_hurry = self.have_batches_stopped() or self._airtime.is_quiet(self._io.now)
-        return others + (settlings if may_hurry else settlings[:_TRICKLE])
+        return others or (settlings if may_hurry else settlings[:_TRICKLE])
 
     def have_batches_stopped(self) -> bool:
         return self._io.now - self._replica.stepped_at > _STOPPED_BEATS * self._airtime.beat_s
@@ -212,7 +213,7 @@ class Wants(Part):
         for lack in map(self.lacks.__getitem__, keys):
             counts.update(lack.holders.keys())
             for holder, its in lack.tries.items():
-                tries[holder] = max(tries[holder], its)
+                tries[holder] = max(tries[holder], its - _TUTORS_TRIES * (holder is self.tutor))
         offers = ((holder, count * _TRIED ** tries[holder]) for holder, count in counts.items())
         if not counts or not (helper := self.best(offers)):
             return None, {}
