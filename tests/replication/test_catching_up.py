@@ -173,3 +173,20 @@ def test_a_craft_that_missed_the_first_steps_of_a_boot_is_sent_those_and_not_the
     theirs, own = (host.craft.replica.entries[home(0)] for host in (fleet.hosts[4], origin))
     assert theirs.register == own.register
     assert all(part.whole.key != home(0) for _, part in parts_sent(heard, frames.Entire))
+
+
+unsaved = pytest.mark.xfail(reason="a boot begins with no duty saved up", strict=True)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("up_s", [pytest.param(30, marks=unsaved), 900])
+def test_under_a_duty_cycle_a_craft_that_returns_to_a_backlog_answers_in_30_s(up_s):
+    fleet = chain(4, duty=0.028)
+    fleet.clock.run(up_s)
+    (newcomer := fleet.hosts[3]).crash()
+    backlog = [heads.first(100 + craft, 600).settle() for craft in range(200)]
+    for host in fleet.hosts[:3]:
+        with patch.object(host.craft.replica, "on_step", None):  # It is old news.
+            heads.plant(fleet, host, backlog)
+    fleet.boot(newcomer)
+    assert fleet.clock.run_until(lambda: newcomer.craft.ready, 30)
