@@ -3,7 +3,16 @@
 import numpy as np
 import pytest
 
-from independent.test_open_faults import HOUR, START, VESSELS, feed, lane, only, vessels_on_the_lane
+from independent.test_open_faults import (
+    HOUR,
+    START,
+    VESSELS,
+    feed,
+    joined,
+    lane,
+    only,
+    vessels_on_the_lane,
+)
 
 pytestmark = pytest.mark.long
 
@@ -43,4 +52,11 @@ def test_files_that_are_shorter_than_a_vessels_interval_count_their_vessels(make
         feed(
             fleet, f"from-{start}", only(rows, (rows["t"] - START - 37 * rows["track"]) % 360 == 0)
         )
+    assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
+
+
+def test_a_file_that_grows_by_one_scan_at_a_time_counts_its_vessels(make_fleet):
+    fleet = make_fleet(3)
+    for scans in 1, 2, 3:
+        feed(fleet, "growing", joined(*(lane([300 * scan]) for scan in range(scans))))
     assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)

@@ -90,7 +90,8 @@ def stretches(
     watched_gaps_s = np.diff(t)[~np.isin(t[1:], unwatched[:, 1])]
     scan_s = min(usual_s or _LONE_S, watched_gaps_s.max(initial=since_s))
     unwatched[:, 1] -= scan_s
-    edges = np.unique([t[0] - scan_s, t[-1] + _SOON_S, *steps, *unwatched.ravel()])
+    began_t = max(t[0] - scan_s, stated.began(waters[0][0], t[0]))
+    edges = np.unique([began_t, t[-1] + _SOON_S, *steps, *unwatched.ravel()])
     for from_t, until_t in pairwise(edges.tolist()):
         is_watched = not ((unwatched[:, 0] <= from_t) & (from_t < unwatched[:, 1])).any()
         if len(steps) and range_m:
@@ -216,6 +217,11 @@ class Stated:
 
     def at(self, t: float) -> shapely.Geometry:
         return self._union(*np.flatnonzero((self._spans[:, 0] <= t) & (t < self._spans[:, 1])))
+
+    def began(self, water: shapely.Geometry, t: float) -> float:
+        """When the watch of some water at a time began. A file that grows keeps that start."""
+        from_t, until_t = self._spans[shapely.intersects(self._waters, water)].T
+        return float(min(from_t[(from_t <= t) & (t < until_t)], default=-np.inf))
 
     def unstated(self, stretch: Stretch) -> list[Stretch]:
         """Times whose new water is alike stay together, or a file that grows would state it once
