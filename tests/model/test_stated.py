@@ -311,20 +311,35 @@ def test_a_polygon_that_moves_with_a_lane_along_its_edge_gives_the_lane_s_vessel
     assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
 
 
+def filmed(way):
+    """By a camera that patrols the lane, and looks the `way` of each time."""
+    fleet, wedge = Fleet(), np.array([0, 3000 - 1200j, 3000 + 1200j])
+    for rows, t in scans():
+        z = complex(patrol(t).x, patrol(t).y) + way(t) * wedge
+        seen = shapely.contains_xy(shapely.Polygon(np.c_[z.real, z.imag]), *rows.T[1:3])
+        fleet.watch("craft", rows[seen], t, SCAN_S, Polygon(tuple(z.real), tuple(z.imag)))
+    return fleet
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("how", ["ahead", "spins", "spins freely"])
 def test_a_camera_that_turns_gives_the_lane_s_vessels_and_keeps_one_outline(how):
-    fleet, wedge = Fleet(), np.array([0, 3000 - 1200j, 3000 + 1200j])
-    for rows, t in scans():
-        way = 1 if "freely" in how else np.sign(patrol(t + 1).x - patrol(t).x)
-        way = way * np.exp(1j * t / 40 * ("spins" in how))
-        z = complex(patrol(t).x, patrol(t).y) + way * wedge
-        seen = shapely.contains_xy(shapely.Polygon(np.c_[z.real, z.imag]), *rows.T[1:3])
-        fleet.watch("craft", rows[seen], t, SCAN_S, Polygon(tuple(z.real), tuple(z.imag)))
+    def way(t):
+        ahead = 1 if "freely" in how else np.sign(patrol(t + 1).x - patrol(t).x)
+        return ahead * np.exp(1j * t / 40 * ("spins" in how))
+
+    fleet = filmed(way)
     assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
     assert len(bodies.watched(fleet.fine["craft"]).corners) == 3
     fleet.fine["craft"] = model.Learner().absorb(fleet.fine["craft"])
     assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="Merged stays smear its tip.", raises=AssertionError, strict=True)
+def test_a_camera_that_spins_over_a_lane_gives_its_present_vessels():
+    now = np.mean([len(rows) for rows, _ in scans()[-120:]])
+    assert vessels(filmed(lambda t: np.exp(1j * t / 17)), "present") == pytest.approx(now, rel=0.1)
 
 
 def test_water_that_lies_between_two_rows_of_pixels_is_watched_by_each_craft_that_states_it():
