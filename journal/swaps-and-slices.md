@@ -66,6 +66,23 @@ On one split of New York, the join's changes leave the unseen vessels' score as 
 
 What is left is mostly beyond the join: in 11 of the 24 wrong later worlds, even each piece's true lane is not exact. The likeliest gain is for a short busy lane within a thin one of the same speed.
 
+## Scored again
+
+After the later changes to weights, dating and the body, seeds 114101 to 114103 were scored once.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| Exact sets of 87 | 71 | **79** |
+| True patterns matched, of 757 | 721 | 743 |
+| RMSE, m/s | 0.152 | 0.133 |
+| Bytes a step | 2.9 | 3.3 |
+
+`untracked` and `hub` are now better than in 0.6.0, so their earlier losses look like chance. Three other kinds lost a set each: `opposed`, `many` and `harbour`. One world of `opposed` joins two lanes, and the kind errs by 0.166 m/s for 0.089.
+Only the cost has been worse on both sets of seeds: a step of `offsets` again takes 5.5 bytes for 3.9.
+
+`slow` has 15 to 20% too few vessels after 200 s. A track's first row weighs a second until the craft has seen some vessel twice, and on one lane that loses one scan of six.
+The watch's own `seconds` might serve for that scan, which was not tried.
+
 ## Size: missed
 
 The aim was 500 lines fewer in `learn/`, `settings/` and `fuse/`. They have about 45 more. A search for repeated code found none there.
