@@ -39,3 +39,7 @@ Feeding the day through the API would have needed no such knowledge, but would t
 
 A first run at 300 craft ended in no figure. A fleet that holds back states no totals, so the oracle
 began from zero and waited for sums that could never match. It is now given those of the aged bodies.
+
+## Later
+
+The cause of the large wholes was no wandering of tracks: [cells split by chance](what-a-patrol-costs.md). A standing day-old whole now takes 1,490 B, as the two true days did.
