@@ -68,6 +68,7 @@ Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix an
 - [The thirteenth field, and patterns in several places](split-fields.md)
 - [Lanes with open water between them](open-water.md)
 - [Two lanes in one piece](two-lanes-in-one-piece.md)
+- [Swaps, slices and false pieces](swaps-and-slices.md)
 - [Forecasting where a vessel will be](forecasts.md)
 - [Telling an odd vessel](odd-vessels.md)
 - [Counting at gates and in zones](gates-and-zones.md)
@@ -98,6 +99,7 @@ Chained boots have replaced the terms, voters, eras and trials of the later entr
 - [Chained boots](chained-boots.md)
 - [Chained boots on real craft](chained-boots-on-real-craft.md)
 - [The losses that chained boots left](the-last-losses.md)
+- [Giving up on answers](giving-up-on-answers.md)
 - [Several calls in flight, and no call ever moves](calls-in-flight.md)
 - [Telling a copy by one file](telling-a-copy.md)
 - [Replicate summaries through fixed keepers](replication.md)
@@ -124,6 +126,11 @@ Chained boots have replaced the terms, voters, eras and trials of the later entr
 - [Encrypted datagrams, not TLS over TCP](links.md)
 - [TLS 1.3 for the handshake, and sender keys for broadcast](handshake.md)
 - [Frames that stand alone](frames-that-stand-alone.md)
+- [The steady state on radios](the-steady-state-on-radios.md)
+- [Catching up by radio](catching-up-by-radio.md)
+- [Three hundred real craft on a channel that collides](three-hundred-real-craft.md)
+- [Two protocols stay](two-protocols-stay.md)
+- [Bridges and thin lines](bridges-and-thin-lines.md)
 - [A budget of detail](a-budget-of-detail.md)
 - [Keys without handshakes](keys-without-handshakes.md)
 - [Review of the fleet key](review-of-the-fleet-key.md)

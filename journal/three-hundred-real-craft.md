@@ -1,0 +1,46 @@
+# Three hundred real craft on a channel that collides
+
+## The problem
+
+The radio's protocol was designed in a model, and real craft had run it only in fleets of up to 75. These are the first runs of 300.
+All are `wakemap bench --craft 300 --range-km 5 --loss 0.1 --kbit 300 --operators 0 --no-maps`, on 32 cores that ran nothing else.
+The fleet takes 5 to 15 cores and 17 GB. **Each row is one run of seed 113102,** unless it has ranges.
+
+0.6.0's `bench` has no `--kbit`. Commit 43bfc1e stands in for it: it has the channel, and the craft of 50300d0. It has no moving worlds, so patrols have no figure for 0.6.0.
+
+## The runs
+
+*Load* is the busiest channel's kbit/s, and *fresh* the p99 from a sensor to the last craft.
+
+| Commit | Fleet, and the seconds measured | Load | On the air | Fresh | Also |
+|---|---|---|---|---|---|
+| 43bfc1e | Standing, 24 or 6 hours old | | | | In four runs the fleet never formed |
+| 43bfc1e | `ragged`, a cold start, 50 to 100 | 252 | 16% | Never | No batch was saved |
+| 1c6cad4 | `fields12`, a day old, seed 113101, 70 to 130 | 101 to 111 | 3.4 to 3.5% | Missed; the median is 14 to 22 s | 1% of the batches were never saved. In one run of three, a craft still lacked 32 batches at the end |
+| fe46f26 | `ragged`, 6 hours old, 100 to 170 | 41 | 1.4% | 12.4 s | A power cut then held up the last batches. All were identical 42 s after it. The first 100 s peaked at 277 kbit/s |
+| fe46f26 | `ragged`, a cold start, 30 to 100 | 97 | 3.3% | 15.6 s | In the first 50 s, the median was 19 s and 3% were too late to be timed |
+| fe46f26 | `patrol`, 3 hours old, 100 to 200 | | | Never | **A jam.** No take-off became current, and 200 craft ended with 148 digests |
+| 7c2f248 | The same, 50 to 110 | 235 | 16% | Never | The same |
+| 7c2f248 | The same on 1 Mbit/s | 395 | 10% | 16 s | The first 50 s took 952 |
+| 7c2f248 | `patrol`, new, 70 to 130 | 64 | 5.8% | 9.9 s | Take-offs were current within 17 s |
+| 8dccb68 | `patrol`, 3 hours old, 60 to 130 | 68 | 5.0% | 10.4 s | Take-offs were current within 20 s, but had been off for two minutes at most |
+| 8dccb68 | The same with `--duty 2.8` | 93 | 3.2% | Missed; the median is 56 s | Take-offs took up to 122 s, and the fleet still had five digests at the end |
+| 8dccb68 | The same on 2 Mbit/s, with no duty, 50 to 110 | 94 | 1.0% | 3.5 s | Take-offs were current within 4 s |
+
+## What only this size showed
+
+**The jam of patrols had two causes, and the model's scenarios had neither.** An ask names only the round of its epoch, but the helper looked for the steps under the full epoch.
+So a craft that had missed the one step that links two boots got a leap or a whole, and then had no steps for the next asker. That happened after every boot.
+And the lab's ageing left heads without a landmark unless the age was a multiple of 64 s. A day is, and three hours are not, so here every such leap was a whole.
+With the first mended, the model of that fleet fell from 386 to 124 kbit/s. The two fixes were not timed apart on real craft.
+
+Our first guesses were wrong: that craft which are off from the start show no cards, and that gathering the fleet made it too dense.
+
+**The cap on airtime did not prevent that jam.** Answers may borrow airtime, and when every craft owes wholes they fill the channel. The fix removed the demand, and not that weakness.
+
+**A duty makes things far worse in the minutes after a boot,** because a craft then has no airtime in hand. The law counts by the hour, and no run was that long.
+
+## What failed as a method
+
+One run on a machine with a load of 250 gave a plausible 61 kbit/s, while its sensors were 120 s late. `nice` did not help. Read the line `harness` before any other.
+A run with `--age 6 --apart 1500` and 220 s of patrols was cut off after ten minutes, with no figures. Seed 113103 leaves one standing craft without two neighbours, and `bench` refuses it.
