@@ -46,8 +46,8 @@ from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.writer import Writer
+from wakemap.replication.spread.bridges import Bridges
 from wakemap.replication.spread.broadcast import Broadcasting
-from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, is_page
 from wakemap.replication.state.links import Calls
@@ -457,6 +457,12 @@ MUTANTS = {
         lambda trim: lambda self, in_use, is_ward, latest: trim(self, in_use, is_ward, ()),
         with_patches(links.test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves),
     ),
+    "more pieces stay beside a fork": Mutant(
+        Cold.trim,
+        "_FORKED_FACTOR",
+        "1",
+        with_patches(links.test_a_disk_keeps_more_pieces_while_it_knows_of_a_fork),
+    ),
     "a lost page stays wanted": Swap(
         Fetching,
         "_review_wants",
@@ -748,10 +754,10 @@ MUTANTS = {
         "",
         links.test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_cards_say,
     ),
-    "an asker that is ahead is pulled from": Mutant(
-        Pulling.tick,
-        "self._overlay.invite(asker)",
-        "pass",
+    "an asker that is ahead is pulled from": Swap(
+        Bridges,
+        "on_shown",
+        always(None),
         tangles.test_a_craft_that_is_only_pulled_by_its_neighbour_pulls_back,
     ),
     "former addresses are tried": Swap(
