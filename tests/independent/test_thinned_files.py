@@ -60,3 +60,12 @@ def test_a_file_that_grows_by_one_scan_at_a_time_counts_its_vessels(make_fleet):
     for scans in 1, 2, 3:
         feed(fleet, "growing", joined(*(lane([300 * scan]) for scan in range(scans))))
     assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
+
+
+def test_files_of_a_minute_that_touch_count_vessels_that_report_once_in_each(make_fleet):
+    fleet = make_fleet(3)
+    for start in range(0, 240, 60):
+        rows = lane(np.arange(start, start + 60))
+        is_due = (rows["t"] + rows["track"] % 100 * 60 // VESSELS) % 60 == 0
+        feed(fleet, f"from-{start}", only(rows, is_due))
+    assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)

@@ -153,7 +153,7 @@ def _silences(t: Floats, gaps: Mask) -> Floats:
 
 def _weighed(rows: Batch, fresh: Mask, usual_s: float) -> Batch:
     follow = rows.t[~fresh].max(initial=0) <= rows.t[fresh].min(initial=np.inf)
-    repeat = _vessels(moving := _under_way(rows)) < len(moving)
+    repeat = _vessels(moving := _under_way(rows[fresh])) < len(moving)
     is_plain = repeat and usual_s < _THINNED_S if usual_s else np.ptp(rows.t) > _THINNED_S
     if rows.track is None or (follow and is_plain):
         return rows
