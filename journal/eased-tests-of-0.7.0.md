@@ -2,15 +2,14 @@
 
 This lists the tests and checkers that are still less strict than in 0.6.0 (50300d0), or than midway through this release (9df2f2c).
 A model that wrote none of the changes read them as diffs, and ran only the few that are named under "What was put back".
-The last reading went from 3880263 to 84a8381. Rows about older changes are carried over from three earlier readings. The worst come first in each table.
+The last reading went from 3880263 to 395db5d, and took in 5026a42, 2ef3140 and cf91ce1. Rows about older changes are carried over from three earlier readings. The worst come first in each table.
 
-**Not all of the replacements are as strict.** The main gaps are the restore on radios, and the faults of shared AIS.
+**Not all of the replacements are as strict.** The main gaps are the faults of shared AIS, and the time for a save's answer on radios.
 
 ## Eased, with no replacement as strict
 
 | File and test | What was eased | Verdict |
 |---|---|---|
-| `lab/chaos/scenarios/disks.py`, `restore`; `a_restore_on_radios_keeps_all_vessel_time` | On radios, if any restored craft has two restored keepers, the fleet is first ordered to settle. That came after the scenario failed | The old input went beyond the promise of two bad disks. But an order settles every stream, so such a run tests no fine body that only keepers have. Restoring craft that are not each other's keepers would |
 | `feeder/test_shared_water.py`, the faults of shared AIS | A takeover may double 8 s of rows, for 3 s, or none after a deaf receiver. In a backlog or a power cut, every shared row may count twice | The design accepts doubled counts where densities hold. But the tests of backlogs and power cuts check no density, so nothing replaces the limit |
 | Saves on radios, in the storms | An answer gets 10 s, for 2.5. Sensors widen their window when faults end | The interface's ten seconds cover these in part |
 | `lab/dst/fleet.py`, `is_lost` | A retired craft whose known addresses have all moved is restarted with new seeds. That came after storm 70534 failed | The simulation now helps the product. No craft could find the fleet there, but the manual's "whenever it next runs in reach" omits the condition |
@@ -30,14 +29,15 @@ The last reading went from 3880263 to 84a8381. Rows about older changes are carr
 | Images and copies, in both checkers | `chaos` excuses an image its earlier batches until the heal ends. The simulation excuses a witness that runs twice, and `finished` for a craft that is rolled back or stood in for | They follow from the one exception. The first is wider than it needs to be |
 | `chaos/test_limits.py`, `radios_whose_frames_collide...` | The heal's limit is stricter: 30 s, outright. But the bodies now have a budget of detail | Sound, since that is the product's budget. It has since been halved, so the times do not compare with earlier ones |
 | `readers/test_velocities.py` | A wrong tracker must now give no row, but the test's own helper holds the rows back | Only a radar shows that `feed` itself does so |
-| `lab/dst/toy.py` | No storm makes an empty difference that changes a body | One written test has that case |
+| `lab/dst/toy.py` | No storm makes an empty difference that changes a body. The toy's codec also ignores for how many batches a step stands, which the real one must be told | One written test has the first case. No storm can see the second go wrong |
 | `lab/accuracy/ahead.py` | Density is summed on staggered points. That came after its test failed, and the limit is the same | A fairer measure, since a lane could pass between rows of points. Earlier scores do not compare |
 | `twins_on_one_feed`; `independent/checker.py` | Agreement is demanded once the second copy has stopped. A repeat may be told no place | As the manual and the interface say |
 | `feed` from two ledgers | The tests of marks, claims and verdicts are gone, and the growing file has one ledger. Another ledger's file is refused | By design |
 | Tests of deleted parts | The bell, the estimate of loss, coarse pieces, snapshots of vectors, and one mutant of the old spreading | Their rules are gone |
 | Tests that are marked `long` | Dozens more run only with `CI=true` | Harmless while CI runs |
-| `replication/test_copies.py`, `test_links.py` | Two expected failures are gone: that running copies answer reads, and that a call is decided without its page | Neither ever passed, and neither was mended. Both are now stated limits, whose refusals are tested |
-| `replication/test_storms.py` | Seven seeds that were expected to fail are gone, and not kept as passing cases | They pass, but any change of the protocol redraws a storm. No scenario shows that the lateness of 77174 is wholly mended |
+| `replication/test_links.py` | An expected failure is gone: that a call is decided without its page | It never passed, and was not mended. It is now a stated limit, whose wait is tested |
+| `lab/chaos/scenarios/disks.py`, `restore` | On radios, it restores no craft together with two of its keepers. That came after the scenario failed | Sound: those were three bad disks of one save, and all vessel time is promised for two. Restoring neighbours together can lose some, and no test bounds that |
+| The same file, `images_of_most` | On radios, it first orders a settling | Sound: nearly all disks are bad, and it already waited for direct links to settle |
 | `node/test_budget.py`; `model/test_stated.py`, `a_step_that_only_counts...` | A review's cost leaves out its counts, and the total may be one review over the budget | It follows from the rule, by which a review is paid for afterwards |
 | `model/test_statistics.py`, `the_noise_of_a_few_slow_reports...` | This new test was later told its sensor's noise | A learner measures that, and the test has none |
 | `test_imports.py` | `lab/commands` may import what `cli` may | Its 1,100 lines were moved from there. They left the count of lines outside the lab without being removed |
@@ -48,16 +48,16 @@ The model of collisions, `lab/channel.py`, and the modelled sensor's window did 
 
 | Where | What | Effect |
 |---|---|---|
-| `benchmarks/air_model.py`, freshness | It now leaves out the batches of craft that were off or cut off, from 30 s before the window until the report. Before, it left out only readers that had just booted | Fair for a craft that is cut off, but kind to patrols that have just taken off |
-| The same, the window | The old rules were measured 30 s after the boots, and the new ones 90 s after. A save's piece shrinks with its boot's age | Part of the fall in load and freshness is the window's |
-| The budget of detail | The product's is halved, to 1.5 B/s a craft among 300, and falls to a tenth of that on a crowded channel | A real saving, paid for by a rougher young map. Freshness is that of the counts, and not of the detail |
+| `benchmarks/air_model.py`, the window | The old rules were measured 30 s after the boots, and the new ones 112 s after. A save's piece shrinks with its boot's age | In the old window, the new load is 58 kbit/s, not 51. It was 106 |
+| The same, freshness | It now leaves out readers and origins that are cut off from most others, and prints how many | Fair, but it is the freshness of those in touch |
+| The budget of detail | The product's is halved, to 1.5 B/s a craft among 300, and falls to a tenth of that on a crowded channel | Standing craft of a day have the same load with the old one. Freshness is that of the counts, and not of the detail |
 | `benchmarks/air_tapes.py` | All seeds share the tapes of 16 sectors of one world. The codec's priors are fitted on other seeds of that kind and age | A fresh seed varies only the places and the channel |
-| `lab/bench/ageing.py` | An aged craft has had one boot, not 18 a day, and begins at a landmark. Its past was published with no budget | Its head is shorter than a real one, and it owes no detail |
+| `lab/bench/ageing.py` | An aged craft has had one boot, not 18 a day, and begins at a landmark. Its past was published with no budget | Its head is shorter than a real one, and it owes no detail. The model's landmarks hid a fault that real craft then showed |
 | Radios with no `--kbit`, or before `--kbit-from` | An echo proves 1,000 kbit/s there, and a backlog then uses that | Such times say nothing about a radio of 300. That includes the tests `with_backlog` |
 | `lab/accuracy/ahead.py`, `hourly.py` | The truth is weighed by the product's own rule, which has changed for long gaps | Scores from before and after that change have different truths |
 
 Other changes make the model truer. Reviews go through the real budget, moving tapes fly real sorties, and patrols that have landed are settled.
-Modelled disks hold the steps since a landmark, as real ones do.
+Modelled disks hold the steps since a landmark, as real ones do. The loads above are from [the steady state on radios](the-steady-state-on-radios.md).
 
 ## Replaced, and as strict
 
@@ -68,21 +68,23 @@ cloned radios must now save. The tests of pieces, of a newcomer and of a keeper 
 In `test_frames.py`, the channel that must stay a third free now really has 300 kbit/s, and a craft that is a whole turn behind gets no listing to warn it.
 A grown or rolling file is checked by the seconds watched at each place, and not by their sum. A discard after lost clocks is tested on a real backlog.
 `lab/sums.py` follows the two new rules of weights, with less slack than before. One mutant has another scenario, since the old one no longer needed its rule.
+A file's watch now includes the time before its first scan, and the tests of its seconds keep their tolerances. The test of a long bridge's lost fragments first lets earlier pulls arrive.
 `many-cuts` takes a file that has just vanished as empty, and the record of a fault run has the calls that a closing sensor cut off.
 
 ## What was put back
 
-The storms pin no seed, and their excuses cover only the craft and batches concerned. Storms with few pieces demand a whole map.
+No storm is expected to fail, and the storms' excuses cover only the craft and batches concerned. Storms with few pieces demand a whole map.
 A call that was `absent` must not count. The tests of an image after a power cut are back, as is the keeper that is behind, without its pause.
 Callers that give no ages are tested again, at 0.6.0's tolerances. `feed` has its backlog, its power cuts, its restores and its radar beside AIS back.
 
 The 17 cases of wrong clocks in replays must pass again, and so must a clock that began behind at a craft without one. A backlog on a radio has the default settings
 and 450 kbit/s again, 50 single calls have 2 s, and a sensor in a hurry has 200 ms. Tangle 38 and `long_summaries...` run at the default rate.
-The reader ran those two with echoes ignored, so that no faster radio could be proved, and they passed. So did the twelve storms that had failed while this was built.
+The reader ran those two with echoes ignored, so that no faster radio could be proved, and they passed. So did twelve storms that once failed, which are now cases of the test.
+Tangle 10710 must pass again, with three others and a shared line that failed in 0.6.0. The restore on radios orders no settling, and freshness counts craft that have just booted.
 
 ## Not read
 
 The adapted copies of the outside bug scripts. One of them, `duty_cycle.py`, is given other settings, and its author reports that it still misses.
-The last reading did not check again the rows that it carried over, where their files had not changed, and measured none of the effects on the figures.
+The last reading did not check again the rows that it carried over, where their files had not changed, and itself measured none of the effects on the figures.
 The earlier readings left out the fuzzing, the archives, the tests of the map, most new files of tests that replace none,
 and the deleted `node/test_sharing.py` and `node/test_fed_files.py`.
