@@ -128,6 +128,7 @@ Chained boots have replaced the terms, voters, eras and trials of the later entr
 - [Frames that stand alone](frames-that-stand-alone.md)
 - [The steady state on radios](the-steady-state-on-radios.md)
 - [Catching up by radio](catching-up-by-radio.md)
+- [What a patrol costs](what-a-patrol-costs.md)
 - [Three hundred real craft on a channel that collides](three-hundred-real-craft.md)
 - [Two protocols stay](two-protocols-stay.md)
 - [Bridges and thin lines](bridges-and-thin-lines.md)
