@@ -4,7 +4,7 @@
 and [links that the traffic nearly fills](what-a-link-can-carry.md#links-that-traffic-nearly-fills). [The radio's protocol does worse there](two-protocols-stay.md).
 We counted the bytes offered to the line every two seconds, and followed the last register of a tree hop by hop.
 
-**The first two are mended, and the third is not.** The source grew by 190 lines.
+**The first two are mended, and the third is not.** The source grew by 200 lines.
 
 ## Causes
 
@@ -64,6 +64,9 @@ The rules for trees were only measured on top of each other: 32 s at first; 27 w
 | Calling a radio narrow only if hardly any two fragments come close | Truly narrow ones were known too late, and healed in over 42 s |
 | A window of twice what has come; keeping the least round trip through an outage | No gain once the rest was there |
 | Letting a link that was held back wait for its turn | A reply in another lane cleared its claim, and two pinned tangles never agreed. It is now pulled as soon as it may be |
+| Pulling only bridges out of turn, and no longer any guest whose turn is late | Two of 237 fresh tangles took 32 and 48 s, where they had taken 11. With that rule back they take 22 and 8. The results above are from before that, but the line still takes 16 s |
+
+Of 62 more fresh tangles, one is late, and has not been traced: in 88433, which mixes radios and direct links, one craft lacks one stream after 30 s.
 
 ## Open: full links
 

@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 
 from wakemap.lab.dst import toy, world
-from wakemap.lab.dst.tangles import Tangle, clique, weather_one
+from wakemap.lab.dst.tangles import Late, Tangle, clique, weather_one
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.members.paths import Paths, Times
@@ -85,6 +85,12 @@ def test_two_sites_whose_links_share_one_line_agree_in_30_s(kbit):
 @pytest.mark.parametrize("seed", [88206, 88281])
 def test_a_needed_link_among_many_slow_ones_does_not_wait_for_its_turn(seed):
     assert weather_one(seed) <= 30
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="one craft gets one stream late", raises=Late, strict=False)
+def test_a_tangle_of_radios_and_direct_links_agrees_in_30_s():
+    assert weather_one(88433) <= 30
 
 
 def paths_after(arrivals, least_s):
