@@ -2,7 +2,7 @@
 
 This lists the tests and checkers that are still less strict than in 0.6.0 (50300d0), or than midway through this release (9df2f2c).
 A model that wrote none of the changes read them as diffs, and ran only the few that are named under "What was put back".
-The last reading went from 3880263 to 395db5d, and took in 5026a42, 2ef3140 and cf91ce1. Rows about older changes are carried over from three earlier readings. The worst come first in each table.
+The last reading went from 3880263 to a9c62b1. Rows about older changes are carried over from three earlier readings. The worst come first in each table.
 
 **Not all of the replacements are as strict.** The main gaps are the faults of shared AIS, and the time for a save's answer on radios.
 
