@@ -3,63 +3,72 @@
 This is the working list for whoever carries on. The README has every open bug with its test; this page adds the order, the leads,
 and what has not been run. Delete each line as it is done.
 
-## Losses and wrong answers, first
+## Wrong answers that have a fix left to try
+
+No speed work has begun, because of these.
 
 | What | Lead |
 |---|---|
-| Seven of 2,000 fresh storms fail, from four defects. Two are losses, and two came with the new spreading | [Seven storms](bugs/seven-storms.md) has each cause and fix. Each needs a scenario |
-| A mend gives a fine body up after 20 s, although a keeper has it. A mender stores pieces without their head | `patches/two-losses-in-mending.patch` mends both. With it, one storm of 750 was late (78074): trace that first |
-| 17 cases and five mixes of a wrong clock, replayed faster than real time, passed in 0.6.0 and now fail | Let `Lags.sailed` match rows without ids (three cases), and apply it to a forward leap for only two minutes (two). Eight need a guess that can be undone: [dating once](dating-once.md) |
-| Files that overlap in part read 20 to 70% high | `watches.batches` spreads a partly stated hull as a share of seconds. State the difference of the polygons instead |
-| Files of three hours read a sixth high, so New York's next half hour errs by 3.75 vessels, for 3.24 in 0.6.0 | Probably a file watches only the water that its own rows touch. It needs a test |
-| Two silent callers a few minutes apart; a camera that spins; sparse AIS at a start | [Measured watching](measured-watching.md), [owned water](owned-water.md) |
-| A radar beside AIS once read 18.8 vessels for 12, after 50 s on a busy machine. Nine other runs were right | Untraced. Its rows now wait up to 45 s before they are sent, which may matter |
-| Gates read 10% low, and err by 12.2% for a goal of 12. Beside a berth they read high | A row weighs at most 120 s (`MOST_S`). Pay a long gap by distance over speed |
-| A feed whose machine loses the time understates its spool's ages, so rows escape a discard | |
-| A feed fell behind when its craft's fsync took 1.7 s | Not rerun since the client's last change |
-| Density from craft that overlap has 1.37, 1.38 and 1.53 times a central counter's error, for a goal of 1.5 | It sums 2.5% low, much of that at the area's rim |
-| 79 of 87 worlds are exact, for a goal of 80 | The swap at shallow crossings is untried: [two lanes in one piece](two-lanes-in-one-piece.md) |
-| Craft with one digest once gave different `totals` | The order of summing is now fixed. That this was the cause is unconfirmed, and it has no test |
+| A slow sensor's first scan counts for little | Let `Weigher` start from a live watch's `seconds`, not `FIRST_S`. Then score again |
+| The first AIS file in which no vessel reports twice | Let such a file state no watched time |
+| AIS that is thinned to ten minutes reads high. It has no test | `_seconds` pays a whole gap at a berth. Use distance over speed, as `Weigher` does |
+| A cropped file empties its ledger's water | Ask for under a third of the vessels at its edge, since a third gave no false alarm |
+| 15 of 570 mixes of wrong clocks, several of which pass in 0.6.0 | Mixes 407 and 98 are untraced. Two other leads gained nothing: [dating once](dating-once.md) |
+| A harbour's ids change, and gates read 6% low | A join that is steady without ids would let `patches/weighing-whole-tracks.patch` land. `ids-that-steady-the-join.patch` was refused, since the same batches must give the same patterns |
+| 79 of 87 worlds are exact, for a goal of 80, on each of the last three sets of seeds | A short busy lane within a thin one: [swaps and slices](swaps-and-slices.md). `opposed`, `many` and `harbour` each lost a world beside 0.6.0 |
 
-[The tests that are less strict than they were](eased-tests-of-0.7.0.md) are to be put back, or shown to follow from the interface.
+One unsettled `roam` world had 1.65 times a central counter's error, for 1.5. The rules for sparse AIS cost busy traffic 4%, which is untraced.
+
+## Doubts about saving
+
+- Storms 84539 and 179 each failed once on an intermediate commit, and were not traced.
+- Read, and not reproduced: a silent craft's `Lacked` note never expires, and an heir confirms a second bequest whatever its checksum.
+- The simulation's codec ignores how many batches a step covers, so no storm can catch a wrong count there.
+- `images-of-most` on radios once lacked 16% of the vessel time, and now orders a settling first. That an unsettled stream was the cause is inferred.
+- Two fixes have no test: a booting craft prefers the listings of one that has caught up, and its own settling goes first.
+- A fork waits for a fine body while any craft is unheard, and `status` does not say so.
 
 ## For the radios
 
-Every row of the target that was measured is missed: see [frames that stand alone](frames-that-stand-alone.md). In order:
+[300 real craft](three-hundred-real-craft.md) have run on one seed. The model's figures are in [the steady state](the-steady-state-on-radios.md) and [catching up](catching-up-by-radio.md).
 
-1. In a cold start, hold reviews back while the channel is over 40% full. The core must tell `node/writing/budget.py` of the load.
-2. A planned backbone is the one idea that could gain both load and freshness.
-3. With the bodies of craft that patrol, a return after 25 minutes is about 4 Mbit, so 30 s need about 700 kbit/s. The leaps are mostly cells.
-4. After a power cut, listings and cards take 180 kB of 432.
-5. The new protocol has not been tried on direct links. Keeping only one would be the largest deletion on offer.
+1. **With `--duty 2.8` a fleet that has just booted is far behind.** A craft has no airtime in hand at a boot. Keeping its account on disk is untried. Measure a whole hour.
+2. Patrols miss on load and airtime. A return fetches about 100 settlings of 2.4 kB. Make those smaller, and let several neighbours share a return.
+3. Answers may borrow enough airtime to fill the channel, if all craft owe wholes.
+4. A change of key crosses a line of slow radios in over a minute.
+5. A heal takes 50 s among patrols, and 42 s along the strait. `patches/hurried-offers.patch` helps the second.
+6. 3% of first saves take over 20 s. Sending a `Keep`'s answer twice is untried.
+7. Full direct links need leaps: [bridges and thin lines](bridges-and-thin-lines.md).
 
-75 real craft, two hours old, took 120 kbit/s and up to 79 s to be current, on an overloaded machine. Repeat that on a quiet one.
-Not run: 300 real craft, `chaos --kbit`, 2 Mbit/s, 1,000 craft, fresh seeds, and anything beside 0.6.0.
+Not run on real craft: three seeds of any row, a return after 25 minutes, and a day-old fleet on the present code. `chaos --kbit` has not completed `restarts`.
+Of the outside scripts, `frame_counter_wraps` now needs 42 minutes, and `duty_cycle` saves 261 to 272 of 300 when adapted, for 270.
 
 ## Not run on the present code
 
 - The outside bug scripts at one commit. `patches/adapted-bug-scripts.patch` has their changes, of which the latest have had no second reader.
-  The groups `saved`, `stuck`, `answers`, `feed` and `found` passed on earlier commits. `ais_restart_doubles` read 4.4% high, for a bound of 4.3.
-  `lost_clock_doubles_backlog` now reads at another craft, since the first read under a false clock took over 6 s. That is untraced.
-- The main job, `benchmarks/deployed/week.py`. Six of its seven runs passed on earlier commits, and all had exact counts.
-- An independent check of the merged code, of the upgrade on radios, or with over 18 craft. The year of boots stopped at day 288.
-- Fresh mixes of silent callers (`python tests/mixes.py 60 180 silent`): the first 60 guided the rules.
+  `saved stuck` passed at d8aa0a1, `feed found` at 095cdd5, and the main job at 30bc77b. `answers` has not run since the dating changed.
+- New York's gates, forecasts and next half hour, since a file's watch begins a scan earlier. The last needs 0.6.0 scored against the same truth.
+- The accuracy of real craft that move, and the price of owned water in nats.
+- An independent check of the final code, or with over 18 craft. `make test` on two cores.
 
-Used seeds are 7101 to 7105, 55101 to 55103, 61201 to 61203, 81201 to 81203 and 99301 to 99303 for worlds, and 60000 to 61999 and 70000 to 77999 for storms.
+Used seeds for worlds are 7101 to 7105, 55101 to 55103, 61201 to 61203, 81201 to 81203, 99301 to 99303 and 110101 to 115080.
+For storms they are 60000 to 61999 and 70000 to 91999.
 
 ## Costs that have risen
 
 | | 0.6.0 | Now | Aim |
 |---|---|---|---|
-| Lines outside `lab/` | 41,933 | 46,400 | 39,000 |
-| `model/` | 8,912 | 10,400 | 8,912 |
-| `replication/saving/` | 3,753 | 2,571 | 2,502 |
+| Lines outside `lab/`, after 1,100 were moved into it | 41,933 | 47,300 | 39,000 |
+| `model/` | 8,912 | 10,744 | 8,912 |
+| `replication/saving/`, with 90 lines that were only moved out of it | 3,753 | 2,590 | 2,502 |
+| Lines cut from the feeder | | Under 900 | 1,000 |
 | A cold fuse of 30 craft, on a busy machine | 20 ms | 36 ms | |
 
-Ablation found only about 60 lines of the model that no test needs. Not uniting silent callers' watches would save 500.
-`Replica.on_vacated` and `Craft.farewell` can go. Half of a cold fuse is `Exposure.__init__`, and cores are fitted anew for each query.
+Three searches found almost nothing in the model that no test or score needs. Serving callers that state no watch takes 900 lines, so that promise and the aim conflict.
+[Both protocols stay](two-protocols-stay.md). Half of a cold fuse is `Exposure.__init__`, and cores are fitted anew for each query.
+Among 300 patrols, 10,000 points take 4 s, and the craft that answers holds 350 MB.
 
-## For operators
+## The layout and the manual
 
-`status()`, `patterns()`, `flows()` and the asynchronous `velocity()` still return plain dicts. `match` is not on the map. Margins of the present
-and of `at` are not measured, and no second harbour was tried. [Following the guide](following-the-guide.md) lists the small faults that remain.
+The read service is still in `node/api/`. There is no glossary. The README's table and `docs/benchmarks.md` have 0.5.0's figures.
+No second real harbour was tried, and forecasts err 1.7 times as much as a central search.
