@@ -3,6 +3,10 @@
 This is the working list for whoever carries on. The README has every open bug with its test; this page adds the order, the leads,
 and what has not been run. Delete each line as it is done.
 
+## A loss
+
+[Storm 90567](bugs/pieces-on-a-card.md) left saved batches uncounted at 395db5d. Later changes moved that seed, so it passes, but the fault is not mended. It needs a scenario, and then its fix.
+
 ## Wrong answers that have a fix left to try
 
 No speed work has begun, because of these.
