@@ -14,7 +14,7 @@ The fleet takes 5 to 15 cores and 17 GB. **Each row is one run of seed 113102,**
 
 | Commit | Fleet, and the seconds measured | Load | On the air | Fresh | Also |
 |---|---|---|---|---|---|
-| 43bfc1e | Standing, 24 or 6 hours old | | | | In four runs the fleet never formed |
+| 43bfc1e | Standing, 3 to 24 hours old | | | | In seven runs the fleet never formed |
 | 43bfc1e | `ragged`, a cold start, 50 to 100 | 252 | 16% | Never | No batch was saved |
 | 1c6cad4 | `fields12`, a day old, seed 113101, 70 to 130 | 101 to 111 | 3.4 to 3.5% | Missed; the median is 14 to 22 s | 1% of the batches were never saved. In one run of three, a craft still lacked 32 batches at the end |
 | fe46f26 | `ragged`, 6 hours old, 100 to 170 | 41 | 1.4% | 12.4 s | A power cut then held up the last batches. All were identical 42 s after it. The first 100 s peaked at 277 kbit/s |
@@ -26,6 +26,9 @@ The fleet takes 5 to 15 cores and 17 GB. **Each row is one run of seed 113102,**
 | 8dccb68 | `patrol`, 3 hours old, 60 to 130 | 68 | 5.0% | 10.4 s | Take-offs were current within 20 s, but had been off for two minutes at most |
 | 8dccb68 | The same with `--duty 2.8` | 93 | 3.2% | Missed; the median is 56 s | Take-offs took up to 122 s, and the fleet still had five digests at the end |
 | 8dccb68 | The same on 2 Mbit/s, with no duty, 50 to 110 | 94 | 1.0% | 3.5 s | Take-offs were current within 4 s |
+| 24da838 | `ragged`, 3 hours old, 80 to 150 | 44 | 1.6% | 8.9 s | Every batch was saved. The first 80 s took 65 kbit/s and 17 s |
+| 24da838 | The same, healing from disks that were ten minutes apart | | | | All were identical after 28.8 s |
+| 24da838 | The same, through a power cut | | | | **Identical after 50.4 s.** We had expected the fix of the jam to shorten this |
 
 ## What only this size showed
 

@@ -40,9 +40,9 @@ One unsettled `roam` world had 1.65 times a central counter's error, for 1.5. Th
 2. Patrols miss on load and airtime. A return fetches about 100 settlings of 2.4 kB. Make those smaller, and let several neighbours share a return.
 3. Answers may borrow enough airtime to fill the channel, if all craft owe wholes.
 4. A change of key crosses a line of slow radios in over a minute.
-5. A heal takes 50 s among patrols, and 42 s along the strait. `patches/hurried-offers.patch` helps the second.
+5. A power cut takes real craft 42 to 50 s, twice the model's time. The model's sensors repeat no calls. A heal takes 50 s among patrols, and 42 s along the strait. `patches/hurried-offers.patch` helps the second.
 6. 3% of first saves take over 20 s. Sending a `Keep`'s answer twice is untried.
-7. Full direct links need leaps: [bridges and thin lines](bridges-and-thin-lines.md).
+7. Full direct links need leaps: [bridges and thin lines](bridges-and-thin-lines.md). Tangle 88433 has gone from 9 to 31.5 s, which is untraced.
 
 Not run on real craft: three seeds of any row, a return after 25 minutes, and a day-old fleet on the present code. `chaos --kbit` has not completed `restarts`.
 Of the outside scripts, `frame_counter_wraps` now needs 42 minutes, and `duty_cycle` saves 261 to 272 of 300 when adapted, for 270.
