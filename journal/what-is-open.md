@@ -62,7 +62,7 @@ For storms they are 60000 to 61999 and 70000 to 91999.
 
 | | 0.6.0 | Now | Aim |
 |---|---|---|---|
-| Lines outside `lab/`, after 1,100 were moved into it | 41,933 | 47,300 | 39,000 |
+| Lines outside `lab/`, after 1,100 were moved into it | 41,933 | 47,452 | 39,000 |
 | `model/` | 8,912 | 10,744 | 8,912 |
 | `replication/saving/`, with 90 lines that were only moved out of it | 3,753 | 2,590 | 2,502 |
 | Lines cut from the feeder | | Under 900 | 1,000 |
