@@ -443,7 +443,7 @@ velocity was within 0.03 m/s at every pause. The longest token had 1,930 charact
 |---|---|---|
 | 1 | The digest changed 26.5 s after the input stopped, with the version and totals unchanged. It hashed the epoch, so a change of keepers changed it | Mended: it no longer hashes the epoch. Not seen again |
 | 2 | On radios, after a power cut, an absent craft's last batches appeared 20 s after the boot, and settled 8 s later: 28 s of the 30 | Mended in part by a27661a: such a tail settles at once. It still appears after 22 to 24 s |
-| 3 | Single streams' weights were off by up to 0.87%, and by up to 1.39% after a lost disk. The bound in the code had been 0.54%, and no page stated one | 678d84c had doubled the rounding on purpose, and each resume rounds again. [statistics.md](../docs/statistics.md) now says both. The checker took the new bound, 1.09%. Three streams passed even that, each after a resume, and within one more rounding. In 60 trials a resume had no bias (mean -0.01%) |
+| 3 | Single streams' weights were off by up to 0.87%, and by up to 1.39% after a lost disk. The bound in the code had been 0.54%, and no page stated one | 678d84c had doubled the rounding on purpose, and each resume rounds again. [statistics.md](details/statistics.md) now says both. The checker took the new bound, 1.09%. Three streams passed even that, each after a resume, and within one more rounding. In 60 trials a resume had no bias (mean -0.01%) |
 | 4 | After a power cut with another quarter off, every craft refused a token from before the cut until the absent craft returned. The last 1 to 5 batches of a stream were on no running craft's map, because its origin and two keepers were off | Not mended. [promises.md](../docs/promises.md#progress) states it. A new session reads at once |
 | 5 | A stream whose origin and up-to-date keepers are off is not settled until one returns. So `totals` is null, and "published within 10 s" does not hold | Stated in promises.md |
 | 6 | Once, an origin with an old disk answered without its own newest batch for at least 0.3 s, though a running craft had it. That craft had not passed it on for 2.6 s. It took two old disks and an absent keeper | Not mended: the stated exception was widened to cover it. It did not recur in 33 tries in which a running craft had the batch |

@@ -7,7 +7,7 @@ An independent model listed each place in 0.5.0's manual. Each is mended, or has
 | Never lost | Two bad disks; members do not lie | Stays. The brief calls a batch saved at three disks, so a third loss leaves no copy |
 | Every replica counts it | Not while only one holder runs | [Mended](bugs/lone-holder-hides-a-saved-batch.md), but for two cases among the known issues |
 | The same | Up to 131,071 streams and cards | Stays: the state must be bounded. It takes over 120,000 new streams while one craft is off and not retired |
-| The same model | A stream is coarse while all its holders are off | Stays. Counts are exact and all craft agree. Sending every fine body everywhere is [what the radios cannot carry](../docs/statistics.md#fine-and-coarse-bodies) |
+| The same model | A stream is coarse while all its holders are off | Stays. Counts are exact and all craft agree. Sending every fine body everywhere is [what the radios cannot carry](details/statistics.md#fine-and-coarse-bodies) |
 | Exactly once | Shared AIS across a partition; files that overlap | [Mended for 20 minutes](shared-ais.md#partitions-and-old-backlogs), and [for files](same-bytes.md). The rest are known issues |
 | No reprocessing | A restart folds up to 512 batches again | Stays. That is its own craft's log since a checkpoint, and does not grow with history |
 | Inside 30 s | Not on a starved machine | [Mended](starved-fleets.md#giving-way) |

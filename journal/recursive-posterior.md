@@ -5,7 +5,7 @@ from the cells for every query. The design calls for Python, and for GPs that ab
 statistics. A plain prototype had cost 3% in RMSE and 132 ms a point.
 
 **Chosen.** Two spline GPs for each pattern, of log speed and of the course's unit vector, on one grid
-over its own water. No native code. [docs/posterior.md](../docs/posterior.md) has the equations.
+over its own water. No native code. [docs/posterior.md](details/posterior.md) has the equations.
 
 ## The field
 

@@ -555,6 +555,107 @@ those on radios. `baseline` was not run again: it had 69.8 kbit/s, 831 ms of fre
 |---|---|---|---|---|---|---|---|---|
 | 38.7 | 910 | 1,916 | 24.2 | 102, 142 | 685 | 18.8 | 183 | 12 |
 
+## Release 0.5.0, as published
+
+`wakemap bench` starts a fleet and sends each craft 200 rows a second, while 20 operators each ask five
+times a second. It exits with status 1 if any count is wrong or any two craft differ; a missed speed
+target does not fail it. `--json FILE` saves every figure.
+
+300 real craft and the harness shared a virtual machine of 32 AMD EPYC cores. The world is `fields12`, on fresh seeds. Times are p99 unless stated. Misses are bold.
+The figures are of 0.5.0; [the next section](#release-060) has 0.6.0 beside it, on direct links.
+
+In the worlds `patrol`, `overlap` and `roam` [the craft move](details/accuracy.md#craft-that-move), and with `--range-km` their radios move with them.
+A craft loses power at its dock, and boots as it leaves. With `--age` and `--apart 1500`, the docked craft begin with disks that are 25 minutes old.
+Craft that are out of touch at the end are gathered, so that all can be checked.
+
+### Direct links
+
+```sh
+wakemap bench --craft 300 --seconds 65 --warm-up 30 --seed 51
+```
+
+A read must reflect every event before it, so [watching costs an asked craft much](waiting-events.md).
+The benchmark watches 100 streams at every craft, and `--sample 1` one. Ranges are of three runs.
+
+| | Target | New | `--sample 1` | `--age 24`, one run |
+|---|---|---|---|---|
+| Busiest craft, kbit/s | 40 | 37.9–**40.2** | 37.6–**40.5** | 21.3 |
+| Freshness, s | 1 | 0.92–0.94 | 0.89–**1.63** | 0.91 |
+| As read, s | 2 | **2.00–2.11** | 1.92–1.93 | 1.93 |
+| Save, ms | 25 | **42–60** | **36–38** | **44** |
+| Point query, p50, ms | 15 | **126–148** | 15–**16** | **62** |
+| The same, p99 | 60 | **187–467** | **145–165** | **106** |
+| 10,000 points, p50, s | 0.6 | **0.89–1.05** | **0.75–0.82** | **0.79** |
+| Cores | 10 | **19.4–21.7** | **12.0–12.5** | **14.3** |
+| Largest craft, MB | 160 | **197–205** | **177–179** | **187** |
+
+The `--sample 1` runs had the join of 0.4.0, which takes 20 MB less.
+
+`wakemap feed` sends the New York week to five craft at 13,400 to 14,500 rows a second.
+
+### Radios
+
+```sh
+wakemap bench --craft 300 --range-km 5 --loss 0.02 --age 24 --seconds 60 --warm-up 30
+```
+
+Single runs but for the range, most on 24 cores. Targets are in brackets, and † is 0.4.0. [The commands](radio-load.md#real-craft-in-050).
+
+| Fleet | Channel, kbit/s | Freshness, s |
+|---|---|---|
+| A day old | 74 (85) | 1.87 (2) |
+| `--loss 0.15` | 97 (130) | 2.72 (3) |
+| `--speed 10` † | 118 (130) | 1.82 (3) |
+| `--off 0.25` † | 113 (130) | **12.3** (3) |
+| New, from 55 s | **147–156** (140) | 1.96–**2.02** (2) |
+| New, `--cold-start` | **1,112** in the worst 10 s (750) | **7.2** (5) |
+
+| Seconds until all agree (30), after | A day old | New |
+|---|---|---|
+| A ten-minute partition | 11 | 21 |
+| A power cut | 8 | 7 |
+| One with a quarter off, 10% loss | 14 | 17 |
+| A quarter lands | 9 | |
+| A quarter returns | 20 † | 22 |
+
+Flooding takes **1.6** times the load (3).
+
+#### A shared channel
+
+In the runs above, frames take no time and never collide. With `--kbit N`, `bench` and `chaos` put all radios on one channel of
+that rate, and `bench` also reports the busiest craft's time on the air.
+
+```sh
+wakemap bench --craft 30 --range-km 5 --loss 0.1 --kbit 300 --cold-start
+```
+
+The channel has the timing of Wi-Fi HaLow on 1 MHz. A sender listens first and backs off at random, and frames that overlap at a
+receiver are all lost. A broadcast goes once, a unicast up to seven times, and a radio queues 64 frames. There is no fading or
+capture. [The model agrees with theory](a-channel-that-collides.md), and `benchmarks/air_model.py` uses the same one.
+
+### 1,000 craft
+
+`wakemap bench --fleet DIR --seconds 120 --warm-up 60` measured craft on sixteen other eight-core machines, with
+direct links. In two runs every query was answered: a point in **42 and 70 ms** (p50; target 30), and **527 and 618** (500). Answers were
+fresh in 3.0 s, on 65 kbit/s and 57 cores.
+
+`--fleet` leaves simulated traffic in the fleet, and nothing else may write to it meanwhile.
+
+### What the figures mean
+
+| Figure | Method |
+|---|---|
+| Busiest craft | IP bytes in the busier direction, counted by nftables; without it, by `/metrics` |
+| Channel | All that is sent within range of the worst-placed craft. |
+| On the air | The share of the time for which the busiest craft sends, with preambles and link headers |
+| Freshness | From when a batch was due until the last craft announced it, for sampled streams. Of craft that move, only those count that a chain of radios joins to the origin from 30 s before until 30 s after |
+| Current | From a craft's start at its dock, or its meeting with others, until it announces every sampled batch that any of them had then |
+| As read | The same, until an operator's answer counted it |
+| Save, query | From when it was due until its reply, with any queueing |
+| Memory | Resident set of forked craft; one started alone takes more |
+
+[The method in full](benchmark-method.md).
+
 ## Release 0.6.0
 
 What the fixes cost on direct links. `wakemap bench --craft 300 --seconds 65 --warm-up 30 --seed 51 --no-maps` ran on 0.5.0 (`b9d47c1`) and on

@@ -1,7 +1,7 @@
 # Review of the fleet key
 
 A language model that did not write the code made this review, by reading it and by unit tests of its classes. It is no outside audit,
-and no proof. It held [the manual's claims](../docs/security.md#radios) against `node/links/`, as [first built](keys-without-handshakes.md).
+and no proof. It held [the manual's claims](details/security.md#radios) against `node/links/`, as [first built](keys-without-handshakes.md).
 The aim was that outsiders, replays and retired craft gain nothing.
 
 No way was found to learn a key or to forge a frame. The three faults were of liveness, and two of them also kept a craft open to a retired one.

@@ -36,7 +36,7 @@ the kernel has marked clean.
 
 aiohttp bounds one header and one body, but not their sum, nor connections. With headers long enough
 for a token, one caller without a key could hold 128 MiB, and a vanished one stayed for an hour or
-more. `node/server.py` now bounds all of these; [the limits](../docs/replication.md#limits) are in
+more. `node/server.py` now bounds all of these; [the limits](details/replication.md#limits) are in
 the docs.
 
 | When full | Why, or why not |

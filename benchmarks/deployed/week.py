@@ -2,7 +2,7 @@
 
     python benchmarks/deployed/week.py ../shared/ais/new_york_2020-12-01_to_07.csv.gz
 
-The commands are read out of docs/deployment.md, so a wrong one there fails here. It exits 1 unless,
+The commands are read out of the pages in docs/, so a wrong one there fails here. It exits 1 unless,
 after each stage, every craft counts exactly the file's rows and gives the same answers.
 It needs root, a package index, `curl`, `systemd-analyze`, and /usr/bin/python3 of this version.
 """
@@ -166,7 +166,7 @@ class Harbour:
 
     def take_copies(self, rows):
         """Two copies are made under load, and two after the feed is killed. One craft has none."""
-        back_up, feed = manual("Backups")[0], self.begin_feed()
+        back_up, feed = manual("Backups", "operations")[0], self.begin_feed()
         wait_until("the first rows count", self.counted, 300)
         for boat, copying in [(boat, boat.begin(back_up)) for boat in self.boats[:2]]:
             boat.finish(copying)
@@ -182,7 +182,7 @@ class Harbour:
         self.wait_for_reads([boat])
 
     def restore(self, rows):
-        stop, wipe, unpack, start = manual("Backups")[1].splitlines()
+        stop, wipe, unpack, start = manual("Backups", "operations")[1].splitlines()
         for boat in self.boats:
             boat.run(f"{stop}\n{wipe}")
         for boat in self.random.sample(self.boats, len(self.boats)):

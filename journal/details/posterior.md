@@ -1,7 +1,6 @@
-# The posterior: from cells to candidates
+# From cells to answers, rule by rule
 
-Published cells are weighted Gaussians over place and velocity. The code is in
-`model/fuse/posterior/`, and its scores in [accuracy.md](accuracy.md).
+[The manual](../../docs/model.md) has the outline. The code is in `model/fuse/posterior/` and `questions/`.
 
 ## A pattern's field
 
@@ -79,3 +78,23 @@ of some cell's rows. A cell is one Gaussian, so a line can still cross an island
 - Without a coastline, land up to a kilometre from thin traffic has answers.
 - A sensor's bias and a vessel's offset of course are allowed for, not removed.
 - A pattern has one course at each place. One that crosses itself gets a wide `cov` there.
+
+## Forecasts, gates and zones
+
+A forecast and a match take a [batch's columns](../../docs/api.md#writing), in any order of rows: up to 10,000 rows of 1,000 vessels.
+Nothing is stored or learned from them. Without `track`, each row is a vessel, and `t` may be left out.
+The craft uses each track's last report, and up to four from the ten minutes before, at least 25 s apart.
+The reply's `vessels` has an entry for each track, in order of first appearance.
+
+For each vessel, 32 particles sail in steps of 40 s. At each step a particle draws one of the [cells](statistics.md) ahead, by its traffic
+and by how well it suits, and steers towards that cell's velocity at the vessel's own pace. A slow one may stop, and later turn back.
+A network of 40 hidden units then gives each particle a weight and an ellipse, from such signs as how steady the track was and how well the cells fitted.
+No sign names a place. `scripts/fit_questions.py` fits these numbers, on New York and on invented traffic.
+
+`wakemap match FILE` lists each voyage of a file that is ever rarer than 0.01, the rarest first. A voyage ends after ten minutes of rest or silence.
+
+The margin is that of a Poisson count of the vessels seen, with the map's own standard error: 10% for `period=all`, 25% for the present, and 35% with `at`.
+The last suits a usual day. In New York it held 90 to 97% of gates' counts on three weekdays, but only 35% on a day when two thirds of the traffic stayed away.
+
+A gate counts the traffic within about a minute's sailing of its line, since reports may be that far apart. It counts those that are about to cross and those that just have,
+and gives their mean, but at most twice the lesser. The two differ beside a berth, a sharp bend or the edge of the watched water, and the margin widens with their difference. Draw it across the traffic: along a lane, noise in the velocities passes for crossings.

@@ -1,7 +1,6 @@
-# Statistics, bodies and time
+# Statistics, bodies and time, rule by rule
 
-A stream's statistics travel as a *body*. The code is in `model/publish/` and
-`model/fuse/present/`, and the constants in `model/settings/`.
+[The manual](../../docs/model.md) has the outline. A summary's statistics travel as a *body*. The code is in `model/publish/` and `model/fuse/present/`.
 
 ## Statistics
 
@@ -35,7 +34,7 @@ brings the shape up to date, rows and watched time together. On a radio, reviews
 
 A new component, or one in new water, brings a review with its batch. Else one comes every 32 s. Every 16 s, a cell is sent again if it
 has diverged by 1 to 4 nats, or its weight or slope as significantly. That raises the RMSE by about
-7%, and by 25% in a fleet's first half minute. A quiet stream is [settled](replication.md) to its
+7%, and by 25% in a fleet's first half minute. A quiet stream is [settled](../../docs/replication.md) to its
 fine body. A learner that takes one over adds remainders, so weights and velocities keep these bounds.
 Each track in sight loses one gap.
 
@@ -58,7 +57,7 @@ Bytes, from `python benchmarks/steps.py fields12 mixed lanes --seed 51`:
 | `mixed` | 16 | 3.1 | 1.8 | 23 | 150 | 380 | 270 |
 | `lanes` | 8 | 0.9 | 0.6 | 10 | 60 | 170 | 100 |
 
-Day-old streams of `fields12`, with four uneven batches in a step (`--motion M --age 24 --batches 4 --seed 110104`). The lab's ageing [overstates](../journal/what-a-patrol-costs.md) a moving craft's leap.
+Day-old streams of `fields12`, with four uneven batches in a step (`--motion M --age 24 --batches 4 --seed 110104`). The lab's ageing [overstates](../what-a-patrol-costs.md) a moving craft's leap.
 
 | Craft | Pieces | Cells | Steps, a second | Fine step | Whole | A leap over 25 minutes |
 |---|---|---|---|---|---|---|
@@ -73,7 +72,7 @@ as the channels around it go from 40 to 50% full. A craft in debt publishes only
 
 A review holds the most urgent cells: 24 at least, and more on a faster radio. A new piece of up to about 3 km that has no room is *sketched* as one cell, which is all that
 the patterns need, and its own cells follow. Of 300 new craft on 300 kbit/s, all are in the map after four minutes. At five minutes their velocities err by about a fifth more than without a budget,
-and in some worlds severalfold. After fifteen most are within a tenth, but twelve flows in every sector can take longer. [The journal](../journal/a-budget-of-detail.md) has the method.
+and in some worlds severalfold. After fifteen most are within a tenth, but twelve flows in every sector can take longer. [The journal](../a-budget-of-detail.md) has the method.
 
 ## Watching
 
@@ -161,7 +160,7 @@ real time, go on as if a leap ahead had not happened, or outlast a short leap te
 
 ## Limits
 
-- Some different events give a craft the same rows at the same moments, if their caller gives no ages ([the proofs](../journal/dating-once.md#what-no-craft-can-tell-apart)). An older recording that is sent in small batches without `feed`, at the pace of live rows or of the fleet, is taken for a live sensor. A lone sensor whose clock was set back while it was off, and whose rows come faster than real time, is taken for an older file.
+- Some different events give a craft the same rows at the same moments, if their caller gives no ages ([the proofs](../dating-once.md#what-no-craft-can-tell-apart)). An older recording that is sent in small batches without `feed`, at the pace of live rows or of the fleet, is taken for a live sensor. A lone sensor whose clock was set back while it was off, and whose rows come faster than real time, is taken for an older file.
 - A sensor that states no watch and sees nothing sends nothing. If its rows end all at once, it looks like a failed sensor, and its lanes stay. One that fails alone with under three vessels in sight looks like empty water.
 - If it moves, it is not noticed while it has under three vessels in sight, and the empty water that it crosses is not known as watched.
 - Where two lanes happen to end at the same distance within a stated range, and none goes farther, the water beyond passes for unwatched.

@@ -1,0 +1,123 @@
+# Replication, rule by rule
+
+[The manual](../../docs/replication.md) has the rules of saving. This page has the code's own words, and the rules, constants and limits that the manual leaves out.
+
+## Terms
+
+| Word | Meaning |
+|---|---|
+| Call | A feed and a number. It names one batch |
+| Stream | The batches that one boot of a craft folds |
+| Guest | A call on a feed that another boot opened |
+| Head | A craft's summary: the running sum of its batches, through all its boots |
+| Link | What a head knows of one boot: its name, how far each of its feeds got, and its guests |
+| Piece | The sum of one boot's own feeds, or of one guest, or a boot's last head. It stays with the origin and its keepers |
+| Fine, coarse | A head's fine body has every batch, and stays with the origin and its keepers. Gossip carries a coarse one until the head [settles](../../docs/replication.md#settling) |
+| Keepers | The craft to which a save is sent: three in reach, on other machines where possible |
+| Tail | A head that is on a disk, and not known to be published |
+| Card | A craft's address and heartbeat. It also carries questions and answers for craft that are off or out of reach |
+| Roster | The craft, the retired ones and the API keys' hashes, signed by the authority. Of two that copies of its folder signed apart, craft follow the join |
+
+## Saves
+
+Only a bad disk or a second copy gives a craft two heads. A reboot or a partition never does.
+An added craft becomes a keeper once three older craft have its roster on disk, so that no roll call can miss it.
+
+One save covers all the batches that wait. A try that fails is repeated later, never sooner. A call is answered within 2 s on
+direct links, and within twelve beats on radios, if only by `pending` or `refused`.
+
+### Finished streams
+
+A stream's round is above all that its writer knows of. With its first batch, a boot *finishes* all earlier rounds, and their streams leave
+`version`. A boot whose disk is in doubt finishes none. Nor does one that knows of a second head, until `version` has over 500 of its streams. It then names that head,
+and a craft answers no read with only one of the two, unless the other is lost. So `version` has one stream for each craft, as a rule,
+whoever is off.
+
+### Old links
+
+A head carries the links of its last 17 to 48 boots. Earlier ones are sealed into *pages* of 32, at about 22 bytes a boot. They are needed
+only to compare a head that is older than that, as when a craft returns after days. It fetches the pages from its neighbours, or else by its
+card, and answers no read meanwhile.
+
+| What | Who keeps it | At 18 boots a day |
+|---|---|---|
+| A craft's last 16 pages | Every craft that has followed it | A month |
+| Its last 512 pages | The craft itself, and about eight others | Over two years |
+| The last 1,024 pieces that a disk was given, or 4,096 while it knows of a second head | That disk | About a week |
+
+A head whose pages no craft has stays on its disk, and is not counted, even where it was before. Without its pieces, a second head is counted but cannot be mended.
+A reader takes a token on trust where it is older than the pages that all keep.
+
+## Spreading
+
+If two-way links join a craft that has a summary, card or roster to one that lacks it, it crosses in
+bounded time, also while batches flow. A shortcut may delay that, and never prevents it.
+
+A craft holds the last 64 steps of each stream. Beyond that, or where it is smaller, the whole summary
+goes, on direct links with its last few steps. `status` calls a craft unreachable after 8 s without news of it, direct or relayed.
+
+**On direct links** (`spread/pull.py`), a craft sends the change of its version vector to one of five
+neighbours in turn, about nine times a second, and gets back exactly what it lacks. Neighbours are the
+next craft that answer in five pseudo-random rings. A keeper is down after seven unanswered pings and 0.7 s.
+
+| Matter | How |
+|---|---|
+| Links that the rings miss | A craft also pulls from any that pulls from it and has had news for 2 s, and from any that answers yet stays silent. Silent craft are sought in turn, so a lone bridge is found in 10 s, among 300 craft in 14, and among 600 or more in 20 |
+| Busy bridges, gateways | Every 3 s it pulls from each craft that it keeps for, and from each that it hears by radio and also reaches directly |
+| Turns | The link that has waited longest goes next. Links with round trips of over 0.25 s may all cross one thin line, so only one of them at a time may bring the same whole summaries |
+| Long replies | A link carries a window of its measured rate times 1.5 round trips, up to 38 kB. Its transfers share that window: one reply at a time, and one long message of a stream for a keeper. In a backlog, wholes go before the last 32 batches' steps |
+| Narrow radios | Below 250 kbit/s, while a quarter of that is in use, links are sought and checked a quarter as often, and a keeper is down after 2.8 s |
+| Slow links | Each has its own timeout, and holds up no fast one. Round trips of 2 s, jitter of 0.5 s and 128 kbit/s are tested. |
+| Bridges | A link is a bridge if no other has the same news, or if most craft are out of reach. It is pulled out of turn, every 0.45 to 2 s, with up to four pulls awaited, and with a window that fills at least 128 kbit/s. If it is long, about a third more spare fragments follow a long reply, so that a loss costs no round trip ([why](../spare-fragments.md)) |
+
+**On radios** (`spread/broadcast.py`), a craft broadcasts one frame on each *beat*, one hop far. Any frame can be read without those before it.
+The beat follows `--radio-kbit` and the number of craft: it is 0.7 s for 300 craft on 300 kbit/s, and lies between 0.25 and 3 s. Where it is over 0.35 s,
+the 8 s above stretch with it. [The journal](../frames-that-stand-alone.md) has the reasons and the figures.
+
+| Matter | How | File |
+|---|---|---|
+| The air | All craft on a channel share 30% of its time equally, for frames of every kind. For a backlog, one may take up to 55% while each channel that it loads is under 80% full, or 60% where others send backlogs too. `--duty` is never exceeded | `airtime` |
+| Names | A step is named by its craft and five or six bits of its version. Up to 64 such names share a checksum of their full names, and count only if it fits. A reader for whom it does not asks their sender | `records` |
+| Relaying | A craft passes a step on while enough neighbours may still lack it. A neighbour counts for more if it hears few craft, so a step crosses a lone bridge up to three times. A craft whose next step of a stream is overdue says so, and is answered | `relay` |
+| Listing | Each craft lists its versions in turn, 64 craft at a time, which shows whatever has been missed. A craft that boots or meets strangers has one neighbour list all at once. After a boot it answers reads once it holds all that was listed in reply to its own nonce | `listings`, `versions` |
+| Repair | A craft that is behind asks on every beat, and for all that is long it asks one neighbour, its *tutor*. Past 64 batches it gets a *leap*: the difference from a version that both hold, up to 3,000 batches back. Where neither works, it gets the whole. Lost pieces are asked for by number | `wants`, `backlog`, `pieces` |
+| A faster radio | A tutor times the echo of a long frame. If that proves the radio faster than `--radio-kbit`, the backlog uses up to 1,000 kbit/s as its rate | `probing` |
+| Pauses | A fleet of over 150 waits five beats between saves, at most 3.5 s, and then for the next batch. So 300 craft on 300 kbit/s save four batches at a time, and one step carries them all. A full channel, or a fleet of over 500, stretches that to at most 7 s. A small fleet with a beat under 0.45 s makes no pause | `pauses` |
+| Saves | One frame carries a save to its keepers, which are the nearest craft. Their replies, and any repeat, wait for a frame that goes anyway. Where there is no pause, a sensor with a backlog is answered at once | `letters`, `appends` |
+
+## Formats
+
+Each carries a version. A craft migrates an older ledger when it opens it, and refuses a newer ledger or
+bundle, and a peer of another release.
+
+| Where | What |
+|---|---|
+| `DATA/ledger.db` | SQLite with full sync: the craft's own head, its learner's checkpoint with at most 512 batches since, the heads that it keeps for others, pieces, pages, and the roster. A damaged ledger is moved to `ledger.damaged` and counts as a lost disk |
+| `DATA/ledger.recent*` | Four files of up to 16 MiB: short-lived records, and commits that the database lacks |
+| `DATA/ledger.canary-*`, `ledger.placed` | Empty files, by which a craft tells its folder from a copy |
+| `DATA/checkpoint` | The whole replica, rewritten at 2 kB/s, or 10 on radios, where the ledger has the steps since. It has what the craft has answered: without it, the craft catches up as after a lost disk |
+| Datagrams | At most 1,280 bytes with their IP headers: `replication/wire.py`, and `spread/frames.py` for radios |
+| Tokens, feed ids | URL-safe base64 with a checksum keyed to the fleet. A token takes 7 to 12 characters a stream, so about 700 fit an 8 KB header; headers of up to 2 MiB are accepted |
+
+## Limits
+
+| What | Limit | Beyond it |
+|---|---|---|
+| Craft in a fleet | 3 to 10,000 | `init` refuses |
+| Heads and cards in a fleet | 131,071 | Further ones are dropped |
+| Boots of one craft that save | Over a million | It must be replaced |
+| Batches waiting for a save | 64, for as long as a call may wait | 429 `refused` |
+| Lateness of the event loop | 0.03 s | All timeouts and periods stretch with it, up to twentyfold. From 0.15 s, batches get 429 `refused`, but one is let in every 10 s |
+| Waiting for a processor | 15% of the time, and twelve times as long as it runs, with twelve or more craft to a core | While sensors offer batches, periods stretch in the same way, and saves are spaced by up to 10 s |
+| Feeds remembered | All whose links the craft has. A boot with 280 feeds, or a thousand guests, takes a new name | 410 `unknown` |
+| Wait for the disk | 1 s, and three times its usual | New batches are refused, and the craft stops acting as a keeper |
+| Reads waiting for a fuse, or being sent | 64 of each call | 429 |
+| Time that a map is kept unread | 20 s | Its memory is freed, and the next read fuses from nothing |
+| Watchers, and reads waiting for a token | 512 | 429 |
+| Request body, once decompressed | 1 MiB | 413 |
+| HTTP connections | 2,000, or half the hard limit on open files | The oldest is broken, of the kind of key that holds the most |
+| Bytes of requests not yet answered | 32 MiB in all | The largest is broken, of the kind of key that has the most |
+| Unsent answers for over 500 points | 48 MiB in all | One too slow to end in 600 s is cut off; if none is, 429 |
+| Pieces of patterns in the fleet | About 5,000, as in 300 sectors | Craft that all roam the whole area make 60 to 160 each. With 19,000 a fuse takes 3 s and 140 MB; with 48,000, 13 s and 360 MB |
+| A caller that is gone or has stopped reading | 60 s | Its connection is broken |
+| Handshakes with craft | 200 a second | They are retried |
