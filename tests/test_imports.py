@@ -73,3 +73,13 @@ def test_what_runs_beside_a_sensor_imports_nothing_of_a_craft():
     }
     assert "client" in used
     assert used.isdisjoint({"node", "replication", "model"})
+
+
+def test_of_a_crafts_parts_only_the_handlers_know_http():
+    knowing = {
+        path.relative_to(ROOT / "node").parts[0]
+        for path, part, name in imports()
+        if part == "node"
+        if name[:2] == ["aiohttp", "web"] or name[:3] == ["wakemap", "node", "api"]
+    }
+    assert knowing == {"api", "run.py"}

@@ -2,7 +2,7 @@ import pytest
 from msgspec import inspect
 
 from wakemap.client import shapes
-from wakemap.node.api import shapes as served
+from wakemap.node import shapes as served
 
 
 def as_json(kind):

@@ -33,7 +33,7 @@ from wakemap import gis
 from wakemap.area import Area
 from wakemap.cli import _wakemap
 from wakemap.export import water
-from wakemap.node.api.answers import box
+from wakemap.node.reading.answers import box
 
 X, Y = np.transpose([BUSY, EMPTY, STALE, UNWATCHED]).tolist()
 

@@ -18,7 +18,7 @@ from wakemap.feeder import ages, watches
 from wakemap.feeder.backlog import Entry
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.parcel import Parcel, encoded
-from wakemap.node.api import batches
+from wakemap.node.writing import batches
 from wakemap.readers import Skipped
 from wakemap.readers.sectors import Sectors
 

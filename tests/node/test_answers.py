@@ -10,7 +10,7 @@ import pytest
 from wakemap.area import Area
 from wakemap.model import Candidates
 from wakemap.model.fuse.posterior import Parts
-from wakemap.node.api import answers, columns
+from wakemap.node.reading import answers, columns
 from wakemap.roster import Roster
 
 PATTERNS = [SimpleNamespace(id=str(index)) for index in range(300)]

@@ -11,8 +11,8 @@ from wakemap.batch import ONLY_COUNTED, Batch, Disc, Polygon, Squares, Watch
 from wakemap.client import NotSaved, body_of
 from wakemap.client._arrays import Table, older
 from wakemap.client._http import encode
-from wakemap.node.api import batches
-from wakemap.node.api.http import Refusal
+from wakemap.node.refusal import Refusal
+from wakemap.node.writing import batches
 
 T = 1.7e9
 DISC = {"seconds": 1.0, "x": 1200.0, "y": 31000.0, "range_m": 1800}

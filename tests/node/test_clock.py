@@ -6,9 +6,9 @@ import pytest
 
 from wakemap.area import Area
 from wakemap.lab.dst.fleet import Fleet
-from wakemap.node.api import overview
 from wakemap.node.health import Monitor
 from wakemap.node.host import clock as clocks
+from wakemap.node.reading import overview
 
 
 @pytest.fixture

@@ -12,9 +12,9 @@ import pytest
 import uvloop
 
 from wakemap.model import Candidates, Parts
-from wakemap.node.api import downloads
-from wakemap.node.api.http import Refusal
-from wakemap.node.api.inputs import MapQuery
+from wakemap.node.inputs import MapQuery
+from wakemap.node.reading import downloads
+from wakemap.node.refusal import Refusal
 
 MAPS = weakref.WeakSet()
 

@@ -8,7 +8,7 @@ from aiohttp.test_utils import make_mocked_request
 
 from wakemap.area import Area
 from wakemap.node.api import metrics, reads
-from wakemap.node.api.http import Refusal
+from wakemap.node.refusal import Refusal
 
 
 @pytest.mark.parametrize("call", [reads.Reads.grid, reads.Reads.velocities])
@@ -18,7 +18,7 @@ def test_a_read_that_finds_no_room_is_refused_before_its_points_are_worked_out(c
         monkeypatch.setattr(owner, costly, lambda *_: pytest.fail("it came before the refusal"))
 
     async def read():
-        api = reads.Reads(Area(), MagicMock(), MagicMock(), MagicMock(), MagicMock())
+        api = reads.Reads(Area(), *(MagicMock() for _ in range(7)))
         await call(api, make_mocked_request("GET", "/"))
 
     with pytest.raises(Refusal) as refused:

@@ -15,8 +15,8 @@ from wakemap.batch import ONLY_COUNTED
 from wakemap.feeder import ages, backlog
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.parcel import encoded
-from wakemap.node.api import batches
 from wakemap.node.host import kernel
+from wakemap.node.writing import batches
 from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.readers import Skipped
 from wakemap.roster import Roster

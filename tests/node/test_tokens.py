@@ -1,34 +1,25 @@
 """Read tokens and feed ids."""
 
-from itertools import pairwise
 from math import log2
 from random import Random
 
 import pytest
 from msgspec import msgpack
 
-from wakemap.kernels import rice
-from wakemap.node.api.tokens import Tokens, _short
-from wakemap.replication import FeedId, migrate, owner
-from wakemap.replication.state.streams import LAST_KEY, joined, new_stream, round_of
+from wakemap.node.reading.tokens import Tokens
+from wakemap.replication import FeedId, migrate
+from wakemap.replication.state.streams import LAST_KEY, joined, new_stream
 
 YEAR_OF_BATCHES = 365 * 86_400
 OLD_TOKEN = "AYZjAEAGAGDEA1mH07n7NzvULg"  # Made by release 0.2.0.
 
 
-def read(token, known):
-    return Tokens(b"secret").version(token, known)
+def read(token):
+    return Tokens(b"secret").version(token)
 
 
 def write(version):
     return Tokens(b"secret").token(version)
-
-
-def write_as_0_3_0(version):
-    tokens, streams = Tokens(b"secret"), sorted(version, key=lambda s: (_short(s), s))
-    gaps = [b - a for a, b in pairwise((0, *map(_short, streams)))]
-    packed = rice.pack(gaps, [version[stream] for stream in streams])
-    return tokens._seal(b"short", tokens._check(b"names", msgpack.encode(streams)) + packed)
 
 
 def test_a_token_of_300_craft_with_two_streams_and_ten_years_each_fits_8_kb():
@@ -37,7 +28,7 @@ def test_a_token_of_300_craft_with_two_streams_and_ten_years_each_fits_8_kb():
     version = {stream: random.randrange(10 * YEAR_OF_BATCHES * 2 // 3) for stream in streams}
     token = write(version)
     assert len(token) < 7200
-    assert read(token, []) == version
+    assert read(token) == version
 
 
 def test_a_token_of_three_streams_a_craft_is_within_a_tenth_of_what_whole_names_need():
@@ -46,44 +37,27 @@ def test_a_token_of_three_streams_a_craft_is_within_a_tenth_of_what_whole_names_
     version = {stream: random.randrange(most) for stream in streams}
     token = write(version)
     assert len(token) < 1.1 * len(streams) * (24 + log2(most)) / 6
-    assert read(token, []) == version
+    assert read(token) == version
 
 
 @pytest.mark.parametrize("bit", range(24))
 def test_two_streams_of_one_round_never_share_a_token(bit):
     """With 16 bits a name, three streams a craft would fit in 7,200 characters."""
     one, twin, other = joined(3, 2, 0), joined(3, 2, 1 << bit), joined(4, 1, 5)
-    assert read(write({one: 7, other: 1}), [twin, other]) == {one: 7, other: 1}
-    assert read(write({twin: 7, other: 1}), [one, other]) == {twin: 7, other: 1}
+    assert read(write({one: 7, other: 1})) == {one: 7, other: 1}
+    assert read(write({twin: 7, other: 1})) == {twin: 7, other: 1}
 
 
 def test_a_token_holds_streams_of_any_round_or_none():
     version = {joined(3, 0, (1 << 40) - 1): 5, joined(3, 1, 0): 6, LAST_KEY: 7}
-    assert read(write(version), []) == version
-    assert read(write({}), []) == {}
-    assert read(write({LAST_KEY: 7}), []) == {LAST_KEY: 7}
-
-
-def test_a_short_name_that_the_reader_lacks_stands_for_a_stream_of_round_0():
-    """So it is lacking until that round of its craft is finished, and the others still count."""
-    known, other = joined(3, 0, 123 << 20), joined(7, 0, 456 << 20)
-    version = read(write_as_0_3_0({known: 9, other: 1}), [known])
-    assert version.pop(known) == 9
-    assert [(owner(stream), round_of(stream)) for stream in version] == [(7, 0)]
-
-
-@pytest.mark.parametrize("covered", [(0,), (1,), (0, 1), (0, 2)])
-def test_streams_with_one_short_name_are_told_apart(covered):
-    alike, other = [joined(3, 0, high << 16 | 5) for high in (1, 2, 3)], joined(4, 0, 1 << 30)
-    version = {alike[i]: 10 + i for i in covered} | {other: 1}
-    assert read(write_as_0_3_0(version), [*alike, other]) == version
-    without = [*alike[: covered[0]], *alike[covered[0] + 1 :], other]
-    assert read(write_as_0_3_0(version), without).keys() - without
+    assert read(write(version)) == version
+    assert read(write({})) == {}
+    assert read(write({LAST_KEY: 7})) == {LAST_KEY: 7}
 
 
 def test_tokens_and_feeds_of_older_releases_are_read():
     tokens, (one, two) = Tokens(b"secret"), (5 << 16 | 1, 9 << 16 | 2)
-    assert read(OLD_TOKEN, []) == {one: 7, two: 300}
+    assert read(OLD_TOKEN) == {one: 7, two: 300}
     feed = tokens._seal(b"feed", msgpack.encode((one, (2, 3), 4, 6)))
     assert tokens.feed(feed) == migrate.feed(one, 4, 6)
     feed = tokens._seal(b"feed", msgpack.encode((one, (2, 3), 4, 6, 3, (2, 3, 5))))
@@ -93,4 +67,4 @@ def test_tokens_and_feeds_of_older_releases_are_read():
 
 def test_another_fleets_token_is_refused():
     with pytest.raises(ValueError, match="not from this fleet"):
-        read(Tokens(b"other").token({5 << 16: 1, 6 << 16: 1}), [])
+        read(Tokens(b"other").token({5 << 16: 1, 6 << 16: 1}))

@@ -19,9 +19,11 @@ from calls import rows
 from wakemap import model
 from wakemap.area import Area
 from wakemap.credentials import key_hash
-from wakemap.node.api import batches, server, views
-from wakemap.node.api.tokens import Tokens
+from wakemap.node.api import server
 from wakemap.node.api.watch import Watch
+from wakemap.node.reading import views
+from wakemap.node.reading.tokens import Tokens
+from wakemap.node.writing import batches
 from wakemap.replication import Reading, owner, stream_name
 from wakemap.roster import Roster
 

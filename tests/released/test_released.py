@@ -9,7 +9,7 @@ from pathlib import Path
 
 import aiohttp
 import pytest
-from calls import Caller, rows
+from calls import Caller, eventually, rows
 from released.record import POINT
 
 from wakemap.client import AsyncSensor
@@ -22,6 +22,20 @@ def unpacked(archive, folder):
     with tarfile.open(archive) as files:
         files.extractall(folder, filter="data")
     return folder
+
+
+def status_as_said(craft, said):
+    """A read token of 0.3.0 shortened its streams' names. It is refused, and never misread."""
+    if said["token"] != recorded_token("0.3.0"):
+        return craft.status(said["token"])
+    assert craft.get("/v1/status", said["token"])[0] == 400
+    return eventually(lambda: (status := craft.status())["version"] == said["version"] and status)
+
+
+def recorded_token(release):
+    with tarfile.open(HERE / f"{release}.tar.xz") as files:
+        said = next(file for file in files if file.name.endswith("said.json"))
+        return json.load(files.extractfile(said))["status"]["token"]
 
 
 @pytest.fixture(params=sorted(HERE.glob("*.tar.xz")), ids=lambda path: path.name)
@@ -42,7 +56,7 @@ def test_its_craft_give_the_same_answers_and_go_on(folder, checkpoints, restored
         path.unlink()
     with LocalFleet(folder) as fleet:
         craft = Caller(fleet.running)
-        status = craft.status(said["status"]["token"])
+        status = status_as_said(craft, said["status"])
         assert status["version"] == said["status"]["version"]
         assert status["measurements"] == said["status"]["measurements"]
         patterns = craft.get("/v1/patterns")[1]["patterns"]

@@ -21,13 +21,12 @@ from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import newcomers
 from wakemap.node.api.metrics import Metrics
+from wakemap.node.api.questions import Questions
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
 from wakemap.node.api.routes import application
 from wakemap.node.api.server import listen, serving
-from wakemap.node.api.tokens import Tokens
-from wakemap.node.api.views import Views
-from wakemap.node.api.water import Water
+from wakemap.node.api.water import WaterCalls
 from wakemap.node.api.writes import Writes
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
@@ -36,6 +35,13 @@ from wakemap.node.land import Land
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import FRAME_OVERHEAD_BYTES, Radio
+from wakemap.node.reading.admission import Admission
+from wakemap.node.reading.downloads import Downloads
+from wakemap.node.reading.held import HeldMaps
+from wakemap.node.reading.recall import Recall
+from wakemap.node.reading.tokens import Tokens
+from wakemap.node.reading.views import Views
+from wakemap.node.reading.water import Water
 from wakemap.node.storage.journal import Damaged
 from wakemap.node.storage.place import PlacedStore
 from wakemap.node.writing.adoption import Adoption
@@ -156,9 +162,12 @@ def assemble(
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
     learners = Learners(craft, records, driver.write, Adoption(craft, views), budget)
     last_discard = LastDiscard(craft, {} if copied else records, driver.write)
-    water = Water(craft, views)
+    water, recall = Water(craft, views), Recall(driver, views)
+    admission, held = Admission(driver, tokens, views), HeldMaps(views, recall)
+    downloads = Downloads(views)
+    reads = Reads(bundle.area, craft, monitor.loss_with, admission, views, recall, held, downloads)
     driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.note
-    driver.fold = learners.fold
+    driver.fold, driver.on_kept = learners.fold, recall.on_kept
     monitor.receiver_silent_s = lambda: water.receiver_silent_s
     metered = bundle.area if options.pattern_metrics else None
     return application(
@@ -166,9 +175,10 @@ def assemble(
         craft,
         options.coastline,
         writes=Writes(bundle, driver, monitor, tokens, learners, last_discard, options.max_rows),
-        reads=Reads(bundle.area, driver, monitor, tokens, views),
+        reads=reads,
+        ask=Questions(bundle.area, reads),
         rosters=Rosters(bundle, driver, last_discard),
-        water=water,
+        water=WaterCalls(water),
         metrics=Metrics(driver, monitor, views, water, learners, metered),
     )
 

@@ -1,4 +1,4 @@
-"""What all HTTP calls share: keys, the two encodings, and errors."""
+"""What all HTTP calls share: keys, queries, the two encodings, and errors."""
 
 import asyncio
 import json
@@ -6,12 +6,15 @@ import logging
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Iterable
-from typing import Any, TypeVar
+from typing import Any, TypeVar, get_args
 
 import msgspec
 from aiohttp import web
 
 from wakemap.credentials import key_hash
+from wakemap.model import Period
+from wakemap.node.inputs import Positions, Query
+from wakemap.node.refusal import Refusal
 from wakemap.roster import Roster
 
 MAX_BODY_BYTES = 1 << 20
@@ -36,14 +39,9 @@ _MSGPACK = "application/msgpack"
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 _T = TypeVar("_T")
+_Q = TypeVar("_Q", bound=Query)
 
 log = logging.getLogger(__name__)
-
-
-class Refusal(Exception):
-    def __init__(self, status: int, error: str, **fields: object) -> None:
-        self.status = status
-        self.fields = {**fields, "error": error}
 
 
 def wants_msgpack(request: web.BaseRequest) -> bool:
@@ -140,6 +138,27 @@ async def read_body(request: web.Request, kind: type[_T]) -> _T:
         raise Refusal(422, f"the body has the wrong shape: {error}") from None
     except (ValueError, RecursionError, OverflowError) as error:
         raise Refusal(400, f"the body cannot be read as its Content-Type: {error}") from None
+
+
+def query(request: web.Request, kind: type[_Q]) -> _Q:
+    known = kind.__struct_fields__
+    given: dict[str, object] = {}
+    for name, text in request.query.items():
+        if name not in known:
+            takes = ", ".join(known) or "none"
+            raise Refusal(400, f"unknown query parameter `{name:.100}`; this call takes {takes}")
+        try:
+            given[name] = float(text) if name in Positions.__struct_fields__ else text
+        except ValueError as error:
+            raise Refusal(422, f"a coordinate is not a number: {error!s:.100}") from None
+    if given.get("period", "all") not in get_args(Period):
+        raise Refusal(400, "`period` is `present` or `all`")
+    if "at" in given and "period" in given:
+        raise Refusal(400, "give `at` or `period`, not both")
+    try:
+        return msgspec.convert(given, kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise Refusal(400, f"a query parameter is wrong: {error}") from None
 
 
 def bearer(request: web.Request) -> str:

@@ -22,11 +22,11 @@ from prometheus_client.registry import Collector
 
 from wakemap import model
 from wakemap.area import Area
-from wakemap.node.api.answers import Describer
-from wakemap.node.api.views import Snapshot, Views
-from wakemap.node.api.water import Water
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
+from wakemap.node.reading.answers import Describer
+from wakemap.node.reading.views import Snapshot, Views
+from wakemap.node.reading.water import Water
 from wakemap.node.writing.learners import Learners
 
 _RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.

@@ -10,8 +10,8 @@ import msgspec
 from aiohttp import web
 
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
-from wakemap.node.api.inputs import MapQuery
-from wakemap.node.api.shapes import Behind, Error, Event, Feed, Saved, Unsaved
+from wakemap.node.inputs import MapQuery
+from wakemap.node.shapes import Behind, Error, Event, Feed, Saved, Unsaved
 
 _REF = "#/components/schemas/{name}"
 _ENCODINGS = "application/json", "application/msgpack"

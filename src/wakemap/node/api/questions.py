@@ -14,10 +14,13 @@ from msgspec import Raw
 from wakemap import questions, replies
 from wakemap.area import Area, Floats
 from wakemap.model import FleetMap
-from wakemap.node.api import batches, http, inputs
-from wakemap.node.api.http import Refusal, read_body, reply
-from wakemap.node.api.inputs import MapQuery, Positions
+from wakemap.node import inputs
+from wakemap.node.api import http
+from wakemap.node.api.http import read_body, reply
 from wakemap.node.api.reads import Reads
+from wakemap.node.inputs import MapQuery, Positions
+from wakemap.node.refusal import Refusal
+from wakemap.node.writing import batches
 from wakemap.tracks import FARTHEST_S, MAX_TIMES, MAX_VESSELS, SECONDS, Tracks
 from wakemap.velocities import MAX_POINTS
 
@@ -113,7 +116,7 @@ class Questions:
 
     async def _given(self, request: web.Request, kind: type[_Body]) -> tuple[MapQuery, _Body]:
         self._reads.require_room(request)
-        return inputs.query(request, MapQuery), await read_body(request, kind)
+        return http.query(request, MapQuery), await read_body(request, kind)
 
     @_as_400()
     def _points(self, body: Positions) -> list[tuple[float, float]]:

@@ -1,9 +1,9 @@
-"""The operators' calls. Each passes `_admit`, which holds the promises about reads."""
+"""The operators' calls. Each passes `Admission`, which holds the promises about reads."""
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 from typing import Any
 
@@ -13,28 +13,24 @@ from aiohttp import web
 
 from wakemap import gis, model
 from wakemap.area import Area, Floats
-from wakemap.node.api import answers, columns, http, inputs, overview, shapes
-from wakemap.node.api.downloads import Downloads
-from wakemap.node.api.held import HeldMaps, Maps
-from wakemap.node.api.http import Refusal, read_body, reply
-from wakemap.node.api.recall import Recall
-from wakemap.node.api.tokens import Tokens
-from wakemap.node.api.views import Snapshot, Views, Watcher
+from wakemap.node import inputs, shapes
+from wakemap.node.api import http
+from wakemap.node.api.http import read_body, reply
 from wakemap.node.api.watch import Watch
-from wakemap.node.driver import Driver
-from wakemap.node.health import Monitor
-from wakemap.replication import owner
+from wakemap.node.reading import answers, columns, overview
+from wakemap.node.reading.admission import Admission
+from wakemap.node.reading.downloads import Downloads
+from wakemap.node.reading.held import HeldMaps, Maps
+from wakemap.node.reading.recall import Recall
+from wakemap.node.reading.views import Snapshot, Views
+from wakemap.node.refusal import Refusal
+from wakemap.replication import Face
 from wakemap.roster import Roster
 from wakemap.velocities import Velocities
 
-_TOKEN_WAIT_S = 2.0
-_FEW_TOKENS = 200
-"""More are decoded beside the loop: the most that fit a header take a second."""
-_MAX_WAITING = 512
 _MAX_ANSWERING = 64
 _POINTS_IN_PART = 100
 _CELLS_AT_ONCE = 2000
-_NAMED_IN_ERROR = 8
 _GEOJSON = "application/geo+json"
 
 Answer = Callable[[dict[str, Any], model.FleetMap, Roster], shapes.MapRead]
@@ -53,85 +49,24 @@ def _tokens_of(request: web.Request) -> str:
 
 class Reads:
     def __init__(
-        self, area: Area, driver: Driver, monitor: Monitor, tokens: Tokens, views: Views
+        self,
+        area: Area,
+        craft: Face,
+        loss_with: Callable[[int], float],
+        admission: Admission,
+        views: Views,
+        recall: Recall,
+        held: HeldMaps,
+        downloads: Downloads,
     ) -> None:
-        self._area = area
-        self._driver = driver
-        self._craft = driver.craft
-        self._loss_with = monitor.loss_with
-        self._progress: overview.Progress | None = None
-        self._tokens = tokens
+        self._area, self._craft, self._loss_with = area, craft, loss_with
+        self._admission, self._recall = admission, recall
         self._views, self.in_worker = views, views.in_worker
+        self._held, self._downloads = held, downloads
+        self._progress: overview.Progress | None = None
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
-        self._downloads = Downloads(views)
-        self._recall = Recall(driver, views)
-        self._held = HeldMaps(views, self._recall)
         self._drawing = asyncio.Lock()
-
-    def _require_ready(self) -> None:
-        if self._craft.retired:
-            raise Refusal(503, "this craft is retired; ask another", waiting_for=[])
-        if not self._craft.ready:
-            waiting_for = self._craft.waiting_for()
-            named = ", ".join(waiting_for[:_NAMED_IN_ERROR]) or "its next tick"
-            if len(waiting_for) > _NAMED_IN_ERROR:
-                named += f" and {len(waiting_for) - _NAMED_IN_ERROR} more"
-            why = f"this craft is catching up, and waits for {named}; retry, or ask another"
-            raise Refusal(503, why + self._driver.why_alone, waiting_for=waiting_for)
-
-    @contextmanager
-    def _watching(self, watcher: Watcher) -> Iterator[None]:
-        if len(self._views.watchers) >= _MAX_WAITING:
-            raise Refusal(429, "too many readers are waiting; retry later, or ask another craft")
-        self._views.watchers.add(watcher)
-        try:
-            yield
-        finally:
-            self._views.watchers.remove(watcher)
-
-    async def _lacks(self, tokens: str) -> dict[int, int]:
-        decode = partial(self._tokens.version, tokens, self._craft.streams())
-        many = tokens.count(",") > _FEW_TOKENS
-        return self._behind(await asyncio.to_thread(decode) if many else decode())
-
-    def _behind(self, version: dict[int, int]) -> dict[int, int]:
-        with self._driver as core:  # A token can show that this craft's disk is old.
-            lacking = core.lacks({stream: n for stream, n in version.items() if stream >= 0})
-        generation = self._craft.roster.generation
-        return lacking | {key: n for key, n in version.items() if key < 0 and generation(~key) < n}
-
-    async def _admit(self, request: web.Request) -> None:
-        """Returns once the replica may be read and covers the token. Nothing may yield after."""
-        tokens = _tokens_of(request)
-        if not tokens or self._views.surely_covers(tokens):
-            return self._require_ready()
-        try:
-            lacking = await self._lacks(tokens)
-        except ValueError:
-            raise Refusal(400, "Wakemap-Token is not a token of this fleet; drop it") from None
-        self._require_ready()
-        if not lacking:
-            return self._views.expire()
-        woken = asyncio.Event()
-        try:
-            with self._watching(lambda _: woken.set()):
-                async with asyncio.timeout(_TOKEN_WAIT_S):
-                    while lacking:
-                        streams = set(self._craft.summaries)
-                        await woken.wait()
-                        woken.clear()
-                        # A new stream may be one whose short name in a token meant nothing so far.
-                        same = streams == self._craft.summaries.keys()
-                        lacking = self._behind(lacking) if same else await self._lacks(tokens)
-        except TimeoutError:
-            streams = {stream for stream in lacking if stream >= 0}
-            names = sorted({self._craft.roster.name(owner(stream)) for stream in streams})
-            names += ["a newer roster"] * (len(streams) < len(lacking))
-            why = "this craft is behind the token; retry, or ask another"
-            raise Refusal(503, why, waiting_for=names) from None
-        self._require_ready()
-        self._views.expire()
 
     def require_room(self, request: web.Request) -> None:
         """Also before any costly step, or refusals alone would keep sensors waiting."""
@@ -141,7 +76,7 @@ class Reads:
     @asynccontextmanager
     async def turn(self, request: web.Request, query: inputs.MapQuery) -> AsyncIterator[Maps]:
         """Each call has its own queue, so slow readers of long replies keep no others out."""
-        await self._admit(request)
+        await self._admission.admit(_tokens_of(request))
         self.require_room(request)
         self._answering[call := request.match_info.route] += 1
         try:
@@ -164,22 +99,21 @@ class Reads:
     async def health(self, request: web.Request) -> web.Response:
         """Whether the craft answers reads."""
         try:
-            self._require_ready()
-            if self._driver.disk_fails:
-                await self._recall.wait(self._craft.changes)
+            self._admission.require_ready()
+            await self._recall.require_disk()
         except Refusal:  # This call needs no key, so it names no craft.
             raise Refusal(503, "this craft does not answer reads; /v1/status says why") from None
         return reply(request, {"ready": True})
 
     async def holding_back(self, request: web.Request) -> web.Response:
         """How many streams are not settled."""
-        self._require_ready()
+        self._admission.require_ready()
         return reply(request, shapes.HeldBack(self._views.snapshot().holding_back))
 
     async def status(self, request: web.Request) -> web.Response:
         """Exact counts, and who is out of reach."""
-        inputs.query(request, inputs.Query)
-        await self._admit(request)
+        http.query(request, inputs.Query)
+        await self._admission.admit(_tokens_of(request))
         snapshot, craft = self._views.snapshot(), self._craft
         name = craft.roster.name
         status = shapes.Status(
@@ -200,8 +134,8 @@ class Reads:
 
     async def fleet(self, request: web.Request) -> web.Response:
         """Each craft's reach, sector and data."""
-        inputs.query(request, inputs.Query)
-        await self._admit(request)
+        http.query(request, inputs.Query)
+        await self._admission.admit(_tokens_of(request))
         snapshot = self._views.snapshot()
         if self._progress is None:
             self._progress = overview.progress(self._craft)
@@ -221,7 +155,7 @@ class Reads:
             total = other + sum(pattern.measurements for pattern in listed)
             return shapes.Patterns(**fields, patterns=listed, other=other, measurements=total)
 
-        return await self.from_map(request, inputs.query(request, inputs.MapQuery), answer)
+        return await self.from_map(request, http.query(request, inputs.MapQuery), answer)
 
     async def pattern(self, request: web.Request) -> web.Response:
         """One pattern, also by an id that was merged into it."""
@@ -235,11 +169,11 @@ class Reads:
             describer = answers.Describer(self._area, roster, fleet_map)
             return shapes.OnePattern(**fields, pattern=describer.pattern(found))
 
-        return await self.from_map(request, inputs.query(request, inputs.MapQuery), answer)
+        return await self.from_map(request, http.query(request, inputs.MapQuery), answer)
 
     async def velocity(self, request: web.Request) -> web.Response:
         """The traffic at x and y, or at lon and lat."""
-        query = inputs.query(request, inputs.PointQuery)
+        query = http.query(request, inputs.PointQuery)
         given = {name: getattr(query, name) for name in inputs.Positions.__struct_fields__}
         point = inputs.Positions(**{k: [v] for k, v in given.items() if v is not None})
         x, y = inputs.points(point, self._area)
@@ -254,7 +188,7 @@ class Reads:
 
     async def velocities(self, request: web.Request) -> web.StreamResponse:
         """The traffic at up to 10,000 points."""
-        query = inputs.query(request, inputs.MapQuery)
+        query = http.query(request, inputs.MapQuery)
         self.require_room(request)
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
 
@@ -280,7 +214,7 @@ class Reads:
 
     async def density(self, request: web.Request) -> web.Response:
         """How busy the water of a grid is, and how well watched."""
-        query = inputs.query(request, inputs.DensityQuery)
+        query = http.query(request, inputs.DensityQuery)
         lon, lat = gis.centres(query.box(self._area), query.columns, query.rows)
 
         def solve(fleet_map: model.FleetMap, rows: slice) -> dict[str, list[Any]]:
@@ -305,7 +239,7 @@ class Reads:
 
     async def grid(self, request: web.Request) -> web.StreamResponse:
         """The velocity grid: `wakemap export`'s CSV, a parallel at a time."""
-        query = inputs.query(request, inputs.MapQuery)
+        query = http.query(request, inputs.MapQuery)
         self.require_room(request)
 
         def axes(_: Snapshot, fused: model.FleetMap) -> tuple[Floats, Floats]:
@@ -337,7 +271,7 @@ class Reads:
 
     async def flows(self, request: web.Request) -> web.Response:
         """Each pattern's flow lines; a bare file with `Accept: application/geo+json`."""
-        query = inputs.query(request, inputs.MapQuery)
+        query = http.query(request, inputs.MapQuery)
         period = query.period or "present"
         async with self.turn(request, query) as maps:
             if query.hold or query.at is not None:
@@ -368,9 +302,9 @@ class Reads:
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
         """Server-sent events as streams advance."""
-        inputs.query(request, inputs.WatchQuery)
-        await self._admit(request)
+        http.query(request, inputs.WatchQuery)
+        await self._admission.admit(_tokens_of(request))
         await self._recall.wait(self._craft.changes)
         watch = Watch(request, self._craft, self._views, self._recall)
-        with self._watching(watch.note):
+        with self._admission.watching(watch.note):
             return await watch.serve()

@@ -6,9 +6,10 @@ from base64 import b64encode
 from aiohttp import web
 
 from wakemap.credentials import Bundle
-from wakemap.node.api import inputs, shapes
-from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
+from wakemap.node import inputs, shapes
+from wakemap.node.api.http import OPERATOR, Handler, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
+from wakemap.node.refusal import Refusal
 from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.replication import HandedOver, SignedRoster, Site
 

@@ -6,17 +6,20 @@ from pathlib import Path
 from aiohttp import web
 
 from wakemap.credentials import Bundle
-from wakemap.node.api import http, inputs, openapi, shapes
-from wakemap.node.api.batches import Rows
+from wakemap.node import inputs, shapes
+from wakemap.node.api import http, openapi
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
-from wakemap.node.api.inputs import Decree, MapQuery, PointQuery, Query
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.openapi import Call
 from wakemap.node.api.questions import Outlook, Questions, Vessels
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
-from wakemap.node.api.water import Covered, Listener, Owners, Sample, Water
+from wakemap.node.api.water import WaterCalls
 from wakemap.node.api.writes import Lacking, Receipts, Writes
+from wakemap.node.inputs import Decree, MapQuery, PointQuery, Query
+from wakemap.node.reading.water import Covered, Listener, Owners, Sample
+from wakemap.node.refusal import Refusal
+from wakemap.node.writing.batches import Rows
 from wakemap.replication import Face
 from wakemap.replies import Forecasts, Gate, Matches, Zone
 
@@ -53,7 +56,7 @@ def _static_files() -> Handler:
 
 def _without_parameters(handler: Handler) -> Handler:
     async def serve(request: web.Request) -> web.StreamResponse:
-        inputs.query(request, Query)
+        http.query(request, Query)
         return await handler(request)
 
     return serve
@@ -65,7 +68,7 @@ def _coastline(bundle: Bundle, drawn_here: Path | None) -> Handler:
         if drawn_here:
             return web.FileResponse(drawn_here, headers={"Content-Type": _GEOJSON})
         if (land := bundle.coastline) is None:
-            raise http.Refusal(404, "this fleet has no coastline; see `wakemap init --coastline`")
+            raise Refusal(404, "this fleet has no coastline; see `wakemap init --coastline`")
         return web.Response(body=land, content_type=_GEOJSON)
 
     return serve
@@ -104,12 +107,13 @@ def application(
     *,
     writes: Writes,
     reads: Reads,
+    ask: Questions,
     rosters: Rosters,
-    water: Water,
+    water: WaterCalls,
     metrics: Metrics,
 ) -> web.Application:
     fleet, patterns, flows = map(_compressed, (reads.fleet, reads.patterns, reads.flows))
-    density, ask = _compressed(reads.density), Questions(bundle.area, reads)
+    density = _compressed(reads.density)
     batch, pattern = "/v1/feeds/{feed}/batches/{number}", "/v1/patterns/{id}"
     calls = [
         Call(f"PUT {batch}", "putBatch", writes.put_batch, _WRITE, shapes.Saved, body=Rows),

@@ -8,8 +8,9 @@ import msgspec
 from aiohttp import HttpVersion11, web
 
 from wakemap.node.api import http
-from wakemap.node.api.recall import Recall
-from wakemap.node.api.views import Views, finished, name_of
+from wakemap.node.reading.recall import Recall
+from wakemap.node.reading.views import Views, finished, name_of
+from wakemap.node.refusal import Refusal
 from wakemap.replication import Face, craft_name, owner, stream_named
 
 _KEEP_ALIVE_S = 10.0
@@ -70,7 +71,7 @@ class Watch:
             try:
                 if self._unkept:  # `note` writes it, unless the disk fails.
                     await self._recall.wait(self._unkept[0])
-            except http.Refusal:
+            except Refusal:
                 break
             with suppress(TimeoutError):
                 async with asyncio.timeout(_KEEP_ALIVE_S):

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Callable
-from functools import partial
 from math import inf
 from typing import Annotated, Any, TypeVar
 
@@ -12,11 +11,12 @@ from msgspec import Meta, Struct
 
 from wakemap.batch import Batch
 from wakemap.credentials import Bundle
-from wakemap.node.api import batches
-from wakemap.node.api.http import Refusal, read_body, reply
-from wakemap.node.api.tokens import Tokens
+from wakemap.node.api.http import read_body, reply
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
+from wakemap.node.reading.tokens import Tokens
+from wakemap.node.refusal import Refusal
+from wakemap.node.writing import batches
 from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.node.writing.learners import Learners
 from wakemap.replication import (
@@ -99,7 +99,7 @@ class Writes:
     async def counted(self, request: web.Request) -> web.Response:
         """Learn which saved batches are not counted here, as after a restore."""
         asked, craft = await read_body(request, Receipts), self._driver.craft
-        read = partial(self._tokens.version, known=craft.streams())
+        read = self._tokens.version
         try:
             return reply(request, Lacking([t for t in asked.tokens if not craft.reflects(read(t))]))
         except ValueError:

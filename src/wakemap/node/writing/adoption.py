@@ -10,7 +10,7 @@ import logging
 import time
 
 from wakemap import model
-from wakemap.node.api.views import Snapshot, Views
+from wakemap.node.reading.views import Snapshot, Views
 from wakemap.replication import Face, home, stream_name
 
 _MOST_BUSY = 0.05

@@ -5,9 +5,9 @@ import asyncio
 from collections.abc import Hashable
 from typing import TypeVar
 
-from wakemap.node.api.http import Refusal
-from wakemap.node.api.views import Answer, Views
 from wakemap.node.driver import Driver
+from wakemap.node.reading.views import Answer, Views
+from wakemap.node.refusal import Refusal
 
 _PATIENCE_S = 4.0
 """A client waits five seconds, and should hear the cause."""
@@ -21,9 +21,8 @@ class Recall:
     def __init__(self, driver: Driver, views: Views) -> None:
         self._driver, self._views = driver, views
         self._progress = asyncio.Event()
-        driver.on_kept = self._on_kept
 
-    def _on_kept(self) -> None:
+    def on_kept(self) -> None:
         self._progress.set()
         self._progress.clear()
         self._views.wake_watchers()
@@ -45,6 +44,11 @@ class Recall:
                     await self._progress.wait()
         except TimeoutError:
             raise Refusal(503, _WHY, waiting_for=[]) from None
+
+    async def require_disk(self) -> None:
+        """Refuses while writes fail, unless the disk lacks nothing."""
+        if self._driver.disk_fails:
+            await self.wait(self._driver.craft.changes)
 
     async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T:
         """As that of `Views`."""

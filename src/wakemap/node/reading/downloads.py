@@ -8,11 +8,11 @@ from typing import Any
 
 from wakemap import model
 from wakemap.area import Floats
-from wakemap.node.api import answers
-from wakemap.node.api.held import Maps
-from wakemap.node.api.http import Refusal
-from wakemap.node.api.inputs import MapQuery
-from wakemap.node.api.views import Snapshot, Views
+from wakemap.node.inputs import MapQuery
+from wakemap.node.reading import answers
+from wakemap.node.reading.held import Maps
+from wakemap.node.reading.views import Snapshot, Views
+from wakemap.node.refusal import Refusal
 
 _FEW_POINTS = 500
 """So many are one job, and wait for no other download."""

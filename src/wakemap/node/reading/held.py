@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
 from wakemap import model
-from wakemap.node.api.http import Refusal
-from wakemap.node.api.views import Answer, Snapshot, Views
+from wakemap.node.reading.views import Answer, Snapshot, Views
+from wakemap.node.refusal import Refusal
 
 NEW = "new"
 _MOST_HELD = 2

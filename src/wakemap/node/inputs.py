@@ -1,25 +1,21 @@
 """Checks what callers send: queries and positions. Rows are numbered from 0, as in the arrays."""
 
-from typing import Annotated, Any, TypeVar, get_args
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
-from aiohttp import web
 from numpy.typing import NDArray
 
 from wakemap import gis
 from wakemap.area import MARGIN_M, Area, Floats
 from wakemap.batch import LATEST_T
 from wakemap.model import FleetMap, Period
-from wakemap.node.api.http import Refusal
+from wakemap.node.refusal import Refusal
 from wakemap.velocities import MAX_CELLS_ACROSS, MAX_POINTS
 
 
 class Query(msgspec.Struct):
     """The query parameters that a read takes: none, but for those of a subclass."""
-
-
-_Q = TypeVar("_Q", bound=Query)
 
 
 class WatchQuery(Query):
@@ -102,27 +98,6 @@ class Positions(msgspec.Struct, kw_only=True):
     y: list[float] | None = None
     lon: list[float] | None = None
     lat: list[float] | None = None
-
-
-def query(request: web.Request, kind: type[_Q]) -> _Q:
-    known = kind.__struct_fields__
-    given: dict[str, object] = {}
-    for name, text in request.query.items():
-        if name not in known:
-            takes = ", ".join(known) or "none"
-            raise Refusal(400, f"unknown query parameter `{name:.100}`; this call takes {takes}")
-        try:
-            given[name] = float(text) if name in Positions.__struct_fields__ else text
-        except ValueError as error:
-            raise Refusal(422, f"a coordinate is not a number: {error!s:.100}") from None
-    if given.get("period", "all") not in get_args(Period):
-        raise Refusal(400, "`period` is `present` or `all`")
-    if "at" in given and "period" in given:
-        raise Refusal(400, "give `at` or `period`, not both")
-    try:
-        return msgspec.convert(given, kind, strict=False)
-    except msgspec.ValidationError as error:
-        raise Refusal(400, f"a query parameter is wrong: {error}") from None
 
 
 def require(good: NDArray[np.bool_], cause: str) -> None:

@@ -26,8 +26,8 @@ from typing import Any, TypeVar
 from msgspec import msgpack
 
 from wakemap import model
-from wakemap.node.api.tokens import Tokens
 from wakemap.node.host import memory
+from wakemap.node.reading.tokens import Tokens
 from wakemap.replication import Face, Reading, craft_name, owner, stream_name
 from wakemap.roster import Roster
 

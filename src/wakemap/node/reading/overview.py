@@ -13,8 +13,9 @@ import msgspec
 
 from wakemap import model
 from wakemap.area import Area
-from wakemap.node.api import answers, shapes
+from wakemap.node import shapes
 from wakemap.node.links import addresses
+from wakemap.node.reading import answers
 from wakemap.replication import Face, Health, Site, owner
 
 _STALE_S = 8.0  # Two heartbeats have been missed.

@@ -25,8 +25,8 @@ from wakemap.batch import (
     Watch,
     Water,
 )
-from wakemap.node.api.http import Refusal
-from wakemap.node.api.inputs import Positions, columns_of, metres, require
+from wakemap.node.inputs import Positions, columns_of, metres, require
+from wakemap.node.refusal import Refusal
 
 MAX_CORNERS = 32
 _MAX_SQUARES = 16_384

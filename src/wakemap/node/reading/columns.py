@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from wakemap.node.api import answers
+from wakemap.node.reading import answers
 
 Words = NDArray[np.uint32]
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from wakemap import model
 from wakemap.area import Area, Floats
-from wakemap.node.api import shapes
+from wakemap.node import shapes
 from wakemap.replication import owner, stream_named
 from wakemap.roster import Roster
 

@@ -1,0 +1,85 @@
+"""Lets a read in only when the craft has caught up, and holds all that its token names."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from wakemap.node.driver import Driver
+from wakemap.node.reading.tokens import Tokens
+from wakemap.node.reading.views import Views, Watcher
+from wakemap.node.refusal import Refusal
+from wakemap.replication import owner
+
+_TOKEN_WAIT_S = 2.0
+_FEW_TOKENS = 200
+"""More are decoded beside the loop: the most that fit a header take a second."""
+_MAX_WAITING = 512
+_NAMED_IN_ERROR = 8
+
+
+class Admission:
+    def __init__(self, driver: Driver, tokens: Tokens, views: Views) -> None:
+        self._driver, self._craft = driver, driver.craft
+        self._tokens, self._views = tokens, views
+
+    def require_ready(self) -> None:
+        if self._craft.retired:
+            raise Refusal(503, "this craft is retired; ask another", waiting_for=[])
+        if not self._craft.ready:
+            waiting_for = self._craft.waiting_for()
+            named = ", ".join(waiting_for[:_NAMED_IN_ERROR]) or "its next tick"
+            if len(waiting_for) > _NAMED_IN_ERROR:
+                named += f" and {len(waiting_for) - _NAMED_IN_ERROR} more"
+            why = f"this craft is catching up, and waits for {named}; retry, or ask another"
+            raise Refusal(503, why + self._driver.why_alone, waiting_for=waiting_for)
+
+    @contextmanager
+    def watching(self, watcher: Watcher) -> Iterator[None]:
+        if len(self._views.watchers) >= _MAX_WAITING:
+            raise Refusal(429, "too many readers are waiting; retry later, or ask another craft")
+        self._views.watchers.add(watcher)
+        try:
+            yield
+        finally:
+            self._views.watchers.remove(watcher)
+
+    async def admit(self, tokens: str) -> None:
+        """Returns once the replica may be read and covers the tokens. Nothing may yield after."""
+        if not tokens or self._views.surely_covers(tokens):
+            return self.require_ready()
+        lacking = self._behind(await self._decoded(tokens))
+        self.require_ready()
+        if lacking:
+            await self._wait_for(lacking)
+            self.require_ready()
+        self._views.expire()
+
+    async def _decoded(self, tokens: str) -> dict[int, int]:
+        try:
+            if tokens.count(",") > _FEW_TOKENS:
+                return await asyncio.to_thread(self._tokens.version, tokens)
+            return self._tokens.version(tokens)
+        except ValueError:
+            raise Refusal(400, "Wakemap-Token is not a token of this fleet; drop it") from None
+
+    def _behind(self, version: dict[int, int]) -> dict[int, int]:
+        with self._driver as core:  # A token can show that this craft's disk is old.
+            lacking = core.lacks({stream: n for stream, n in version.items() if stream >= 0})
+        generation = self._craft.roster.generation
+        return lacking | {key: n for key, n in version.items() if key < 0 and generation(~key) < n}
+
+    async def _wait_for(self, lacking: dict[int, int]) -> None:
+        woken = asyncio.Event()
+        try:
+            with self.watching(lambda _: woken.set()):
+                async with asyncio.timeout(_TOKEN_WAIT_S):
+                    while lacking:
+                        await woken.wait()
+                        woken.clear()
+                        lacking = self._behind(lacking)
+        except TimeoutError:
+            streams = {stream for stream in lacking if stream >= 0}
+            names = sorted({self._craft.roster.name(owner(stream)) for stream in streams})
+            names += ["a newer roster"] * (len(streams) < len(lacking))
+            why = "this craft is behind the token; retry, or ask another"
+            raise Refusal(503, why, waiting_for=names) from None
