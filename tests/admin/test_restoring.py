@@ -15,10 +15,11 @@ from cryptography import x509
 
 from wakemap import rivals
 from wakemap.admin.authority import KEY_KINDS, Authority
-from wakemap.admin.calls import Calls, Reply
+from wakemap.admin.calls import Calls
 from wakemap.admin.publish import changing
 from wakemap.area import Area
 from wakemap.cli import _wakemap
+from wakemap.client import Attempt, Endpoint
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
@@ -195,12 +196,15 @@ def test_a_host_that_a_roster_of_release_0_2_0_lacks_is_read_on_its_card(tmp_pat
 
 def test_craft_of_an_earlier_release_are_not_retired_with_their_last_batches(tmp_path, monkeypatch):
     fleet = Authority.create(tmp_path, 6, Area(), list("abcdef"))
-    old = Reply(b64encode(fleet.signed_roster()).decode())
-    monkeypatch.setattr(Calls, "ask", lambda _, apis, **decree: dict.fromkeys(apis, old))
-    command = "retire", tmp_path, "craft-000", "craft-001", "craft-002"
-    assert "upgrade it first" in CliRunner().invoke(_wakemap, list(map(str, command))).output
+    old = {"roster": b64encode(fleet.signed_roster()).decode()}
+
+    async def call(endpoint, method, path, *_):
+        return Attempt(endpoint.api, method, path, 0, 0, 200, old)
+
+    monkeypatch.setattr(Endpoint, "call", call)
+    command = "retire", str(tmp_path), "craft-000", "craft-001", "craft-002"
+    assert "upgrade the craft first" in CliRunner().invoke(_wakemap, command).output
     assert not Authority(tmp_path).roster().retired
-    run(*command, "--stolen")
 
 
 @pytest.mark.parametrize("names", [("tender", "launch"), (None, None)])

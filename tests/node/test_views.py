@@ -20,7 +20,7 @@ from wakemap import model
 from wakemap.area import Area
 from wakemap.credentials import key_hash
 from wakemap.node.api import server
-from wakemap.node.api.watch import Watch
+from wakemap.node.api.watch import EventStream
 from wakemap.node.reading import views
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.writing import batches
@@ -57,7 +57,7 @@ async def watching(replica, query="", http="1.1"):
 
     async def handler(request):
         transports.append(request.transport)
-        watch = Watch(request, replica.craft, replica.views, replica.recall)
+        watch = EventStream(request, replica.craft, replica.views, replica.recall)
         replica.views.watchers.add(watch.note)
         return await watch.serve()
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -20,7 +21,7 @@ class Unreached(WakemapError):
 
 
 class Reply(msgspec.Struct):
-    """Of either call. A craft of an earlier release leaves out most."""
+    """Of either call."""
 
     roster: str = ""
     craft: int | None = None
@@ -35,13 +36,10 @@ class Calls:
         self._key, self._ca = key, ca
         self.public: set[str] = set()
         """The craft with certificates that this machine trusts, and `ca` does not."""
-        self.older: set[str] = set()
-        """Those of an earlier release."""
 
     def ask(self, apis: Sequence[str], **decree: object) -> dict[str, Reply]:
         """The replies, by API, to a GET or to this decree. Any may alone have the newest roster."""
         attempts = asyncio.run(self.attempts(apis, **decree))
-        self.older |= {one.api for one in attempts if one.status == 405}
         worst = max(attempts, key=lambda attempt: (attempt.status == 409, attempt.status))
         if worst.status == 409:
             raise WakemapError(f"no craft took the roster ({worst.error})")
@@ -67,7 +65,9 @@ class Calls:
 
         async def call(endpoint: Endpoint) -> Attempt:
             async with turns:
-                return await endpoint.call("PUT" if body else "GET", "/v1/roster", _TIMEOUT_S, body)
+                one = await endpoint.call("PUT" if body else "GET", "/v1/roster", _TIMEOUT_S, body)
+            is_too_old = one.status == 200 and not body and "craft" not in one.reply
+            return replace(one, status=405) if is_too_old else one
 
         async with client.session(ca) as http:
             return await asyncio.gather(*(call(Endpoint(http, api, self._key)) for api in apis))

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from wakemap.admin.authority import FEWEST_CRAFT, Authority
+from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
 from wakemap.admin.retiring import Leaving, await_hand_over
 from wakemap.errors import WakemapError
@@ -43,13 +43,8 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
         authority.publish_ca()
         authority.has_public_certificates = bool(calls.public)
         earlier = Calls(authority.own_key(), Path(shutil.copy(authority.ca, scratch)))
-        names = {craft.api: craft.name for craft in authority.listed_craft()}
-        calls.older.update(api for api, reply in reached.items() if reply.craft is None)
-        for api, reply in reached.items():
-            is_older = reply.craft is None and api in names
-            authority.reached[api] = authority.find(names[api]) if is_older else reply.craft
+        authority.reached = {api: reply.craft for api, reply in reached.items()}
         yield authority
-        _refuse_to_strand(authority, [names[api] for api in names if api in calls.older])
         roster = authority.roster()
         if reached and all(roster.shuts_out(its.craft) for its in reached.values()):
             raise WakemapError("only craft that are shut out answered; give another as --api")
@@ -69,17 +64,6 @@ def _listed(authority: Authority) -> list[str]:
     return [craft.api for craft in authority.listed_craft()]
 
 
-def _refuse_to_strand(authority: Authority, older: Sequence[str]) -> None:
-    """A craft of an earlier release does not hand over, and three craft may hold a batch alone."""
-    roster = authority.roster()
-    leaving = [name for name in older if authority.find(name) in roster.handing_over]
-    if leaving and len(roster.retired) >= FEWEST_CRAFT:
-        raise WakemapError(
-            f"{leaving[0]} runs an earlier release, and could not hand over its last batches;"
-            " upgrade it first, or give them up with --stolen"
-        )
-
-
 def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
     apis = dict(pair for reply in reached for pair in reply.apis)
     authority.catch_up((b64decode(reply.roster) for reply in reached), apis)
@@ -95,7 +79,6 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
     leaving = Leaving(earlier, {craft: api for craft, api in apis.items() if craft is not None})
     told = leaving.ask(roster.handing_over, roster=authority.signed_roster())
     staying = list(calls.ask(staying, roster=authority.signed_roster())) if staying else []
-    staying.sort(key=lambda api: reached[api].craft is None)  # An earlier release is no heir.
     hoped = roster.handing_over - authority.silent | told.keys()
     if not roster.handing_over:
         return

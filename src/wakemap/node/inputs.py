@@ -75,13 +75,10 @@ class PointQuery(MapQuery):
     lat: float | None = None
 
 
-class SignedRoster(msgspec.Struct):
-    roster: bytes
-
-
-class Decree(SignedRoster):
+class Decree(msgspec.Struct):
     """Only the authority's own key may give more than the roster."""
 
+    roster: bytes
     hand_over: bool = False
     """A retired craft is to reply with what it holds."""
     bequest: bytes = b""

@@ -41,7 +41,7 @@ from wakemap.node.reading.held import HeldMaps
 from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Views
-from wakemap.node.reading.water import Water
+from wakemap.node.reading.water import Listeners
 from wakemap.node.storage.journal import Damaged
 from wakemap.node.storage.place import PlacedStore
 from wakemap.node.writing.adoption import Adoption
@@ -162,7 +162,7 @@ def assemble(
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
     learners = Learners(craft, records, driver.write, Adoption(craft, views), budget)
     last_discard = LastDiscard(craft, {} if copied else records, driver.write)
-    water, recall = Water(craft, views), Recall(driver, views)
+    water, recall = Listeners(craft, views), Recall(driver, views)
     admission, held = Admission(driver, tokens, views), HeldMaps(views, recall)
     downloads = Downloads(views)
     reads = Reads(bundle.area, craft, monitor.loss_with, admission, views, recall, held, downloads)

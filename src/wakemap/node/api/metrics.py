@@ -26,7 +26,7 @@ from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
 from wakemap.node.reading.answers import Describer
 from wakemap.node.reading.views import Snapshot, Views
-from wakemap.node.reading.water import Water
+from wakemap.node.reading.water import Listeners
 from wakemap.node.writing.learners import Learners
 
 _RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.
@@ -49,7 +49,7 @@ class Metrics(Collector):
         driver: Driver,
         monitor: Monitor,
         views: Views,
-        water: Water,
+        water: Listeners,
         learners: Learners,
         area: Area | None,
     ) -> None:

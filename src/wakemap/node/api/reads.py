@@ -16,7 +16,7 @@ from wakemap.area import Area, Floats
 from wakemap.node import inputs, shapes
 from wakemap.node.api import http
 from wakemap.node.api.http import read_body, reply
-from wakemap.node.api.watch import Watch
+from wakemap.node.api.watch import EventStream
 from wakemap.node.reading import answers, columns, overview
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.downloads import Downloads
@@ -305,6 +305,6 @@ class Reads:
         http.query(request, inputs.WatchQuery)
         await self._admission.admit(_tokens_of(request))
         await self._recall.wait(self._craft.changes)
-        watch = Watch(request, self._craft, self._views, self._recall)
+        watch = EventStream(request, self._craft, self._views, self._recall)
         with self._admission.watching(watch.note):
             return await watch.serve()

@@ -16,7 +16,7 @@ from wakemap.replication import Face, craft_name, owner, stream_named
 _KEEP_ALIVE_S = 10.0
 
 
-class Watch:
+class EventStream:
     """Writes an event in the step that puts it on the disk: waking a task would double its cost.
 
     While the caller does not read, it holds only which craft have advanced.

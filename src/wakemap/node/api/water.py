@@ -3,11 +3,11 @@
 from aiohttp import web
 
 from wakemap.node.api.http import read_body, reply
-from wakemap.node.reading.water import Listener, Sample, Water
+from wakemap.node.reading.water import Listener, Listeners, Sample
 
 
 class WaterCalls:
-    def __init__(self, water: Water) -> None:
+    def __init__(self, water: Listeners) -> None:
         self._water = water
 
     async def owners(self, request: web.Request) -> web.Response:

@@ -75,7 +75,7 @@ class Covered(Struct):
     rows: list[int]
 
 
-class Water:
+class Listeners:
     def __init__(self, craft: Face, views: Views) -> None:
         self._craft, self._views = craft, views
         self._feeds: dict[str, tuple[float, Listener]] = {}
