@@ -17,7 +17,7 @@ CRAFT, LOSS, UDP_BYTES = 9, 0.1, 28
 def seconds_to_change_the_key(folder, kbit, seed):
     """From the retirement at one end until every member understands both of its neighbours."""
     air, clock, understood = Air(folder, CRAFT), Clock(seed), set()
-    members, beat_s = air.ends[:-1], Radio(kbit, None, UDP_BYTES).beat_s(CRAFT, crowd=3)
+    members, beat_s = air.ends[:-1], Radio(kbit, UDP_BYTES).beat_s(CRAFT, crowd=3)
     near = [[j for j in (i - 1, i + 1) if 0 <= j < len(members)] for i in range(len(members))]
     channel = Channel(clock, near, kbit, LOSS)
 

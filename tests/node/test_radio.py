@@ -160,6 +160,7 @@ def test_cloned_radios_name_their_shared_address(lan):
 @pytest.mark.long
 def test_a_craft_keeps_to_its_duty_and_says_why_it_refuses(lan):
     fit(lan, 0, 1, 2)
+    (lan.fleet / "data/craft-000/restored").touch()  # So that it has nothing saved up.
     began, caller = time.monotonic(), lan.caller(HOSTS[0])
     lan.start(0, options=[*RADIO, "--radio-kbit", "150", "--duty", "1"])
     lan.start(1, 2, options=[*RADIO, "--radio-kbit", "150"])

@@ -175,11 +175,8 @@ def test_a_craft_that_missed_the_first_steps_of_a_boot_is_sent_those_and_not_the
     assert all(part.whole.key != home(0) for _, part in parts_sent(heard, frames.Entire))
 
 
-unsaved = pytest.mark.xfail(reason="a boot begins with no duty saved up", strict=True)
-
-
 @pytest.mark.long
-@pytest.mark.parametrize("up_s", [pytest.param(30, marks=unsaved), 900])
+@pytest.mark.parametrize("up_s", [30, 900])
 def test_under_a_duty_cycle_a_craft_that_returns_to_a_backlog_answers_in_30_s(up_s):
     fleet = chain(4, duty=0.028)
     fleet.clock.run(up_s)

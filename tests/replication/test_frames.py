@@ -115,9 +115,11 @@ def test_craft_that_all_have_a_backlog_leave_a_third_of_the_channel_free():
     assert 3 < on_air_s(heard, range(8)) < 6.7
 
 
-def test_a_craft_keeps_its_duty_cycle_from_its_boot_on_and_still_saves():
+@pytest.mark.parametrize("fault", ["move_folder", "wipe"])
+def test_a_craft_that_doubts_its_disk_keeps_its_duty_cycle_from_its_boot_on_and_saves(fault):
     fleet = chain(4, duty=0.01)
-    fleet.restart(fleet.hosts[0])
+    getattr(fleet, fault)(fleet.hosts[0])
+    fleet.boot(fleet.hosts[0])
     heard, began = overheard(fleet), fleet.clock.now
     fleet.sensors[0].parallel_feeds = 6
     for _ in range(1500):

@@ -31,9 +31,10 @@ from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
-from wakemap.replication.spread import Spread
+from wakemap.replication.spread import Spread, duty
 from wakemap.replication.spread.airtime import Airtime, Radio
 from wakemap.replication.spread.broadcast import Broadcasting
+from wakemap.replication.spread.frames import FRAME_BYTES
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.state.heard import Heard
@@ -126,8 +127,11 @@ class Craft:
         self._card = OwnCard(shared, presence, overlay)
         self._recovery = recovery = Recovery(shared, self._card, roll, settings.copied)
         keeper.on_own_head = lambda head: recovery.on_own_tips(head.tips)
-        radio = Radio(settings.radio_kbit, settings.duty, settings.frame_overhead_bytes)
-        self._airtime = airtime = Airtime(radio, io.now)
+        radio, account = Radio(settings.radio_kbit, settings.frame_overhead_bytes), None
+        if settings.duty:
+            record = duty.SPENT if ledger.is_lost or settings.copied else records.get(duty.RECORD)
+            account = duty.Duty(io, settings.duty, radio.span_s(FRAME_BYTES), record)
+        self._airtime = airtime = Airtime(radio, io.now, account)
         self.face = Face(shared, overlay, recovery, saves, airtime)
         self._spreads: list[Spread] = []
         on_exchanged, self._direct = self._on_exchanged, settings.direct

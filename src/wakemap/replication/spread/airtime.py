@@ -5,13 +5,13 @@
    in range together cannot jam.
 3. For a backlog it may borrow, up to `_PEAK`, while no channel in its range is `_FULL`. It leaves
    a turn to each other craft that it or its neighbours have asked for one: those may not hear it.
-4. Nothing borrows from a duty cycle.
+4. Nothing borrows from a `duty` cycle.
 """
 
 from dataclasses import dataclass, replace
-from math import exp
+from math import exp, inf
 
-from wakemap.replication.spread.frames import ROOM_BYTES
+from wakemap.replication.spread.duty import Duty
 
 SHORTEST_BEAT_S, _LONGEST_BEAT_S = 0.25, 3.0
 _BEAT_KBIT = 10.5
@@ -26,14 +26,11 @@ PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 1000
 """See `probing`. Other uses may need the rest of a fast radio, unless its craft is told of it."""
 _RESERVE_S = 20.0
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
-_HOUR_S, _SAVED_SHARE = 3600.0, 0.1
-"""Of an hour's duty, so much may be saved up. A boot begins a frame in debt."""
 
 
 @dataclass(frozen=True, slots=True)
 class Radio:
     kbit: float
-    duty: float | None
     overhead_bytes: int
 
     def span_s(self, frame_bytes: int) -> float:
@@ -48,7 +45,7 @@ class Radio:
 
 
 class Airtime:
-    def __init__(self, radio: Radio, now: float) -> None:
+    def __init__(self, radio: Radio, now: float, duty: Duty | None = None) -> None:
         self.radio = self._proved = radio
         self._proved_at = now
         self.usual_beat_s = self.beat_s = SHORTEST_BEAT_S
@@ -59,7 +56,11 @@ class Airtime:
         """That its neighbours, or it, have asked for a backlog."""
         self.on_air_s = self._load = self._own_load = self._worst_load = 0.0
         self._load_at = self._peak_until = self._fair_until = now
-        self._duty_until = now + (radio.span_s(ROOM_BYTES) / radio.duty if radio.duty else 0)
+        self._duty = duty
+
+    @property
+    def _duty_until(self) -> float:
+        return self._duty.free_at if self._duty else -inf
 
     def load(self, now: float) -> float:
         """The share of about the last second in which it heard or sent a frame."""
@@ -84,16 +85,17 @@ class Airtime:
         is_saving = now - self.save_heard_at < _SAVING_BEATS * self.usual_beat_s
         load = self.worst_load(now) if is_saving else self.load(now)
         is_crowded = self.other_tutors and load >= _CROWDED
-        return self.worst_load(now) < _FULL and not is_crowded and self.has_spare_duty(now)
+        return self.worst_load(now) < _FULL and not is_crowded and self.has_spare_duty
 
     def free_at(self, now: float) -> float:
         """No frame may go sooner."""
         fair_at = now if self.may_borrow(now) else self._fair_until
         return max(fair_at, self._peak_until, self._duty_until)
 
-    def has_spare_duty(self, now: float) -> bool:
+    @property
+    def has_spare_duty(self) -> bool:
         """So that a backlog leaves it enough for its own saves."""
-        return not self.radio.duty or now > self._duty_until + _RESERVE_S
+        return not self._duty or self._duty.in_hand_s > _RESERVE_S
 
     def has_duty(self, now: float) -> bool:
         return now >= self._duty_until - self.usual_beat_s
@@ -126,9 +128,8 @@ class Airtime:
         )
         since = min(max(self._fair_until, now - self.usual_beat_s), now)
         self._fair_until = now if self.may_borrow(now) else since + span_s / self._share
-        if duty := self.radio.duty:
-            since = max(self._duty_until, now - _SAVED_SHARE * _HOUR_S)
-            self._duty_until = since + told_s / (duty * (1 - _SAVED_SHARE))
+        if self._duty:
+            self._duty.spend(told_s)
         self._count(now, span_s, is_own=True)
         pause_s = min(max(self.free_at(now) - now, self.usual_beat_s), _LONGEST_BEAT_S)
         self.beat_s = max(self.beat_s + (pause_s - self.beat_s) / 4, self.usual_beat_s)

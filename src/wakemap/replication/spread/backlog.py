@@ -107,7 +107,7 @@ class Backlog(Part):
     @property
     def has_more(self) -> bool:
         """Without duty to spare, it lets its askers turn to others."""
-        return bool(self._asked) and self._airtime.has_spare_duty(self._io.now)
+        return bool(self._asked) and self._airtime.has_spare_duty
 
     def is_worth_a_frame(self) -> bool:
         """Whether it owes more than the few steps that can wait for a beat."""

@@ -16,6 +16,7 @@ from wakemap.roster import CraftId
 
 ROOM_BYTES = 1190
 """For parts. With all headers, a frame then fits 1,280 bytes."""
+FRAME_BYTES = ROOM_BYTES + 5
 SERIALS = 32
 """Frames count round to this, so that their loss shows."""
 MOST_PART_BYTES = wire.MAX_FRAGMENTS * wire.FRAGMENT_BYTES
