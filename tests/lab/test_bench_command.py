@@ -151,3 +151,12 @@ def test_options_that_need_a_new_fleet_are_refused_with_a_running_one(tmp_path):
     done = wakemap("bench", "--fleet", tmp_path, "--kill", 0.1)
     assert done.returncode == 2
     assert "need a new fleet" in done.stderr
+
+
+@pytest.mark.long
+def test_a_craft_that_is_held_to_part_of_a_core_still_answers_and_is_let_go():
+    options = "--craft", 3, "--seconds", 8, "--warm-up", 0, "--operators", 1, "--core-share", 0.5
+    report, _ = report_of(*options, "--world", "lanes")
+    queries = report["wakemap"]["phases"]["warm"]["queries"]
+    assert [queries[kind]["count"] for kind in ("point", "large", "decoded")] == [20, 1, 1]
+    assert not any(kind["misses"] for kind in queries.values())

@@ -29,20 +29,20 @@ class Cores:
             return
         cores = self._for_craft
         for index, (name, pid) in enumerate(craft.items()):
-            _confine(pid, cores if name in asked else [cores[index % len(cores)]])
+            confine(pid, cores if name in asked else [cores[index % len(cores)]])
         for pid in _family() - set(craft.values()):
-            _confine(pid, self._for_harness)
+            confine(pid, self._for_harness)
 
     def release(self) -> None:
         for pid in _family() if self._for_harness else ():
-            _confine(pid, self._all)
+            confine(pid, self._all)
 
 
 def _family() -> set[int]:
     return {os.getpid(), *(child.pid for child in psutil.Process().children(recursive=True))}
 
 
-def _confine(pid: int, cores: Iterable[int]) -> None:
+def confine(pid: int, cores: Iterable[int]) -> None:
     with suppress(psutil.Error):
         for thread in psutil.Process(pid).threads():
             with suppress(ProcessLookupError):

@@ -12,7 +12,7 @@ import numpy as np
 
 from wakemap.fleet import Running
 from wakemap.lab.air import Air
-from wakemap.lab.bench import ageing, operators, text
+from wakemap.lab.bench import ageing, operators, quota, text
 from wakemap.lab.bench.cores import Cores
 from wakemap.lab.bench.events import Events
 from wakemap.lab.bench.figures import MB, Latency, Phase, Radio, Run, Usage
@@ -174,6 +174,12 @@ class Measurement:
             Worker(operators.operate, running, craft, plan.total_s, before, on_message=record),
             Worker(operators.survey, *survey, on_message=record),
         ]
+        if plan.core_share:
+            pids = sorted({running.craft[index].pid for index in craft})
+            stack.callback(quota.release, pids)
+            workers.append(
+                Worker(quota.hold, pids, plan.core_share, plan.total_s, on_message=record)
+            )
         for worker in workers:
             stack.callback(worker.close)
         return workers

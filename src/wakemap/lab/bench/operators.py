@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 import numpy as np
 
-from wakemap.client import AsyncOperator, Attempt, ClientError, session
+from wakemap.client import AsyncOperator, Attempt, ClientError, Operator, session
 from wakemap.fleet import Running
 from wakemap.lab.bench.freshness import Arrivals
 from wakemap.lab.worker import Link, sleep_until
@@ -25,8 +25,8 @@ _TIMEOUT_S = 10.0
 @dataclass(frozen=True, slots=True)
 class Query:
     kind: str
-    """`patterns`, `point` or `large`; `ping`, which is the HTTP path alone; or `service`, which
-    is an operator's query again, without its wait for the one before."""
+    """`patterns`, `point`, `large` or `decoded`; `ping`, which is the HTTP path alone; or
+    `service`, which is an operator's query again, without its wait for the one before."""
     due_s: float
     latency_s: float
     """Infinite if it failed."""
@@ -69,24 +69,30 @@ async def operate(
 
 
 async def survey(link: Link, running: Running, craft: int, from_s: int, until_s: int) -> None:
-    """Asks one craft for 10,000 points as JSON every ten seconds, and pings a craft each second."""
+    """Asks one craft for 10,000 points every ten seconds: as JSON that is only read, and then as
+    the Python client's arrays. In each other second it pings."""
     side = math.isqrt(LARGE_POINTS)
     x, y = (np.indices((side, side)).reshape(2, -1) + 0.5) / side
-    body = msgspec.json.encode(
-        {"x": (x * running.area.width_m).tolist(), "y": (y * running.area.height_m).tolist()}
-    )
+    x, y = x * running.area.width_m, y * running.area.height_m
+    body = msgspec.json.encode({"x": x.tolist(), "y": y.tolist()})
     key = {"Authorization": f"Bearer {running.operator_key}", "Content-Type": "application/json"}
     api = running.craft[craft].api
+
+    def decode() -> None:
+        options = {"timeout_s": _TIMEOUT_S, "patience_s": 0}
+        with Operator(api, running.operator_key, ca=running.ca, **options) as operator:
+            operator.velocity(x=x, y=y)
 
     async with session(running.ca) as http:
         started_s = await link.ready()
         for second in range(from_s, until_s):
-            if (second - from_s) % _LARGE_GAP_S == 1:
-                due_s = await sleep_until(started_s + second)
+            due_s, turn = await sleep_until(started_s + second), (second - from_s) % _LARGE_GAP_S
+            if turn == 1:
                 request = http.post(f"{api}/v1/velocity", data=body, headers=key)
                 await _time(link, "large", due_s, _read(request))
+            elif turn == 1 + _LARGE_GAP_S // 2:
+                await _time(link, "decoded", due_s, asyncio.to_thread(decode))
             else:
-                await sleep_until(started_s + second)
                 await _time(link, "ping", time.monotonic(), _read(http.get(f"{api}/healthz")))
 
 

@@ -35,6 +35,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     age_h: float = 0
     """How long the fleet has been in service."""
     operators: int = 20
+    core_share: float = 0
+    """Of one core, for each craft that an operator asks. At 0 they have no limit."""
     sample: int | None = None
     """How many craft's batches are followed to every other craft. None fits it to the fleet."""
     kill: float = 0
@@ -78,9 +80,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             + self.off
             + self.speed_m_s
             + self.age_h
+            + self.core_share
         ):
             raise WakemapError(
-                "--kill, --restart-after, --reach-km, --off, --speed and --age take numbers."
+                "--kill, --restart-after, --reach-km, --off, --speed, --age and --core-share take"
+                " numbers."
             )
         if self.warm_up_s >= self.seconds:
             raise WakemapError(
@@ -88,6 +92,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             )
         if self.ramp_s > self.warm_up_s:
             raise WakemapError("The ramp would end after the warm-up: add --warm-up.")
+        if self.core_share and (self.cold_start or self.ending):
+            raise WakemapError("--core-share goes with neither --cold-start nor --ending.")
         if self.age_s and self.cold_start:
             raise WakemapError("--cold-start is for a new fleet: leave out --age.")
         if self.ending == "heal" and not (self.partition_s or self.apart_s):

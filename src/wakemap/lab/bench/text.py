@@ -12,6 +12,7 @@ _QUERIES = {
     "patterns": "list",
     "service": "unqueued",
     "large": "10k points",
+    "decoded": "as arrays",
     "ping": "ping",
 }
 

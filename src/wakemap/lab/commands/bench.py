@@ -47,6 +47,7 @@ _DEFAULT_CRAFT = 30
     help="The area's size. [default: 40; with --range-km, as dense as 300 craft in that]",
 )
 @count("--operators", 0, 1000, "Each asks 5 times a second.", default=20)
+@share("--core-share", "Hold the operators' craft to this share of a core, such as 0.2.")
 @count("--sample", 1, 200, "Craft whose batches are timed to all others. [default: 30,000 / craft]")
 @share("--kill", "Kill this share of the craft halfway through the warm phase.")
 @duration("--restart-after", Number(0), "Start the killed craft again.", None)
@@ -137,7 +138,9 @@ def command(
     """
     _world.check_radios(options)
     events = "age_h", "ending", "kill", "reach_km", "range_km", "off", "cold_start", "partition_s"
-    if fleet and (craft or size_km or rivals or keep or any(map(options.get, events))):
+    if fleet and (
+        craft or size_km or rivals or keep or any(map(options.get, (*events, "core_share")))
+    ):
         raise click.UsageError(
             "--craft, --size-km, --age, --rivals, --keep, radios and faults need a new fleet:"
             " leave out --fleet"
