@@ -18,6 +18,7 @@ from wakemap.feeder import ages, watches
 from wakemap.feeder.backlog import Entry
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.parcel import Parcel, encoded
+from wakemap.lab.worlds.estuary import Estuary
 from wakemap.node.api import batches
 from wakemap.readers import Skipped
 from wakemap.readers.sectors import Sectors
@@ -268,22 +269,55 @@ def test_water_that_is_new_to_many_earlier_runs_is_stated_in_one_stretch():
     ]
 
 
-def watches_the_rest(count):
-    """Of its ledger's water, into which a file's vessels sail on unreported."""
-    rows = table(np.arange(0, 3600, 30), count)
-    rows = replace(rows, x=5 * (rows.t - T) - 1500 * rows.track, y=9000.0 + 50 * rows.track)
+def watches_the_rest(rows):
+    """Of its ledger's water."""
     ledger = watches.Stated([watches.Stretch(T - 3600, T, shapely.box(0, 0, 20_000, 20_000))])
-    rows = rows[(rows.x > 0) & (rows.x < 4000)]
     (found,) = watches.stretches(rows, np.zeros((0, 3)), None, AREA, ledger)
     return shapely.contains_xy(found.water, 12_000, 9000)
 
 
-TOO_FEW = pytest.mark.xfail(reason="It passes for quiet hours.", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("count", [8, pytest.param(2, marks=TOO_FEW)])
+@pytest.mark.parametrize("count", [8, 2])
 def test_a_small_cropped_file_leaves_the_rest_of_its_ledgers_water_unwatched(count):
-    assert not watches_the_rest(count)
+    rows = table(np.arange(0, 3600, 30), count)
+    rows = replace(rows, x=5 * (rows.t - T) - 1500 * rows.track, y=9000.0 + 50 * rows.track)
+    assert not watches_the_rest(rows[(rows.x > 0) & (rows.x < 4000)])
+
+
+@pytest.mark.xfail(reason="It passes for quiet hours.", raises=AssertionError, strict=True)
+def test_so_does_one_whose_vessels_stay_within_it():
+    assert not watches_the_rest(table(np.arange(0, 900, 30)))
+
+
+def first_of_each_bin(t):
+    return np.unique(t // 600, return_index=True)[1]
+
+
+def last_of_each_bin(t):
+    return first_of_each_bin(t) - 1
+
+
+def after_each_pause(t):
+    kept = [0]
+    while (following := t.searchsorted(t[kept[-1]] + 600)) < len(t):
+        kept.append(following)
+    return kept
+
+
+LIKE_SCANS = pytest.mark.xfail(
+    reason="A voyage's first row passes for a scan's.", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize(
+    "kept", [first_of_each_bin, last_of_each_bin, pytest.param(after_each_pause, marks=LIKE_SCANS)]
+)
+def test_ferries_that_are_thinned_to_ten_minutes_do_not_sail_while_at_their_berths(kept):
+    """Their voyages take about two such intervals."""
+    rows = Estuary(116).reports(3)
+    tracks = (np.flatnonzero(rows.track == vessel) for vessel in np.unique(rows.track))
+    thinned = rows[np.sort(np.concatenate([its[kept(rows.t[its])] for its in tracks]))]
+    sailed_s = sum(b.seconds @ (np.hypot(b.vx, b.vy) > 0.5) for b in filed(thinned) if len(b))
+    assert sailed_s == pytest.approx(60 * np.sum(np.hypot(rows.vx, rows.vy) > 0.5), rel=0.15)
 
 
 @pytest.mark.parametrize(("scans", "every_s"), [(1, 1), (2, 180), (6, 600), (40, 360)])

@@ -11,6 +11,7 @@ from independent.test_open_faults import (
     START,
     VESSELS,
     feed,
+    joined,
     lane,
     only,
     vessels_on_the_lane,
@@ -19,14 +20,30 @@ from independent.test_open_faults import (
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first file shows no interval")
+def last_reports(start):
+    rows = lane(np.arange(start, start + 300))
+    return only(rows, (rows["t"] - START) % 300 == rows["track"] % 100 * 119 % 300)
+
+
 def test_files_of_each_vessels_last_report_count_their_vessels(make_fleet):
     fleet = make_fleet(3)
     for start in range(0, 1200, 300):
-        rows = lane(np.arange(start, start + 300))
-        is_last = (rows["t"] - START) % 300 == rows["track"] % 100 * 119 % 300
-        feed(fleet, f"from-{start}", only(rows, is_last))
-    assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.3)
+        feed(fleet, f"from-{start}", last_reports(start))
+        assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
+
+
+def test_such_files_count_their_vessels_though_they_are_hours_apart(make_fleet):
+    fleet = make_fleet(3)
+    for start in range(0, 21_600, 7200):
+        feed(fleet, f"from-{start}", last_reports(start))
+    assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
+
+
+def test_such_a_file_counts_its_vessels_as_it_grows_and_when_it_is_fed_again(make_fleet):
+    fleet = make_fleet(3)
+    for end in 300, 600, 600:
+        feed(fleet, "growing", joined(*map(last_reports, range(0, end, 300))))
+    assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
 
 
 IN_STEP = pytest.mark.xfail(raises=AssertionError, reason="each scan has rows at the same 32 spots")

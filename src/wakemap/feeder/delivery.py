@@ -99,7 +99,8 @@ class FileDelivery:
             source = self._source(kind := f"{ledger.name} {'ais' if is_ais else 'radar'}", past)
             near, range_m = ledger.near(source, its.t[0]), None if is_ais else self.range_m
             before = ledger.rows_before(source, its.t[0])
-            watched = watches.stretches(its, fixes, range_m, fleet.area, stated_by(near), before)
+            fresh_t = its.t[past.fresh[among]].min(initial=np.inf)
+            watched = watches.stretches(its, fixes, range_m, fleet.area, near, before, fresh_t)
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             stated = stated_by(own + [call for call in past.during if call.source == source])
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)

@@ -127,10 +127,10 @@ class Ledger(Outbox):
         query = f"SELECT 1 FROM batches WHERE {_OF_FILES} AND watch IS NULL AND {_DURING} LIMIT 1"
         return bool(self.db.execute(query, (first_t, last_t)).fetchone())
 
-    def near(self, source: str, t: float) -> list[Call]:
+    def near(self, source: str, t: float) -> Stated:
         """Enough of a source's batches to hold all its water at the nearest times."""
-        order = "ORDER BY max(first_t - ?2, ?2 - last_t) LIMIT 5000"
-        return self._calls(f"id IN (SELECT id FROM batches WHERE source = ?1 {order})", source, t)
+        nearest = "WHERE source = ?1 ORDER BY max(first_t - ?2, ?2 - last_t) LIMIT 5000"
+        return stated_by(self._calls(f"id IN (SELECT id FROM batches {nearest})", source, t))
 
     def rows_before(self, source: str, t: float) -> Iterator[Batch]:
         """Those with ids that a source has sent of the last minutes before a time."""

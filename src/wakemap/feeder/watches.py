@@ -8,13 +8,14 @@
    its rows show.
 3. A few vessels show little of a sensor's water. So where a file has under fifty under way in water
    that the ledger has stated for the nearest hours, it watched all of that too, unless it is
-   *cropped*: a third of them, and three or more, come from or sail into the rest unreported.
+   *cropped*: over a quarter of them come from or sail into the rest unreported.
 4. Hours and water that the ledger has already stated are not stated again.
 5. A craft knows only its own rows, and lets each stand for two minutes at most. So where reports
    are thinned to more, or their hours have saved rows, each row says how long it stands for: the
-   time since its vessel's last, or none if a saved row of any file stands for that time.
+   time since its vessel's last, or none if a saved row of any file stands for that time. The first
+   of a voyage stands for a usual interval, or for the time until the next if that is less.
 6. A file that has no vessel twice takes its interval from the rows that were saved just before it,
-   and goes on from them. Failing those, the rows of a lone scan stand for all of its watch.
+   and goes on from them. Failing those it is one scan, which watched only its last second.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -39,8 +40,8 @@ _LONGEST_S = 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
 """Of the range: how far a craft goes that moves, and that one disc stands for."""
 _SOON_S, _ENOUGH_VESSELS, _BEYOND_M = 1e-3, 50, 1000.0
-_THINNED_S, _MOST_S, _MOST_INTERVALS = 90.0, 120.0, 2.5
-"""A row stands for one report that was missed too. After a longer gap, its vessel was away."""
+_THINNED_S, _MOST_S, _LATE_INTERVALS, _MOST_INTERVALS = 90.0, 120.0, 1.2, 2.5
+"""A late row begins a voyage. But a vessel that holds its velocity may have missed one report."""
 _LONE_S = 1.0
 """What a scan takes, where no vessel is reported twice."""
 
@@ -65,8 +66,9 @@ def stretches(
     area: Area,
     stated: "Stated",
     before: Iterable[Batch] = (),
+    fresh_t: float = 0,
 ) -> list[Stretch]:
-    """Of one sensor. `fixes` are the craft's own t, x and y."""
+    """Of one sensor. `fixes` are the craft's own t, x and y. Rows before `fresh_t` are saved."""
     at, known = fixes[:, 1] + 1j * fixes[:, 2], []
     for water in shapes.hulls(stated.nearest(shapes.hull(rows.x, rows.y), rows.t[0])):
         there = rows[shapely.contains_xy(water, rows.x, rows.y)]
@@ -90,8 +92,11 @@ def stretches(
     watched_gaps_s = np.diff(t)[~np.isin(t[1:], unwatched[:, 1])]
     scan_s = min(usual_s or _LONE_S, watched_gaps_s.max(initial=since_s))
     unwatched[:, 1] -= scan_s
-    began_t = max(t[0] - scan_s, stated.began(waters[0][0], t[0]))
-    edges = np.unique([began_t, t[-1] + _SOON_S, *steps, *unwatched.ravel()])
+    if rows.track is not None and not _repeat(rows) and not (usual_s or len(fixes)):
+        unwatched = np.array([[t[0], t[-1]]]) - _LONE_S
+    saved_t = rows.t[rows.t < fresh_t].max(initial=t[0])
+    began_t = max(t[0] - scan_s, stated.began(waters[0][0], t[0], saved_t))
+    edges = np.unique(np.r_[began_t, t[-1] + _SOON_S, steps, unwatched.ravel()].clip(began_t))
     for from_t, until_t in pairwise(edges.tolist()):
         is_watched = not ((unwatched[:, 0] <= from_t) & (from_t < unwatched[:, 1])).any()
         if len(steps) and range_m:
@@ -115,19 +120,24 @@ def _vessels(rows: Batch) -> int:
     return len(rows if rows.track is None else np.unique(rows.track))
 
 
+def _repeat(rows: Batch) -> bool:
+    return _vessels(rows) < len(rows)
+
+
 def _is_cropped(rows: Batch, water: shapely.Geometry) -> bool:
     """Whether their vessels appear or vanish under way at an edge that is well within the water."""
     if rows.track is None:
         return False
     rest, cut = water.buffer(-_BEYOND_M) - shapes.hull(rows.x, rows.y).buffer(_BEYOND_M / 3), set()
+    away_s = max(_MOST_INTERVALS * _usual_s(rows), _MOST_S)
     for way in 1, -1:
         order = np.arange(len(rows))[::-way]
         ends = _under_way(rows[order[np.unique(rows.track[order], return_index=True)[1]]])
-        ends = ends[abs(ends.t - rows.t[order[0]]) > _OUTAGE_S]
+        ends = ends[abs(ends.t - rows.t[order[0]]) > away_s]
         sail_s = way * _BEYOND_M / np.hypot(ends.vx, ends.vy)
         beyond = shapely.contains_xy(rest, ends.x + sail_s * ends.vx, ends.y + sail_s * ends.vy)
         cut |= set(np.asarray(ends.track)[beyond])
-    return len(cut) >= max(BUSY_VESSELS, _vessels(_under_way(rows)) / 3)
+    return len(cut) > _vessels(_under_way(rows)) / 4
 
 
 def _outages(rows: Batch, usual_s: float) -> Floats:
@@ -153,8 +163,7 @@ def _silences(t: Floats, gaps: Mask) -> Floats:
 
 def _weighed(rows: Batch, fresh: Mask, usual_s: float) -> Batch:
     follow = rows.t[~fresh].max(initial=0) <= rows.t[fresh].min(initial=np.inf)
-    repeat = _vessels(moving := _under_way(rows[fresh])) < len(moving)
-    is_plain = repeat and usual_s < _THINNED_S if usual_s else np.ptp(rows.t) > _THINNED_S
+    is_plain = usual_s < _THINNED_S and _repeat(_under_way(rows[fresh]) if usual_s else rows[fresh])
     if rows.track is None or (follow and is_plain):
         return rows
     by_track = rows[order := np.lexsort((rows.t, rows.track))]
@@ -170,9 +179,13 @@ def _weighed(rows: Batch, fresh: Mask, usual_s: float) -> Batch:
 
 def _seconds(rows: Batch, usual_s: float) -> Floats:
     """What rows in order of track stand for."""
-    gaps_s, span_s = _gaps_s(rows), float(np.ptp(rows.t))
-    usual_s = usual_s or _LONE_S + span_s * (span_s <= _THINNED_S)
-    return np.where(gaps_s < max(_MOST_INTERVALS * usual_s, _MOST_S), gaps_s, usual_s)
+    gaps_s = _gaps_s(rows)
+    if not usual_s:
+        return gaps_s.clip(max=_LONE_S)
+    velocity = rows.vx + 1j * rows.vy
+    holds_on = abs(np.diff(velocity, prepend=0)) <= abs(velocity) / 3
+    longest_s = (usual_s * np.where(holds_on, _MOST_INTERVALS, _LATE_INTERVALS)).clip(_MOST_S)
+    return np.where(gaps_s < longest_s, gaps_s, np.roll(gaps_s, -1).clip(max=usual_s))
 
 
 def _gaps_s(by_track: Batch) -> Floats:
@@ -218,10 +231,10 @@ class Stated:
     def at(self, t: float) -> shapely.Geometry:
         return self._union(*np.flatnonzero((self._spans[:, 0] <= t) & (t < self._spans[:, 1])))
 
-    def began(self, water: shapely.Geometry, t: float) -> float:
-        """When the watch of some water at a time began. A file that grows keeps that start."""
+    def began(self, water: shapely.Geometry, first_t: float, last_t: float) -> float:
+        """When the watch of some water in these times began. A file that grows keeps that start."""
         from_t, until_t = self._spans[shapely.intersects(self._waters, water)].T
-        return float(min(from_t[(from_t <= t) & (t < until_t)], default=-np.inf))
+        return float(min(from_t[(from_t <= last_t) & (first_t < until_t)], default=-np.inf))
 
     def unstated(self, stretch: Stretch) -> list[Stretch]:
         """Times whose new water is alike stay together, or a file that grows would state it once
