@@ -19,7 +19,7 @@ from wakemap.feeder.backlog import Entry
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.parcel import Parcel, encoded
 from wakemap.lab.worlds.estuary import Estuary
-from wakemap.node.api import batches
+from wakemap.node.writing import batches
 from wakemap.readers import Skipped
 from wakemap.readers.sectors import Sectors
 
