@@ -51,6 +51,7 @@ from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, is_page
 from wakemap.replication.state.links import Calls
+from wakemap.replication.state.registers import Card, Codec
 from wakemap.replication.state.replica import Replica
 
 
@@ -249,6 +250,15 @@ MUTANTS = {
             saves.test_32_calls_that_come_in_any_order_take_about_one_round_trip, in_range=None
         ),
     ),
+    "a shared step is read with its number of batches": Mutant(
+        Codec._after_batch,
+        "change, count)",
+        "change)",
+        partial(
+            saves.test_32_calls_that_come_in_any_order_take_about_one_round_trip,
+            in_range=all_in_range,
+        ),
+    ),
     "a save takes three disks": Swap(
         placement, "QUORUM", value(1), saves.test_a_save_waits_for_every_disk_that_it_counts
     ),
@@ -420,7 +430,7 @@ MUTANTS = {
     ),
     "a boot's last head is kept": Swap(
         Ledger,
-        "_pieces",
+        "pieces_of",
         without_heads,
         links.test_a_boot_that_goes_on_after_a_mend_has_taken_its_first_batches_is_mended_again,
     ),
@@ -590,6 +600,33 @@ MUTANTS = {
         "self._heard.keep(self._known)",
         "True",
         hand_over.test_an_heir_writes_down_the_heads_that_it_had_only_heard_of,
+    ),
+    "it has them before their pieces": Mutant(
+        Estate.on_bequest,
+        "bequest.tips is not None or",
+        "whole != LAST or",
+        hand_over.test_an_heir_stores_no_piece_of_a_head_that_it_has_only_heard_of,
+    ),
+    "each bequest is confirmed by itself": Mutant(
+        Estate.on_bequest,
+        "key in self._finished",
+        "craft in dict(self._finished)",
+        partial(
+            hand_over.test_a_second_bequest_of_a_craft_is_confirmed_only_by_the_heir_s_disk_too,
+            in_range=all_in_range,
+        ),
+    ),
+    "inherited pieces stay, also through a boot": Swap(
+        Cold,
+        "write_inherited",
+        always(None),
+        with_patches(hand_over.test_heirs_have_room_for_the_pieces_of_a_bequest_beside_their_own),
+    ),
+    "a card is stored without its pieces": Swap(
+        Card,
+        "stored",
+        lambda _: lambda self: self,
+        giving_up.test_no_disk_is_left_with_a_piece_whose_card_came_before_its_head,
     ),
     "pieces are fetched": Swap(
         Ledger,

@@ -1,14 +1,15 @@
 """Nothing is given up for lost while a craft has it, however long that craft cannot be asked."""
 
 import pytest
-from replication.script import Script, all_in_range
+from replication.script import LINKS, Script, all_in_range
 from replication.test_links import forget, forked_for_good, with_short_window
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer, pieces_in
 from wakemap.lab.dst.hosts import Disk
-from wakemap.replication import round_of
+from wakemap.replication import round_of, wire
 from wakemap.replication.saving import fetching, saves, writer
+from wakemap.replication.state.registers import Found
 
 
 @pytest.mark.parametrize("disk", ["lost", "image"])
@@ -162,3 +163,57 @@ def test_keepers_do_not_lack_the_fine_body_of_a_head_that_only_waits_for_a_page(
         s.start(*holders)
         s.wait(60)
     s.settle(finely=True)
+
+
+def shows_a_piece(host, craft):
+    card = host.craft.face.cards.get(craft)
+    return bool(card) and any(isinstance(note, Found) for note in card.presence.notes)
+
+
+def with_a_piece_on_a_card(in_range):
+    """The origin wants the pieces of a fork, and is deaf from the moment that it says so."""
+    s = Script(7, in_range)
+    image, first, second = s.backup(s.origin), s.hosts[1:3], s.hosts[3:5]
+    for island, apart in (first, second), (second, first):
+        s.partition([s.origin, *island], apart)
+        s.put_back({s.origin: image}, as_images=True)
+        s.fly(2, 1)
+    s.mend()
+    s.holder, s.bystander = first[0], s.hosts[-1]
+    assert s.clock.run_to(lambda: shows_a_piece(s.holder, s.holder.me), 30)
+    s.cut((host, s.origin) for host in s.hosts[1:])
+    return s
+
+
+def test_no_disk_is_left_with_a_piece_whose_card_came_before_its_head():
+    s = with_a_piece_on_a_card(None)
+    s.network.drops = lambda _, __, message: not isinstance(message, wire.Push)
+    s.lose_disks(s.bystander)
+    card = wire.Push(toy.CODEC.whole(s.holder.craft.face.cards[s.holder.me]))
+    s.network.send(s.holder.me, s.holder.address, s.bystander.address, wire.encode(card))
+    assert s.clock.run_until(lambda: shows_a_piece(s.bystander, s.holder.me), 5)
+    assert not s.counted(s.bystander)
+    s.bystander.write_checkpoint()
+    s.stop(*s.hosts)
+    s.lose_disks(*s.hosts[:-1])
+    s.start(s.bystander)
+    s.mend()
+    s.settle()
+
+
+@LINKS
+@pytest.mark.parametrize("by_checkpoint", [False, True])
+def test_a_card_that_is_stored_without_its_pieces_gives_way_to_the_real_one(
+    in_range, by_checkpoint
+):
+    s = with_a_piece_on_a_card(in_range)
+    holder = s.holder.me
+    assert s.clock.run_until(lambda: shows_a_piece(s.bystander, holder), 5)
+    s.stop(s.holder)
+    s.wait(3)
+    s.bystander.write_checkpoint() if by_checkpoint else s.fresh(host=s.bystander)
+    s.restart(s.bystander)
+    assert not shows_a_piece(s.bystander, holder)
+    assert holder in s.bystander.craft.face.cards or not (by_checkpoint or in_range)
+    assert s.clock.run_until(lambda: shows_a_piece(s.bystander, holder), 10)
+    s.end(batches=6 - by_checkpoint)

@@ -5,10 +5,13 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 from replication.script import LINKS, Script
+from replication.test_links import forget
 from replication.test_tails import MOMENTS, interrupted
 
+from wakemap.lab.dst.answers import pieces_in
 from wakemap.lab.dst.world import Weather
 from wakemap.replication.saving.bequest import LAST
+from wakemap.replication.state import cold
 
 
 def power_cut(s):
@@ -350,3 +353,69 @@ def test_an_heir_writes_down_the_heads_that_it_had_only_heard_of():
     s.retire_all([s.origin], told=s.origin)
     only_the_heir_is_left(s, heir)
     s.end(batches=2)
+
+
+def test_an_heir_stores_no_piece_of_a_head_that_it_has_only_heard_of():
+    s = Script(8)
+    s.restart(heir := s.others[0])
+    heir.checkpoint_every_s = 1000.0
+    s.wait(25)
+    s.partition([s.origin, *s.keepers])
+    for _ in range(2):
+        s.restart(writer := s.keepers[0])
+        s.fresh(host=writer)
+        s.partition(s.keepers)
+    s.mend()
+    assert s.clock.run_until(lambda: pieces_in(s.origin.disk.records), 60)
+    assert s.counted(heir) == 3
+    s.cut((s.origin, host) for host in s.hosts if host is not heir)
+    s.network.drops = lambda _, __, message: getattr(message, "data", None) == LAST
+    s.retire_all([s.origin], told=s.origin)
+    assert s.clock.run_to(lambda: pieces_in(heir.disk.records), 20)
+    s.stop(*s.hosts)
+    s.lose_disks(*(host for host in s.hosts if host is not heir))
+    s.start(heir)
+    s.end(batches=3)
+
+
+@LINKS
+def test_a_second_bequest_of_a_craft_is_confirmed_only_by_the_heir_s_disk_too(in_range):
+    """The craft first hands over from an old copy. Then its own disk turns up."""
+    s = Script(8, in_range)
+    copy = s.backup(s.origin)
+    s.on_island(s.keepers[:2], batches=2)
+    own, heir = s.backup(s.origin), s.others[0]
+    s.sink(*s.keepers[:2])
+    s.put_back({s.origin: copy})
+    s.cut((s.origin, host) for host in s.hosts if host is not heir)
+    s.retire_all([s.origin], told=heir)
+    assert s.clock.run_until(lambda: s.origin.craft.bequeathing.heirs, 20)
+    heir.disk_full = True
+    s.put_back({s.origin: own})
+    assert not s.clock.run_until(lambda: s.origin.craft.bequeathing.heirs, 30)
+    heir.disk_full = False
+    assert s.clock.run_to(lambda: s.origin.craft.bequeathing.heirs, 15)
+    only_the_heir_is_left(s, heir)
+    s.retire_all(s.keepers[:2], stolen=True)
+    s.end(batches=3)
+
+
+def test_heirs_have_room_for_the_pieces_of_a_bequest_beside_their_own(monkeypatch):
+    s = Script(9)
+    image, first, second = s.backup(s.origin), s.hosts[1:3], s.hosts[3:5]
+    for island, apart in (first, second), (second, first):
+        s.partition([s.origin, *island], apart)
+        s.put_back({s.origin: image}, as_images=True)
+        s.fly(2, 1)
+        s.wait(40)  # Until its keepers have let the first of those heads go.
+    s.sink(s.origin)
+    forget(s, "oh", second)
+    s.retire_all(first)
+    for host in first:
+        s.announce_roster(host)
+    monkeypatch.setattr(cold, "MOST_PIECES", 0)
+    s.partition(second)
+    hand_over(s, first)
+    power_cut(s)
+    s.wait(10)
+    s.end(batches=5)

@@ -7,7 +7,6 @@ import sys
 import pytest
 from sizes import FULL
 
-from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.storm import Storm
 
 
@@ -17,22 +16,12 @@ def simulate(seeds, **environment):
 
 
 ONCE_FAILED = 76695, 76829, 76854, 77054, 77174, 77353, 77819, 80714, 80774, 81554, 82434, 82977
+ONCE_FAILED += 84539, 90567, 92253
 
 
 @pytest.mark.parametrize("seed", [*range(510), *ONCE_FAILED] if FULL else range(8))
 def test_every_promise_holds_in_every_storm(seed):
     Storm(seed).run()
-
-
-@pytest.mark.long
-@pytest.mark.xfail(reason="see journal/bugs/pieces-on-a-card.md", raises=Violation)
-def test_a_storm_that_leaves_a_batch_only_on_a_stored_card():
-    """A change to the core moves the fault to other seeds, so a pass proves nothing."""
-    try:
-        Storm(90567).run()
-    except Violation as violation:
-        assert "lost: batches" in str(violation)
-        raise
 
 
 def test_a_range_of_seeds_is_summed_up():

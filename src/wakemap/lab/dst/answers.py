@@ -3,6 +3,7 @@
 That includes its one limit: after many bad disks, a page that lists old boots may be gone.
 """
 
+import zlib
 from collections import ChainMap
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
@@ -58,6 +59,12 @@ def has_lost_a_page(craft: Craft, origin: int, fleet: Collection[Craft]) -> bool
 def pieces_in(records: Mapping[str, bytes]) -> dict[str, bytes]:
     """Those that a disk may drop, once it has too many."""
     return {key: data for key, data in records.items() if key.startswith("cold/")}
+
+
+def heard_in(records: Mapping[str, bytes]) -> list[bytes]:
+    """The log of gossip, whose compression hides its batches."""
+    packed = (data for key, data in records.items() if data and key.startswith("heard/"))
+    return [*map(zlib.decompress, packed)]
 
 
 def answer(craft: Craft) -> Answer:

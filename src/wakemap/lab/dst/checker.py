@@ -180,13 +180,14 @@ class Checker:
             if taker and taker() is craft and taken_at < made_before and not call.outcome:
                 raise Violation(f"never answered: {call}")
 
-    def on_durable(self, host: Host, stored: list[bytes]) -> None:
+    def on_durable(self, host: Host, stored: list[bytes], heard: Collection[bytes] = ()) -> None:
+        """What is only in the log of gossip, `heard`, is owed too, but is no part of a save."""
         found = toy.found_in(stored)
         if new := found & ~self.held[host.me]:
             host.disk.kept |= new & ~self._on_disks[-1]
             for count in reversed(range(_DISKS)):
                 self._on_disks[count] |= new & (self._on_disks[count - 1] if count else -1)
-        host.disk.held |= found
+        host.disk.held |= found | toy.found_in(heard)
         self.held[host.me] |= found
         if self.pieces_may_be_dropped:
             self._note_dropped(host.disk)

@@ -9,7 +9,7 @@ from random import Random
 from typing import Protocol
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import Answer, Token, answer
+from wakemap.lab.dst.answers import Answer, Token, answer, heard_in
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication import ON_AIR, Codec, Craft, Effects, Fold, Folded, Settings, Whole
 
@@ -40,7 +40,7 @@ class Observer(Protocol):
     def on_boot(self, host: "Host") -> None: ...
     def on_fold(self, batch: int) -> None: ...
     def on_step(self, host: "Host", craft: Craft) -> None: ...
-    def on_durable(self, host: "Host", stored: list[bytes]) -> None: ...
+    def on_durable(self, host: "Host", stored: list[bytes], heard: list[bytes] = ...) -> None: ...
 
 
 class Host:
@@ -269,4 +269,5 @@ class Host:
         for key in filterfalse(records.get, records):
             del after[key]
         self.disk.records, self.disk.copied = after, False
-        self._observer.on_durable(self, [*records.values()])
+        heard = heard_in(records) if self.settings.short_range else []  # Else its log has gaps.
+        self._observer.on_durable(self, [*records.values()], heard)

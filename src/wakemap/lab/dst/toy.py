@@ -26,6 +26,8 @@ _MAX_BODY_BYTES = 1 << 21
 class _Delta(Struct, array_like=True):
     dropped: int
     added: bytes
+    apart: int | bytes = 1
+    """The batches that it was made for. Padding stands for one."""
 
 
 def word(batch: int) -> bytes:
@@ -76,14 +78,19 @@ def listed(some: int) -> list[int]:
     return [batch for batch in range(some.bit_length()) if some >> batch & 1][:8]
 
 
-def _diff(old: bytes, new: bytes, _batches: int = 1, padding: int = 0) -> bytes:
+def _diff(old: bytes, new: bytes, apart: int = 1, *, padding: int = 0) -> bytes:
+    if apart not in (1, size(new) - size(old)):
+        raise AssertionError(f"a step of {apart} batches, from {size(old)} to {size(new)}")
     shared = len(old) if new.startswith(old) else 0
-    delta = len(old) - shared, new[shared:]
-    return msgpack.encode((*delta, bytes(padding)) if padding else delta)
+    rest = filter(None, (apart > 1 and apart, bytes(padding)))
+    return msgpack.encode((len(old) - shared, new[shared:], *rest))
 
 
-def _patch(old: bytes, delta: bytes, _batches: int = 1) -> bytes:
-    dropped, added = astuple(msgpack.decode(delta, type=_Delta))
+def _patch(old: bytes, delta: bytes, apart: int = 1) -> bytes:
+    """As with the model's bodies, another number than `_diff` had gives wrong counts."""
+    dropped, added, made_for = astuple(msgpack.decode(delta, type=_Delta))
+    if apart != (made_for if isinstance(made_for, int) else 1):
+        added += added[-_WORD:]
     length = len(old) - dropped + len(added)
     if not 0 <= dropped <= len(old) or length % _WORD or length > _MAX_BODY_BYTES:
         raise ValueError("a malformed difference")
@@ -104,6 +111,6 @@ def bulky(most_bytes: int) -> Codec:
     """Its wholes grow by 200 bytes a batch, up to that size. `CODEC` reads them too."""
 
     def diff(old: bytes, new: bytes, apart: int = 1) -> bytes:
-        return _diff(old, new, apart, 0 if old else min(200 * size(new), most_bytes))
+        return _diff(old, new, apart, padding=0 if old else min(200 * size(new), most_bytes))
 
     return replace(CODEC, diff=diff)

@@ -31,45 +31,50 @@ class Estate(Part):
         """The replica's changes when it last spared a retired craft the sending of a head."""
         self._coming: dict[tuple[int, int], tuple[int, bytes]] = {}
         """By craft and checksum: the item that is due, and its bytes so far."""
-        self._finished = frozenset[int]()
+        self._finished = frozenset[tuple[int, int]]()
         self.show()
 
-    def take(self, craft: int, data: bytes) -> None:
+    def take(self, craft: int, data: bytes, checksum: int = 0) -> None:
         """An item of its bequest. Raises ValueError if that is malformed."""
-        item = msgpack.decode(data, type=Item)
+        item, cold = msgpack.decode(data, type=Item), self._ledger.cold
         if item.whole and item.whole.key == ROSTER_KEY:
             self._replica.offer(self._codec.read(item.whole))
         elif craft not in self._members.roster.handing_over:
             return
         elif data == LAST:
-            state = self._ledger.state
-            self._ledger.put_state(replace(state, handed_over=state.handed_over | {craft}))
+            bequests = self._ledger.state.bequests | {(craft, checksum)}
+            self._ledger.put_state(replace(self._ledger.state, bequests=bequests))
+            cold.write_inherited()
             self.show()
         elif item.whole:
-            head = self._codec.read_summary(item.whole)
-            holders = frozenset(item.holders or ())
-            self._keeper.take(
-                Held(head, unpacked(self._codec, item.piece), (), holders), item.pieces
-            )
+            head, piece = self._codec.read_summary(item.whole), unpacked(self._codec, item.piece)
+            held = Held(head, piece, (), frozenset(item.holders or ()))
+            cold.inherited.update(dict(item.pieces), self._ledger.pieces_of(held))
+            self._keeper.take(held, item.pieces)
             if item.holders is None:
                 self._ledger.put_published(head.public())
                 self._replica.offer(head)
         else:
-            for name, piece in item.pieces:
-                self._ledger.cold.put(name, piece)
+            for name, data in item.pieces:
+                cold.put(name, data)
+                cold.inherited.add(name)
 
     def show(self) -> None:
-        self._io.when_durable(partial(self._show, self._ledger.state.handed_over))
+        if (cold := self._ledger.cold).inherited and not self._members.roster.handing_over:
+            cold.inherited.clear()
+            cold.write_inherited()
+        self._io.when_durable(partial(self._show, self._ledger.state.bequests))
 
-    def _show(self, finished: frozenset[int]) -> None:
-        self._finished = awaited = finished & self._members.roster.handing_over
+    def _show(self, finished: frozenset[tuple[int, int]]) -> None:
+        self._finished = finished
+        awaited = self._members.roster.handing_over.intersection(dict(finished))
         self._members.pin(self, [HandedOver(awaited)] if awaited else [])
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
         key, roster = (craft, bequest.checksum), self._members.roster
         if self._members.retired or not (craft in roster.handing_over or bequest.tips == ()):
             return None
-        if bequest.data == LAST and not bequest.offset and craft in self._finished:
+        if bequest.data == LAST and not bequest.offset and key in self._finished:
             return wire.Receipt(bequest.checksum, None, self._neighbours())
         item, data = self._coming.get(key, (0, b""))
         if (bequest.item, bequest.offset) == (item, len(data)):
@@ -78,8 +83,8 @@ class Estate(Part):
                 item, data, self._known = item + 1, b"", self._replica.changes
             elif len(whole := data + bequest.data) < bequest.size:
                 data = whole
-            elif whole != LAST or self._heard.keep(self._known):
-                self.take(craft, whole)
+            elif bequest.tips is not None or self._heard.keep(self._known):
+                self.take(craft, whole, bequest.checksum)
                 item, data = item + 1, b""
             remember(self._coming, key, (item, data), _MOST_AT_ONCE)
         return wire.Receipt(bequest.checksum, (item, len(data)))

@@ -7,6 +7,7 @@
     saved/S     the version of an own head that is published, which no read here may lack
     feeds       own feeds of format 5 that its heads have forgotten
     cold/N      pages, and all other pieces: see `cold`
+    inherited   the names of those pieces that retired craft have handed over
     heard/I     the replica's steps since the checkpoint: see `heard`
 
 An empty record is deleted, and any other key is the driver's. A ledger without `state` is a lost
@@ -38,8 +39,8 @@ class Standing(Struct, frozen=True):
     """The nonce of a roll call, for as long as the disk is in doubt."""
     has_skipped: bool = False
     """It has taken a round far ahead since that began. See `origin`."""
-    handed_over: frozenset[int] = frozenset()
-    """The retired craft of which this disk has all. See `estate`."""
+    bequests: frozenset[tuple[int, int]] = frozenset()
+    """The craft and checksum of each of which this disk has all. See `estate`."""
     last_round: int = 0
     """The greatest that it has named."""
     keepers: frozenset[int] = frozenset()
@@ -184,10 +185,10 @@ class Ledger:
         """As `cold` keeps it. Those of a head that is held have no records of their own."""
         if name in self.cold.items:
             return self.cold.items[name]
-        found = (self._pieces(held).get(name) for held in self.of(craft_of(name)))
+        found = (self.pieces_of(held).get(name) for held in self.of(craft_of(name)))
         return next((pack() for pack in found if pack), None)
 
-    def _pieces(self, held: Held) -> dict[bytes, Callable[[], bytes]]:
+    def pieces_of(self, held: Held) -> dict[bytes, Callable[[], bytes]]:
         """The boot's own, and the head itself, which may serve a mend as its start."""
         head, last, codec = held.head, held.head.counts.links[-1], self._codec
         pieces: dict[bytes, Callable[[], bytes]] = {}
@@ -250,7 +251,7 @@ class Ledger:
         """Once this disk has a published head that contains it."""
         held = self.held.pop(stream)
         if keep_pieces:
-            for name, pack in self._pieces(held).items():
+            for name, pack in self.pieces_of(held).items():
                 self.cold.put(name, pack())
         self._write(stream, b"")
         self.published.pop(stream, None)

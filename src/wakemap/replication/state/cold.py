@@ -11,7 +11,7 @@ keeps the newest pieces that it has made or been given. `saving.fetching` finds 
 """
 
 from collections import Counter
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import lru_cache
 from itertools import islice
 
@@ -29,7 +29,7 @@ MOST_PAGES = 512  # Over two years.
 BLOCK, LEVELS = 8, 6
 """So many blocks of guests make the next, up to three days of them."""
 _MOST_LINKS = 4096  # Only a bound on memory.
-_RECORD = "cold/"
+_RECORD, _INHERITED = "cold/", "inherited"
 _read_page: Callable[[bytes], Leaves] = lru_cache(64)(msgpack.Decoder(Leaves).decode)
 
 
@@ -114,6 +114,8 @@ class Cold:
         self.looked_for: dict[bytes, float] = {}
         """Pages that a call, a token or an answer has needed, and when it last did."""
         self.links: dict[bytes, Link] = {}
+        self.inherited: set[bytes] = {*msgpack.decode(records.get(_INHERITED, msgpack.encode(())))}
+        """The pieces that retired craft have handed over. They take no room from the others."""
         self._trimmed = 0
 
     def __contains__(self, name: bytes) -> bool:
@@ -130,6 +132,9 @@ class Cold:
             _read_page(data)
         self.items[name], self.serial = data, self.serial + 1
         self._io.write(_RECORD + name.hex(), self.serial.to_bytes(6) + data)
+
+    def write_inherited(self) -> None:
+        self._io.write(_INHERITED, msgpack.encode(sorted(self.inherited)))
 
     def named(self, names: Iterable[bytes]) -> tuple[tuple[bytes, bytes], ...]:
         """Those of them that it still has."""
@@ -169,7 +174,7 @@ class Cold:
         return [*pages]
 
     def trim(
-        self, in_use: set[int], is_ward: Callable[[int], bool], latest: Container[bytes]
+        self, in_use: set[int], is_ward: Callable[[int], bool], latest: Iterable[bytes]
     ) -> None:
         """Spares the pages of craft whose heads are being compared, and the pieces of the `latest`
         saves. Guests go first if a block has them; then the oldest of the craft that has most, so
@@ -185,7 +190,8 @@ class Cold:
                 else:
                     self._drop(name)
         most = MOST_PIECES * (_FORKED_FACTOR if in_use else 1)
-        pieces = [name for name in self.items if not (is_page(name) or name in latest)]
+        staying = self.inherited.union(latest)
+        pieces = [name for name in self.items if not (is_page(name) or name in staying)]
         spare = (name for name in pieces if any(map(self.items.__contains__, _blocks_around(name))))
         for name in [*islice(spare, max(len(pieces) - most, 0))]:
             self._drop(name)

@@ -250,6 +250,14 @@ class Card(_Register, frozen=True):
 
     presence: Presence
 
+    def stored(self) -> "Card":
+        """Without what it shows to others: a disk may lack their heads, and no read counts a piece
+        alone. The epoch before its own names that content, and any later card replaces it."""
+        notes = tuple(note for note in self.presence.notes if not isinstance(note, Found))
+        if notes == self.presence.notes:
+            return self
+        return Card(self.key, max(self.epoch - 1, 0), self.n, replace(self.presence, notes=notes))
+
 
 class SignedRoster(_Register, frozen=True):
     roster: Roster

@@ -32,6 +32,7 @@ from wakemap.replication.state.registers import (
     ROSTER_KEY,
     USUAL_STEP,
     VACANT_KEY,
+    Card,
     Codec,
     Register,
     SignedRoster,
@@ -375,7 +376,8 @@ class Replica:
         ]
 
         def pack() -> list[Whole]:
-            return [*map(codec.whole, registers)] + [
+            stored = (its.stored() if isinstance(its, Card) else its for its in registers)
+            return [*map(codec.whole, stored)] + [
                 Whole(summary.key, _NO_EPOCH, kind, msgpack.encode(past))
                 for summary, landmarks, log in pasts
                 for kind, past in enumerate((landmarks.hops_from(codec, summary), log))
@@ -451,7 +453,7 @@ class Replica:
         self.changes += entry.key >= ROSTER_KEY
         logged = entry.is_stream or (self._on_air and entry.key != ROSTER_KEY)
         if logged and self.unwritten is not None:
-            self.unwritten.append((entry.key, entry.epoch, entry.mark, step) if step else register)
+            self.unwritten.append(_change(entry, register, step))
         if register.n > entry.mark >> 1:  # Settling is no sign of life: a keeper may have done it.
             entry.advanced_at = self.heard_at[entry.craft] = self._io.now
             if entry.is_stream and step is None:
@@ -471,3 +473,11 @@ class Replica:
                 entry.landmarks = entry.landmarks.after(self._codec, register)
         if tell and (entry.craft == self._me or not (entry.is_stream or step == USUAL_STEP)):
             self.on_change(register)
+
+
+def _change(entry: Entry[Any], new: Register, step: bytes | None) -> KeyedStep | Register:
+    """As `heard` logs it. No step leads to or from a card that is stored in part."""
+    cards = (new, entry.register) if isinstance(new, Card) and step != USUAL_STEP else ()
+    if cards and any(card.stored() is not card for card in cards):
+        return cards[0].stored()
+    return (entry.key, entry.epoch, entry.mark, step) if step else new
