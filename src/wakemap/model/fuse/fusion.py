@@ -196,15 +196,17 @@ class FleetMap:
         return replace(joined.described(name, own), vessels=round(float(vessels), 3))
 
     def adoptions(self, stream: str) -> tuple[tuple[int, int], ...]:
-        """For `Hint.adopted`: the stream's pieces whose pattern's id is not the one they carry."""
+        """For `Hint.adopted`: the stream's pieces that should carry another id, each with it."""
         joined, census = self._joined, self._joined.census
         if stream not in census.keys:
             return ()
-        own = census.stream[joined.pieces.at] == census.keys.index(stream)
-        ids = np.array([*joined.names.ids, 0])[joined.names.labels]
-        news = own & (ids > 0) & (ids != joined.pieces.adopted)
-        components = census.records["id"][joined.pieces.at[news]]
-        return tuple(zip(components.tolist(), ids[news].tolist(), strict=True))
+        own = np.flatnonzero(joined.pieces.stream == census.keys.index(stream))
+        carried = census.records[["id", "adopted"]][joined.pieces.at[own]].tolist()
+        return tuple(
+            (component, name)
+            for piece, (component, adopted) in zip(own.tolist(), carried, strict=True)
+            if (name := joined.names.to_adopt(piece, adopted)) != adopted
+        )
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
         return self.posterior.velocity(x, y, self.watched(x, y)[0])

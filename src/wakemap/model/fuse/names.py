@@ -3,6 +3,9 @@
 A new pattern is named by a hash of the oldest stamp among its pieces (see `learn.stamps`). Now and
 then each origin *adopts* the ids that the fleet's map gives its pieces, and publishes them. From
 then on a pattern is named by the vote of its traffic, so no single piece can carry its id away.
+
+A harbour's routes merge and part again, as traffic turns their near ties. So a piece in disorder
+keeps an id that has become its pattern's alias, and a route that parts again has its old id back.
 """
 
 import base64
@@ -53,14 +56,16 @@ class Names:
         choice = np.where(adopted > 0, adopted, own[self.labels[by_age]])
         votes = np.where(adopted > 0, votes, settings.NEWCOMERS * votes)
         ballots, ballot = np.unique(np.c_[self.labels[by_age], choice], axis=0, return_inverse=True)
-        (patterns, names), votes = ballots.T, np.bincount(ballot.ravel(), votes).astype(float)
+        self._keeps = pieces.disorder >= 0.5
+        is_senior = (choice == own[self.labels[by_age]]) & ~self._keeps[by_age]
+        weighted = np.bincount(ballot.ravel(), votes * np.where(is_senior, settings.SENIORITY, 1))
+        votes = np.bincount(ballot.ravel(), votes)
         self._holders: dict[int, int] = {}
         """Each id that was voted for, and the pattern that voted for it most."""
         for pattern, name in ballots[np.argsort(-votes, kind="stable")].tolist():
             self._holders.setdefault(name, pattern)
         self.ids = [0] * len(found)
-        votes *= np.where(names == own[patterns], settings.SENIORITY, 1)
-        for pattern, name in ballots[np.argsort(-votes, kind="stable")].tolist():
+        for pattern, name in ballots[np.argsort(-weighted, kind="stable")].tolist():
             if self._holders[name] == pattern and not self.ids[pattern]:
                 self.ids[pattern] = name
         for pattern in [k for k, name in enumerate(self.ids) if not name]:  # The lesser of a split.
@@ -77,6 +82,12 @@ class Names:
     def holder(self, name: int) -> int | None:
         """The pattern that has this id, or voted for it most."""
         return self._holders.get(name)
+
+    def to_adopt(self, piece: int, adopted: int) -> int:
+        """The id that a piece should carry, given the one that it does."""
+        pattern = self.labels[piece]
+        stays = pattern < 0 or (self._keeps[piece] and self.holder(adopted) == pattern)
+        return adopted if stays else self.ids[pattern]
 
     def _stamped(self, pattern: int) -> Iterator[int]:
         for at in self._components[pattern]:

@@ -163,4 +163,5 @@ HEADWAY_M = 8000
 NEWCOMERS = 0.03
 """The vote, for their pattern's oldest stamp, of pieces that have adopted no id."""
 SENIORITY = 3
-"""The weight of that stamp among a pattern's ids: of two like sides, the older keeps its id."""
+"""The weight of that stamp among a pattern's ids: of two like sides, the older keeps its id.
+Not in disorder, where a side branch would take a channel's id each time that they merge."""
