@@ -1,7 +1,7 @@
 """The replies whose types a craft and the Python client share. Their docstrings are in
 `/openapi.json`."""
 
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, TypedDict
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
@@ -11,6 +11,8 @@ Count = Annotated[int, Meta(ge=0)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 Time = Annotated[float, Meta(description="Unix seconds.")]
 Speed = Annotated[float, Meta(ge=0, description="Metres a second.")]
+Course = Annotated[float, Meta(ge=0, le=360, description="Degrees true.")]
+State = Literal["active", "dormant", "unlisted"]
 Pair = tuple[float, float]
 Matrix = tuple[Pair, Pair]
 Version = Annotated[dict[str, int], Meta(description="Batches counted, by stream.")]
@@ -45,6 +47,75 @@ class MapRead(Read, kw_only=True):
 
     period: Literal["present", "all"]
     at: Time | UnsetType = UNSET
+
+
+class Box(TypedDict):
+    """In metres and in degrees. Across the date line, `west` is greater than `east`."""
+
+    x0: float
+    y0: float
+    x1: float
+    y1: float
+    west: float
+    south: float
+    east: float
+    north: float
+
+
+class Position(TypedDict):
+    x: float
+    y: float
+    lon: float
+    lat: float
+
+
+class Pattern(TypedDict):
+    """One connected flow. `aliases` were merged into it, and `craft` saw it."""
+
+    id: str
+    name: str | None
+    state: State
+    measurements: Count
+    vessels: Annotated[float, Meta(ge=0, description="How many to expect under way on it.")]
+    aliases: list[str]
+    craft: list[str]
+    extent: Box
+    centre: Position
+    speed: Speed
+    course: Course
+    first_seen: Time
+    last_seen: Time
+
+
+class MultiLineString(TypedDict):
+    """Lines of longitude and latitude that run the way the traffic does, cut at 180 degrees."""
+
+    type: Literal["MultiLineString"]
+    coordinates: list[list[Pair]]
+
+
+class FlowProperties(TypedDict):
+    pattern: str
+    name: str | None
+    state: State
+    measurements: Count
+    speed_m_s: Speed
+    course_deg: Course
+    first_seen: Time
+    last_seen: Time
+    line_speeds_m_s: list[Speed]
+
+
+class Feature(TypedDict):
+    type: Literal["Feature"]
+    id: str
+    geometry: MultiLineString
+    properties: FlowProperties
+
+
+class FeatureCollection(TypedDict):
+    type: Literal["FeatureCollection"]
+    features: list[Feature]
 
 
 class Places(Struct):

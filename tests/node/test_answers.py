@@ -67,16 +67,16 @@ def described(area, names):
 
 
 def test_a_pattern_has_its_craft_and_its_own_name_or_else_that_of_one_merged_into_it():
-    assert described(Area(), {}).craft == ["ash", "cedar"]
-    assert described(Area(), {"cccccccc": "Gone"}).name is None
-    assert described(Area(), {"bbbbbbbb": "Ferry"}).name == "Ferry"
-    assert described(Area(), {"aaaaaaaa": "Lane", "bbbbbbbb": "Ferry"}).name == "Lane"
+    assert described(Area(), {})["craft"] == ["ash", "cedar"]
+    assert described(Area(), {"cccccccc": "Gone"})["name"] is None
+    assert described(Area(), {"bbbbbbbb": "Ferry"})["name"] == "Ferry"
+    assert described(Area(), {"aaaaaaaa": "Lane", "bbbbbbbb": "Ferry"})["name"] == "Lane"
 
 
 def test_a_pattern_on_the_date_line_has_its_centre_there():
     found = described(Area(180, -16.5), {})
-    assert (abs(found.centre.lon), found.centre.lat) == pytest.approx((180, -16.5))
-    assert (found.extent["west"], found.extent["east"]) == pytest.approx(
+    assert (abs(found["centre"]["lon"]), found["centre"]["lat"]) == pytest.approx((180, -16.5))
+    assert (found["extent"]["west"], found["extent"]["east"]) == pytest.approx(
         (179.953, -179.953), abs=1e-3
     )
 

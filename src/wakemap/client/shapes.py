@@ -5,7 +5,7 @@
 
 from typing import Literal, NotRequired, TypedDict
 
-State = Literal["active", "dormant", "unlisted"]
+from wakemap.replies import FeatureCollection, Pattern
 
 
 class Finished(TypedDict):
@@ -51,40 +51,6 @@ class Status(Read):
     totals: Totals | None
 
 
-class Box(TypedDict):
-    x0: float
-    y0: float
-    x1: float
-    y1: float
-    west: float
-    south: float
-    east: float
-    north: float
-
-
-class Position(TypedDict):
-    x: float
-    y: float
-    lon: float
-    lat: float
-
-
-class Pattern(TypedDict):
-    id: str
-    name: str | None
-    state: State
-    measurements: int
-    vessels: float
-    aliases: list[str]
-    craft: list[str]
-    extent: Box
-    centre: Position
-    speed: float
-    course: float
-    first_seen: float
-    last_seen: float
-
-
 class Patterns(MapRead):
     patterns: list[Pattern]
     other: int
@@ -120,35 +86,6 @@ class Points(MapRead):
     densities: list[float]
     watched_s: list[float]
     last_watched: list[float | None]
-
-
-class MultiLineString(TypedDict):
-    type: Literal["MultiLineString"]
-    coordinates: list[list[list[float]]]
-
-
-class FlowProperties(TypedDict):
-    pattern: str
-    name: str | None
-    state: State
-    measurements: int
-    speed_m_s: float
-    course_deg: float
-    first_seen: float
-    last_seen: float
-    line_speeds_m_s: list[float]
-
-
-class Feature(TypedDict):
-    type: Literal["Feature"]
-    id: str
-    geometry: MultiLineString
-    properties: FlowProperties
-
-
-class FeatureCollection(TypedDict):
-    type: Literal["FeatureCollection"]
-    features: list[Feature]
 
 
 class Flows(MapRead):

@@ -1,28 +1,27 @@
 """The bodies of the API's replies. `/openapi.json` is generated from these, docstrings included."""
 
-from typing import Annotated, Literal, TypedDict
+from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from wakemap import model
 from wakemap.area import Area
 from wakemap.replies import (
+    Box,
     Count,
+    FeatureCollection,
     FinishedByCraft,
     MapRead,
     Matrix,
-    Pair,
+    Pattern,
     Read,
     Share,
-    Speed,
     Time,
     Version,
 )
 
-Course = Annotated[float, Meta(ge=0, le=360, description="Degrees true.")]
 Density = Annotated[float, Meta(ge=0, description="Moving vessels per square kilometre.")]
 WatchedS = Annotated[float, Meta(ge=0, description="Seconds of watching, of all sensors together.")]
-State = Literal["active", "dormant", "unlisted"]
 
 
 class Error(Struct):
@@ -123,19 +122,6 @@ class Status(Read):
     """The sums of all published statistics, once no stream holds any back."""
 
 
-class Box(TypedDict):
-    """In metres and in degrees. Across the date line, `west` is greater than `east`."""
-
-    x0: float
-    y0: float
-    x1: float
-    y1: float
-    west: float
-    south: float
-    east: float
-    north: float
-
-
 class Member(Struct):
     """A craft. It is `reachable` if news of it came within 8 s, which is not `confirmed` while it
     may be due to a backlog, or to this craft's own absence. `last_t` is its newest measurement,
@@ -183,31 +169,6 @@ class Fleet(Read):
     served_by: str
     sensors_silent_s: float
     sensors_heard: bool
-
-
-class Position(Struct):
-    x: float
-    y: float
-    lon: float
-    lat: float
-
-
-class Pattern(Struct):
-    """One connected flow. `aliases` were merged into it, and `craft` saw it."""
-
-    id: str
-    name: str | None
-    state: State
-    measurements: Count
-    vessels: Annotated[float, Meta(ge=0, description="How many to expect under way on it.")]
-    aliases: tuple[str, ...]
-    craft: list[str]
-    extent: Box
-    centre: Position
-    speed: Speed
-    course: Course
-    first_seen: Time
-    last_seen: Time
 
 
 class Patterns(MapRead):
@@ -273,34 +234,6 @@ class Cells(MapRead):
     densities: list[Density]
     watched_s: list[WatchedS]
     last_watched: list[Time | None]
-
-
-class MultiLineString(Struct, tag=True):
-    """Lines of longitude and latitude that run the way the traffic does, cut at 180 degrees."""
-
-    coordinates: list[list[Pair]]
-
-
-class FlowProperties(Struct):
-    pattern: str
-    name: str | None
-    state: State
-    measurements: Count
-    speed_m_s: Speed
-    course_deg: Course
-    first_seen: Time
-    last_seen: Time
-    line_speeds_m_s: list[Speed]
-
-
-class Feature(Struct, tag=True):
-    id: str
-    geometry: MultiLineString
-    properties: FlowProperties
-
-
-class FeatureCollection(Struct, tag=True):
-    features: list[Feature]
 
 
 class Flows(MapRead):

@@ -39,7 +39,7 @@ def _traffic(area: Area, snapshot: Snapshot, fused: model.FleetMap) -> Metric:
     gauge = GaugeMetricFamily("wakemap_pattern_vessels", meaning, labels=["pattern", "name"])
     ever, now = fused.during("all"), {p.id: p.vessels for p in fused.during("present").patterns}
     for pattern in map(Describer(area, snapshot.roster, ever).pattern, ever.patterns):
-        gauge.add_metric([pattern.id, pattern.name or ""], now.get(pattern.id, 0.0))
+        gauge.add_metric([pattern["id"], pattern["name"] or ""], now.get(pattern["id"], 0.0))
     return gauge
 
 

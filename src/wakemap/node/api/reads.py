@@ -25,6 +25,7 @@ from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.views import Snapshot, Views
 from wakemap.node.refusal import Refusal
 from wakemap.replication import Face
+from wakemap.replies import FeatureCollection
 from wakemap.roster import Roster
 from wakemap.velocities import Velocities
 
@@ -152,7 +153,7 @@ class Reads:
             describer = answers.Describer(self._area, roster, fleet_map)
             listed = list(map(describer.pattern, fleet_map.patterns))
             other = fleet_map.other
-            total = other + sum(pattern.measurements for pattern in listed)
+            total = other + sum(pattern["measurements"] for pattern in listed)
             return shapes.Patterns(**fields, patterns=listed, other=other, measurements=total)
 
         return await self.from_map(request, http.query(request, inputs.MapQuery), answer)
@@ -297,7 +298,7 @@ class Reads:
         )
         drawn = map(describer.feature, fleet_map.patterns, model.flow_lines(fleet_map, self._area))
         features = [await self._views.in_worker(partial(next, drawn)) for _ in fleet_map.patterns]
-        flows = shapes.FeatureCollection(features)
+        flows = FeatureCollection(type="FeatureCollection", features=features)
         return snapshot.serial, shapes.Flows(**snapshot.fields, **query.fields(), flows=flows)
 
     async def watch(self, request: web.Request) -> web.StreamResponse:

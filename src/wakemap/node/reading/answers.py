@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from wakemap import model
+from wakemap import model, replies
 from wakemap.area import Area, Floats
 from wakemap.node import shapes
 from wakemap.replication import owner, stream_named
@@ -29,7 +29,7 @@ class _Two(msgspec.Struct, array_like=True, gc=False):
     second: object
 
 
-def box(area: Area, x0: float, y0: float, x1: float, y1: float) -> shapes.Box:
+def box(area: Area, x0: float, y0: float, x1: float, y1: float) -> replies.Box:
     # Parallels bend, so a box reaches farthest to the pole on the area's central meridian.
     middle = min(max(area.width_m / 2, x0), x1)
     lon, lat = area.to_lonlat([x0, x0, middle, middle, x1, x1], [y0, y1] * 3)
@@ -37,7 +37,7 @@ def box(area: Area, x0: float, y0: float, x1: float, y1: float) -> shapes.Box:
     west, east = lon.round(6)[[eastward.argmin(), eastward.argmax()]].tolist()
     south, north = np.sort(lat.round(6))[[0, -1]].tolist()
     x0, y0, x1, y1 = map(float, (x0, y0, x1, y1))
-    return shapes.Box(x0=x0, y0=y0, x1=x1, y1=y1, west=west, south=south, east=east, north=north)
+    return replies.Box(x0=x0, y0=y0, x1=x1, y1=y1, west=west, south=south, east=east, north=north)
 
 
 @lru_cache(1 << 14)
@@ -55,29 +55,29 @@ class Describer:
         found = ((fleet_map.resolve(key), name) for key, name in sorted(given.items()))
         self._names = {pattern.id: name for pattern, name in found if pattern} | given
 
-    def pattern(self, found: model.Pattern) -> shapes.Pattern:
+    def pattern(self, found: model.Pattern) -> replies.Pattern:
         x0, y0, x1, y1 = found.extent
         x, y = (x0 + x1) / 2, (y0 + y1) / 2
         lon, lat = (round(float(degrees), 6) for degrees in self._area.to_lonlat(x, y))
         craft = sorted(set(map(_owner_of, found.streams)))
-        return shapes.Pattern(
+        return replies.Pattern(
             id=found.id,
             name=self._names.get(found.id),
             state=found.state,
             measurements=found.measurements,
             vessels=found.vessels,
-            aliases=found.aliases,
+            aliases=list(found.aliases),
             craft=list(map(self._roster.name, craft)),
             extent=box(self._area, *found.extent),
-            centre=shapes.Position(x, y, lon, lat),
+            centre=replies.Position(x=x, y=y, lon=lon, lat=lat),
             speed=found.speed_m_s,
             course=found.course_deg,
             first_seen=found.first_seen,
             last_seen=found.last_seen,
         )
 
-    def feature(self, found: model.Pattern, lines: Sequence[model.FlowLine]) -> shapes.Feature:
-        properties = shapes.FlowProperties(
+    def feature(self, found: model.Pattern, lines: Sequence[model.FlowLine]) -> replies.Feature:
+        properties = replies.FlowProperties(
             pattern=found.id,
             name=self._names.get(found.id),
             state=found.state,
@@ -88,8 +88,11 @@ class Describer:
             last_seen=found.last_seen,
             line_speeds_m_s=[round(line.speed_m_s, 2) for line in lines],
         )
-        geometry = shapes.MultiLineString([line.lonlat.round(5).tolist() for line in lines])
-        return shapes.Feature(found.id, geometry, properties)
+        places = [line.lonlat.round(5).tolist() for line in lines]
+        geometry = replies.MultiLineString(type="MultiLineString", coordinates=places)
+        return replies.Feature(
+            type="Feature", id=found.id, geometry=geometry, properties=properties
+        )
 
 
 def water(fleet_map: model.FleetMap, x: Floats, y: Floats) -> dict[str, list[Any]]:
