@@ -83,6 +83,29 @@ Only the cost has been worse on both sets of seeds: a step of `offsets` again ta
 `slow` has 15 to 20% too few vessels after 200 s. A track's first row weighs a second until the craft has seen some vessel twice, and on one lane that loses one scan of six.
 The watch's own `seconds` might serve for that scan, which was not tried.
 
+## A short busy lane within a thin one
+
+This last lead gained nothing. All 728 recorded worlds were joined again, and a difference of three is noise.
+
+| Design | Exact | Wrong lanes | Worlds mended, broken |
+|---|---|---|---|
+| **As it is** | 639 | 223 | |
+| Part a group whose pieces' fluxes fall into two sets, 3.5, 4.5 or 6 times apart | 571, 609, 633 | 317, 251, 228 | At best 0, 6 |
+| The same by density | 563, 627, 638 | 361, 242, 232 | 1, 2 |
+| The same by the flux of the lane's whole width | 637, 638, 640 | 229, 224, 221 | 1, 0 |
+| A step in flux counts against pieces in turn, at two weights | 639, 641 | 220, 218 | 5, 3 |
+| It counts against corners; against links over gaps | 638; 635 | 226; 234 | 0, 1; 0, 4 |
+| Unlike spreads of speed count against a pair | 636 | 219 | 0, 3 |
+| A misfit between pieces in turn is a mild conflict | 630 | 240 | 1, 10 |
+| Loose ends are sought up to 90 or 150 apart, for 55 | 638, 637 | 220, 223 | 0, 1 |
+| Boosted trees on 34 features of a close pair, fitted on the other half of the seeds | 615 | 253 | |
+| The mean of their odds and ours | 634 | 222 | |
+
+A sector's edge cuts a lane lengthwise, so one piece's flux says little. Summed over the width it is sound, but then it finds one world of 728.
+The trees were meant as a ceiling for any rule on pairs, and they are below the present rule. We see no further rule of the join to try.
+
+The 728 are mostly of the hardest kinds. Of the 89 wrong ones, 22 are of `many`, 18 of `harbour` and 13 of `forks`. Only one is of `opposed`.
+
 ## Size: missed
 
 The aim was 500 lines fewer in `learn/`, `settings/` and `fuse/`. They have about 45 more. A search for repeated code found none there.

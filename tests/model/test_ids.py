@@ -9,7 +9,8 @@ from wakemap.batch import Batch
 from wakemap.lab.accuracy import holdout
 from wakemap.lab.accuracy.voyages import Voyages
 from wakemap.lab.worlds.estuary import Estuary
-from wakemap.model.fuse import names
+from wakemap.model.fuse import names, pieces
+from wakemap.model.fuse.census import Decoder
 from wakemap.model.learn import stamps
 from wakemap.model.publish.statistics import Component
 
@@ -59,6 +60,31 @@ def test_of_two_parts_with_one_id_the_larger_keeps_it():
     assert south.id != north.id == whole
     assert fuse(ends).resolve(whole) == north
     assert whole not in south.aliases
+
+
+def named_in_turn(disorder, *cuts_km):
+    """The ids at the two ends of a lane, as it is cut at each place in turn and all adopt."""
+    fleet = Fleet(10).watch([lane((9, 0.1), (9, 5.9), vessels=60)], range(2))
+    fleet.watch([lane((9, 0.1), (9, 19.9), vessels=200)], range(2, 12))
+    census = Decoder().census(fleet.bodies)
+    found = pieces.of(census)
+    found, y = found._replace(disorder=np.full(len(found.at), disorder)), found.flow.place[1]
+    for cut_km in cuts_km:
+        named = names.Names(census, found, (y < 1000 * cut_km).astype(int))
+        adopted = [named.to_adopt(*each) for each in enumerate(found.adopted.tolist())]
+        found = found._replace(adopted=np.array(adopted))
+        yield [named.ids[named.labels[end]] for end in (y.argmin(), y.argmax())]
+
+
+def test_a_harbours_routes_that_merge_and_part_again_both_have_their_ids_back():
+    (older, larger), merged, parted = named_in_turn(1, 8, 0, 8)
+    assert older != larger
+    assert (merged, parted) == ([larger, larger], [older, larger])
+
+
+def test_tidy_lanes_that_merge_take_the_older_id():
+    (older, _), merged = named_in_turn(0, 8, 0)
+    assert merged == [older, older]
 
 
 @pytest.mark.parametrize("text", ["", "aaaaaaaa", "AAAAAAAA", "a" * 16, "é" * 8, "aaaaaaa=", "1"])
