@@ -56,3 +56,9 @@ The longer reach also takes 40% more pairs. Given to scraps too, it made New Yor
 The fitted constants lost 8 of the 728 recorded worlds. So none was kept.
 
 A long, even channel has no bottleneck. Whatever rule cuts it has a threshold, and a function of today's summaries cannot know on which side of it yesterday's were.
+
+## The weights that waited for this
+
+[The patch that weighs whole tracks](patches/weighing-whole-tracks.patch) no longer applies. We ported its three rules by hand, without its care for outages, and ran it with the new naming.
+It no longer harms ids on average: 15 fresh estuaries keep 0.88 on the second night, and 0.86 without it. But the test's estuary 102 keeps 0.74 for its 0.8, so it is still held back.
+About one estuary in eight fails that bound under either rule. Gates were not scored with the port.
