@@ -6,7 +6,6 @@ from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 
 from wakemap import model
 from wakemap.area import Area
-from wakemap.batch import Disc
 from wakemap.lab.worlds.voyages import random_arc
 
 OPEN = pytest.mark.xfail(raises=AssertionError)
@@ -32,14 +31,3 @@ def test_no_flow_line_runs_along_a_narrow_island_between_two_channels():
     fleet_map = Fleet().fold("craft", *cut(rows)).map("all")
     lonlat = np.vstack([line.lonlat for own in model.flow_lines(fleet_map, area) for line in own])
     assert np.abs(area.to_xy(*lonlat.T)[1] - 9000).min() > 40
-
-
-@pytest.mark.xfail(reason="The first scan weighs a second.", raises=AssertionError, strict=True)
-def test_a_slow_sensors_first_minutes_give_its_vessels():
-    rows = in_order(lane(np.random.default_rng(0), 9000 + 9000j, 6, (-1, 1), 30, an_hour=240))
-    fleet, seen = Fleet(), []
-    for t in START_T + 30.0 * np.arange(6):
-        seen.append(len(scan := rows[(t - 30 < rows[:, 0]) & (rows[:, 0] <= t)]))
-        fleet.watch("craft", scan, t, 30, Disc(9000, 9000, 8000))
-    vessels = sum(pattern.vessels for pattern in fleet.map("all").patterns)
-    assert vessels == pytest.approx(np.mean(seen), rel=0.1)

@@ -7,7 +7,7 @@ and its cells are held against that.
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import shapely
@@ -21,6 +21,7 @@ WEIGHT_ROUNDING = 2 ** (1 / 128) - 1
 VELOCITY_ROUNDING_M_S = 1 / 128
 _LEAST_S, _MOST_S, _GAP_S, _FIRST_S = 0.02, 120.0, 600.0, 1.0
 _NOISE_M, _JITTER_S, _BREAK_S, _MISSED_SCANS, _PAUSE_S = 20.0, 0.9, 10.0, 7, 30.0
+_POOLED_ROWS, _FIRST_SCANS = 32, 8
 _NAMES = "seconds", "seconds times vx", "seconds times vy"
 
 
@@ -172,12 +173,29 @@ class _Stream:
     expected: Expected = field(default_factory=Expected)
     in_sight: Floats = field(default_factory=_zeros)
     """The most that one row of every track in sight at once has weighed, as `Expected.size`."""
+    pool: tuple[str, Floats] = field(default_factory=lambda: ("", _zeros()))
+    """The last source that had gaps, and the faded sums of their powers."""
+    first_t: float = math.nan
+    given: dict[_Track, float] | None = field(default_factory=dict)
+    """To each first row, during the first scans."""
 
+    def first_s(self, gaps_s: Floats, watch: Watch | None) -> tuple[float, float]:
+        """The weight of a first row in a batch of these gaps, and what earlier ones are due."""
+        source = watch.source if watch else ""
+        sums = self.pool[1] * math.exp(-len(gaps_s) / _POOLED_ROWS) * (source == self.pool[0])
+        self.pool = source, sums + np.vander(gaps_s, 3, increasing=True).sum(axis=0)
+        mean_s, by_length_s = (self.pool[1][1:] / self.pool[1][:2]).tolist()
+        self.usual_s, both_ends_s = float(gaps_s.mean()), min(by_length_s, 2 * mean_s)
+        return (both_ends_s, both_ends_s) if watch and not watch.ais else (self.usual_s, mean_s)
 
-def _first_s(gaps_s: Floats, watch: Watch | None) -> float:
-    """The weight of a track's first row, by the gaps of its batch."""
-    by_length = np.average(gaps_s, weights=gaps_s if watch and not watch.ais else None)
-    return float(min(by_length, 2 * gaps_s.mean()))
+    def lacking_s(self, track: _Track, gap_s: float, first_s: float, due_s: float) -> float:
+        """What a row pays for its track's first. The gap of that one is NaN."""
+        if self.given is not None and math.isnan(gap_s):
+            self.given[track] = first_s
+        elif self.given and gap_s and track in self.given:
+            self.given[track] += (lacking_s := max(due_s - self.given[track], 0))
+            return lacking_s
+        return 0
 
 
 class RowSums:
@@ -220,12 +238,16 @@ class RowSums:
         spans = zip((batch.t - np.nan_to_num(seconds)).tolist(), times, strict=True)
         broke = np.array([sensor.may_have_failed(*span, own.usual_s) for span in spans])
         others = (gaps > 0) & ~broke
-        first_s, else_s = (
-            _first_s(seconds[which].clip(max=most_s), batch.watch) if which.any() else own.usual_s
-            for which in (gaps > 0, others)
-        )
+        first_s, else_s, due_s = own.usual_s, own.usual_s, 0.0
+        if others.any():
+            else_s, _ = replace(own).first_s(seconds[others].clip(max=most_s), batch.watch)
         if (gaps > 0).any():
-            own.usual_s = float(seconds[gaps > 0].clip(max=most_s).mean())
+            first_s, due_s = own.first_s(seconds[gaps > 0].clip(max=most_s), batch.watch)
+        for row, key in enumerate(tracks):
+            seconds[row] += own.lacking_s(sensor.tracks[key], gaps[row], first_s, due_s)
+        own.first_t = min(times) if math.isnan(own.first_t) else own.first_t
+        if 0 < _FIRST_SCANS * due_s < np.abs(batch.t - own.first_t).max():
+            own.given = None
         for row in np.flatnonzero(np.isnan(gaps)).tolist():
             seconds[row] = first_s
             sensor.tracks[tracks[row]].backdate(times[row], own.usual_s)

@@ -10,7 +10,11 @@ was not watched.
 
 A sensor that misses scans also misses a vessel before its first row and after its last. Those two
 times add up to the mean gap by length, sum(w w) / sum(w), which such a row gets instead if its
-sensor scans all vessels alike. That is taken for at most twice the mean, as of random reports.
+sensor scans all vessels alike. That is taken for at most twice the mean, as of random reports. Small
+batches of one such sensor pool their gaps.
+
+A stream's first scans show no gap, and then only the short ones. So each later row of those scans
+also pays what its track's first row has turned out to lack.
 
 In a gap of over MOST_S, the vessel may have sailed on unheard, or lain at its berth. So a track's
 newest row then pays for more of the gap if its own speed needs that for the distance made good.
@@ -35,7 +39,7 @@ MAX_TRACKS = 8192  # Forty full batches of ids that all differ.
 MAX_SPANS = 16
 """Of a track. Beyond that the farthest from its newest row is forgotten."""
 
-_STEADY_ROWS = 100
+_STEADY_ROWS, _POOLED_ROWS, _FIRST_SCANS = 100, 32, 8
 _ALWAYS = np.array([[-np.inf], [np.inf]])
 
 Paid = list[float]
@@ -52,6 +56,12 @@ class Weigher(msgspec.Struct):
     usual_s: float = FIRST_S
     steady_s: float = FIRST_S
     """The same over many batches."""
+    source: str = ""
+    pooled: tuple[float, float, float] = 0.0, 0.0, 0.0
+    """The faded sums of 1, w and w w, over the latest gaps of that source."""
+    first_t: float | None = None
+    given: dict[int, float] | None = {}
+    """To each track's first row so far, or None after the first scans."""
 
     def weigh(self, rows: Batch, unbroken: Floats = _ALWAYS, scan_s: float = 0) -> Floats:
         """`unbroken` (2, n) is the watch around each row. A sensor that states the time of one slow
@@ -80,19 +90,43 @@ class Weigher(msgspec.Struct):
                 del tracks[key], self.places[key]
         seconds = np.empty(len(rows))
         seconds[order] = weights
-        first_s = self.usual_s
+        first_s, due_s = self.usual_s, 0.0
         if (follows := seconds > 0).any():
             gaps_s = seconds[follows].clip(LEAST_S, most_s)
             first_s = self.usual_s = float(gaps_s.mean())
+            due_s, by_length_s = self._pool(gaps_s, rows.watch.source if rows.watch else "")
             if rows.watch and not rows.watch.ais:
-                first_s = min(float((gaps_s**2).mean()) / first_s, 2 * first_s)
+                first_s = due_s = min(by_length_s, 2 * due_s)
             self.steady_s += (self.usual_s - self.steady_s) / (
                 1 + _STEADY_ROWS / int(follows.sum())
             )
         for paid, now in firsts:
             if (at := bisect_left(paid, now)) % 2 == 0 and paid[at : at + 1] == [now]:
                 paid[at] = max([now - self.usual_s, *paid[max(at - 1, 0) : at]])
+        self._make_up(rows, seconds, first_s, due_s)
         return np.where(seconds < 0, first_s, seconds.clip(LEAST_S))
+
+    def _pool(self, gaps_s: Floats, source: str) -> tuple[float, float]:
+        """Adds a batch's gaps, and returns the mean gap by number and by length."""
+        kept = math.exp(-len(gaps_s) / _POOLED_ROWS) * (source == self.source)
+        count, total, squares = (
+            kept * own + float((gaps_s**power).sum()) for power, own in enumerate(self.pooled)
+        )
+        self.source, self.pooled = source, (count, total, squares)
+        return total / count, squares / total
+
+    def _make_up(self, rows: Batch, seconds: Floats, first_s: float, due_s: float) -> None:
+        """Adds to the `seconds` of the first scans what their tracks lack of `due_s`."""
+        if (given := self.given) is None:
+            return
+        for row, key in enumerate(np.asarray(rows.track).tolist()):
+            if seconds[row] < 0:
+                given[key] = first_s
+            elif seconds[row] > 0 and given.get(key, due_s) < due_s:
+                seconds[row], given[key] = seconds[row] + due_s - given[key], due_s
+        self.first_t = self.first_t or float(rows.t.min())
+        if 0 < _FIRST_SCANS * due_s < abs(rows.t - self.first_t).max() or len(given) > MAX_TRACKS:
+            self.given = None
 
     def forget(self) -> None:
         """Of what was paid, since those rows are gone and may come again. Tracks still go on."""
