@@ -46,10 +46,28 @@ def test_any_mix_reads_so_from_callers_that_say_nothing(seed):
     assert not Mix(seed, silent=True).errors()
 
 
+HARD_MIXES = {
+    "a step whose later batches overtake a backlog": 70,
+    "a relief that returns for two minutes": 87,
+    "an outage in the files of two receivers": 98,
+    "late batches of a wrong clock": 221,
+    "a trailing sensor beside a stream that has ended": 299,
+    "a stream that ends while its clock is ahead": 407,
+    "one sensor's backlog while another goes on": 507,
+    "a leap ahead after late batches": 114156,
+}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", HARD_MIXES.values(), ids=HARD_MIXES.keys())
+def test_so_do_the_mixes_that_each_need_a_rule(seed):
+    assert not Mix(seed, silent=True).errors()
+
+
 @pytest.mark.long
 @pytest.mark.xfail(reason="Several faults of time at once.", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("seed", [507, 518])
-def test_a_silent_clock_that_is_minutes_behind_reads_so_beside_other_faults(seed):
+@pytest.mark.parametrize("seed", [302, 518])
+def test_late_batches_read_so_beside_a_backlog_or_a_clock_that_is_minutes_behind(seed):
     assert not Mix(seed, silent=True).errors()
 
 

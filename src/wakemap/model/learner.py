@@ -122,7 +122,8 @@ class Learner:
             batch, used = batch[~spare], used[~spare]
         if not batch:
             return statistics.body(self._movable)
-        scene = statistics.admit(batch, Outside(hint.fleet_t, hint.clock_error_s, hint.outvoted))
+        of_fleet = hint.fleet_t, hint.clock_error_s, hint.outvoted
+        scene = statistics.admit(batch, Outside(*of_fleet, memory.weigher.lag_s(batch)))
         if scene.moved:
             start, end, by_s = scene.moved
             for dates in memory.tracks.atoms["first_t"], memory.tracks.atoms["last_t"]:

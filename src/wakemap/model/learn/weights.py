@@ -22,6 +22,7 @@ newest row then pays for more of the gap if its own speed needs that for the dis
 
 import math
 from bisect import bisect_left
+from statistics import median
 
 import msgspec
 import numpy as np
@@ -40,6 +41,8 @@ MAX_SPANS = 16
 """Of a track. Beyond that the farthest from its newest row is forgotten."""
 
 _STEADY_ROWS, _POOLED_ROWS, _FIRST_SCANS = 100, 32, 8
+_ASIDE_S, _ASIDE = 10, 0.1
+"""A straight run may lead aside by so many seconds' way, and this share of itself."""
 _ALWAYS = np.array([[-np.inf], [np.inf]])
 
 Paid = list[float]
@@ -127,6 +130,20 @@ class Weigher(msgspec.Struct):
         self.first_t = self.first_t or float(rows.t.min())
         if 0 < _FIRST_SCANS * due_s < abs(rows.t - self.first_t).max() or len(given) > MAX_TRACKS:
             self.given = None
+
+    def lag_s(self, rows: Batch) -> float:
+        """What to add to a batch's times, if a sample of its vessels have sailed straight from or
+        to their newest rows. NaN if none has, or if its caller says anything of time itself."""
+        if rows.track is None or rows.watch or rows.age_s is not None:
+            return math.nan
+        lags_s = []
+        for row in range(0, len(rows), len(rows) // _POOLED_ROWS + 1):
+            key, velocity = int(rows.track[row]), complex(rows.vx[row], rows.vy[row])
+            if (paid := self.known.get(key) or self.once.get(key)) and abs(velocity) > KNOT_M_S:
+                took_s = (complex(rows.x[row], rows.y[row]) - complex(*self.places[key])) / velocity
+                if abs(took_s.imag) < _ASIDE_S + _ASIDE * abs(took_s.real):
+                    lags_s.append(paid[-1] + took_s.real - float(rows.t[row]))
+        return median(lags_s or [math.nan])
 
     def forget(self) -> None:
         """Of what was paid, since those rows are gone and may come again. Tracks still go on."""

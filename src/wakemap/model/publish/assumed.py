@@ -21,6 +21,7 @@ from wakemap.model.publish.lags import Move
 from wakemap.model.publish.roving import Roving
 from wakemap.model.publish.spans import Span
 from wakemap.model.publish.stays import BOX, LULL, STAY, Table
+from wakemap.model.publish.stream_time import is_filed
 from wakemap.model.settings import present as settings
 
 _MOST_SPELLS = 96
@@ -128,7 +129,7 @@ class Assumed(msgspec.Struct):
                 spell.lead_s = min(float(t[t.searchsorted(t[0], "right")] - t[0]), usual_s)
             left = np.exp((t - t[-1] - usual_s / 2)[:, None] / spell.memory_s)
             spell.faded = tuple((seconds[at] @ left).tolist())
-            watched.append(self._insert(spell))
+            watched.append(self._insert(spell, is_filed(batch)))
         self.roving.follow(batch, seconds, usual_s)
         return watched
 
@@ -194,11 +195,11 @@ class Assumed(msgspec.Struct):
                 )
         return np.frombuffer(b"".join(row.tobytes() for row in rows), STAY)
 
-    def _insert(self, spell: _Spell) -> Span:
+    def _insert(self, spell: _Spell, filed: bool = False) -> Span:
         spells, was = self.spells, Box()
         spells.insert(at := bisect_right(spells, spell.first_t, key=lambda own: own.first_t), spell)
         spell.opening = at == 0
-        if at and _joins(spells[at - 1], spell):
+        if at and _joins(spells[at - 1], spell, filed):
             was = spells[at - 1].box
             spells[at - 1].take(spells.pop(at))
             at -= 1
@@ -235,12 +236,12 @@ class Assumed(msgspec.Struct):
         a.duty = min(seconds / (a.end - a.start), 1)
 
 
-def _joins(spell: _Spell, later: _Spell) -> bool:
-    """A long gap stays a lull of its own if there were too few vessels to be sure of it."""
+def _joins(spell: _Spell, later: _Spell, filed: bool = False) -> bool:
+    """A long gap stays a lull of its own, since rows that are yet to come may show that the vessels
+    had not left. After a file, that is likely."""
     if spell.source != later.source or min(spell.duty, later.duty) < 1:
         return False
-    thin = spell.vessels[1] < 2 * settings.FEW_VESSELS
-    lull = thin and later.first_t - spell.end > settings.LEAST_SILENCE_S
+    lull = later.first_t - spell.end > (settings.GAP_S if filed else settings.LEAST_SILENCE_S)
     return spell.watches_until(later.first_t) and not lull
 
 

@@ -22,11 +22,13 @@ MOST_LAGS, _FEWEST_VESSELS = 8, 3
 
 
 class Outside(NamedTuple):
-    """What the other streams say of time. See `FleetTime`."""
+    """What the other streams say of time, by `FleetTime`, and what a batch's tracks do."""
 
     fleet_t: int = 0
     clock_error_s: int = 0
     outvoted: bool = False
+    tracked_s: float = np.nan
+    """`Weigher.lag_s`."""
 
 
 class Move(NamedTuple):
@@ -46,6 +48,8 @@ class Trial(msgspec.Struct, array_like=True):
     last_t: float
     """The times of the first and the last."""
     batches: int = 1
+    resumes: bool = False
+    """Whether the first went on with tracks that had been left behind, as a backlog does."""
 
     @property
     def keeps_step(self) -> bool:
@@ -97,6 +101,13 @@ class Lags(msgspec.Struct):
         known, unset = min(self.shown, key=misfit_s, default=0), last_t < settings.UNSET_T < known_t
         most_s = settings.GAP_S if is_filed(batch) else settings.LATE_S
         most_s = settings.QUIET_S if unset and not confirmed else most_s
+        if self.shown and min(misfit_s(known), misfit_s(0)) > settings.THIN_S:
+            # A late batch may lie nearest to the present with the wrong lag. Its tracks tell.
+            tracked = min([0, *self.shown], key=lambda each: abs(each - fleet.tracked_s))
+            if abs(tracked - fleet.tracked_s) < settings.THIN_S and not is_filed(batch):
+                if tracked:
+                    return tracked
+                most_s = -np.inf
         if misfit_s(known) < min(misfit_s(0), most_s, max(abs(known) / 2, settings.THIN_S)):
             beside = not confirmed and abs(was_t - own.now) < settings.GAP_S < abs(known) / 2
             return self._again(known, last_t, own, fleet.fleet_t, beside)
@@ -109,10 +120,13 @@ class Lags(msgspec.Struct):
         right_t = clock if confirmed else fleet.fleet_t
         if is_filed(batch) or abs(last_t - right_t) < settings.THIN_S:
             return 0
-        if move := self._shown(batch, t, own, clock * confirmed, fleet.fleet_t):
+        if move := self._shown(batch, t, own, clock * confirmed, fleet):
             if own.leapt_by(move.by_s) and not confirmed:  # The clock has been put right.
                 return self._take_back(own, own.leap[1], move.by_s)
             own.now = min(own.now, present_t) if move.by_s < 0 else own.now
+            newest_t = float(right_t + settings.STEP_S - move.by_s)
+            if move.end < newest_t < own.now - settings.GAP_S:  # Others may have overtaken it.
+                move = move._replace(end=newest_t)
         if move or (not confirmed and (move := self._outvoted(batch, last_t, own, fleet))):
             return self._adopt(move, own.now)
         # It takes a second batch to believe in a leap of days that the vessels sail across.
@@ -144,12 +158,13 @@ class Lags(msgspec.Struct):
         return 0
 
     def _shown(
-        self, batch: Batch, t: Floats, own: StreamTime, clock: float, fleet_t: int
+        self, batch: Batch, t: Floats, own: StreamTime, clock: float, fleet: Outside
     ) -> Move | None:
         """A new lag behind the present. `clock` is 0 unless it is confirmed."""
-        last_t, present_t = float(t.max()), clock or own.last_t
+        last_t, present_t, fleet_t = float(t.max()), clock or own.last_t, fleet.fleet_t
         stepped = t.min() < own.now - settings.THIN_S or 0 < clock < last_t
-        if stepped and (move := self._sailed(batch)):
+        leaps_alone = abs(fleet_t - own.now) < settings.LATE_S < t.min() - max(own.now, fleet_t)
+        if (stepped or (leaps_alone and _is_small(batch))) and (move := self._sailed(batch)):
             return move
         if abs(lead_s := last_t - present_t) < settings.THIN_S or not (clock or _is_small(batch)):
             return None
@@ -161,12 +176,16 @@ class Lags(msgspec.Struct):
             return None
         # Rows that lead may be the fresh ones beside a backlog, unless few or the fleet says not.
         most_s = settings.LATE_S if own.is_slight(batch) else settings.BACKLOG_S
-        sure = clock or not 0 < lead_s < most_s or abs(fleet_t - present_t) < settings.STEP_S
+        sure = clock > 0 or not 0 < lead_s < most_s or abs(fleet_t - present_t) < settings.STEP_S
         far = not 0 < lead_s < settings.LATE_S
         leapt = t.min() > own.last_t + settings.THIN_S  # A fast simulation drifts ahead instead.
-        trial = self._tried(last_t, present_t, leapt or far) if sure or far else None
+        resumes = bool(stepped and lead_s < 0 and abs(fleet.tracked_s) < settings.THIN_S)
+        trial = self._tried(last_t, present_t, leapt or far, resumes) if sure or far else None
         if not trial or 0 < trial.least_s < settings.TRAILING_S:
             return None
+        if not (clock or far):  # For so long, a stream that has ended may seem to confirm it.
+            sure &= trial.last_t - trial.since_t > 2 * settings.STEP_S
+        sure &= not (trial.resumes and trial.least_s < settings.BACKLOG_S)
         return trial.move if sure or trial.is_no_backlog else None
 
     def _outvoted(self, batch: Batch, t: float, own: StreamTime, fleet: Outside) -> Move | None:
@@ -213,7 +232,9 @@ class Lags(msgspec.Struct):
         move = Move(float(batch.t.min()), float(batch.t.max()), float(np.median(lags_s[on])))
         return move if abs(move.by_s) > settings.THIN_S else None
 
-    def _tried(self, t: float, present_t: float, may_begin: bool) -> Trial | None:
+    def _tried(
+        self, t: float, present_t: float, may_begin: bool, resumes: bool = False
+    ) -> Trial | None:
         """The trial that a batch of this time belongs to, if that keeps step."""
         lag_s = present_t - t
         near = (each for each in self.trials if abs(each.least_s - lag_s) < settings.STEP_S)
@@ -224,9 +245,9 @@ class Lags(msgspec.Struct):
         # Outages of equal length also put rows equally far ahead, but the present then follows.
         if own and not (lag_s < 0 and present_t >= own.last_t):
             lags_s = min(own.least_s, lag_s), max(own.most_s, lag_s)
-            own = Trial(*lags_s, own.since_t, t, own.batches + 1)
+            own = Trial(*lags_s, own.since_t, t, own.batches + 1, own.resumes)
         elif may_begin:
-            own = Trial(lag_s, lag_s, t, t)
+            own = Trial(lag_s, lag_s, t, t, resumes=resumes)
         else:
             return None
         self.trials = [*self.trials, own][-MOST_LAGS:]

@@ -2,8 +2,9 @@
 have shared the vessels out.
 
 A *station* is a stream's box. It watches the cells that its own traffic has sailed beside. It
-also watches a piece that lived only before or after its time, if it has seen much of the traffic
-of the piece's station, or if the piece lies in its box and is of a pattern that it has never seen.
+also watches a piece that lived only before or after its time, or whose station it takes turns
+with. For that it must have seen much of that station's traffic, or else the piece must lie in its
+box and be of a pattern that it has never seen.
 """
 
 import numpy as np
@@ -20,6 +21,7 @@ from wakemap.model.publish import pulses, stays
 from wakemap.model.settings import present as settings
 
 _AROUND_M = SQUARE_M / 2 * (np.indices((3, 3)).reshape(2, -1, 1) - 1)
+_OVERLAP = 0.1  # Of their time, two stations that take turns may share so much.
 _DUTY_STEPS = 2**24  # So that sums of shares come back to zero exactly.
 
 
@@ -84,15 +86,20 @@ class Assumed:
         The last two arguments are as `_beside` gives them."""
         (first_t, last_t), count = self._cells.life, len(self._stream)
         began = np.minimum.reduceat(self._table["start"], firsts := moments.starts(self._station))
-        ended = np.maximum.reduceat(
-            self._table["end"] * (self._table["shape"] == stays.BOX), firsts
-        )
+        boxed = self._table["shape"] == stays.BOX
+        ended = np.maximum.reduceat(self._table["end"] * boxed, firsts)
         after = np.maximum(last_t - settings.STEP_S, first_t + settings.STEP_S)
         before = np.minimum(first_t + settings.STEP_S, last_t - settings.STEP_S)
         able = (began > after.min(initial=np.inf)) | (ended < before.max(initial=-np.inf))
-        if not able.any():
+        seconds = np.add.reduceat(self._table["seconds"] * boxed, firsts)
+        both_s = np.maximum.outer(ended, ended) - np.minimum.outer(began, began)
+        turns = seconds + seconds[:, None] < (1 + _OVERLAP) * both_s
+        turns &= np.minimum.outer(ended, ended) > np.maximum.outer(began, began)
+        np.fill_diagonal(turns, False)
+        if not (able := able | turns.any(axis=0)).any():
             return np.zeros((2, 0), np.int64)
-        near, other = ((began[able] > after[:, None]) | (ended[able] < before[:, None])).nonzero()
+        outside = (began[able] > after[:, None]) | (ended[able] < before[:, None])
+        near, other = (outside | turns[:, able][self.own] & (self.own >= 0)[:, None]).nonzero()
         other, seen = np.flatnonzero(able)[other], np.zeros((count + 1, count + 1))
         np.add.at(seen, (self.own[cell], station), self._cells.seconds[cell])
         kin = seen > settings.KIN_SHARE * seen.diagonal()[:, None]
