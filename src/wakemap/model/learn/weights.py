@@ -10,8 +10,8 @@ was not watched.
 
 A sensor that misses scans also misses a vessel before its first row and after its last. Those two
 times add up to the mean gap by length, sum(w w) / sum(w), which such a row gets instead if its
-sensor scans all vessels alike. That is taken for at most twice the mean, as of random reports. Small
-batches of one such sensor pool their gaps.
+sensor scans all vessels alike. That is taken for at most twice the mean, as of random reports.
+Small batches of one such sensor pool their gaps.
 
 A stream's first scans show no gap, and then only the short ones. So each later row of those scans
 also pays what its track's first row has turned out to lack.

@@ -99,7 +99,7 @@ class Lags(msgspec.Struct):
             return min(near, far + settings.STEP_S)
 
         known, unset = min(self.shown, key=misfit_s, default=0), last_t < settings.UNSET_T < known_t
-        most_s = settings.GAP_S if is_filed(batch) else settings.LATE_S
+        most_s: float = settings.GAP_S if is_filed(batch) else settings.LATE_S
         most_s = settings.QUIET_S if unset and not confirmed else most_s
         if self.shown and min(misfit_s(known), misfit_s(0)) > settings.THIN_S:
             # A late batch may lie nearest to the present with the wrong lag. Its tracks tell.
