@@ -101,3 +101,33 @@ The third row gains least. So part of the gain on the week probably comes from i
 1,000 vessels take 0.65 s of CPU: 0.30 s to sail, of which 0.14 s gathers the cells' columns, and 0.12 s to turn arrays into the reply's lists. No native code was needed.
 A call is cut into hundreds, so other reads get their turn. A new map of 10,000 cells takes 10 ms to prepare, and its shortlists grow to 14 MB.
 The replies for 1,000 vessels were the same bytes with numpy's wider SIMD code off and another BLAS kernel. ARM was not tried.
+
+## A route that leaves a lane
+
+The aim was never to be over 5% worse than dead reckoning. A new route that touches a lane misses it, so two more things were tried.
+
+**Judge the map by the vessel's own track.** Forecast from its oldest report to its last, and divide that error by dead reckoning's. Then lean to dead reckoning as this ratio rises through a range.
+Figures are at ten minutes.
+
+| Range | The straight route that touches a bend | The week's days for fitting | The invented estuary |
+|---|---|---|---|
+| **None** | 1.48 | 0.42 | 0.45 |
+| 1.5 to 2.5 | 1.36 | 0.42 | 0.45 |
+| 1 to 1.5 | 1.26 | 0.43 | 0.45 |
+| 0.9 to 1.1 | 1.17 | 0.58 | 0.61 |
+
+None reaches 1.05, and each needs a second forecast for every vessel, where 1,000 already take 0.7 of their second. It was not kept.
+
+**No forecaster can meet both aims on every route.** Take a lane that runs straight for 4 km and then bends by a radian in the next 4, and a new route that shares the first half and keeps straight.
+On that half, the two kinds of vessel have the same distribution of reports, and the map is the same, so any forecaster gives both the same answers. It can only choose how far to go from dead reckoning towards the lane.
+With 1,000 questions of each kind, over the whole length:
+
+| Share of the way from dead reckoning to our forecast | The lane's vessels, at ten minutes | The new route's, at its worst horizon |
+|---|---|---|
+| 0.05 | 0.95 | 1.04 |
+| 0.1 | 0.93 | 1.36 |
+| 0.55 | 0.52 | 5.7 |
+| **1** | 0.25 | 10.4 |
+
+So a gain of more than about 5% on the lane costs such a route over 5%. This case is also far worse than the 48% above: 4.5 times dead reckoning's error at ten minutes, since that is nearly exact on a straight line.
+The forecast is right to follow the lane, which all vessels that it knows have done. The bound of 5% can hold only for traffic that is like the map's, or that crosses it.
