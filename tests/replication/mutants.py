@@ -19,6 +19,7 @@ import pytest
 from msgspec import structs
 from replication import test_admission as admission
 from replication import test_copies as copies
+from replication import test_first_answers as first_answers
 from replication import test_frames as frames
 from replication import test_giving_up as giving_up
 from replication import test_hand_over as hand_over
@@ -48,6 +49,8 @@ from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.writer import Writer
 from wakemap.replication.spread.bridges import Bridges
 from wakemap.replication.spread.broadcast import Broadcasting
+from wakemap.replication.spread.listings import Listings
+from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, is_page
 from wakemap.replication.state.links import Calls
@@ -557,6 +560,15 @@ MUTANTS = {
         "False",
         giving_up.test_a_mend_waits_for_the_fine_body_of_keepers_that_have_yet_to_hand_over,
     ),
+    "no card lacks what its craft has just got": Mutant(
+        Fetching.tick,
+        " and not members.notes_changed",
+        "",
+        lambda: [
+            giving_up.test_an_heir_s_last_card_does_not_lack_the_fine_body_that_it_has_inherited(s)
+            for s in range(4)
+        ],
+    ),
     "a fine body that is wanted is settled": Mutant(
         Settling._is_due,
         "in self._fetching.turns",
@@ -808,6 +820,20 @@ MUTANTS = {
         "pushed",
         always(None),
         partial(tangles.test_gateways_that_met_by_radio_use_their_direct_link, tangles.EDGE),
+    ),
+    "a veteran's listing replaces a newcomer's": Mutant(
+        Listings._review_targets,
+        "not target.is_a_veterans",
+        "False",
+        with_patches(
+            first_answers.test_a_booting_craft_prefers_the_listing_of_one_that_has_caught_up
+        ),
+    ),
+    "a craft's own settling does not trickle": Mutant(
+        Wants._settlings_last,
+        "craft == self._members.me",
+        "False",
+        first_answers.test_a_craft_fetches_its_own_settling_before_those_of_all_others,
     ),
     "a name that is guessed is checked": Mutant(
         Broadcasting._on_records,

@@ -9,7 +9,7 @@ from wakemap.lab.dst.answers import answer, pieces_in
 from wakemap.lab.dst.hosts import Disk
 from wakemap.replication import round_of, wire
 from wakemap.replication.saving import fetching, saves, writer
-from wakemap.replication.state.registers import Found
+from wakemap.replication.state.registers import Found, HandedOver, Lacked
 
 
 @pytest.mark.parametrize("disk", ["lost", "image"])
@@ -217,3 +217,49 @@ def test_a_card_that_is_stored_without_its_pieces_gives_way_to_the_real_one(
     assert holder in s.bystander.craft.face.cards or not (by_checkpoint or in_range)
     assert s.clock.run_until(lambda: shows_a_piece(s.bystander, holder), 10)
     s.end(batches=6 - by_checkpoint)
+
+
+def notes_of(host, other):
+    return {type(note) for note in host.craft.face.cards[other.me].presence.notes}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_heir_s_last_card_does_not_lack_the_fine_body_that_it_has_inherited(seed):
+    """A craft's word that it lacks something stands while it is off. So it must be current."""
+    s = Script(8, seed=seed)
+    giver, other, witness, *_, heir = s.hosts[1:]
+    s.on_island([giver, other])
+    s.stop(s.origin)
+    s.partition([giver, other, witness])
+    assert s.clock.run_until(lambda: s.counted(witness) == 2, 5)
+    s.stop(giver, other)
+    s.mend()
+    s.lose_disks(s.origin, other)
+    assert s.clock.run_until(lambda: Lacked in notes_of(witness, heir), 60)
+    s.read(heir)
+    s.wait(2 + seed / 100)
+    s.partition([giver])
+    s.start(giver)
+    s.retire_all([giver], told=giver)
+    s.cut((giver, host) for host in s.hosts if host is not heir)
+    assert s.clock.run_to(lambda: HandedOver in notes_of(heir, heir), 30)
+    assert Lacked not in notes_of(heir, heir)
+    s.stop(heir, giver)
+    s.wait(30)
+    s.start(heir)
+    s.settle(finely=True)
+
+
+def test_a_page_that_comes_to_a_silent_craft_after_all_have_lacked_it_doubles_and_loses_nothing():
+    s = with_short_window(6)
+    s.fly(6, 1)
+    copies, late = s.copies(), s.hosts[-1]
+    forget(s, "p", s.hosts)
+    assert s.decide(s.feed, 1, within_s=40) == "unknown"
+    s.restore(late, copies[late])
+    s.wait(20)
+    assert s.put(s.feed, 1) == s.put(s.feed, 2) == "unknown"
+    s.start(late)
+    s.wait(10)
+    assert s.decide(s.feed, 1) == s.decide(s.feed, 2) == "saved"
+    s.end(batches=8)

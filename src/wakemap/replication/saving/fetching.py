@@ -82,7 +82,7 @@ class Fetching(Part):
 
     def tick(self, is_beside_a_copy: bool) -> None:
         now, members = self._io.now, self._members
-        if now < self._review_at:
+        if now < self._review_at and not members.notes_changed:  # That card may be its last.
             return
         self._review_at = now + _REVIEW_EVERY_S
         if is_beside_a_copy:  # Each change of cards would have all the pieces shown anew.
