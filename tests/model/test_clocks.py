@@ -97,6 +97,14 @@ def test_a_second_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the_same
         assert found.vessels == pytest.approx(true.vessels, rel=0.1)
 
 
+@pytest.mark.parametrize("off_s", [-HOUR_S, -3 * DAY_S])
+def test_a_live_sensor_that_is_hours_behind_may_be_the_first_to_call(off_s):
+    fleet, pairs = Fleet(), (minutes(k, HERE, (-0.2, 0.5), 200)[-30:] for k in (0, 1))
+    for wrong, own in zip(*pairs, strict=True):
+        fleet.fold("craft", wrong + off_s * TIME, own, arrived_t=own[-1, 0])
+    assert fleet.map().patterns[0].first_seen == pytest.approx(START_T, abs=120)
+
+
 @pytest.mark.parametrize("witness", [True, False], ids=["beside another craft", "alone"])
 def test_a_backlog_of_an_hour_that_drains_at_the_live_pace_leaves_no_trace(witness):
     batches, fleet = minutes(0, HERE, (0, 3)), Fleet()

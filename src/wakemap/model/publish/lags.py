@@ -179,7 +179,8 @@ class Lags(msgspec.Struct):
         sure = clock > 0 or not 0 < lead_s < most_s or abs(fleet_t - present_t) < settings.STEP_S
         far = not 0 < lead_s < settings.LATE_S
         leapt = t.min() > own.last_t + settings.THIN_S  # A fast simulation drifts ahead instead.
-        resumes = bool(stepped and lead_s < 0 and abs(fleet.tracked_s) < settings.THIN_S)
+        resumes = bool(stepped and abs(fleet.tracked_s) < settings.THIN_S)
+        resumes &= bool(own.first_t + settings.GAP_S < last_t < present_t)
         trial = self._tried(last_t, present_t, leapt or far, resumes) if sure or far else None
         if not trial or 0 < trial.least_s < settings.TRAILING_S:
             return None

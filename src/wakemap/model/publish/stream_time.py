@@ -55,7 +55,9 @@ class StreamTime(msgspec.Struct):
             if first_t > now + gap_s:  # A leap back to where it was shows that both times go on.
                 again = self.leap[0] < 0 and first_t - gap_s < self.leap[1] < last_t
                 self.leap = (-1.0, -1.0) if again else (max(now, 0.0), first_t)
-                self.gap = self.gap if again or now < 0 else (now, first_t)
+                # A first glimpse before the right time was by a wrong clock, and left no backlog.
+                begins = now < 0 or (self.on_time and now < self.first_t + settings.STEP_S)
+                self.gap = self.gap if again or begins else (now, first_t)
             if last_t > now:
                 self.now, self.live, self.behind = last_t, live, None
             return
