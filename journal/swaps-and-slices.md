@@ -106,6 +106,23 @@ The trees were meant as a ceiling for any rule on pairs, and they are below the 
 
 The 728 are mostly of the hardest kinds. Of the 89 wrong ones, 22 are of `many`, 18 of `harbour` and 13 of `forks`. Only one is of `opposed`.
 
+## Scored for the release
+
+Seeds 118101 to 118103 were scored once, at f6e67926, with the same join and the last changes to weights and dating. **The aim of 80 was missed by two.**
+
+| | 0.6.0 | Now | 0.6.0, all nine seeds of this page | Now |
+|---|---|---|---|---|
+| Exact sets | 70 of 87 | **78** | 212 of 261 | 236 |
+| True patterns matched | 741 of 773 | 759 | | |
+| RMSE, m/s | 0.144 | 0.144 | 0.147 | 0.138 |
+| Bytes a step | 2.9 | 3.2 | 2.9 | 3.2 |
+
+So one world in ten has a wrong pattern. On these seeds only `hub` lost a set, and it errs by 0.243 m/s for 0.123. `spread` errs by 0.221 for 0.157, and `gradual` by 0.167 for 0.126.
+Over the nine seeds no kind has fewer exact sets than in 0.6.0, so the losses of `opposed`, `many` and `harbour` look like chance. Two kinds still err more there: `hub`, 0.211 for 0.169, and `opposed`, 0.132 for 0.110.
+
+`vessels` is within 10% of the truth in 73 of 75 worlds. `slow` now reads 0.87, 0.95 and 0.94 of it. `radar` reads 0.80 to 0.91 on all nine seeds, which is a bias, and was not traced.
+Density's error is 1.02 times a central counter's at the median, and 1.50 at most.
+
 ## Size: missed
 
 The aim was 500 lines fewer in `learn/`, `settings/` and `fuse/`. They have about 45 more. A search for repeated code found none there.
