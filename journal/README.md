@@ -126,6 +126,7 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 
 ## Patterns
 
+- [Steady ids in a harbour](steady-ids.md)
 - [Routes that stay the same from load to load](routes.md)
 - [The thirteenth field, and patterns in several places](split-fields.md)
 - [Lanes that cross](crossing-lanes.md)

@@ -129,6 +129,7 @@ pattern's id is a hash of its oldest stamp. Every stamp in it resolves to it.
 Every ten minutes of its rows' time, a craft fuses the map after a save, and its next batch *adopts* its
 pieces' ids; among at most 48 streams, also every 6 s of the first two minutes. From then on a pattern is named by the vote of its traffic: in a merge the older id
 stays, unless the other has three times the rows, and both resolve. In a split the larger part keeps it.
+In disorder age has no weight, and a piece keeps an id that has become an alias of its pattern.
 
 An id resolves while any piece carries it. If that piece's group no longer passes the listing, its `state` is
 `unlisted`, and its rows count as `other`. A piece keeps six stamps: its oldest, and then those likeliest to have been listed. A discard takes them all.

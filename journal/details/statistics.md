@@ -8,7 +8,8 @@ A row is z = (x, y, vx, vy), weighted by w, the seconds since its track's latest
 0.02 to 120, or to the stated time of one slower scan, up to 600. After a longer gap, of up to 600 s, a vessel under way may have sailed unheard or lain at
 its berth, so its row pays for more of the gap if its speed needs that for the distance made good. Each second of a track is paid for once, so a late or repeated row within such seconds weighs
 0.02. A row with none in the 600 s before it pays up to the track's next, if that is within 600 s and came in an earlier batch, and
-else gets the latest mean gap. If its sensor states a watch and is not AIS, that mean is weighted by length, up to twofold, to make up for the scans that it misses at a track's ends. No row pays across time that was not watched, nor, at a sensor that moves,
+else gets the latest mean gap. If its sensor states a watch and is not AIS, that mean is weighted by length, up to twofold, to make up for the scans that it misses at a track's ends.
+Small batches of one such sensor pool their gaps. During a stream's first eight scans, each later row also pays what its track's first row has turned out to lack. No row pays across time that was not watched, nor, at a sensor that moves,
 for more than seven of its usual gaps. Rows without a track id get the tracker's gaps. A sensor that hears
 more reports than it sends gives each row's `seconds` itself, up to an hour.
 
