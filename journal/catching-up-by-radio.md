@@ -81,7 +81,7 @@ Real craft that had been aged had none: 300 patrols filled their channel with wh
 
 ## Results on fresh seeds
 
-[The manual](../docs/promises.md#where-radios-miss-30-seconds) has the table. Heals took 28 and 25 s, and 24 with the ten minutes really run. Power cuts took 23 and 26 s.
+[The page of details](details/promises.md#where-radios-miss-30-seconds) has the table. Heals took 28 and 25 s, and 24 with the ten minutes really run. Power cuts took 23 and 26 s.
 The final code took 28 s for a heal and 25 for a power cut.
 **The aim was 20 s, and the margin is thin.** Only those two, one more power cut and the last returns ran after the fix above. Before it, 300 real craft took 42 s after a power cut, 20 of them after their sensors had drained.
 On 64 kbit/s, 36 real boats were fresh in 11, 13 and 18 s (p99), against 47 on the last one's seed.

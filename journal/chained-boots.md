@@ -25,7 +25,7 @@ The model left out the encoding and fetching of links, settling, `finished`, mig
 
 ## The design
 
-The rules are in [docs/replication.md](../docs/replication.md#rules). In short: each boot has a new random name and goes on from the sum on its disk;
+The rules are in [docs/replication.md](../docs/replication.md#the-rules-of-saving). In short: each boot has a new random name and goes on from the sum on its disk;
 a head says which calls it holds; a head is dropped only for one that contains it; and heads that have parted are added up again from pieces.
 
 ### A boot is a stream, and a craft has one slot

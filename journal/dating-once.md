@@ -4,7 +4,7 @@
 That took 1,000 lines. Five of 60 random mixes of faults were still read wrongly, one of them threefold.
 
 **Decision.** A live sensor gives each row's age, and the row is dated by the craft's clock. Nothing is dated again.
-[The manual](../docs/statistics.md#dates) has the rules.
+[The page of details](details/statistics.md#dates) has the rules.
 
 | Option | Verdict |
 |---|---|

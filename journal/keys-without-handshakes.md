@@ -1,6 +1,6 @@
 # Keys without handshakes
 
-[The manual](../docs/security.md#radios) describes what was built.
+[The page of details](details/security.md#radios) describes what was built.
 
 ## The problem
 

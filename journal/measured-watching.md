@@ -5,7 +5,7 @@ where a craft had watched. In the lab's `patrol` world it gave 1.49 times the tr
 error was twelve times a central counter's. A prototype found 0.45 to 1.98 times the truth, by how the craft moved.
 
 **Decision.** A batch says what was watched. The body keeps that as stays, and the reader divides each cell's
-vessel time by the fleet's exposure there. [The manual](../docs/statistics.md#watching) has the rules.
+vessel time by the fleet's exposure there. [The page of details](details/statistics.md#watching) has the rules.
 
 ## Results
 
