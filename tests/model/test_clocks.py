@@ -55,6 +55,7 @@ HARD_MIXES = {
     "a stream that ends while its clock is ahead": 407,
     "one sensor's backlog while another goes on": 507,
     "a leap ahead after late batches": 114156,
+    "a closed lane in files that come newest first": 117356,
 }
 
 

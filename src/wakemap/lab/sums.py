@@ -1,6 +1,6 @@
 """Sums the saved rows' weights and velocities, to hold the published statistics against them.
 
-It shares no code with the model, and follows the definition in docs/statistics.md. Rows without a
+It shares no code with the model, and follows journal/details/statistics.md. Rows without a
 track id are weighed by the learner's tracker. Of those, a body states the sums that it was given,
 and its cells are held against that.
 """

@@ -101,7 +101,8 @@ class Lags(msgspec.Struct):
         known, unset = min(self.shown, key=misfit_s, default=0), last_t < settings.UNSET_T < known_t
         most_s: float = settings.GAP_S if is_filed(batch) else settings.LATE_S
         most_s = settings.QUIET_S if unset and not confirmed else most_s
-        if self.shown and min(misfit_s(known), misfit_s(0)) > settings.THIN_S:
+        late_s = min(misfit_s(known), misfit_s(0), abs(first_t - fleet.fleet_t) / 2)
+        if self.shown and late_s > settings.THIN_S:
             # A late batch may lie nearest to the present with the wrong lag. Its tracks tell.
             tracked = min([0, *self.shown], key=lambda each: abs(each - fleet.tracked_s))
             if abs(tracked - fleet.tracked_s) < settings.THIN_S and not is_filed(batch):
@@ -184,7 +185,8 @@ class Lags(msgspec.Struct):
         trial = self._tried(last_t, present_t, leapt or far, resumes) if sure or far else None
         if not trial or 0 < trial.least_s < settings.TRAILING_S:
             return None
-        if not (clock or far):  # For so long, a stream that has ended may seem to confirm it.
+        if not (clock or far or own.is_slight(batch)):
+            # For so long, a stream that has ended may seem to confirm it.
             sure &= trial.last_t - trial.since_t > 2 * settings.STEP_S
         sure &= not (trial.resumes and trial.least_s < settings.BACKLOG_S)
         return trial.move if sure or trial.is_no_backlog else None

@@ -176,6 +176,8 @@ class Statistics:
             state.pulse.come_back(now)
         if moved and moved.start <= self._was_t <= moved.end:
             self._was_t += moved.by_s
+        if now > self._was_t + 2 * present.POLL_S:  # What seemed late was a file out of order.
+            state.pulse.late_s[:] = 0
         self.count(len(batch) - len(scene.batch))
         return scene
 
