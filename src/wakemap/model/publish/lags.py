@@ -101,8 +101,7 @@ class Lags(msgspec.Struct):
         known, unset = min(self.shown, key=misfit_s, default=0), last_t < settings.UNSET_T < known_t
         most_s: float = settings.GAP_S if is_filed(batch) else settings.LATE_S
         most_s = settings.QUIET_S if unset and not confirmed else most_s
-        late_s = min(misfit_s(known), misfit_s(0), abs(first_t - fleet.fleet_t) / 2)
-        if self.shown and late_s > settings.THIN_S:
+        if self.shown and min(misfit_s(known), misfit_s(0)) > settings.THIN_S:
             # A late batch may lie nearest to the present with the wrong lag. Its tracks tell.
             tracked = min([0, *self.shown], key=lambda each: abs(each - fleet.tracked_s))
             if abs(tracked - fleet.tracked_s) < settings.THIN_S and not is_filed(batch):
