@@ -3,7 +3,7 @@
 A `Mix` is some hours of three lanes: one stays, one closes and one opens. Its `faults` say how the
 rows reach the fleet. Whatever they are, the lanes must read as they do when one craft gets the
 same rows in order, on a right clock. Its sensors give their rows' ages, or are `silent`: they give
-neither ages nor a watch. `python tests/mixes.py FIRST LAST [silent]` tries a range of seeds.
+neither ages nor a watch. `python tests/mixes.py FIRST LAST [silent [unset]]` tries those seeds.
 """
 
 import sys
@@ -39,7 +39,7 @@ class Sent:
 
 
 class Mix:
-    def __init__(self, seed, silent=False):
+    def __init__(self, seed, silent=False, clock_unset=False):
         self.rng = rng = np.random.default_rng(seed)
         self.every_s, self.span_s = int(rng.choice([10, 20, 30, 60])), int(rng.choice([30, 60]))
         lanes = []
@@ -52,6 +52,8 @@ class Mix:
         """Whether its sensors state their watch, and whether other craft keep the time."""
         self.silent, self.live = silent, self.stated or not silent
         """Unless it is live, it is sent far faster than real time."""
+        self.clock_unset = clock_unset
+        """Whether the craft's own clocks began in 1970, so that they tell only the pace."""
         self.faults, self.sent = [], []
         if self._has("outage", 0.2):
             start_t = START_T + rng.uniform(0.2, 1.9) * HOUR_S
@@ -197,7 +199,10 @@ class Mix:
             batch = batch_of(each.rows + each.off_s * TIME)
             if self.silent:
                 fast_t = START_T + 30 * 24 * HOUR_S + 0.002 * (each.at - START_T)
-                fleet.add(each.craft, replace(batch, arrived_t=each.at if self.live else fast_t))
+                arrived_t = each.at if self.live else fast_t
+                if self.clock_unset:
+                    arrived_t = 1 + (each.at - START_T + 60) * (1 if self.live else 0.002)
+                fleet.add(each.craft, replace(batch, arrived_t=arrived_t))
                 continue
             if self.live:
                 ages_s = (each.at - each.rows[:, 0]).clip(0)
@@ -238,7 +243,7 @@ def described(fleet, south_of_m=20_000):
 
 
 def _tried(seed):
-    mix = Mix(seed, "silent" in sys.argv)
+    mix = Mix(seed, "silent" in sys.argv, "unset" in sys.argv)
     kind = "live" if mix.silent else "stated"
     setting = [f"{mix.every_s}/{mix.span_s} s", *[kind] * int(mix.stated)]
     return mix.faults, setting + ["neighbour"] * int(mix.neighbour), mix.errors()

@@ -123,10 +123,12 @@ def test_shared_ais_loses_no_row_in_a_backlog_or_a_power_cut(fault, feed, make_f
         process.terminate()
     assert [finish(process)["waiting"] for process in feeds] == [0, 0]
     subprocess.run([*WAKEMAP, "settle", "--fleet", fleet.folder], check=True)
-    counted = Counter()
+    counted, vessels = Counter(), Counter()
     for pattern in caller.get("/v1/patterns?period=all")[1]["patterns"]:
-        counted[round(pattern["course"] / 90) * 90 % 360] += pattern["measurements"]
+        counted[course := round(pattern["course"] / 90) * 90 % 360] += pattern["measurements"]
+        vessels[course] += pattern["vessels"]
     assert sent <= counted <= heard
+    assert vessels[0] + vessels[180] == pytest.approx(8, rel=0.1)  # Whenever that square was heard.
 
 
 def test_a_radar_beside_ais_counts_each_vessel_once_and_those_without_ais_too(feed, make_fleet):
