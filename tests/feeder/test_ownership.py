@@ -126,9 +126,15 @@ def test_receivers_that_start_together_give_the_right_vessels_at_once(every_s):
     assert vessels_of(sent) == pytest.approx(len(rows) * every_s / 75, rel=0.1)
 
 
-def test_receivers_that_start_in_sparse_traffic_give_the_right_vessels_after_ten_minutes():
-    rows = lanes(0, 600, an_hour=(4, 6, 8), every_s=5)
-    sent = run(rows, Receivers(0, 12, motion="roam", ranges=(0.3, 0.6)), step_s=5)
+BUSY_SQUARES_FIRST = pytest.mark.xfail(
+    reason="At first each watches only squares with vessels.", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("seed", [0, pytest.param(116105, marks=BUSY_SQUARES_FIRST)])
+def test_receivers_that_start_in_sparse_traffic_give_the_right_vessels_after_ten_minutes(seed):
+    rows = lanes(seed, 600, an_hour=(4, 6, 8), every_s=5)
+    sent = run(rows, Receivers(seed, 12, motion="roam", ranges=(0.3, 0.6)), step_s=5)
     assert vessels_of(sent) == pytest.approx(len(rows) * 5 / 600, rel=0.1)
 
 

@@ -36,7 +36,7 @@ _HERE_M, _NEAR_M = 300.0, 3000.0
 _BEARINGS, _RING_M, _RINGS = 16, 256.0, 240
 _FOLLOWED, _WITHIN_REACH, _LEAST_FOLLOWED = 2.5, 0.98, 3
 """A report shows reach if it ends a gap of under so many intervals. This share lies within it."""
-_TO_TELL_BEARINGS = 1500
+_TO_TELL_BEARINGS = 300
 """A receiver has one reach on all bearings, until it has so many of those."""
 _BEYOND_AREA_M = 5000.0
 _LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0

@@ -148,16 +148,12 @@ class Lookout:
 
 def joined(spans: list[Span]) -> Iterator[Span]:
     """In order of time. Those of one water that follow each other become one."""
-    runs: list[list[Span]] = []
+    runs: dict[tuple[object, float], list[Span]] = {}
     for span in sorted(spans, key=lambda span: span.until_s):
-        for run in runs:
-            last, alike = run[-1], (run[-1].rows.age_s is None) == (span.rows.age_s is None)
-            if alike and last.until_s == span.from_s and last.squares == span.squares:
-                run.append(span)
-                break
-        else:
-            runs.append([span])
-    for run in sorted(runs, key=lambda run: run[-1].until_s):
+        kind = frozenset(span.squares), span.rows.age_s is None
+        before = runs.pop((kind, span.from_s), [])
+        runs.setdefault((kind, span.until_s), []).extend([*before, span])
+    for run in runs.values():
         last, parts = run[-1], [span.rows.columns() for span in run]
         for span, part in zip(run, parts, strict=True):
             if "age_s" in part:
