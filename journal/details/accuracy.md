@@ -14,7 +14,7 @@ wakemap score --file new_york_2020-12-01_to_07.csv.gz --centre -74.033,40.64 --c
 
 ## Worlds
 
-The first command, on 29 kinds at 30 craft for 200 s:
+The first command, on 29 kinds at 30 craft for 200 s. The manual has [a later run](../swaps-and-slices.md#scored-for-the-release), on other seeds.
 
 | Exact sets of 87 | RMSE, m/s, geometric mean | ARI | cov 0.92 to 0.98 | mean 0.85 or more | Step, B |
 |---|---|---|---|---|---|
