@@ -83,6 +83,46 @@ Only the cost has been worse on both sets of seeds: a step of `offsets` again ta
 `slow` has 15 to 20% too few vessels after 200 s. A track's first row weighs a second until the craft has seen some vessel twice, and on one lane that loses one scan of six.
 The watch's own `seconds` might serve for that scan, which was not tried.
 
+## A short busy lane within a thin one
+
+This last lead gained nothing. All 728 recorded worlds were joined again, and a difference of three is noise.
+
+| Design | Exact | Wrong lanes | Worlds mended, broken |
+|---|---|---|---|
+| **As it is** | 639 | 223 | |
+| Part a group whose pieces' fluxes fall into two sets, 3.5, 4.5 or 6 times apart | 571, 609, 633 | 317, 251, 228 | At best 0, 6 |
+| The same by density | 563, 627, 638 | 361, 242, 232 | 1, 2 |
+| The same by the flux of the lane's whole width | 637, 638, 640 | 229, 224, 221 | 1, 0 |
+| A step in flux counts against pieces in turn, at two weights | 639, 641 | 220, 218 | 5, 3 |
+| It counts against corners; against links over gaps | 638; 635 | 226; 234 | 0, 1; 0, 4 |
+| Unlike spreads of speed count against a pair | 636 | 219 | 0, 3 |
+| A misfit between pieces in turn is a mild conflict | 630 | 240 | 1, 10 |
+| Loose ends are sought up to 90 or 150 apart, for 55 | 638, 637 | 220, 223 | 0, 1 |
+| Boosted trees on 34 features of a close pair, fitted on the other half of the seeds | 615 | 253 | |
+| The mean of their odds and ours | 634 | 222 | |
+
+A sector's edge cuts a lane lengthwise, so one piece's flux says little. Summed over the width it is sound, but then it finds one world of 728.
+The trees were meant as a ceiling for any rule on pairs, and they are below the present rule. We see no further rule of the join to try.
+
+The 728 are mostly of the hardest kinds. Of the 89 wrong ones, 22 are of `many`, 18 of `harbour` and 13 of `forks`. Only one is of `opposed`.
+
+## Scored for the release
+
+Seeds 118101 to 118103 were scored once, at f6e67926, with the same join and the last changes to weights and dating. **The aim of 80 was missed by two.**
+
+| | 0.6.0 | Now | 0.6.0, all nine seeds of this page | Now |
+|---|---|---|---|---|
+| Exact sets | 70 of 87 | **78** | 212 of 261 | 236 |
+| True patterns matched | 741 of 773 | 759 | | |
+| RMSE, m/s | 0.144 | 0.144 | 0.147 | 0.138 |
+| Bytes a step | 2.9 | 3.2 | 2.9 | 3.2 |
+
+So one world in ten has a wrong pattern. On these seeds only `hub` lost a set, and it errs by 0.243 m/s for 0.123. `spread` errs by 0.221 for 0.157, and `gradual` by 0.167 for 0.126.
+Over the nine seeds no kind has fewer exact sets than in 0.6.0, so the losses of `opposed`, `many` and `harbour` look like chance. Two kinds still err more there: `hub`, 0.211 for 0.169, and `opposed`, 0.132 for 0.110.
+
+`vessels` is within 10% of the truth in 73 of 75 worlds. `slow` now reads 0.87, 0.95 and 0.94 of it. `radar` reads 0.80 to 0.91 on all nine seeds, which is a bias, and was not traced.
+Density's error is 1.02 times a central counter's at the median, and 1.50 at most.
+
 ## Size: missed
 
 The aim was 500 lines fewer in `learn/`, `settings/` and `fuse/`. They have about 45 more. A search for repeated code found none there.
