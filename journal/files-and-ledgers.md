@@ -105,3 +105,40 @@ the first rows fill that interval themselves, which is why New York never showed
 | Each vessel's first report in six minutes | 372 | The median gap between any two rows was a second, so each bin's end passed for an outage | An outage is measured by a vessel's own interval |
 | A full hour, then a thinned file of that hour and the next | 17.8 | The saved rows set the usual interval | Each file has its own |
 | Files of five minutes, whose vessels report in turn every six | 22.5, and 0.1 after the changes above | No file shows the interval | It is taken from the rows saved just before. An hour reads 29.5, as its first file still weighs next to nothing |
+
+## A file with no vessel twice
+
+Such a file stated minutes of watch, and its rows stood for a second each. Up to 90 s they stood for all of it, which was a guess at the interval. Now it is one scan: it watched its last second, and each row stands for that.
+Alone it gives its count of vessels, which is low if it is shorter than their interval. Beside any file that shows the interval it weighs nothing. A file that grows keeps that start, or the second run would state the unpaid minutes after all.
+
+On the lane of 32, eleven kinds of series of an hour read 31.7 to 32.1. Four files of each vessel's last report read 22, and are now within 10% after each.
+
+## Voyages in a thinned file
+
+Thinned to ten minutes, the estuary's week read 1.60 of its vessel time. A gap of up to 25 minutes was paid in full, though the ferry lay at its berth. And a voyage's first row paid a whole interval, though in fixed bins it comes at the very start.
+The table has vessel time under way over that of the whole file, with no model. Each cell has the first report of each bin, the last, and one ten minutes after the vessel's last.
+
+| A row stands for | Estuary | New York | Straight lanes |
+|---|---|---|---|
+| Its gap, up to 2.5 intervals, as before | 1.60, 1.22, 1.63 | 1.12, 1.11, 1.14 | 1.17, 1.16, 1.14 |
+| Distance over speed | 0.96, 0.72, 1.05 | 0.79, 0.78, 0.77 | 1.16, 1.15, 1.13 |
+| One interval at most | 1.31, 1.00, 1.27 | 1.06, 1.05, 1.08 | 1.17, 1.16, 1.14 |
+| A late row begins a voyage unless it made its speed good, and stands for no more than the gap after it | 1.13, 0.94, 1.32 | 1.08, 1.08, 1.11 | 1.02, 1.15, 1.14 |
+| **The same, unless its velocity is within 30% of its last** (a third was kept) | 1.10, 0.90, 1.28 | 1.06, 1.07, 1.10 | 1.02, 1.15, 1.14 |
+
+**Distance over speed was the expected cure, and is wrong:** in ten minutes real vessels turn. Another estuary read 1.17 with the fourth rule, and within 15% with the fifth.
+The third kind of thinning is left. Its rows look like scans that meet a voyage at random, and those do need a whole interval.
+
+## Fewer vessels at a cropped file's edge
+
+These are other squares of the same hours of New York. Of the 316 cropped files, 294 have a vessel under way.
+
+| Taken for cropped if so many cross its edge | Whole files, of 361 | Cropped files | A series of hours reads |
+|---|---|---|---|
+| Three, and a third, as before | 0 | 161 | 1.02 |
+| Two, and a third | 0 | 199 | 1.02 |
+| A third | 2 | 232 | 1.02 |
+| A tenth | 2 | 249 | 1.03 |
+| **Over a quarter, and a vessel has gone after 2.5 intervals or two minutes, not five minutes** | 2 | 242 | 1.03 |
+
+No rule was found for an excerpt whose vessels stay within it. Leaving the rest unwatched for every small file would bring back the 1.24 to 2.05 of short series, which are the commoner input.

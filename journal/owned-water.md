@@ -131,6 +131,32 @@ So about 9% is left, and the worst of six seeds had 21%.
 The start had one more fault. A vessel that was first heard within 30 s was taken to have been there all along, although others had reported fifteen times by then. On a lane of 20 that added 1.2% to the first 70 s, and a run on
 real craft read 6.7% high. The window is now six usual intervals. The other part of that error is the body's: it states a piece's traffic in steps of 4.4%, and its times in whole seconds.
 
+### Bearings after 300 reports
+
+Those rules seemed to cost busy traffic 4% on real craft. By square, with no model, undoing all of them gained only 0.4%. With real learners, the fine bodies agreed with that, and the *published* ones did not.
+These are 24 roamers on seed 41 after 75 s, with no network:
+
+| | Fine bodies | Published |
+|---|---|---|
+| All rules | 0.94 | 0.86 |
+| Without B, the shorter hold, or the window of six intervals, each in turn | 0.94 | 0.86 |
+| Without A | 0.94 | 0.90 |
+| **A for 300 reports, not 1,500** | 0.95 | 0.90 |
+
+On three more seeds that gains 0.004 to 0.025 at 75 s, and under 0.01 after a partition, where 0.01 to 0.02 is still lost to the other rules. So only a part of the 4% is traced.
+Published bodies read up to 6% below fine ones in these first minutes, with or without the rules. They then lack a fifth of the cells, but the cause is not proved.
+
+Sparse traffic after ten minutes, on six to eight fresh seeds from 116101:
+
+| | 1,500 | 300 |
+|---|---|---|
+| 12 roam | 1.08 (0.99 to 1.19) | 1.03 (0.95 to 1.13) |
+| 6 stand | 1.05 | 1.06 |
+| 4 roam | 1.00 | 1.06 |
+| 4 roam, after 40 minutes | 0.99 | 1.01 |
+
+So four roamers pay for what twelve gain. Revising the reach at each of the first reports changed nothing more.
+
 ## One log, and not two
 
 The spool was a log of its own, with checksums, numbered files and a place in them that the database kept. The objections to SQLite were the wear of a commit for each datagram, and that a commit waits behind
@@ -181,7 +207,7 @@ All of this is of 095cdd5, in single runs on three busy cores.
 | Reboots | 0.93, 0.92 | 0.98, 0.98 | 0.95, 0.92 | 0.98, 0.96 |
 | Clock steps | 0.93, 0.91 | 0.99, 1.00 | 0.95, 0.93 | 0.98, 0.95 |
 
-All are within 10%, but **those rules cost busy traffic about 4%.** They also save a fifth of the rows. Which rule costs it was not traced. The likely cause is that sending busy times twice had hidden what shadows and poor owners lose.
+All are within 10%, but **those rules cost busy traffic about 4%.** They also save a fifth of the rows. A part of that has [since been traced and mended](#bearings-after-300-reports).
 
 On New York, before those rules, owned water scored -4.346, -4.122 and -4.193 nats, and emulated claims -4.366, -4.130 and -4.145. So the price was 0.007 in the mean and 0.048 on the worst day, for an aim of 0.05.
 
@@ -196,5 +222,31 @@ With `--radio-kbit 214 --duty 2.8` it saves 261, and 272 after a later change to
 
 Of 202 variants of five samples, as spreadsheets save them, one kind was misread: an MMSI in the cell after a logged time became its fraction of a second. That is mended.
 
-**The size is missed.** The feeder and its calls in `node/` have about 2,780 lines, for 3,666 in 0.6.0 and an aim of 2,666. They met that before the mends above and those of [files](files-and-ledgers.md#files-that-add-up-to-one).
-The one cut of that size is the search for rows that 0.5.0 may have sent. Without it such files would count twice, and with a blunter rule a daily export would be refused.
+## The size
+
+The aim was 1,000 lines fewer than in 0.6.0. **It is missed: there are 834 fewer.** The count is `wc -l` of whole files, on both sides:
+
+| | Files | Lines |
+|---|---|---|
+| 0.6.0 | The fifteen of `sensors/` that became `feeder/` | 2,301 |
+| | In `node/`: `fed/`, `api/{files,sharing,sides,vessels}.py`, `storage/marks.py` and `ages.py` | 1,363 |
+| Now | `feeder/` | 2,665 |
+| | In `node/`: `api/water.py` and `reading/water.py` | 165 |
+
+Readers, the command, and lines in shared files are left out on both sides. About 50 such lines are new, for `/v1/counted` and for dating a discard.
+
+No rule of any size was found that gains nothing. The lines below are estimates, and only the prices with figures were measured.
+
+| Dropping | Lines | Price |
+|---|---|---|
+| The search for rows that 0.5.0 read otherwise | 80 | Those files count twice. A blunt refusal saves 60, and stops a daily export |
+| Tokens for old ledgers' batches | 30 | A restore loses their rows with no word |
+| The interval from rows saved before | 20 | Files of a minute, with a report every three, give a third of their vessels |
+| Awaiting an owner's word after a kill | 13 | Each kill sends all kept reports again |
+| The fleet that a feed last met | 8 | A radar's second fleet gets no rows while a craft is away at the start |
+| Remembering a craft's `--max-rows` | 7 | Every full batch is rejected, and narrows the window to one |
+| Hysteresis, or the doubt of a new square | 4 each | A fifth more rows among 24 receivers, and 1.13 for 1.09 in sparse traffic |
+| Mending a first report's guess | 2 | A busy start reads 0.79 for 0.92 |
+| A reach for each bearing | 10 | Busy traffic reads 0.94 for 0.97 |
+
+The aim needs nearly all of them, so none was dropped.

@@ -99,13 +99,13 @@ Give a receiver that moves the craft's own position too, in the same source. Wit
 that it has left behind reads as empty. The same holds for a table from a sensor that moved.
 
 A quiet hour's rows show little of a sensor's water. So a file also watches the water that its ledger has stated for the nearest hours, if it has rows there, but of fewer than
-fifty vessels under way. A series of short files then gives what one long file does, within 4% for New York in half hours. A file that was cropped keeps to its own water, if a third of those vessels, and three or more,
+fifty vessels under way. A series of short files then gives what one long file does, within 4% for New York in half hours. A file that was cropped keeps to its own water, if over a quarter of those vessels
 appear or vanish at its edge. An excerpt with fewer, or without ids, passes for quiet hours, and the rest of that water reads as empty. Give it its own `--state-dir`.
 
 A silence is empty water, for up to twelve hours. It is an outage, and not watched, if three vessels under way fall silent together
 (for two minutes in a live source; in a file for five, or if they then appear together), or if a live source gives no line at all for 400 s.
 
-Where a file's vessels report every 90 s or less often, each row stands for the time since its vessel's last, up to two and a half usual intervals. Rows that a fuller file later adds in between stand for no more time. Both need vessels' ids.
+Where a file's vessels report every 90 s or less often, each row stands for the time since its vessel's last, up to 1.2 usual intervals, or 2.5 if it holds its velocity. A later row begins a voyage, and stands for one interval at most. A file that shows no interval is one scan. Rows that a fuller file later adds in between stand for no more time. Both need vessels' ids.
 
 A live row is dated by its age, so no clock on the feed's machine matters. If a live source's own times run far faster than the clock,
 it is a replay, and its rows keep those times.
@@ -132,7 +132,7 @@ an owner that ran 15 s before.
 neighbour heard in an owner's square, and it has some twice wherever water changes hands. Each live row stands for the time since its vessel's last
 report, up to two minutes, so `vessels` and `density` depend on neither.
 
-For its first half minute a receiver watches only the squares that have vessels. Where many start together in sparse traffic, `vessels` is about 9% high after ten minutes, and then falls. In busy traffic, receivers that roam read up to 9% low.
+For its first half minute a receiver watches only the squares that have vessels. Where many start together in sparse traffic, `vessels` is 3 to 6% high after ten minutes, and then falls. In busy traffic, receivers that roam read up to 9% low.
 
 Of two feeds on one machine that read the same radar for one fleet, only the first sends its targets, and the other says so. A feed that has never met a craft is taken to be of any fleet.
 
