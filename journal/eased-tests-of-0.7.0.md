@@ -1,21 +1,21 @@
 # Tests that became less strict in 0.7.0
 
 This lists the tests and checkers that are still less strict than in 0.6.0 (50300d0), or than midway through this release (9df2f2c).
-A model that wrote none of the changes read them as diffs, and ran only the few that are named under "What was put back".
-The last reading went from 3880263 to a9c62b1. Rows about older changes are carried over from three earlier readings. The worst come first in each table.
+A model that wrote none of the changes, but for the two named under "Not read", read them as diffs, and ran only the few that are named under "What was put back".
+The last reading went from c4f12413 to f8f7bea7. Rows about older changes are carried over from four earlier readings. The worst come first in each table.
 
-**Not all of the replacements are as strict.** The main gaps are the faults of shared AIS, and the time for a save's answer on radios.
+**Not all of the replacements are as strict.** The main gaps are a takeover of shared AIS, and the time for a save's answer on radios.
 
 ## Eased, with no replacement as strict
 
 | File and test | What was eased | Verdict |
 |---|---|---|
-| `feeder/test_shared_water.py`, the faults of shared AIS | A takeover may double 8 s of rows, for 3 s, or none after a deaf receiver. In a backlog or a power cut, every shared row may count twice | The design accepts doubled counts where densities hold. But the tests of backlogs and power cuts check no density, so nothing replaces the limit |
+| `feeder/test_shared_water.py`, a takeover | It may double 8 s of rows, for 3 s, or none after a deaf receiver | The design accepts doubled counts where densities hold. This test checks no density, though that of moving receivers does |
 | Saves on radios, in the storms | An answer gets 10 s, for 2.5. Sensors widen their window when faults end | The interface's ten seconds cover these in part |
 | `lab/dst/fleet.py`, `is_lost` | A retired craft whose known addresses have all moved is restarted with new seeds. That came after storm 70534 failed | The simulation now helps the product. No craft could find the fleet there, but the manual's "whenever it next runs in reach" omits the condition |
-| `model/test_clocks.py`, the 60 silent mixes | Those that come in real time, about half, now have a right clock at the craft | All 60 pass, for 55 in 0.6.0, but on a kinder input. Their author reports that several later seeds fail which passed then |
+| `replication/test_poor_bridges.py`, `a_bridge_that_is_offered_more...` | Its steps had lost their padding by accident. With it, seed 1 takes 110 s for a limit of 81, and is expected to fail | It passed in 0.6.0, so this is a regression. The input is as strict as then |
+| The adapted script of a restart under shared AIS | Its vessels now sail a steady lane, and not abreast into new water | A kinder input for the check of `vessels` that replaced its exact count. `--abreast` gives the old one |
 | `model/test_gossip.py`, `test_body.py` | Components' counts must sum to the total only at reviews, and not at every step | In part by design. The total is still exact, and every change of shape must now be such a review |
-| `test_retiring.py`; `save_lane` | The first waits 10 s for `totals`. The second's gaps are 24 s, for 4 | Small |
 
 ## Less strict, with a reason that holds
 
@@ -29,7 +29,7 @@ The last reading went from 3880263 to a9c62b1. Rows about older changes are carr
 | Images and copies, in both checkers | `chaos` excuses an image its earlier batches until the heal ends. The simulation excuses a witness that runs twice, and `finished` for a craft that is rolled back or stood in for | They follow from the one exception. The first is wider than it needs to be |
 | `chaos/test_limits.py`, `radios_whose_frames_collide...` | The heal's limit is stricter: 30 s, outright. But the bodies now have a budget of detail | Sound, since that is the product's budget. It has since been halved, so the times do not compare with earlier ones |
 | `readers/test_velocities.py` | A wrong tracker must now give no row, but the test's own helper holds the rows back | Only a radar shows that `feed` itself does so |
-| `lab/dst/toy.py` | No storm makes an empty difference that changes a body. The toy's codec also ignores for how many batches a step stands, which the real one must be told | One written test has the first case. No storm can see the second go wrong |
+| `lab/dst/toy.py` | No storm makes an empty difference that changes a body | One written test has that case |
 | `lab/accuracy/ahead.py` | Density is summed on staggered points. That came after its test failed, and the limit is the same | A fairer measure, since a lane could pass between rows of points. Earlier scores do not compare |
 | `twins_on_one_feed`; `independent/checker.py` | Agreement is demanded once the second copy has stopped. A repeat may be told no place | As the manual and the interface say |
 | `feed` from two ledgers | The tests of marks, claims and verdicts are gone, and the growing file has one ledger. Another ledger's file is refused | By design |
@@ -40,6 +40,8 @@ The last reading went from 3880263 to a9c62b1. Rows about older changes are carr
 | The same file, `images_of_most` | On radios, it first orders a settling | Sound: nearly all disks are bad, and it already waited for direct links to settle |
 | `node/test_budget.py`; `model/test_stated.py`, `a_step_that_only_counts...` | A review's cost leaves out its counts, and the total may be one review over the budget | It follows from the rule, by which a review is paid for afterwards |
 | `model/test_statistics.py`, `the_noise_of_a_few_slow_reports...` | This new test was later told its sensor's noise | A learner measures that, and the test has none |
+| `replication/test_frames.py`, `node/test_radio.py`: the duty cycle | Only a craft that doubts its disk must keep its share from its boot on | The promise is of any hour, and `test_duty.py` checks that through crashes. It drives the account alone, so no test has a whole craft restart within an hour's count |
+| `admin/test_retiring.py` | It waits 10 s for `totals`. The count is checked as before | `totals` is null until every stream has settled, for which the interface gives 10 s. Without the wait, `one_heir_on_the_island...` fails |
 | `test_imports.py` | `lab/commands` may import what `cli` may | Its 1,100 lines were moved from there. They left the count of lines outside the lab without being removed |
 
 ## What flatters the figures
@@ -71,7 +73,14 @@ A grown or rolling file is checked by the seconds watched at each place, and not
 A file's watch now includes the time before its first scan, and the tests of its seconds keep their tolerances. The test of a long bridge's lost fragments first lets earlier pulls arrive.
 `many-cuts` takes a file that has just vanished as empty, and the record of a fault run has the calls that a closing sensor cut off.
 
+The simulation now owes what is only in a radio's log of gossip. It leaves out that log on direct links, which is as strict as before: the log is compressed, so the checker never saw it on either.
+The toy's codec now checks for how many batches a step stands. `lab/sums.py` follows the rule of first scans, with no new slack.
+`save_lane` has gaps of 24 s, for 4, because its new test asks for a listed pattern. The old lane is under 1 km long, and 0.6.0 does not list it either.
+
 ## What was put back
+
+The four tests of backlogs and power cuts of shared AIS check `vessels` in the shared square, within 10%. They gave 8.04 to 8.58 for 8, with up to all of its rows doubled.
+Water that one receiver alone hears is not checked there. The 60 silent mixes also run with 0.6.0's input, in which a craft can tell only the pace. All 60 pass, for 55 then.
 
 No storm is expected to fail, and the storms' excuses cover only the craft and batches concerned. Storms with few pieces demand a whole map.
 A call that was `absent` must not count. The tests of an image after a power cut are back, as is the keeper that is behind, without its pause.
@@ -84,7 +93,8 @@ Tangle 10710 must pass again, with three others and a shared line that failed in
 
 ## Not read
 
-The adapted copies of the outside bug scripts. One of them, `duty_cycle.py`, is given other settings, and its author reports that it still misses.
+The last reader's own two changes: `released/` expects 400 for a read token of 0.3.0, and `admin/test_restoring.py` no longer retires craft that are too old to answer with `--stolen`.
+The adapted copies of the outside bug scripts, but for their changes since 00c8990a. One of them, `duty_cycle.py`, is given other settings, and its author reports that it still misses.
 The last reading did not check again the rows that it carried over, where their files had not changed, and itself measured none of the effects on the figures.
 The earlier readings left out the fuzzing, the archives, the tests of the map, most new files of tests that replace none,
 and the deleted `node/test_sharing.py` and `node/test_fed_files.py`.
