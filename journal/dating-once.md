@@ -116,3 +116,29 @@ A craft's answer depends only on its batches, when they arrive, and its neighbou
 | A lone replayed sensor, set back by d while it was off | An older file | No vessel is seen on both sides of the break, and there is no pace to keep | The file |
 | A second sensor that is d ahead | Fresh rows beside a backlog of d | Until d has passed, both are two series of batches that are d apart | The backlog until then, if d is under two hours |
 | A caller that is d late | One whose clock is d behind | Each row arrives d after its `t` | Late, if d is small. The present is right both ways |
+
+## Eight more rules, and a rate that hardly moved
+
+Twenty-six misread mixes were known. Each rule was run by itself on the mixes that it was meant for.
+
+| Rule | Mixes that it mends |
+|---|---|
+| Where a batch's vessels were last seen tells which known lag a late batch has, and that a backlog is no wrong clock | 76, 221, 256, 507, 737, 114493 |
+| Vessels that sail across a leap which the fleet does not make show a lag at once | 407, 605, 114222 |
+| Stations that take turns watch each other's water. A relief that came back for two minutes had halved a lane's watched time | 87, 376, 587 |
+| A new lag also moves the later batches that overtook it, which had been refused above | 70, 81 |
+| A stream that has ended may seem to confirm the present for four minutes, so a trial must last longer | 299, 741 |
+| A long gap stays a lull of its own until all rows have come. Half of the vessels had looked like empty water before an outage | 98, 114156 |
+| A wrong clock may be the first to call. Its leap to the right time had passed for an outage | 117228, found later |
+| A caller's lateness is forgotten when the stream's time leaps. A file out of order had kept a closed lane active | 117356, found later |
+
+The first six mended 18 of the 26. **On 300 fresh mixes, from 117260, the first seven gained nothing:** 11 were misread before, and 11 after, with two mended and two broken.
+The last rule and a narrower fifth then mended two of those, which are no longer fresh. 117448 stays broken by the first rule: once a batch is misdated, its tracks confirm the error.
+So the earlier 3 of 150 was lucky, and the faults have a long tail that rules shorten only one case at a time.
+
+| Not kept | Why |
+|---|---|
+| A silent caller's first rows get no more than 1.2 of the steady gap | It mends 302, but would starve AIS beside a radar |
+| A full batch does not end the doubt about a leap of one row | It did not mend 114722 |
+
+The commonest case left is two sensors in adjoining water that share track ids, with clocks 200 s apart (518, 775, 117372, 117418). Probably a vessel that crosses between them is paid for twice, or not at all. Paying it by its distance is untried.

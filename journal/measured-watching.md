@@ -172,3 +172,30 @@ Streams that own squares now state their traffic exactly at each review, and it 
 Bodies of format 3 are not converted on disk. Their differences are stored against one another, by keepers too, so every store would
 have had to convert them in step. Instead the one codec walks both formats, with the old limits and priors, and readers convert what they read.
 The first migration took the old header's box for the water, and woke closed lanes: 0.6.0 had shrunk that box to its cells that were awake.
+
+## A slow sensor's first scans
+
+A stream's first rows weighed a second, since no gap was known, and the first gaps to show are the short ones. So `slow` read 0.80 to 0.85 of the truth after 200 s.
+Starting from the watch's `seconds` would not serve it, as its sensors send a few vessels every second. Instead a track's later rows pay what its first has turned out to lack.
+
+| Weights over the true vessel time, after 180 s | Random reports, 20 s apart | 50 s apart | `slow`, seeds 114101 to 114103 |
+|---|---|---|---|
+| The second row pays | 0.89 | 0.71 | |
+| Each row, while the estimate rises | 0.93 | 0.75 | 0.88 to 0.92 |
+| And small batches pool their gaps | 0.95 | 0.77 | 0.90 to 0.93 |
+| **Pooled, and each row of the first eight scans** | 0.99 | 0.76 | 0.92 to 0.95 |
+
+Regular scans of 30 s give 0.99 to 1.00 with each. On the fresh seeds 118101 to 118103, `slow` reads 0.87, 0.95 and 0.94. Random reports that are 50 s apart still read 0.86 after half an hour, since a pass of 400 s seldom holds a long gap.
+
+## Crowded lanes without ids
+
+`radar` reads 0.80 to 0.91. Without ids, a track takes its neighbours' rows. The learned interval then shrinks and the learned noise grows, so it takes more: a lane of 2.6 km with 56 vessels reads 24, and 26 in 0.6.0.
+
+| Change | That lane | `radar`, three seeds | Their exact sets |
+|---|---|---|---|
+| None | 24 | 0.88 to 0.91 | 3 |
+| A gate at a chi-square of 20 | 32 | | |
+| A penalty of 1.5 on rows that come before the interval is over | 36 | 0.93 to 0.95 | 3 |
+| Of 3 | 51 | 1.04 to 1.07 | 0 |
+
+`patches/one-row-a-scan.patch` has both. The tests were not run on it. Keeping the penalty out of a track's score, and away from the first guess of 20 s, is untried.

@@ -128,3 +128,8 @@ Other sensors were tried offline, on 12 patrolling craft for 2,000 s, with one s
 | Stand, and see their whole sectors | 0.98 | 0.20 (the counter's 0.14) | 0.100 | 0.97 |
 
 Why a short range narrows the velocities' regions is not known.
+
+## The ratio of 1.65
+
+`roam` with seed 114101 was scored from gossip, while its craft still sent. The same run gives 1.22 once settled. With the fine cells' weights in the gossiped bodies it gives 1.40, with their shapes 1.60, and with both 1.31.
+Coarse bodies that are sent afresh give 1.46. So the excess is the price of the radio: about half is rounding, and half the dead-band. A narrower band would cost bytes, and was not tried.
