@@ -3,7 +3,7 @@
 It begins whenever it hears of its retirement, be that a year late, and goes on through any boots.
 It sends each of three *heirs* (see `estate`) the roster, its heads, its pieces, and last the word
 that this was all. It trusts no earlier receipt: each says which datagram the heir needs next. It
-keeps asking one that has all, in case that it loses its disk.
+keeps asking one that has all, in case that it loses its disk or is retired in turn.
 """
 
 import zlib
@@ -107,7 +107,8 @@ class Bequeathing(Part):
         now, heirs = self._io.now, self._chosen()
         for heir in heirs:
             retry_s = min(max((now - heir.advanced_at) / 4, _RETRY_S[0]), _RETRY_S[1])
-            if now - heir.sent_at > (retry_s if heir.due else _SWEEP_S):
+            is_awaited = heir.due or heir.answered_at < heir.sent_at
+            if now - heir.sent_at > (retry_s if is_awaited else _SWEEP_S):
                 self._go_on(heir)
         if len(heirs) < HEIRS and now - self._sought_at > _SEEK_EVERY_S:
             self._seek({heir.address for heir in heirs})
@@ -123,7 +124,8 @@ class Bequeathing(Part):
     def _chosen(self) -> list[_Heir]:
         since = self._io.now - _GIVE_UP_S
         heirs = (self._heirs[craft] for craft in self._members.serving(sorted(self._heirs)))
-        return [heir for heir in heirs if heir.answered_at > since or heir.due is None][:HEIRS]
+        heard = (heir for heir in heirs if heir.answered_at > since - _SWEEP_S * (heir.due is None))
+        return [*heard][:HEIRS]
 
     def _seek(self, known: set[str]) -> None:
         cards = (
