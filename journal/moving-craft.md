@@ -133,3 +133,5 @@ Why a short range narrows the velocities' regions is not known.
 
 `roam` with seed 114101 was scored from gossip, while its craft still sent. The same run gives 1.22 once settled. With the fine cells' weights in the gossiped bodies it gives 1.40, with their shapes 1.60, and with both 1.31.
 Coarse bodies that are sent afresh give 1.46. So the excess is the price of the radio: about half is rounding, and half the dead-band. A narrower band would cost bytes, and was not tried.
+
+On real craft, `overlap` 117101 gave 1.67 although its inputs had stopped. The map erred by 0.103, as usual, and the counter by only 0.062. It was not traced further.
