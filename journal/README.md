@@ -41,6 +41,7 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 
 ## Saving
 
+- [Fewer rules of saving](fewer-rules-of-saving.md)
 - [Chained boots on real craft](chained-boots-on-real-craft.md)
 - [The losses that chained boots left](the-last-losses.md)
 - [Giving up on answers](giving-up-on-answers.md)
@@ -157,6 +158,7 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 
 **Replaced** by [The posterior in Python, absorbed recursively](recursive-posterior.md):
 
+- [Reads from a sheet](reads-from-a-sheet.md)
 - [The cost of a velocity query](query-cost.md)
 
 ## Sensors and feeding
@@ -199,6 +201,8 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 
 ## Measurements, each of the code of its day
 
+- [Patrols and the duty cycle](patrols-and-the-duty.md)
+- [A power cut on radios](a-power-cut-on-radios.md)
 - [Three hundred real craft on a channel that collides](three-hundred-real-craft.md)
 - [Every measured run](results.md)
 - [The baseline](baseline.md)
@@ -235,6 +239,11 @@ Each file in [bugs/](bugs/) says who found one bug, how it showed, its cause, it
 These were built and are not in the code. Search the entries for a patch's name to learn why.
 
 - [adapted-bug-scripts.patch](patches/adapted-bug-scripts.patch)
+- [a-test-of-crowded-lanes.patch](patches/a-test-of-crowded-lanes.patch)
+- [clients-among-patrols.patch](patches/clients-among-patrols.patch)
+- [early-rows-lose-the-choice.patch](patches/early-rows-lose-the-choice.patch)
+- [fewer-rules-of-saving.patch](patches/fewer-rules-of-saving.patch)
+- [patrols-and-power-cuts.patch](patches/patrols-and-power-cuts.patch)
 - [frames-on-direct-links.patch](patches/frames-on-direct-links.patch)
 - [hurried-offers.patch](patches/hurried-offers.patch)
 - [ids-that-steady-the-join.patch](patches/ids-that-steady-the-join.patch)

@@ -1,5 +1,7 @@
 # Bridges and thin lines
 
+The fixes of tangle 88433 and of the overloaded bridge are not in 0.7.0. They are in [a patch](patches/patrols-and-power-cuts.patch).
+
 **Problem.** Three kinds of direct links missed the 30 s: [two sites on one line of 64 kbit/s](bugs/thin-bridge-collapses.md), [deep trees that lose 15%](bugs/lossy-links-agree-late.md),
 and [links that the traffic nearly fills](what-a-link-can-carry.md#links-that-traffic-nearly-fills). [The radio's protocol does worse there](two-protocols-stay.md).
 We counted the bytes offered to the line every two seconds, and followed the last register of a tree hop by hop.
@@ -66,7 +68,13 @@ The rules for trees were only measured on top of each other: 32 s at first; 27 w
 | Letting a link that was held back wait for its turn | A reply in another lane cleared its claim, and two pinned tangles never agreed. It is now pulled as soon as it may be |
 | Pulling only bridges out of turn, and no longer any guest whose turn is late | Two of 237 fresh tangles took 32 and 48 s, where they had taken 11. With that rule back they take 22 and 8. The results above are from before that, but the line still takes 16 s |
 
-Of 62 more fresh tangles, one is late, and has not been traced: in 88433, which mixes radios and direct links, one craft lacks one stream after 30 s.
+## Two regressions
+
+**Tangle 88433 took 32 s, and its radios were innocent.** A link gave up its turn for wholes as its pull left. If that was lost, the others waited for it, and nothing repeated it.
+The turn now ends with the reply. Of ten runs on that tangle's links, the two late ones went from 32 and 42 s to 12 each, and the rest did not change. One of six on the shared line went from 15 s to 19.
+
+**An overloaded bridge of 24 kbit/s took 57 to 110 s,** where it had taken 45 to 71. A bridge's least window is more than its queue holds.
+Once sixteen intervals in a row show under 64 kbit/s, a bridge now loses that window (57 to 64 s) and its spares (47 to 61). These are six seeds.
 
 ## Open: full links
 

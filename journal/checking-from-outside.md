@@ -1,5 +1,7 @@
 # Checking chained boots from outside
 
+The scenario of patrols, in the last section, is only [a patch](patches/clients-among-patrols.patch).
+
 The simulation says that no batch is lost or doubled. Two checks ask real craft the same, and neither was written with the replication.
 
 ## The main job runs the guide
@@ -109,3 +111,32 @@ but four of one minute give 8. The gate of 0 comes from the test's even lane, wh
 The guide's Python ran as written. In Chromium the map found "nothing odd" in water that was never watched, and now says that it cannot judge.
 It also found nothing odd at 100 knots in a lane where 40 was too fast, which was not tried again.
 A wrong guess: the straight track that the map invents would make vessels odd after a bend. Such tracks from 600 ordinary reports gave two odd ones.
+
+## Moving craft, on the code of 0.7.0
+
+**The check of 300 moving craft has not been run,** on either kind of link. Its scenario was only rehearsed, with twelve craft on commit 458744e1.
+
+In `tests/independent/patrols.py`, the radios follow the `patrol` world each second, and craft dock and take off between faults. A tenth are killed,
+the fleet is cut in two and healed, and then all are killed at once. That stands for a power cut, but unsynced writes survive it.
+While agreement is timed, radios that are out of reach are drawn together. Batches carry no `watch`, and the fleet is new.
+
+```sh
+cd tests
+python -m independent run patrols OUT --craft 12 --world patrol --ais 0 --seconds 16 --calm-s 2
+```
+
+`--radio --kbit 300` gives the colliding channel, with 5 km of range and 10% loss. Each column is one run of seed 1, on a busy machine.
+
+| | Direct links | Channel |
+|---|---|---|
+| Batches saved, and left in doubt | 261, 0 | 261, 0 |
+| Reads checked | 1,624 | 1,237 |
+| Lost, doubled or miscounted batches; reads that went backwards or lacked their craft's own | None | None |
+| Last disagreement after the heal, the power cut and the last batch | 6.4, 8.1 and 7.2 s | 1.1, 2.8 and 0.1 s |
+| Replies that differ from another of the same digest | None | **864** |
+
+All 864 differ only in the status's `on_air`, which is the answering craft's own time on the air. The manual does not name that field,
+and the checker does not list it among those of the answering craft, so the run on the channel fails. The checker was left as it is.
+No batch was refused, so these runs say nothing of overload. For the full check, give `--craft 300` and leave out `--seconds` and `--calm-s`.
+
+Also not tried from outside on this code: the guide, hand-overs with crashing heirs, `--duty`, changes of key, long absences, sparse or cropped files, and wrong clocks.

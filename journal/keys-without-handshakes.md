@@ -1,5 +1,7 @@
 # Keys without handshakes
 
+The quicker change of key on slow radios is not in 0.7.0. It is in [a patch](patches/patrols-and-power-cuts.patch).
+
 [The page of details](details/security.md#radios) describes what was built.
 
 ## The problem
@@ -90,3 +92,23 @@ A model that had not written the code found no leak of a key and no repeated non
 - Two radios with one IP address used to be one link to a third craft. It now tells them apart, and saves with both. Linux still hides each twin from the other.
 - A craft with a bad transmitter learned of it over the pairwise session. Dropping that report failed a test, rightly. It now rides in every eighth frame,
   so that loss adds no frame.
+
+## On slow radios
+
+Along a line of eight radios of 64 kbit/s, a new key took 97 s. A roster's page lasts 0.15 s there, and half of them meet a frame of the next craft, which the sender cannot hear.
+The repeat came after 9 s, because the pauses followed the radio's rate, as if twenty craft were always in range. Trying other shapes showed two more causes.
+All who heard one unread frame asked at once, and collided. And a craft that had waited 8 s drew a rival key, which then crossed the fleet again.
+
+A craft now asks once with each of its own frames, and sends the roster once. Those already follow the crowd, and are spread in time.
+The figures are median seconds until all neighbours understand each other, on the colliding channel with 10% more loss, after one craft is told. A line has 40 seeds, and the others six.
+
+| On 64 kbit/s | A line of 8 | 25 in range of each other | A grid of 36, some six hops wide |
+|---|---|---|---|
+| Before | 97, at worst 200 | 40 | 93 |
+| Only a longer wait before drawing a rival | 117 | 31 | 68 |
+| Only a turn with each own frame | 19 | 33 | 38 |
+| Both | 18 | 25 | 38 |
+| **Both, and the question goes with that frame** | 17, at worst 29 | 21 | 33, at worst 42 |
+| The same on 300 kbit/s, and before | 9 for 12 | 7 for 9 | 12 for 17 |
+
+A hop takes about four beats, so 30 s cover about 7 s divided by the beat in hops. The grid, whose beat is 1.6 s, needs about 90 kbit/s for its worst case.
