@@ -12,7 +12,10 @@ from client.test_sensor import batch, scenario, states, until
 
 
 class OrderingCraft(ScriptedCraft):
-    """It folds a feed's calls in order, and replies once `saving` is set."""
+    """It folds a feed's calls in order, and replies once `saving` is set.
+
+    That holds for a call that is out of turn too, so no pause of the test's process refuses one.
+    """
 
     def __init__(self, invalid=(), chance=lambda: "saved"):
         super().__init__(chance=chance)
@@ -49,11 +52,15 @@ class OrderingCraft(ScriptedCraft):
         return self._answer("pending" if fate == "pending" else "saved")
 
     async def _has_turn(self, feed, number):
-        with suppress(TimeoutError):
-            async with asyncio.timeout(0.1), self._folding:
-                return await self._folding.wait_for(
-                    lambda: feed in self.earlier or number <= self.feeds[feed] + 1
-                )
+        while True:
+            may_reply = self.saving.is_set()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0.1), self._folding:
+                    return await self._folding.wait_for(
+                        lambda: feed in self.earlier or number <= self.feeds[feed] + 1
+                    )
+            if may_reply:
+                return False
 
     async def _fold(self, call, rows):
         self.held.add(call)
@@ -66,14 +73,15 @@ class OrderingCraft(ScriptedCraft):
         return [rows["t"][0] for rows in self.folded]
 
 
-def test_one_slow_save_covers_a_window_of_batches_in_their_order():
+@pytest.mark.parametrize("late_s", [0, 0.3])
+def test_one_slow_save_covers_a_window_of_batches_in_their_order(late_s):
     craft, recording = OrderingCraft(), []
     craft.saving.clear()
 
     async def record(tag, feed, number):
         recording.append(number)
         await until(lambda: len(recording) >= 32)
-        await asyncio.sleep(random.uniform(0, 0.01))
+        await asyncio.sleep(random.uniform(0, 0.01) + late_s * (number == 5))
 
     async def play(sensor):
         outcome = asyncio.create_task(states(sensor, 100))
@@ -86,6 +94,17 @@ def test_one_slow_save_covers_a_window_of_batches_in_their_order():
     assert scenario(craft, play, before_send=record) == ["saved"] * 100
     assert craft.order() == [*range(100)]
     assert recording == [*range(1, 101)]
+
+
+def test_calls_that_were_refused_as_out_of_turn_are_saved_in_their_order():
+    craft, attempts = OrderingCraft(), []
+
+    async def record(tag, feed, number):
+        await until(lambda: number != 5 or any(attempt.status == 429 for attempt in attempts))
+
+    hooks = {"before_send": record, "on_attempt": attempts.append}
+    assert scenario(craft, lambda sensor: states(sensor, 100), **hooks) == ["saved"] * 100
+    assert craft.order() == [*range(100)]
 
 
 @pytest.mark.parametrize("invalid", [{0}, {5, 6}, {3, 40, 59}])
