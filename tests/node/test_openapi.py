@@ -217,8 +217,13 @@ async def a_forgotten_feed(call):
     await call.eventually(410, *PUT_BATCH, BATCH, 4, feed=feed)
 
 
+async def another_crafts_feed(call):
+    reply = await call.expect(503, *PUT_BATCH, BATCH, 1, feed=await call.feed(0))
+    assert reply["state"] == "pending"
+
+
 async def a_craft_alone(call):
-    """Of a crowd of batches, some are left pending, and the others find no room."""
+    """A crowd of batches finds no room. One is left pending, if it comes before the cut shows."""
     feeds = [await call.feed() for _ in range(150)]
     call.fleet.partition([[0], [1, 2, 3]])
     call.fleet.kill(1, signal.SIGSTOP)
@@ -285,9 +290,9 @@ def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
                 await part(call)
         return call.seen
 
-    parts = good_calls, bad_calls, settling, rosters, a_full_disk, a_craft_alone
+    parts = good_calls, bad_calls, another_crafts_feed, settling, rosters, a_full_disk
     with crossing_lanes(tmp_path, craft=4, cuttable=True) as fleet:
-        seen = asyncio.run(tour(fleet, *parts, a_lost_disk_and_no_coastline))
+        seen = asyncio.run(tour(fleet, *parts, a_craft_alone, a_lost_disk_and_no_coastline))
     old = unpacked(HERE / "doubts/0.6.0.tar.xz", tmp_path / "old")
     shutil.rmtree(old / "data/craft-004")
     with LocalFleet(old) as fleet:
