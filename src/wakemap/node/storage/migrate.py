@@ -13,6 +13,8 @@ from wakemap.replication import Whole
 from wakemap.replication import migrate as core
 from wakemap.roster import Roster
 
+CHAINED = 6
+"""The first format whose records and checkpoint the core reads as they are."""
 PLACE_RECORDS = "place", "place/turn", "place/running"
 """By these and some empty files, release 0.6.0 told a copy."""
 _SAVED = "ledger.saved-"

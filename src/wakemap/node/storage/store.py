@@ -25,7 +25,7 @@ from wakemap.node.storage import migrate
 from wakemap.node.storage.journal import Damaged, Journal
 from wakemap.replication import Whole
 
-FORMAT = 6
+FORMAT = 7
 CHECKPOINTED = "place/checkpointed"
 """The record which says that there was a checkpoint, so that a missing one has been lost."""
 _SEAL = "seal"
@@ -115,12 +115,13 @@ class Store:
         """In one transaction, which also takes in the checkpoint and seals today's format."""
         if self._format == FORMAT:
             return
-        version, wholes = self._checkpoint()
-        new = migrate.records(
-            self.records, self._format, wholes if version < FORMAT else [], version
-        )
-        if not self.lost_checkpoint:
-            new.pop(CHECKPOINTED, None)
+        new = self.records
+        if self._format < migrate.CHAINED:
+            version, wholes = self._checkpoint()
+            wholes = wholes if version < migrate.CHAINED else []
+            new = migrate.records(new, self._format, wholes, version)
+            if not self.lost_checkpoint:
+                new.pop(CHECKPOINTED, None)
         self._journal.begin(b"")
         Store.commit(self, dict.fromkeys(self.records, b"") | new)
         self.records = {key: value for key, value in new.items() if value}
@@ -236,8 +237,8 @@ class Store:
     def read_checkpoint(self) -> list[Whole]:
         """One of an earlier format has been moved into the ledger."""
         version, wholes = self._checkpoint()
-        self.lost_checkpoint |= version < FORMAT and CHECKPOINTED in self.records
-        return wholes if version == FORMAT else []
+        self.lost_checkpoint |= version < migrate.CHAINED and CHECKPOINTED in self.records
+        return wholes if migrate.CHAINED <= version <= FORMAT else []
 
     def _checkpoint(self) -> tuple[int, list[Whole]]:
         """With its format."""
