@@ -69,12 +69,6 @@ class Bundle(msgspec.Struct, frozen=True):
     def open_roster(self, signed: bytes) -> Roster:
         return rivals.opened([signed], partial(open_roster, self.authority)).roster
 
-    def is_authority_key(self, key: str) -> bool:
-        try:
-            return verify(self.authority, b"administer", bytes.fromhex(key)) == b""
-        except ValueError:
-            return False
-
     def open_bequest(self, signed: bytes) -> tuple[int, bytes]:
         """A retired craft, and what the administrator has fetched from it."""
         content = verify(self.authority, b"bequest", signed)

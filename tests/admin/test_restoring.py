@@ -241,7 +241,7 @@ def test_a_craft_whose_id_went_to_another_stops_and_its_batches_stay(make_fleet,
             winner.add(None, None)
             winner.add_key("sensor")
             told = [fleet.running.craft[0].api]
-            Calls(winner.own_key(), winner.ca).ask(told, roster=winner.signed_roster())
+            Calls(winner).ask(told, roster=winner.signed_roster())
             assert "gave this craft's id to its own craft-004" in process.communicate(timeout=30)[1]
         finally:
             process.kill()

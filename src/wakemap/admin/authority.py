@@ -35,6 +35,8 @@ from wakemap.area import Area
 from wakemap.credentials import API_PORT, BUNDLE_FILE, PEER_PORT, Bundle, write_json, write_private
 from wakemap.errors import WakemapError
 from wakemap.fleet import RUNNING_FILE, Running, RunningCraft
+from wakemap.node import challenges
+from wakemap.node.inputs import Decree
 from wakemap.node.links.addresses import join, refuse_link_local
 from wakemap.node.storage.store import Store
 from wakemap.replication import provisioned
@@ -205,9 +207,9 @@ class Authority:
     def count_keys(self, kind: str) -> int:
         return len(self._held.keys[kind]) + len(self._held.lost_keys.get(kind, ()))
 
-    def own_key(self) -> str:
-        """Reads and hands over rosters at any craft, whatever API keys the fleet has now."""
-        return credentials.sign(self._held.signing_key, b"administer", b"").hex()
+    def prove(self, challenge: bytes, decree: Decree | None) -> str:
+        """The key for one call to one craft, whatever API keys the fleet has now."""
+        return challenges.prove(self._held.signing_key, challenge, decree)
 
     def _key_of(self, kind: str, version: int) -> str:
         """Keys follow from the version that made them, so an old backup can find newer ones."""
@@ -216,6 +218,10 @@ class Authority:
 
     def serving(self) -> dict[int, str]:
         return {i: name for i, name in enumerate(self._held.names) if i not in self._held.retired}
+
+    def name(self, craft: int) -> str:
+        """Empty for one that this folder does not know."""
+        return self._held.names[craft] if craft < len(self._held.names) else ""
 
     def find(self, name: str) -> int:
         if name not in self._held.names:

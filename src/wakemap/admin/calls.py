@@ -6,11 +6,16 @@ from dataclasses import replace
 from pathlib import Path
 
 import msgspec
+from aiohttp import ClientSession
 
 from wakemap import client
+from wakemap.admin.authority import Authority
 from wakemap.client import Attempt, Endpoint
 from wakemap.errors import WakemapError
+from wakemap.node import challenges
+from wakemap.node.inputs import Decree
 
+_PATH = "/v1/roster"
 _AT_ONCE = 256
 _TIMEOUT_S = 4
 _HINTS = {401: "it is another fleet's", 405: "upgrade the craft first"}
@@ -32,8 +37,10 @@ class Reply(msgspec.Struct):
 
 
 class Calls:
-    def __init__(self, key: str, ca: Path) -> None:
-        self._key, self._ca = key, ca
+    def __init__(self, authority: Authority, ca: Path | None = None) -> None:
+        self._authority, self._ca = authority, ca or authority.ca
+        self._listed = {its.name: its.api for its in authority.listed_craft()}
+        """As the command found them, so with those that it retires."""
         self.public: set[str] = set()
         """The craft with certificates that this machine trusts, and `ca` does not."""
 
@@ -51,7 +58,7 @@ class Calls:
         return found
 
     async def attempts(self, apis: Sequence[str], **decree: object) -> list[Attempt]:
-        body = msgspec.msgpack.encode(decree) if decree else None
+        body = msgspec.convert(decree, Decree) if decree else None
         first = await self._call(self._ca, apis, body)
         again = await self._call(None, [one.api for one in first if _untrusted(one)], body)
         public = {attempt.api: attempt for attempt in again if attempt.status}
@@ -59,18 +66,30 @@ class Calls:
         return [public.get(attempt.api, attempt) for attempt in first]
 
     async def _call(
-        self, ca: Path | None, apis: Sequence[str], body: bytes | None
+        self, ca: Path | None, apis: Sequence[str], decree: Decree | None
     ) -> list[Attempt]:
         turns = asyncio.Semaphore(_AT_ONCE)
 
-        async def call(endpoint: Endpoint) -> Attempt:
+        async def call(api: str) -> Attempt:
             async with turns:
-                one = await endpoint.call("PUT" if body else "GET", "/v1/roster", _TIMEOUT_S, body)
-            is_too_old = one.status == 200 and not body and "craft" not in one.reply
-            return replace(one, status=405) if is_too_old else one
+                return await self._signed_call(http, api, decree)
 
         async with client.session(ca) as http:
-            return await asyncio.gather(*(call(Endpoint(http, api, self._key)) for api in apis))
+            return await asyncio.gather(*map(call, apis))
+
+    async def _signed_call(self, http: ClientSession, api: str, decree: Decree | None) -> Attempt:
+        asked = await Endpoint(http, api, challenges.ASKING).call("GET", _PATH, _TIMEOUT_S)
+        if not isinstance(challenge := asked.reply.get("challenge"), bytes):
+            return replace(asked, status=405) if asked.status in (200, 401) else asked
+        giver = self._authority.name(challenges.giver(challenge))
+        its_api = self._listed.get(giver, asked.api)
+        if its_api != asked.api and asked.api in self._listed.values():  # A thief may pass one on.
+            why = f"it answers as the craft that running.json lists at {its_api}"
+            return replace(asked, status=0, denied=False, reply={"error": why})
+        endpoint = Endpoint(http, api, self._authority.prove(challenge, decree))
+        if decree is None:
+            return await endpoint.call("GET", _PATH, _TIMEOUT_S)
+        return await endpoint.call("PUT", _PATH, _TIMEOUT_S, msgspec.msgpack.encode(decree))
 
 
 def replies(attempts: Sequence[Attempt]) -> dict[str, Reply]:

@@ -19,7 +19,7 @@ def out_of_reach(authority: Authority, crafts: Set[int]) -> set[int]:
 
 def discard(authority: Authority, crafts: Set[int]) -> None:
     """One by one, each with a roster of its own, lest one hear of its discard from another."""
-    calls = Calls(authority.own_key(), authority.ca)
+    calls = Calls(authority)
     apis = {craft: api for craft, api in sorted(_apis(authority).items()) if craft in crafts}
     authority.reserve_discards(apis.keys())
     for craft, api in apis.items():

@@ -27,7 +27,7 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
     An `offline` change goes on even so, since it may be what brings the fleet into reach.
     """
     with Authority.editing(folder) as authority, TemporaryDirectory() as scratch:
-        calls, reached = Calls(authority.own_key(), authority.ca), dict[str, Reply]()
+        calls, reached = Calls(authority), dict[str, Reply]()
         given, apis = apis, apis or _listed(authority)
         if apis:
             try:
@@ -42,7 +42,7 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
                 _catch_up(authority, list(reached.values()))
         authority.publish_ca()
         authority.has_public_certificates = bool(calls.public)
-        earlier = Calls(authority.own_key(), Path(shutil.copy(authority.ca, scratch)))
+        earlier = Calls(authority, Path(shutil.copy(authority.ca, scratch)))
         authority.reached = {api: reply.craft for api, reply in reached.items()}
         yield authority
         roster = authority.roster()

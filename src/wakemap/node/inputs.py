@@ -75,8 +75,8 @@ class PointQuery(MapQuery):
     lat: float | None = None
 
 
-class Decree(msgspec.Struct):
-    """Only the authority's own key may give more than the roster."""
+class Decree(msgspec.Struct, omit_defaults=True):
+    """Only a call that the authority has signed may give more than the roster."""
 
     roster: bytes
     hand_over: bool = False

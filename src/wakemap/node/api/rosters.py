@@ -6,9 +6,10 @@ from base64 import b64encode
 from aiohttp import web
 
 from wakemap.credentials import Bundle
-from wakemap.node import inputs, shapes
+from wakemap.node import challenges, inputs, shapes
 from wakemap.node.api.http import OPERATOR, Handler, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
+from wakemap.node.host import kernel
 from wakemap.node.refusal import Refusal
 from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.replication import HandedOver, SignedRoster, Site
@@ -19,14 +20,21 @@ _DISK_WAIT_S = 5.0  # The commands have given up by then.
 class Rosters:
     def __init__(self, bundle: Bundle, driver: Driver, last_discard: LastDiscard) -> None:
         self._bundle, self._driver, self._last_discard = bundle, driver, last_discard
+        self._challenges = challenges.Challenges(bundle.authority, bundle.craft, kernel.uptime)
 
     def keyed(self, handler: Handler) -> Handler:
-        """Also takes the authority's own key: a restored folder may have no other that works."""
+        """Also takes calls that the authority signs: a restored folder may have no working key."""
         for_operators = keyed(lambda: self._held.roster, (OPERATOR,), handler)
 
         async def check(request: web.Request) -> web.StreamResponse:
-            is_authority = self._bundle.is_authority_key(bearer(request))
-            return await (handler if is_authority else for_operators)(request)
+            if (key := bearer(request)) == challenges.ASKING:
+                raise Refusal(401, "sign the call", challenge=self._challenges.give())
+            if not (signs := self._challenges.spend(key)):
+                return await for_operators(request)
+            decree = await read_body(request, inputs.Decree) if request.method == "PUT" else None
+            if not signs(decree):
+                raise Refusal(401, "the authority has signed another call")
+            return await (self._obey(request, decree) if decree else handler(request))
 
         return check
 
@@ -58,9 +66,11 @@ class Rosters:
     async def put(self, request: web.Request) -> web.Response:
         """Hand the fleet a newer signed roster. The craft holds it durably, and spreads it."""
         decree = await read_body(request, inputs.Decree)
-        more = decree.hand_over or decree.bequest or decree.discard
-        if more and not self._bundle.is_authority_key(bearer(request)):
+        if decree != inputs.Decree(decree.roster):
             raise Refusal(403, "only the administrator's commands send more than the roster")
+        return await self._obey(request, decree)
+
+    async def _obey(self, request: web.Request, decree: inputs.Decree) -> web.Response:
         items = None
         with self._driver as craft:
             try:
