@@ -32,7 +32,7 @@ A client that knows only the stolen craft and an old file cannot find out.
 It may hold no API key that still works, so the authority [signs each of the roster's two
 calls](bugs/stolen-craft-gets-the-admins-key.md). It asks every craft, since one alone may have the newest roster, and merges: craft, retirements
 and discards only grow. Rosters hold only hashes of keys. So a key is now derived from the signing key
-and the version that made it, and is found again by trying each version. A random key of 0.2.0 cannot
+and [a salt that the roster carries](bugs/new-key-is-the-leaked-key.md). A random key of 0.2.0 cannot
 be: it goes on working, and a new one is made, lest `--drop-old` keep a leaked older key in its place.
 
 ## GnuTLS and Java

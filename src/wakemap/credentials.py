@@ -149,13 +149,13 @@ def write_json(path: Path, value: object) -> None:
     write_private(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
 
 
-def read_json(path: Path, kind: type[_T], what: str) -> _T:
+def read_json(path: Path, kind: type[_T], what: str, newest: int = FORMAT) -> _T:
     try:
         value = msgspec.json.decode(path.read_bytes(), type=kind)
     except OSError as error:
         raise WakemapError(f"cannot read {path} ({error.strerror}); expected {what}") from error
     except msgspec.DecodeError as error:
         raise WakemapError(f"{path} is not {what}: {error}") from error
-    if getattr(value, "format", FORMAT) != FORMAT:
+    if getattr(value, "format", newest) > newest:
         raise WakemapError(f"{path} was made by a newer wakemap; upgrade this one")
     return value

@@ -12,7 +12,7 @@ from typing import Annotated, NamedTuple
 from msgspec import UNSET, Meta, msgpack
 from msgspec.structs import replace
 
-from wakemap.roster import Roster
+from wakemap.roster import Making, Roster
 
 _SEVERAL = b"wakemap rosters\0"
 _MOST = 16  # Each is a copy of the folder that is in use.
@@ -44,10 +44,20 @@ def join(newer: Roster, other: Roster) -> Roster:
             generations[name] += 1  # Two commands. Nobody can tell which was later, but now is.
             del moments[name]
 
-    def keys(own: tuple[str, ...], others: tuple[str, ...]) -> tuple[str, ...]:
-        both = dict.fromkeys((*own, *filter(other.new_keys.__contains__, others)))
-        return tuple(key for key in both if key not in dropped)
+    makings = (other.makings or {}) | (newer.makings or {})
+    revocations = *(newer.revoked_before_ms or {}).items(), *(other.revoked_before_ms or {}).items()
+    revoked_before_ms = dict(sorted(revocations))
 
+    def keys(kind: str, own: tuple[str, ...], others: tuple[str, ...]) -> tuple[str, ...]:
+        """The newest last."""
+        both = *(key for key in others if key in other.new_keys and key not in own), *own
+        made = {key: makings.get(key, Making()) for key in both if key not in dropped}
+        working = (key for key in made if made[key].ms >= revoked_before_ms.get(kind, 0))
+        return tuple(sorted(working, key=made.__getitem__))
+
+    sensor = keys("sensor", newer.sensor_key_hashes, other.sensor_key_hashes)
+    operator = keys("operator", newer.operator_key_hashes, other.operator_key_hashes)
+    working = {*sensor, *operator}
     return replace(
         newer,
         names=newer.names + added,
@@ -58,9 +68,11 @@ def join(newer: Roster, other: Roster) -> Roster:
         handing_over=retired - shut_out,
         discards=generations or UNSET,
         discarded_at=moments or UNSET,
-        sensor_key_hashes=keys(newer.sensor_key_hashes, other.sensor_key_hashes),
-        operator_key_hashes=keys(newer.operator_key_hashes, other.operator_key_hashes),
-        new_keys=(newer.new_keys | other.new_keys) - dropped,
+        sensor_key_hashes=sensor,
+        operator_key_hashes=operator,
+        makings={key: its for key, its in makings.items() if key in working} or UNSET,
+        revoked_before_ms=revoked_before_ms or UNSET,
+        new_keys=(newer.new_keys | other.new_keys) & working,
         dropped_keys=dropped,
     )
 

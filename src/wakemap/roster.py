@@ -14,6 +14,17 @@ class Moment(NamedTuple):
     uptime_s: float
 
 
+class Making(NamedTuple):
+    """Of an API key. The greater is the newer."""
+
+    ms: int = 0
+    """Unix time on the administrator's machine, or just after the newest key that it knew of."""
+    salt: str = ""
+    """The key follows from this and the authority's secret."""
+    after: tuple[str, ...] = ()
+    """The salts of the keys that it was made to replace."""
+
+
 class Roster(msgspec.Struct, frozen=True):
     """A craft's id is its position in `names`, for good: a retired craft keeps its place."""
 
@@ -40,6 +51,10 @@ class Roster(msgspec.Struct, frozen=True):
     """Hashes of keys that commands have made and dropped, since release 0.6.0. See `rivals`."""
     nonces: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     """By name, of craft added since then. Two copies of the folder may pick one name and id."""
+    makings: dict[str, Making] | msgspec.UnsetType = msgspec.UNSET
+    """By hash, of the working keys that commands have made since release 0.8.0."""
+    revoked_before_ms: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    """By kind of key. It also revokes the older keys that a restored folder did not know of."""
 
     def disputes(self, other: "Roster", craft: int) -> bool:
         """Whether the two have given this id to different craft."""

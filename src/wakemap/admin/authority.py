@@ -11,9 +11,7 @@ bundles/NAME/    goes to the craft
 data/NAME/       goes to the craft once, before its first start
 """
 
-import base64
 import fcntl
-import hmac
 import logging
 import os
 import re
@@ -30,7 +28,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from wakemap import credentials, rivals
-from wakemap.admin import certificates
+from wakemap.admin import api_keys, certificates
 from wakemap.area import Area
 from wakemap.credentials import API_PORT, BUNDLE_FILE, PEER_PORT, Bundle, write_json, write_private
 from wakemap.errors import WakemapError
@@ -40,9 +38,10 @@ from wakemap.node.inputs import Decree
 from wakemap.node.links.addresses import join, refuse_link_local
 from wakemap.node.storage.store import Store
 from wakemap.replication import provisioned
-from wakemap.roster import Moment, Roster, default_name
+from wakemap.roster import Making, Moment, Roster, default_name
 
 FLEET_FILE = "fleet.json"
+_FORMAT = 2
 FEWEST_CRAFT = 3
 MOST_CRAFT = 10_000
 MOST_PATTERN_NAMES = 100
@@ -87,6 +86,10 @@ class _Secrets(msgspec.Struct):
     """Generations that a craft may hold, from a `discard` that was cut short."""
     with_mailbox: frozenset[str] = frozenset()
     """The craft whose certificates have all named one."""
+    makings: dict[str, Making] = {}
+    revoked_before_ms: dict[str, int] = {}
+    made_here: dict[str, str] = {}
+    """By kind, the salt of the last key that this copy of the folder made."""
 
 
 _packed = lru_cache(1)(zlib.compress)
@@ -112,7 +115,10 @@ class Authority:
     def __init__(self, folder: Path, held: _Secrets | None = None) -> None:
         self.folder = folder.resolve()
         what = "a fleet made by `wakemap init`"
-        self._held = held or credentials.read_json(self.folder / FLEET_FILE, _Secrets, what)
+        self._held = held or credentials.read_json(
+            self.folder / FLEET_FILE, _Secrets, what, _FORMAT
+        )
+        self._held.format = _FORMAT
         self._stamp = self.folder / "stamp"
         stamp_ns = self._stamp.stat().st_ctime_ns if self._stamp.exists() else None
         self._may_be_old = held is None and stamp_ns != self._held.stamp_ns
@@ -143,7 +149,7 @@ class Authority:
         if hosts and len(hosts) != craft:
             raise WakemapError(f"{len(hosts)} hosts for {craft} craft; give one for each")
         held = _Secrets(
-            credentials.FORMAT,
+            _FORMAT,
             secrets.token_hex(8),
             area,
             secrets.token_bytes(32),
@@ -153,7 +159,7 @@ class Authority:
             peer_port=peer_port,
         )
         authority = Authority(folder, held)
-        held.keys = {kind: [authority._key_of(kind, held.version)] for kind in KEY_KINDS}
+        held.keys = {kind: [api_keys.derived(held.signing_key, kind, "1")] for kind in KEY_KINDS}
         if coastline:
             authority.set_coastline(coastline)
         for index in range(craft):
@@ -205,16 +211,18 @@ class Authority:
         return self._held.keys[kind][-1]
 
     def count_keys(self, kind: str) -> int:
-        return len(self._held.keys[kind]) + len(self._held.lost_keys.get(kind, ()))
+        return len(self._hashes(kind))
 
     def prove(self, challenge: bytes, decree: Decree | None) -> str:
         """The key for one call to one craft, whatever API keys the fleet has now."""
         return challenges.prove(self._held.signing_key, challenge, decree)
 
-    def _key_of(self, kind: str, version: int) -> str:
-        """Keys follow from the version that made them, so an old backup can find newer ones."""
-        secret = hmac.digest(self._held.signing_key, f"{kind} key {version}".encode(), "sha256")
-        return f"{kind}-{base64.urlsafe_b64encode(secret[:24]).decode()}"
+    def _hashes(self, kind: str) -> tuple[str, ...]:
+        held = self._held
+        return *held.lost_keys.get(kind, ()), *map(credentials.key_hash, held.keys[kind])
+
+    def _makings(self, kind: str) -> list[Making]:
+        return list(filter(None, map(self._held.makings.get, self._hashes(kind))))
 
     def serving(self) -> dict[int, str]:
         return {i: name for i, name in enumerate(self._held.names) if i not in self._held.retired}
@@ -236,10 +244,7 @@ class Authority:
 
     def roster(self) -> Roster:
         held = self._held
-        sensor, operator = (
-            (*held.lost_keys.get(kind, ()), *map(credentials.key_hash, held.keys[kind]))
-            for kind in KEY_KINDS
-        )
+        sensor, operator = map(self._hashes, KEY_KINDS)
         return Roster(
             held.version,
             tuple(held.names),
@@ -256,6 +261,8 @@ class Authority:
             held.new_keys,
             held.dropped_keys,
             dict(held.nonces) or msgspec.UNSET,
+            dict(held.makings) or msgspec.UNSET,
+            dict(held.revoked_before_ms) or msgspec.UNSET,
         )
 
     def signed_roster(self) -> bytes:
@@ -353,15 +360,17 @@ class Authority:
         unsent = mine.pattern_names if theirs.version == mine.version else {}
         held.version, held.pattern_names = both.version, both.pattern_names | unsent
         held.ca, held.new_keys, held.dropped_keys = both.ca or "", both.new_keys, both.dropped_keys
+        held.makings, held.revoked_before_ms = both.makings or {}, both.revoked_before_ms or {}
         working = both.sensor_key_hashes, both.operator_key_hashes
         if working == (mine.sensor_key_hashes, mine.operator_key_hashes):
             return
         for kind, hashes in zip(KEY_KINDS, working, strict=True):
-            made = [*held.keys[kind], *(self._key_of(kind, v + 1) for v in range(held.version))]
-            known = {credentials.key_hash(key): key for key in made}
+            made = api_keys.candidates(held.signing_key, kind, held.makings, held.version)
+            known = {credentials.key_hash(key): key for key in (*held.keys[kind], *made)}
             held.keys[kind] = [known[each] for each in hashes if each in known]
             held.lost_keys[kind] = [each for each in hashes if each not in known]
-            if hashes[-1] not in known:  # Release 0.2.0 drew keys at random.
+            # Release 0.2.0 drew keys at random, and up to 0.7.0 two copies could drop them all.
+            if not hashes or hashes[-1] not in known:
                 self.add_key(kind)
 
     def _enrol(self, name: str | None, host: str | None) -> int:
@@ -467,14 +476,27 @@ class Authority:
 
     def add_key(self, kind: str) -> None:
         self._changed()
-        self._held.keys[kind].append(key := self._key_of(kind, self._held.version))
-        self._held.new_keys |= {credentials.key_hash(key)}
+        held = self._held
+        making = api_keys.making(self._makings(kind), held.revoked_before_ms.get(kind, 0))
+        held.keys[kind].append(key := api_keys.derived(held.signing_key, kind, making.salt))
+        held.new_keys |= {hashed := credentials.key_hash(key)}
+        held.makings[hashed], held.made_here[kind] = making, making.salt
 
     def drop_old_keys(self, kind: str) -> None:
-        held = self._held
-        old = {*held.lost_keys.pop(kind, ()), *map(credentials.key_hash, held.keys[kind][:-1])}
+        held, (*older, newest) = self._held, self._hashes(kind)
+        passed_over = api_keys.unsurpassed(self._makings(kind))[:-1]
+        if any(its.salt == held.made_here.get(kind) for its in passed_over):
+            raise WakemapError(
+                f"this folder and another copy of it have each made a new {kind} key, and either"
+                f" may be the one in use. Run `wakemap keys --new {kind}`, hand that key out, and"
+                " then drop the old ones"
+            )
+        old = set(older)
+        if newest in held.makings:
+            held.revoked_before_ms[kind] = held.makings[newest].ms
+        held.makings = {key: its for key, its in held.makings.items() if key not in old}
         held.new_keys, held.dropped_keys = held.new_keys - old, held.dropped_keys | old
-        del held.keys[kind][:-1]
+        held.keys[kind], held.lost_keys[kind] = held.keys[kind][-1:], []
         self._changed()
 
     def provision(self, craft: int) -> None:

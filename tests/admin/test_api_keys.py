@@ -1,0 +1,94 @@
+"""A new key is new, and a dropped one stays dropped, whichever copy of the folder acts."""
+
+import json
+import shutil
+import time
+
+import pytest
+
+from wakemap import rivals
+from wakemap.admin.authority import Authority
+from wakemap.area import Area
+from wakemap.credentials import Bundle, key_hash
+from wakemap.errors import WakemapError
+
+
+@pytest.fixture
+def copies(tmp_path):
+    first = Authority.create(tmp_path / "0", 3, Area())
+    return first, *(Authority(shutil.copytree(first.folder, tmp_path / name)) for name in "12")
+
+
+@pytest.fixture
+def make(monkeypatch):
+    def make_key(folder, hour, drop=False):
+        monkeypatch.setattr(time, "time", lambda: 1.7e9 + 3600 * hour)
+        folder.add_key("sensor")
+        if drop:
+            folder.drop_old_keys("sensor")
+        return folder.key("sensor")
+
+    return make_key
+
+
+def met(*folders):
+    """What a craft holds once it has heard of all."""
+    open_roster = Bundle.load(folders[0].bundle_folder(0)).open_roster
+    return rivals.opened([its.signed_roster() for its in folders], open_roster)
+
+
+@pytest.mark.parametrize("was_dropped", [False, True])
+@pytest.mark.parametrize("more_versions", [0, 5])
+def test_a_restored_folder_revokes_a_leaked_key_that_it_never_knew(
+    copies, make, was_dropped, more_versions
+):
+    lost, restored, _ = copies
+    leaked = make(lost, 1, was_dropped)
+    for _ in range(more_versions):
+        lost.name_pattern("abcd2345", "Ferry")
+    assert (fresh := make(restored, 2, drop=True)) != leaked
+    assert met(lost, restored).roster.sensor_key_hashes == (key_hash(fresh),)
+
+
+@pytest.mark.parametrize("ahead", [0, 1])
+@pytest.mark.parametrize("dropping", [1, 2])
+def test_drop_old_keeps_the_key_that_was_made_last(copies, make, ahead, dropping):
+    make(copies[0], 1)
+    copies[ahead].add_key("operator")
+    fresh = make(copies[1], 2)
+    copies[dropping].catch_up([met(*copies).signed])
+    copies[dropping].drop_old_keys("sensor")
+    assert copies[dropping].key("sensor") == fresh
+    assert met(*copies).roster.sensor_key_hashes == (key_hash(fresh),)
+
+
+def test_a_slow_clock_does_not_make_a_lost_key_the_one_that_stays(copies, make):
+    lost, restored, _ = copies
+    make(lost, 5)
+    make(restored, 0)
+    restored.catch_up([met(*copies).signed])
+    with pytest.raises(WakemapError, match="each made a new sensor key"):
+        restored.drop_old_keys("sensor")
+    third = make(restored, 0, drop=True)
+    assert met(*copies).roster.sensor_key_hashes == (key_hash(third),)
+
+
+def test_a_folder_drops_its_own_key_once_another_has_replaced_it(copies, make):
+    first, second, _ = copies
+    make(first, 5)
+    second.catch_up([first.signed_roster()])
+    newest = make(second, 0)
+    first.catch_up([second.signed_roster()])
+    first.drop_old_keys("sensor")
+    assert met(*copies).roster.sensor_key_hashes == (key_hash(newest),)
+
+
+def test_copies_that_dropped_each_others_keys_under_0_7_0_get_a_new_one(copies):
+    for folder, (own, other) in zip(copies, ("ab", "ba"), strict=False):
+        held = json.loads((path := folder.folder / "fleet.json").read_text())
+        held["dropped_keys"] = [key_hash(held["keys"]["sensor"][0]), key_hash(other)]
+        held["keys"]["sensor"], held["new_keys"] = [own], [key_hash(own)]
+        path.write_text(json.dumps(held | {"version": 3, "format": 1}))
+    first, second = (Authority(its.folder) for its in copies[:2])
+    first.catch_up([met(first, second).signed])
+    assert met(first, second).roster.sensor_key_hashes == (key_hash(first.key("sensor")),)
