@@ -121,6 +121,17 @@ def test_vessel_time_and_watched_time_keep_step(rows):
     assert vessels(live(601, rows)) == pytest.approx(5, rel=0.03)
 
 
+@pytest.mark.parametrize("every_s", [1, 3, 10])
+@pytest.mark.parametrize("tick_s", [0.05, 0.9])
+def test_a_short_run_of_vessels_that_report_together_is_right_after_each_batch(every_s, tick_s):
+    """It may be killed, or give its water up, after any of them."""
+    lookout, found = Lookout(AREA, "x", None, Skipped()), []
+    for s in range(0, 4 * every_s, every_s):
+        entries = [(s, Entry((0, 0, 0), ships(s, 8))), (s + tick_s, Entry((0, 0, 0)))]
+        found += [accepted(parcel.to_send()) for parcel in lookout.take(entries, [], False)]
+        assert vessels(found) == pytest.approx(8, rel=0.01)
+
+
 def test_a_replays_rows_keep_their_own_times():
     found = live(20, lambda s: ships(60 * s))
     assert {(batch.age_s, batch.watch.age_s) for batch in found[1:]} == {(None, None)}

@@ -8,11 +8,13 @@
 3. A report stands for the time since its vessel's last, wherever that was heard. A vessel's first
    stands for what is usually missed before it, and after its last.
 4. A vessel that is heard in the first six usual intervals, or 30 s, was there from the start. Its
-   first report stands for that time, and for as much after its last: a guess that later ones mend.
+   first report stands for that time. It also stands for the time after its last, which is guessed
+   from how long after the first vessel's it came, and mended later.
 """
 
 import math
 from dataclasses import dataclass
+from statistics import fmean
 
 import numpy as np
 
@@ -41,7 +43,7 @@ _TO_TELL_BEARINGS = 300
 _BEYOND_AREA_M = 5000.0
 _LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0
 _START_S, _USUAL_REPORTS = 30.0, 50
-_MOST_VESSELS = 50_000
+_MOST_VESSELS, _MOST_FIRSTS = 50_000, 2000
 _SIDE = 1 << 16
 _AROUND = [_SIDE * column + row for column in (-1, 0, 1) for row in (-1, 0, 1)]
 
@@ -82,6 +84,8 @@ class Hearing:
         self._followed = np.zeros((_BEARINGS, _RINGS))
         self._overall = _Evidence(0)
         self._usual_s = _USUAL_S
+        self._firsts_s: list[float] = []
+        """When the vessels that were there from the start were first heard."""
         self.grades: Grades = {}
 
     def hear(self, rows: Batch, at: complex | None, listened_s: Floats) -> Floats:
@@ -122,11 +126,14 @@ class Hearing:
         if not 0 <= gap_s <= _LOST_S:
             seconds, guess_s = self._usual_s * (2 / self._share(evidence) - 1), 0
             if listened_s < min(_START_S, 6 * seconds):
-                guess_s = min(seconds, listened_s)
+                self._firsts_s = [*self._firsts_s[-_MOST_FIRSTS:], listened_s]
+                guess_s = min(seconds, listened_s - min(self._firsts_s))
                 seconds = listened_s + guess_s
         elif guess_s:
             if not sent and gap_s >= 1:
-                seconds += max(seconds - self._usual_s, 0) + min(self._usual_s, _USUAL_S) / 2
+                spread_s = fmean(self._firsts_s) - min(self._firsts_s)
+                after_s = min(self._usual_s / 2, _USUAL_S / 2, spread_s)
+                seconds += max(seconds - self._usual_s, 0) + after_s
             seconds, guess_s = seconds - guess_s, max(guess_s - seconds, 0)
         self._vessels[vessel] = t, interval_s, guess_s
         return seconds, sent

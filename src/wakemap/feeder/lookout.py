@@ -71,7 +71,6 @@ class Lookout:
         self.rejected += len(heard) - len(reports)
         rows, is_ais = reports.in_area(self._area), np.asarray(reports.ais, bool)
         heard_s = np.array([at_s for at_s, _ in heard])[np.asarray(reports.place)]
-        rows = replace(rows, age_s=entries[-1][0] - heard_s)
         last = entries[-1][1]
         step = Step(entries[0][0], entries[-1][0], last.silent_s, self._place(last.position))
         self._hear(rows[is_ais], heard_s[is_ais], step)

@@ -59,9 +59,11 @@ class Vigil:
         start_s, self.until_s = self.until_s, step.until_s
         if len(rows):
             self._follow(rows, heard_s)
+            if len(self._under_way_s) >= BUSY_VESSELS:  # A silence of rule 2 may have begun.
+                self.until_s = self.row_s
         seconds = self._seconds(self.until_s - start_s, self._advance_s(rows.t))
         t = time.time() if self._offset_s is None else self.until_s + self._offset_s
-        age_s = np.maximum(np.asarray(rows.age_s), np.minimum(t - rows.t, seconds))  # If held up.
+        age_s = np.maximum(self.until_s - heard_s, np.minimum(t - rows.t, seconds))  # If held up.
         rows = replace(rows, age_s=age_s if self._ahead_s < _REPLAY_S else None)
         return Span(start_s, self.until_s, set(), rows, seconds, min(max(t, 0.0), LATEST_T))
 
