@@ -5,7 +5,7 @@ import random
 import sys
 
 import pytest
-from readers.sentences import T, framed
+from readers.sentences import T, framed, tagged, vdm
 
 from wakemap.readers import FileOptions, SourceError, mavlink, read_file
 from wakemap.readers.live import LiveSource
@@ -92,6 +92,27 @@ def test_a_stream_may_be_cut_anywhere_and_hold_damage(size):
     data = b"".join(random.Random(0).randbytes(20) + each[:-3] + each for each in rest)
     rows = heard([first, *(data[at : at + size] for at in range(0, len(data), size))]).take()
     assert [(row[0] - T, row[5]) for row in rows] == ROWS
+
+
+@pytest.mark.parametrize("size", [1, 15, 4096])
+def test_sentences_and_frames_are_both_read_whatever_binary_data_lies_between(size):
+    like_a_header = b"\xb5\x62\x01\x07\xfd\x03\0\0\xc2\x06\0\0\x0c\0\0\0"
+    data = b"".join(
+        like_a_header + each + f"{tagged(vdm(mmsi=366000000 + n), T)}\r\n".encode()
+        for n, each in enumerate(stream())
+    )
+    source = LiveSource("tcp://receiver:1", FileOptions(), (), False)
+    for at in range(0, len(data), size):
+        source._receive(data[at : at + size])
+    tracks = sorted(row[5] for row in source.take())
+    assert tracks == [366000000 + n for n in range(len(stream()))] + sorted(m for _, m in ROWS)
+
+
+def test_frames_are_not_listed_as_damaged_lines():
+    assert (
+        "damaged line"
+        not in heard([frame(vessel(367000000 + n)) for n in range(99)]).skipped.counts
+    )
 
 
 def test_the_autopilot_places_a_radars_targets_and_another_vehicle_does_not():

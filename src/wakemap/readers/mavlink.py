@@ -50,6 +50,8 @@ class Frames:
 
     def __init__(self, stamped: bool = False) -> None:
         self._stamped, self._rest, self._from = stamped, b"", 0
+        self.has_header = False
+        """Whether the last bytes look like any frame, as other binary data may by chance."""
 
     def lines(self, more: bytes) -> list[str]:
         data, at, lines = self._rest + more, self._from, []
@@ -62,6 +64,7 @@ class Frames:
             usec = int.from_bytes(stamp) if self._stamped and _STAMP.fullmatch(stamp) else 0
             lines.append(f"{_LINE}{usec} {data[start:end].hex()}")
             at = start + 1  # If this one is cut short, the next begins within it.
+        self.has_header = bool(lines or ANY_FRAME.search(data))
         kept = max(len(data) - _LONGEST_BYTES, 0)
         self._rest, self._from = data[kept:], max(at - kept, 0)
         return lines

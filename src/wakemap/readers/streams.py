@@ -19,7 +19,7 @@ from wakemap.readers.reports import Skipped
 
 MAX_SENDERS = 256
 _GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
-_NAVIGATOR_GONE_S = 50.0
+_NAVIGATOR_GONE_S, _FRAMED_S = 50.0, 10.0
 _LONGEST_ROW = 1 << 16
 
 
@@ -36,7 +36,8 @@ class Streams:
         self._heard, self.motion = nmea.Heard(), table.motion if table else LiveMotion(skipped)
         self._decoders: dict[str, nmea.Decoder] = {}
         self._tails: dict[Any, bytes] = {}
-        self._frames: dict[Any, mavlink.Frames] = {}
+        self._frames: dict[Any, tuple[mavlink.Frames, float]] = {}
+        """With when each last had a header."""
         self._navigator, self._located_s = "", -math.inf
         """The host whose positions are the craft's, and when it last gave any."""
 
@@ -93,13 +94,17 @@ class Streams:
         return mavlink.Decoder(self._skipped, Clock(live=True), radar, self._heard, form)
 
     def _lines(self, origin: Any, data: bytes, is_datagram: bool) -> list[str]:
-        if data.isascii() and nmea.SENTENCE.search(data.decode()):
-            self._frames.pop(origin, None)  # The port may be another sender's by now.
-        elif origin not in self._frames and mavlink.ANY_FRAME.search(data):
-            self._frames[origin] = mavlink.Frames()
-        if origin in self._frames:
-            self.heard_s = time.monotonic()
-            return self._frames[origin].lines(data)
+        """Every byte is searched both for frames and for sentences, and their checksums decide."""
+        frames, framed_s = self._frames.pop(origin, None) or (mavlink.Frames(), -math.inf)
+        found, text = frames.lines(data), self._text(origin, data, is_datagram)
+        if frames.has_header:
+            self.heard_s = framed_s = time.monotonic()
+        self._frames[origin] = frames, framed_s
+        if time.monotonic() - framed_s < _FRAMED_S and not (self._table and self._table.claims([])):
+            text = list(filter(nmea.SENTENCE.search, text))  # Frames are no damaged lines.
+        return found + text
+
+    def _text(self, origin: Any, data: bytes, is_datagram: bool) -> list[str]:
         *lines, tail = re.split(rb"[\r\n]+", self._tails.pop(origin, b"") + data)
         ends = [found.end() for found in nmea.SENTENCE.finditer(tail.decode("ascii", "replace"))]
         if ends and is_datagram:  # Many put no line end on one.
