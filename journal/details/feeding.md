@@ -10,7 +10,7 @@ The whole file is checked before any row is sent, and sorted in `$TMPDIR`, which
 A pipe counts as a file if it runs to its end within a second, or at over 0.5 MB a second, as `zcat` does. Any other is live.
 Only a file's rows are known again when they are fed twice, so save a slow download before you feed it.
 
-NMEA and UDP can be forged, so keep sensors on a network of their own. Each sending host has its own clock and position;
+NMEA and UDP can be forged, so keep sensors on a network of their own. Each sending host has its own clock and position, and its targets are a radar of their own;
 give `--join-senders` if several are on one craft. Another program may share a UDP port for broadcasts, but only one gets unicast.
 A second `feed` that would take or double the rows of the first is refused. One that reads the same source for other craft skips its radar targets.
 

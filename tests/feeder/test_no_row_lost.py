@@ -423,3 +423,20 @@ def test_a_radars_rows_outlast_a_kill_during_its_trial(feed, tmp_path):
         process.wait()
         listening(feed, craft)
         until(lambda: len(craft.rows()) == 4)
+
+
+@pytest.mark.long
+def test_two_boats_that_send_to_one_feed_are_two_radars_each_about_its_own_position(feed):
+    with serving(ScriptedCraft()) as craft:
+        process, address = listening(feed, craft)
+        until(lambda: craft.news)
+        for host, minutes in ("127.0.0.1", "00400.0"), ("127.0.0.2", "00406.0"):
+            fix = framed(f"GPRMC,140500.00,A,5348.0,N,{minutes},W,0,0,310124,,,A").encode()
+            with socket.socket(type=socket.SOCK_DGRAM) as boat:
+                boat.bind((host, 0))
+                boat.sendto(fix + b"\n" + target(1), address)
+        until(lambda: craft.news.get("backlog") == 2)
+        process.terminate()
+        assert finish(process)["saved"] == 2
+    watches = {batch["watch"]["source"]: batch["watch"]["x"] for batch in craft.folded}
+    assert sorted(watches.values()) == pytest.approx([13_410, 20_000], abs=20)

@@ -27,6 +27,8 @@ class Summary:
     """None in a dry run."""
     format: str = ""
     live: bool = False
+    is_pipe: bool = False
+    """A pipe ends, and whoever wrote it may rely on all being saved."""
     interrupted: bool = False
     measurements: int = 0
     first_t: float = math.inf
@@ -61,6 +63,9 @@ class Summary:
         if not self.live and (tally.gave_up or self.interrupted):
             cause = "interrupted" if self.interrupted else f"gave up. {tally.trouble}".rstrip(". ")
             problems.append(f"{cause}. Run it again for the rest; no row will count twice.")
+        if self.live and self.is_pipe and tally.waiting:
+            cause = f"{tally.waiting:,} rows are not saved. {tally.trouble}".rstrip(". ")
+            problems.append(f"{cause}. The next live feed sends them, so do not pipe them again.")
         return "\n".join(problems)
 
     def _fields(self) -> dict[str, object]:

@@ -102,10 +102,10 @@ def command(
     if target is None and not dry_run:
         raise click.UsageError("say where the fleet is (--fleet DIR or --api URL), or --dry-run")
     options = replace(options, baud=baud)
-    summary = Summary(source, None if dry_run else Tally())
+    summary = Summary(source, None if dry_run else Tally(), is_pipe=ports.is_pipe(source))
     try:
         with closing(Display(summary)) as display:
-            if ports.is_pipe(source):
+            if summary.is_pipe:
                 display.say(f"Reading {source}.")
             if is_live(source):
                 live = LiveSource(source, options, senders, join_senders)

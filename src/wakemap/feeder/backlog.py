@@ -39,6 +39,10 @@ class Entry(msgspec.Struct, array_like=True):
     """Since the source gave any line."""
     radar_runs: bool | None = False
     """None if its targets are not sent."""
+    radars: list[tuple[tuple[float, float] | None, float]] = []
+    """If several hosts have sent targets: the `position` and `silent_s` of each."""
+    radar: int = 0
+    """Which of them sent these rows."""
 
 
 class Label(msgspec.Struct, frozen=True):

@@ -2,9 +2,10 @@
 
 AIS watches the squares that its feed owns. A radar or a camera watches a disc about the craft, of
 the stated range or else as far as its targets show; without a position, the hull of its targets.
+Each host that sends targets is a radar of its own.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from itertools import groupby
@@ -34,18 +35,49 @@ _MOST_SQUARES, _MOST_LISTENED_S, _LONGEST_S = 16_384, 255, 86_400.0
 _RING_M = 50.0
 
 
+class _Radar:
+    def __init__(self, area: Area, range_m: float | None) -> None:
+        self._area, self._range_m, self._vigil = area, range_m, Vigil()
+        self._has_been_placed = False
+        self._rings: Counter[int] = Counter()
+        self._hull = shapely.Polygon()
+
+    def look(
+        self, rows: Batch, heard_s: Floats, step: Step, runs: bool | None
+    ) -> Iterator[tuple[Span, Water]]:
+        self._has_been_placed |= step.at is not None
+        is_early = step.until_s - self._vigil.until_s < _STEP_S
+        is_lost = step.at is None and self._has_been_placed
+        if not len(rows) and (is_early or is_lost or runs is None):
+            return
+        is_stated = self._range_m is not None and self._vigil.row_s == -np.inf
+        span = self._vigil.watch(rows, heard_s, step, runs or is_stated)
+        if span and (water := self._water(rows, step.at)):
+            yield span, water
+
+    def _water(self, rows: Batch, at: complex | None) -> Water | None:
+        if at is None:
+            known = shapely.Polygon() if self._has_been_placed else self._hull
+            self._hull = shapes.hull(rows.x, rows.y, known)
+            return shapes.polygon(shapes.around(self._hull, self._area))
+        away_m = abs(rows.x + 1j * rows.y - at)
+        self._rings.update((away_m // _RING_M + 1).tolist())
+        rings, counts = np.array([(0, 0), *sorted(self._rings.items())]).T
+        usual_m = _RING_M * rings[counts.cumsum().searchsorted(shapes.IN_RANGE * counts.sum())]
+        range_m = self._range_m or float(max(usual_m, away_m.max(initial=0)))
+        return Disc(at.real, at.imag, min(range_m, MARGIN_M)) if range_m else None
+
+
 class Lookout:
     def __init__(self, area: Area, source: str, range_m: float | None, skipped: Skipped) -> None:
         self._area, self._source, self._range_m, self._skipped = area, source, range_m, skipped
         self.tracker, self.ownership = Tracker(), Ownership()
         self.rejected = 0
         """Rows that no craft would take."""
-        self._hearing, self._ais, self._radar = hearing.Hearing(area), Vigil(), Vigil()
+        self._hearing, self._ais = hearing.Hearing(area), Vigil()
+        self._radars = defaultdict[int, _Radar](lambda: _Radar(area, range_m))
         self._revised_s = -np.inf
         self._unsent: list[Span] = []
-        self._has_been_placed = False
-        self._rings: Counter[int] = Counter()
-        self._hull = shapely.Polygon()
 
     @property
     def kept_rows(self) -> int:
@@ -64,17 +96,26 @@ class Lookout:
         return parcels + self._due()
 
     def _step(self, entries: list[tuple[float, Entry]]) -> list[Parcel]:
-        heard = [(at_s, row) for at_s, entry in entries for row in entry.rows]
+        heard = [(at_s, row, entry.radar) for at_s, entry in entries for row in entry.rows]
         heard.sort(key=lambda one: one[1][0])
-        reports = replace(nmea.to_reports([row for _, row in heard]), place=np.arange(len(heard)))
+        reports = replace(
+            nmea.to_reports([row for _, row, _ in heard]), place=np.arange(len(heard))
+        )
         reports = self.tracker.follow(reports.acceptable(self._area, self._skipped))
         self.rejected += len(heard) - len(reports)
         rows, is_ais = reports.in_area(self._area), np.asarray(reports.ais, bool)
-        heard_s = np.array([at_s for at_s, _ in heard])[np.asarray(reports.place)]
+        heard_s, radar = (np.array([its[k] for its in heard])[reports.place] for k in (0, 2))
         last = entries[-1][1]
         step = Step(entries[0][0], entries[-1][0], last.silent_s, self._place(last.position))
         self._hear(rows[is_ais], heard_s[is_ais], step)
-        return self._look(rows[~is_ais], heard_s[~is_ais], step, last.radar_runs)
+        parcels = []
+        for number, (position, silent_s) in enumerate(last.radars or [(last.position, 0.0)]):
+            its = ~is_ais & (radar == number)
+            then = step._replace(silent_s=max(silent_s, step.silent_s), at=self._place(position))
+            runs = last.radar_runs and silent_s < _STEP_S
+            for span, water in self._radars[number].look(rows[its], heard_s[its], then, runs):
+                parcels += self._parcels(span, water, f"radar{number or ''}")
+        return parcels
 
     def _place(self, position: tuple[float, float] | None) -> complex | None:
         if position is None:
@@ -110,36 +151,12 @@ class Lookout:
                 listened_s = min(int(span.until_s - self._ais.unbroken_s), _MOST_LISTENED_S)
                 grades = tuple(owned[square] for square in squares)
                 water = structs.replace(water, grades=grades, listened_s=listened_s)
-            parcels += self._parcels(span, water, is_ais=True)
+            parcels += self._parcels(span, water, "ais")
         return parcels
 
-    def _look(self, rows: Batch, heard_s: Floats, step: Step, runs: bool | None) -> list[Parcel]:
-        self._has_been_placed |= step.at is not None
-        is_early = step.until_s - self._radar.until_s < _STEP_S
-        is_lost = step.at is None and self._has_been_placed
-        if not len(rows) and (is_early or is_lost or runs is None):
-            return []
-        is_stated = self._range_m is not None and self._radar.row_s == -np.inf
-        span = self._radar.watch(rows, heard_s, step, runs or is_stated)
-        if span is None or (water := self._radar_water(rows, step.at)) is None:
-            return []
-        return self._parcels(span, water, is_ais=False)
-
-    def _radar_water(self, rows: Batch, at: complex | None) -> Water | None:
-        if at is None:
-            known = shapely.Polygon() if self._has_been_placed else self._hull
-            self._hull = shapes.hull(rows.x, rows.y, known)
-            return shapes.polygon(shapes.around(self._hull, self._area))
-        away_m = abs(rows.x + 1j * rows.y - at)
-        self._rings.update((away_m // _RING_M + 1).tolist())
-        rings, counts = np.array([(0, 0), *sorted(self._rings.items())]).T
-        usual_m = _RING_M * rings[counts.cumsum().searchsorted(shapes.IN_RANGE * counts.sum())]
-        range_m = self._range_m or float(max(usual_m, away_m.max(initial=0)))
-        return Disc(at.real, at.imag, min(range_m, MARGIN_M)) if range_m else None
-
-    def _parcels(self, span: Span, water: Water, is_ais: bool) -> list[Parcel]:
+    def _parcels(self, span: Span, water: Water, sensor: str) -> list[Parcel]:
         age_s = None if span.rows.age_s is None else 0.0
-        source = f"{'ais' if is_ais else 'radar'} {self._source}"
+        source, is_ais = f"{sensor} {self._source}", sensor == "ais"
         watch = Watch(span.t, min(span.seconds, _LONGEST_S), water, source, is_ais, age_s)
         body = body_of(replace(span.rows, watch=watch))
         return Parcel("", body | {"heard": stamp(uptime_s() - span.until_s)}).cut(MAX_ROWS)

@@ -11,6 +11,7 @@ from wakemap.readers.live import LiveSource
 from wakemap.readers.radar import Row
 
 _MOST_WAITING_ROWS = 1_000_000
+_MOST_RADARS = 32
 _TICK_S, _FRESH_S = 0.5, 10.0
 
 
@@ -19,7 +20,9 @@ class Recorder:
         self._source, self._backlog, self._tally = source, backlog, tally
         self._position, self._fixed_s = source.options.radar_at, -math.inf
         self.reported_s: float | None = None
-        source.on_rows = lambda rows: self._hear(rows) if rows else None
+        self._radars: dict[str, tuple[int, float]] = {}
+        """Each host that has sent targets, with its number, and when it last sent anything."""
+        source.on_rows, source.has_room = self._on_rows, lambda: tally.waiting < _MOST_WAITING_ROWS
 
     def tick(self) -> None:
         self._hear(self._source.take())
@@ -32,19 +35,41 @@ class Recorder:
             while self.reported_s == reported_s:
                 await asyncio.sleep(_TICK_S)
 
+    def _on_rows(self, rows: list[Row]) -> None:
+        radars, sender = self._radars, self._source.sender
+        if sender in radars:
+            radars[sender] = radars[sender][0], time.monotonic()
+        elif not all(row[6] for row in rows):
+            if (number := len(radars)) == _MOST_RADARS:
+                number, _ = radars.pop(min(radars, key=lambda host: radars[host][1]))
+            radars[sender] = number, time.monotonic()
+        if rows:
+            self._hear(rows)
+
+    def _tell_radars_apart(self, entry: Entry, now_s: float) -> None:
+        source = self._source
+        for host in sorted(self._radars, key=self._radars.__getitem__):
+            position = entry.position
+            if fixed := source.fixes.get(host):
+                position = fixed[1][1:] if now_s - fixed[0] <= _FRESH_S else source.options.radar_at
+            entry.radars.append((position, now_s - self._radars[host][1]))
+        entry.radar = self._radars.get(source.sender, (0,))[0]
+
     def _hear(self, rows: list[Row]) -> None:
         source, backlog, now_s = self._source, self._backlog, time.monotonic()
         if fixes := source.take_positions():
             self._fixed_s, self._position = now_s, fixes[-1][1:]
         elif now_s - self._fixed_s > _FRESH_S:
             self._position = source.options.radar_at
-        room = max(_MOST_WAITING_ROWS - self._tally.waiting, 0)
+        room = len(rows) if source.is_pipe else max(_MOST_WAITING_ROWS - self._tally.waiting, 0)
         if len(rows) > room:
             source.skipped.add("backlog full", count=len(rows) - room)
         if rows := rows[:room]:
             self.reported_s = now_s
         silent_s = now_s - source.heard_s if source.has_heard else math.inf
         entry, gained = Entry(stamp(), rows, self._position, silent_s, source.radar_runs), len(rows)
+        if len(self._radars) > 1:
+            self._tell_radars_apart(entry, now_s)
         backlog.on_trial[backlog.spool(entry)] = entry
         while backlog.on_trial and not source.motion.is_on_trial:
             number, entry = backlog.on_trial.popitem()

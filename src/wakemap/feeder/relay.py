@@ -88,7 +88,7 @@ class Relay:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            self._source.on_rows = None
+            self._source.stop()
             with ExitStack() as stack:
                 for backlog in {self._own, *self._lookouts}:
                     stack.callback(backlog.close)
@@ -122,7 +122,8 @@ class Relay:
                     await self._inherit(fleet, courier)
                     inherited_s = time.monotonic()
                 if is_ending := stop.is_set():
-                    self._source.on_rows = lambda rows: None
+                    self._source.stop()
+                    self._recorder.tick()
                     self._own.on_trial.clear()
                 await self._turn(courier, owners, is_ending)
                 courier.check()

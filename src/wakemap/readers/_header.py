@@ -2,6 +2,7 @@
 
 import csv
 import re
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -103,7 +104,8 @@ def find(lines: Sequence[str], mapping: Mapping[str, str], positions_only: bool 
     )
     start = number + 1 + is_units
     rows = [_split(line, delimiter) for line in lines[start:]]
-    usual = max(rows, key=lambda row: sum(len(r) == len(row) > 1 for r in rows), default=cells)
+    widths = Counter(len(row) for row in rows if len(row) > 1)
+    usual = max(rows, key=lambda row: widths[len(row)], default=cells)
     width = len(cells) if "".join(usual[len(cells) :]).strip() else max(len(cells), len(usual))
     header = Header(start, delimiter, cells, width, index, usual, below if is_units else [])
     for field in index.keys() & _WANTED.keys() - {"t"}:

@@ -5,7 +5,7 @@ import re
 import socket
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from ipaddress import ip_address, ip_network
 from itertools import product
@@ -63,6 +63,14 @@ class LiveSource(asyncio.DatagramProtocol):
         self._leaves_radar = False
         """Whether another feed sends its radar's targets."""
         self.on_rows: Callable[[list[Row]], None] | None = None
+        self.sender = ""
+        """The host whose rows `on_rows` was last given."""
+        self.is_pipe = ports.is_pipe(url)
+        self.has_room: Callable[[], bool] = lambda: True
+        """Without room for its rows, a pipe is not read, and so holds its writer back."""
+        self._stopped = False
+        self._taken: Iterator[bytes] = iter(())
+        """What was read of a pipe to tell that it is live, and is not decoded yet."""
         self.on_end: Callable[[], None] = lambda: None
         """Called when a pipe ends, or a port or pipe proves unreadable: `receiving` then raises."""
         self._began_s = self._reported_s = time.monotonic()
@@ -80,9 +88,9 @@ class LiveSource(asyncio.DatagramProtocol):
         self._named = [network for name in senders for network in _networks(name)]
         self._admits_all = False
         self._own = _own_addresses()
-        table = LiveTable(options.table, self.skipped) if ports.is_pipe(url) else None
+        table = LiveTable(options.table, self.skipped) if self.is_pipe else None
         self._streams = Streams(url, options, self.skipped, table)
-        self.motion = self._streams.motion
+        self.motion, self.fixes = self._streams.motion, self._streams.fixes
         self._rows: list[Row] = []
         self._error: SourceError | None = None
 
@@ -123,6 +131,12 @@ class LiveSource(asyncio.DatagramProtocol):
         """The craft's own, on the clock of the rows."""
         return self._streams.take_positions()
 
+    def stop(self) -> None:
+        """Gives the rows of all that it has read, and no more. A pipe keeps the rest."""
+        for data in self._taken:
+            self._receive(data)
+        self._stopped = True
+
     @asynccontextmanager
     async def receiving(self, apis: Sequence[str], key: str = "") -> AsyncIterator[None]:
         """`apis` are the craft that the rows go to, if any."""
@@ -141,6 +155,7 @@ class LiveSource(asyncio.DatagramProtocol):
                 self._claim(self._resolve(self._host))
                 stack.callback(loop.create_task(self._dial()).cancel)
             else:
+                self._taken = ports.pipe(self.url).so_far() if self.is_pipe else self._taken
                 stack.callback(loop.create_task(self._read()).cancel)
             yield
         if self._error:
@@ -258,7 +273,7 @@ class LiveSource(asyncio.DatagramProtocol):
 
     async def _read(self) -> None:
         try:
-            await (self._read_pipe() if ports.is_pipe(self.url) else self._read_serial())
+            await (self._read_pipe() if self.is_pipe else self._read_serial())
         except SourceError as error:
             self._error = error
         except OSError as error:
@@ -283,13 +298,22 @@ class LiveSource(asyncio.DatagramProtocol):
             await asyncio.sleep(1)
 
     async def _read_pipe(self) -> None:
-        pipe = ports.pipe(self.url)
-        self._receive(pipe.so_far())
-        async for data in ports.read(pipe.descriptor):
+        for data in self._taken:
+            self._receive(data)
+            await self._until_wanted()
+        async for data in ports.read(ports.pipe(self.url).descriptor, self._until_wanted):
             self._receive(data)
         self._receive(b"\n")
 
+    async def _until_wanted(self) -> None:
+        await asyncio.sleep(0)
+        while self._stopped or not self.has_room():
+            await asyncio.sleep(0.1)
+
     def _receive(self, data: bytes, sender: str = "", origin: Any = None) -> None:
+        if self._stopped:
+            return
+        self.sender = sender
         rows = self._streams.rows("" if self._joined else sender, origin, data, self._udp)
         # Feeds share AIS out by water, but two would both send a radar's targets.
         if (targets := sum(not row[6] for row in rows)) and self._key:

@@ -4,12 +4,13 @@ import asyncio
 import fcntl
 import os
 import select
+import stat
 import tempfile
 import termios
 import time
 import tty
 import weakref
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
@@ -43,6 +44,8 @@ class Pipe:
         self._kept = tempfile.NamedTemporaryFile()  # noqa: SIM115
         self._ended = False
         weakref.finalize(self, os.close, self.descriptor)
+        if stat.S_ISFIFO(os.fstat(self.descriptor).st_mode):  # Two would each get some of it.
+            fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
     def is_live(self) -> bool:
         select.select([self.descriptor], [], [])
@@ -59,9 +62,9 @@ class Pipe:
         self._ended = not size
         return size
 
-    def so_far(self) -> bytes:
+    def so_far(self) -> Iterator[bytes]:
         self._kept.seek(0)
-        return self._kept.read()
+        return iter(lambda: self._kept.read(_READ_BYTES), b"")
 
     def whole(self) -> Path:
         """A copy, which lasts as long as this does."""
@@ -76,6 +79,9 @@ def pipe(source: str) -> Pipe:
     """What has been read of a pipe cannot be read again, so all who ask get the same."""
     try:
         return Pipe(source)
+    except BlockingIOError:
+        harm = "reads it, and would lose its rows"
+        raise SourceError(f"{source}: another `wakemap feed` {harm}; stop it first") from None
     except OSError as error:
         raise SourceError(f"{source}: {error.strerror}") from error
 
@@ -102,7 +108,9 @@ def serial(path: str, baud: int) -> Iterator[int]:
         os.close(port)
 
 
-async def read(descriptor: int) -> AsyncIterator[bytes]:
+async def read(
+    descriptor: int, until_wanted: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+) -> AsyncIterator[bytes]:
     loop = asyncio.get_running_loop()
     while True:
         ready = asyncio.Event()
@@ -111,6 +119,7 @@ async def read(descriptor: int) -> AsyncIterator[bytes]:
             await ready.wait()
         finally:
             loop.remove_reader(descriptor)
+        await until_wanted()
         if not (data := os.read(descriptor, _READ_BYTES)):
             return
         yield data

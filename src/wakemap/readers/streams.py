@@ -40,12 +40,14 @@ class Streams:
         """With when each last had a header."""
         self._navigator, self._located_s = "", -math.inf
         """The host whose positions are the craft's, and when it last gave any."""
+        self.fixes: dict[str, tuple[float, Position]] = {}
+        """Each host's last position that was taken, and when."""
 
     def rows(self, host: str, origin: Any, data: bytes, is_datagram: bool = False) -> list[Row]:
         lines = self._lines(origin, data, is_datagram)
         decoder = self._decoders.pop(host, None) or self._decoder(host)
         self._decoders[host] = decoder
-        for recent in self._decoders, self._tails, self._frames:
+        for recent in self._decoders, self._tails, self._frames, self.fixes:
             if len(recent) > MAX_SENDERS:
                 del recent[next(iter(recent))]
         if not lines:
@@ -74,7 +76,8 @@ class Streams:
             self._navigator = next(iter(crafts), "")
         if self._navigator in crafts:
             positions, self._located_s = list(crafts[self._navigator].positions), now_s
-        for craft in crafts.values():
+        for host, craft in crafts.items():
+            self.fixes[host] = now_s, craft.positions[-1]
             craft.positions.clear()
         return positions
 
@@ -95,7 +98,7 @@ class Streams:
 
     def _lines(self, origin: Any, data: bytes, is_datagram: bool) -> list[str]:
         """Every byte is searched both for frames and for sentences, and their checksums decide."""
-        frames, framed_s = self._frames.pop(origin, None) or (mavlink.Frames(), -math.inf)
+        frames, framed_s = self._frames.pop(origin, (mavlink.Frames(), -math.inf))
         found, text = frames.lines(data), self._text(origin, data, is_datagram)
         if frames.has_header:
             self.heard_s = framed_s = time.monotonic()

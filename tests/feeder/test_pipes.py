@@ -1,0 +1,103 @@
+"""A pipe loses no row: not to a second reader, a stop, a full backlog or a fleet that is away."""
+
+import asyncio
+import os
+import time
+from contextlib import closing
+from threading import Thread
+
+import pytest
+from client.scripted import ScriptedCraft, serving
+from feeder.feeding import HEADER, ais_rows, finish, report, spooled
+from readers.eight_rows import until
+from readers.sentences import T
+
+from wakemap.feeder import recorder
+from wakemap.feeder.backlog import Backlog, Label
+from wakemap.feeder.courier import Tally
+from wakemap.readers import FileOptions
+from wakemap.readers.live import LiveSource, is_live
+
+
+@pytest.fixture
+def pipe(tmp_path):
+    """A named pipe, whose writer stays until it is closed."""
+    os.mkfifo(path := tmp_path / "pipe")
+    with open(path, "r+b", buffering=0) as writer:
+        yield writer
+
+
+def lines(numbers):
+    return b"".join(report(number) + b"\n" for number in numbers)
+
+
+@pytest.mark.long
+def test_a_second_feed_of_a_named_pipe_is_refused(feed, pipe):
+    with serving(ScriptedCraft()) as craft:
+        pipe.write(lines([0]))
+        feed(pipe.name, craft)
+        until(craft.rows)
+        assert "lose its rows" in finish(feed(pipe.name, craft, "--dry-run"), code=1)["stderr"]
+
+
+@pytest.mark.long
+def test_a_pipe_that_ends_with_rows_unsaved_exits_1(feed, pipe, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        craft.can_save = False
+        pipe.write(lines(range(5)))
+        process = feed(pipe.name, craft, "--patience", "1")
+        until(lambda: craft.news)
+        pipe.close()
+        assert "5 rows are not saved" in finish(process, code=1)["stderr"]
+
+
+@pytest.mark.long
+def test_a_feed_that_is_stopping_leaves_the_rest_in_the_pipe(feed, pipe):
+    with serving(ScriptedCraft()) as craft:
+        craft.can_save = False
+        pipe.write(lines([0]))
+        process = feed(pipe.name, craft)
+        until(lambda: craft.news)
+        process.terminate()
+        for number in range(1, 7):
+            time.sleep(1)
+            pipe.write(lines([number]))
+        process.wait(60)
+        craft.can_save = True
+        pipe.write(lines([7]))
+        feed(pipe.name, craft)
+        until(lambda: craft.rows() == list(range(T, T + 8)))
+
+
+@pytest.mark.long
+def test_a_large_table_is_saved_from_a_pipe_that_stays_open(feed, pipe):
+    data = (HEADER + ais_rows(range(12_000))).encode()
+    with serving(ScriptedCraft()) as craft:
+        Thread(target=pipe.write, args=[data], daemon=True).start()
+        process = feed(pipe.name, craft)
+        until(lambda: craft.folded)
+        pipe.close()
+        assert finish(process)["saved"] == 60_000
+
+
+def test_a_full_backlog_holds_a_pipe_back(pipe, tmp_path, monkeypatch):
+    monkeypatch.setattr(recorder, "_MOST_WAITING_ROWS", 3)
+    pipe.write(lines(range(5)))
+    url = str(pipe.name)
+    assert is_live(url)
+
+    async def record(backlog):
+        source, tally = LiveSource(url, FileOptions(), (), False), Tally()
+        recorder.Recorder(source, backlog, tally)
+        source.on_end = (ended := asyncio.Event()).set
+        async with source.receiving([]):
+            pipe.write(lines(range(5, 9)))
+            pipe.close()
+            await asyncio.sleep(0.3)
+            assert tally.waiting == 5
+            tally.outcomes["saved"] = 9
+            await asyncio.wait_for(ended.wait(), 30)
+
+    with closing(Backlog.new(tmp_path / "wakemap", Label(url, frozenset()))) as backlog:
+        asyncio.run(record(backlog))
+    assert spooled(tmp_path) == 9
