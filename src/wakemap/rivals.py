@@ -40,9 +40,12 @@ def join(newer: Roster, other: Roster) -> Roster:
             generations[name] = generation
             moments.pop(name, None)
             moments |= {name: moment} if moment else {}
-        elif generation == generations[name] and own and moment and own != moment:
-            generations[name] += 1  # Two commands. Nobody can tell which was later, but now is.
-            del moments[name]
+        elif generation == generations[name] and own and moment:
+            if own._replace(confirmed=moment.confirmed) == moment:
+                moments[name] = own if own.confirmed else moment
+            else:
+                generations[name] += 1  # Two commands. Nobody can tell which was later, but now is.
+                del moments[name]
 
     makings = (other.makings or {}) | (newer.makings or {})
     revocations = *(newer.revoked_before_ms or {}).items(), *(other.revoked_before_ms or {}).items()

@@ -1,5 +1,6 @@
 """The fleet's craft, its API keys and its patterns' names. The fleet's authority signs it."""
 
+from math import inf
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -8,10 +9,19 @@ CraftId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
 
 
 class Moment(NamedTuple):
+    """Of a discard, on the administrator's machine."""
+
     boot: str
+    """Tells two commands apart. Since release 0.7.0 it is random, and `uptime_s` is 0."""
     booted_at: float | None
-    """In Unix time, if a time source steered that machine's clock."""
+    """In Unix time. Release 0.7.0 gave none, and 0.6.0 only from a clock that was steered."""
     uptime_s: float
+    confirmed: bool = False
+    """The craft itself has told a command that it had the discard."""
+
+    @property
+    def t(self) -> float:
+        return -inf if self.booted_at is None else self.booted_at + self.uptime_s
 
 
 class Making(NamedTuple):
@@ -69,6 +79,13 @@ class Roster(msgspec.Struct, frozen=True):
     def generation(self, craft: int) -> int:
         """How often its measurements were discarded. Only the last generation is in the map."""
         return (self.discards or {}).get(self.name(craft), 0)
+
+    def last_discard(self, craft: int) -> Moment | None:
+        return (self.discarded_at or {}).get(self.name(craft))
+
+    def has_confirmed_discard(self, craft: int) -> bool:
+        """If so, and it lacks that discard, then its disk was lost or put back."""
+        return (moment := self.last_discard(craft)) is not None and moment.confirmed
 
     @property
     def pattern_names(self) -> dict[str, str]:

@@ -3,16 +3,21 @@
 import resource
 import shutil
 import signal
+import time
 from base64 import b64decode
+from concurrent.futures import ThreadPoolExecutor
 from itertools import count
+from types import SimpleNamespace
 
 import pytest
 from admin.test_fleet_life import run, save_lane
 from calls import Caller, eventually, rows
 
 from wakemap import rivals
+from wakemap.admin import discarding
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls
+from wakemap.admin.publish import changing
 from wakemap.area import Area
 from wakemap.credentials import Bundle
 
@@ -104,3 +109,109 @@ def test_later_rows_outlast_a_cut_as_the_discard_is_sent_and_then_a_lost_disk(
     fleet.start(0)
     craft.status()
     eventually(lambda: far.get("/v1/velocity?x=5400&y=9040&period=all")[1]["candidates"], 15)
+
+
+def test_it_is_refused_if_the_folder_knows_of_no_craft_to_ask(tmp_path):
+    Authority.create(tmp_path, 3, Area())
+    refused = run("discard", tmp_path, "craft-000")
+    assert (refused.exit_code, "--api" in refused.output) == (1, True)
+    assert not Authority(tmp_path).roster().discards
+
+
+def test_a_discard_that_one_copy_has_seen_confirmed_is_still_one_discard(tmp_path):
+    authority = Authority.create(tmp_path, 3, Area())
+    authority.discard({0})
+    before = authority.roster()
+    authority.confirm_discard(0)
+    both = rivals.join(before, authority.roster())
+    assert (both.generation(0), both.has_confirmed_discard(0)) == (1, True)
+
+
+def lanes(craft, *ys):
+    reads = (f"/v1/velocity?x=5400&y={y + 40}&period=all" for y in ys)
+    return [bool(craft.get(read)[1].get("candidates")) for read in reads]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("has_saved", [True, False])
+@pytest.mark.parametrize("told", [0, 1])
+def test_keys_repeats_a_discard_after_a_restore_unless_that_takes_later_rows(
+    make_fleet, tmp_path, has_saved, told
+):
+    fleet = make_fleet(3)
+    craft = Caller(fleet.running, 0)
+
+    def copy_while_off(source, target):
+        for each in range(3):
+            fleet.kill(each, signal.SIGTERM)
+        for part in "data", "bundles":
+            shutil.rmtree(target / part, ignore_errors=True)
+            shutil.copytree(source / part, target / part)
+        for each in range(3):
+            fleet.start(each)
+        for each in range(3):
+            Caller(fleet.running, each).status()
+
+    save_lane(craft, 3000.0)
+    copy_while_off(fleet.folder, tmp_path)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    copy_while_off(tmp_path, fleet.folder)
+    if has_saved:
+        save_lane(craft, 9000.0)
+        eventually(lambda: Caller(fleet.running, 1).status()["measurements"] == 2000)
+    done = run("keys", fleet.folder, "--new", "sensor", "--api", fleet.running.craft[told].api)
+    assert (done.exit_code, "back on the map" in done.output) == (has_saved, has_saved)
+    assert run("keys", fleet.folder).exit_code == 0
+    assert generation_at(fleet, 0, 0) == (not has_saved)
+    eventually(lambda: lanes(craft, 3000, 9000) == [has_saved] * 2, 30)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    assert generation_at(fleet, 0, 0) == 2
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("commands", [("discard", "retire"), ("retire", "discard")])
+def test_calls_that_another_saves_for_a_retired_craft_are_taken_only_by_a_later_discard(
+    make_fleet, commands
+):
+    fleet = make_fleet(4)
+    leaving, staying = Caller(fleet.running, 3), Caller(fleet.running, 0)
+    staying.status(leaving.save(rows(5))["token"])
+    feed, numbers = leaving.feed(), count(1)
+    for command in commands:
+        assert run(command, fleet.folder, "craft-003").exit_code == 0
+
+    def save(batch):
+        number = next(numbers)
+        eventually(lambda: staying.put(feed, number, batch)[0] == 200)
+
+    save_lane(SimpleNamespace(save=save), 9000.0)
+    eventually(lambda: staying.status()["measurements"] == 1005)
+    if commands[0] == "discard":
+        eventually(lambda: lanes(staying, 9000) == [True], 30)
+    else:
+        staying.write("POST", "/v1/settle")
+        time.sleep(3)
+        assert staying.get("/v1/patterns?period=all")[1]["other"] == 1005
+
+
+@pytest.mark.long
+def test_each_row_in_flight_is_judged_against_the_command(make_fleet):
+    """Calls 2 to 6 wait in the craft for call 1 while the discard comes."""
+    fleet = make_fleet(3)
+    craft, calls = Caller(fleet.running, 0), []
+    feed, numbers = craft.feed(), count(2)
+    with ThreadPoolExecutor(10) as pool, changing(fleet.folder, ()) as authority:
+        sender = SimpleNamespace(
+            save=lambda batch: (
+                calls.append((n := next(numbers), batch)) or pool.submit(craft.put, feed, n, batch)
+            )
+        )
+        save_lane(sender, 3000.0, age_s=[600] * 200)
+        time.sleep(0.5)
+        discarding.discard(authority, {0})
+        craft.put(feed, 1, rows(5))
+    for number, batch in calls:
+        eventually(lambda n=number, its=batch: craft.put(feed, n, its)[0] == 200)
+    save_lane(craft, 9000.0, age_s=[0] * 200)
+    eventually(lambda: not craft.status()["holding_back"], 30)
+    assert lanes(craft, 3000, 9000) == [False, True]

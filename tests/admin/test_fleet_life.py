@@ -229,9 +229,10 @@ def roster_of(folder):
 
 
 def test_discard_raises_generations_also_of_retired_craft(tmp_path):
-    for command in (["init", "--craft", 4], ["retire", "craft-003"], ["discard", "craft-000"]):
+    for command in (["init", "--craft", 4], ["retire", "craft-003"]):
         assert run(command[0], tmp_path, *command[1:]).exit_code == 0
-    assert run("discard", tmp_path, "craft-000", "craft-003", "craft-003").exit_code == 0
+    for more in (), ("craft-003", "craft-003"):
+        assert run("discard", tmp_path, "craft-000", *more, "--late").exit_code == 0
     assert "no craft named" in run("discard", tmp_path, "craft-001", "nobody").output
     assert list(map(roster_of(tmp_path).generation, range(5))) == [2, 0, 0, 1, 0]
 

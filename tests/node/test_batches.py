@@ -65,9 +65,10 @@ def test_water_may_be_in_degrees_and_a_polygon_closed():
 
 def test_time_that_was_watched_before_a_discard_goes_with_its_rows():
     body = rows(age_s=[12, 8, 4], track=[1, 2, 3], watch=DISC | {"seconds": 10, "age_s": 3})
-    batch = read(body, discard_age_s=lambda *_: 9)
+    received = batches.receive(body, Area(), 200, 0)
+    batch = received.since(9)
     assert (batch.track.tolist(), batch.watch.seconds) == ([ONLY_COUNTED, 2, 3], 6)
-    assert read(body, discard_age_s=lambda *_: 1).watch.seconds == 0
+    assert received.since(1).watch.seconds == 0
 
 
 @pytest.mark.parametrize(

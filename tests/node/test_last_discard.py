@@ -19,7 +19,7 @@ from wakemap.node.host import kernel
 from wakemap.node.writing import batches
 from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.readers import Skipped
-from wakemap.roster import Roster
+from wakemap.roster import Moment, Roster
 
 
 class Machine:
@@ -41,13 +41,28 @@ class Machine:
         self.discard = LastDiscard(self.craft, records, self.disk.__setitem__)
         self.discard.note()
 
-    def hear(self, generation=1, by_command=False):
-        self.craft.roster = Roster(2, ("a",), discards={"a": generation})
+    def hear(self, generation=1, by_command=False, moment=None, of="a"):
+        moments = {of: moment} if moment else {}
+        self.craft.roster = Roster(2, ("a", "b"), discards={of: generation}, discarded_at=moments)
         self.discard.note(by_command)
 
+    def receive(self, body):
+        self.discard.on_received(received := batches.receive(body, Area(), 200, self.uptime_s))
+        return received
+
+    def read(self, body, craft=0):
+        return self.discard.judge(craft, self.receive(body))
+
     def age_after(self, seconds):
+        """The discard's, by what it leaves of a day's watch."""
         self.uptime_s += seconds
-        return self.discard.age_s()
+        watch = {"x": 0, "y": 0, "range_m": 5, "seconds": 86_400, "age_s": 0}
+        return left_s if (left_s := self.read({"watch": watch}).watch.seconds) < 86_400 else inf
+
+    def taken(self, *ages_s, craft=0, sensor_ahead_s=0):
+        held = {"t": [self.t + sensor_ahead_s - age_s for age_s in ages_s], "age_s": [*ages_s]}
+        batch = self.read(rows(len(ages_s), track=[1] * len(ages_s)) | held, craft)
+        return (batch.track == ONLY_COUNTED).tolist()
 
 
 @pytest.fixture
@@ -102,7 +117,7 @@ def test_after_a_reboot_that_loses_the_time_the_sensor_dates_it(machine):
     heard_t = machine.t
     machine.reboot(by_wall_s=-1e9)
     held = rows(2) | {"t": [heard_t - 5, heard_t + 5], "age_s": [910, 900], "track": [1, 1]}
-    batch = batches.read(held, Area(), 200, machine.discard.age_s)
+    batch = machine.read(held)
     assert batch.track.tolist() == [ONLY_COUNTED, 1]
 
 
@@ -131,7 +146,7 @@ def test_a_feeds_backlog_is_dated_though_no_clock_was_ever_right(
         lookout = Lookout(Area(), "x", None, Skipped())
         spool.plan(parcels := lookout.take(asyncio.run(spool.read()), [], True), [])
         bodies = [msgpack.decode(encoded(parcel.to_send())) for parcel in parcels]
-        read = [batches.read(body, Area(), 200, machine.discard.age_s) for body in bodies]
+        read = map(machine.read, bodies)
         return [track == ONLY_COUNTED for batch in read for track in batch.track]
 
     with opened(boot) as spool:
@@ -146,3 +161,53 @@ def test_a_feeds_backlog_is_dated_though_no_clock_was_ever_right(
     with opened(boot + 1) as spool:
         spool.resume()
         assert discarded(spool) == [True] * 4 + [False] * later_rows
+
+
+@pytest.mark.parametrize("more", [{}, {"age_s": [0] * 3}, {"track": [1, 2, 3]}])
+def test_a_batch_that_waited_for_its_fold_through_the_discard_is_taken(machine, more):
+    waiting = machine.receive(rows(3, **more))
+    machine.uptime_s += 1
+    machine.hear(by_command=True)
+    machine.uptime_s += 1
+    later = machine.receive(rows(3, **more))
+    machine.uptime_s += 9
+    assert machine.discard.judge(0, waiting).track.tolist() == [ONLY_COUNTED] * 3
+    assert machine.discard.judge(0, later) is later.batch
+
+
+@pytest.mark.parametrize("copied", [True, False])
+def test_a_disk_that_has_forgotten_it_goes_by_the_commands_date(machine, copied):
+    machine.start(copied)
+    machine.hear(moment=Moment("id", machine.t - 600, 0, confirmed=True))
+    assert machine.taken(700, 500) == [True, False]
+    assert machine.taken(700, 500, sensor_ahead_s=3600) == [False, False]
+
+
+def test_a_date_from_a_clock_that_is_plainly_fast_takes_nothing(machine):
+    machine.start(copied=True)
+    machine.hear(moment=Moment("id", machine.t + 600, 0))
+    machine.uptime_s, machine.t = machine.uptime_s + 700, machine.t + 700
+    assert machine.taken(200) == [False]
+
+
+def test_a_discard_of_release_0_6_0_is_dated_by_its_boot_or_its_time(machine):
+    for moment in Moment(kernel.BOOT_NAME, None, 40), Moment("another", machine.t - 100, 40):
+        machine.start(copied=True)
+        machine.hear(moment=moment)
+        assert machine.taken(70, 50) == [True, False]
+
+
+def test_a_retired_crafts_call_is_judged_by_that_crafts_discard(machine):
+    machine.hear(by_command=True)
+    assert machine.taken(700, craft=1) == [False]
+    machine.hear(moment=Moment("id", machine.t - 600, 0, confirmed=True), of="b")
+    assert machine.taken(700, 500, craft=1) == [True, False]
+
+
+def test_it_knows_through_restarts_whether_it_has_learned_since_a_restore(machine):
+    machine.read(rows())
+    machine.start()
+    assert machine.discard.has_learned
+    for copied in True, False:
+        machine.start(copied)
+        assert not machine.discard.has_learned

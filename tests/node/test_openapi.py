@@ -192,7 +192,7 @@ async def settling(call):
 async def rosters(call):
     authority = Authority(call.fleet.folder)
     old = authority.signed_roster()
-    authority.add_key("sensor")
+    authority.name_pattern("abcd2345", "Ferry")
     for status, roster in (200, authority.signed_roster()), (409, old), (422, b"unsigned"):
         await call.expect(
             status, "PUT", "/v1/roster", {"roster": base64.b64encode(roster).decode()}

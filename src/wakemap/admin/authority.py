@@ -17,11 +17,12 @@ import os
 import re
 import secrets
 import shutil
+import time
 import unicodedata
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, contextmanager
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -129,6 +130,8 @@ class Authority:
         self.handed_over: Set[int] = frozenset()
         """The retired craft that the command has seen do so."""
         self.has_public_certificates = False
+        self.undone: list[str] = []
+        """The craft whose discards, as the command has found, a restore undid."""
 
     @staticmethod
     def create(
@@ -267,6 +270,10 @@ class Authority:
 
     def signed_roster(self) -> bytes:
         return credentials.sign_roster(self._held.signing_key, self.roster())
+
+    def open_roster(self, signed: bytes) -> Roster:
+        open_one = partial(credentials.open_roster, credentials.public_key(self._held.signing_key))
+        return rivals.opened([signed], open_one).roster
 
     def sign_bequest(self, craft: int, item: bytes) -> bytes:
         return credentials.sign(self._held.signing_key, b"bequest", craft.to_bytes(2) + item)
@@ -432,10 +439,30 @@ class Authority:
             self._held.handing_over -= crafts
             self._changed()
 
-    def discard(self, crafts: Set[int]) -> None:
+    def discard(self, crafts: Set[int], confirmed: bool = False) -> None:
+        """If `confirmed`, it must not be saved before these craft have said that they have it."""
         generations = self._next_generations(crafts)
         self._held.discards |= generations
-        self._held.discarded_at |= dict.fromkeys(generations, Moment(secrets.token_hex(8), None, 0))
+        moment = Moment(secrets.token_hex(8), time.time(), 0, confirmed)
+        self._held.discarded_at |= dict.fromkeys(generations, moment)
+        self._changed()
+
+    def confirm_discard(self, craft: int) -> None:
+        moments, name = self._held.discarded_at, self.name(craft)
+        if name in moments and not moments[name].confirmed:
+            moments[name] = moments[name]._replace(confirmed=True)
+            self._changed()
+
+    def withdraw_discard(self, craft: int, back_to: Roster) -> None:
+        """A craft that still has it will spread it all the same."""
+        held, name = self._held, self.name(craft)
+        held.reserved[name] = max(held.reserved.get(name, 0), held.discards.pop(name))
+        held.discarded_at.pop(name, None)
+        if generation := back_to.generation(craft):
+            held.discards[name] = generation
+        if moment := back_to.last_discard(craft):
+            held.discarded_at[name] = moment
+        self.undone.append(name)
         self._changed()
 
     def reserve_discards(self, crafts: Set[int]) -> None:

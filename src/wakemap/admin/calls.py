@@ -33,6 +33,8 @@ class Reply(msgspec.Struct):
     silent: frozenset[int] = frozenset()
     heirs: list[tuple[int, int]] = []
     apis: list[tuple[int, str]] = []
+    has_learned: bool = False
+    batch_ages_s: list[tuple[int, float]] = []
     bequest: list[bytes] | None = None
 
 

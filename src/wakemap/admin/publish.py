@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from wakemap.admin import discarding
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
 from wakemap.admin.retiring import Leaving, await_hand_over
@@ -40,6 +41,7 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
             if not given and (added := [api for api in _listed(authority) if api not in apis]):
                 reached |= replies(asyncio.run(calls.attempts(added)))
                 _catch_up(authority, list(reached.values()))
+        discarding.reconcile(authority, reached.values())
         authority.publish_ca()
         authority.has_public_certificates = bool(calls.public)
         earlier = Calls(authority, Path(shutil.copy(authority.ca, scratch)))

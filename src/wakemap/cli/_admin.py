@@ -83,7 +83,7 @@ def discard(folder: Path, names: tuple[str, ...], late: bool, apis: tuple[str, .
         away = ", ".join(
             crafts[c] for c in sorted(discarding.out_of_reach(authority, crafts.keys()))
         )
-        if away and authority.reached and not late:
+        if away and not late:
             again = ["wakemap", "discard", str(folder), *names, *(f"--api={api}" for api in apis)]
             raise WakemapError(
                 f"nothing is discarded: {away} did not answer. Wait until it is back, give its own"
@@ -112,6 +112,11 @@ def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, .
     for kind in KEY_KINDS:
         count = authority.count_keys(kind)
         click.echo(f"{kind} keys that work: {count}; the newest is in {folder / kind}.key")
+    if authority.undone:
+        raise WakemapError(
+            f"all else is done, but the discarded rows of {', '.join(authority.undone)} are back"
+            " on the map"
+        )
 
 
 @_change

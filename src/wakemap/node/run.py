@@ -167,7 +167,8 @@ def assemble(
     downloads = Downloads(views)
     reads = Reads(bundle.area, craft, monitor.loss_with, admission, views, recall, held, downloads)
     driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.note
-    driver.fold, driver.on_kept = learners.fold, recall.on_kept
+    driver.fold = lambda fold: learners.fold(last_discard.judged(fold))
+    driver.on_kept = recall.on_kept
     monitor.receiver_silent_s = lambda: water.receiver_silent_s
     metered = bundle.area if options.pattern_metrics else None
     return application(

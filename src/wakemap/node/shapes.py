@@ -85,6 +85,10 @@ class RosterNews(Struct):
     apis: list[tuple[Count, str]]
     keepers: list[Count]
     """Those that acknowledged this craft's last save."""
+    has_learned: bool
+    """Whether it has folded rows since its disk was made, or put back."""
+    batch_ages_s: list[tuple[Count, float]]
+    """Each is a craft, and how long ago this one saw it save."""
 
 
 class RosterHeld(Struct):

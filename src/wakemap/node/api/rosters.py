@@ -12,7 +12,7 @@ from wakemap.node.driver import Driver
 from wakemap.node.host import kernel
 from wakemap.node.refusal import Refusal
 from wakemap.node.writing.last_discard import LastDiscard
-from wakemap.replication import HandedOver, SignedRoster, Site
+from wakemap.replication import HandedOver, SignedRoster, Site, owner
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
 
@@ -60,8 +60,17 @@ class Rosters:
             heirs + [(craft.me, heir) for heir in own_heirs],
             [(c, note.api) for c, note in notes if isinstance(note, Site)],
             list(craft.keepers),
+            self._last_discard.has_learned,
+            self._batch_ages_s(),
         )
         return reply(request, news)
+
+    def _batch_ages_s(self) -> list[tuple[int, float]]:
+        """After a restore even batches that came in a backlog count, since they may be new."""
+        craft = self._driver.craft
+        saved_at = craft.changed_at if self._last_discard.is_restored else craft.advanced_at
+        times = ((owner(key), saved_at(key)) for key in craft.summaries)
+        return [(c, craft.age_s(at)) for c, at in times if at is not None and at > craft.booted_at]
 
     async def put(self, request: web.Request) -> web.Response:
         """Hand the fleet a newer signed roster. The craft holds it durably, and spreads it."""

@@ -14,6 +14,7 @@ from wakemap.credentials import Bundle
 from wakemap.node.api.http import read_body, reply
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
+from wakemap.node.host import kernel
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.refusal import Refusal
 from wakemap.node.writing import batches
@@ -164,9 +165,11 @@ class Writes:
         self, request: web.Request, feed: FeedId, number: int, remarks: dict[str, Any]
     ) -> Outcome:
         """The number is judged before the body: an earlier call may have counted that."""
+        came_at = kernel.uptime()
         try:
             body, area = await read_body(request, dict[str, Any]), self._bundle.area
-            batch = batches.read(body, area, self._max_rows, self._last_discard.age_s)
+            received = batches.receive(body, area, self._max_rows, came_at)
+            self._last_discard.on_received(received)
             remarks |= batches.remarks(body)
         except Refusal as refusal:
             outcome: Outcome = await self._ask(
@@ -178,11 +181,11 @@ class Writes:
             raise
         skips = request.query.get("skip") == "true"
         outcome = await self._ask(
-            lambda craft, done: craft.submit(feed, number, batch, done, skips=skips)
+            lambda craft, done: craft.submit(feed, number, received, done, skips=skips)
         )
         if outcome.state == State.SAVED:
             self._saved_at = time.monotonic()
-            asyncio.get_running_loop().call_soon(self._after_save, batch)
+            asyncio.get_running_loop().call_soon(self._after_save, received.batch)
         return outcome
 
     def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:

@@ -2,10 +2,8 @@
 
 import re
 import time
-from collections.abc import Callable
 from dataclasses import replace
 from hashlib import blake2b
-from math import inf
 from typing import Annotated, Any
 
 import msgspec
@@ -27,6 +25,7 @@ from wakemap.batch import (
 )
 from wakemap.node.inputs import Positions, columns_of, metres, require
 from wakemap.node.refusal import Refusal
+from wakemap.node.writing.received import Received
 
 MAX_CORNERS = 32
 _MAX_SQUARES = 16_384
@@ -41,7 +40,6 @@ _Indices = Annotated[
 
 
 Booted = tuple[Annotated[int, Meta(ge=0, lt=1 << 60)], Annotated[float, Meta(ge=-1e11, le=1e11)]]
-_DiscardAge = Callable[[float, Booted | None], float]
 
 
 class WatchedSquares(Struct, forbid_unknown_fields=True):
@@ -96,21 +94,28 @@ class Rows(Positions):
     watch: Watched | None = None
 
 
-def read(
-    body: dict[str, Any],
-    area: Area,
-    max_rows: int,
-    discard_age_s: _DiscardAge = lambda *_: inf,
-) -> Batch:
+def read(body: dict[str, Any], area: Area, max_rows: int) -> Batch:
+    return receive(body, area, max_rows, 0.0).batch
+
+
+def receive(body: dict[str, Any], area: Area, max_rows: int, uptime_s: float) -> Received:
+    """`uptime_s` is when its request began."""
     try:
         rows = msgspec.convert(body, Rows)
     except msgspec.ValidationError as error:
         raise Refusal(422, f"the body has the wrong shape: {error}") from None
+    batch, booted = _whole(body, rows, area, max_rows), rows.watch.booted if rows.watch else None
+    if booted and batch.watch and batch.watch.age_s is not None:
+        return Received(batch, uptime_s, (booted[0], batch.watch.t + batch.watch.age_s - booted[1]))
+    return Received(batch, uptime_s)
+
+
+def _whole(body: dict[str, Any], rows: Rows, area: Area, max_rows: int) -> Batch:
     # Columns of unknown names are rows too, or they would pass for water that is empty.
     if any(isinstance(value, list) and value for value in body.values()):
         if missing := [name for name in ("t", "vx", "vy") if name not in body]:
             raise Refusal(422, f"the rows have no `{missing[0]}`")
-        return _since(_batch(rows, area, max_rows), rows.watch, discard_age_s)
+        return _batch(rows, area, max_rows)
     if not rows.watch:
         raise Refusal(422, "a batch needs at least one row, or a `watch`")
     if rows.watch.t is None:  # It ends now, or as long ago as it says.
@@ -118,7 +123,7 @@ def read(
         watch = _watch(rows.watch, area, max(time.time() - age_s, 0), age_s)
     else:
         watch = _watch(rows.watch, area, rows.watch.t, None)
-    return _since(Batch.empty(watch, time.time()), rows.watch, discard_age_s)
+    return Batch.empty(watch, time.time())
 
 
 def remarks(body: dict[str, Any]) -> dict[str, Any]:
@@ -154,23 +159,6 @@ def _batch(rows: Rows, area: Area, max_rows: int) -> Batch:
     newest = int(batch.t.argmax())
     newest_age_s = None if batch.age_s is None else float(batch.age_s[newest])
     return replace(batch, watch=_watch(rows.watch, area, float(batch.t[newest]), newest_age_s))
-
-
-def _since(batch: Batch, said: Watched | None, discard_age_s: _DiscardAge) -> Batch:
-    """Rows from before a discard are only counted, and that time was not watched."""
-    sensor_t = -inf if batch.age_s is None else (batch.t + batch.age_s).max(initial=-inf)
-    discarded_s_ago = discard_age_s(sensor_t, None)
-    if said and said.booted and batch.watch and batch.watch.age_s is not None:
-        by_boot_s = discard_age_s(batch.watch.t + batch.watch.age_s, said.booted)
-        discarded_s_ago = min(discarded_s_ago, by_boot_s)
-    if batch.age_s is not None and (early := batch.age_s > discarded_s_ago).any():
-        if batch.track is None:  # Its rows cannot be told apart, so it goes whole.
-            return replace(batch, track=np.full(len(batch), ONLY_COUNTED), watch=None)
-        batch = replace(batch, track=np.where(early, ONLY_COUNTED, batch.track))
-    if (watch := batch.watch) and watch.age_s is not None:
-        seconds = min(watch.seconds, max(discarded_s_ago - watch.age_s, 0))
-        batch = replace(batch, watch=msgspec.structs.replace(watch, seconds=seconds))
-    return batch
 
 
 def placed(columns: dict[str, Floats], area: Area) -> tuple[Floats, Floats]:

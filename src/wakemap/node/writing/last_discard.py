@@ -1,12 +1,12 @@
-"""When this craft heard of its last discard, which takes what its feeds still held then.
+"""Decides which rows of a batch are from before their craft's last discard, as it is folded.
 
-The machine's uptime dates it. After a reboot its wall clock does, or the sensor's if that one has
-plainly gone back. It is also dated by the uptime of each sensor's machine, for the rows that such a
-machine sends after it has rebooted and lost the time.
+A craft dates a discard as it hears of it, by its uptime. After a reboot its wall clock does, or the
+sensor's if that one has plainly gone back. It is also dated by the uptime of each sensor's machine,
+for the rows that such a machine sends after it has rebooted and lost the time.
 
-A craft whose disk may be old cannot tell news of a discard from one that it once knew, so until it
-has caught up only the command itself dates one. Where nothing does, a backlog is learned: a second
-discard mends that mistake, and nothing would mend the other.
+Where this disk has no such date, the command's own in the roster serves, as far as the craft's
+clock and the sensor's both bear it out. Where nothing dates it, a backlog is learned: a second
+discard mends that mistake, and nothing would mend the other. See journal/dating-a-discard.md.
 """
 
 import time
@@ -15,11 +15,13 @@ from math import inf
 
 from msgspec import Struct, msgpack
 
+from wakemap.batch import Batch
 from wakemap.node.host import kernel
 from wakemap.node.storage.batch_log import Write
-from wakemap.replication import Face
+from wakemap.node.writing.received import Received
+from wakemap.replication import Face, Fold, owner
 
-_RECORD, _MOST_BOOTS = "place/discard", 64
+_RECORD, _LEARNED, _MOST_BOOTS = "place/discard", "place/learned", 64
 
 
 class _Heard(Struct, frozen=True, array_like=True):
@@ -36,33 +38,73 @@ class LastDiscard:
         self._craft, self._write = craft, write
         self._ahead_s = {kernel.BOOT_ID: 0.0}
         """By the boots of sensors' machines, how far their uptime is ahead of this one's."""
+        self._known_since: dict[tuple[int, int], float] = {}
+        """By craft and generation, an uptime at which that discard had been given."""
         record = records.get(_RECORD)
         self._heard = msgpack.decode(record, type=_Heard) if record else None
-        if not record:  # An old one must not pass for current at the next boot.
-            write(_RECORD, b"")
+        self.is_restored = not records
+        self.has_learned = bool(records.get(_LEARNED))
+        """Whether it has folded rows of its own since this disk was made, or put back."""
+        for name in _RECORD, _LEARNED:
+            if not records.get(name):  # An old one must not pass for current at the next boot.
+                write(name, b"")
 
     def note(self, by_command: bool = False) -> None:
         """Call it whenever the roster may have changed, or the craft may have caught up."""
-        generation, heard = self._craft.roster.generation(self._craft.me), self._heard
-        if by_command or (heard and generation > heard.generation):
+        roster, me, heard = self._craft.roster, self._craft.me, self._heard
+        generation = roster.generation(me)
+        self._known_since.setdefault((me, generation), kernel.uptime())
+        has_risen = heard and generation > heard.generation
+        if by_command or (has_risen and not roster.has_confirmed_discard(me)):
             now = kernel.BOOT, kernel.uptime(), time.time()
             self._heard = _Heard(generation, *now, dict(self._ahead_s))
-        elif heard is None and self._craft.ready:
+        elif has_risen or (heard is None and self._craft.ready):
             self._heard = _Heard(generation)
         if self._heard is not heard:
             self._write(_RECORD, msgpack.encode(self._heard))
 
-    def age_s(self, sensor_t: float = -inf, booted: tuple[int, float] | None = None) -> float:
-        """`sensor_t` is the present, by the sensor's clock. Given a boot of its machine, and when
-        that began by the same clock, only its uptime is used."""
-        self.note()
-        heard, uptime_s = self._heard or _Heard(0), kernel.uptime()
-        if booted:
-            boot, its_uptime_s = booted[0], sensor_t - booted[1]
+    def on_received(self, received: Received) -> None:
+        """Even a batch that is then refused tells how its sensor's uptime compares."""
+        if received.sensor_uptime:
+            boot, its_uptime_s = received.sensor_uptime
             self._ahead_s = dict(list(self._ahead_s.items())[-_MOST_BOOTS:])
-            self._ahead_s[boot] = its_uptime_s - uptime_s
-            return its_uptime_s - heard.uptime_s - heard.ahead_s.get(boot, -inf)
+            self._ahead_s[boot] = its_uptime_s - received.uptime_s
+
+    def judged(self, fold: Fold) -> Fold:
+        """For `Learners.fold`, at once: that learns the rest under the roster's generation."""
+        return fold._replace(rows=self.judge(owner(fold.stream), fold.rows))
+
+    def judge(self, craft: int, received: Received) -> Batch:
+        """`craft` is this one, or a retired one whose call was in doubt."""
+        if craft == self._craft.me:
+            self.note()
+            if len(received.batch) and not self.has_learned:
+                self.has_learned = True
+                self._write(_LEARNED, b"1")
+            if (age_s := self._age_as_heard_s(received)) < inf:
+                return received.since(age_s)
+        return received.since(self._age_as_given_s(craft, received))
+
+    def _age_as_heard_s(self, received: Received) -> float:
+        """The discard's age when the batch came. It is negative if the batch came first."""
+        heard, uptime_s = self._heard or _Heard(0), received.uptime_s
         if heard.boot == kernel.BOOT:
-            return uptime_s - heard.uptime_s
-        ages_s = (now - heard.t for now in (time.time(), sensor_t))
-        return next((age_s for age_s in ages_s if age_s >= uptime_s), inf)
+            age_s = uptime_s - heard.uptime_s
+        else:
+            ages_s = (now - heard.t for now in received.clocks)
+            age_s = next((each for each in ages_s if each >= uptime_s), inf)
+        if received.sensor_uptime:
+            boot, its_uptime_s = received.sensor_uptime
+            age_s = min(age_s, its_uptime_s - heard.uptime_s - heard.ahead_s.get(boot, -inf))
+        return age_s
+
+    def _age_as_given_s(self, craft: int, received: Received) -> float:
+        """Likewise, by the administrator's machine."""
+        roster = self._craft.roster
+        if not (moment := roster.last_discard(craft)):
+            return inf
+        if moment.boot == kernel.BOOT_NAME:  # Release 0.6.0 named its boot, and often no time.
+            return received.uptime_s - moment.uptime_s
+        known = self._known_since.setdefault((craft, roster.generation(craft)), kernel.uptime())
+        ages_s = (now - moment.t for now in received.clocks)
+        return max((each for each in ages_s if each >= received.uptime_s - known), default=inf)

@@ -105,8 +105,11 @@ class Learners:
         if owner(fold.stream) == self._craft.me:
             head, hint = self._head, self._hint(home(self._craft.me), fold.body)
             fine = self._fold_own(fold.fine, batch, hint)
-        else:  # A retired craft's call in doubt. That craft has heard of no later discard.
-            head, hint = self._retired, model.Hint(generation=model.generation(fold.fine))
+        else:  # A retired craft's call in doubt. A discard that it never heard of takes them all.
+            roster, generation = self._craft.roster, model.generation(fold.fine)
+            if roster.has_confirmed_discard(craft := owner(fold.stream)):
+                generation = max(generation, roster.generation(craft))
+            head, hint = self._retired, model.Hint(generation=generation)
             fine = head.fold(fold.fine, batch, hint)
         if not fold.ends_step:
             body = model.publish(fold.body, fine, 0)

@@ -1,0 +1,40 @@
+"""A batch while it waits to be folded, with the clocks' readings when it came."""
+
+from dataclasses import dataclass, replace
+from math import inf
+
+import numpy as np
+from msgspec import structs
+
+from wakemap.batch import ONLY_COUNTED, Batch
+
+
+@dataclass(frozen=True, slots=True)
+class Received:
+    batch: Batch
+    uptime_s: float
+    """Of this machine. The batch's ages count back from then."""
+    sensor_uptime: tuple[int, float] | None = None
+    """The boot in which the sensor's machine watched, and that boot's age then."""
+
+    @property
+    def clocks(self) -> tuple[float, float]:
+        """The craft's and the sensor's."""
+        batch = self.batch
+        sensor_t = -inf if batch.age_s is None else (batch.t + batch.age_s).max(initial=-inf)
+        return batch.arrived_t, float(sensor_t)
+
+    def since(self, discard_age_s: float) -> Batch:
+        """Rows from before a discard are only counted, and that time was not watched."""
+        batch, came_first = self.batch, discard_age_s < 0
+        early = np.full(len(batch), came_first)
+        if batch.age_s is not None:
+            early = batch.age_s > discard_age_s
+        if early.any():
+            if batch.track is None:  # Its rows cannot be told apart, so it goes whole.
+                return replace(batch, track=np.full(len(batch), ONLY_COUNTED), watch=None)
+            batch = replace(batch, track=np.where(early, ONLY_COUNTED, batch.track))
+        if (watch := batch.watch) and (watch.age_s is not None or came_first):
+            seconds = min(watch.seconds, max(discard_age_s - (watch.age_s or 0), 0))
+            batch = replace(batch, watch=structs.replace(watch, seconds=seconds))
+        return batch
