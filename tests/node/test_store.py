@@ -1,5 +1,3 @@
-import errno
-import io
 import os
 import shutil
 import sqlite3
@@ -11,6 +9,7 @@ import pytest
 from wakemap.errors import WakemapError
 from wakemap.node.storage import journal
 from wakemap.node.storage import store as module
+from wakemap.node.storage.database import Damaged
 from wakemap.node.storage.store import Store
 from wakemap.replication.state.registers import Whole
 
@@ -80,12 +79,14 @@ def test_what_a_boot_reads_is_on_disk_before_it_is_used(tmp_path, monkeypatch):
 def test_a_commit_that_fails_writes_nothing_and_can_be_repeated(folder, count):
     more = {f"own/{i}": bytes([i]) * 90_000 for i in range(count)}
     with Store(folder, "me") as store:
-        (pages,) = store._db.execute("PRAGMA page_count").fetchone()
-        store._db.execute(f"PRAGMA max_page_count = {pages + count}")
+        (pages,) = store._database._db.execute("PRAGMA page_count").fetchone()
+        store._database._db.execute(f"PRAGMA max_page_count = {pages + count}")
         with pytest.raises(sqlite3.OperationalError, match="full"):
             store.commit(more)
-        assert len(store._db.execute("SELECT * FROM records").fetchall()) == len(RECORDS) + 1
-        store._db.execute("PRAGMA max_page_count = 100000")
+        assert (
+            len(store._database._db.execute("SELECT * FROM records").fetchall()) == len(RECORDS) + 1
+        )
+        store._database._db.execute("PRAGMA max_page_count = 100000")
         store.commit(more)
     with Store(folder, "me") as store:
         assert store.records == RECORDS | more
@@ -116,16 +117,19 @@ def test_a_crash_loses_no_commit_and_revives_none_however_often_the_journal_is_r
 
 
 @pytest.mark.parametrize("place", [0, 9, 13, 100, 4500])
-def test_a_torn_last_commit_is_dropped_but_an_earlier_one_is_damage(folder, tmp_path, place):
+def test_a_torn_last_commit_is_dropped_but_an_earlier_one_leaves_an_old_copy(
+    folder, tmp_path, place
+):
     first, last = {"own/1": b"1" * 5000}, {"own/2": b"2" * 5000, "kept/0": b""}
     whole = crashed(folder, tmp_path / "whole", first, last)
-    for start, left in (8192, RECORDS | first), (0, {}):
+    for start, left in (8192, RECORDS | first), (0, RECORDS):
         copy = shutil.copytree(whole, tmp_path / str(start))
         data = bytearray((copy / "ledger.recent").read_bytes())
         data[start + place] ^= 1
         (copy / "ledger.recent").write_bytes(data)
         with Store(crashed(copy, tmp_path / f"{start}.on", {"state": b"on"}), "me") as store:
             assert store.records == left | {"state": b"on"}
+        assert (copy / "restored").exists() == (start == 0)
 
 
 def test_a_commit_whose_fsync_failed_is_written_again(folder, tmp_path, monkeypatch):
@@ -169,10 +173,10 @@ def test_short_lived_records_outlast_any_number_of_laps_crashes_and_failures(
                 sizes = random.choices((0, 10, 3000, 30_000), (5, 5, 5, 1), k=2)
                 records = {random.choice(keys): random.randbytes(size) for size in sizes}
                 if random.random() < 0.2:
-                    store._db.execute("PRAGMA query_only = ON")
-                    with suppress(journal.Damaged):
-                        store.commit(records)
-                    store._db.execute("PRAGMA query_only = OFF")
+                    store._database._db.execute("PRAGMA query_only = ON")
+                    with suppress(Damaged):
+                        (store if life % 2 else store._database).commit(records)
+                    store._database._db.execute("PRAGMA query_only = OFF")
                 store.commit(records)
                 expected |= records
             if life % 5:
@@ -181,7 +185,7 @@ def test_short_lived_records_outlast_any_number_of_laps_crashes_and_failures(
 
 def test_a_record_that_is_deleted_within_three_laps_never_reaches_the_database(folder):
     def stored():
-        return {key for (key,) in store._db.execute("SELECT key FROM records")}
+        return {key for (key,) in store._database._db.execute("SELECT key FROM records")}
 
     with Store(folder, "me") as store:
         for lap in range(4):
@@ -191,26 +195,11 @@ def test_a_record_that_is_deleted_within_three_laps_never_reaches_the_database(f
         assert {key for key in stored() if key.startswith(b"heard")} == {b"heard/0"}
 
 
-def test_an_earlier_lap_that_has_lost_a_record_is_damage(folder, tmp_path):
-    copy = crashed(folder, tmp_path / "copy", {"heard/0": b"rows"}, LARGE)
-    (copy / "ledger.recent").write_bytes(b"")
+@pytest.mark.parametrize("pages_left", [0, 1])
+def test_an_earlier_lap_that_has_lost_a_record_costs_only_its_own(folder, tmp_path, pages_left):
+    commits = {"heard/0": b"outdated"}, {"heard/0": b"rows"}, LARGE, {"heard/1": b"later"}
+    copy = crashed(folder, tmp_path / "copy", *commits)
+    os.truncate(copy / "ledger.recent", pages_left * 4096)
     with Store(copy, "me") as store:
-        assert store.records == {}
-
-
-def test_a_journal_with_an_unreadable_sector_is_set_aside(folder, monkeypatch):
-    bad = (folder / "ledger.recent").stat().st_ino
-
-    class Worn(io.FileIO):
-        def read(self):
-            if os.fstat(self.fileno()).st_ino == bad:
-                raise OSError(errno.EIO, "Input/output error")
-            return super().read()
-
-    monkeypatch.setattr(journal, "open", lambda file, *_: Worn(file, "r+"), raising=False)
-    with Store(folder, "me") as store:
-        assert store.records == {}
-        store.commit({"state": b"goes on"})
-    with Store(folder, "me") as store:
-        assert store.records == {"state": b"goes on"}
-    assert (folder / "ledger.damaged.recent").stat().st_ino == bad
+        assert store.records == RECORDS | LARGE | commits[-1]
+    assert (copy / "restored").exists()

@@ -7,10 +7,11 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from math import inf
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from random import Random
-from threading import Event, Thread
+from threading import Event, Lock, Thread
 
 from wakemap.credentials import Bundle
 from wakemap.node.bodies import codec_of
@@ -38,6 +39,11 @@ _CHECKPOINT_ON_AIR_BYTES_S = 10_000
 """There a boot must apply all steps since, within the time that a power cut allows."""
 _RETRY_COMMIT_S = 0.25
 _RETRY_CHECKPOINT_S = 2.0  # Each attempt packs the whole replica.
+_CHECK_IDLE_S = 2.0
+_REREAD_EVERY_S = 86_400.0
+"""So damage does not pile up unseen on several disks. No commit is made for as long as it reads."""
+_HUNG_AFTER_S = 5
+"""A read has given up by then."""
 _NOTABLE_LAG_S = 0.01
 _DATAGRAMS_PER_WAKE = 64  # Then timers and callers have their turn.
 _TIMER_SLACK_S = 0.001  # The loop rounds to milliseconds, and an early tick does nothing.
@@ -98,8 +104,11 @@ class Driver:
         self._told_of = self.craft.roster, self.kept
         self._checkpoint_needed = asyncio.Event()
         self._failing: set[str] = set()
-        """The files whose last write failed."""
-        self.disk_errors = 0
+        """The files whose last write failed, or hangs."""
+        self._writing: dict[str, int] = {}
+        """Those that are being written, with the seconds for which that has been seen."""
+        self._failed_writes = 0
+        self._judging = Lock()
         self.why_alone = ""
         """Sentences to end a refusal with, while this craft reaches fewer than two others."""
 
@@ -143,9 +152,13 @@ class Driver:
 
     @property
     def disk_fails(self) -> bool:
-        """Whether a write that `keep` would wait for has just failed."""
+        """Whether a write that `keep` would wait for has just failed, or hangs."""
         needed = {"ledger", "checkpoint"} if self._core.heard.needs_checkpoint else {"ledger"}
         return bool(needed & self._failing)
+
+    @property
+    def disk_errors(self) -> int:
+        return self._failed_writes + self._store.renewals
 
     def _start_writes(self) -> None:
         if self._core.heard.needs_checkpoint:
@@ -258,29 +271,67 @@ class Driver:
         self._core.tick()
 
     def _commit_forever(self) -> None:
+        reread_at = time.monotonic() + _REREAD_EVERY_S * Random().uniform(0.5, 1)
         try:
-            while (records := self._commits.get()) is not None and self._commit(records):
-                self._loop.call_soon_threadsafe(self._advance, self._io.committed)
+            while True:
+                try:
+                    records = self._commits.get(timeout=_CHECK_IDLE_S)
+                except Empty:
+                    records = {}
+                if records is None:
+                    return
+                if records:
+                    if not self._persist(partial(self._store.commit, records)):
+                        return
+                    self._loop.call_soon_threadsafe(self._advance, self._io.committed)
+                if is_due := time.monotonic() > reread_at:
+                    reread_at = time.monotonic() + _REREAD_EVERY_S
+                if is_due or not records:
+                    self._persist(partial(self._store.check, thoroughly=is_due))
         except Exception as error:
             self._loop.call_soon_threadsafe(self._fail, error)
 
-    def _commit(self, records: dict[str, bytes]) -> bool:
-        """Retries until the records are on disk, or the craft stops."""
+    def _persist(self, write: Callable[[], None]) -> bool:
+        """Retries until the ledger has taken it, or the craft stops."""
+        while not self._attempt("ledger", write):
+            if self._stopping.wait(_RETRY_COMMIT_S):
+                return False
+        return True
+
+    def _attempt(self, file: str, write: Callable[[], None]) -> bool:
+        """In the thread that writes that file."""
+        with self._judging:
+            self._writing[file] = 0
+        try:
+            write()
+            failure = None
+        except (OSError, sqlite3.Error) as error:
+            failure = str(error)
+        with self._judging:
+            del self._writing[file]
+            if failure is not None:
+                self._on_failed_write(file, failure)
+            elif file in self._failing:
+                self._failing.remove(file)
+                log.info("the %s can be written again", file)
+        return failure is None
+
+    def _on_failed_write(self, file: str, cause: str) -> None:
+        if file not in self._failing:
+            harm = "; saving nothing until it can" * (file == "ledger")
+            log.error("cannot write the %s (%s)%s", file, cause, harm)
+        self._failed_writes += 1
+        self._failing.add(file)
+
+    async def watch_the_disk(self) -> None:
+        """It counts its own looks, since a craft that was paused has no hung disk."""
         while True:
-            try:
-                self._store.commit(records)
-            except (OSError, sqlite3.Error) as error:
-                if "ledger" not in self._failing:
-                    log.error("cannot write the ledger (%s); saving nothing until it can", error)
-                self.disk_errors += 1
-                self._failing.add("ledger")
-                if self._stopping.wait(_RETRY_COMMIT_S):
-                    return False
-            else:
-                if "ledger" in self._failing:
-                    self._failing.remove("ledger")
-                    log.info("the ledger can be written again")
-                return True
+            await asyncio.sleep(self.clock.slowness)
+            with self._judging:
+                for file in self._writing:
+                    self._writing[file] += 1
+                    if self._writing[file] > _HUNG_AFTER_S:
+                        self._on_failed_write(file, "the disk does not answer")
 
     async def checkpoint_regularly(self) -> None:
         """And at once, when an answer waits for it or the heard steps have grown too many."""
@@ -307,21 +358,15 @@ class Driver:
                 self._checkpoint_needed.clear()
 
     async def write_checkpoint(self) -> None:
-        def write(pack: Callable[[], list[Whole]]) -> None:
-            self._store.write_checkpoint(wholes := pack())
-            self._checkpoint_bytes = sum(len(whole.data) for whole in wholes)
+        def write(pack: Callable[[], list[Whole]]) -> bool:
+            wholes = pack()
+            if done := self._attempt("checkpoint", partial(self._store.write_checkpoint, wholes)):
+                self._checkpoint_bytes = sum(len(whole.data) for whole in wholes)
+            return done
 
         with self as core:
             pack, on_written = core.checkpoint(), core.heard.begin_checkpoint()
-        try:
-            await self._loop.run_in_executor(self._checkpointer, write, pack)
-        except OSError as error:
-            if "checkpoint" not in self._failing:
-                log.warning("cannot write the checkpoint: %s", error)
-            self.disk_errors += 1
-            self._failing.add("checkpoint")
-        else:
-            self._failing.discard("checkpoint")
+        if await self._loop.run_in_executor(self._checkpointer, write, pack):
             if not self._checkpointed:
                 self._checkpointed = True
                 self.write(CHECKPOINTED, b"1")

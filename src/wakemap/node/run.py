@@ -42,7 +42,6 @@ from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Views
 from wakemap.node.reading.water import Listeners
-from wakemap.node.storage.journal import Damaged
 from wakemap.node.storage.place import PlacedStore
 from wakemap.node.writing.adoption import Adoption
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
@@ -82,12 +81,9 @@ def run(options: Options) -> None:
     try:
         with PlacedStore(options.data, f"{bundle.fleet}/{bundle.craft}") as store:
             again = uvloop.run(_serve(options, bundle, store))
-    except* Damaged as found:
-        log.error("the ledger is damaged (%s); starting again", found.exceptions[0])
-        again = True
     except* WakemapError as found:
         raise found.exceptions[0] from None
-    if again:  # Only a boot gives an address, or sets a ledger aside. A restart is always safe.
+    if again:  # Only a boot gives an address. A restart is always safe.
         os.execv(sys.executable, [sys.executable, "-m", "wakemap", *sys.argv[1:]])
 
 
@@ -232,7 +228,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     memory.keep_for_reuse()
     async with asyncio.TaskGroup() as group:
         chores = [driver.run(), driver.checkpoint_regularly(), monitor.run()]
-        chores.append(newcomers.keep_identity(driver, bundle))
+        chores += [driver.watch_the_disk(), newcomers.keep_identity(driver, bundle)]
         ends = [group.create_task(end) for end in (stop.wait(), _report(driver, link, troubles))]
         if link:
             chores.append(link.names.follow(lambda: not driver.why_alone))

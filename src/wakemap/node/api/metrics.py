@@ -119,8 +119,9 @@ class Metrics(Collector):
         silent_s = time.monotonic() - max(self._saved_at, self._water.reported_at)
         neighbours, readings = craft.neighbours, [*craft.readings.values()]
         mapped = sum(model.measurements(head.body) for its in readings for head in its.mapped)
+        disk_lags = driver.disk_fails and driver.kept < craft.changes
         for name, meaning, value in (
-            ("ready", "1 while the craft answers reads", craft.ready),
+            ("ready", "1 while the craft answers reads", craft.ready and not disk_lags),
             (
                 "sensor_silent_seconds",
                 "Since it heard a vessel, saved a batch or started",

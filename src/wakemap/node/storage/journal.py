@@ -7,15 +7,19 @@ a random number, which tells its commits from those that earlier laps left behin
 exceed two pages are deflated, since two of them hold the same batch.
 """
 
+import errno
 import os
 import struct
 import zlib
 from collections.abc import Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import msgpack
 
-_PAGE = 4096
+from wakemap.node.storage import sectors
+from wakemap.node.storage.sectors import PAGE
+
 _MOST_BYTES = 16 << 20
 """It outlasts the batches between two checkpoints of a learner, which never reach the database."""
 _LARGEST_COMMIT = 256 << 10
@@ -25,61 +29,60 @@ _DEFLATED = b"x"
 _HEAD = struct.Struct("<8sII")
 
 
-class Damaged(Exception):
-    pass
+class Commits(NamedTuple):
+    records: dict[str, bytes]
+    """Of a lap's commits, up to the first that cannot be read."""
+    are_all: bool
 
 
 class Journal:
     def __init__(self, path: Path) -> None:
         self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", 0)  # noqa: SIM115
-        self.close = self._file.close
+        self.path, self.close = path, self._file.close
         self._lap, self._end = b"", 0
 
     def begin(self, lap: bytes) -> None:
         """Without a lap it takes no commit."""
         self._lap, self._end = lap, 0
         # The cache holds earlier laps in blocks of several pages, each of which is dirtied whole.
-        os.posix_fadvise(self._file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        sectors.forget(self._file.fileno())
 
-    def read(self, lap: bytes) -> dict[str, bytes]:
-        """That lap's records. Only its last commit may be torn: each waits for the one before."""
-        # A craft that was killed between a write and its fsync reads that commit back from the
-        # page cache, and would acknowledge it as kept.
-        os.fsync(self._file.fileno())
-        self._file.seek(0)
-        try:
-            data, records = self._file.read(), dict[str, bytes]()
-        except OSError as error:
-            raise Damaged(f"the journal cannot be read: {error.strerror}") from error
+    def read(self, lap: bytes) -> Commits:
+        """Only a lap's last commit may be torn: each waits for the one before."""
+        data, bad = sectors.read(self._file.fileno(), self.path.parent)
+        records: dict[str, bytes] = {}
         self.begin(lap)
-        for at in range(0, len(data) - _HEAD.size, _PAGE):
+        next_size = PAGE
+        for at in range(0, len(data) - _HEAD.size, PAGE):
             its_lap, length, checksum = _HEAD.unpack_from(data, at)
             if its_lap != lap:
                 continue
             if at != self._end:
-                raise Damaged("a commit in the middle of the journal cannot be read")
+                return Commits(records, are_all=False)
             content = data[at + _HEAD.size : at + _HEAD.size + length]
             if length and zlib.crc32(content) == checksum:
                 content = zlib.decompress(content) if content.startswith(_DEFLATED) else content
                 records |= msgpack.decode(content, type=dict[str, bytes])
                 self._end += _padded(length)
-        return records
+            else:
+                next_size = _padded(length)
+        return Commits(records, not (lap and any(at < self._end + next_size for at in bad)))
 
     def append(self, records: Mapping[str, bytes]) -> bool:
         """Returns after the fsync, or False if the database must take them."""
         content = msgpack.encode(records)
-        if 2 * _PAGE < _padded(len(content)) <= _LARGEST_COMMIT:
+        if 2 * PAGE < _padded(len(content)) <= _LARGEST_COMMIT:
             content = zlib.compress(content, 1)
         size = _padded(len(content))
         if not self._lap or size > min(_LARGEST_COMMIT, _MOST_BYTES - self._end):
             return False
         head = _HEAD.pack(self._lap, len(content), zlib.crc32(content))
         if os.pwrite(self._file.fileno(), (head + content).ljust(size, b"\0"), self._end) < size:
-            raise OSError("the disk is full")
+            raise OSError(errno.ENOSPC, "the disk is full")
         os.fdatasync(self._file.fileno())
         self._end += size
         return True
 
 
 def _padded(length: int) -> int:
-    return -(-(_HEAD.size + length) // _PAGE) * _PAGE
+    return -(-(_HEAD.size + length) // PAGE) * PAGE

@@ -24,7 +24,7 @@ from msgspec import msgpack
 
 from wakemap.credentials import sync, write_private
 from wakemap.node.storage import migrate
-from wakemap.node.storage.store import Store
+from wakemap.node.storage.store import RESTORED, Store
 
 _RECORD = "place/canary"
 _RING = 64
@@ -32,7 +32,6 @@ _SAVED = "saved/"
 """Begins the records after which a batch is called saved."""
 _BOUND = "ledger.placed"
 """The ledger has named a canary, so one that names none is older than its folder."""
-_RESTORED = "restored"
 _FS_IOC_GETVERSION = 0x80007601 | struct.calcsize("l") << 16
 _BTRFS_IOC_INO_LOOKUP, _BTRFS_ROOT = 0xD0009412, struct.pack("QQ4080x", 0, 256)
 _AT_EMPTY_PATH, _STATX_BTIME, _STATX_BYTES, _BTIME_AT = 0x1000, 0x800, 256, 80
@@ -97,8 +96,8 @@ class PlacedStore(Store):
             now = self._identity(self._turn)
             self.is_copy = not (now and now.is_still(was))
         elif migrate.is_copy(self._found, self.records, (folder / _BOUND).exists()):
-            write_private(folder / _RESTORED, b"")
-        self.is_copy |= (folder / _RESTORED).exists()
+            write_private(folder / RESTORED, b"")
+        self.is_copy |= (folder / RESTORED).exists()
         if self.is_copy:
             log.warning("its data is a copy, which may be old; catching up from the fleet")
         super()._migrate()
@@ -134,5 +133,5 @@ class PlacedStore(Store):
             self._bound = True
             with suppress(OSError):  # What stays is removed after the next boot.
                 (self._folder / _BOUND).touch(0o600)
-                for path in (self._folder / _RESTORED, *migrate.outdated_files(self._folder)):
+                for path in (self._folder / RESTORED, *migrate.outdated_files(self._folder)):
                     path.unlink(missing_ok=True)

@@ -1,0 +1,231 @@
+"""The ledger's open files: an SQLite database, and a `journal` of the commits since its last
+transaction.
+
+SQLite does not notice every kind of damage, so each transaction also seals the database with a
+checksum over all its records.
+
+Records that are deleted within minutes would be written twice for nothing. So a transaction leaves
+them in the journal's last few laps, each in a file of its own, and the seal says which are where.
+"""
+
+import os
+import sqlite3
+import zlib
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
+
+from msgspec import Struct, convert, msgpack
+
+from wakemap.credentials import sync
+from wakemap.errors import WakemapError
+from wakemap.node.storage import sectors
+from wakemap.node.storage.journal import Journal
+
+NAME = "ledger.db"
+JOURNALS = "ledger.recent"
+_TABLE = "CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
+_PUT = "INSERT INTO records VALUES (?, ?) ON CONFLICT (key) DO UPDATE SET value = excluded.value"
+_SEAL = "seal"
+_SHORT_LIVED = "heard/"
+_EARLIER_LAPS = 3
+# "Read-only" for a file that can be written means a damaged header.
+_DAMAGE = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_READONLY,
+    sqlite3.SQLITE_TOOBIG,  # No record is; its length has been damaged.
+)
+_UNREADABLE = sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS
+
+
+class Damaged(Exception):
+    pass
+
+
+class _Lap(Struct, array_like=True):
+    name: bytes = b""
+    file: int = 0
+    left: set[str] = set()
+    """The short-lived records whose newest value is in it."""
+    checksum: int | None = None
+    """Their part of the seal's, so that the rest can be checked without them. Not in format 6."""
+
+
+@contextmanager
+def _noticing_damage() -> Iterator[None]:
+    try:
+        yield
+    except UnicodeDecodeError as error:
+        raise Damaged(error) from error
+    except sqlite3.Error as error:
+        if error.sqlite_errorcode & 0xFF in _DAMAGE or error.sqlite_errorcode in _UNREADABLE:
+            raise Damaged(error) from error
+        raise
+
+
+def checked(content: object) -> bytes:
+    data = msgpack.encode(content)
+    return zlib.crc32(data).to_bytes(4) + data
+
+
+def unchecked(data: bytes) -> bytes:
+    if data[:4] != zlib.crc32(data[4:]).to_bytes(4):
+        raise Damaged("a checksum does not match")
+    return data[4:]
+
+
+def _checksum(key: str, value: bytes) -> int:
+    return zlib.crc32(value, zlib.crc32(key.encode()))
+
+
+def write_whole(path: Path, format_: int, holder: str, records: Mapping[str, bytes]) -> None:
+    """A new database that needs no journal. Returns after the fsync."""
+    path.unlink(missing_ok=True)
+    path.touch(0o600)
+    checksum = sum(_checksum(*record) for record in records.items())
+    seal = checked((format_, holder, checksum, _Lap(os.urandom(8))))
+    with closing(sqlite3.connect(path)) as db:
+        db.executescript(f"PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL; {_TABLE}")
+        with db:
+            db.executemany(_PUT, [*records.items(), (_SEAL, seal)])
+
+
+class Database:
+    """Holds a lock on the folder until it is closed. It reads its files only as it opens them."""
+
+    def __init__(self, folder: Path, holder: str, newest_format: int) -> None:
+        self._folder, self._holder, self._newest_format = folder, holder, newest_format
+        self.format = newest_format
+        self.is_whole = True
+        """If not, the journal is damaged, and `records` are as an old copy would have them."""
+        # This comes before SQLite's lock, which closing any descriptor of the file would drop.
+        with open(os.open(path := folder / NAME, os.O_RDWR | os.O_CREAT, 0o600), "rb") as file:
+            sectors.read(file.fileno(), folder)  # SQLite takes its first failed read for damage.
+        if (rollback := folder / f"{NAME}-journal").exists():
+            sync(rollback)  # A transaction ends when this file is empty.
+        with ExitStack() as opened, _noticing_damage():
+            self._db = sqlite3.connect(
+                path, timeout=1.0, isolation_level=None, check_same_thread=False
+            )
+            opened.callback(self._db.close)
+            self._db.text_factory = bytes
+            paths = [folder / f"{JOURNALS}{file or ''}" for file in range(_EARLIER_LAPS + 1)]
+            self._journals = [opened.enter_context(closing(Journal(its))) for its in paths]
+            self._files = {its: its.stat() for its in (path, *paths)}
+            self._read()
+            sync(folder)
+            self.close = opened.pop_all().close
+
+    @property
+    def _journal(self) -> Journal:
+        return self._journals[self._laps[-1].file]
+
+    def _read(self) -> None:
+        # With SQLite's own log, or secure deletion, a learner's checkpoint is written twice.
+        self._db.executescript(
+            f"""PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = TRUNCATE;
+            PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF; PRAGMA cache_size = 64; {_TABLE};
+            BEGIN EXCLUSIVE; DELETE FROM records WHERE 0; COMMIT;"""  # Fails if writing would.
+        )
+        if self._db.execute("PRAGMA integrity_check").fetchall() != [(b"ok",)]:
+            raise Damaged("SQLite's integrity check failed")
+        rows = self._db.execute("SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM records")
+        records = {key.decode(): value for key, value in rows}
+        seal = records.pop(_SEAL, b"")
+        checksum, self._laps = self._unseal(seal) if seal or records else (0, [_Lap()])
+        for lap in self._laps[:-1]:
+            records = {key: value for key, value in records.items() if key not in lap.left}
+            if (left := self._left_in(lap)) is None:
+                self.is_whole, checksum, lap.left = False, checksum - (lap.checksum or 0), set()
+            records |= left or {}
+        self._checksums = {key: _checksum(key, value) for key, value in records.items()}
+        if checksum != sum(self._checksums.values()):
+            raise Damaged("a record does not match the seal")
+        self.records = {key: value for key, value in records.items() if value}
+        """All of them, from which the ledger can be written anew."""
+        self._recent: dict[str, bytes] = {}
+        commits = self._journal.read(self._laps[-1].name)
+        self._note(commits.records, journaled=True)
+        self.is_whole &= commits.are_all
+
+    def _unseal(self, seal: bytes) -> tuple[int, list[_Lap]]:
+        """The current lap comes last. An older release gave only its name, or nothing."""
+        version, holder, checksum, *laps = msgpack.decode(unchecked(seal))
+        if version > self._newest_format:
+            raise WakemapError(f"{self._folder} was written by a newer wakemap; upgrade this one")
+        if holder != self._holder:
+            raise WakemapError(f"{self._folder} is another craft's data; use this craft's folder")
+        self.format = version
+        named = [[lap] if isinstance(lap, bytes) else lap for lap in laps or [b""]]
+        return checksum, convert(named, list[_Lap])
+
+    def _left_in(self, lap: _Lap) -> dict[str, bytes] | None:
+        found = self._journals[lap.file].read(lap.name).records
+        left = {key: found[key] for key in lap.left & found.keys()}
+        is_sealed = lap.checksum in (None, sum(_checksum(*record) for record in left.items()))
+        return left if is_sealed and left.keys() == lap.left else None
+
+    def _note(self, records: Mapping[str, bytes], journaled: bool) -> None:
+        self._recent |= records
+        self.records |= records
+        for key, value in records.items():
+            if not value:
+                del self.records[key]
+        for lap in self._laps:
+            lap.left.difference_update(records)
+        if journaled:
+            self._laps[-1].left.update(
+                k for k in records if k.startswith(_SHORT_LIVED) and records[k]
+            )
+
+    def commit(self, records: Mapping[str, bytes]) -> None:
+        self._note(records, journaled := self._journal.append(records))
+        if not journaled:
+            self._transact(_EARLIER_LAPS)
+
+    def migrate(self, format_: int, records: Mapping[str, bytes]) -> None:
+        """Replaces all records in one transaction."""
+        self.format = format_
+        self._note({**dict.fromkeys(self.records, b""), **records}, journaled=False)
+        self._transact(0)
+
+    def require_names(self) -> None:
+        """A file that was deleted still takes every write, and a boot would find none of them."""
+        for path, was in self._files.items():
+            try:
+                if not os.path.samestat(path.stat(), was):
+                    raise Damaged(f"{path.name} has been replaced")
+            except FileNotFoundError:
+                raise Damaged(f"{path.name} has been removed") from None
+
+    def empty_the_journal(self) -> None:
+        if self._recent or any(lap.left for lap in self._laps):
+            self._transact(0)
+
+    def _transact(self, most_laps: int) -> None:
+        """Moves all into the database but what is left in so many laps, and begins a new lap."""
+        used = [lap for lap in self._laps if lap.left]
+        ended = max(len(used) - most_laps, 0)
+        moved = {key: self.records[key] for lap in used[:ended] for key in lap.left}
+        records = moved | self._recent
+        self._journal.begin(b"")  # After an error, the database may name either lap.
+        laps, left = used[ended:], {key for lap in used[ended:] for key in lap.left}
+        free = min({*range(len(self._journals))} - {lap.file for lap in laps})
+        laps.append(_Lap(os.urandom(8), free))
+        kept = {key: value for key, value in records.items() if value}
+        checksums = {key: value for key, value in self._checksums.items() if key not in records}
+        checksums |= {key: _checksum(key, value) for key, value in kept.items()}
+        for lap in laps:
+            lap.checksum = sum(checksums[key] for key in lap.left)
+        seal = checked((self.format, self._holder, sum(checksums.values()), *laps))
+        with _noticing_damage(), self._db:
+            self._db.execute("BEGIN")
+            self._db.executemany(
+                _PUT, [*(item for item in kept.items() if item[0] not in left), (_SEAL, seal)]
+            )
+            deleted = records.keys() - kept
+            self._db.executemany("DELETE FROM records WHERE key = ?", zip(deleted))
+        self._checksums, self._recent, self._laps = checksums, {}, laps
+        self._journal.begin(laps[-1].name)
