@@ -27,7 +27,7 @@ def scenario(reads, play, key="key", **options):
 def test_concurrent_calls_each_carry_the_token_of_the_one_before():
     async def play(operator, a, _):
         await asyncio.gather(*(operator.status() for _ in range(4)))
-        assert a.tokens_seen == [None, "s:1", "s:2", "s:3"]
+        assert a.tokens_seen == ["", "s:1", "s:2", "s:3"]
 
     scenario([[1, 2, 3, 4], [0]], play)
 
@@ -38,7 +38,7 @@ def test_the_token_goes_along_to_the_next_craft_and_back():
         assert (await operator.status())["version"] == {"s": 6}
         await b.stop()
         await operator.include("t:9")
-        assert (a.tokens_seen, b.tokens_seen) == ([None, "s:5", "s:6,t:9"], ["s:5"])
+        assert (a.tokens_seen, b.tokens_seen) == (["", "s:5", "s:6,t:9"], ["s:5"])
 
     scenario([[5, None, 7], [6]], play)
 

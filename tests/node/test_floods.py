@@ -18,7 +18,7 @@ def test_a_read_that_finds_no_room_is_refused_before_its_points_are_worked_out(c
         monkeypatch.setattr(owner, costly, lambda *_: pytest.fail("it came before the refusal"))
 
     async def read():
-        api = reads.Reads(Area(), *(MagicMock() for _ in range(7)))
+        api = reads.Reads(Area(), *(MagicMock() for _ in range(8)))
         await call(api, make_mocked_request("GET", "/"))
 
     with pytest.raises(Refusal) as refused:

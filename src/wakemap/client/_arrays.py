@@ -1,9 +1,9 @@
 """From numpy arrays to the API's columns."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import numpy as np
@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, MAX_SPEED_M_S, Floats
 from wakemap.batch import MAX_ROWS, Batch, Disc, Polygon, Watch
-from wakemap.client._http import ClientError
+from wakemap.client._http import ClientError, in_seconds
 
 Columns = dict[str, NDArray[Any]]
 Body = dict[str, Any]
@@ -24,6 +24,7 @@ _SPEEDS_M_S = {
     "speed_m_s": 1,
     "speed": 1,
 }
+_DURATIONS = ("age_s", "seconds")
 _COURSES = ("course_deg", "cog_deg", "cog", "course")
 
 
@@ -91,14 +92,16 @@ class Table:
     def __len__(self) -> int:
         return len(self.columns["t"])
 
-    def batches(self, order: Any = slice(None)) -> Iterator[Body]:
-        """Each repeats the watch, which counts once. A watch without rows is a batch too."""
-        columns = {name: column[order] for name, column in self.columns.items()}
+    def rows_by_batch(self) -> list[NDArray[np.intp]]:
+        """In order of time, since the model follows vessels forwards. A watch is a batch too."""
+        order = np.argsort(self.columns["t"], kind="stable")
+        starts = range(0, max(len(self), self.watch is not None), MAX_ROWS)
+        return [order[start : start + MAX_ROWS] for start in starts]
+
+    def batch(self, rows: NDArray[np.intp]) -> Body:
+        """Each repeats the watch, which counts once."""
         said = {} if self.watch is None else {"watch": self.watch}
-        if said and not len(self):
-            yield said
-        for start in range(0, len(self), MAX_ROWS):
-            yield {name: its[start : start + MAX_ROWS] for name, its in columns.items()} | said
+        return {name: its[rows] for name, its in self.columns.items() if len(rows)} | said
 
 
 def names_of(data: Any) -> set[Any]:
@@ -126,8 +129,7 @@ def _columns(data: Any, names: set[Any]) -> tuple[Columns, set[str]]:
             f"no column {', '.join(missing)}: give t, then x and y or lon and lat, then vx and vy, "
             "or speed (m/s) or speed_kn with course"
         )
-    if "age_s" in names:
-        required.append("age_s")
+    required += [name for name in _DURATIONS if name in names]
     for name in (used := names.intersection([*required, "track"])):
         if np.ma.isMaskedArray(data[name]):
             _refuse(np.ma.getmaskarray(data[name]), f"{name} is masked")
@@ -159,8 +161,12 @@ def _refuse(bad: NDArray[np.bool_], cause: str) -> None:
 
 def _numbers(name: str, values: Any) -> Floats:
     array = np.asarray(values)
-    if name == "t" and array.dtype.kind == "M":
-        return (array - np.datetime64(0, "s")) / np.timedelta64(1, "s")
+    if name in _DURATIONS and array.dtype == object and isinstance(next(array.flat, 0), timedelta):
+        array = array.astype("timedelta64[us]")
+    if array.dtype.kind == ("M" if name == "t" else "m" if name in _DURATIONS else None):
+        return in_seconds(array)
+    if array.dtype.kind in "mMc":
+        raise ClientError(f"column {name} must hold numbers, not {array.dtype}")
     try:
         if name == "t" and array.dtype == object and array.size and isinstance(array[0], datetime):
             return np.array([(t if t.tzinfo else t.replace(tzinfo=UTC)).timestamp() for t in array])

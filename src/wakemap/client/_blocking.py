@@ -8,7 +8,7 @@ import weakref
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from os import PathLike
 from pathlib import Path
@@ -19,9 +19,8 @@ import aiohttp
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from wakemap.batch import MAX_ROWS
 from wakemap.client import shapes
-from wakemap.client._arrays import Body, Table
+from wakemap.client._arrays import Body, Table, older
 from wakemap.client._http import ClientError, session
 from wakemap.client._operator import AsyncOperator, Period, Reply, Time
 from wakemap.client._sensor import AsyncSensor, Receipt
@@ -50,6 +49,23 @@ class NotSaved(ClientError):
     def __init__(self, message: str, states: NDArray[np.str_]) -> None:
         super().__init__(message)
         self.states = states
+
+
+def _not_saved(cut: list[NDArray[np.intp]], receipts: list[Receipt]) -> NotSaved:
+    order = np.concatenate(cut)
+    states = np.repeat([its.state for its in receipts], [*map(len, cut)])[order.argsort()]
+    rows, first = next(pair for pair in zip(cut, receipts, strict=True) if pair[1].state != "saved")
+    if not len(rows):
+        return NotSaved(f"the watch is {first.state}: {first.error}", states)
+    tally = ", ".join(f"{n} {state}" for state, n in Counter(states.tolist()).items())
+    where = f"from row {rows[0]}" + ", in order of time" * bool(np.any(np.diff(order) < 0))
+    return NotSaved(f"rows: {tally}. The batch {where}: {first.error}", states)
+
+
+def _covering(receipts: list[Receipt]) -> str:
+    """A stream's later token covers its earlier ones, but a repeat may not say which it is."""
+    newest = {r.stream if r.n else r.token: r.token for r in sorted(receipts, key=lambda r: r.n)}
+    return ",".join(dict.fromkeys(newest.values()))
 
 
 class _Threaded:
@@ -142,7 +158,7 @@ class Sensor(_Threaded):
     ) -> None:
         super().__init__(ca)
         http = self._http
-        self._open = lambda: AsyncSensor(http, api, key, max_queue=max_queue)
+        self._open = lambda: AsyncSensor(http, api, key, max_queue=max_queue, paced=True)
         self._sensor = self._open()
         self._patience_s = patience_s
         self._receipts: SimpleQueue[tuple[Future[Receipt], Receipt] | None] = SimpleQueue()
@@ -160,48 +176,43 @@ class Sensor(_Threaded):
     def send(self, rows: Any = None, watch: Mapping[str, Any] | None = None) -> Saved:
         """Returns once every row is saved. Otherwise raises `NotSaved`, which says which are."""
         table = Table.of(rows, watch)
-        order = np.argsort(table.columns["t"], kind="stable")  # The model follows vessels forwards.
-        receipts = self._run(self._send(list(table.batches(order))))
-        if failed := [(i, r) for i, r in enumerate(receipts) if r.state != "saved"]:
-            states = np.repeat([receipt.state for receipt in receipts], MAX_ROWS)[order.argsort()]
-            tally = ", ".join(f"{n} {state}" for state, n in Counter(states.tolist()).items())
-            index, first = failed[0]
-            if not len(table):
-                raise NotSaved(f"the watch is {first.state}: {first.error}", states)
-            where = f"from row {order[index * MAX_ROWS]}"
-            where += ", in order of time" * bool(np.any(np.diff(order) < 0))
-            message = f"rows: {tally}. The batch {where}: {first.error}"
-            raise NotSaved(message, states)
-        newest = {r.stream: r.token for r in sorted(receipts, key=lambda r: r.n)}
-        return Saved(len(table), len(receipts), ",".join(newest.values()), table.ignored)
+        cut = table.rows_by_batch()
+        receipts = self._run(self._send([*map(table.batch, cut)]))
+        if any(receipt.state != "saved" for receipt in receipts):
+            raise _not_saved(cut, receipts)
+        return Saved(len(table), len(receipts), _covering(receipts), table.ignored)
 
     def submit(
         self, rows: Any = None, watch: Mapping[str, Any] | None = None
     ) -> list[Future[Receipt]]:
         """Queues the rows without waiting. Each batch that finds the queue full is `refused`.
 
+        Batches are cut in order of time, as by `send`, and each receipt names its `rows`.
         A batch cannot be cancelled: `close` the sensor, and its receipt says whether it may count.
         """
-        announce = self._receipts.put
+        announce, table = self._receipts.put, Table.of(rows, watch)
+        ignored = table.ignored
 
-        async def await_receipt(receipt: asyncio.Future[Receipt], future: Future[Receipt]) -> None:
+        async def await_receipt(
+            receipt: asyncio.Future[Receipt], rows: NDArray[np.intp], future: Future[Receipt]
+        ) -> None:
             outcome = Receipt("pending", error="the sensor was dropped without being closed")
             try:
                 outcome = await receipt
             finally:
-                announce((future, outcome))
+                announce((future, replace(outcome, ignored=ignored, rows=tuple(rows.tolist()))))
 
-        async def queue(table: Table) -> list[Future[Receipt]]:
+        async def queue() -> list[Future[Receipt]]:
             futures = []
-            for batch in table.batches():
+            for some in table.rows_by_batch():
                 futures.append(future := Future[Receipt]())
                 future.set_running_or_notify_cancel()
-                task = asyncio.create_task(await_receipt(self._sensor.submit(batch), future))
-                self._waiting.add(task)
+                receipt = self._sensor.submit(table.batch(some))
+                self._waiting.add(task := asyncio.create_task(await_receipt(receipt, some, future)))
                 task.add_done_callback(self._waiting.discard)
             return futures
 
-        return self._run(queue(Table.of(rows, watch)))
+        return self._run(queue())
 
     def close(self) -> None:
         """Waits for what was submitted, as long as batches keep settling."""
@@ -218,12 +229,12 @@ class Sensor(_Threaded):
             self._announcer.join()
 
     async def _send(self, batches: list[Body]) -> list[Receipt]:
-        sensor = self._sensor
+        sensor, taken_s = self._sensor, time.monotonic()
         receipts: list[asyncio.Future[Receipt]] = []
 
         async def send_all() -> None:
             for batch in batches:
-                receipts.append(await sensor.put(batch))
+                receipts.append(await sensor.put(older(batch, time.monotonic() - taken_s)))
             if receipts:
                 await asyncio.wait(receipts)
 

@@ -13,12 +13,16 @@ from typing import Any
 import aiohttp
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from yarl import URL
 
 from wakemap.client._trust import Connector, Retired
+from wakemap.client._upload import Upload
 from wakemap.errors import WakemapError
 
 MSGPACK = "application/msgpack"
+TOKEN_HEADER = "Wakemap-Token"
+_LONGEST_TOKEN = 2 << 20
 _EXCLUDED = 48  # X509_V_ERR_EXCLUDED_VIOLATION: `ca.pem` names this craft as retired.
 
 
@@ -54,6 +58,8 @@ class Attempt:
     """The key or the certificate is wrong, so a retry cannot help."""
     tag: Any = None
     """What the caller gave with the batch."""
+    is_foreign: bool = False
+    """The reply is an error that no craft gives: a proxy's, say."""
 
     @property
     def error(self) -> str:
@@ -69,8 +75,15 @@ def session(ca: str | PathLike[str] | None = None) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(connector=connector)
 
 
+def in_seconds(times: NDArray[Any]) -> NDArray[np.float64]:
+    """Of numpy's durations, or of its dates since 1970."""
+    spans = times - np.datetime64(0, "s") if times.dtype.kind == "M" else times
+    return spans / np.timedelta64(1, "s")
+
+
 def _plain(value: Any) -> Any:
-    return np.asarray(value).tolist()
+    array = np.asarray(value)
+    return (in_seconds(array) if array.dtype.kind in "mM" else array).tolist()
 
 
 def encode(body: Mapping[str, Any]) -> bytes:
@@ -121,37 +134,48 @@ class Endpoint:
         path: str,
         timeout_s: float,
         body: bytes | None = None,
-        token: str = "",
+        token: str | None = None,
         tag: Any = None,
     ) -> Attempt:
         """Never raises for a fault of the network or of the craft: the attempt describes it.
 
-        `timeout_s` is for the reply to begin, and for each pause in it: a slow link is no fault.
+        `timeout_s` is for each silence, in which no byte moves either way: a slow link is no fault.
+        With a `token`, even an empty one, a bare file's reply has a `token` too.
         """
         headers = self.headers | {"Content-Type": MSGPACK}
-        if token:
-            headers["Wakemap-Token"] = token
+        if token is not None:
+            headers[TOKEN_HEADER] = token
         started_s = time.monotonic()
-        status, connected, denied = 0, True, False
+        status, connected, denied, is_foreign = 0, True, False, False
+        upload = Upload(body or b"")
+
+        def on_progress() -> None:
+            if not silence.expired():
+                silence.reschedule(asyncio.get_running_loop().time() + timeout_s)
+
         try:
             async with (
                 asyncio.timeout(timeout_s) as silence,
+                upload.watched(timeout_s / 10, on_progress),
                 self.http.request(
                     method,
                     self.api + path,
-                    data=body,
+                    data=None if body is None else upload,
                     headers=headers,
                     allow_redirects=False,
                     middlewares=(_send_once,) if method == "PUT" else None,
                     timeout=aiohttp.ClientTimeout(),
+                    max_field_size=_LONGEST_TOKEN,
                 ) as response,
             ):
                 parts = []
                 async for part in response.content.iter_any():
-                    silence.reschedule(asyncio.get_running_loop().time() + timeout_s)
+                    on_progress()
                     parts.append(part)
                 reply = _decode(b"".join(parts), response)
                 status, denied = response.status, response.status in (401, 403)
+                if is_foreign := not (response.ok or "error" in reply):
+                    reply = {"error": f"HTTP status {status} {response.reason}"}
         except aiohttp.ClientConnectorCertificateError as error:
             fault = error.certificate_error
             connected, denied = False, getattr(fault, "verify_code", 0) != _EXCLUDED
@@ -171,15 +195,13 @@ class Endpoint:
             reply = {"error": f"no reply within {timeout_s:g} s"}
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             reply = {"error": f"no usable reply ({error})"}
-        if status == 401 and self._reread_key:
+        if (status == 401 or (denied and is_foreign)) and self._reread_key:
             denied, reply = False, reply | {"state": "refused"}
             with suppress(OSError, WakemapError):  # The file may be half replaced.
                 if _is_key(key := self._reread_key()):
                     self.headers["Authorization"] = f"Bearer {key}"
-        ended_s = time.monotonic()
-        return Attempt(
-            self.api, method, path, started_s, ended_s, status, reply, connected, denied, tag
-        )
+        call = self.api, method, path, started_s, time.monotonic()
+        return Attempt(*call, status, reply, connected, denied, tag, is_foreign)
 
 
 def _is_key(key: str) -> bool:
@@ -202,7 +224,8 @@ def _decode(raw: bytes, response: aiohttp.ClientResponse) -> dict[str, Any]:
     if response.content_type.endswith("msgpack"):
         return msgspec.msgpack.decode(raw, type=dict)
     if response.ok and response.content_type in ("text/csv", "text/plain"):
-        return {"text": raw.decode(errors="replace")}
+        covered = {"token": token} if (token := response.headers.get(TOKEN_HEADER)) else {}
+        return {"text": raw.decode(errors="replace"), **covered}
     if response.ok or response.content_type.endswith("json"):
         return msgspec.json.decode(raw, type=dict)
-    return {"error": f"HTTP status {response.status} {response.reason}"}
+    return {}

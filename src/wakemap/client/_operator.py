@@ -15,7 +15,15 @@ from numpy.typing import ArrayLike
 
 from wakemap.client import _vessels, shapes
 from wakemap.client._arrays import unix_seconds
-from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode, pauses_s
+from wakemap.client._http import (
+    TOKEN_HEADER,
+    Attempt,
+    ClientError,
+    Endpoint,
+    Unavailable,
+    encode,
+    pauses_s,
+)
 from wakemap.replies import Forecasts, Gate, Matches, Zone
 from wakemap.tracks import SECONDS
 
@@ -54,6 +62,7 @@ def reflects(reply: Mapping[str, Any], stream: str, n: int) -> bool:
 
 class _Event(msgspec.Struct):
     version: dict[str, int]
+    token: str = ""
 
 
 class _Search:
@@ -119,8 +128,10 @@ class AsyncOperator:
         patience_s: float = 10.0,
         on_attempt: Callable[[Attempt], None] | None = None,
     ) -> None:
-        self.token = token
-        """Covers all that was read. Give it to a later session, to go on from here."""
+        self._token = token
+        """Of the last read."""
+        self._event_tokens: dict[str, str] = {}
+        """By stream, those of the events that no read has covered yet."""
         self._endpoints = [
             Endpoint(http, a, key) for a in ([apis] if isinstance(apis, str) else apis)
         ]
@@ -135,6 +146,11 @@ class AsyncOperator:
         self._announced: dict[str, int] = {}
         self._version: dict[str, int] = {}
         """That of the last read."""
+
+    @property
+    def token(self) -> str:
+        """Covers all that was read or watched. Give it to a later session, to go on from here."""
+        return ",".join(filter(None, dict.fromkeys([self._token, *self._event_tokens.values()])))
 
     @property
     def api(self) -> str:
@@ -222,14 +238,18 @@ class AsyncOperator:
             failed_s, failure = self._failure
             if failed_s > since_s and 0 < self._patience_s < time.monotonic() - since_s + _SLOW_S:
                 raise Unavailable(str(failure), failure.status, failure.reply)
-            token = ",".join(filter(None, [self.token, *tokens]))
-            announced = dict(self._announced)
+            token = ",".join(filter(None, [self._token, *tokens]))
+            announced, events = dict(self._announced), dict(self._event_tokens)
+            unsent = ",".join(dict.fromkeys(events.values()))
             while True:
                 endpoint = self._endpoints[self._current]
                 attempt = await endpoint.call(method, path, search.timeout_s, data, token)
                 if self._on_attempt:
                     self._on_attempt(attempt)
-                if attempt.status == 200 and self._take(attempt.reply, announced):
+                if unsent and "token" in attempt.reply and "version" not in attempt.reply:
+                    token, unsent = f"{token},{unsent}", ""  # Only the craft can check a bare file.
+                    continue
+                if attempt.status == 200 and self._take(attempt.reply, announced, events):
                     self._answered_s = attempt.ended_s
                     return attempt.reply
                 if 400 <= attempt.status < 500 and attempt.status != 429 and not attempt.denied:
@@ -242,12 +262,14 @@ class AsyncOperator:
                     self._failure = time.monotonic(), error
                     raise
 
-    def _take(self, reply: Reply, announced: Mapping[str, int]) -> bool:
-        if "version" not in reply:  # The area, say.
-            return True
-        if not all(reflects(reply, stream, n) for stream, n in announced.items()):
-            return False
-        self.token, self._version = reply.get("token", self.token), reply["version"]
+    def _take(self, reply: Reply, announced: Mapping[str, int], events: Mapping[str, str]) -> bool:
+        if "version" in reply:
+            if not all(reflects(reply, stream, n) for stream, n in announced.items()):
+                return False
+            self._version = reply["version"]
+        if "token" in reply:  # The area has none, say.
+            self._token = reply["token"]
+            self._event_tokens = dict(self._event_tokens.items() - events.items())
         for stream in announced:
             if is_finished(reply, stream):  # The token covers it from now on.
                 del self._announced[stream]
@@ -297,16 +319,17 @@ class AsyncOperator:
             endpoint, started_s = self._endpoints[self._current], time.monotonic()
             status, cause, denied = 0, "the stream of events ended", False
             try:
-                async for version in self._events(endpoint, query, search):
+                async for event in self._events(endpoint, query, search):
                     search = None
                     if news := {
                         stream: n
-                        for stream, n in version.items()
+                        for stream, n in event.version.items()
                         if seen.get(stream, 0) < n >= self._version.get(stream, 0)
                     }:
                         seen |= news
                         for stream, n in news.items():
-                            self._announced[stream] = max(n, self._announced.get(stream, 0))
+                            if n > self._announced.get(stream, 0):
+                                self._announced[stream], self._event_tokens[stream] = n, event.token
                         yield news
             except ClientError as error:
                 if error.status in (400, 404):
@@ -322,12 +345,12 @@ class AsyncOperator:
 
     async def _events(
         self, endpoint: Endpoint, query: dict[str, str], search: _Search | None
-    ) -> AsyncIterator[dict[str, int]]:
+    ) -> AsyncIterator[_Event]:
         async with asyncio.timeout(search.timeout_s if search else self._timeout_s):
             response = await endpoint.http.get(
                 endpoint.api + "/v1/watch",
                 params=query,
-                headers=endpoint.headers | {"Accept": "text/event-stream"},
+                headers=endpoint.headers | {"Accept": "text/event-stream", TOKEN_HEADER: ""},
                 allow_redirects=False,
                 read_bufsize=_MAX_EVENT_BYTES,
                 timeout=aiohttp.ClientTimeout(sock_read=30),
@@ -336,12 +359,12 @@ class AsyncOperator:
             if response.status != 200:
                 text = await response.text()
                 raise ClientError(f"{endpoint.api}: {text}", response.status, {"error": text})
-            yield {}
+            yield _Event({})
             guard = asyncio.create_task(self._close_if_silent(endpoint, response))
             try:
                 async for line in response.content:
                     if line.startswith(b"data:"):
-                        yield msgspec.json.decode(line[5:], type=_Event).version
+                        yield msgspec.json.decode(line[5:], type=_Event)
             finally:
                 guard.cancel()
 

@@ -12,6 +12,8 @@
    numbers too. The first of an ended feed tells the craft to skip any gap before it.
 6. A craft judges the number before the rows, so 413 and 422 end a doubt. A 400 does not: that
    craft may not know the feed. Without a doubt, such a batch tries one more feed.
+7. Only a craft judges a batch. A proxy's 400 or 404 is a refusal, and its 413 ends no doubt.
+8. A batch is copied as it is handed over, and its ages grow from that moment.
 """
 
 import asyncio
@@ -27,6 +29,7 @@ from typing import Any, Self
 from weakref import WeakValueDictionary
 
 import aiohttp
+from msgspec import msgpack
 
 from wakemap.client._arrays import has_age, older
 from wakemap.client._http import Attempt, Endpoint, encode, pauses_s
@@ -59,12 +62,26 @@ class Receipt:
     status: int = 0
     """Of the reply that made it `invalid`."""
     ignored: tuple[str, ...] = ()
-    """The columns of a saved batch that the craft did not use."""
+    """The columns of a saved batch that were not used."""
+    rows: tuple[int, ...] = field(default=(), repr=False)
+    """From `Sensor.submit`: which of the given rows the batch has, counted from 0."""
+
+
+class _Body:
+    """It shares no memory with the caller, who may fill the same arrays again."""
+
+    def __init__(self, columns: Mapping[str, Any]) -> None:
+        self._data, self._ages, self._taken_s = encode(columns), has_age(columns), time.monotonic()
+
+    def now(self) -> bytes:
+        if not self._ages:
+            return self._data
+        return encode(older(msgpack.decode(self._data), time.monotonic() - self._taken_s))
 
 
 @dataclass(slots=True, eq=False)
 class _Job:
-    body: bytes
+    body: _Body
     tag: Any
     receipt: asyncio.Future[Receipt]
     serial: int
@@ -75,14 +92,6 @@ class _Job:
     """Its last attempt changed nothing."""
     has_moved: bool = False
     """It has left a feed that its craft did not know."""
-    aging: Mapping[str, Any] | None = None
-    """Its columns, if they or its watch have an `age_s`, which grows from `queued_s` on."""
-    queued_s: float = field(default_factory=time.monotonic)
-
-    def body_now(self) -> bytes:
-        if self.aging is None:
-            return self.body
-        return encode(older(self.aging, time.monotonic() - self.queued_s))
 
 
 @dataclass(eq=False)
@@ -137,6 +146,7 @@ class AsyncSensor:
         self.settled_s = -math.inf
         """When a batch was last settled by the craft, by `time.monotonic()`."""
         self._endpoint = Endpoint(http, api, key, reread_key)
+        self._is_patient = reread_key is not None
         self._timeout_s = timeout_s
         self._max_queue = max_queue
         self._on_attempt = on_attempt
@@ -165,7 +175,10 @@ class AsyncSensor:
 
     def submit(self, columns: Mapping[str, Any], tag: Any = None) -> asyncio.Future[Receipt]:
         """Queues one batch of up to 200 rows. If the queue is full, it is `refused` at once."""
-        job = self._job(columns, tag)
+        return self._enqueue(_Body(columns), tag)
+
+    def _enqueue(self, body: _Body, tag: Any) -> asyncio.Future[Receipt]:
+        job = self._job(body, tag)
         if self._closed:
             self._settle(job, Receipt("refused", error="the sensor is closed"))
         elif self.unsettled > self._max_queue:
@@ -177,8 +190,9 @@ class AsyncSensor:
 
     async def put(self, columns: Mapping[str, Any], tag: Any = None) -> asyncio.Future[Receipt]:
         """Like `submit`, but waits for room in the queue."""
+        body = _Body(columns)
         await self._until(lambda: self.unsettled < self._max_queue)
-        return self.submit(columns, tag)
+        return self._enqueue(body, tag)
 
     async def resume(
         self, columns: Mapping[str, Any], feed: str, number: int, tag: Any = None
@@ -187,8 +201,9 @@ class AsyncSensor:
 
         Resume the calls of a feed in order.
         """
+        body = _Body(columns)
         await self._until(lambda: len(self._doubted) < MAX_IN_DOUBT)
-        job = self._job(columns, tag)
+        job = self._job(body, tag)
         job.in_doubt = True
         self._doubted.add(job)
         self._start(job, self._resumed.setdefault(feed, _Feed(feed, is_open=False)), number, None)
@@ -243,7 +258,8 @@ class AsyncSensor:
             if attempt.status == 201 and "feed" in attempt.reply:
                 self._feed = _Feed(attempt.reply["feed"], attempt.reply.get("window", 1))
                 return True
-            if attempt.denied or attempt.status in (404, 405):
+            may_return = attempt.is_foreign and (self._is_patient or self._feed)
+            if attempt.denied or (attempt.status in (404, 405) and not may_return):
                 break
             await asyncio.sleep(pause_s)
         return False
@@ -275,7 +291,7 @@ class AsyncSensor:
             finals = feed.finals
             doubted, job.in_doubt = job.in_doubt, True
             began_s, in_flight = time.monotonic(), len(feed.calls)
-            attempt = await self._call("PUT", path, job.body_now(), job.tag)
+            attempt = await self._call("PUT", path, job.body.now(), job.tag)
             self.replies[state := _state(attempt)] += 1
             if state == "absent":  # An earlier release has ended its feed.
                 return None
@@ -339,10 +355,9 @@ class AsyncSensor:
             self._on_attempt(attempt)
         return attempt
 
-    def _job(self, columns: Mapping[str, Any], tag: Any) -> _Job:
+    def _job(self, body: _Body, tag: Any) -> _Job:
         receipt = asyncio.get_running_loop().create_future()
-        job = _Job(encode(columns), tag, receipt, next(self._serials))
-        job.aging = dict(columns) if has_age(columns) else None
+        job = _Job(body, tag, receipt, next(self._serials))
         self._unsettled.add(job)
         return job
 
@@ -403,7 +418,8 @@ def _receipt(attempt: Attempt, after_doubt: bool) -> Receipt:
     if state == "saved":
         place = reply["stream"], reply["n"] or 0, reply["token"]
         return Receipt(state, *place, ignored=tuple(reply.get("ignored", ())))
-    if after_doubt and state != "unknown" and attempt.status not in (413, 422):
+    is_judged = attempt.status in (413, 422) and not attempt.is_foreign
+    if after_doubt and state != "unknown" and not is_judged:
         state = "pending"
     return Receipt(state, error=attempt.error, status=attempt.status * (state == "invalid"))
 
@@ -425,5 +441,5 @@ def _state(attempt: Attempt) -> str:
     if said == _STATES_BY_STATUS.get(attempt.status, ""):
         return said
     if attempt.status in (400, 404, 413, 422):
-        return "invalid"
+        return "refused" if attempt.is_foreign and attempt.status != 413 else "invalid"
     return "refused" if said == "refused" else "pending"

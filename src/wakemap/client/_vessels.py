@@ -16,6 +16,7 @@ def bodies(rows: Any) -> Iterator[Body]:
         count = np.size(rows[next(iter(names))])
         rows = {name: rows[name] for name in names} | {"t": np.zeros(count)}
     columns = Table.of(rows).columns
+    columns.pop("seconds", None)  # A question's `seconds` are its times ahead.
     numbers: dict[int | str, int] = {}
     ids = columns.setdefault("track", np.arange(len(columns["t"]))).tolist()
     track = np.array([numbers.setdefault(each, len(numbers)) for each in ids], int)

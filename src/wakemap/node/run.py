@@ -161,7 +161,9 @@ def assemble(
     water, recall = Listeners(craft, views), Recall(driver, views)
     admission, held = Admission(driver, tokens, views), HeldMaps(views, recall)
     downloads = Downloads(views)
-    reads = Reads(bundle.area, craft, monitor.loss_with, admission, views, recall, held, downloads)
+    reads = Reads(
+        bundle.area, craft, monitor.loss_with, admission, views, recall, held, downloads, tokens
+    )
     driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.note
     driver.fold = lambda fold: learners.fold(last_discard.judged(fold))
     driver.on_kept = recall.on_kept

@@ -102,10 +102,11 @@ class Health(Struct):
 
 
 class Event(Struct):
-    """The entries that advanced."""
+    """The entries that advanced. `token` covers them, if the call had a Wakemap-Token."""
 
     version: Version
     finished: FinishedByCraft | UnsetType = UNSET
+    token: str | UnsetType = UNSET
 
 
 class Status(Read):

@@ -22,6 +22,7 @@ from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.downloads import Downloads
 from wakemap.node.reading.held import HeldMaps, Maps
 from wakemap.node.reading.recall import Recall
+from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Snapshot, Views
 from wakemap.node.refusal import Refusal
 from wakemap.replication import Face
@@ -59,7 +60,9 @@ class Reads:
         recall: Recall,
         held: HeldMaps,
         downloads: Downloads,
+        tokens: Tokens,
     ) -> None:
+        self._tokens = tokens
         self._area, self._craft, self._loss_with = area, craft, loss_with
         self._admission, self._recall = admission, recall
         self._views, self.in_worker = views, views.in_worker
@@ -306,6 +309,6 @@ class Reads:
         http.query(request, inputs.WatchQuery)
         await self._admission.admit(_tokens_of(request))
         await self._recall.wait(self._craft.changes)
-        watch = EventStream(request, self._craft, self._views, self._recall)
+        watch = EventStream(request, self._craft, self._views, self._recall, self._tokens)
         with self._admission.watching(watch.note):
             return await watch.serve()

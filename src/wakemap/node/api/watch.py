@@ -9,6 +9,7 @@ from aiohttp import HttpVersion11, web
 
 from wakemap.node.api import http
 from wakemap.node.reading.recall import Recall
+from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Views, finished, name_of
 from wakemap.node.refusal import Refusal
 from wakemap.replication import Face, craft_name, owner, stream_named
@@ -22,7 +23,10 @@ class EventStream:
     While the caller does not read, it holds only which craft have advanced.
     """
 
-    def __init__(self, request: web.Request, craft: Face, views: Views, recall: Recall) -> None:
+    def __init__(
+        self, request: web.Request, craft: Face, views: Views, recall: Recall, tokens: Tokens
+    ) -> None:
+        self._tokens = tokens if http.TOKEN_HEADER in request.headers else None
         self._request, self._craft, self._views, self._recall = request, craft, views, recall
         self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
         names = ",".join(request.query.getall("stream", ()))
@@ -61,6 +65,7 @@ class EventStream:
     async def serve(self) -> web.StreamResponse:
         """Until this craft stops answering reads, or the caller's key is revoked."""
         headers = {"Content-Type": "text/event-stream", "Cache-Control": "no-store"}
+        headers["X-Accel-Buffering"] = "no"  # Or nginx holds events back until it has 4 kB.
         response = web.StreamResponse(headers=headers)
         await response.prepare(self._request)
         self._begun = True
@@ -91,13 +96,15 @@ class EventStream:
             reading, announced = self._craft.readings[craft], self._announced.get(craft, {})
             for stream, n in reading.version.items():
                 if n > announced.get(stream, 0) and (not wanted or stream in wanted):
-                    version[name_of(stream)] = n
+                    version[stream] = n
             self._announced[craft], earlier = reading.version, finished(reading)
             if earlier and earlier != self._finished.get(craft):
                 self._finished[craft] = ended[craft_name(craft)] = earlier
         self._views.on_event(self._pending)
         self._pending.clear()
-        event: dict[str, object] = {"version": version}
+        event: dict[str, object] = {"version": {name_of(s): n for s, n in version.items()}}
+        if version and self._tokens:
+            event["token"] = self._tokens.token(version)
         if ended:
             event["finished"] = ended
         return b"data: %b\n\n" % msgspec.json.encode(event) if version or ended else None
