@@ -1,7 +1,5 @@
 # Bridges and thin lines
 
-The fixes of tangle 88433 and of the overloaded bridge are not in 0.7.0. They are in [a patch](patches/patrols-and-power-cuts.patch).
-
 **Problem.** Three kinds of direct links missed the 30 s: [two sites on one line of 64 kbit/s](bugs/thin-bridge-collapses.md), [deep trees that lose 15%](bugs/lossy-links-agree-late.md),
 and [links that the traffic nearly fills](what-a-link-can-carry.md#links-that-traffic-nearly-fills). [The radio's protocol does worse there](two-protocols-stay.md).
 We counted the bytes offered to the line every two seconds, and followed the last register of a tree hop by hop.

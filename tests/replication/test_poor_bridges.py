@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 
 from wakemap.lab.dst import toy, world
-from wakemap.lab.dst.tangles import Late, Tangle, clique, weather_one
+from wakemap.lab.dst.tangles import Tangle, clique, weather_one
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.members.paths import Paths, Times
@@ -50,15 +50,8 @@ def test_a_hub_on_poor_links_serves_all_in_30_s(name):
     fleet.spreads(30)
 
 
-LATE = pytest.mark.xfail(
-    reason="it takes 110 s since bridges are pulled by themselves", strict=True
-)
-
-
 @pytest.mark.long
-@pytest.mark.parametrize(
-    ("seed", "padded"), [(0, False), (1, False), (0, True), pytest.param(1, True, marks=LATE)]
-)
+@pytest.mark.parametrize(("seed", "padded"), [(0, False), (1, False), (0, True), (1, True)])
 def test_a_bridge_that_is_offered_more_than_it_carries_wastes_little(seed, padded, monkeypatch):
     """Each side makes 48 kbit/s of steps, and ends with 80 kB of wholes: 27 s of this bridge."""
 
@@ -96,7 +89,6 @@ def test_a_needed_link_among_many_slow_ones_does_not_wait_for_its_turn(seed):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="one craft gets one stream late", raises=Late, strict=False)
 def test_a_tangle_of_radios_and_direct_links_agrees_in_30_s():
     assert weather_one(88433) <= 30
 

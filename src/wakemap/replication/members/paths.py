@@ -8,7 +8,8 @@ for a fetch only part them further. So it is the lower quartile of the last few 
 A queue lengthens the round trip, but not the least one, and so cannot widen the window.
 
 Jitter and loss can make a few intervals far too long. Other links would make up for that, but
-nothing does for a bridge, so its window is at least that of the presumed rate.
+nothing does for a bridge, so its window is at least that of the presumed rate. That ends once all
+of its intervals are long: such a window would overflow the queue of a thin link.
 """
 
 from collections import deque
@@ -97,6 +98,12 @@ class Paths:
         gap = self._gaps.get(address)
         return gap.s if gap else max(_PRESUMED_GAP_S, self._own.s)
 
+    def has_room(self, address: str) -> bool:
+        """Whether it is a bridge, and may have half of the presumed rate."""
+        intervals_s = gap.intervals_s if (gap := self._gaps.get(address)) else ()
+        is_thin = len(intervals_s) == _INTERVALS and min(intervals_s) > 2 * _PRESUMED_GAP_S
+        return address in self.bridges and not is_thin
+
     def queue_s(self, address: str) -> float:
         """The most that a window each way can add to a round trip."""
         return 2 * max(self.window(address), LEAST_WINDOW) * self.gap_s(address)
@@ -106,7 +113,7 @@ class Paths:
         least_s, timeout_s = self.times(address)
         span_s = _GAIN * least_s + USUAL_WINDOW * _LEAST_GAP_S
         least = 1 if self.are_narrow else LEAST_WINDOW if address in self._gaps else USUAL_WINDOW
-        if address in self.bridges:
+        if self.has_room(address):
             presumed = max(span_s, min(timeout_s, _JITTERY_S)) / _PRESUMED_GAP_S
             least = max(USUAL_WINDOW, int(presumed))
         return min(max(round(span_s / self.gap_s(address)), least), wire.WIDEST_WINDOW)

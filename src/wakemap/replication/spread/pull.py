@@ -67,7 +67,8 @@ class _Source:
     has_more: bool = False
     held_back_at: float = inf
     held_back_lanes: int = 0
-    """Since when it has had wholes that it was not to bring, and in which lanes."""
+    """Since when it has had wholes that it was not to bring, and in which lanes. Only a reply
+    ends that, so that a lost pull is repeated while the other links wait for it."""
 
     @property
     def sent_at(self) -> float:
@@ -240,18 +241,17 @@ class Pulling(Part):
     def _pull(self, craft: int, lanes: int) -> _Sent:
         replica, source, now = self._replica, self._sources[craft], self._io.now
         peers, versions = self._peers, (replica.keys, replica.epochs, replica.marks)
+        address = peers.address(craft) or ""
         pull, vector = source.agreed.pull_to(
             *versions,
             lanes=lanes,
             turn=source.turn,
-            window=peers.paths.first_window(peers.address(craft) or ""),
+            window=peers.paths.first_window(address),
             wholes=self._may_bring_wholes(craft, lanes),
-            is_long_bridge=craft in self._bridges.all and peers.retry_s(craft) > _LONG_TIMEOUT_S,
+            is_long_bridge=peers.paths.has_room(address) and peers.retry_s(craft) > _LONG_TIMEOUT_S,
         )
         sent = _Sent(vector, lanes, now, peers.ask(craft, pull), pull.wholes)
         peers.time(craft)
-        if pull.wholes and not source.held_back_lanes & ~lanes:
-            source.held_back_at, source.held_back_lanes = inf, 0
         remember(source.sent, vector.tag, sent, _KEPT_PULLS)
         source.pulled_at = [now if lanes >> i & 1 else at for i, at in enumerate(source.pulled_at)]
         source.unanswered, source.turn, source.has_more = (
@@ -289,6 +289,8 @@ class Pulling(Part):
         self._count_reply(sent, news.extent)
         is_part = news.extent == wire.Extent.PART and not misfit
         source.has_more = is_part and sent.wholes
+        if sent.wholes and not source.held_back_lanes & ~sent.lanes:
+            source.held_back_at, source.held_back_lanes = inf, 0
         if is_part and not sent.wholes:
             source.held_back_at = min(source.held_back_at, self._io.now)
             source.held_back_lanes |= sent.lanes
