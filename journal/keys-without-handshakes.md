@@ -1,7 +1,5 @@
 # Keys without handshakes
 
-The quicker change of key on slow radios is not in 0.7.0. It is in [a patch](patches/patrols-and-power-cuts.patch).
-
 [The page of details](details/security.md#radios) describes what was built.
 
 ## The problem

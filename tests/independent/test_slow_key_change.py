@@ -45,12 +45,7 @@ def seconds_to_change_the_key(folder, kbit, seed):
     return clock.now - began_s
 
 
-is_late = pytest.mark.xfail(
-    raises=AssertionError, reason="long asides collide, and go again seldom"
-)
-
-
-@pytest.mark.parametrize("kbit", [300, pytest.param(64, marks=is_late)])
+@pytest.mark.parametrize("kbit", [300, 64])
 def test_a_line_of_radios_usually_has_its_new_key_in_30_s(tmp_path, kbit):
     took_s = sorted(seconds_to_change_the_key(tmp_path / str(n), kbit, n) for n in range(5))
     assert took_s[2] <= 30, took_s

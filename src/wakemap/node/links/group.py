@@ -8,9 +8,13 @@ nothing else. An *aside* is under a key that every bundle gives, which keeps out
     page     Signed. A part of the roster, for all in range that lack a retirement
     letter   Sealed for a pair. What a retired craft hands over, and its receipts
 
-A craft asks whoever sends a frame that it cannot open. Signatures cover the nonce, and a hello
-names the boot that it is for, so a recorded one gets no answer. But anybody can fake such a frame.
-So after many questions, every other one is to all that have another key.
+A craft asks whoever sends a frame that it cannot open. Each of its own frames begins a *turn*, in
+which it asks once and sends the roster once. So that goes at the pace which the crowd in range
+allows, and those who heard one frame do not all ask at once.
+
+Signatures cover the nonce, and a hello names the boot that it is for, so a recorded one gets no
+answer. But anybody can fake a frame. So after many questions, every other one is to all that have
+another key.
 
 An added craft may be taken for a stranger, and never be asked. So it also asks those who send under
 an older or lesser key, and they ask back.
@@ -51,10 +55,11 @@ _REPORT_EVERY, _REPORT_BYTES = 8, 3
 _REPORTED_LOSS = 0.7  # The edge of every radio's range is lossy.
 _MOST_BOOTS = 16_384  # Three days of a fleet in which a craft lands every 15 s.
 _MOST_IN_RANGE, _MOST_ROSTERS = 256, 16
+_TURNS_APART_S = 0.4  # At least, since a backlog has many frames.
 # Times are for 300 kbit/s, and longer on a slower radio.
 USUAL_KBIT = 300
-_ASK_APART_S = 0.5, 1.5
-_ROSTER_APART_S = 2.0
+_LONGEST_TURN_S = 1.0  # A retired craft sends no frames.
+_AWAIT_KEY_S = 8.0  # Several tries at a neighbour that has one.
 # Each is a number a second, and a burst. Each costs under 0.3% of the time on the air.
 _ASKS = 0.2, 30
 _USUAL_ASKS = 1 / 60, 12  # A retirement takes about four.
@@ -140,12 +145,16 @@ class Group:
             Pace(per_s / self._slow, burst) for per_s, burst in limits
         )
         self._usual_asks, self._asked_all = Pace(*_USUAL_ASKS), False
-        self._ask_at = self._roster_at = -inf
+        self._turn_at, self._has_told = -inf, False
+        self._unread = b""
+        """The boot that it will ask at its next turn."""
         self._reports: list[bytes] = []
 
     def broadcast(self, frame: bytes, now: float) -> None:
         """It is lost while this craft awaits a key."""
         self._roster(now)
+        if now >= self._turn_at + _TURNS_APART_S:
+            self._take_turn(now)
         if key := self._ring.for_sending(now):
             if (nonce := self._frames.take())[-1] % _REPORT_EVERY == 0:
                 frame = self._random.choice(self._reports or [bytes(_REPORT_BYTES)]) + frame
@@ -166,11 +175,13 @@ class Group:
             raise ValueError("it is no craft of this release")
         roster, packet = self._roster(now), self._mask.flip(packet)
         nonce, sealed, craft = packet[:NONCE_BYTES], packet[NONCE_BYTES:], craft_of(packet)
+        if now >= self._turn_at + _LONGEST_TURN_S * self._slow:
+            self._take_turn(now)
         is_added = self._bundle.craft >= (roster.founders or inf)
         for key in self._ring.keys:
             if (frame := key.open(nonce, sealed)) is not None:
                 if is_added and key is not self._ring.keys[0]:
-                    self._ask(nonce[:NAME_BYTES], now)
+                    self._unread = nonce[:NAME_BYTES]
                 return self._on_frame(nonce, frame, now)
         if (aside := self._aside_key.open(nonce, sealed)) is not None:
             self._on_aside(nonce, _decode_aside(aside), now)
@@ -235,13 +246,16 @@ class Group:
         me = self._bundle.craft
         if roster.shuts_out(craft_of(name)) or roster.shuts_out(me):
             return
-        self._ring.expect()
+        self._ring.expect(_AWAIT_KEY_S * self._slow)
         if me not in roster.retired or name not in self._pairs:
-            self._ask(name, now)
+            self._unread = name
+
+    def _take_turn(self, now: float) -> None:
+        self._ask(self._unread, now)
+        self._turn_at, self._unread, self._has_told = now, b"", False
 
     def _ask(self, name: bytes, now: float) -> None:
-        if now >= self._ask_at and self._asks.take(now):
-            self._ask_at = now + self._random.uniform(*_ASK_APART_S) * self._slow
+        if name and self._asks.take(now):
             to_all = self._asked_all = not (self._usual_asks.take(now) or self._asked_all)
             self._emit_asides(self._hello(self._asides.take(), b"" if to_all else name, None))
 
@@ -281,8 +295,8 @@ class Group:
         if len(pages) == page.count:
             del self._pages[whose]
             self._core.offer_roster(b"".join(pages[number] for number in sorted(pages)))
-            self._roster(now)
-            self._ring.expect()
+            if craft not in self._roster(now).retired:
+                self._ring.expect(_AWAIT_KEY_S * self._slow)
 
     def _on_hello(self, nonce: bytes, hello: _Hello, now: float) -> None:
         name, craft, roster = nonce[:NAME_BYTES], craft_of(nonce), self._roster(now)
@@ -301,6 +315,7 @@ class Group:
             if (secret := pair.inward.open(nonce, hello.answer)) is None:
                 raise ValueError("its answer holds no key")
             self._ring.add(secret)
+            self._unread = b""
 
     def _answer(self, name: bytes, hello: _Hello, pair: _Pair, now: float) -> None:
         """Of two rosters, the one with more retired craft goes first. The other's holder then has
@@ -309,7 +324,7 @@ class Group:
         is_behind = hello.scope > ring.scope and craft not in roster.retired
         # From a member that awaits its key, the roster would only silence the asker too.
         may_tell = bool(ring.keys) or self._bundle.craft in roster.retired
-        tells = may_tell and not is_behind and hello.scope != ring.scope and now >= self._roster_at
+        tells = may_tell and not is_behind and hello.scope != ring.scope and not self._has_told
         packets = self._roster_pages() if tells else []
         if ring.keys and hello.mark != ring.mark and not is_behind:
             nonce, secret = self._asides.take(), ring.keys[0].secret
@@ -321,7 +336,7 @@ class Group:
         pace = self._to_members if hello.to else self._to_anyone
         pace = self._to_shut_out if roster.shuts_out(craft) else pace
         if pace.take(now, sum(map(len, packets))):
-            self._roster_at = now + _ROSTER_APART_S * self._slow if tells else self._roster_at
+            self._has_told |= tells
             self._emit_asides(*packets)
 
     def _roster_pages(self) -> list[bytes]:

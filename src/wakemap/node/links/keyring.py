@@ -17,7 +17,6 @@ _RECORD = "radio key"
 _SECRET_BYTES = 32
 _MOST_KEYS = 6  # A frame that fits none is tried under each.
 _DRAW_WITHIN_S = 2.0  # So that craft which are told at once do not all draw.
-_AWAIT_KEY_S = 8.0  # Several tries at a neighbour that has one.
 
 
 class Keyring:
@@ -69,9 +68,9 @@ class Keyring:
             self._stored = record
             self._write(_RECORD, record)
 
-    def expect(self) -> None:
+    def expect(self, within_s: float) -> None:
         """A neighbour seems to have a key, so this craft puts off drawing a rival."""
-        self._draw_at = self._changed_at + _AWAIT_KEY_S
+        self._draw_at = self._changed_at + within_s
 
     def for_sending(self, now: float) -> Key | None:
         if not self.keys and now >= self._draw_at:
