@@ -6,6 +6,7 @@ from dataclasses import replace
 from functools import lru_cache, partial
 from operator import itemgetter
 from random import Random
+from statistics import median_low
 
 import numpy as np
 from air_tapes import tapes
@@ -18,8 +19,10 @@ from wakemap.lab.air import area_for
 from wakemap.lab.channel import Channel
 from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
+from wakemap.node import health
+from wakemap.node.links.ciphers import Window
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
-from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned, wire
+from wakemap.replication import Codec, Craft, Effects, Folded, Settings, Site, provisioned, wire
 from wakemap.replication.spread import frames, records, versions
 from wakemap.replication.state import landmarks
 from wakemap.roster import Roster
@@ -72,10 +75,24 @@ class Node(Sensor):
         self.io = Effects(self.now, Random(air.clock.random.random()))
         settings = replace(air.settings, me=self.me, machine=self.me)
         self.craft = Craft(settings, self.io, air.codec, self.records, self.checkpoint)
-        Sensor.__init__(self)
+        self.on_boot()
+        self.shown, self.frames, self.windows = health.Shown(on_air=True), 0, {}
+        self.later(0, self.review_health)
         self.budget = Budget(air.detail, self.now, self.io.random)
         self.tick_at, self.booted_at, self.piece_at = np.inf, air.clock.now, 0
         self.step(self.craft.tick)
+
+    def review_health(self):
+        """As `Monitor` does. Every craft relays each change."""
+        losses = [window.losses.review() for window in self.windows.values()]
+        loss = median_low([its for its in losses if its is not None] or [0])
+        if shown := self.shown.review(self.now, loss, self.now - self.craft.face.level_at, None):
+            self.craft.show_health(Site(f"http://10.1.{self.me >> 8}.{self.me & 255}:7400"), shown)
+        self.later(health.REVIEW_EVERY_S, self.review_health)
+
+    def hear(self, sender, boot, number, frame):
+        self.windows.setdefault(boot, Window(number - 1)).take(number)
+        self.craft.receive_frame(sender, boot, frame)
 
     def save_checkpoint(self):
         self.checkpoint = self.craft.checkpoint()()
@@ -150,7 +167,8 @@ class Air:
         self.settings = Settings(0, "", 0, b"", short_range=True, direct=False, duty=o["duty"])
         self.settings = replace(self.settings, radio_kbit=o["radio_kbit"] or o["kbit"] or 300)
         self.detail = o["detail"] or FLEET_BYTES_PER_KBIT * self.settings.radio_kbit / size
-        recorded = partial(tapes, o["tape_s"], o["bodies"] or o["motion"], self.detail, o["cache"])
+        bodies = o["world"], o["bodies"] or o["motion"]
+        recorded = partial(tapes, o["tape_s"], *bodies, self.detail, o["cache"])
         self.young = recorded(0)
         self.tapes = recorded(self.age_s) if self.age_s > 600 else self.young
         self.places_on_tape = {
@@ -212,10 +230,13 @@ class Air:
         for name, its in (*sizes, ("headers", size - sum(its for _, its in sizes)), ("#", 1)):
             self.sent[name][node.me] += its
 
+        node.frames += 1
+        heard = node.me, f"{node.me}/{node.booted_at}", node.frames, frame
+
         def sent(readers):
             for other in map(self.nodes.__getitem__, readers):
                 if other.craft:
-                    other.step(partial(other.craft.receive_frame, node.me, str(node.me), frame))
+                    other.step(partial(other.hear, *heard))
 
         late_s = self.clock.random.expovariate(1e3 / self.o["jitter_ms"])
         node.emits_at = max(node.emits_at + 1e-6, self.clock.now + late_s)

@@ -40,6 +40,7 @@ from wakemap.replication.saving.ledger import Standing
 from wakemap.replication.saving.placement import KEEPERS
 from wakemap.replication.state.landmarks import EVERY
 
+BOOTS_S = 5  # After a power cut, as for 300 processes on 32 cores.
 MOTIONS = click.Choice(["stand", "patrol"])
 
 
@@ -92,10 +93,10 @@ def install(air, apart_s=0, running=(0, 1)):
                 node.checkpoint = checkpoint
 
 
-def boot(air, nodes):
+def boot(air, nodes, within_s=2):
     for node in nodes:
         node.craft = None
-        air.clock.after(air.clock.random.random() * 2, node.boot)
+        air.clock.after(air.clock.random.random() * within_s, node.boot)
 
 
 def account(air, first, rate=True):
@@ -166,7 +167,8 @@ def agree(air, name, most_s, settled=False):
         done = all(craft.ready for craft in up) and (
             not settled or all(m & 1 for m in best.values())
         )
-        if behind[-1] or not done or air.clock.now < began + 2:
+        is_saving = any(node.in_flight for node in air.nodes if node.craft)
+        if behind[-1] or is_saving or not done or air.clock.now < began + 2:
             since = None
         elif since is None or best != before:
             since, load = air.clock.now, account(air, first, rate=False)
@@ -276,7 +278,7 @@ def run(air, scenario, o):
         shift(air, cut=True, span_s=o["after"])
         return agree(air, scenario, 75)
     air.part(0 * air.sides)
-    boot(air, nodes if scenario == "cut" else off)
+    boot(air, *((nodes, BOOTS_S) if scenario == "cut" else (off,)))
     for node in quarter if scenario == "land" else ():
         node.craft = None
     agree(air, scenario, 75)
@@ -308,6 +310,7 @@ def run(air, scenario, o):
 @click.option("--port", default=0, help="So many stand within 6 km by 6, halfway along the coast.")
 @click.option("--motion", type=MOTIONS, default="stand", help="Of a patrol, a third are off.")
 @click.option("--bodies", type=MOTIONS, help="Whose statistics to use. The default is --motion.")
+@click.option("--world", default="fields12", help="Of those statistics. `mixed` has fewer cells.")
 @click.option("--up-s", default=1, help="The first boots' pieces are of any age up to this.")
 @click.option("--off-s", default=1500, help="For which those that return have been off.")
 @click.option("--after", default=12, help="Seconds of traffic after the power cut of `shift`.")

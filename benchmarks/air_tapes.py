@@ -35,12 +35,12 @@ def unpacked(changes):
     return [*accumulate(changes, model.patch, initial=b"")][1:]
 
 
-def fine_bodies(motion, age_s, span_s):
+def fine_bodies(kind, motion, age_s, span_s):
     """For each of the sectors: its coarse body at that age, and its fine ones from then on.
 
     One that moves has flown real sorties. Its tape leaves out the time at its dock.
     """
-    world = make_world("fields12", 5, area_for(48), 48, motion=motion, report_hz=REPORT_HZ)
+    world = make_world(kind, 5, area_for(48), 48, motion=motion, report_hz=REPORT_HZ)
     aged = ageing.age(world, SECTORS, age_s) if age_s else {}
     learners = {
         s: model.Learner.restore(aged[s].learner) if aged else model.Learner() for s in SECTORS
@@ -54,9 +54,9 @@ def fine_bodies(motion, age_s, span_s):
     return [(aged[s].coarse if aged else b"", packed(made[s])) for s in SECTORS]
 
 
-def with_coarse(cache, motion, age_s, span_s, detail_bytes_s):
+def with_coarse(cache, kind, motion, age_s, span_s, detail_bytes_s):
     made, random = [], Random(0)
-    for coarse, fines in cached(fine_bodies, cache, motion, age_s, span_s):
+    for coarse, fines in cached(fine_bodies, cache, kind, motion, age_s, span_s):
         tape, budget = [coarse], Budget(detail_bytes_s, 0, random)
         for second, fine in enumerate(unpacked(fines)[1:]):
             tape.append(budget.publish(tape[-1], fine, second))
@@ -64,7 +64,7 @@ def with_coarse(cache, motion, age_s, span_s, detail_bytes_s):
     return made
 
 
-def tapes(span_s, motion, detail_bytes_s, cache, age_s):
+def tapes(span_s, kind, motion, detail_bytes_s, cache, age_s):
     """Pairs of a coarse body, under that budget of detail, and its fine one."""
-    made = cached(partial(with_coarse, cache), cache, motion, age_s, span_s, detail_bytes_s)
+    made = cached(partial(with_coarse, cache), cache, kind, motion, age_s, span_s, detail_bytes_s)
     return [[*zip(*map(unpacked, both), strict=True)] for both in made]

@@ -1,7 +1,5 @@
 # A power cut on radios
 
-These changes are not in 0.7.0. They are [a patch](patches/patrols-and-power-cuts.patch).
-
 ## The problem
 
 After a power cut, [300 real craft](three-hundred-real-craft.md) on 300 kbit/s agreed in 42 to 50 s, and the model in 23 to 26. The promise is 30.

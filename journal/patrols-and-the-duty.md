@@ -1,6 +1,6 @@
 # Patrols, and a duty that counts by the hour
 
-Of these changes, only the duty's account on disk is in 0.7.0. The rest is [a patch](patches/patrols-and-power-cuts.patch).
+Two of these changes are not in the code, since they mend no bug: the sooner frames of a craft with few neighbours, and the kinder ageing in the lab. They are [a patch](patches/patrols-and-power-cuts.patch).
 
 ## The problem
 
@@ -30,7 +30,7 @@ We meant to code settlings better. A true day of sorties, settled at each landin
 But a craft that returned saved before it had heard that its keepers had settled its head. So it went on from the coarse body, and undid the settling at every craft.
 That took a leap, and each craft that leapt then asked for a full listing: 389 times in 40 s. The next settling had to say everything again.
 Now neighbours tell a newcomer of the settling in their first frame, and it makes the same bytes from its own disk.
-The lab's ageing now leaves one sortie unsettled, and not all. **That is a kinder input, and true only with this fix.** All rows below have it.
+With the patch, the lab's ageing leaves one sortie unsettled, and not all. **That is a kinder input, and true only with this fix.** All rows below have it.
 
 ## What each change gained, in the model
 

@@ -187,3 +187,19 @@ def test_under_a_duty_cycle_a_craft_that_returns_to_a_backlog_answers_in_30_s(up
             heads.plant(fleet, host, backlog)
     fleet.boot(newcomer)
     assert fleet.clock.run_until(lambda: newcomer.craft.ready, 30)
+
+
+@pytest.mark.long
+def test_the_neighbours_of_a_craft_that_returns_share_its_backlog():
+    fleet = chain(8, reach=7)
+    fleet.network.set_weather(Weather(kbit=300))
+    (newcomer := fleet.hosts[7]).crash()
+    backlog = [heads.first(100 + craft, 600).settle() for craft in range(200)]
+    for host in fleet.hosts[:7]:
+        with patch.object(host.craft.replica, "on_step", None):  # It is old news.
+            heads.plant(fleet, host, backlog)
+    heard = overheard(fleet)
+    fleet.boot(newcomer)
+    assert fleet.clock.run_until(lambda: newcomer.craft.ready, 30)
+    sent = [sum(len(frame) for its, frame in heard if its == craft) for craft in range(7)]
+    assert max(sent) < 0.3 * sum(sent)

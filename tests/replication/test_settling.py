@@ -1,10 +1,12 @@
 """On radios, agreement comes before settling."""
 
+from unittest.mock import patch
+
 import pytest
 from replication.test_broadcast import chain
 from replication.test_fleet_life import load
 
-from wakemap.replication import Craft
+from wakemap.replication import Craft, home
 from wakemap.replication.saving import settling
 
 
@@ -64,3 +66,17 @@ def test_one_slow_sensor_has_all_settled_within_ten_minutes_and_a_few_at_a_time(
         large.clock.run(48)
         counts.append(held_back(large.hosts[3]))
     assert counts[-1] <= 1 < counts[3]
+
+
+def test_a_craft_that_returns_goes_on_from_what_its_keepers_have_settled(large):
+    origin, reader = large.hosts[0], large.hosts[6].craft.replica
+    origin.crash()
+    large.hosts[6].step(Craft.settle)
+    large.clock.run(6)
+    settled = reader.summaries[home(0)]
+    assert settled.settled
+    large.boot(origin)
+    with patch.object(origin.craft._radio._wants, "ask"):  # As if a backlog came first.
+        large.save(origin, within_s=10)
+    large.clock.run(3)
+    assert reader.entries[home(0)].steps_from(settled.epoch, settled.mark)

@@ -54,7 +54,7 @@ from wakemap.replication.state.registers import (
     Whole,
 )
 from wakemap.replication.state.replica import Replica
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import home, owner
 
 _CHORES_APART_S = 0.75 * TICK_S
 """Chores ride on the ticks that spreading needs, which come at least every few tenths."""
@@ -204,8 +204,10 @@ class Craft:
 
     def take_fold(self) -> Fold | None:
         """On a full radio, batches wait so that several share a save."""
-        if self._short_range and self.io.now < self._radio.pauses.next_save_at:
-            return None
+        if self._short_range:
+            if self.io.now < self._radio.pauses.next_save_at:
+                return None
+            self._settling.follow(self._radio.known(home(self.me)))
         return self._origin.take_fold()
 
     def take_advanced(self) -> set[int]:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Card, Pinned, Presence, SignedRoster
+from wakemap.replication.state.registers import Card, Health, Pinned, Presence, SignedRoster
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.wire import Pong
 
@@ -223,6 +223,14 @@ class Members:
         self._card_changed_at, self.notes_changed = self._io.now, False
         self._replica.offer(self._card)
         return self._card
+
+    def is_shown(self, presence: Presence) -> bool:
+        """Whether this craft's card, of whichever boot, says all that a new one would."""
+        if not (card := self.cards.get(self.me)):
+            return False
+        wanted, shown = {note for notes in self._pinned.values() for note in notes}, card.presence
+        is_same = shown == replace(presence, listed=self._listed, notes=shown.notes)
+        return is_same and all(isinstance(note, Health) for note in wanted ^ {*shown.notes})
 
     def pin(self, part: object, notes: list[Pinned]) -> None:
         """Replaces that part's notes on this craft's card."""

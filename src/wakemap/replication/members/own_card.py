@@ -2,6 +2,9 @@
 
 So a later card than the disk knows of is a *rival*: the disk is old, or a second copy is running.
 The craft outbids it. The card also says when the disk is slow, so that others prefer other keepers.
+
+After a power cut, the fleet's new cards would crowd its batches off the radios. So one that would
+say nothing new waits for a calm channel, or until the time for agreement is over.
 """
 
 from collections import deque
@@ -18,6 +21,7 @@ from wakemap.replication.state.registers import Card, Presence, SlowDisk, Unwrit
 
 _NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each other at once.
 _RIVALS_WITHIN_S, _COPY_GONE_S = 20.0, 5.0
+_BUSY_LOAD, _CALM_S, _LONGEST_WAIT_S = 0.25, 10.0, 40.0
 _SLOW_FROM_S, _SLOW_UNTIL_S = 0.3, 0.15  # Apart, since each change costs the whole fleet.
 _TRY_DISK_EVERY_S = 5.0  # A craft that keeps for nobody may make no other commit.
 
@@ -26,8 +30,8 @@ class OwnCard(Part):
     def __init__(self, shared: Shared, presence: Presence, overlay: Overlay) -> None:
         super().__init__(shared)
         self._presence, self._overlay = presence, overlay
-        self._introduced_at = self._try_disk_at = shared.io.now
-        self._card_at = -inf
+        self._booted_at = self._introduced_at = self._try_disk_at = shared.io.now
+        self._card_at = self._busy_at = -inf
         self._rivals = deque[tuple[float, str]](maxlen=3)
         """When other cards of this craft came, and from where. An old disk meets one or two."""
         self._written_epoch = shared.ledger.state.card_epoch
@@ -53,18 +57,26 @@ class OwnCard(Part):
     def tick(self) -> None:
         state, now = self._ledger.state, self._io.now
         overtaken = self._replica.version(self._members.me)[0] > state.card_epoch
-        if self._card_at == -inf or (overtaken and now - self._card_at > _NEW_CARD_EVERY_S):
+        is_due = self._card_at == -inf and not self._may_wait()
+        if is_due or (overtaken and now - self._card_at > _NEW_CARD_EVERY_S):
             self._new_card()
         self._show_unwritten()
         if now - self._introduced_at > _NEW_CARD_EVERY_S:
             self._introduce(filter(self._members.may_not_know_me, self._overlay.links))
         self._show_speed()
 
+    def _may_wait(self) -> bool:
+        now = self._io.now
+        if self._peers.air_load > _BUSY_LOAD:
+            self._busy_at = now
+        until = min(self._busy_at + _CALM_S, self._booted_at + _LONGEST_WAIT_S)
+        return now < until and self._members.is_shown(self._presence)
+
     def _new_card(self) -> None:
         state = self._ledger.state
         seen = max(state.card_epoch, self._replica.version(self._members.me)[0])
         epoch = epoch_after(seen, self._io.random)
-        self._card_due, self._card_at = False, self._io.now
+        self._card_at = self._io.now
         if epoch is not None:
             self._ledger.put_state(replace(state, card_epoch=epoch))
             self._io.when_durable(partial(self._on_written, epoch))

@@ -23,7 +23,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.fetching import Fetching
 from wakemap.replication.state.cold import fine_name
 from wakemap.replication.state.registers import Card, Order, Summary
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import home, owner
 
 QUIET_S = 6.0
 """Longer than a radar's scan, so that a working sensor never causes it."""
@@ -74,6 +74,18 @@ class Settling(Part):
         if order and order != self._orders.get(card.key, order):
             self._ordered_at = self._io.now
         self._orders[card.key] = order
+
+    def follow(self, known: tuple[int, int]) -> None:
+        """Before a save, with the newest epoch and mark of its own head that it has heard of.
+
+        Its keepers may have settled that while it was off. A save from the coarse body would undo
+        their work at every craft, and the next settling would have to repeat it.
+        """
+        public = self._replica.summaries.get(home(self._members.me))
+        if public and known == (public.epoch, public.mark + 1):
+            held = self._ledger.held.get(public.stream)
+            if held and held.head.name == public.name and held.head.fine is not None:
+                self._replica.offer(held.head.settle())
 
     def tick(self) -> None:
         if self._io.now - self._shown_at > _ORDER_SHOWN_S:

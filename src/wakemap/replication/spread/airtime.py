@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 from math import exp, inf
 
 from wakemap.replication.spread.duty import Duty
+from wakemap.replication.spread.frames import SPENT
 
 SHORTEST_BEAT_S, _LONGEST_BEAT_S = 0.25, 3.0
 _BEAT_KBIT = 10.5
@@ -25,6 +26,7 @@ _TURN = 1.2  # Times the length of its own frame.
 PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 1000
 """See `probing`. Other uses may need the rest of a fast radio, unless its craft is told of it."""
 _RESERVE_S = 20.0
+LATELY_S, RESTED, TIRED = 100.0, 0.012, 0.04
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
 
 
@@ -57,6 +59,7 @@ class Airtime:
         self.on_air_s = self._load = self._own_load = self._worst_load = 0.0
         self._load_at = self._peak_until = self._fair_until = now
         self._duty = duty
+        self._sent_share, self._sent_at = RESTED, now
 
     @property
     def _duty_until(self) -> float:
@@ -97,6 +100,13 @@ class Airtime:
         """So that a backlog leaves it enough for its own saves."""
         return not self._duty or self._duty.in_hand_s > _RESERVE_S
 
+    def _sent_lately(self, now: float) -> float:
+        return self._sent_share * exp((self._sent_at - now) / LATELY_S)
+
+    def strain(self, now: float) -> float:
+        """What its frames say of its time on the air."""
+        return min(self._sent_lately(now), TIRED) if self.has_spare_duty else SPENT
+
     def has_duty(self, now: float) -> bool:
         return now >= self._duty_until - self.usual_beat_s
 
@@ -123,6 +133,7 @@ class Airtime:
         """A duty cycle goes by the rate that it was told."""
         span_s, told_s = self._span_s(now, frame_bytes), self.radio.span_s(frame_bytes)
         self.on_air_s += told_s
+        self._sent_share, self._sent_at = self._sent_lately(now) + told_s / LATELY_S, now
         self._peak_until = max(now, self._peak_until) + span_s * max(
             1 / _PEAK, 1 + _TURN * self.other_tutors
         )

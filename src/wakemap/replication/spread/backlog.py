@@ -23,6 +23,7 @@ from wakemap.replication.state import landmarks
 from wakemap.replication.state.landmarks import EVERY
 from wakemap.replication.state.registers import ROSTER_KEY, Whole, batches
 from wakemap.replication.state.replica import Entry
+from wakemap.replication.state.streams import home
 
 NOWHERE = -1
 """The mark of one that needs the whole."""
@@ -133,6 +134,11 @@ class Backlog(Part):
     def on_rival(self, entry: Entry) -> None:
         self._offers.setdefault(entry.key, 1)
         self._rivalled.add(entry.key)
+
+    def greet(self, newcomer: int) -> None:
+        """It should know before its first save that its head has been settled."""
+        if (head := self._replica.summaries.get(home(newcomer))) and head.settled:
+            self._offers.setdefault(head.key, 1)
 
     def owe(self, entry: Entry, new: Debt) -> None:
         """A change that a few steps cannot tell."""

@@ -62,6 +62,7 @@ class Broadcasting(Part):
         radio = Parts(self._neighbours, airtime, relay, backlog, self._outbox, self._inbox)
         self._repair = Repair(shared, radio, on_exchanged, self._look_soon, self._emit)
         self._wants = self._repair.wants
+        self.known = self._wants.known
         self._served = 0
         """The neighbours that heard the frame which is being read."""
         self._frames = self._beats = self._lists_due = 0
@@ -71,7 +72,7 @@ class Broadcasting(Part):
         self.pauses = Pauses(airtime, len(shared.members.others) + 1, now)
         slack_s = airtime.radio.beat_s(self.pauses.fleet) - SHORTEST_BEAT_S
         self._acquainted_at = now + min(_ACQUAINTED_BEATS * slack_s, _ACQUAINTED_S)
-        """Until then it chooses no keepers, so that it finds those of its last boot."""
+        """Until then it chooses no keepers but those of its last boot."""
         shared.replica.on_step, shared.peers.parcels.on_air = self._on_change, self._post
         shared.reach.nearest = partial(self._neighbours.nearest, me)
 
@@ -98,7 +99,7 @@ class Broadcasting(Part):
                 return
             stray_s = STRAY * self._airtime.beat_s * self._io.random.random()
             self._beat_at = min(self._beat_at, now + stray_s)
-            self.pauses.on_save(now)
+            self.pauses.on_save(now, has_guests=bool(message.pieces))
             letters.on_first(message, now)
         if isinstance(message, wire.Append | wire.Kept):
             if letters.is_hurried(message) and self.pauses.may_hurry:
@@ -182,8 +183,8 @@ class Broadcasting(Part):
         now, beat_s = self._io.now, self._airtime.beat_s
         self._frames += 1
         has_more = self._backlog.has_more or self._outbox.has_more
-        load = self._airtime.load(now)
-        head = frames.Head(self._frames, caught_up, self._able(), has_more, load, beat_s)
+        load, strain = self._airtime.load(now), self._airtime.strain(now)
+        head = frames.Head(self._frames, caught_up, self._able(), has_more, load, beat_s, strain)
         self._io.frames.append(frame := frames.encode(head, draft.parts))
         self._airtime.on_sent(now, len(frame))
 
@@ -210,7 +211,8 @@ class Broadcasting(Part):
                 self._on_part(sender, part)
         finally:
             self._served = 0
-        if self._members.me in sender.hears and now >= self._acquainted_at:
+        is_known = now >= self._acquainted_at or craft in self._ledger.state.keepers
+        if self._members.me in sender.hears and is_known:
             self._peers.on_air(craft, address, head.able)
         else:
             self._peers.off_air(craft, address)

@@ -1,4 +1,4 @@
-"""What a craft broadcasts on a radio: two bytes about itself, and parts.
+"""What a craft broadcasts on a radio: three bytes about itself, and parts.
 
 Those that are only a few bytes come first, each after its tag and size. The rest form a MessagePack
 array. Any frame can be read without those before it. See also `records` and `pieces`.
@@ -16,11 +16,12 @@ from wakemap.roster import CraftId
 
 ROOM_BYTES = 1190
 """For parts. With all headers, a frame then fits 1,280 bytes."""
-FRAME_BYTES = ROOM_BYTES + 5
+FRAME_BYTES = ROOM_BYTES + 6
 SERIALS = 32
 """Frames count round to this, so that their loss shows."""
 MOST_PART_BYTES = wire.MAX_FRAGMENTS * wire.FRAGMENT_BYTES
 _LEVELS, _BEAT_UNIT_S = 15, 0.25
+SPENT = 0.255
 _TAGS, _ONLY_BYTES = 0x80, b"\x92\xc4"  # In MessagePack, these surround such a part's tag.
 Block = Annotated[int, Meta(ge=0, lt=1 << 11)]
 Version = tuple[int, int]
@@ -37,6 +38,8 @@ class Head(NamedTuple):
     load: float
     """The share of the time for which its channel is in use."""
     beat_s: float
+    on_air: float = 0.0
+    """The share of the last minutes for which it has sent; `SPENT` if it has no duty to spare."""
 
 
 class _Part(Struct, array_like=True, omit_defaults=True, gc=False):
@@ -204,7 +207,7 @@ class Draft:
 def encode(head: Head, parts: Iterable[bytes]) -> bytes:
     flags = head.caught_up << 7 | head.able << 6 | head.has_more << 5 | head.serial % SERIALS
     load, beat = (min(round(x), _LEVELS) for x in (head.load * _LEVELS, head.beat_s / _BEAT_UNIT_S))
-    frame, rest = bytes([flags, load << 4 | beat]), []
+    frame, rest = bytes([flags, load << 4 | beat, round(255 * head.on_air / SPENT)]), []
     for part in parts:
         if part[0:3:2] == _ONLY_BYTES:
             frame += part[1:2] + part[3:]
@@ -214,7 +217,7 @@ def encode(head: Head, parts: Iterable[bytes]) -> bytes:
 
 
 def decode(frame: bytes) -> tuple[Head, list[Part]]:
-    (flags, levels), rest, parts = frame[:2], frame[2:], []
+    (flags, levels, on_air), rest, parts = frame[:3], frame[3:], []
     while len(rest) > 1 and rest[0] < _TAGS:
         end = 2 + rest[1]
         parts.append(decode_part(_ONLY_BYTES[:1] + rest[:1] + _ONLY_BYTES[1:] + rest[1:end]))
@@ -222,4 +225,5 @@ def decode(frame: bytes) -> tuple[Head, list[Part]]:
     parts += _decode_parts(rest) if rest else []
     caught_up, able, has_more = (bool(flags >> bit & 1) for bit in (7, 6, 5))
     load, beat_s = (levels >> 4) / _LEVELS, max(levels & _LEVELS, 1) * _BEAT_UNIT_S
-    return Head(flags % SERIALS, caught_up, able, has_more, load, beat_s), parts
+    head = Head(flags % SERIALS, caught_up, able, has_more, load, beat_s, on_air / 255 * SPENT)
+    return head, parts

@@ -121,8 +121,10 @@ class Repair(Part):
                 self._probing.on_echo(part)
             case frames.Hail():
                 self._listings.on_hail(sender, part)
-                self._neighbours.changed |= part.craft == sender.craft  # It knows no list yet.
-                if part.craft != sender.craft:
+                if part.craft == sender.craft:  # It knows no list yet.
+                    self._neighbours.changed = True
+                    self._backlog.greet(sender.craft)
+                else:
                     self.wants.on_tutor(sender, part.craft)
                 if part.craft == me:
                     self._look_soon(True)

@@ -2,7 +2,8 @@
 
 Each frame's asks replace the last, so a lost ask or answer needs no timeout. Whatever is far behind
 is asked of one neighbour, its *tutor*: the answers of two would collide. Craft prefer a tutor that
-is near, and that others have, so that one answer serves them all.
+is near, and that others have, so that one answer serves them all. A craft that returns turns to
+whoever has lately sent least, so that all its neighbours share the work.
 
 Where it cannot read a group of records, it asks about those that it doubts. Steps and leaps are
 shortcuts: where they do not fit, it asks for the whole.
@@ -36,11 +37,14 @@ _QUEUED_TRY = 0.1  # What an ask counts for while its answer may be in a queue.
 _TRIED = 0.4  # Each try multiplies a neighbour's appeal by this.
 _TUTORS_TRIES = 2  # These are not held against it: some of its many answers are always lost.
 _STEPS_TRIES = 2  # Then a long leap will do, or the whole.
+_GUESSES = 3  # Then it asks only those that have shown that they hold it.
 _MISFITS = 2  # The first may have been an answer to another craft.
 _SURE_BEATS = 8  # For so long after it has moved, a register is where this craft thinks.
 _ALL_DOUBTED_BEATS = 4
 SHARED, NEARNESS = 2, 2
 """How much a neighbour gains for each craft that has it as its tutor, and for being near."""
+UNTIRING, HALVING = 0.014, 0.0015
+"""Beyond the first share of its time on the air, each of the second halves a neighbour's appeal."""
 
 
 @dataclass(slots=True)
@@ -55,6 +59,10 @@ class _Lack:
     misfits: int = 0
     ceiling: float = inf
     """The last count that a leap may start from."""
+
+
+def _rested(neighbour: Neighbour) -> float:
+    return 0.5 ** (max(neighbour.head.on_air - UNTIRING, 0) / HALVING)
 
 
 class Wants(Part):
@@ -103,6 +111,8 @@ class Wants(Part):
         now, lack = self._io.now, self.lacks.get(key)
         is_new = version > _UNKNOWN and self._replica.lacks(key, *version)
         if not is_new or sender.is_deaf_to(self._members.me):
+            if lack and lack.asked is sender and sender not in lack.holders:
+                lack.tries[sender] = max(lack.tries[sender], _GUESSES)
             if lack and lack.holders.pop(sender, None) and version == _UNKNOWN:
                 del self.lacks[key]  # A later head contains it, so the others will drop it too.
             return None
@@ -163,7 +173,8 @@ class Wants(Part):
         def appeal(offer: tuple[Neighbour, float]) -> tuple[bool, float]:
             its, amount = offer
             shared = 1 + SHARED * (pupils[its.craft] + (its is self.tutor))
-            return not its.is_quiet(now), amount * shared * its.reach.bit_count() ** NEARNESS
+            is_able = not its.is_quiet(now) and its.head.on_air < frames.SPENT
+            return is_able, amount * shared * its.reach.bit_count() ** NEARNESS
 
         return max((its for its in offers if me in its[0].hears), key=appeal, default=[None])[0]
 
@@ -210,15 +221,27 @@ class Wants(Part):
     def _choose(self, keys: list[int], most: int) -> tuple[Neighbour | None, dict[int, Neighbour]]:
         """The best neighbour to ask for these, and those of them to ask it for."""
         counts, tries = Counter[Neighbour](), defaultdict[Neighbour, float](float)
-        for lack in map(self.lacks.__getitem__, keys):
-            counts.update(lack.holders.keys())
-            for holder, its in lack.tries.items():
+        holders = {key: self._holders(self.lacks[key]) for key in keys}
+        for key in keys:
+            counts.update(holders[key])
+            for holder, its in self.lacks[key].tries.items():
                 tries[holder] = max(tries[holder], its - _TUTORS_TRIES * (holder is self.tutor))
-        offers = ((holder, count * _TRIED ** tries[holder]) for holder, count in counts.items())
+        offers = [(holder, count * _TRIED ** tries[holder]) for holder, count in counts.items()]
+        if 2 * sum(self._is_old_news(self.lacks[key]) for key in keys) > len(keys):
+            offers = [(holder, amount * _rested(holder)) for holder, amount in offers]
         if not counts or not (helper := self.best(offers)):
             return None, {}
-        held = [key for key in keys if helper in self.lacks[key].holders]
-        return helper, dict.fromkeys(held[:most], helper)
+        return helper, dict.fromkeys([key for key in keys if helper in holders[key]][:most], helper)
+
+    def _is_old_news(self, lack: _Lack) -> bool:
+        """The fleet had it before this craft came. Asks in vain cast doubt on that."""
+        is_old = lack.since <= self.caught_up_at and any(its.head.caught_up for its in lack.holders)
+        return is_old and sum(lack.tries.values()) < _GUESSES
+
+    def _holders(self, lack: _Lack) -> list[Neighbour]:
+        if self._is_old_news(lack):
+            return [its for its in self._neighbours if its.head.caught_up or its in lack.holders]
+        return [*lack.holders]
 
     def _ask_for(self, key: int, helper: Neighbour) -> versions.Row:
         lack = self.lacks[key]

@@ -175,6 +175,18 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         """The tips of heads that could not be mended. `before` holds only together with those."""
         return [Tip(its, 0, n) for its, n in self.unfinished if round_of(its) < self.before]
 
+    @property
+    def next_guest(self) -> Call | None:
+        """The call that a sensor repeats next, as a rule, after a boot has left some in doubt."""
+        for link in self.links[:-3:-1]:
+            if link.feeds and link.stream != self.stream:
+                serial, reached = link.feeds[-1]
+                return Call(link.stream, serial, reached + 1)
+            if link.guests:
+                run = link.guests[-1]
+                return Call(run.stream, run.serial, run.first + len(run.rows))
+        return None
+
     def at(self, n: int, rows: int) -> "Chain":
         """With the batches that have followed."""
         if n == self.n:

@@ -55,6 +55,7 @@ USUAL_STEP = b"\0"
 _NEW_FEED, _GUEST, _LINK, _SETTLE = range(1, 5)
 _SEVERAL, _NOTES = 5, 69
 """From the first of these up to the second, it stands for 2 to 65 usual batches."""
+_NEXT_GUEST = 70
 _FEEDS = 128
 """From here on, it names one of the boot's feeds."""
 
@@ -323,6 +324,8 @@ class Codec:
     def batch_step(self, old: Summary, call: Call, body: bytes) -> bytes:
         """To the head that also holds this call, in the boot of the old one's name."""
         link, change = old.counts.links[-1], self.diff(old.body, body)
+        if call == old.chain.next_guest:
+            return bytes([_NEXT_GUEST]) + change
         if call != (link.stream, call.serial, link.reached(call.serial) + 1):
             return bytes([_GUEST]) + msgpack.encode((*call, change))
         serials = [serial for serial, _ in link.feeds]
@@ -410,6 +413,8 @@ class Codec:
         if kind == _GUEST:
             stream, serial, number, change = _guest_decoder.decode(change)
             call = Call(stream, serial, number)
+        elif kind == _NEXT_GUEST and (guest := chain.next_guest):
+            call = guest
         else:
             if kind == _NEW_FEED:
                 serial, change = _feed_decoder.decode(change)
