@@ -95,7 +95,7 @@ def trial(world, craft, motion, faults, rule, seed):
     fused, seconds = model.Fuser().fuse(fine).during("all"), rows.t[-1]
     moving = np.hypot(rows.vx, rows.vy) >= KNOT_M_S
     weights, true = (
-        hearing.Hearing(Area()).hear(rows, None, rows.t + np.inf) * moving / seconds,
+        hearing.Hearing(Area()).hear(rows, None, rows.t + 1e9) * moving / seconds,
         Counter(),
     )
     for square, weight in zip(hearing.squares_of(rows).tolist(), weights, strict=True):

@@ -103,12 +103,12 @@ fifty vessels under way. A series of short files then gives what one long file d
 appear or vanish at its edge. An excerpt with fewer, or without ids, passes for quiet hours, and the rest of that water reads as empty. Give it its own `--state-dir`.
 
 A silence is empty water, for up to twelve hours. It is an outage, and not watched, if three vessels under way fall silent together
-(for two minutes in a live source; in a file for five, or if they then appear together), or if a live source gives no line at all for 400 s.
+(for two minutes in a live source; in a file, with no row at all for five, also if they then appear together), or if a live source gives no line at all for 400 s.
 
 Where a file's vessels report every 90 s or less often, each row stands for the time since its vessel's last, up to 1.2 usual intervals, or 2.5 if it holds its velocity. A later row begins a voyage, and stands for one interval at most. A file that shows no interval is one scan. Rows that a fuller file later adds in between stand for no more time. Both need vessels' ids.
 
-A live row is dated by its age, so no clock on the feed's machine matters. If a live source's own times run far faster than the clock,
-it is a replay, and its rows keep those times.
+A live row is dated by its age, so no clock on the feed's machine matters. If a live source's own times gain over 10 s and a tenth on the clock within half a minute,
+it is a replay until they have kept step for as long. Its rows keep those times, and its silences and intervals are read as a file's. Neither a replay, nor a pipe whose rows are dated 15 minutes from now, owns or leaves water.
 
 AIS and other sensors are read apart, and the larger density stands. So a vessel that both see counts once, and a boat without AIS counts too.
 
@@ -120,17 +120,17 @@ count them as `in water that another feed owns`. A feed needs no majority, and n
 | What happens | Result |
 |---|---|
 | A report comes from a square that no other feed has claimed | It is sent at once |
-| Its owner has never heard a report from that square, or hears it less well | This feed takes the square after 20 s and its own wait |
-| An owner's craft, feed or receiver falls silent | After 30 s and its own wait, a neighbour takes the water, and sends the reports that it has kept since |
+| Its owner has lost that square's last vessel, has heard none there for 100 s, or hears it less well | This feed takes the square after 20 s and its own wait |
+| An owner's craft, feed or receiver falls silent | After 30 s, or up to 60 if that craft has other sources, and its own wait, a neighbour takes the water, and sends the reports that it has kept since |
 | The fleet is split, or a craft cannot save | Each side owns the water. Rows and watched time both count twice, so densities stay right |
 
 Each feed's own wait is fixed, and at most 22 s in a fleet of 3 or 114 s in one of 300, so that few take a square together. A feed keeps a
-report on its disk until the square's owner is known to have listened then, and to run a minute later. One that is told to stop trusts
-an owner that ran 15 s before.
+report on its disk until the square's owner has saved a watch by which it listened then, and still heard the square 45 s later. One that is told to stop trusts
+an owner up to its last known batch, and sends the rest.
 
 `measurements` therefore counts the rows that were saved, and not the distinct reports that were broadcast. It lacks the reports that only a
 neighbour heard in an owner's square, and it has some twice wherever water changes hands. Each live row stands for the time since its vessel's last
-report, up to two minutes, so `vessels` and `density` depend on neither.
+report, up to two minutes or its usual interval, so `vessels` and `density` depend on neither.
 
 For its first half minute a receiver watches only the squares that have vessels. Where many start together in sparse traffic, `vessels` is 3 to 6% high after ten minutes, and then falls. In busy traffic, receivers that roam read up to 9% low.
 

@@ -80,7 +80,7 @@ class Feed:
             Span(self.now_s, now_s, set(grades), rows, now_s - self.now_s, now_s)
         )
         sent, self.now_s = self.ownership.step(now_s, grades, list(self.known.values())), now_s
-        self.news.append(Owner(self.name, dict(self.ownership.owned), self.began_s, now_s))
+        self.news.append(Owner(self.name, dict(self.ownership.owned), self.began_s, now_s, now_s))
         while len(self.news) > 1 and self.news[1].until_s <= now_s - self.NEWS_S:
             self.news.popleft()
         return sent

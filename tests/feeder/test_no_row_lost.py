@@ -295,8 +295,8 @@ def test_a_batch_says_how_long_a_live_feed_has_held_its_rows_and_a_files_does_no
 def owner_of_all(craft):
     """Another feed that runs, and hears the water of `report` well."""
     batches, water = count(), {"column": [19], "row": [19], "grades": [7], "tag": 1}
-    said = {"name": "1 1", "stream": "s", "listened_s": 255} | water
-    craft.owners = lambda: [said | {"batches": next(batches)}]
+    said = {"name": "1 1", "stream": "s", "listened_s": 255, "is_alone": True} | water
+    craft.owners = lambda: [said | {"batches": next(batches), "until_t": int(time.time())}]
 
 
 @pytest.mark.long

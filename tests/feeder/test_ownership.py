@@ -90,6 +90,24 @@ def test_a_report_from_a_square_that_its_owner_has_never_heard_is_never_skipped(
     assert set(unheard.t.tolist()) <= set(times(second))
 
 
+@pytest.mark.parametrize("way", [1, -1])
+@pytest.mark.parametrize("lane", range(3))
+def test_the_reports_of_a_lane_that_its_owner_no_longer_hears_are_sent(lane, way):
+    """The owner goes on hearing the other lanes."""
+    squares = squares_of(ROWS[ROWS.track // 10_000 % 10 == lane])
+
+    def is_lost(rows):
+        return np.isin(squares_of(rows), squares) & (rows.t > 400)
+
+    sent = together(
+        [everything, lambda rows: ~is_lost(rows)][::way], lambda k, s: k == (way < 0) and s < 200
+    )
+    second = sent[way < 0]
+    lost = ROWS.t[is_lost(ROWS)]
+    missing = np.setdiff1d(lost, times(second))
+    assert len(missing) < 0.05 * len(lost) and missing.max(initial=0) < 460
+
+
 def test_a_partition_doubles_the_rows_and_not_the_vessels():
     sent = together([everything] * 2, apart=True)
     assert sum(len(times(spans)) for spans in sent) == 2 * len(ROWS)

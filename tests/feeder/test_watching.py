@@ -114,8 +114,21 @@ def test_a_radar_and_a_receiver_are_two_sources():
             else ships(s)
         ),
         lambda s: [row for t in range(20 * s, 20 * s + 20, 10) for row in ships(t)],
+        lambda s: ships(s - 30 * (s % 2)),
+        lambda s: ships(s - 86_400 * (s % 2)),
+        lambda s: ships(s + 60 * (s > 300)),
     ],
-    ids=["scans", "clock on", "clock back", "outage", "stalled link", "replay"],
+    ids=[
+        "scans",
+        "clock on",
+        "clock back",
+        "outage",
+        "stalled link",
+        "replay",
+        "two clocks",
+        "two dates",
+        "clock a minute on",
+    ],
 )
 def test_vessel_time_and_watched_time_keep_step(rows):
     assert vessels(live(601, rows)) == pytest.approx(5, rel=0.03)
@@ -135,6 +148,52 @@ def test_a_short_run_of_vessels_that_report_together_is_right_after_each_batch(e
 def test_a_replays_rows_keep_their_own_times():
     found = live(20, lambda s: ships(60 * s))
     assert {(batch.age_s, batch.watch.age_s) for batch in found[1:]} == {(None, None)}
+
+
+def test_an_autopilots_list_of_old_reports_is_neither_a_replay_nor_watched_time():
+    moored = [(T - 170 + 30 * v, -4, 53.79, 0.0, 0.0, 368000000 + v, True) for v in range(6)]
+    found = live(60, lambda s: ships(s) if s else moored)
+    assert all(batch.watch.age_s is not None for batch in found)
+    assert watched_s(found) == pytest.approx(60, abs=1)
+
+
+def test_rows_that_come_together_after_a_long_pause_are_no_replay():
+    def rows(s):
+        times = range(51, 201) if s == 200 else [] if 50 < s < 200 else [s]
+        return [row for t in times for row in ships(t)]
+
+    found = live(260, rows)
+    assert all(batch.watch.age_s is not None for batch in found)
+    assert (watched_s(found), vessels(found)) == pytest.approx((260, 5), rel=0.02)
+
+
+@pytest.mark.parametrize("parts", [1, 7, 100])
+@pytest.mark.parametrize(
+    ("count", "every_s", "voyage_s", "share_watched"),
+    [(2, 60, 3600, 1), (5, 180, 3600, 1), (5, 900, 3600, 1), (1, 10, 400, 1), (5, 30, 1800, 0.5)],
+    ids=["steady", "three minutes", "quarter hours", "quiet water", "outages"],
+)
+def test_a_replay_of_days_watches_as_a_file_does(parts, count, every_s, voyage_s, share_watched):
+    t = np.arange(0, 3 * 86_400, every_s)
+    times = np.array_split(t[t % 3600 < voyage_s], parts)
+    found = live(parts, lambda s: [row for t in times[s].tolist() for row in ships(t, count)])
+    assert watched_s(found) == pytest.approx(3 * 86_400 * share_watched, rel=0.02)
+    assert vessels(found) == pytest.approx(count * voyage_s / 3600 / share_watched, rel=0.02)
+    for batch in found:
+        assert batch.watch.t - batch.watch.seconds <= batch.t[0] <= batch.t[-1] <= batch.watch.t
+
+
+def test_live_reports_of_every_three_minutes_stand_for_all_that_time():
+    found = live(3600, lambda s: [ships(s, 6)[s // 30 % 6]] * (s % 30 == 0))
+    assert vessels(found) == pytest.approx(6, rel=0.05)
+
+
+def test_ferries_that_leave_together_end_no_outage_while_moored_vessels_report():
+    t = np.arange(0, 36_000, 60)
+    rows = table(t, 4)
+    rows = replace(rows, vx=rows.vx * (rows.track > 0))
+    found = filed(rows[(rows.track == 0) | ((rows.t - T) % 3600 < 900)])
+    assert watched_at(found, 3333, 9400) == pytest.approx(36_000, abs=1)
 
 
 def test_only_a_fresh_batch_owns_water():

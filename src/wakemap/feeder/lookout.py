@@ -3,6 +3,8 @@
 AIS watches the squares that its feed owns. A radar or a camera watches a disc about the craft, of
 the stated range or else as far as its targets show; without a position, the hull of its targets.
 Each host that sends targets is a radar of its own.
+
+No other feed hears a recording, so that neither owns water nor leaves any of its rows to an owner.
 """
 
 from collections import Counter, defaultdict
@@ -31,6 +33,8 @@ _STEP_S = 10.0
 _REVISE_S = 30.0
 _DOUBTED_S = 35.0
 """A receiver that has heard no vessel for so long may be dead, so it only assumes its water."""
+_HISTORY_S = 900.0
+"""A pipe whose rows are dated so far from now is a recording, however slowly they come."""
 _MOST_SQUARES, _MOST_LISTENED_S, _LONGEST_S = 16_384, 255, 86_400.0
 _RING_M = 50.0
 
@@ -51,9 +55,9 @@ class _Radar:
         if not len(rows) and (is_early or is_lost or runs is None):
             return
         is_stated = self._range_m is not None and self._vigil.row_s == -np.inf
-        span = self._vigil.watch(rows, heard_s, step, runs or is_stated)
-        if span and (water := self._water(rows, step.at)):
-            yield span, water
+        for span in self._vigil.watch(rows, heard_s, step, runs or is_stated):
+            if water := self._water(span.rows, step.at):
+                yield span, water
 
     def _water(self, rows: Batch, at: complex | None) -> Water | None:
         if at is None:
@@ -69,7 +73,15 @@ class _Radar:
 
 
 class Lookout:
-    def __init__(self, area: Area, source: str, range_m: float | None, skipped: Skipped) -> None:
+    def __init__(
+        self,
+        area: Area,
+        source: str,
+        range_m: float | None,
+        skipped: Skipped,
+        is_pipe: bool = False,
+    ) -> None:
+        self._is_pipe, self._is_history = is_pipe, False
         self._area, self._source, self._range_m, self._skipped = area, source, range_m, skipped
         self.tracker, self.ownership = Tracker(), Ownership()
         self.rejected = 0
@@ -90,9 +102,12 @@ class Lookout:
         parcels = []
         for _, step in groupby(entries, lambda entry: entry[0] // _STEP_S):
             parcels += self._step(list(step))
-        self._unsent += self.ownership.step(uptime_s(), self._grades(), owners)
+        if self._is_recording:  # Its first rows may have passed for live ones.
+            self._unsent += self.ownership.stop([])
+        else:
+            self._unsent += self.ownership.step(uptime_s(), self._grades(), owners)
         if is_ending:
-            self._unsent += self.ownership.stop(uptime_s(), owners)
+            self._unsent += self.ownership.stop(owners)
         return parcels + self._due()
 
     def _step(self, entries: list[tuple[float, Entry]]) -> list[Parcel]:
@@ -106,9 +121,11 @@ class Lookout:
         rows, is_ais = reports.in_area(self._area), np.asarray(reports.ais, bool)
         heard_s, radar = (np.array([its[k] for its in heard])[reports.place] for k in (0, 2))
         last = entries[-1][1]
-        step = Step(entries[0][0], entries[-1][0], last.silent_s, self._place(last.position))
-        self._hear(rows[is_ais], heard_s[is_ais], step)
-        parcels = []
+        if self._is_pipe and len(rows):
+            self._is_history = bool(abs(rows.t.max() - last.heard[2]) > _HISTORY_S)
+        at = self._place(last.position)
+        step = Step(entries[0][0], entries[-1][0], last.silent_s, at, self._is_history)
+        parcels = self._hear(rows[is_ais], heard_s[is_ais], step)
         for number, (position, silent_s) in enumerate(last.radars or [(last.position, 0.0)]):
             its = ~is_ais & (radar == number)
             then = step._replace(silent_s=max(silent_s, step.silent_s), at=self._place(position))
@@ -123,16 +140,30 @@ class Lookout:
         x, y = self._area.to_xy(*position)
         return complex(x, y) if self._area.distance_m(x, y) < MARGIN_M else None
 
-    def _hear(self, rows: Batch, heard_s: Floats, step: Step) -> None:
-        vigil = self._ais
-        if (span := vigil.watch(rows, heard_s, step, runs=False)) is None:
-            return
-        seconds = self._hearing.hear(rows, step.at, heard_s - vigil.began_s)
-        if vigil.until_s - self._revised_s >= _REVISE_S:
-            self._hearing.revise()
-            self._revised_s = vigil.until_s
-        span.squares, span.rows = set(self._hearing.grades), replace(span.rows, seconds=seconds)
-        self.ownership.kept.append(span)
+    @property
+    def _is_recording(self) -> bool:
+        return self._is_history or self._ais.pace.is_replay
+
+    def _hear(self, rows: Batch, heard_s: Floats, step: Step) -> list[Parcel]:
+        vigil, parcels = self._ais, []
+        for span in vigil.watch(rows, heard_s, step, runs=False):
+            if (age_s := span.rows.age_s) is None:
+                self._hearing.hear(span.rows, step.at, span.rows.t)
+            else:
+                listened_s = (vigil.until_s - vigil.began_s - age_s).clip(0)
+                began_s = vigil.began_s + vigil.gained_s
+                seconds = self._hearing.hear(span.rows, step.at, listened_s, began_s)
+                span.rows = replace(span.rows, seconds=seconds)
+            if age_s is None or vigil.until_s - self._revised_s >= _REVISE_S:
+                self._hearing.revise()
+                self._revised_s = vigil.until_s
+            span.squares = set(self._hearing.grades)
+            if self._is_recording:
+                water = hearing.water(sorted(span.squares)[:_MOST_SQUARES])
+                parcels += self._parcels(span, water, "ais")
+            else:
+                self.ownership.kept.append(span)
+        return parcels
 
     def _grades(self) -> hearing.Grades:
         if self._ais.until_s - self._ais.row_s > _DOUBTED_S:

@@ -1,11 +1,12 @@
 """Asks a craft which water other feeds own, and tells it how this feed fares.
 
-No two clocks are compared. An owner is known to have run until about when its count of batches was
-last seen to rise.
+An owner is known by its own saved watches alone, since its craft's batches may be a radar's or a
+file's. No two clocks need agree: its clock is set against this feed's uptime by the watch that
+took least long to become known here.
 """
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -15,12 +16,21 @@ from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ownership import Owner
 
 _KEPT_S = 600.0
+_UNSTATED_S = 30.0
+"""A craft spreads its count of batches at once, and what they watched at its next review."""
+_DRIFT_S = 1.0
+"""Between two clocks, from one review to the next."""
+
+
+class _Known(NamedTuple):
+    said: dict[str, Any]
+    owner: Owner
 
 
 class Owners:
     def __init__(self, fleet: Fleet, source: str) -> None:
         self._fleet, self._source = fleet, source
-        self._known: dict[tuple[str, str], tuple[dict[str, Any], Owner]] = {}
+        self._known: dict[tuple[str, str], _Known] = {}
         self._asked_s, self.all = -math.inf, list[Owner]()
         self.name, self.craft = source, 1
         """What other feeds know this one as, and the size of the fleet."""
@@ -30,7 +40,7 @@ class Owners:
         waters = {said["tag"]: owner.grades for said, owner in self._known.values()}
         body, asked_s = news | {"source": self._source, "known": list(waters)}, uptime_s()
         attempt = (await self._fleet.poll([craft], "/v1/water", body))[craft]
-        if attempt.status != 200:
+        if attempt.status != 200 or "owners" not in attempt.reply:
             return
         self.name, self.craft, known = attempt.reply["name"], attempt.reply["craft"], self._known
         self._known = {key: it for key, it in known.items() if asked_s - it[1].until_s < _KEPT_S}
@@ -38,11 +48,19 @@ class Owners:
             if (grades := waters.get(said["tag"])) is None:
                 squares = hearing.numbers(np.array(said["column"]), np.array(said["row"]))
                 grades = dict(zip(squares.tolist(), said["grades"], strict=True))
-            key, from_s, until_s = (said["name"], said["stream"]), math.inf, asked_s
-            if key in known:
-                before, (*_, from_s, until_s) = known[key]
-                if said["batches"] != before["batches"]:
-                    unbroken = from_s if said["listened_s"] >= before["listened_s"] else math.inf
-                    from_s, until_s = min(unbroken, asked_s - said["listened_s"]), self._asked_s
-            self._known[key] = said, Owner(said["name"], grades, from_s, until_s)
+            key = said["name"], said["stream"]
+            owner = Owner(key[0], grades, math.inf, asked_s, asked_s, said.get("is_alone", False))
+            owner = self._followed(known[key], said, owner) if key in known else owner
+            self._known[key] = _Known(said, owner)
         self._asked_s, self.all = asked_s, [owner for _, owner in self._known.values()]
+
+    def _followed(self, before: _Known, said: dict[str, Any], new: Owner) -> Owner:
+        """`new` is as if it were first seen now."""
+        _, _, from_s, stated_s, until_s, _ = before.owner
+        if later_s := said.get("until_t", 0) - before.said.get("until_t", 0):
+            now_s = min(new.stated_s, stated_s + later_s + _DRIFT_S if later_s > 0 else math.inf)
+            began_s = now_s - said["listened_s"]
+            from_s, stated_s = min(began_s, from_s if began_s < stated_s else math.inf), now_s
+        if said["batches"] != before.said["batches"]:
+            until_s = min(self._asked_s, stated_s + _UNSTATED_S)
+        return new._replace(from_s=from_s, stated_s=stated_s, until_s=until_s)

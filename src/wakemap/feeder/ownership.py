@@ -7,9 +7,10 @@ feed follows these rules by what it knows of the others, and a partition needs n
 1. A feed takes a square that has no owner, a silent one, or one that hears it less well. It first
    waits its own time, so that few take it together; but not if it is alone, nor for a report from
    a square that nobody has claimed.
-2. It gives a square up to an owner that hears it better, or as well with a shorter wait.
-3. It keeps what it hears in other water until an owner has *vouched* for it: one that has heard
-   that square itself, was listening then, and is still known to run a minute later.
+2. It gives a square up to an owner that hears it better, or as well with a shorter wait; but not
+   one that it has heard to an owner that only assumes it.
+3. It keeps what it hears in other water until an owner has *vouched* for it: one that was listening
+   then, and whose own saved watch says that it still heard that square `VOUCHES_S` later.
 4. On taking a square, it sends what it has kept of it. It takes one for which nobody vouches.
 5. An owner that it relieves may still vouch for the time before. Squares are taken when they have
    vessels, so to send that time again would give busy times too much weight.
@@ -28,8 +29,8 @@ from wakemap.feeder.hearing import HEARD, Grades, squares_of
 
 SILENT_S = 30.0
 """An owner sends a batch every 10 s, and one takes up to 10 s to reach every craft."""
-VOUCHES_S = 60.0
-"""Until then, the batches of an owner's craft may hide that its receiver or feed has stopped."""
+VOUCHES_S = 45.0
+"""By then, an owner has noticed that it no longer hears a square's vessels."""
 _NEWS_S = 20.0
 """For a change of owned water to reach the others."""
 _HELD_S = 30.0
@@ -38,12 +39,15 @@ _CLAIMED_S = 300.0
 
 
 class Owner(NamedTuple):
-    """Another feed, with the last moments at which it is known to have listened."""
+    """Another feed. It has listened from `from_s` until `stated_s`, when it had these grades, and
+    seems to have run until `until_s`. That is sure only if it `is_alone` on its craft."""
 
     name: str
     grades: Grades
     from_s: float
+    stated_s: float
     until_s: float
+    is_alone: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -76,9 +80,10 @@ class Ownership:
         self.left = 0
         """Reports for which an owner has vouched."""
         self._held_s: dict[int, float] = {}
-        self._relieved: dict[int, tuple[str, float]] = {}
-        """Of each square that it took: a living owner that had heard it, if any, and when."""
+        self._relieved: dict[int, tuple[int, str, float]] = {}
+        """Of each square that it took: the grade and name of its best living owner, and when."""
         self._wanted_s: dict[int, float] = {}
+        self._once_heard: set[int] = set()
         self._turn = self._wait_s = 0.0
 
     def join(self, name: str, craft: int) -> None:
@@ -92,8 +97,8 @@ class Ownership:
         living = [owner for owner in owners if now_s - owner.until_s < SILENT_S]
         self._choose(now_s, grades, owners, living)
         for owner in living:
-            self._leave_to(owner, owner.until_s - VOUCHES_S)
-        due_s, sent = now_s - VOUCHES_S - SILENT_S - self._wait_s, []
+            self._leave_to(owner, owner.stated_s - VOUCHES_S)
+        due_s, sent = now_s - VOUCHES_S - SILENT_S - _NEWS_S - self._wait_s, []
         for span in sorted(self.kept, key=lambda span: span.until_s):
             mine = (span.squares & self.owned.keys()) - self._before_relief(span, living)
             if span.until_s < due_s:
@@ -105,11 +110,11 @@ class Ownership:
         self.kept = [span for span in self.kept if span.squares]
         return sent
 
-    def stop(self, now_s: float, owners: Sequence[Owner]) -> list[Span]:
-        """It cannot wait, so it trusts those that have run until lately, and sends the rest."""
+    def stop(self, owners: Sequence[Owner]) -> list[Span]:
+        """It cannot wait, so it trusts each owner for as long as that surely ran, and sends the
+        rest."""
         for owner in owners:
-            if now_s - owner.until_s < SILENT_S / 2:
-                self._leave_to(owner, now_s)
+            self._leave_to(owner, max(owner.stated_s, owner.until_s if owner.is_alone else 0))
         sent, self.kept, self.owned = [span for span in self.kept if span.squares], [], {}
         return sent
 
@@ -117,14 +122,19 @@ class Ownership:
         self, now_s: float, grades: Grades, owners: Sequence[Owner], living: Sequence[Owner]
     ) -> None:
         best: dict[int, tuple[int, float]] = {}
+        stated_s: dict[int, float] = {}
         for owner in living:
             turn = _turn(owner.name)
             for square in owner.grades.keys() & grades.keys():
                 best[square] = max(best.get(square, (0, 0.0)), (owner.grades[square], -turn))
+                stated_s[square] = min(stated_s.get(square, math.inf), owner.stated_s)
+        self._once_heard &= grades.keys()
+        self._once_heard |= {square for square, grade in grades.items() if grade >= HEARD}
         self.owned = {
             square: grades[square]
             for square in self.owned.keys() & grades.keys()
             if best.get(square, (0, 0.0)) <= (grades[square], -self._turn)
+            or (best[square][0] < HEARD and square in self._once_heard)
             or now_s < self._held_s.get(square, -math.inf)
         }
         self._wanted_s = {
@@ -136,16 +146,21 @@ class Ownership:
         for square, since_s in self._wanted_s.items():
             wait_s = self._wait_s + (_NEWS_S if square in best else 0)
             is_news = grades[square] >= HEARD and not any(square in claim for claim in claims)
-            if now_s - since_s >= wait_s or is_news or not claims:
-                heard = (it.name for it in living if it.grades.get(square, 0) >= HEARD)
+            has_waited = now_s - since_s >= wait_s and stated_s.get(square, math.inf) > since_s
+            if has_waited or is_news or not claims:
+                had = ((it.grades[square], it.name) for it in living if square in it.grades)
                 self.owned[square] = grades[square]
-                self._relieved[square] = next(heard, ""), now_s
+                self._relieved[square] = *max(had, default=(0, "")), now_s
 
     def _before_relief(self, span: Span, owners: Sequence[Owner]) -> set[int]:
         """Never of the newest span, since its batch tells the others what is owned."""
         names = {it.name for it in owners if it.from_s <= span.from_s and span is not self.kept[-1]}
-        taken = ((square, *self._relieved.get(square, ("", 0))) for square in span.squares)
-        return {square for square, name, at_s in taken if name in names and span.until_s < at_s}
+        busy, found = set(squares_of(span.rows).tolist()), set()
+        for square in span.squares & self._relieved.keys():
+            grade, name, at_s = self._relieved[square]
+            if name in names and span.until_s < at_s and (grade >= HEARD or square not in busy):
+                found.add(square)
+        return found
 
     def _leave_to(self, owner: Owner, until_s: float) -> None:
         for span in self.kept:

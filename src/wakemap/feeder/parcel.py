@@ -57,14 +57,19 @@ class Parcel:
     def cut(self, most_rows: int) -> list["Parcel"]:
         """Its parts share the watched time, one after another."""
         count, parts = max(math.ceil(len(self) / most_rows), 1), []
+        if watch := self.body.get("watch"):
+            ends_s = np.linspace(watch["seconds"], 0, count + 1)
+            if "age_s" not in watch:  # A recording's rows may be hours apart.
+                t = np.maximum.accumulate(self.body["t"])[most_rows - 1 : -1 : most_rows]
+                ends_s[1:-1] = np.clip(watch["t"] - t, 0, watch["seconds"])
         for index in range(count):
             rows, body = slice(index * most_rows, (index + 1) * most_rows), dict(self.body)
             body |= {name: body[name][rows] for name in body.keys() - {"watch", "heard"}}
-            if watch := body.get("watch"):
-                seconds = watch["seconds"] / count
-                early_s = seconds * (count - 1 - index)
-                body["watch"] = watch | {"seconds": seconds, "t": max(watch["t"] - early_s, 0)}
-                body["watch"] |= {"age_s": watch["age_s"] + early_s} if "age_s" in watch else {}
+            if watch:
+                began_s, early_s = ends_s[index : index + 2].tolist()
+                part = {"seconds": began_s - early_s, "t": max(watch["t"] - early_s, 0)}
+                part |= {"age_s": watch["age_s"] + early_s} if "age_s" in watch else {}
+                body["watch"] = watch | part
             held = slice(8 * rows.start, 8 * rows.stop)
             prints, keys = (names and names[held] for names in (self.fingerprints, self.keys))
             parts.append(Parcel(self.craft, body, prints, keys, self.version))

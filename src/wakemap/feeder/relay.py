@@ -18,6 +18,7 @@ from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
 from wakemap.client import Target, Unavailable
+from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Label
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import Fleet
@@ -25,12 +26,13 @@ from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.owners import Owners
 from wakemap.feeder.recorder import Recorder
+from wakemap.readers import ports
 from wakemap.readers.live import LiveSource
 from wakemap.readers.reports import track_number
 
 _FEW_BATCHES = 2
 """With so many on their way, no more of the backlog is read."""
-_ASK_EVERY_S, _INHERIT_EVERY_S = 2.0, 30.0
+_ASK_EVERY_S, _LAST_WORD_S, _INHERIT_EVERY_S = 2.0, 3.0, 30.0
 
 
 class Stop(asyncio.Event):
@@ -66,6 +68,7 @@ class Relay:
         with suppress(OSError, UnicodeError):
             source.fleet = self._met.read_text()
         self._lookouts: dict[Backlog, Lookout] = {}
+        self._ask_now = asyncio.Event()
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
 
@@ -116,14 +119,17 @@ class Relay:
         async with Courier(fleet, self._tally) as courier:
             await owners.ask(courier.able[0], self._news())
             courier.spawn(self._keep_asking(courier, owners))
-            inherited_s = -math.inf
+            inherited_s, is_ending = -math.inf, False
             while time.monotonic() < stop.last_s:
                 if time.monotonic() - inherited_s >= _INHERIT_EVERY_S:
                     await self._inherit(fleet, courier)
                     inherited_s = time.monotonic()
-                if is_ending := stop.is_set():
+                if stop.is_set() and not is_ending:
                     self._source.stop()
                     self._recorder.tick()
+                    await self._await_owners(owners, stop)
+                    is_ending = True
+                if is_ending:
                     self._own.on_trial.clear()
                 await self._turn(courier, owners, is_ending)
                 courier.check()
@@ -133,11 +139,24 @@ class Relay:
                 await stop.pause(0.05 if unread >= MAX_ROWS and not self._own.on_trial else 1.0)
 
     def _lookout(self, fleet: Fleet, label: Label) -> Lookout:
-        return Lookout(fleet.area, self._name(label), label.range_m, self._source.skipped)
+        name, is_pipe = self._name(label), ports.is_pipe(label.url)
+        return Lookout(fleet.area, name, label.range_m, self._source.skipped, is_pipe)
+
+    async def _await_owners(self, owners: Owners, stop: Stop) -> None:
+        """For a few seconds, until they have shown that they outlast this feed."""
+        stopped_s, last_s = uptime_s(), min(time.monotonic() + _LAST_WORD_S, stop.last_s - 4)
+        while time.monotonic() < last_s and any(its.kept_rows for its in self._lookouts.values()):
+            if not any(0 < stopped_s - owner.until_s < _LAST_WORD_S + 2 for owner in owners.all):
+                return
+            self._ask_now.set()
+            await asyncio.sleep(0.25)
 
     async def _keep_asking(self, courier: Courier, owners: Owners) -> None:
         while True:
-            await asyncio.sleep(_ASK_EVERY_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_ASK_EVERY_S):
+                    await self._ask_now.wait()
+            self._ask_now.clear()
             await owners.ask(courier.able[0], self._news())
 
     async def _inherit(self, fleet: Fleet, courier: Courier) -> None:

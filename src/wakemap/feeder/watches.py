@@ -1,8 +1,8 @@
 """Cuts a file into batches that say what its sensor watched.
 
-1. It watched from a scan before its first row to its last, but for *outages*: five minutes and two
-   reports with no vessel under way, where three fall silent or appear together; and any silence of
-   twelve hours.
+1. It watched from a scan before its first row to its last, but for *outages*: a time with no vessel
+   under way, and no row at all for five minutes and two reports, where three fall silent or appear
+   together; and any silence of twelve hours.
 2. It watched the hull of each group of rows that lie near each other. If the log's own positions
    show that its craft moved, it watched a disc about each, of the stated range or else as far as
    its rows show.
@@ -31,10 +31,10 @@ from msgspec import structs
 from wakemap.area import KNOT_M_S, Area, Floats
 from wakemap.batch import LATEST_T, MAX_ROWS, Batch, Watch
 from wakemap.feeder import shapes
-from wakemap.feeder.vigil import BUSY_VESSELS, EMPTY_S
 from wakemap.readers.reports import Mask
 from wakemap.readers.sectors import Rows, Sectors
 
+BUSY_VESSELS, EMPTY_S = 3, 12 * 3600.0
 _OUTAGE_S, _LATELY_S, _FIX_S = 300.0, 180.0, 60.0
 _LONGEST_S = 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
@@ -108,6 +108,24 @@ def stretches(
     return found
 
 
+def replayed(rows: Batch, before: Batch) -> Iterator[tuple[Batch, float]]:
+    """The next rows of a recording that comes in parts, in runs that were watched without a break.
+    Each has the seconds watched up to its last row. `before` are the rows that led up to them."""
+    both = Batch.joined([before.columns(), rows.columns()])
+    both = both[order := both.t.argsort(kind="stable")]
+    usual_s, fresh = _usual_s(both), order >= len(before)
+    by_track = np.lexsort((both.t, np.asarray(both.track)))
+    rows = replace(both, seconds=_seconds(both[by_track], usual_s)[by_track.argsort()])[fresh]
+    silences = np.r_[_outages(both, usual_s), _silences(both.t, np.diff(both.t) > EMPTY_S)]
+    starts_t = np.sort(np.r_[both.t[0], silences[:, 1]])
+    began_t = starts_t[starts_t.searchsorted(rows.t, "right") - 1] - (usual_s or _LONE_S)
+    cuts = np.flatnonzero(np.diff(began_t) + np.diff(rows.t // _LONGEST_S)) + 1
+    until_t = before.t.max(initial=0)
+    for first, stop in pairwise([0, *cuts.tolist(), len(rows)]):
+        from_t, until_t = max(until_t, began_t[first]), max(until_t, rows.t[stop - 1])
+        yield rows[first:stop], float(until_t - from_t)
+
+
 def _disc(at: complex, range_m: float) -> shapely.Geometry:
     return shapely.Point(at.real, at.imag).buffer(range_m, quad_segs=6)
 
@@ -149,8 +167,8 @@ def _outages(rows: Batch, usual_s: float) -> Floats:
 
     moving = _under_way(rows)
     t, lately_s = np.union1d(moving.t, rows.t[[0, -1]]), 0 if rows.track is None else _LATELY_S
-    gaps_s = np.diff(t)
-    found = gaps_s > max(_OUTAGE_S, _MOST_INTERVALS * usual_s)
+    silent_t = rows.t[:-1][np.diff(rows.t) > max(_OUTAGE_S, _MOST_INTERVALS * usual_s)]
+    found = np.diff(silent_t.searchsorted(t)) > 0
     for gap in np.flatnonzero(found):
         last_t, next_t = t[gap : gap + 2]
         found[gap] = is_busy(last_t - lately_s, last_t) or is_busy(next_t, next_t + lately_s / 3)

@@ -25,7 +25,13 @@ from wakemap.model.publish.body import (
 from wakemap.model.publish.fleet_time import FleetTime
 from wakemap.model.publish.gossip import only_counted, publish
 from wakemap.model.publish.stays import MIGRATED, is_file, source_number
-from wakemap.model.publish.water import is_assumed_to_move, moves, owned_water, watched_by
+from wakemap.model.publish.water import (
+    is_assumed_to_move,
+    moves,
+    owned_until,
+    owned_water,
+    watched_by,
+)
 
 __all__ = [
     "MIGRATED",
@@ -53,6 +59,7 @@ __all__ = [
     "measurements",
     "moves",
     "only_counted",
+    "owned_until",
     "owned_water",
     "patch",
     "progress",

@@ -7,7 +7,7 @@ from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Squares
 from wakemap.model import migrate
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish.stays import ASSUMED, BOX, DISC
+from wakemap.model.publish.stays import ASSUMED, BOX, DISC, is_file
 from wakemap.model.settings import present as settings
 
 
@@ -25,6 +25,16 @@ def owned_water(body: bytes) -> dict[int, Squares]:
         listened_s = int(np.clip(own["end"].max() - own["listening_t"].max(), 0, 255))
         owned[int(source)] = Squares(column, row, grades, listened_s)
     return owned
+
+
+def owned_until(body: bytes, source: int) -> tuple[int, bool]:
+    """When an owner's last watch of its squares ended, and whether it is *alone*: no other sensor
+    has watched lately, and no file ever, so that the stream's next batches will be its own."""
+    table, now = bodies.watched(body).table, bodies.header(body)["review_t"]
+    own, others = table[table["source"] == source], table[table["source"] != source]
+    has_files = any(is_file(int(number)) for number in np.unique(others["source"]))
+    is_alone = not (has_files or (others["end"] >= now - settings.OWNED_S).any())
+    return int(own["end"][own["mark"] > 0].max()), is_alone
 
 
 def watched_by(body: bytes, t: Floats, x: Floats, y: Floats) -> dict[int, NDArray[np.bool_]]:

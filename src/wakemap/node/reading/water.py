@@ -38,12 +38,15 @@ class Listener(Struct):
 
 
 class Owner(Struct, omit_defaults=True):
-    """Another feed's water, as its batches last stated it. It runs while `batches` rises."""
+    """Another feed's water, as its batches last stated it, in a watch up to `until_t` of its
+    craft's clock. `batches` are its stream's, and so its own only if it `is_alone` there."""
 
     name: str
     stream: str
     batches: int
     listened_s: int
+    until_t: int
+    is_alone: bool
     tag: int
     column: tuple[int, ...] = ()
     row: tuple[int, ...] = ()
@@ -80,7 +83,7 @@ class Listeners:
         self._craft, self._views = craft, views
         self._feeds: dict[str, tuple[float, Listener]] = {}
         """When each last called, and how it fared."""
-        self._owned: dict[int, tuple[bytes, dict[int, Squares]]] = {}
+        self._owned: dict[int, tuple[bytes, dict[int, tuple[Squares, int, bool]]]] = {}
         """By stream, with the shape that it was read from."""
         self._heard_s: float | None = None
         self.reported_at = -math.inf
@@ -117,12 +120,13 @@ class Listeners:
                 continue
             shape, waters = before.get(stream, (None, {}))
             if shape != (shape := model.shape(summary.body)):
-                waters = model.owned_water(summary.body)
+                owned = model.owned_water(summary.body).items()
+                waters = {key: (its, *model.owned_until(summary.body, key)) for key, its in owned}
             self._owned[stream] = shape, waters
-            for source, its in waters.items():
+            for source, (its, until_t, is_alone) in waters.items():
                 tag = zlib.crc32(msgpack.encode(water := (its.column, its.row, its.grades or ())))
                 said = f"{owner(stream)} {source}", stream_name(stream), summary.n, its.listened_s
-                yield Owner(*said, tag, *(() if tag in known else water))
+                yield Owner(*said, until_t, is_alone, tag, *(() if tag in known else water))
 
     async def covered(self, asked: Sample) -> Covered:
         if not len(asked.t) == len(asked.x) == len(asked.y):
