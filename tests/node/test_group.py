@@ -24,12 +24,19 @@ class End:
         self.air, self.bundle, self.records, self.stubborn = air, bundle, {}, False
         self.read_roster = codec_of(bundle.open_roster).read_roster
         self.roster, self.letters, self.heirs = self.read_roster(bundle.roster), [], set()
+        self.gap_s = self.free_at = 0
         self.boot()
 
     def boot(self):
         on_letter, write = lambda *letter: self.letters.append(letter), self.records.__setitem__
-        core = Core(lambda: self.roster, self.tell, on_letter, self.heirs.add, write, bool)
+        core = Core(lambda: self.roster, self.tell, on_letter, self.heirs.add, write, self.take)
         self.group = Group(self.bundle, core, self.records, self.emit, 300, self.air.random)
+
+    def take(self, _):
+        """A duty that allows one aside in each gap."""
+        if is_free := self.air.now >= self.free_at:
+            self.free_at = self.gap_s and self.air.now + self.gap_s
+        return is_free
 
     def emit(self, packet):
         self.air.flying.append((self, packet))
@@ -75,6 +82,7 @@ class Air:
     def run(self, seconds):
         for end in self.ends * round(seconds / BEAT_S):
             self.now += BEAT_S / len(self.ends)
+            end.group.tend(self.now)
             self.shout(end)
 
     def replay(self, recorded):
@@ -336,3 +344,34 @@ def test_a_stolen_craft_that_answers_keeps_no_craft_from_its_retirement(air):
             air.now += 0.09
             air.shout(end)
     assert behind.roster.roster.retired == {4}
+
+
+def test_a_retirement_spreads_though_the_duty_allows_one_packet_at_a_time(air):
+    for end in air.ends:
+        end.gap_s = 3
+    air.retire(4, air.ends[0])
+    air.run(45)
+    assert air.shout(air.ends[0]) == [1, 2, 3]
+    assert air.shout(air.ends[3]) == [0, 1, 2]
+
+
+def test_letters_beyond_the_pace_take_turns(air):
+    air.retire(4, air.ends[0], stolen=False)
+    air.run(25)
+    for _ in range(40):
+        for heir in range(4):
+            air.ends[4].group.send(heir, bytes(1100), air.now)
+        air.run(BEAT_S)
+    assert all(len(end.letters) > 15 for end in air.ends[:4])  # The pace allows 80 in all.
+
+
+def test_a_key_that_awaits_its_turn_is_not_sent_after_a_further_retirement(air):
+    air.retire(4, *air.ends)
+    air.in_range = lambda *_: False
+    air.run(5)
+    air.ends, air.in_range = [air.ends[0], air.ends[3]], lambda *_: True
+    air.ends[0].free_at = air.now + 5
+    air.run(4)
+    air.retire(3, air.ends[0])
+    air.ends[0].group.tend(air.now + 2)
+    assert not air.flying

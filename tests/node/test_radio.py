@@ -3,6 +3,7 @@
 import re
 import subprocess
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -179,6 +180,37 @@ def test_a_craft_keeps_to_its_duty_and_says_why_it_refuses(lan):
     on_air_s = float(re.search(r"^wakemap_on_air_seconds_total (.*)", metrics, re.M)[1])
     sent_bytes = float(re.search(r'^wakemap_radio_bytes_total.*"sent"} (.*)', metrics, re.M)[1])
     assert sent_bytes * 8 / 150_000 < on_air_s <= 0.01 * (time.monotonic() - began)
+
+
+def sent_on_air_s(lan, machine):
+    """At 300 kbit/s, by the interface's own count."""
+    lines = Path(f"/proc/{lan.holders[machine]}/net/dev").read_text().splitlines()
+    size, packets = next(map(int, line.split()[9:11]) for line in lines if " air:" in line)
+    return packets * 0.0006 + (size + 26 * packets) * 8 / 300_000
+
+
+def counted_on_air_s(lan, machine):
+    metrics = lan.at_hub(lambda: lan.caller(HOSTS[machine]).get("/metrics"))[1].decode()
+    return float(re.search(r"^wakemap_on_air_seconds_total (.*)", metrics, re.M)[1])
+
+
+@pytest.mark.long
+def test_under_a_duty_nothing_leaves_through_the_radio_uncounted(lan):
+    on_one_subnet(lan)
+    for machine in range(3):
+        own, seed = (f"10.9.0.{1 + each % 3}:7403" for each in (machine, machine + 1))
+        lan.start(machine, options=[*RADIO, "--duty", "2.8", "--advertise", own, "--seed", seed])
+        if not machine:
+            lan.says(0, "its route is the radio, which --duty keeps for broadcasts")
+    assert lan.joins(*HOSTS) == 15
+    sent_s, counted_s = sent_on_air_s(lan, 0), counted_on_air_s(lan, 0)
+    assert sent_s < counted_s + 0.1
+    another_program = "for i in {1..60}; do printf %1000s >/dev/udp/10.9.0.2/9; done"
+    lan.sh(0, f"bash -c '{another_program}'")
+    sent_s = sent_on_air_s(lan, 0)
+    assert sent_s > counted_s + 1.5
+    eventually(lambda: counted_on_air_s(lan, 0) > sent_s - 0.1)
+    assert counted_on_air_s(lan, 0) < sent_on_air_s(lan, 0) + 0.1
 
 
 def test_a_second_radio_is_refused(lan):

@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from wakemap.replication import Effects
-from wakemap.replication.spread.duty import RECORD, Duty
+from wakemap.replication.spread.airtime import Airtime, Radio
+from wakemap.replication.spread.duty import RECORD, SPENT, Duty
 
 SHARE, FRAME_S, HOUR_S = 0.028, 0.036, 3600
 
@@ -45,3 +46,28 @@ def test_no_hour_has_more_than_its_share(life_s, commit_s, idle_until):
 
 def test_what_was_saved_up_outlives_a_boot():
     assert len(greedy([600, 30], idle_until=600)) * FRAME_S > 0.08 * SHARE * HOUR_S
+
+
+def test_frames_and_other_packets_take_turns_at_a_spent_duty():
+    io, sent = Effects(0, Random(1)), ""
+    airtime = Airtime(Radio(300, 46), 0, Duty(io, SHARE, FRAME_S, SPENT))
+    while (now := io.now) < 30:
+        sent += "p" * airtime.take(now, 1000)
+        if airtime.free_at(now) <= now:
+            airtime.on_sent(now, 1000)
+            sent += "f"
+        io.now += 0.1
+    assert len(sent) > 20 and "pp" not in sent and "ff" not in sent
+
+
+def test_a_share_of_a_few_frames_an_hour_is_kept_too():
+    io, share, sent = Effects(0, Random(1)), 0.0001, []
+    duty = Duty(io, share, FRAME_S, None)
+    for io.now in range(HOUR_S, 3 * HOUR_S):
+        if io.now >= duty.free_at:
+            duty.spend(span_s := FRAME_S * io.random.choice([0.1, 1]))
+            sent.append((io.now, span_s))
+        io.take_commit()
+        io.committed()
+    hours = [sum(s for at, s in sent if 0 <= at - start < HOUR_S) for start, _ in sent]
+    assert 0.7 * share * HOUR_S < max(hours) <= share * HOUR_S

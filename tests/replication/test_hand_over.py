@@ -390,6 +390,8 @@ def test_a_second_bequest_of_a_craft_is_confirmed_only_by_the_heir_s_disk_too(in
     s.cut((s.origin, host) for host in s.hosts if host is not heir)
     s.retire_all([s.origin], told=heir)
     assert s.clock.run_until(lambda: s.origin.craft.bequeathing.heirs, 20)
+    s.wait(3)
+    heir.write_checkpoint()  # So that only the last word needs its disk.
     heir.disk_full = True
     s.put_back({s.origin: own})
     assert not s.clock.run_until(lambda: s.origin.craft.bequeathing.heirs, 30)

@@ -13,7 +13,7 @@ from wakemap.replication.spread.appends import Appends
 from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.state.registers import usual_batches
 
-HEAD = frames.decode(bytes([0xC0, 4, 0]))[0]
+HEAD = frames.Head(0, caught_up=True, able=True, has_more=False, load=0, beat_s=1)
 
 
 @patch("wakemap.lab.dst.clients._TIMEOUT_S", 15)

@@ -85,6 +85,7 @@ class Driver:
                 lambda craft: core.bequeathing.heard(str(craft)),
                 self.write,
                 core.take_air,
+                core.charge_air,
             )
             radio.join(calls, store.records)
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()

@@ -47,7 +47,7 @@ from wakemap.node.writing.adoption import Adoption
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.node.writing.learners import Learners
-from wakemap.replication import Face, Settings
+from wakemap.replication import Face, Settings, duty_slowness
 
 _REPORT_EVERY_S = 2.0
 
@@ -71,6 +71,10 @@ class Options:
     coastline: Path | None
     max_rows: int
     pattern_metrics: bool
+
+    @property
+    def duty_share(self) -> float | None:
+        return self.duty and self.duty / 100
 
 
 def run(options: Options) -> None:
@@ -155,6 +159,7 @@ def assemble(
     craft, records, tokens = driver.craft, driver.take_records(), Tokens(bundle.token_secret)
     views = Views(craft, tokens, Land(bundle.coastline, bundle.area))
     bytes_s = FLEET_BYTES_PER_KBIT * options.radio_kbit / (1 + len(craft.others))
+    bytes_s /= duty_slowness(options.duty_share)
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
     learners = Learners(craft, records, driver.write, Adoption(craft, views), budget)
     last_discard = LastDiscard(craft, {} if copied else records, driver.write)
@@ -186,9 +191,12 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     """Whether it ended because the craft's address has changed."""
     api_host, peer_host = _default_hosts(bundle)
     api = await _listening(options.api, api_host, API_PORT)
-    radio = None if options.radio is None else Radio(bundle, options.radio, options.radio_kbit)
+    kbit, duty = options.radio_kbit, options.duty_share
+    radio = None if options.radio is None else Radio(bundle, options.radio, kbit, duty)
     linked = not radio or options.advertise or options.seeds
     link = await _Link.open(options, bundle, peer_host) if linked else None
+    if link and radio and duty:
+        link.port.is_behind_duty = radio.leads_to
     address, seeds = (link.address, link.names.seeds) if link else ("", [])
     # Each radio has one craft, and cards that were cloned have one host name.
     machine = options.machine or socket.gethostname() + f"/{bundle.craft}" * bool(radio)
@@ -204,8 +212,8 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         confined,
         None if options.machine else kernel.BOOT,
         copied=store.is_copy,
-        radio_kbit=options.radio_kbit,
-        duty=options.duty and options.duty / 100,
+        radio_kbit=kbit,
+        duty=duty,
         frame_overhead_bytes=FRAME_OVERHEAD_BYTES,
     )
     tls = _tls(options, api[0])

@@ -14,6 +14,7 @@ from wakemap.replication.saving.calls import (
 )
 from wakemap.replication.saving.ledger import provisioned
 from wakemap.replication.saving.placement import QUORUM
+from wakemap.replication.spread.duty import duty_slowness
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.state.heads import Reading
 from wakemap.replication.state.links import FeedId
@@ -70,6 +71,7 @@ __all__ = [
     "Summary",
     "Whole",
     "craft_name",
+    "duty_slowness",
     "home",
     "joined",
     "migrate",

@@ -322,6 +322,10 @@ class Craft:
         """Whether the radio may send a packet of the links' own. If so, that is counted."""
         return self._airtime.take(self.io.now, size_bytes)
 
+    def charge_air(self, packets: int, size_bytes: int) -> None:
+        """Counts what other programs have sent through the radio."""
+        self._airtime.charge(packets, size_bytes)
+
     def _on_exchanged(self, extent: wire.Extent, asked_at: float) -> None:
         if extent != wire.Extent.PART:
             self.face.level_at = max(self.face.level_at, asked_at)

@@ -5,6 +5,8 @@ it was reached, and otherwise sends from the advertised one wherever that is on 
 
 A datagram for a machine that is off waits 3 s for ARP, in the socket's buffer. So those for
 addresses that have been silent get only half of that.
+
+Nothing is sent through a radio that has a duty cycle: pulls alone would take several times that.
 """
 
 import fcntl
@@ -12,7 +14,7 @@ import socket
 import sys
 import termios
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
@@ -47,6 +49,7 @@ class Direct(Port):
             raise WakemapError(f"cannot listen for craft on {where}: {error.strerror}") from error
         super().__init__()
         self.sessions = Sessions(bundle, self._emit)
+        self.is_behind_duty: Callable[[str], bool] = lambda host: False
         self._sources: dict[str, _Source] = {}
         self._heard: set[str] = set()
         self._heard_before: set[str] = set()
@@ -62,6 +65,9 @@ class Direct(Port):
         if (target := addresses.numeric(address)) is None or not self._has_room_for(address):
             return
         host, port = target
+        if self.is_behind_duty(host):
+            self._troubles[address] = "its route is the radio, which --duty keeps for broadcasts"
+            return
         if (source := self._sources.get(address)) is None:
             source = self._sources[address] = self._source_towards(host)
         try:

@@ -19,6 +19,8 @@ another key.
 An added craft may be taken for a stranger, and never be asked. So it also asks those who send under
 an older or lesser key, and they ask back.
 
+An aside that the radio has no room for awaits its turn, and is not dropped: see `waiting`.
+
 Only a receiver sees a loss. So every eighth frame begins with a craft that is badly heard, and how.
 """
 
@@ -46,11 +48,11 @@ from wakemap.node.links.envelope import (
 )
 from wakemap.node.links.keyring import Keyring
 from wakemap.node.links.pace import Pace
+from wakemap.node.links.waiting import Waiting
 from wakemap.replication import SignedRoster, remember
 from wakemap.roster import Roster
 
 _PAGE_BYTES = 1000
-_HEADERS_BYTES = 90  # What UDP, IP, the link and its preamble add to a packet.
 _REPORT_EVERY, _REPORT_BYTES = 8, 3
 _REPORTED_LOSS = 0.7  # The edge of every radio's range is lossy.
 _MOST_BOOTS = 16_384  # Three days of a fleet in which a craft lands every 15 s.
@@ -110,10 +112,12 @@ class Core(NamedTuple):
     offer_roster: Callable[[bytes], None]
     on_letter: Callable[[int, bytes], None]
     on_heir: Callable[[int], None]
-    """Told of each craft to which this one, being retired, can now write."""
+    """Told whenever this craft, being retired, hears one to which it can write."""
     write: Callable[[str, bytes], None]
     take_air: Callable[[int], bool]
-    """Whether the duty has room for asides of this size. The core counts its frames itself."""
+    """Whether the radio has room for an aside of this size, and if so counts it like a frame."""
+    charge_air: Callable[[int, int], None] = lambda packets, size_bytes: None
+    """Counts what others have sent through the radio."""
 
 
 class Group:
@@ -149,6 +153,12 @@ class Group:
         self._unread = b""
         """The boot that it will ask at its next turn."""
         self._reports: list[bytes] = []
+        self._waiting = Waiting(self._try_aside)
+
+    def tend(self, now: float) -> None:
+        """Call it at every tick."""
+        self._roster(now)
+        self._waiting.send(now)
 
     def broadcast(self, frame: bytes, now: float) -> None:
         """It is lost while this craft awaits a key."""
@@ -164,10 +174,12 @@ class Group:
         """To or from a retired craft, once that has asked and been answered."""
         pace = self._to_shut_out if self._roster(now).shuts_out(craft) else self._hand_over
         pairs = [pair for name, pair in self._pairs.items() if craft_of(name) == craft]
-        if pairs and pace.take(now, len(letter) + _HEADERS_BYTES):
+        if pairs:
             nonce = self._asides.take()
             aside = msgpack.encode(_Letter(pairs[-1].outward.seal(nonce, letter)))
-            self._emit_asides(self._packet(self._aside_key, nonce, aside))
+            self._waiting.put(
+                ("letter", craft), self._packet(self._aside_key, nonce, aside), now, pace
+            )
 
     def receive(self, packet: bytes, now: float) -> tuple[int, str, bytes] | None:
         """A new frame, after its craft and its boot's name. Raises ValueError for a stranger's."""
@@ -217,16 +229,16 @@ class Group:
         roster = self._core.roster().roster
         if self._ring.follow(roster.retired, now):
             self._frames_seen.clear()  # The retired craft may have run others' counters ahead.
+            self._waiting.clear()
         return roster
 
     def _packet(self, key: Key, nonce: bytes, content: bytes) -> bytes:
         return self._mask.flip(nonce + key.seal(nonce, content))
 
-    def _emit_asides(self, *packets: bytes) -> None:
-        """All or none, since a roster is of no use without its last page."""
-        if packets and self._core.take_air(sum(len(packet) + _HEADERS_BYTES for packet in packets)):
-            for packet in packets:
-                self._emit(packet)
+    def _try_aside(self, packet: bytes) -> bool:
+        if has_room := self._core.take_air(len(packet) - ENVELOPE_BYTES):
+            self._emit(packet)
+        return has_room
 
     def _signed(self, nonce: bytes, said: _Hello | _Page) -> bytes:
         bundle, content = self._bundle, msgpack.encode(said)
@@ -247,7 +259,9 @@ class Group:
         if roster.shuts_out(craft_of(name)) or roster.shuts_out(me):
             return
         self._ring.expect(_AWAIT_KEY_S * self._slow)
-        if me not in roster.retired or name not in self._pairs:
+        if me in roster.retired and name in self._pairs:
+            self._core.on_heir(craft_of(name))
+        else:
             self._unread = name
 
     def _take_turn(self, now: float) -> None:
@@ -257,7 +271,8 @@ class Group:
     def _ask(self, name: bytes, now: float) -> None:
         if name and self._asks.take(now):
             to_all = self._asked_all = not (self._usual_asks.take(now) or self._asked_all)
-            self._emit_asides(self._hello(self._asides.take(), b"" if to_all else name, None))
+            question = self._hello(self._asides.take(), b"" if to_all else name, None)
+            self._waiting.put("question", question, now)
 
     def _hello(self, nonce: bytes, to: bytes, answer: bytes | None) -> bytes:
         ring = self._ring
@@ -316,6 +331,7 @@ class Group:
                 raise ValueError("its answer holds no key")
             self._ring.add(secret)
             self._unread = b""
+            self._waiting.withdraw("question")
 
     def _answer(self, name: bytes, hello: _Hello, pair: _Pair, now: float) -> None:
         """Of two rosters, the one with more retired craft goes first. The other's holder then has
@@ -325,22 +341,28 @@ class Group:
         # From a member that awaits its key, the roster would only silence the asker too.
         may_tell = bool(ring.keys) or self._bundle.craft in roster.retired
         tells = may_tell and not is_behind and hello.scope != ring.scope and not self._has_told
-        packets = self._roster_pages() if tells else []
+        tells = tells and ("page", 0) not in self._waiting
+        packets = self._roster_pages() if tells else {}
         if ring.keys and hello.mark != ring.mark and not is_behind:
             nonce, secret = self._asides.take(), ring.keys[0].secret
             answer = b"" if craft in roster.retired else pair.outward.seal(nonce, secret)
-            packets.append(self._hello(nonce, name, answer))
+            packets["answer", craft] = self._hello(nonce, name, answer)
         is_unlisted = craft >= len(roster.names) and hello.scope == ring.scope
         if is_behind or (is_unlisted and ring.keys and hello.mark not in (b"", ring.mark)):
-            packets.append(self._hello(self._asides.take(), name, None))
+            packets["question", craft] = self._hello(self._asides.take(), name, None)
         pace = self._to_members if hello.to else self._to_anyone
         pace = self._to_shut_out if roster.shuts_out(craft) else pace
-        if pace.take(now, sum(map(len, packets))):
+        if pace.take(now, sum(map(len, packets.values()))):
             self._has_told |= tells
-            self._emit_asides(*packets)
+            for place, packet in packets.items():
+                self._waiting.put(place, packet, now)
 
-    def _roster_pages(self) -> list[bytes]:
+    def _roster_pages(self) -> dict[tuple[str, int], bytes]:
+        """A page's place says how many follow it."""
         signed = self._core.roster().signed
         parts = [signed[at : at + _PAGE_BYTES] for at in range(0, len(signed), _PAGE_BYTES)]
         pages = (_Page(zlib.crc32(signed), i, len(parts), part) for i, part in enumerate(parts))
-        return [self._signed(self._asides.take(), page) for page in pages]
+        return {
+            ("page", page.count - 1 - page.number): self._signed(self._asides.take(), page)
+            for page in pages
+        }

@@ -2,6 +2,8 @@
 
 Every packet goes to the limited broadcast address, so there is no ARP. The interface may come late,
 go, or change its address.
+
+Under a duty cycle, all else that leaves through the interface is charged to the craft's account.
 """
 
 import errno
@@ -17,8 +19,10 @@ from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node.links import interfaces
 from wakemap.node.links.envelope import ENVELOPE_BYTES
-from wakemap.node.links.group import Core, Group
+from wakemap.node.links.group import USUAL_KBIT, Core, Group
+from wakemap.node.links.other_traffic import OtherTraffic
 from wakemap.node.links.port import IP_PKTINFO, Port, header_bytes
+from wakemap.replication import duty_slowness
 
 _EVERYONE = "255.255.255.255", RADIO_PORT
 _HEADER_BYTES = header_bytes("0.0.0.0")
@@ -33,12 +37,18 @@ _QUIET_AFTER_S = 5.0
 class Radio(Port):
     group: Group
 
-    def __init__(self, bundle: Bundle, interface: str, kbit: float) -> None:
+    def __init__(
+        self, bundle: Bundle, interface: str, kbit: float, duty: float | None = None
+    ) -> None:
         if not 0 < len(interface.encode()) < 16 or not hasattr(socket, "SO_BINDTODEVICE"):
             raise WakemapError("--radio takes the name of a Linux network interface, such as wlan0")
         super().__init__()
         self.interface = interface.partition(":")[0]  # The rest is an address's label.
-        self._bundle, self._kbit = bundle, kbit
+        self._bundle, self._kbit = bundle, min(kbit, USUAL_KBIT) / duty_slowness(duty)
+        self._others = OtherTraffic() if duty else None
+        self._sent_packets = 0
+        self._routes: dict[str, bool] = {}
+        self._routed_at = -inf
         self._looked_at = self._heard_at = self._understood_at = -inf
         self._socket: socket.socket | None = None
         self._index = 0
@@ -52,17 +62,36 @@ class Radio(Port):
 
     def join(self, core: Core, records: Mapping[str, bytes]) -> None:
         self.group = Group(self._bundle, core, records, self._emit, self._kbit, Random())
+        self._charge = core.charge_air
+
+    def leads_to(self, host: str) -> bool:
+        """Whether the route to that host does, as of the last second."""
+        if (now := time.monotonic()) > self._routed_at + _LOOK_EVERY_S:
+            self._routes, self._routed_at = {}, now
+        if host not in self._routes:
+            self._routes[host] = interfaces.towards(host) == self._find()
+        return self._routes[host]
+
+    def _find(self) -> int:
+        try:
+            return socket.if_nametoindex(self.interface)
+        except OSError:
+            return 0
+
+    def _charge_others(self, index: int) -> None:
+        if self._others and (totals := interfaces.sent(index)):
+            own = self._sent_packets, self.sent_bytes
+            if new := self._others.since_last(index, totals, own):
+                self._charge(*new)
 
     def tend(self, now: float) -> None:
-        """Keeps the socket on the interface. Call it at every tick."""
+        """Keeps the socket on the interface, and sends what has waited. Call it at every tick."""
+        self.group.tend(now)
         sound = not self._fault and now - self._heard_at < _LOOK_EVERY_S
         if now - self._looked_at < (_QUIET_AFTER_S if sound else _LOOK_EVERY_S):
             return
         self._looked_at = now
-        try:
-            index = socket.if_nametoindex(self.interface)
-        except OSError:
-            index = 0
+        self._charge_others(index := self._find())
         held = interfaces.addresses(index)
         self._heard = {host: at for host, at in self._heard.items() if now - at < _QUIET_AFTER_S}
         if index != self._index or not held:
@@ -112,6 +141,7 @@ class Radio(Port):
             try:
                 sent = self._socket.sendmsg([packet], self._source, 0, _EVERYONE)
                 self.sent_bytes += sent + _HEADER_BYTES
+                self._sent_packets += 1
                 self._fault = ""
             except OSError as error:  # A lost frame.
                 down = error.errno in (errno.ENETUNREACH, errno.ENETDOWN)

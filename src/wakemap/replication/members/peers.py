@@ -70,6 +70,10 @@ class Peers:
         """The typical round trip, which one slow craft does not move."""
         self.least_timeout_s = 0.06
         """On radios, a reply may wait for a frame that goes anyway."""
+        self.air_slowness = 1.0
+        """How many times longer than usual its duty cycle makes all take that can wait."""
+        self.air_bytes_s = inf
+        """What that lets it send."""
         self.air_load = 0.0
         """The share of the time for which the busiest channel in its range is in use."""
         self._long_rtt_s = 0.0

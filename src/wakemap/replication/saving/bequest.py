@@ -4,6 +4,8 @@ It begins whenever it hears of its retirement, be that a year late, and goes on 
 It sends each of three *heirs* (see `estate`) the roster, its heads, its pieces, and last the word
 that this was all. It trusts no earlier receipt: each says which datagram the heir needs next. It
 keeps asking one that has all, in case that it loses its disk or is retired in turn.
+
+An heir keeps its place only while it gets on. One that merely answers may have a full disk.
 """
 
 import zlib
@@ -16,7 +18,7 @@ from msgspec import Struct, msgpack
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.recent import remember
+from wakemap.replication.recent import remember, since
 from wakemap.replication.saving.ledger import packed
 from wakemap.replication.state.cold import craft_of, is_page
 from wakemap.replication.state.links import Tip
@@ -61,12 +63,13 @@ class Bequeathing(Part):
         super().__init__(shared)
         self._seeds = seeds
         self._nearby: dict[str, None] = {}
-        """Addresses that it hears on the radio, or that heirs have named."""
+        """Addresses that heirs have named, or that the radio has heard since they were tried."""
         self._heirs: dict[int, _Heir] = {}
         self._items: list[tuple[bytes, tuple[Tip, ...] | None]] = []
         self._checksum = 0
         self._listed: object = None
-        self._sought, self._sought_at = 0, -inf
+        self._sought_at = -inf
+        self._tried_at: dict[str, float] = {}
 
     @property
     def heirs(self) -> list[int]:
@@ -106,10 +109,7 @@ class Bequeathing(Part):
         self._list()
         now, heirs = self._io.now, self._chosen()
         for heir in heirs:
-            retry_s = min(max((now - heir.advanced_at) / 4, _RETRY_S[0]), _RETRY_S[1])
-            is_awaited = heir.due or heir.answered_at < heir.sent_at
-            if now - heir.sent_at > (retry_s if is_awaited else _SWEEP_S):
-                self._go_on(heir)
+            self._retry(heir)
         if len(heirs) < HEIRS and now - self._sought_at > _SEEK_EVERY_S:
             self._seek({heir.address for heir in heirs})
 
@@ -122,10 +122,20 @@ class Bequeathing(Part):
                 self._checksum, self._heirs = checksum, {}
 
     def _chosen(self) -> list[_Heir]:
-        since = self._io.now - _GIVE_UP_S
+        """Those that are furthest, so that a slow link is not spread over more."""
         heirs = (self._heirs[craft] for craft in self._members.serving(sorted(self._heirs)))
-        heard = (heir for heir in heirs if heir.answered_at > since - _SWEEP_S * (heir.due is None))
-        return [*heard][:HEIRS]
+        placed = filter(self._gets_on, heirs)
+        return sorted(placed, key=lambda heir: heir.due or (inf, 0), reverse=True)[:HEIRS]
+
+    def _gets_on(self, heir: _Heir) -> bool:
+        if heir.due:
+            return self._age_s(heir, heir.advanced_at) < _GIVE_UP_S
+        return self._age_s(heir, heir.answered_at) < _GIVE_UP_S + _SWEEP_S
+
+    def _age_s(self, heir: _Heir, at: float) -> float:
+        """Time passes more slowly on a radio with a tight duty."""
+        slowness = self._peers.air_slowness if heir.address.startswith(wire.ON_AIR) else 1
+        return (self._io.now - at) / slowness
 
     def _seek(self, known: set[str]) -> None:
         cards = (
@@ -136,17 +146,30 @@ class Bequeathing(Part):
             address for address in dict.fromkeys(listed) if address and address not in known
         ]
         count = min(max(round(len(addresses) * _SEEK_EVERY_S / _SWEEP_S), HEIRS), len(addresses))
-        for place in range(self._sought, self._sought + count):
-            self._send(addresses[place % len(addresses)], 0, 0)
-        self._sought, self._sought_at = self._sought + count, self._io.now
+        now, met = self._io.now, {heir.address: heir for heir in self._heirs.values()}
+        self._sought_at, self._tried_at = now, since(self._tried_at, now - 3 * _SWEEP_S)
+        for address in sorted(addresses, key=lambda its: self._tried_at.get(its, -inf))[:count]:
+            self._tried_at[address] = now
+            if address.startswith(wire.ON_AIR):
+                self._nearby.pop(address, None)
+            if address in met:
+                self._retry(met[address])
+            else:
+                self._send(address, 0, 0, size=0)
+
+    def _retry(self, heir: _Heir) -> None:
+        retry_s = min(max(self._age_s(heir, heir.advanced_at) / 4, _RETRY_S[0]), _RETRY_S[1])
+        is_awaited = heir.due or heir.answered_at < heir.sent_at
+        if self._age_s(heir, heir.sent_at) > (retry_s if is_awaited else _SWEEP_S):
+            self._go_on(heir)
 
     def _go_on(self, heir: _Heir) -> None:
         heir.sent_at = self._io.now
         self._send(heir.address, *heir.due or (len(self._items) - 1, 0))
 
-    def _send(self, address: str, item: int, offset: int) -> None:
+    def _send(self, address: str, item: int, offset: int, size: int = _CHUNK_BYTES) -> None:
         data, tips = self._items[item := min(item, len(self._items) - 1)]
-        part = data[offset : offset + _CHUNK_BYTES]
+        part = data[offset : offset + size]
         bequest = wire.Bequest(self._checksum, item, len(data), offset, part, tips)
         self._io.datagrams.append((address, wire.encode(bequest)))
 

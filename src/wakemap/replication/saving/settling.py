@@ -35,7 +35,8 @@ _TURNS_S = 40.0, 440.0
 _LONGEST_GAP_S = 60.0
 """Between batches that flow. A keeper's turn comes this much later."""
 _LULL_S = 10.0, 13.0
-_LULL_BYTES = 30_000
+_LULL_BYTES, _LULL_DUTY_S = 30_000, 6.0
+"""At most; the second is of a duty cycle, since one craft may have to relay them all."""
 _AGREEING_S = 30.0  # The time that is promised for agreement, which comes first.
 _ORDER_SHOWN_S = 60.0
 _ORDER_SLACK_S = 2.0
@@ -123,6 +124,6 @@ class Settling(Part):
             quiet.turn_s = _TURNS_S[0] + Random(summary.key).random() * spread_s
         return self._flowed_s - quiet.flowed_s > quiet.turn_s + _LONGEST_GAP_S * as_keeper or (
             _LULL_S[0] < now - self._batch_at < _LULL_S[1]
-            and quiet.size <= _LULL_BYTES
+            and quiet.size <= min(_LULL_BYTES, _LULL_DUTY_S * self._peers.air_bytes_s)
             and now - self._replica.leapt_at > _AGREEING_S
         )

@@ -5,14 +5,16 @@
    in range together cannot jam.
 3. For a backlog it may borrow, up to `_PEAK`, while no channel in its range is `_FULL`. It leaves
    a turn to each other craft that it or its neighbours have asked for one: those may not hear it.
-4. Nothing borrows from a `duty` cycle.
+4. Nothing borrows from a `duty` cycle, and `bursts` says how fast that may be spent. The beat is so
+   long that empty frames take at most half of it. Frames and other packets take turns.
 """
 
 from dataclasses import dataclass, replace
 from math import exp, inf
 
-from wakemap.replication.spread.duty import Duty
-from wakemap.replication.spread.frames import SPENT
+from wakemap.replication.spread.bursts import Bursts
+from wakemap.replication.spread.duty import Duty, duty_slowness
+from wakemap.replication.spread.frames import FRAME_BYTES, SPENT
 
 SHORTEST_BEAT_S, _LONGEST_BEAT_S = 0.25, 3.0
 _BEAT_KBIT = 10.5
@@ -26,6 +28,9 @@ _TURN = 1.2  # Times the length of its own frame.
 PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 1000
 """See `probing`. Other uses may need the rest of a fast radio, unless its craft is told of it."""
 _RESERVE_S = 20.0
+_EMPTY_BYTES, _EMPTY_SHARE = 8, 0.5
+_HELD_BEATS = 3
+_HEAD_START_S = 0.25  # Longer than a tick.
 LATELY_S, RESTED, TIRED = 100.0, 0.012, 0.04
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
 
@@ -34,6 +39,7 @@ _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the lon
 class Radio:
     kbit: float
     overhead_bytes: int
+    least_beat_s: float = SHORTEST_BEAT_S
 
     def span_s(self, frame_bytes: int) -> float:
         sent_bytes = frame_bytes + self.overhead_bytes + _LINK_HEADER_BYTES
@@ -43,14 +49,20 @@ class Radio:
         """With so many craft in all, and so many senders on one channel."""
         senders = max(crowd, min(fleet / _FLEET_OVER_CROWD, _USUAL_CROWD))
         senders *= max(fleet / _HUGE_FLEET, 1)  # Its news leaves less room for frames.
-        return min(max(senders * _BEAT_KBIT / self.kbit, SHORTEST_BEAT_S), _LONGEST_BEAT_S)
+        return max(min(senders * _BEAT_KBIT / self.kbit, _LONGEST_BEAT_S), self.least_beat_s)
 
 
 class Airtime:
     def __init__(self, radio: Radio, now: float, duty: Duty | None = None) -> None:
+        self.bursts = Bursts(duty.rate, radio.span_s(FRAME_BYTES)) if duty else None
+        self.slowness = duty_slowness(duty.share if duty else None)
+        self.duty_bytes_s = 125 * radio.kbit * duty.rate if duty else inf
+        if duty:
+            beat_s = radio.span_s(_EMPTY_BYTES) / (_EMPTY_SHARE * duty.rate)
+            radio = replace(radio, least_beat_s=max(beat_s, SHORTEST_BEAT_S))
         self.radio = self._proved = radio
         self._proved_at = now
-        self.usual_beat_s = self.beat_s = SHORTEST_BEAT_S
+        self.usual_beat_s = self.beat_s = radio.least_beat_s
         """The second is longer while debts hold its frames back. Every timeout follows it."""
         self._share = _FAIR
         self.save_heard_at = now
@@ -58,12 +70,13 @@ class Airtime:
         """That its neighbours, or it, have asked for a backlog."""
         self.on_air_s = self._load = self._own_load = self._worst_load = 0.0
         self._load_at = self._peak_until = self._fair_until = now
-        self._duty = duty
+        self._duty, self._was_a_frame = duty, True
         self._sent_share, self._sent_at = RESTED, now
 
-    @property
-    def _duty_until(self) -> float:
-        return self._duty.free_at if self._duty else -inf
+    def _duty_until(self, now: float) -> float:
+        if not (self._duty and self.bursts):
+            return -inf
+        return max(self._duty.free_at, self.bursts.free_at(now))
 
     def load(self, now: float) -> float:
         """The share of about the last second in which it heard or sent a frame."""
@@ -88,33 +101,51 @@ class Airtime:
         is_saving = now - self.save_heard_at < _SAVING_BEATS * self.usual_beat_s
         load = self.worst_load(now) if is_saving else self.load(now)
         is_crowded = self.other_tutors and load >= _CROWDED
-        return self.worst_load(now) < _FULL and not is_crowded and self.has_spare_duty
+        return self.worst_load(now) < _FULL and not is_crowded and self._may_spend(now)
 
     def free_at(self, now: float) -> float:
         """No frame may go sooner."""
         fair_at = now if self.may_borrow(now) else self._fair_until
-        return max(fair_at, self._peak_until, self._duty_until)
+        return max(fair_at, self._peak_until, self._duty_until(now))
 
     @property
     def has_spare_duty(self) -> bool:
         """So that a backlog leaves it enough for its own saves."""
         return not self._duty or self._duty.in_hand_s > _RESERVE_S
 
+    def _may_spend(self, now: float) -> bool:
+        return self.has_spare_duty and not (self.bursts and self.bursts.is_held_back(now))
+
+    def beats_apart_s(self, now: float) -> float:
+        """While its radio holds it back, fewer frames leave more for what is in them."""
+        is_held_back = self.bursts and self.bursts.is_held_back(now)
+        return max(self.usual_beat_s, _HELD_BEATS * self.radio.least_beat_s * bool(is_held_back))
+
     def _sent_lately(self, now: float) -> float:
         return self._sent_share * exp((self._sent_at - now) / LATELY_S)
 
     def strain(self, now: float) -> float:
         """What its frames say of its time on the air."""
-        return min(self._sent_lately(now), TIRED) if self.has_spare_duty else SPENT
+        return min(self._sent_lately(now), TIRED) if self._may_spend(now) else SPENT
 
     def has_duty(self, now: float) -> bool:
-        return now >= self._duty_until - self.usual_beat_s
+        """For what goes ahead of the next frame."""
+        return now >= self._duty_until(now) - _HEAD_START_S
 
     def take(self, now: float, packet_bytes: int) -> bool:
-        """For a rare packet beside the frames, which only the duty cycle holds back."""
-        if has_duty := self.has_duty(now):
+        """For a packet beside the frames. After one, a frame that waits has the head start."""
+        late_s = -_HEAD_START_S if self._was_a_frame else _HEAD_START_S
+        if may_go := now >= max(self._duty_until(now) + late_s, self._peak_until - _HEAD_START_S):
             self.on_sent(now, packet_bytes)
-        return has_duty
+            self._was_a_frame = False
+        return may_go
+
+    def charge(self, packets: int, size_bytes: int) -> None:
+        """For what has left through the radio unasked. The size is of all, with IP headers."""
+        span_s = packets * self.radio.span_s(size_bytes // packets - self.radio.overhead_bytes)
+        self.on_air_s += span_s
+        if self._duty:
+            self._duty.spend(span_s)
 
     def on_proved(self, now: float, kbit: float) -> None:
         if (kbit := min(round(kbit), MOST_PROVED_KBIT)) >= self._proved.kbit:
@@ -139,10 +170,13 @@ class Airtime:
         )
         since = min(max(self._fair_until, now - self.usual_beat_s), now)
         self._fair_until = now if self.may_borrow(now) else since + span_s / self._share
-        if self._duty:
+        if self._duty and self.bursts:
             self._duty.spend(told_s)
+            self.bursts.spend(now, told_s)
+        self._was_a_frame = True
         self._count(now, span_s, is_own=True)
-        pause_s = min(max(self.free_at(now) - now, self.usual_beat_s), _LONGEST_BEAT_S)
+        longest_s = max(_LONGEST_BEAT_S, _HELD_BEATS * self.radio.least_beat_s)
+        pause_s = min(max(self.free_at(now) - now, self.beats_apart_s(now)), longest_s)
         self.beat_s = max(self.beat_s + (pause_s - self.beat_s) / 4, self.usual_beat_s)
 
     def _count(self, now: float, span_s: float, is_own: bool = False) -> None:

@@ -74,6 +74,7 @@ class Broadcasting(Part):
         self._acquainted_at = now + min(_ACQUAINTED_BEATS * slack_s, _ACQUAINTED_S)
         """Until then it chooses no keepers but those of its last boot."""
         shared.replica.on_step, shared.peers.parcels.on_air = self._on_change, self._post
+        shared.peers.air_slowness, shared.peers.air_bytes_s = airtime.slowness, airtime.duty_bytes_s
         shared.reach.nearest = partial(self._neighbours.nearest, me)
 
     @property
@@ -102,6 +103,7 @@ class Broadcasting(Part):
             self.pauses.on_save(now, has_guests=bool(message.pieces))
             letters.on_first(message, now)
         if isinstance(message, wire.Append | wire.Kept):
+            self._beat_at = min(self._beat_at, now + (1 + STRAY) * self._airtime.usual_beat_s)
             if letters.is_hurried(message) and self.pauses.may_hurry:
                 self._beat_at = now
         elif not isinstance(message, wire.Published):
@@ -131,7 +133,7 @@ class Broadcasting(Part):
         self._send(caught_up, is_beat)
         if is_beat:
             stray = self._io.random.uniform(1 - STRAY, 1 + STRAY)
-            self._beat_at = now + airtime.usual_beat_s * stray
+            self._beat_at = now + airtime.beats_apart_s(now) * stray
         self._is_pressed = False
         if self._is_worth_a_frame():
             self._soon_at = now
@@ -162,6 +164,7 @@ class Broadcasting(Part):
 
     def _send(self, caught_up: bool, is_beat: bool) -> None:
         now, draft, beat_s = self._io.now, frames.Draft(), self._airtime.beat_s
+        self._probe_burst(draft)
         if is_beat:
             self._list_neighbours(draft)
             since = now - self.pauses.steps_apart_s - OVERDUE_BEATS * beat_s
@@ -174,10 +177,20 @@ class Broadcasting(Part):
         self._inbox.ask(draft, now, _LONG_BYTES)
         self._repair.ask(draft, is_beat, _LONG_BYTES)
         repeats_bytes = REPEATS * 125 * self._airtime.radio.kbit * self._airtime.usual_beat_s
+        repeats_bytes /= self._airtime.slowness
         self._relay.fill(draft, _LONG_BYTES, max(repeats_bytes, _LEAST_REPEATS_BYTES))
         self._repair.answer(draft)
         self._outbox.fill(draft, now, with_letters=True)
         self._emit(draft, caught_up)
+
+    def _probe_burst(self, draft: frames.Draft) -> None:
+        """It asks a neighbour that sends little, whose echo its own radio will not hold back."""
+        now, me = self._io.now, self._members.me
+        if bursts := self._airtime.bursts:
+            near = [n for n in self._neighbours if me in n.hears and not n.is_quiet(now, beats=2)]
+            if near and (stamp := bursts.probe(now, self._io.random)) is not None:
+                asked = min(self._io.random.choices(near, k=2), key=lambda n: n.head.on_air)
+                draft.add(frames.Probe(asked.craft, stamp, 0))
 
     def _emit(self, draft: frames.Draft, caught_up: bool) -> None:
         now, beat_s = self._io.now, self._airtime.beat_s

@@ -15,31 +15,45 @@ from wakemap.replication.effects import Effects
 
 RECORD = "duty"
 SPENT = msgpack.encode(0.0)
-_EARNED = 0.9
-_MOST_S = 3600 * (1 - _EARNED)
+_EARNED, _HOUR_S = 0.9, 3600
+_MOST_S = _HOUR_S * (1 - _EARNED)
 """An account is kept in the seconds that it took to earn."""
 _UNSHOWN_S = 20.0  # What may be spent without awaiting the disk: from half of this, to twice.
+_USUAL_SHARE = 0.028
+_OWED_FRAMES = 2  # More than it is ever in debt by.
+
+
+def duty_slowness(share: float | None) -> float:
+    """Every rate of a radio is chosen to fit the usual duty. A tighter one divides them by this."""
+    return max(_USUAL_SHARE / share, 1) if share else 1
 
 
 class Duty:
     def __init__(self, io: Effects, share: float, frame_s: float, record: bytes | None) -> None:
         """A frame is paid for after it has gone, so a boot begins by paying for the longest."""
-        self._io, self._rate = io, share * _EARNED
-        self._frame_s = frame_s / self._rate
-        self._shown_s = msgpack.decode(record, type=float) if record else _MOST_S - _UNSHOWN_S
+        owed_s = _OWED_FRAMES * frame_s
+        rate = max(min(share * _EARNED, share - owed_s / _HOUR_S), share / 2)
+        self._io, self.share, self.rate, self._frame_s = io, share, rate, frame_s / rate
+        self._most_s = min((_HOUR_S * (share - rate) - owed_s) / rate, _MOST_S)
+        full_s = self._most_s - _UNSHOWN_S
+        self._shown_s = min(msgpack.decode(record, type=float), full_s) if record else full_s
         self._empty_at = io.now - self._shown_s + self._frame_s
         self._show()
 
     @property
     def in_hand_s(self) -> float:
-        return min(self._io.now - self._empty_at, _MOST_S)
+        return min(self._io.now - self._empty_at, self._most_s)
 
     @property
     def free_at(self) -> float:
         return self._empty_at + max(self._shown_s, 0)
 
     def spend(self, on_air_s: float) -> None:
-        self._empty_at = self._io.now - self.in_hand_s + on_air_s / self._rate
+        """An hour of silence pays any debt."""
+        self._empty_at = self._io.now + min(on_air_s / self.rate - self.in_hand_s, _HOUR_S)
+        self._review()
+
+    def _review(self) -> None:
         rise_s = self._to_show_s - self._shown_s
         is_lower = rise_s < 0 and (rise_s < -_UNSHOWN_S / 2 or self._to_show_s <= 0)
         if (is_lower or rise_s > _UNSHOWN_S) and not self._is_writing:
@@ -47,7 +61,7 @@ class Duty:
 
     @property
     def _to_show_s(self) -> float:
-        """A debt of more than a frame is shown too. The pages of a roster can leave one."""
+        """A debt of more than a frame is shown too. Other traffic on the radio can leave one."""
         return max(self.in_hand_s - _UNSHOWN_S, min(self.in_hand_s + self._frame_s, 0.0))
 
     def _show(self) -> None:
@@ -59,3 +73,4 @@ class Duty:
 
     def _on_shown(self, shown_s: float) -> None:
         self._shown_s, self._is_writing = shown_s, False
+        self._review()

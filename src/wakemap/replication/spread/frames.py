@@ -4,7 +4,9 @@ Those that are only a few bytes come first, each after its tag and size. The res
 array. Any frame can be read without those before it. See also `records` and `pieces`.
 """
 
+from bisect import bisect
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Raw, Struct, msgpack
@@ -20,8 +22,10 @@ FRAME_BYTES = ROOM_BYTES + 6
 SERIALS = 32
 """Frames count round to this, so that their loss shows."""
 MOST_PART_BYTES = wire.MAX_FRAGMENTS * wire.FRAGMENT_BYTES
-_LEVELS, _BEAT_UNIT_S = 15, 0.25
-SPENT = 0.255
+_LEVELS, _FINE_LEVELS = 15, 63
+_BEATS_S = [0.25 * level if level <= 12 else 3 * 1.15 ** (level - 12) for level in range(1, 65)]
+_BEAT_ENDS_S = [(shorter + longer) / 2 for shorter, longer in pairwise(_BEATS_S)]
+SPENT = 0.063
 _TAGS, _ONLY_BYTES = 0x80, b"\x92\xc4"  # In MessagePack, these surround such a part's tag.
 Block = Annotated[int, Meta(ge=0, lt=1 << 11)]
 Version = tuple[int, int]
@@ -206,8 +210,9 @@ class Draft:
 
 def encode(head: Head, parts: Iterable[bytes]) -> bytes:
     flags = head.caught_up << 7 | head.able << 6 | head.has_more << 5 | head.serial % SERIALS
-    load, beat = (min(round(x), _LEVELS) for x in (head.load * _LEVELS, head.beat_s / _BEAT_UNIT_S))
-    frame, rest = bytes([flags, load << 4 | beat, round(255 * head.on_air / SPENT)]), []
+    load, beat = min(round(head.load * _LEVELS), _LEVELS), bisect(_BEAT_ENDS_S, head.beat_s)
+    levels = load << 12 | beat << 6 | round(_FINE_LEVELS * head.on_air / SPENT)
+    frame, rest = bytes([flags]) + levels.to_bytes(2), []
     for part in parts:
         if part[0:3:2] == _ONLY_BYTES:
             frame += part[1:2] + part[3:]
@@ -217,13 +222,13 @@ def encode(head: Head, parts: Iterable[bytes]) -> bytes:
 
 
 def decode(frame: bytes) -> tuple[Head, list[Part]]:
-    (flags, levels, on_air), rest, parts = frame[:3], frame[3:], []
+    (flags, high, low), rest, parts = frame[:3], frame[3:], []
     while len(rest) > 1 and rest[0] < _TAGS:
         end = 2 + rest[1]
         parts.append(decode_part(_ONLY_BYTES[:1] + rest[:1] + _ONLY_BYTES[1:] + rest[1:end]))
         rest = rest[end:]
     parts += _decode_parts(rest) if rest else []
     caught_up, able, has_more = (bool(flags >> bit & 1) for bit in (7, 6, 5))
-    load, beat_s = (levels >> 4) / _LEVELS, max(levels & _LEVELS, 1) * _BEAT_UNIT_S
-    head = Head(flags % SERIALS, caught_up, able, has_more, load, beat_s, on_air / 255 * SPENT)
-    return head, parts
+    load, beat_s = (high >> 4) / _LEVELS, _BEATS_S[(high & _LEVELS) << 2 | low >> 6]
+    on_air = (low & _FINE_LEVELS) / _FINE_LEVELS * SPENT
+    return Head(flags % SERIALS, caught_up, able, has_more, load, beat_s, on_air), parts

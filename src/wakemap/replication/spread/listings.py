@@ -95,7 +95,7 @@ class Listings(Part):
             share = STOPPED_SHARE if have_stopped and airtime.has_room(now) else FLOWING_SHARE
             all_bytes = share * 125 * min(airtime.radio.kbit, _MOST_KBIT) * airtime.usual_beat_s
             senders = min(self._neighbours.fewest_ways**2, self._neighbours.all.bit_count())
-            self._credit += min(all_bytes / senders, _MOST_BYTES)
+            self._credit += min(all_bytes / airtime.slowness / senders, _MOST_BYTES)
 
     def _listing(self, block: int) -> frames.Listing:
         entries = self._replica.entries.values()

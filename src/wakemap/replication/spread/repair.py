@@ -119,6 +119,8 @@ class Repair(Part):
                     self._emit(draft, self.wants.caught_up)
             case frames.Echo():
                 self._probing.on_echo(part)
+                if self._airtime.bursts:
+                    self._airtime.bursts.on_echo(self._io.now, part.stamp)
             case frames.Hail():
                 self._listings.on_hail(sender, part)
                 if part.craft == sender.craft:  # It knows no list yet.

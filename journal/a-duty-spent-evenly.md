@@ -1,0 +1,48 @@
+# A duty that is spent evenly
+
+## The problem
+
+Independent models found three faults of `--duty`, all on real craft.
+
+- Behind radios that allow 2.8% of the time in bursts of 3 kB, five craft saved 45 to 57 of 300 batches, and did not agree.
+  A new craft has 230 kB saved up, and spent it as fast as the channel allowed. The radio queued 30 kB, which is 40 s, and every save waited behind that.
+- At `--duty 0.1`, a retirement cut off the craft that was told. Empty frames, four a second, had used up the account, and a key that found no room was dropped.
+- A direct link whose route was the radio sent for 8% of the time, uncounted.
+
+## The options for bursts
+
+| Option | Why, or why not |
+|---|---|
+| Never run ahead of the even pace | It is simple, but radios that allow bursts would take 96 s for a backlog that they can carry in 6 |
+| Read the socket's queue | It sees nothing of a radio that hangs on an Ethernet cable. Not built |
+| An option that names the radio's burst | Users would not know it. Not built |
+| **Run ahead only against proof** | A neighbour's prompt echo shows that all earlier frames have left, on any radio. Probes and echoes existed already |
+
+The window is 1.3 full frames, and grows by one with each prompt echo, to at most eight. An echo that takes over half a second ends probing for a minute.
+
+## What each rule gains
+
+In the simulation, a craft returns to a backlog of 120 kB under 2.8% of 300 kbit/s, while a neighbour goes on saving. Each cell is one run: the seconds until it answers.
+
+| Neighbours; the radio's burst | The window | And a craft that is held back says so | And its beats are then three times as far apart | The least that the duties allow |
+|---|---|---|---|---|
+| 3; 1.3 kB | 172 | 140 | 105 | 45 |
+| 3; 3 kB | 142 | 126 | 96 | 43 |
+| 7; 3 kB | 116 | 74 | 71 | 16 |
+| 3; 20 kB | 71 | 74 | 73 | 23 |
+| 3; no limit | 6 | 6 | 6 | |
+
+Saves took 0.3 to 0.8 s in the mean, and at most 5 s, or 11 where the burst is 20 kB: there the window is wide when the radio's credit ends.
+**Catching up on even radios thus takes two to four times the least.** The pupil asks one tutor at a time, and its own duty limits its asks.
+
+## The other rules
+
+- **The beat follows the duty,** so that empty frames take at most half. At 2.8% of 300 kbit/s that changes nothing. At 0.1% it is 7 s, which a frame's head can now say.
+- **A duty below 2.8% slows in proportion** all that was sized for that: the budget of detail, listings, repeats, and the timers of keys and hand-overs.
+- **No packet is dropped for a pace.** It waits in its addressee's place, where a repeat replaces it, and such packets alternate with frames.
+- **The direct link avoids the radio.** Counting its packets would have been lawful too, but its pulls alone would starve the frames.
+- **The interface's own count is read every few seconds,** and what the craft did not send is charged to it. It cannot stop another program, or its own API's replies, but falls silent until they are paid for.
+
+## Open
+
+The craft cannot see beacons, or a radio that is slower than `--radio-kbit`.

@@ -1,0 +1,42 @@
+"""Packets that await their turn on a radio. No I/O.
+
+Each has a *place*, such as its addressee. A later one for that place replaces it, and inherits its
+turn. So a sender may repeat itself at any rate, and neither loses its turn nor takes another's.
+"""
+
+from collections.abc import Callable, Hashable
+
+from wakemap.node.links.pace import Pace
+
+_MOST_PLACES = 1024  # Only a bound on memory: a longest roster, and two for each craft in range.
+
+
+class Waiting:
+    def __init__(self, try_to_send: Callable[[bytes], bool]) -> None:
+        self._try_to_send = try_to_send
+        self._packets: dict[Hashable, tuple[bytes, Pace | None]] = {}
+
+    def __contains__(self, place: Hashable) -> bool:
+        return place in self._packets
+
+    def put(self, place: Hashable, packet: bytes, now: float, pace: Pace | None = None) -> None:
+        """Others may overtake it while it awaits its `pace`, which is in bytes."""
+        if place in self._packets or len(self._packets) < _MOST_PLACES:
+            self._packets[place] = packet, pace
+        self.send(now)
+
+    def withdraw(self, place: Hashable) -> None:
+        self._packets.pop(place, None)
+
+    def clear(self) -> None:
+        self._packets.clear()
+
+    def send(self, now: float) -> None:
+        for place, (packet, pace) in [*self._packets.items()]:
+            if pace and not pace.allows(now):
+                continue
+            if not self._try_to_send(packet):
+                return
+            del self._packets[place]
+            if pace:
+                pace.take(now, len(packet))
