@@ -6,7 +6,7 @@ groups:
       - alert: CraftDown
         expr: up{job="wakemap"} == 0
         for: 30m
-        annotations: {summary: "{{ $labels.instance }} does not answer. Start it, or retire it."}
+        annotations: {summary: "{{ $labels.instance }} does not answer. Start it, or retire it and drop it from the targets."}
       - alert: CraftAnswersNoReads
         expr: wakemap_ready == 0
         for: 5m

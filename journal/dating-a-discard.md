@@ -36,6 +36,9 @@ That holds even after a rollback that the craft cannot notice. And a retired cra
 My first rule folded every such call in the roster's generation, and only counted its rows unless the body showed that the craft had heard. The first call then raised the body's generation,
 and the next four passed for good: 800 bad rows of 1,000, in the new test.
 
+A craft's clock that stands still while it is off used to take as many seconds of a good backlog. So the craft now also notes what its sensors' clocks said when it heard,
+and after a reboot believes the clock by which more time has passed. That helps only if a sensor had called in that boot.
+
 ## A discard that the whole fleet has forgotten
 
 Restored craft add good rows to the sums that hold the bad ones. Neither sending the discard nor holding it back is then exact.

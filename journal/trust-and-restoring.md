@@ -50,5 +50,5 @@ and which an older `ca.pem` does not constrain. A craft that was enrolled before
 | A revocation list | Java ignores it unless told, and it does nothing for other sites |
 | **A trust store of the serving craft's own certificates** | Chosen. No authority is trusted, so nothing else can be vouched for, and craft need no change |
 
-The store keeps a craft whose bundle has left the folder. One whose bundle left before the store was first written is missing, until `move` writes it anew.
+The store keeps a craft whose bundle has left the folder. One whose bundle left before the store was first written is missing, until [a command reaches it](bugs/restored-folder-breaks-java-store.md).
 Java that is given `ca.pem` still trusts too much: nothing in that file can prevent it.

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import struct
 import zlib
 from functools import partial
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import TypeVar
 import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec.structs import astuple
 
 from wakemap import rivals
 from wakemap.area import Area
@@ -21,6 +23,10 @@ BUNDLE_FILE = "craft.json"
 API_CERTIFICATE_FILE = "api.pem"
 AUTHORITY_TITLE = "wakemap fleet "
 """The name on an authority's certificates is this and its fleet."""
+RETIRED_HOST = "retired:"
+"""An authority's certificate lists the retired craft's hosts, as URIs that begin so."""
+CRAFT_HEADER = "Wakemap-Craft"
+"""Of `/ca.pem`: the certificate in the craft's bundle, whichever it serves. DER, in base 64."""
 API_PORT = 7400
 PEER_PORT = 7403
 """DDS, and so ROS 2, holds UDP 7400, 7401, and those from 7410 on."""
@@ -28,6 +34,7 @@ FIRST_PEER_PORT = 7401
 """That of fleets whose files name none: those made by 0.3.0 or earlier."""
 RADIO_PORT = 7402
 SIGNATURE_BYTES = 64
+_DAMAGED = "this craft's bundle is damaged: {}. Copy it again from the fleet's folder"
 
 _T = TypeVar("_T")
 
@@ -68,6 +75,28 @@ class Bundle(msgspec.Struct, frozen=True):
 
     def open_roster(self, signed: bytes) -> Roster:
         return rivals.opened([signed], partial(open_roster, self.authority)).roster
+
+    @property
+    def checksum(self) -> int:
+        return checksum(self.fleet, self.area, self.token_secret)
+
+    def check(self) -> None:
+        """Raises if the file was damaged. All that is checked here is signed, or packed."""
+        try:
+            self.check_against(self.open_roster(self.roster))
+            if self.open_certificate(self.certificate) != (
+                self.craft,
+                public_key(self.private_key),
+            ):
+                raise ValueError("its id or its key is not the one in its certificate")
+            _ = self.hosts, self.coastline
+        except (ValueError, zlib.error) as error:
+            raise WakemapError(_DAMAGED.format(error)) from None
+
+    def check_against(self, roster: Roster) -> None:
+        """A bundle from before release 0.8.0 can be checked only by a newer roster than its own."""
+        if roster.checksum not in (msgspec.UNSET, self.checksum):
+            raise WakemapError(_DAMAGED.format("its area or its secret is not the fleet's"))
 
     def open_bequest(self, signed: bytes) -> tuple[int, bytes]:
         """A retired craft, and what the administrator has fetched from it."""
@@ -113,6 +142,11 @@ def sign_certificate(authority: bytes, craft: int, private_key: bytes) -> bytes:
     return sign(authority, b"craft", craft.to_bytes(2) + public_key(private_key))
 
 
+def checksum(fleet: str, area: Area, token_secret: bytes) -> int:
+    """Of what must be the same in every bundle."""
+    return zlib.crc32(fleet.encode() + struct.pack("!4d", *astuple(area)) + token_secret)
+
+
 def key_hash(key: str) -> str:
     return hashlib.sha256(key.encode(errors="replace")).hexdigest()
 
@@ -154,7 +188,7 @@ def read_json(path: Path, kind: type[_T], what: str, newest: int = FORMAT) -> _T
         value = msgspec.json.decode(path.read_bytes(), type=kind)
     except OSError as error:
         raise WakemapError(f"cannot read {path} ({error.strerror}); expected {what}") from error
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise WakemapError(f"{path} is not {what}: {error}") from error
     if getattr(value, "format", newest) > newest:
         raise WakemapError(f"{path} was made by a newer wakemap; upgrade this one")

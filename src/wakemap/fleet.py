@@ -30,7 +30,10 @@ class Running(msgspec.Struct, frozen=True):
     @staticmethod
     def load(folder: Path | str) -> "Running":
         what = "the file that `wakemap up` writes once its fleet runs"
-        return read_json(Path(folder) / RUNNING_FILE, Running, what)
+        running, ca = read_json(Path(folder) / RUNNING_FILE, Running, what), Path(folder) / "ca.pem"
+        if running.ca and Path(running.ca).name == ca.name and ca.exists():  # It may have moved.
+            return msgspec.structs.replace(running, ca=str(ca.resolve()))
+        return running
 
     def save(self, folder: Path) -> None:
         write_json(folder / RUNNING_FILE, self)

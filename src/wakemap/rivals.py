@@ -68,6 +68,7 @@ def join(newer: Roster, other: Roster) -> Roster:
         added_hosts=(newer.added_hosts or {}) | hosts or UNSET,
         nonces=(newer.nonces or {}) | nonces or UNSET,
         retired=retired,
+        retired_hosts=(other.retired_hosts or {}) | (newer.retired_hosts or {}) or UNSET,
         handing_over=retired - shut_out,
         discards=generations or UNSET,
         discarded_at=moments or UNSET,
@@ -77,6 +78,7 @@ def join(newer: Roster, other: Roster) -> Roster:
         revoked_before_ms=revoked_before_ms or UNSET,
         new_keys=(newer.new_keys | other.new_keys) & working,
         dropped_keys=dropped,
+        checksum=other.checksum if newer.checksum is UNSET else newer.checksum,
     )
 
 

@@ -61,10 +61,14 @@ class Roster(msgspec.Struct, frozen=True):
     """Hashes of keys that commands have made and dropped, since release 0.6.0. See `rivals`."""
     nonces: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     """By name, of craft added since then. Two copies of the folder may pick one name and id."""
+    retired_hosts: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    """By name. A restored folder may not know where a craft had moved."""
     makings: dict[str, Making] | msgspec.UnsetType = msgspec.UNSET
     """By hash, of the working keys that commands have made since release 0.8.0."""
     revoked_before_ms: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     """By kind of key. It also revokes the older keys that a restored folder did not know of."""
+    checksum: int | msgspec.UnsetType = msgspec.UNSET
+    """Of the area, and all else that every bundle shares. Releases before 0.8.0 gave none."""
 
     def disputes(self, other: "Roster", craft: int) -> bool:
         """Whether the two have given this id to different craft."""

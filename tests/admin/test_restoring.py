@@ -14,6 +14,7 @@ from click.testing import CliRunner
 from cryptography import x509
 
 from wakemap import rivals
+from wakemap.admin import discarding
 from wakemap.admin.authority import KEY_KINDS, Authority
 from wakemap.admin.calls import Calls
 from wakemap.admin.publish import changing
@@ -38,7 +39,7 @@ def test_a_folder_from_before_every_kind_of_change_catches_up_from_the_fleet(mak
     with changing(fleet.folder, ()) as authority:
         authority.provision(authority.add("tender", "127.9.9.9"))
         authority.retire(3)
-        authority.discard({0})
+        discarding.discard(authority, {0})
         authority.name_pattern("abcd2345", "Ferry")
         for kind in ("operator", "sensor"):
             authority.add_key(kind)

@@ -7,21 +7,26 @@ import shutil
 import socket
 import ssl
 import subprocess
+from base64 import b64encode
 from contextlib import AsyncExitStack, suppress
 from itertools import product
 from pathlib import Path
 
 import pytest
-from aiohttp import web
+from aiohttp import ClientError, web
 from calls import eventually
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, pkcs12
 from machines import WAKEMAP, Machines
 
 from wakemap.admin import certificates
 from wakemap.admin.authority import Authority
+from wakemap.admin.publish import changing
 from wakemap.area import Area
-from wakemap.client import AsyncOperator, _trust, session
+from wakemap.client import AsyncOperator, Endpoint, _trust, session
+from wakemap.credentials import CRAFT_HEADER
 from wakemap.errors import WakemapError
+from wakemap.fleet import Running
 
 
 def serving(pem):
@@ -231,3 +236,96 @@ def test_ca_pem_vouches_for_no_other_website(tmp_path):
     fleet.retire(fleet.add(None, None))
     (served := tmp_path / "served.pem").write_text(fleet.roster().ca)
     assert not trusts(served, tmp_path / "forged.pem", "bank.example.org")
+
+
+def der(pem):
+    return x509.load_pem_x509_certificate(pem.read_bytes()).public_bytes(Encoding.DER)
+
+
+async def stand_in(stack, pem, news=bytes, shows=b""):
+    async def answer(request):
+        if request.path == "/ca.pem":
+            return web.Response(body=news(), headers={CRAFT_HEADER: b64encode(shows).decode()})
+        if request.path != "/v1/watch":
+            return web.json_response({})
+        await (stream := web.StreamResponse()).prepare(request)
+        while True:
+            await stream.write(b":\n\n")
+            await asyncio.sleep(0.02)
+
+    await (runner := web.ServerRunner(web.Server(answer), shutdown_timeout=0.1)).setup()
+    stack.push_async_callback(runner.cleanup)
+    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=serving(pem)).start()
+    return f"https://localhost:{runner.addresses[0][1]}"
+
+
+@pytest.mark.parametrize("shows", ["its own", "none", "a member's", "a forgery", "the heir's"])
+def test_under_another_authority_only_the_heir_is_trusted_at_a_retired_crafts_host(
+    tmp_path, monkeypatch, shows
+):
+    fleet, key = Authority.create(tmp_path, 3, Area(), list("abc")), certificates.new_key()
+    fleet.provision(fleet.add("localhost", "localhost"))
+    fleet.retire(3)
+    fleet.provision(fleet.add(None, "localhost"))
+    fleet.save()
+    monkeypatch.setattr(certificates, "AUTHORITY_TITLE", "harbour ")
+    (pem := tmp_path / "own.pem").write_bytes(certificates.for_craft("IT", key, "localhost", None))
+    with fleet.ca.open("ab") as ca:
+        ca.write(certificates.for_programs("IT", key, {}, ["localhost"]))
+    crafts = {"its own": 3, "a member's": 0, "the heir's": 4}
+    shown = {name: der(fleet.bundle_folder(craft) / "api.pem") for name, craft in crafts.items()}
+    shown |= {"none": b"", "a forgery": der(pem)}
+
+    async def scenario():
+        async with AsyncExitStack() as stack, session(fleet.ca) as http:
+            api = await stand_in(stack, pem, shows=shown[shows])
+            return await Endpoint(http, api, "key").call("GET", "/v1/status", 30)
+
+    attempt = asyncio.run(scenario())
+    assert attempt.status == 200 if shows == "the heir's" else "retired" in attempt.error
+
+
+def test_a_client_finds_the_one_craft_that_knows_and_ends_a_busy_stream(tmp_path, monkeypatch):
+    monkeypatch.setattr(_trust, "_LOOK_EVERY_S", 0.02)
+    fleet = Authority.create(tmp_path, 4, Area(), ["localhost"] * 4)
+    pems = [fleet.bundle_folder(craft) / "api.pem" for craft in (0, 1)]
+
+    async def scenario():
+        async with AsyncExitStack() as stack, session(fleet.ca) as http:
+            stolen = await stand_in(stack, pems[0])
+            events = await http.get(f"{stolen}/v1/watch")
+            fleet.retire(0)
+            apis = [await stand_in(stack, pems[1], fleet.roster().ca.encode)]
+            for _ in range(100):
+                (deaf := stack.enter_context(socket.socket())).bind(("127.0.0.1", 0))
+                apis.append("https://{}:{}".format(*deaf.getsockname()))
+            http.connector.apis.update(apis)
+            http.connector._asked_at -= _trust._ASK_EVERY_S  # One more round is due.
+            async with asyncio.timeout(15):
+                await events.read()
+
+    with pytest.raises(ClientError):
+        asyncio.run(scenario())
+
+
+def in_java_store(folder):
+    stored = pkcs12.load_pkcs12((folder / "java.p12").read_bytes(), None).additional_certs
+    return {its.certificate.public_bytes(Encoding.DER) for its in stored}
+
+
+def test_a_folder_restored_elsewhere_has_its_own_ca_and_vouches_for_craft_added_since(tmp_path):
+    first = Authority.create(tmp_path / "first", 3, Area(), list("abc"))
+    restored = Authority(shutil.copytree(first.folder, tmp_path / "elsewhere"))
+    assert Running.load(restored.folder).ca == str(restored.ca)
+    first.provision(added := first.add(None, "d"))
+    restored.catch_up([first.signed_roster()])
+    assert der(first.bundle_folder(added) / "api.pem") in in_java_store(restored.folder)
+
+
+@pytest.mark.long
+def test_java_is_given_a_certificate_that_only_its_craft_still_has(fleet, tmp_path):
+    for name in "fleet.json", "running.json":
+        shutil.copy(fleet.folder / name, tmp_path)
+    with changing(tmp_path, ()) as restored:
+        restored.note_certificate(0, der(fleet.folder / "ca.pem"))
+    assert in_java_store(tmp_path) == set(map(der, fleet.folder.glob("bundles/*/api.pem")))

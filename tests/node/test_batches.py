@@ -151,3 +151,8 @@ def test_every_batch_of_a_long_scan_repeats_one_watch():
 def test_a_waiting_batch_grows_older_with_its_watch():
     aged = older(rows(age_s=[0, 1, 2], watch=DISC | {"age_s": 0.5}), 10)
     assert (aged["age_s"], aged["watch"]["age_s"]) == ([10, 11, 12], 10.5)
+
+
+def test_a_lone_surrogate_in_place_of_a_number_is_invalid():
+    with pytest.raises(Refusal):
+        read(rows(1, vx=["\ud800"], track=["\ud800"]) | {"\ud800": 1})

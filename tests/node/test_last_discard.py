@@ -211,3 +211,11 @@ def test_it_knows_through_restarts_whether_it_has_learned_since_a_restore(machin
     for copied in True, False:
         machine.start(copied)
         assert not machine.discard.has_learned
+
+
+@pytest.mark.parametrize("ahead_s", [0, -3600, 3600])
+def test_a_clock_that_stood_still_while_off_takes_no_good_backlog(machine, ahead_s):
+    machine.taken(0, sensor_ahead_s=ahead_s)
+    machine.hear(by_command=True)
+    machine.reboot(by_wall_s=200)  # Of 1,000 s.
+    assert machine.taken(1100, 900, sensor_ahead_s=ahead_s + 800) == [True, False]

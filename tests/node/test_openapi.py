@@ -10,6 +10,7 @@ import json
 import resource
 import shutil
 import signal
+from pathlib import Path
 from unittest.mock import MagicMock
 
 import msgspec
@@ -28,7 +29,8 @@ from wakemap.node.run import assemble
 
 
 async def unserved():
-    return assemble(MagicMock(), MagicMock(), MagicMock(), MagicMock(), copied=True)
+    options = MagicMock(bundle=Path("no bundle"))
+    return assemble(options, MagicMock(), MagicMock(), MagicMock(), copied=True)
 
 
 APP = asyncio.run(unserved())

@@ -75,17 +75,34 @@ def test_every_query_of_the_dashboard_and_every_alert_finds_data(tmp_path, reque
         assert all(map(query, used))
 
 
-@pytest.mark.parametrize(
-    ("series", "firing"),
-    [
-        ({}, []),
-        ({"wakemap_unreachable_craft": "3+0x60"}, ["CraftOutOfReach"]),
-        ({"wakemap_unreachable_craft": "0 0 1 1 0+0x56"}, []),
-        ({"wakemap_link_loss_ratio": "0.85+0x60"}, ["LinkLossy"]),
-        ({"wakemap_sensor_silent_seconds": "0+60x60"}, ["SensorSilent"]),
-    ],
-    ids=["sound", "an even split", "a restart", "loss", "silence"],
-)
+CASES = {
+    "sound": ({}, []),
+    "an even split": ({"wakemap_unreachable_craft": "3+0x60"}, ["CraftOutOfReach"]),
+    "a restart": ({"wakemap_unreachable_craft": "0 0 1 1 0+0x56"}, []),
+    "loss": ({"wakemap_link_loss_ratio": "0.85+0x60"}, ["LinkLossy"]),
+    "silence": ({"wakemap_sensor_silent_seconds": "0+60x60"}, ["SensorSilent"]),
+    "off": ({"up": "0+0x60"}, ["CraftDown"]),
+    "a recharge": ({"up": "0+0x20 1+0x40"}, []),
+    "waiting": ({"wakemap_ready": "0+0x60"}, ["CraftAnswersNoReads"]),
+    "a boot": ({"wakemap_ready": "0 0 1+0x58"}, []),
+    "cut off": ({"wakemap_batches": ("1000+180x60", "1000+0x60")}, ["CraftBehind"]),
+    "a little behind": ({"wakemap_batches": ("1000+180x60", "900+180x60")}, []),
+    "a backlog": ({"wakemap_feed_backlog_rows": "0+1000x60"}, ["FeedBacklog"]),
+    "a stalled feed": ({"wakemap_feed_stalled_seconds": "0+60x60"}, ["FeedBacklog"]),
+    "a bad disk": ({"wakemap_disk_errors_total": "0+0x30 1+0x30"}, ["DiskFails"]),
+    "a failed fold": ({"wakemap_model_failures_total": "0+0x30 1+0x30"}, ["ModelFails"]),
+    "a stranger": ({"wakemap_rejected_messages_total": "0+5x60"}, ["MessagesRejected"]),
+    "one bad packet": ({"wakemap_rejected_messages_total": "0+0x30 1+0x30"}, []),
+    "two releases": ({"wakemap_release_info": "1+0x60"}, ["MixedReleases"]),
+}
+
+
+def test_every_alert_has_a_case():
+    alerts = re.findall(r"alert: (\w+)", (DEPLOY / "alerts.yml").read_text())
+    assert {name for _, firing in CASES.values() for name in firing} == set(alerts)
+
+
+@pytest.mark.parametrize(("series", "firing"), CASES.values(), ids=CASES)
 def test_which_alerts_fire_within_an_hour(tmp_path, series, firing):
     need("promtool")
     sound = {
@@ -93,11 +110,13 @@ def test_which_alerts_fire_within_an_hour(tmp_path, series, firing):
         "up": "1+0x60",
         "wakemap_unreachable_craft": "0+0x60",
     }
-    inputs = [
-        {"series": f'{name}{{job="wakemap",instance="{half}"}}', "values": values}
-        for name, values in (sound | series).items()
-        for half in "ab"
-    ]
+    inputs = []
+    for name, values in (sound | series).items():
+        for half, its in zip(
+            "ab", [values] * 2 if isinstance(values, str) else values, strict=True
+        ):
+            labels = f'job="wakemap",instance="{half}"' + f',version="{half}"' * ("info" in name)
+            inputs.append({"series": f"{name}{{{labels}}}", "values": its})
     fired = {
         "expr": 'group by (alertname) (count_over_time(ALERTS{alertstate="firing"}[1h]))',
         "eval_time": "1h",

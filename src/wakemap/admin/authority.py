@@ -91,6 +91,10 @@ class _Secrets(msgspec.Struct):
     revoked_before_ms: dict[str, int] = {}
     made_here: dict[str, str] = {}
     """By kind, the salt of the last key that this copy of the folder made."""
+    checksum: int | msgspec.UnsetType = msgspec.UNSET
+    retired_hosts: dict[str, str] = {}
+    seen_certificates: dict[str, bytes] = {}
+    """By name, the one in the bundle from which the craft last ran."""
 
 
 _packed = lru_cache(1)(zlib.compress)
@@ -163,6 +167,7 @@ class Authority:
         )
         authority = Authority(folder, held)
         held.keys = {kind: [api_keys.derived(held.signing_key, kind, "1")] for kind in KEY_KINDS}
+        held.checksum = authority._checksum()
         if coastline:
             authority.set_coastline(coastline)
         for index in range(craft):
@@ -194,9 +199,25 @@ class Authority:
         with _writing(folder):
             authority = Authority(folder)
             bundles = filter(Path.exists, map(authority.bundle_folder, authority.serving()))
-            authority.catch_up(Bundle.load(bundle).roster for bundle in bundles)
+            authority._check()
+            authority.catch_up(map(authority._roster_in, bundles))
             authority._write_derived()
             yield authority
+
+    def _checksum(self) -> int:
+        return credentials.checksum(self._held.fleet, self.area, self._held.token_secret)
+
+    def _check(self) -> None:
+        if self._held.checksum not in (msgspec.UNSET, self._checksum()):
+            raise WakemapError(f"{self.folder / FLEET_FILE} is damaged; restore it from its backup")
+
+    def _roster_in(self, folder: Path) -> bytes:
+        if (bundle := Bundle.load(folder)).checksum != self._checksum():
+            raise WakemapError(
+                f"{folder} and {FLEET_FILE} differ in the fleet's area or secret, so one is"
+                " damaged. Restore the folder from its backup"
+            )
+        return bundle.roster
 
     @property
     def area(self) -> Area:
@@ -264,8 +285,10 @@ class Authority:
             held.new_keys,
             held.dropped_keys,
             dict(held.nonces) or msgspec.UNSET,
+            dict(held.retired_hosts) or msgspec.UNSET,
             dict(held.makings) or msgspec.UNSET,
             dict(held.revoked_before_ms) or msgspec.UNSET,
+            held.checksum,
         )
 
     def signed_roster(self) -> bytes:
@@ -278,9 +301,11 @@ class Authority:
     def sign_bequest(self, craft: int, item: bytes) -> bytes:
         return credentials.sign(self._held.signing_key, b"bequest", craft.to_bytes(2) + item)
 
-    def publish_ca(self) -> None:
-        """A roster of release 0.2.0 lacks it, and up to 0.5.0 it vouched for any host."""
-        if self._held.retired and self._held.ca != self._of_retired():
+    def renew_roster(self) -> None:
+        """Gives it what the rosters of earlier releases lack: the checksum, and today's `ca`."""
+        held = self._held
+        if held.checksum is msgspec.UNSET or (held.retired and held.ca != self._of_retired()):
+            held.checksum = self._checksum()
             self._changed()
 
     def note_silent(self, silent: frozenset[int]) -> None:
@@ -292,11 +317,27 @@ class Authority:
         held = self._held
         held.version += 1
         if held.retired:
-            held.ca = self._of_retired()
+            held.ca, held.retired_hosts = self._of_retired(), self._retired_hosts()
 
     def _of_retired(self) -> str:
         held = self._held
-        return certificates.of_retired(held.fleet, held.tls_key, self._retired()).decode()
+        hosts = sorted(self._retired_hosts().values())
+        return certificates.of_retired(held.fleet, held.tls_key, self._retired(), hosts).decode()
+
+    def _retired_hosts(self) -> dict[str, str]:
+        held = self._held
+        known = {held.names[craft]: host for craft in held.retired if (host := held.hosts[craft])}
+        return known | held.retired_hosts
+
+    def has_other_authorities(self) -> bool:
+        """Whether some craft seem to run with `--tls`."""
+        others = certificates.of_others(self._held.fleet, self.ca)
+        return bool(others) or self.has_public_certificates
+
+    def note_certificate(self, craft: int, der: bytes) -> None:
+        held, name = self._held, self.name(craft)
+        if name and certificates.is_of_craft(held.fleet, held.tls_key, name, der):
+            held.seen_certificates[name] = der
 
     def _refused_hosts(self) -> list[str]:
         """The names of retired craft that are not in use."""
@@ -363,6 +404,8 @@ class Authority:
         both = rivals.join(*((mine, theirs) if theirs.version < mine.version else (theirs, mine)))
         held.founders = held.founders or theirs.founders
         held.retired, held.handing_over = sorted(both.retired), both.handing_over
+        held.retired_hosts, held.checksum = both.retired_hosts or {}, both.checksum
+        self._check()
         held.discards, held.discarded_at = dict(both.discards or {}), dict(both.discarded_at or {})
         unsent = mine.pattern_names if theirs.version == mine.version else {}
         held.version, held.pattern_names = both.version, both.pattern_names | unsent
@@ -579,7 +622,7 @@ class Authority:
         hosts = [*serving.values(), *filter(None, (held.hosts[craft] for craft in serving))]
         retired = {name: name in held.with_mailbox for name in self._retired()}
         vouched = held.fleet, held.tls_key, retired, hosts
-        for_programs = certificates.for_programs(*vouched)
+        for_programs = certificates.for_programs(*vouched, sorted(self._retired_hosts().values()))
         others = certificates.of_others(held.fleet, self.ca) if self.ca.exists() else b""
         write_private(self.ca, for_programs + others, 0o644)
         write_private(self.folder / "browser.pem", certificates.for_browsers(*vouched), 0o644)
@@ -588,7 +631,9 @@ class Authority:
             for craft, name in serving.items()
         }
         store = self.folder / "java.p12"
-        write_private(store, certificates.for_java(shown, store, others), 0o644)
+        write_private(
+            store, certificates.for_java(shown, store, others, held.seen_certificates), 0o644
+        )
         for kind in KEY_KINDS:
             write_private(self.folder / f"{kind}.key", self.key(kind).encode() + b"\n")
         self.list_craft(self.local_craft())

@@ -88,6 +88,8 @@ class Calls:
         if its_api != asked.api and asked.api in self._listed.values():  # A thief may pass one on.
             why = f"it answers as the craft that running.json lists at {its_api}"
             return replace(asked, status=0, denied=False, reply={"error": why})
+        if isinstance(certificate := asked.reply.get("certificate"), bytes):
+            self._authority.note_certificate(challenges.giver(challenge), certificate)
         endpoint = Endpoint(http, api, self._authority.prove(challenge, decree))
         if decree is None:
             return await endpoint.call("GET", _PATH, _TIMEOUT_S)

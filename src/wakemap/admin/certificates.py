@@ -9,6 +9,7 @@ A verifier need not enforce the limits of what it trusts (RFC 5280, 6.2), and Ja
 gets no authority at all, but the certificate of each craft that serves.
 """
 
+import hmac
 import ipaddress
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -17,12 +18,13 @@ from hashlib import sha256
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import pkcs12
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from wakemap.credentials import AUTHORITY_TITLE
+from wakemap.credentials import AUTHORITY_TITLE, RETIRED_HOST
 from wakemap.errors import WakemapError
 
 # Clocks may be unset, and a craft is trusted until it is retired.
@@ -38,16 +40,28 @@ Retired = Mapping[str, bool]
 
 
 def new_key() -> str:
-    key = ec.generate_private_key(ec.SECP256R1())
+    return _pem(ec.generate_private_key(ec.SECP256R1()))
+
+
+def _derived_key(authority_key: str, purpose: str) -> str:
+    secret = hmac.digest(authority_key.encode(), purpose.encode(), "sha512")
+    curve = ec.SECP256R1()
+    return _pem(ec.derive_private_key(1 + int.from_bytes(secret) % (curve.group_order - 1), curve))
+
+
+def _pem(key: ec.EllipticCurvePrivateKey) -> str:
     form = serialization.PrivateFormat.PKCS8
     return key.private_bytes(
         serialization.Encoding.PEM, form, serialization.NoEncryption()
     ).decode()
 
 
-def for_programs(fleet: str, key: str, retired: Retired, hosts: Sequence[str]) -> bytes:
+def for_programs(
+    fleet: str, key: str, retired: Retired, hosts: Sequence[str], retired_hosts: Sequence[str] = ()
+) -> bytes:
     """Go, and so Prometheus, knows no constraint on subjects, and refuses one that is critical."""
-    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, [_limits(retired, hosts)])
+    other = [_limits(retired, hosts), *_listing(retired_hosts)]
+    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, other)
 
 
 def for_browsers(fleet: str, key: str, retired: Retired, hosts: Sequence[str]) -> bytes:
@@ -55,14 +69,25 @@ def for_browsers(fleet: str, key: str, retired: Retired, hosts: Sequence[str]) -
     return _issue(fleet, key, _title(fleet), key, critical, [_SERVERS])
 
 
-def of_retired(fleet: str, key: str, retired: Sequence[str]) -> bytes:
-    """Only names them. It goes into every roster, so it lists no host, and vouches for none."""
+def of_retired(fleet: str, key: str, retired: Sequence[str], hosts: Sequence[str] = ()) -> bytes:
+    """Only names them and their hosts. It goes into every roster, and vouches for no host."""
     limits = _limits(dict.fromkeys(retired, False), ["invalid"], by_subject=True)
-    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, [limits])
+    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, [limits, *_listing(hosts)])
 
 
-def for_java(craft: Mapping[str, Path], before: Path, others: bytes) -> bytes:
-    """A trust store with each craft's certificate: from its file, or else from `before`."""
+def _listing(retired_hosts: Sequence[str]) -> list[x509.ExtensionType]:
+    """For wakemap's clients, since no limit of this authority binds another's certificates."""
+    uris = [x509.UniformResourceIdentifier(RETIRED_HOST + host) for host in retired_hosts]
+    return [x509.IssuerAlternativeName(uris)] if uris else []
+
+
+def for_java(
+    craft: Mapping[str, Path], before: Path, others: bytes, seen: Mapping[str, bytes]
+) -> bytes:
+    """A trust store with each craft's certificate: from its file, or else from `before`.
+
+    It also has those that craft were `seen` to hold, which a restored folder may not have made.
+    """
     known = {}
     with suppress(OSError, ValueError):
         stored = pkcs12.load_pkcs12(before.read_bytes(), None).additional_certs
@@ -71,6 +96,9 @@ def for_java(craft: Mapping[str, Path], before: Path, others: bytes) -> bytes:
         with suppress(OSError, ValueError):
             known[_name(name)] = x509.load_pem_x509_certificate(pem.read_bytes())
     trusted = {name: known[_name(name)] for name in craft if _name(name) in known}
+    for name in sorted(seen.keys() & craft):
+        if (held := x509.load_der_x509_certificate(seen[name])) != trusted.get(name):
+            trusted[f"{name} as seen"] = held
     for number, other in enumerate(x509.load_pem_x509_certificates(others) if others else ()):
         trusted[f"other authority {number}"] = other
     entries = [pkcs12.PKCS12Certificate(each, name.encode()) for name, each in trusted.items()]
@@ -113,11 +141,22 @@ def _limits(
 
 
 def for_craft(fleet: str, authority_key: str, name: str, host: str | None) -> bytes:
-    """A new private key, followed by its certificate for the craft's name and host."""
-    key = new_key()
+    """A private key, followed by its certificate for the craft's name and host.
+
+    Every copy of the fleet's folder makes the same."""
+    key = _derived_key(authority_key, f"craft {name} at {host}")
     hosts = map(_alternative, filter(None, (name, host)))
     names = x509.SubjectAlternativeName([*hosts, _mailbox(name)])
     return key.encode() + _issue(fleet, authority_key, name, key, [], [names, _SERVERS])
+
+
+def is_of_craft(fleet: str, key: str, name: str, der: bytes) -> bool:
+    try:
+        shown = x509.load_der_x509_certificate(der)
+        shown.verify_directly_issued_by(x509.load_pem_x509_certificate(of_retired(fleet, key, ())))
+    except (ValueError, TypeError, InvalidSignature):
+        return False
+    return shown.subject == _name(name)
 
 
 def of_others(fleet: str, pem: Path) -> bytes:

@@ -42,7 +42,7 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
                 reached |= replies(asyncio.run(calls.attempts(added)))
                 _catch_up(authority, list(reached.values()))
         discarding.reconcile(authority, reached.values())
-        authority.publish_ca()
+        authority.renew_roster()
         authority.has_public_certificates = bool(calls.public)
         earlier = Calls(authority, Path(shutil.copy(authority.ca, scratch)))
         authority.reached = {api: reply.craft for api, reply in reached.items()}

@@ -59,8 +59,18 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
             authority.shut_out(crafts.keys())
     click.echo(f"Retired {', '.join(names)}. The fleet has {len(authority.serving())} craft.")
     awaited = authority.roster().handing_over - authority.handed_over
+    if authority.has_other_authorities():
+        click.echo(
+            "If one ran with --tls, have that certificate revoked. Wakemap's own clients refuse"
+            " it, but browsers and other programs cannot tell."
+        )
     if stolen:
         click.echo("A batch that only retired craft hold is lost. That takes three of them.")
+        click.echo(
+            "The API keys that were used on it still work. Replace them:"
+            f" wakemap keys {folder} --new sensor, hand that out, and then --drop-old sensor."
+            " Do the same for operator."
+        )
     elif late := [name for craft, name in crafts.items() if craft in awaited]:
         click.echo(
             f"Not handed over yet: {', '.join(late)}. A batch that only retired craft hold counts"

@@ -79,6 +79,7 @@ class Options:
 
 def run(options: Options) -> None:
     bundle = Bundle.load(options.bundle)
+    bundle.check()
     name = bundle.open_roster(bundle.roster).name(bundle.craft)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
     sys.setswitchinterval(0.0001)  # A save must not wait long for a thread that is fusing.
@@ -181,7 +182,7 @@ def assemble(
         writes=Writes(bundle, driver, monitor, tokens, learners, last_discard, options.max_rows),
         reads=reads,
         ask=Questions(bundle.area, reads),
-        rosters=Rosters(bundle, driver, last_discard),
+        rosters=Rosters(bundle, driver, last_discard, options.bundle / API_CERTIFICATE_FILE),
         water=WaterCalls(water),
         metrics=Metrics(driver, monitor, views, water, learners, metered),
     )

@@ -16,7 +16,7 @@ from wakemap.node.links.group import USUAL_KBIT
 
 _SIMULATED_FILE = "simulated.txt"
 
-yes = click.option("--yes", is_flag=True, help="Do not ask if the fleet holds real measurements.")
+yes = click.option("--yes", is_flag=True, help="Do not ask if the fleet is a real one.")
 
 
 def ask_first(folder: Path, agreed: bool) -> Oracle:
@@ -24,8 +24,11 @@ def ask_first(folder: Path, agreed: bool) -> Oracle:
     oracle, noted = asyncio.run(Oracle.of_fleet(Running.load(folder))), folder / _SIMULATED_FILE
     oracle.may_hold_back = True  # It may have radios.
     simulated = sum(map(int, noted.read_text().split())) if noted.exists() else 0
-    if (real := oracle.measurements - simulated) > 0 and not agreed:
-        warning = f"This fleet holds {real:,} real measurements. Simulated ones would mix with them"
+    real = oracle.measurements - simulated
+    is_deployed = not all(craft.pid for craft in Running.load(folder).craft)
+    if (real > 0 or is_deployed) and not agreed:
+        holds = f"holds {real:,}" if real > 0 else "is deployed for"
+        warning = f"This fleet {holds} real measurements. Simulated ones would mix with them"
         with suppress(click.Abort):
             agreed = click.confirm(f"{warning} for good. Go on?", err=True)
         if not agreed:

@@ -2,10 +2,15 @@
 
 import asyncio
 from base64 import b64encode
+from contextlib import suppress
+from pathlib import Path
 
 from aiohttp import web
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
-from wakemap.credentials import Bundle
+from wakemap.credentials import CRAFT_HEADER, Bundle
+from wakemap.errors import WakemapError
 from wakemap.node import challenges, inputs, shapes
 from wakemap.node.api.http import OPERATOR, Handler, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
@@ -18,7 +23,14 @@ _DISK_WAIT_S = 5.0  # The commands have given up by then.
 
 
 class Rosters:
-    def __init__(self, bundle: Bundle, driver: Driver, last_discard: LastDiscard) -> None:
+    def __init__(
+        self, bundle: Bundle, driver: Driver, last_discard: LastDiscard, pem: Path
+    ) -> None:
+        """`pem` is the bundle's certificate, which a craft that never serves it may lack."""
+        self._certificate = b""
+        with suppress(OSError, ValueError):
+            own = x509.load_pem_x509_certificate(pem.read_bytes())
+            self._certificate = own.public_bytes(Encoding.DER)
         self._bundle, self._driver, self._last_discard = bundle, driver, last_discard
         self._challenges = challenges.Challenges(bundle.authority, bundle.craft, kernel.uptime)
 
@@ -28,7 +40,8 @@ class Rosters:
 
         async def check(request: web.Request) -> web.StreamResponse:
             if (key := bearer(request)) == challenges.ASKING:
-                raise Refusal(401, "sign the call", challenge=self._challenges.give())
+                given = {"challenge": self._challenges.give(), "certificate": self._certificate}
+                raise Refusal(401, "sign the call", **given)
             if not (signs := self._challenges.spend(key)):
                 return await for_operators(request)
             decree = await read_body(request, inputs.Decree) if request.method == "PUT" else None
@@ -83,8 +96,9 @@ class Rosters:
         items = None
         with self._driver as craft:
             try:
+                self._bundle.check_against(offered := self._bundle.open_roster(decree.roster))
                 craft.offer_roster(decree.roster)
-                if (held := self._held.roster) != self._bundle.open_roster(decree.roster):
+                if (held := self._held.roster) != offered:
                     raise Refusal(
                         409, "the fleet has a newer roster; `wakemap keys DIR` catches up"
                     )
@@ -92,6 +106,11 @@ class Rosters:
                 if decree.bequest:
                     giver, item = self._bundle.open_bequest(decree.bequest)
                     craft.estate.take(giver, item)
+            except WakemapError:  # If the folder is the damaged one, no craft must stop for it.
+                why = (
+                    "its bundle and fleet.json differ in the fleet's area or secret; one is damaged"
+                )
+                raise Refusal(422, why) from None
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
             if decree.hand_over and craft.me in held.handing_over:
@@ -106,4 +125,5 @@ class Rosters:
 
     async def ca(self, request: web.Request) -> web.Response:
         """The authority's certificate that names the retired craft; empty if none is."""
-        return web.Response(text=self._held.roster.ca or "")
+        own = {CRAFT_HEADER: b64encode(self._certificate).decode()}
+        return web.Response(text=self._held.roster.ca or "", headers=own)

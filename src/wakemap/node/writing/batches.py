@@ -102,7 +102,7 @@ def receive(body: dict[str, Any], area: Area, max_rows: int, uptime_s: float) ->
     """`uptime_s` is when its request began."""
     try:
         rows = msgspec.convert(body, Rows)
-    except msgspec.ValidationError as error:
+    except (msgspec.ValidationError, UnicodeError) as error:
         raise Refusal(422, f"the body has the wrong shape: {error}") from None
     batch, booted = _whole(body, rows, area, max_rows), rows.watch.booted if rows.watch else None
     if booted and batch.watch and batch.watch.age_s is not None:

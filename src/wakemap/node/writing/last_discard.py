@@ -30,6 +30,8 @@ class _Heard(Struct, frozen=True, array_like=True):
     uptime_s: float = -inf
     t: float = -inf
     ahead_s: dict[int, float] = {}
+    sensor_t: float = inf
+    """By the sensor whose clock was furthest ahead, if any had called."""
 
 
 class LastDiscard:
@@ -38,6 +40,8 @@ class LastDiscard:
         self._craft, self._write = craft, write
         self._ahead_s = {kernel.BOOT_ID: 0.0}
         """By the boots of sensors' machines, how far their uptime is ahead of this one's."""
+        self._sensors_ahead_s = -inf
+        """The most by which a sensor's clock has been ahead of this uptime."""
         self._known_since: dict[tuple[int, int], float] = {}
         """By craft and generation, an uptime at which that discard had been given."""
         record = records.get(_RECORD)
@@ -57,14 +61,16 @@ class LastDiscard:
         has_risen = heard and generation > heard.generation
         if by_command or (has_risen and not roster.has_confirmed_discard(me)):
             now = kernel.BOOT, kernel.uptime(), time.time()
-            self._heard = _Heard(generation, *now, dict(self._ahead_s))
+            sensor_t = now[1] + self._sensors_ahead_s if self._sensors_ahead_s > -inf else inf
+            self._heard = _Heard(generation, *now, dict(self._ahead_s), sensor_t)
         elif has_risen or (heard is None and self._craft.ready):
             self._heard = _Heard(generation)
         if self._heard is not heard:
             self._write(_RECORD, msgpack.encode(self._heard))
 
     def on_received(self, received: Received) -> None:
-        """Even a batch that is then refused tells how its sensor's uptime compares."""
+        """Even a batch that is then refused tells how its sensor's clocks compare."""
+        self._sensors_ahead_s = max(self._sensors_ahead_s, received.clocks[1] - received.uptime_s)
         if received.sensor_uptime:
             boot, its_uptime_s = received.sensor_uptime
             self._ahead_s = dict(list(self._ahead_s.items())[-_MOST_BOOTS:])
@@ -93,6 +99,7 @@ class LastDiscard:
         else:
             ages_s = (now - heard.t for now in received.clocks)
             age_s = next((each for each in ages_s if each >= uptime_s), inf)
+            age_s = max(age_s, received.clocks[1] - heard.sensor_t)  # Its own may have stood still.
         if received.sensor_uptime:
             boot, its_uptime_s = received.sensor_uptime
             age_s = min(age_s, its_uptime_s - heard.uptime_s - heard.ahead_s.get(boot, -inf))

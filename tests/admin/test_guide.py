@@ -1,0 +1,35 @@
+"""The deployment guide's own steps are safe."""
+
+import asyncio
+import re
+import subprocess
+import tarfile
+from pathlib import Path
+from types import SimpleNamespace
+
+from admin.test_fleet_life import run
+
+from wakemap.admin.authority import Authority
+from wakemap.area import Area
+from wakemap.lab.oracle import Oracle
+
+GUIDE = (Path(__file__).parents[2] / "docs/deployment.md").read_text()
+
+
+def test_a_crafts_archive_is_private_and_has_its_first_data_only_once(tmp_path):
+    Authority.create(tmp_path / "harbour", 3, Area())
+    (step,), has_data = re.findall(r"```sh\n([^`]*-cf craft-000[^`]*)", GUIDE), []
+    for _ in range(2):
+        subprocess.run(["sh", "-c", step], cwd=tmp_path, check=True, umask=0o022)
+        assert (tmp_path / "craft-000.tar").stat().st_mode & 0o077 == 0
+        with tarfile.open(tmp_path / "craft-000.tar") as files:
+            assert {"bundles/craft-000/craft.json", "data/craft-000"} < set(files.getnames())
+            has_data.append(any(name.startswith("data/craft-000/") for name in files.getnames()))
+    assert has_data == [True, False]
+
+
+def test_sim_asks_before_it_fills_a_deployed_fleets_empty_map(tmp_path, monkeypatch):
+    Authority.create(tmp_path, 3, Area(), ["127.0.0.1"] * 3)
+    empty = SimpleNamespace(measurements=0)
+    monkeypatch.setattr(Oracle, "of_fleet", lambda _: asyncio.sleep(0, empty))
+    assert "Nothing was sent" in run("sim", "--fleet", tmp_path, "--seconds", 1).output
