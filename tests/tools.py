@@ -1,10 +1,21 @@
-"""Programs that some tests need, and that a developer's machine may lack."""
+"""What some tests need, and a developer's machine may lack. With CI=true, lacking it fails."""
 
+import os
 import shutil
 
 import pytest
+from sizes import FULL
+
+
+def lack(what):
+    (pytest.fail if FULL else pytest.skip)(f"needs {what}")
 
 
 def need(*programs):
     if missing := [program for program in programs if not shutil.which(program)]:
-        pytest.skip(f"needs {' and '.join(missing)}")
+        lack(" and ".join(missing))
+
+
+def need_root():
+    if os.geteuid():
+        lack("root")

@@ -35,10 +35,15 @@ class Grid:
     """Of shape (lat, lon)."""
 
     def csv(self, area: Area, header: bool = True) -> bytes:
-        """One row for each candidate, and one without a velocity for each point that has none."""
+        """One row for each candidate, and one without a velocity for each point that has none.
+
+        The first candidate and its parallel lead: some readers type a column by its first rows.
+        """
         found, size = self.found, self.lon.size * self.lat.size
         point = np.r_[found.point, np.setdiff1d(np.arange(size), found.point)]
-        order = np.argsort(point, kind="stable")
+        first = next(iter(found.point), 0)
+        turn = (point - first + first % self.lon.size) % size
+        order = np.argsort(np.where(point == first, -1, turn), kind="stable")
         point, bare = point[order], len(point) - len(found.point)
         row, column = np.unravel_index(point, found.shape)
         lon, lat = unwrap(self.lon, 0)[column], self.lat[row]
@@ -122,6 +127,12 @@ def axes(
     return west + size[0] * columns, south + size[1] * rows
 
 
+def around(lon: Floats, lat: Floats) -> Box:
+    """The box whose cells have these centres, two or more each way."""
+    half_lon, half_lat = (lon[1] - lon[0]) / 2, (lat[1] - lat[0]) / 2
+    return lon[0] - half_lon, lat[0] - half_lat, lon[-1] + half_lon, lat[-1] + half_lat
+
+
 def centres(box: Box, columns: int, rows: int) -> tuple[Floats, Floats]:
     """The longitudes and the latitudes of so many equal cells."""
     west, south, east, north = box
@@ -129,7 +140,7 @@ def centres(box: Box, columns: int, rows: int) -> tuple[Floats, Floats]:
     return west + (east - west) * across, south + (north - south) * up
 
 
-def unwrap(lon: Floats, centre: float) -> Floats:
+def unwrap(lon: Floats, centre: float | Floats) -> Floats:
     """The same meridians, within 180 degrees of `centre`."""
     return lon - 360 * np.round((lon - centre) / 360)
 

@@ -157,3 +157,35 @@ def test_what_an_operator_saw_in_a_file_or_an_event_is_never_taken_back(make_fle
             for session, path in (operator, grid), (resumed, "/v1/status"):
                 with pytest.raises(Unavailable, match="behind"):
                     session.read(path)
+
+
+def test_a_recorded_call_of_an_invalid_batch_serves_no_other():
+    craft, calls = ScriptedCraft(), []
+    batches = [{name: column * 300 for name, column in batch(0).items()}, batch(1)]
+
+    async def record(tag, feed, number):
+        calls.append((batches[tag], feed, number))
+
+    async def play(sensor):
+        for tag, columns in enumerate(batches):
+            await sensor.submit(columns, tag)
+        return [(await (await sensor.resume(*call))).state for call in calls]
+
+    assert scenario(craft, play, before_send=record) == ["invalid", "saved"]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("way", ["velocity", "match"])
+def test_a_question_of_several_calls_is_answered_from_one_map(make_fleet, way):
+    fleet, digests = make_fleet(3), []
+
+    def learn(attempt):
+        digests.append(attempt.reply.get("digest"))
+        Caller(fleet.running).save(rows())
+
+    with Operator.of_fleet(fleet.folder, "craft-000", on_attempt=learn, timeout_s=60) as operator:
+        if way == "velocity":
+            operator.velocity(x=np.arange(10_001), y=0)
+        else:
+            operator.match(rows(1001))
+    assert len(digests) == 2 and digests[0] == digests[1]

@@ -5,6 +5,7 @@ import json
 import shutil
 import subprocess
 from datetime import UTC, datetime
+from itertools import pairwise, product
 from urllib.request import Request, urlopen
 
 import numpy as np
@@ -74,15 +75,37 @@ def test_the_api_tells_busy_empty_stale_and_unwatched_water_apart(scene, craft):
     assert (lists["watched_s"], lists["last_watched"]) == (watched_s * 200, last_t * 200)
 
 
-def test_the_grid_of_densities_is_what_its_points_answer(scene, craft):
+def test_the_grid_of_densities_is_watched_as_its_points_are_and_has_their_mean(scene, craft):
     cells = craft.get("/v1/density?columns=40&rows=200&period=all")[1]
     with wakemap.Operator.of_fleet(scene[0].folder) as operator:
         asked = operator.velocity("all", lon=cells["lon"], lat=np.c_[cells["lat"]]).densities
     assert asked.density.shape == (200, 40)
     assert np.mean(asked.watched_s.ravel() != cells["watched_s"]) < 0.002  # Degrees are rounded.
-    assert np.nan_to_num(asked.density).ravel() == pytest.approx(cells["densities"], abs=0.01)
+    assert np.nan_to_num(asked.density).mean() == pytest.approx(np.mean(cells["densities"]), 0.03)
     assert np.isnan(asked.density[asked.watched_s == 0]).all()
     assert np.mean(cells["densities"]) * 64 == pytest.approx(0.8 * VESSELS, rel=0.1)
+
+
+@pytest.mark.parametrize(("columns", "rows"), [(1, 1), (2, 2), (3, 7), (5, 8), (2, 51)])
+def test_each_cell_of_a_grid_has_the_vessels_of_a_zone_in_its_place(scene, craft, columns, rows):
+    cells = craft.get(f"/v1/density?columns={columns}&rows={rows}&period=all")[1]
+    xs, ys = (list(pairwise(np.linspace(0, 8000, count + 1))) for count in (columns, rows))
+    with wakemap.Operator.of_fleet(scene[0].folder) as operator:
+        zones = [
+            operator.zone("all", x=[w, e, e, w], y=[s, s, n, n]).vessels
+            for (s, n), (w, e) in product(ys, xs)
+        ]
+    found = np.array(cells["densities"]) * 64 / (columns * rows)
+    assert found == pytest.approx(zones, rel=0.03, abs=0.005 * VESSELS)
+
+
+@pytest.mark.parametrize("step_m", [pytest.param(35, marks=pytest.mark.long), 400, 470, 1000])
+def test_an_exported_grid_has_the_lanes_vessels_at_any_step(run, tmp_path, step_m):
+    run("export", tmp_path / "a.csv", "--step-m", step_m, "--period", "all")
+    table = pd.read_csv(tmp_path / "a.csv", low_memory=False)
+    assert table.iloc[0].notna().all()
+    table = table.drop_duplicates(["lon", "lat"]).query("0 < x < 8000")
+    assert table.density.fillna(0).mean() * 64 == pytest.approx(0.8 * VESSELS, rel=0.05)
 
 
 @pytest.mark.parametrize(
@@ -104,7 +127,7 @@ def test_a_wrong_query_names_its_cause(craft, query, cause):
 
 def test_the_whole_earth_may_be_asked_about(craft):
     cells = craft.get("/v1/density?west=176&east=176&south=-90&north=90&columns=3&rows=3")[1]
-    assert cells["watched_s"] == [0] * 9
+    assert np.flatnonzero(cells["watched_s"]).tolist() == [7]  # It has the lane.
 
 
 def test_the_command_says_it_too(run):

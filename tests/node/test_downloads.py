@@ -14,6 +14,7 @@ import uvloop
 from wakemap.model import Candidates, Parts
 from wakemap.node.inputs import MapQuery
 from wakemap.node.reading import downloads
+from wakemap.node.reading.points import Points
 from wakemap.node.refusal import Refusal
 
 MAPS = weakref.WeakSet()
@@ -48,7 +49,7 @@ class Views:
 
 def test_unsent_answers_hold_no_map_and_only_large_ones_are_refused_past_the_limit(monkeypatch):
     monkeypatch.setattr(downloads, "_MOST_UNSENT_BYTES", 1_000_000)
-    held, x = downloads.Downloads(Views()), np.linspace(0, 99, 10_000)
+    held, x = Points(Views(), downloads.Downloads()), np.linspace(0, 99, 10_000)
 
     async def points(count):
         async with held.solved(Views(), MapQuery(), x[:count], x[:count], 100) as (_, parts):
@@ -74,10 +75,7 @@ def test_a_download_ends_only_when_its_caller_stops_taking_parts(monkeypatch):
     taken = []
 
     async def take():
-        async with downloads.Downloads(AsyncMock()).solved(AsyncMock(), MapQuery(), [], [], 1) as (
-            _,
-            parts,
-        ):
+        async with downloads.Downloads().solved(AsyncMock(), len, False) as (_, parts):
             parts.extend([0.2] * 8 + [60, 0])
             while parts:
                 taken.append(parts.popleft())
@@ -91,7 +89,7 @@ def test_a_download_ends_only_when_its_caller_stops_taking_parts(monkeypatch):
 def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not(monkeypatch):
     monkeypatch.setattr(downloads, "_MOST_UNSENT_BYTES", 1_000_000)
     monkeypatch.setattr(downloads, "_FAIR_S", 20.0)  # A fifth of a second for each part.
-    held, x = downloads.Downloads(Views()), np.linspace(0, 99, 10_000)
+    held, x = Points(Views(), downloads.Downloads()), np.linspace(0, 99, 10_000)
 
     async def take(at_once):
         async with held.solved(Views(), MapQuery(), x, x, 100) as (_, parts):
@@ -109,3 +107,30 @@ def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not(monkeypa
         assert isinstance(callers[2].exception(), TimeoutError)
 
     uvloop.run(scenario())
+
+
+def test_large_answers_are_solved_in_turn_and_one_that_waits_too_long_is_refused(monkeypatch):
+    monkeypatch.setattr(downloads, "_TURN_S", 0.05)
+    held, begun, may_end = downloads.Downloads(), [], asyncio.Event()
+
+    async def ask(name, is_large=True):
+        async def solve(_):
+            begun.append(name)
+            await (may_end.wait() if is_large else asyncio.sleep(0))
+
+        async with held.solved(solve, len, is_large):
+            return name
+
+    async def scenario():
+        first = asyncio.create_task(ask("first"))
+        await asyncio.sleep(0)
+        with pytest.raises(Refusal) as refusal:
+            await ask("second")
+        assert refusal.value.status == 429
+        await ask("small", is_large=False)
+        may_end.set()
+        await first
+        await ask("third")
+
+    uvloop.run(scenario())
+    assert begun == ["first", "small", "third"]

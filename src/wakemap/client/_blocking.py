@@ -22,7 +22,7 @@ from numpy.typing import ArrayLike, NDArray
 from wakemap.client import shapes
 from wakemap.client._arrays import Body, Table, older
 from wakemap.client._http import ClientError, session
-from wakemap.client._operator import AsyncOperator, Period, Reply, Time
+from wakemap.client._operator import AsyncOperator, Period, Reply, Time, with_period
 from wakemap.client._sensor import AsyncSensor, Receipt
 from wakemap.client._target import Target
 from wakemap.replies import Forecasts, Gate, Matches, Zone
@@ -320,11 +320,12 @@ class Operator(_Threaded):
             raise ClientError("give the points as x= and y=, or as lon= and lat=")
         arrays = np.broadcast_arrays(*(np.asarray(values, float) for values in points.values()))
         flat = {name: array.ravel() for name, array in zip(points, arrays, strict=True)}
-        replies = []
-        for start in range(0, arrays[0].size, MAX_POINTS):
-            part = {name: column[start : start + MAX_POINTS] for name, column in flat.items()}
-            replies.append(self._run(self._operator.velocity(period, at=at, **part)))
-        return Velocities.of(arrays[0].shape, replies)
+        parts = [
+            {name: column[start : start + MAX_POINTS] for name, column in flat.items()}
+            for start in range(0, arrays[0].size, MAX_POINTS)
+        ]
+        path = with_period("/v1/velocity", period, at)
+        return Velocities.of(arrays[0].shape, self._run(self._operator.read_one_map(path, parts)))
 
     def forecast(
         self,

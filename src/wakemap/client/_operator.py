@@ -31,6 +31,7 @@ _TOKENS_PER_READ = 32
 _MAX_EVENT_BYTES = 1 << 22
 _ANY_READ = "/v1/area"
 """The cheapest that checks the key."""
+_HOLDS = 3
 _SLOW_S = 0.2
 """A failure that took longer is too dear to meet at one craft after another."""
 
@@ -207,9 +208,27 @@ class AsyncOperator:
         return msgspec.convert(await self._of_vessels(path, rows, {}), Matches)
 
     async def _of_vessels(self, path: str, rows: Any, more: dict[str, Any]) -> Reply:
-        """The last read's fields, with the vessels of all."""
-        replies = [await self.read(path, body | more) for body in _vessels.bodies(rows)]
+        replies = await self.read_one_map(path, [body | more for body in _vessels.bodies(rows)])
         return replies[-1] | {"vessels": [each for reply in replies for each in reply["vessels"]]}
+
+    async def read_one_map(self, path: str, bodies: Sequence[Mapping[str, Any]]) -> list[Reply]:
+        """The parts of one question, all answered from one map, which the craft holds."""
+        if len(bodies) < 2:
+            return [await self.read(path, body) for body in bodies]
+        replies, called_s = list[Reply](), time.monotonic()
+        async with self._turn:  # Another read would take the token past that map.
+            for tries_left in reversed(range(_HOLDS)):
+                try:
+                    for body in bodies:
+                        hold = urlencode({"hold": replies[0]["digest"] if replies else "new"})
+                        held = f"{path}{'&' if '?' in path else '?'}{hold}"
+                        replies.append(await self._read(held, encode(body), (), called_s))
+                    break
+                except ClientError as error:
+                    if error.status != 410 or not tries_left:
+                        raise
+                    replies.clear()  # Its craft has gone, or has let go of the map.
+        return replies
 
     async def gate(self, period: Period = "present", *, at: Time = None, **line: ArrayLike) -> Gate:
         """The vessels an hour that cross a line: `x=, y=` or `lon=, lat=`."""
@@ -230,37 +249,40 @@ class AsyncOperator:
         self, path: str, body: Mapping[str, Any] | None = None, tokens: Iterable[str] = ()
     ) -> Reply:
         """Any read of the API: a GET, or a POST of `body`."""
-        method, data = ("GET", None) if body is None else ("POST", encode(body))
-        called_s = time.monotonic()
+        data, called_s = None if body is None else encode(body), time.monotonic()
         async with self._turn:
-            # Waiting behind calls that found no craft is part of this one's patience.
-            search = self._search(since_s := max(called_s, self._answered_s))
-            failed_s, failure = self._failure
-            if failed_s > since_s and 0 < self._patience_s < time.monotonic() - since_s + _SLOW_S:
-                raise Unavailable(str(failure), failure.status, failure.reply)
-            token = ",".join(filter(None, [self._token, *tokens]))
-            announced, events = dict(self._announced), dict(self._event_tokens)
-            unsent = ",".join(dict.fromkeys(events.values()))
-            while True:
-                endpoint = self._endpoints[self._current]
-                attempt = await endpoint.call(method, path, search.timeout_s, data, token)
-                if self._on_attempt:
-                    self._on_attempt(attempt)
-                if unsent and "token" in attempt.reply and "version" not in attempt.reply:
-                    token, unsent = f"{token},{unsent}", ""  # Only the craft can check a bare file.
-                    continue
-                if attempt.status == 200 and self._take(attempt.reply, announced, events):
-                    self._answered_s = attempt.ended_s
-                    return attempt.reply
-                if 400 <= attempt.status < 500 and attempt.status != 429 and not attempt.denied:
-                    raise ClientError(attempt.error, attempt.status, attempt.reply)
-                try:
-                    await self._move_on(
-                        search, endpoint, attempt if attempt.status != 200 else None
-                    )
-                except Unavailable as error:
-                    self._failure = time.monotonic(), error
-                    raise
+            return await self._read(path, data, tokens, called_s)
+
+    async def _read(
+        self, path: str, data: bytes | None, tokens: Iterable[str], called_s: float
+    ) -> Reply:
+        method = "GET" if data is None else "POST"
+        # Waiting behind calls that found no craft is part of this one's patience.
+        search = self._search(since_s := max(called_s, self._answered_s))
+        failed_s, failure = self._failure
+        if failed_s > since_s and 0 < self._patience_s < time.monotonic() - since_s + _SLOW_S:
+            raise Unavailable(str(failure), failure.status, failure.reply)
+        token = ",".join(filter(None, [self._token, *tokens]))
+        announced, events = dict(self._announced), dict(self._event_tokens)
+        unsent = ",".join(dict.fromkeys(events.values()))
+        while True:
+            endpoint = self._endpoints[self._current]
+            attempt = await endpoint.call(method, path, search.timeout_s, data, token)
+            if self._on_attempt:
+                self._on_attempt(attempt)
+            if unsent and "token" in attempt.reply and "version" not in attempt.reply:
+                token, unsent = f"{token},{unsent}", ""  # Only the craft can check a bare file.
+                continue
+            if attempt.status == 200 and self._take(attempt.reply, announced, events):
+                self._answered_s = attempt.ended_s
+                return attempt.reply
+            if 400 <= attempt.status < 500 and attempt.status != 429 and not attempt.denied:
+                raise ClientError(attempt.error, attempt.status, attempt.reply)
+            try:
+                await self._move_on(search, endpoint, attempt if attempt.status != 200 else None)
+            except Unavailable as error:
+                self._failure = time.monotonic(), error
+                raise
 
     def _take(self, reply: Reply, announced: Mapping[str, int], events: Mapping[str, str]) -> bool:
         if "version" in reply:

@@ -324,7 +324,8 @@ class AsyncSensor:
         if receipt and receipt.status in (400, 404) and not job.has_moved:
             job.has_moved, receipt, state = True, None, None
         self._window = 1 if state == "invalid" else self._window + 1
-        if state == "invalid" and number == feed.last:  # Its number serves the next batch.
+        # Its number serves the next batch, unless a caller has recorded it, and may resume it.
+        if state == "invalid" and number == feed.last and not self._before_send:
             feed.last -= 1
         elif state != "saved":
             feed.is_open = False

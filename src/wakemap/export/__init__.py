@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from wakemap.client import ClientError, Operator
+from wakemap.credentials import sync
 from wakemap.errors import MissingExtra, WakemapError
 from wakemap.export import water
 from wakemap.export.source import Source
@@ -60,7 +61,8 @@ def export(
                 except ClientError as error:  # The map was let go, or other exports hold theirs.
                     if error.status not in (410, 429) or time.monotonic() > patience:
                         raise
-            draft.replace(path.resolve())
+            sync(draft)
+            sync(draft.replace(path.resolve()).parent)
     except OSError as error:
         raise WakemapError(f"cannot write {path}: {error.strerror or error}") from error
     return source

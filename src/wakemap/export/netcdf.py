@@ -1,5 +1,7 @@
 """The velocity grid as CF NetCDF: the heaviest pattern at each point, and every pattern's field."""
 
+import shutil
+import tempfile
 from collections.abc import Callable
 from datetime import UTC, datetime
 from importlib.metadata import version
@@ -38,6 +40,16 @@ _QUANTITIES: dict[str, tuple[str, str, Callable[[Velocities], Floats]]] = {
 
 
 def write(source: Source, path: Path) -> None:
+    """By way of the system's temporary folder: the library names no cause if a write fails."""
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            _write(source, draft := Path(folder, path.name))
+        except RuntimeError as error:
+            raise OSError(f"{error}; is there room in {Path(folder).parent}?") from error
+        shutil.copyfile(draft, path)
+
+
+def _write(source: Source, path: Path) -> None:
     grid = source.grid()
     ids = sorted(set(grid.found.pattern), key=lambda name: (name is None, name))
     with netCDF4.Dataset(path, "w") as file:
@@ -54,7 +66,7 @@ def write(source: Source, path: Path) -> None:
         file.createVariable("crs", "i4").setncatts(pyproj.CRS(4326).to_cf())
         for name, values, standard_name, units, axis in (
             ("lat", grid.lat, "latitude", "degrees_north", "Y"),
-            ("lon", grid.lon, "longitude", "degrees_east", "X"),
+            ("lon", grid.lon + 360 * (grid.lon[0] < -180), "longitude", "degrees_east", "X"),
         ):
             file.createDimension(name, len(values))
             variable = file.createVariable(name, "f8", (name,))
@@ -65,6 +77,7 @@ def write(source: Source, path: Path) -> None:
         _describe_patterns(file, names, source)
 
         heaviest = grid.found.heaviest()
+        _name_heaviest(file, grid.found, ids)
         _describe_water(file, grid.found.densities, source)
         for name, (title, units, values_of) in _QUANTITIES.items():
             _field(file, name, title, units, ())[:] = masked_invalid(values_of(heaviest))
@@ -75,6 +88,14 @@ def write(source: Source, path: Path) -> None:
             layer = grid.found.of_pattern(pattern_id)
             for name, (_, _, values_of) in _QUANTITIES.items():
                 file[f"pattern_{name}"][index] = masked_invalid(values_of(layer))
+
+
+def _name_heaviest(file: netCDF4.Dataset, found: Velocities, ids: list[str | None]) -> None:
+    points, firsts = np.unique(found.point, return_index=True)
+    indices = np.full(found.shape, np.nan)
+    indices.flat[points] = [ids.index(name) for name in found.pattern[firsts]]
+    title = "index of the heaviest pattern along the dimension pattern, from 0"
+    _field(file, "heaviest_pattern", title, "1", ())[:] = masked_invalid(indices)
 
 
 def _describe_water(file: netCDF4.Dataset, known: Densities, source: Source) -> None:
@@ -108,10 +129,11 @@ def _describe_patterns(file: netCDF4.Dataset, ids: list[str], source: Source) ->
         variable.long_name = f"pattern {fact}"
         variable[:] = np.array(texts, object)
     for fact in "first_seen", "last_seen":
-        variable = file.createVariable(f"pattern_{fact}", "f8", ("pattern",), fill_value=np.nan)
+        variable = file.createVariable(f"pattern_{fact}", "f8", ("pattern",), fill_value=_MISSING)
         variable.long_name = f"time when the pattern was {fact.replace('_', ' ')}"
         variable.setncatts(_TIME)
-        variable[:] = np.round([known.get(one, {}).get(fact, np.nan) for one in ids])
+        times = [known.get(one, {}).get(fact, np.nan) for one in ids]
+        variable[:] = masked_invalid(np.round(times))
 
 
 def _field(

@@ -1,7 +1,8 @@
 """What an export asks of a craft. All of it comes from one map, which the craft holds."""
 
-from dataclasses import fields, replace
+from dataclasses import astuple, fields, replace
 from datetime import UTC, datetime
+from itertools import pairwise
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -11,7 +12,7 @@ import numpy as np
 from wakemap.area import Area, Floats
 from wakemap.client import ClientError, Densities, Operator, Velocities
 from wakemap.errors import WakemapError
-from wakemap.gis import Box, Grid, axes, bounds, unwrap
+from wakemap.gis import Box, Grid, around, axes, bounds, unwrap
 from wakemap.velocities import MAX_CELLS_ACROSS
 
 _POINTS_AT_ONCE = 2000
@@ -90,41 +91,54 @@ class Source:
 
     @property
     def unwatched_share(self) -> float:
-        """Of the area, land included. Rounded to hundredths."""
-        return round(float(np.mean(self._area_water.watched_s == 0)), 2)
+        """Of the area, land included. Rounded to hundredths, but to 1 only if it is all."""
+        share = float(np.mean(self._area_water.watched_s == 0))
+        return share if share == 1 else min(round(share, 2), 0.99)
 
     @property
     def box(self) -> Box:
         """Around the grid: the area, and the patterns that reach beyond it."""
-        lon, lat = self._axes(None)
-        half_lon, half_lat = (lon[1] - lon[0]) / 2, (lat[1] - lat[0]) / 2
-        return lon[0] - half_lon, lat[0] - half_lat, lon[-1] + half_lon, lat[-1] + half_lat
+        return around(*self._axes(None))
 
     def water(self, box: Box, cells: int = MAX_CELLS_ACROSS) -> Densities:
         """Of so many cells each way, by rows from the south."""
-        edges = dict(zip(("west", "south", "east", "north"), map(float, box), strict=True))
-        reply = self._read("/v1/density", self._when | edges | {"columns": cells, "rows": cells})
-        return Densities.of((cells, cells), [reply])
+        return self._cells(box, cells, cells)
+
+    def _cells(self, box: Box, columns: int, rows: int) -> Densities:
+        def tiles(low: float, high: float, count: int) -> list[tuple[float, float, int]]:
+            edges = np.linspace(low, high, count + 1).tolist()
+            cuts = pairwise([*range(0, count, MAX_CELLS_ACROSS), count])
+            return [(edges[first], edges[end], end - first) for first, end in cuts]
+
+        def tile(across: tuple[float, float, int], up: tuple[float, float, int]) -> Floats:
+            names = "west", "east", "columns", "south", "north", "rows"
+            query = self._when | dict(zip(names, across + up, strict=True))
+            found = Densities.of((up[2], across[2]), [self._read("/v1/density", query)])
+            return np.array(astuple(found))
+
+        west, south, east, north = box
+        meridians, parallels = tiles(west, east, columns), tiles(south, north, rows)
+        return Densities(
+            *np.block([[tile(across, up) for across in meridians] for up in parallels])
+        )
 
     def grid(self) -> Grid:
         lon, lat = self._axes(self._step_m)
         every_lon, every_lat = (each.ravel() for each in np.meshgrid(unwrap(lon, 0), lat))
         firsts, shape = range(0, every_lon.size, _POINTS_AT_ONCE), (len(lat), len(lon))
         pages = [self._page(first, every_lon, every_lat) for first in firsts]
-        densities = Densities.of(shape, [reply for reply, _ in pages])
-        columns = map(np.concatenate, zip(*(columns for _, columns in pages), strict=True))
+        densities = self._cells(around(lon, lat), len(lon), len(lat))
+        columns = map(np.concatenate, zip(*pages, strict=True))
         return Grid(lon, lat, Velocities(shape, densities, *columns))
 
     def _axes(self, step_m: float | None) -> tuple[Floats, Floats]:
         return axes(self.area, step_m, [pattern["extent"] for pattern in self.patterns().values()])
 
-    def _page(self, first: int, lon: Floats, lat: Floats) -> tuple[dict[str, Any], list[Any]]:
-        """The reply without its candidates, and the chosen ones' columns. No file has `parts`,
-        which take most of the memory."""
+    def _page(self, first: int, lon: Floats, lat: Floats) -> list[Any]:
+        """The chosen candidates' columns. No file has `parts`, which take most of the memory."""
         span = slice(first, first + _POINTS_AT_ONCE)
         reply = self._read("/v1/velocity", self._when, {"lon": lon[span], "lat": lat[span]})
         found = Velocities.of((len(reply["points"]),), [reply])
         found = replace(found, point=found.point + first, parts=np.full_like(found.parts, None))
         keep = np.array([not self._chosen or name in self._chosen for name in found.pattern], bool)
-        del reply["points"]
-        return reply, [getattr(found, field.name)[keep] for field in fields(found)[2:]]
+        return [getattr(found, field.name)[keep] for field in fields(found)[2:]]

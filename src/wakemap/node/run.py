@@ -166,7 +166,7 @@ def assemble(
     last_discard = LastDiscard(craft, {} if copied else records, driver.write)
     water, recall = Listeners(craft, views), Recall(driver, views)
     admission, held = Admission(driver, tokens, views), HeldMaps(views, recall)
-    downloads = Downloads(views)
+    downloads = Downloads()
     reads = Reads(
         bundle.area, craft, monitor.loss_with, admission, views, recall, held, downloads, tokens
     )

@@ -16,9 +16,10 @@ from wakemap.area import Area, Floats
 from wakemap.model import FleetMap
 from wakemap.node import inputs
 from wakemap.node.api import http
-from wakemap.node.api.http import read_body, reply
+from wakemap.node.api.http import read_body
 from wakemap.node.api.reads import Reads
 from wakemap.node.inputs import MapQuery, Positions
+from wakemap.node.reading.downloads import Portions
 from wakemap.node.refusal import Refusal
 from wakemap.node.writing import batches
 from wakemap.tracks import FARTHEST_S, MAX_TIMES, MAX_VESSELS, SECONDS, Tracks
@@ -27,6 +28,8 @@ from wakemap.velocities import MAX_POINTS
 _MAX_LINE_POINTS, _MAX_CORNERS = 32, 256
 _VESSELS_AT_ONCE = 100
 """Other reads get their turn in between."""
+_FEW_VESSELS = 10
+"""So many wait for no large answer, and are sent at a time."""
 
 Names = list[int | str]
 _Body = TypeVar("_Body")
@@ -63,14 +66,14 @@ class Questions:
         self._area, self._reads = area, reads
         self._made = WeakKeyDictionary[FleetMap, dict[type, Any]]()
 
-    async def forecast(self, request: web.Request) -> web.Response:
+    async def forecast(self, request: web.Request) -> web.StreamResponse:
         """Where some vessels will be."""
         query, body = await self._given(request, Outlook)
         rising = all(a < b <= FARTHEST_S for a, b in pairwise([0, *body.seconds]))
         if not (rising and 1 <= len(body.seconds) <= MAX_TIMES):
             why = f"give 1 to {MAX_TIMES} rising `seconds`, above 0 and up to {FARTHEST_S}"
             raise Refusal(400, why)
-        names, tracks = self._tracks(body)
+        names, tracks = self._tracks(request, body)
 
         def answer(fleet_map: FleetMap, some: slice) -> list[replies.Forecast]:
             sea = self._once(questions.Sea, fleet_map)
@@ -79,10 +82,10 @@ class Questions:
         whole = partial(replies.Forecasts, seconds=list(body.seconds))
         return await self._in_parts(request, query, len(names), answer, whole)
 
-    async def match(self, request: web.Request) -> web.Response:
+    async def match(self, request: web.Request) -> web.StreamResponse:
         """Which pattern each of some vessels follows, and how odd it is."""
         query, body = await self._given(request, Vessels)
-        names, tracks = self._tracks(body)
+        names, tracks = self._tracks(request, body)
 
         def answer(fleet_map: FleetMap, some: slice) -> list[replies.Match]:
             passes = self._once(questions.Passes, fleet_map)
@@ -124,7 +127,7 @@ class Questions:
         return list(zip(x.tolist(), y.tolist(), strict=True))
 
     @_as_400()
-    def _tracks(self, body: Vessels) -> tuple[Names, Floats]:
+    def _tracks(self, request: web.Request, body: Vessels) -> tuple[Names, Floats]:
         if body.t is None and body.track is not None:
             raise Refusal(400, "rows with a `track` need a `t`, to tell which is the last")
         columns = {name: getattr(body, name) for name in Vessels.__struct_fields__}
@@ -132,6 +135,7 @@ class Questions:
         tracks = Tracks(batches.checked(batches.Rows(**columns), self._area, MAX_POINTS))
         if len(first := tracks.first_rows.tolist()) > MAX_VESSELS:
             raise Refusal(413, f"{len(first):,} vessels; send at most {MAX_VESSELS:,} in one call")
+        _require_echo(request, body.track or [])
         names = [body.track[row] for row in first] if body.track else first
         return names, tracks.up_to(tracks.last_rows)
 
@@ -147,14 +151,36 @@ class Questions:
         count: int,
         answer: Callable[[FleetMap, slice], list[Any]],
         whole: Callable[..., replies.MapRead],
-    ) -> web.Response:
-        def encoded(some: slice) -> list[Raw]:
+    ) -> web.StreamResponse:
+        def encoded(fleet_map: FleetMap, some: slice) -> list[Raw]:
             return [Raw(http.encode(request, each)) for each in answer(fleet_map, some)]
 
-        vessels: list[Raw] = []
-        async with self._reads.turn(request, query) as maps:
+        async def solve(parts: Portions[list[Raw]]) -> dict[str, Any]:
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
             for first in range(0, count, _VESSELS_AT_ONCE):
                 some = slice(first, first + _VESSELS_AT_ONCE)
-                vessels += await self._reads.in_worker(partial(encoded, some))
-        return reply(request, whole(**snapshot.fields, **query.fields(), vessels=vessels))
+                found = await self._reads.in_worker(partial(encoded, fleet_map, some))
+                parts += (
+                    found[at : at + _FEW_VESSELS] for at in range(0, len(found), _FEW_VESSELS)
+                )
+            return snapshot.fields | query.fields()
+
+        async with (
+            self._reads.turn(request, query) as maps,
+            self._reads.downloads.solved(solve, _bytes, count > _FEW_VESSELS) as (fields, parts),
+        ):
+            lists, empty = (parts.popleft() for _ in range(len(parts))), whole(**fields, vessels=[])
+            return await http.reply_in_parts(request, empty, "vessels", count, lists)
+
+
+def _bytes(vessels: list[Raw]) -> int:
+    return sum(map(len, vessels))
+
+
+def _require_echo(request: web.Request, tracks: Names) -> None:
+    for row, track in enumerate(tracks):
+        try:
+            http.encode(request, track)
+        except (UnicodeError, OverflowError):
+            why = "has a `track` that the reply cannot hold; give 64 bits, or valid Unicode"
+            raise Refusal(400, f"row {row} {why}") from None

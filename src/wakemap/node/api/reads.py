@@ -17,14 +17,16 @@ from wakemap.node import inputs, shapes
 from wakemap.node.api import http
 from wakemap.node.api.http import read_body, reply
 from wakemap.node.api.watch import EventStream
-from wakemap.node.reading import answers, columns, overview
+from wakemap.node.reading import answers, columns, grids, overview
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.downloads import Downloads
 from wakemap.node.reading.held import HeldMaps, Maps
+from wakemap.node.reading.points import Points
 from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Snapshot, Views
 from wakemap.node.refusal import Refusal
+from wakemap.questions.grid import shares
 from wakemap.replication import Face
 from wakemap.replies import FeatureCollection
 from wakemap.roster import Roster
@@ -66,7 +68,8 @@ class Reads:
         self._area, self._craft, self._loss_with = area, craft, loss_with
         self._admission, self._recall = admission, recall
         self._views, self.in_worker = views, views.in_worker
-        self._held, self._downloads = held, downloads
+        self._held, self.downloads = held, downloads
+        self._points = Points(views, downloads)
         self._progress: overview.Progress | None = None
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
@@ -203,15 +206,15 @@ class Reads:
 
         async with (
             self.turn(request, query) as maps,
-            self._downloads.solved(maps, query, x, y, _POINTS_IN_PART) as (fields, parts),
+            self._points.solved(maps, query, x, y, _POINTS_IN_PART) as ((fields, water), parts),
         ):
             densities = [density for part in parts for density in part.densities]
             whole = shapes.Points(
                 **fields,
                 points=[],
                 densities=densities,
-                watched_s=parts.water["watched_s"],
-                last_watched=parts.water["last_watched"],
+                watched_s=water["watched_s"],
+                last_watched=water["last_watched"],
             )
             lists = (listed(parts.popleft()) for _ in range(len(parts)))
             return await http.reply_in_parts(request, whole, "points", len(x), lists)
@@ -219,27 +222,29 @@ class Reads:
     async def density(self, request: web.Request) -> web.Response:
         """How busy the water of a grid is, and how well watched."""
         query = http.query(request, inputs.DensityQuery)
-        lon, lat = gis.centres(query.box(self._area), query.columns, query.rows)
-
-        def solve(fleet_map: model.FleetMap, rows: slice) -> dict[str, list[Any]]:
-            x, y = self._on_grid(lon, lat[rows])
-            densities = answers.densities(fleet_map.density(x, y))
-            return {"densities": densities} | answers.water(fleet_map, x, y)
-
-        found = defaultdict[str, list[Any]](list)
+        box = query.box(self._area)
+        lon, lat = gis.centres(box, query.columns, query.rows)
         async with self.turn(request, query) as maps:
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
-            step = _CELLS_AT_ONCE // len(lon)
-            for first in range(0, len(lat), step):  # Other reads get their turn in between.
-                part = partial(solve, fleet_map, slice(first, first + step))
-                for name, values in (await self._views.in_worker(part)).items():
-                    found[name] += values
+            found = await self._of_cells(fleet_map, box, lon, lat)
         axes = {"lon": gis.unwrap(lon, 0).round(7).tolist(), "lat": lat.round(7).tolist()}
         return reply(request, shapes.Cells(**snapshot.fields | query.fields() | axes | found))
 
-    def _on_grid(self, lon: Floats, lat: Floats) -> tuple[Floats, Floats]:
-        x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), lat))
-        return inputs.moved_in(x.ravel(), y.ravel(), self._area)
+    async def _of_cells(
+        self, fleet_map: model.FleetMap, box: gis.Box, lon: Floats, lat: Floats
+    ) -> dict[str, Any]:
+        vessels = await self.in_worker(
+            partial(shares, fleet_map, self._area, box, len(lon), len(lat))
+        )
+        centres = np.array(await self.in_worker(partial(grids.centres, self._area, lon, lat)))
+        found = defaultdict[str, list[Any]](list)
+        for first in range(0, centres.shape[1], _CELLS_AT_ONCE):  # Others get a turn in between.
+            part = partial(
+                grids.water, fleet_map, vessels, centres, slice(first, first + _CELLS_AT_ONCE)
+            )
+            for name, values in (await self.in_worker(part)).items():
+                found[name] += values
+        return found
 
     async def grid(self, request: web.Request) -> web.StreamResponse:
         """The velocity grid: `wakemap export`'s CSV, a parallel at a time."""
@@ -252,25 +257,28 @@ class Reads:
                 self._area, None, [answers.box(self._area, *p.extent) for p in patterns]
             )
 
-        def csv(row: int, found: answers.Rounded) -> bytes:
+        def csv(row: int, found: answers.Rounded, header: bool) -> bytes:
             span = slice(row * len(lon), (row + 1) * len(lon))
-            lists = {name: values[span] for name, values in parts.water.items()}
+            lists = {name: values[span] for name, values in water.items()}
             lists["points"] = msgspec.to_builtins(answers.candidates(found))
-            arrays = Velocities.of((1, len(lon)), [lists | {"densities": found.densities}])
-            return gis.Grid(lon, lat[row : row + 1], arrays).csv(self._area, header=not row)
+            arrays = Velocities.of((1, len(lon)), [lists])
+            return gis.Grid(lon, lat[row : row + 1], arrays).csv(self._area, header)
 
         async with self.turn(request, query) as maps, AsyncExitStack() as stack:
             lon, lat = await maps.with_map(axes)
-            solved = self._downloads.solved(maps, query, *self._on_grid(lon, lat), len(lon))
-            fields, parts = await stack.enter_async_context(solved)
+            x, y = grids.centres(self._area, lon, lat)
+            of_cells = partial(self._of_cells, box=gis.around(lon, lat), lon=lon, lat=lat)
+            solved = self._points.solved(maps, query, x, y, len(lon), of_cells)
+            (fields, water), parts = await stack.enter_async_context(solved)
             headers = _version_headers(request, fields["digest"], fields["token"])
             response = web.StreamResponse(headers=headers | {"Content-Type": "text/csv"})
             response.enable_compression()
             await response.prepare(request)
-            for row in range(len(lat)):
-                await response.write(
-                    await self._views.in_worker(partial(csv, row, parts.popleft()))
-                )
+            first = next((row for row, part in enumerate(parts) if len(part.candidates)), 0)
+            parts.rotate(-first)
+            for row in np.roll(np.arange(len(lat)), -first).tolist():
+                lines = partial(csv, row, parts.popleft(), row == first)
+                await response.write(await self.in_worker(lines))
             return response
 
     async def flows(self, request: web.Request) -> web.Response:

@@ -1,0 +1,75 @@
+"""The mean density in each cell of a grid that is regular in degrees.
+
+It counts the same sample of vessels as a zone does, so a grid's cells add up to the zone's answer
+at any step. Each vessel is spread over a small box, or a fine grid would show the sample's grain.
+"""
+
+from collections.abc import Iterator
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+from wakemap import gis
+from wakemap.area import Area, Floats
+from wakemap.model import FleetMap
+from wakemap.questions.counting import _reach, _samples
+from wakemap.tracks import Ints
+
+_OVERLAPPING = 256
+"""With so many draws or fewer, a box is as wide as the spread of its cell. More make it smaller."""
+_LEAST_BOX_M = 30.0
+"""A lone row has no spread."""
+
+
+class Shares(NamedTuple):
+    """For each cell, by rows from the south."""
+
+    density: Floats
+    """Vessels a square kilometre."""
+    place: Floats
+    """(2, cells): the mean x and y of its vessels, or NaN."""
+
+
+def shares(fleet_map: FleetMap, area: Area, box: gis.Box, columns: int, rows: int) -> Shares:
+    cells, shape = fleet_map.cells, np.array([columns, rows])
+    west, south, east, north = box
+    to_cells = shape / (east - west, north - south)
+    x, y = cells.mean[:, :2].T
+    lon, lat = area.to_lonlat(np.array([x, x + 1, x]), np.array([y, y, y + 1]))
+    lon = gis.unwrap(lon, gis.unwrap(lon[0], (west + east) / 2))
+    found = (np.stack([lon, lat], axis=-1) - (west, south)) * to_cells
+    middle, by_metre = found[0], (found[1:] - found[0]).transpose(1, 2, 0)
+    scale = np.linalg.norm(by_metre, axis=2)
+    reach = (1.2 * _reach(cells, 0)[:, None] + _LEAST_BOX_M) * scale
+    is_near = ((middle + reach >= 0) & (middle - reach <= shape)).all(axis=1)
+    near = np.flatnonzero(is_near & (cells.vessels > 0))
+    each = 1e6 * cells.vessels * abs(np.linalg.det(by_metre))
+    root = cells.root[:, :2]
+    spread_m = abs(np.linalg.det(root @ root.swapaxes(1, 2))) ** 0.25
+
+    steps, sums = np.zeros((rows + 2) * (columns + 2)), np.zeros((3, rows * columns))
+    for at, place, _ in _samples(cells, near, 4 * len(near)):
+        draws = place.shape[2]
+        offset = place - cells.mean[at, :2].T[..., None]
+        on_grid = middle[at].T[..., None] + np.einsum("nij,jnk->ink", by_metre[at], offset)
+        side_m = spread_m[at] * min(_OVERLAPPING / draws, 1) ** 0.5
+        sides = (side_m.clip(_LEAST_BOX_M) * scale[at].T)[..., None]
+        weight = np.broadcast_to(each[at, None] / draws, place.shape[1:])
+        for (column, across), (row, up) in product(*map(_edges, on_grid, sides, shape)):
+            index = (row * (columns + 2) + column).ravel()
+            steps += np.bincount(index, (weight * across * up).ravel(), len(steps))
+        inside = ((on_grid >= 0) & (on_grid < shape[:, None, None])).all(axis=0)
+        index = (1, columns) @ on_grid[:, inside].astype(int)
+        for total, values in zip(sums, (weight, *(weight * place)), strict=True):
+            total += np.bincount(index, values[inside], len(total))
+    density = steps.reshape(rows + 2, -1).cumsum(axis=0).cumsum(axis=1)[:rows, :columns]
+    return Shares(density.ravel().clip(0), sums[1:] / np.where(sums[0] > 0, sums[0], np.nan))
+
+
+def _edges(middle: Floats, side: Floats, cells: int) -> Iterator[tuple[Ints, Floats]]:
+    """Steps along one axis, whose running sum is the share of each box that lies in each cell."""
+    for sign in 1, -1:
+        beyond, cell = np.modf((middle - sign * side / 2).clip(0, cells))
+        yield cell.astype(int), sign * (1 - beyond) / side
+        yield cell.astype(int) + 1, sign * beyond / side
