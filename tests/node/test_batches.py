@@ -145,7 +145,9 @@ def test_the_client_sends_a_watch_with_any_number_of_rows(fleet):
 
 def test_every_batch_of_a_long_scan_repeats_one_watch():
     table = Table.of(rows(401, t=T + np.arange(401) / 400, watch=DISC))
-    assert [body["watch"] for body in table.batches()] == [DISC | {"t": T + 1}] * 3
+    assert [table.batch(some)["watch"] for some in table.rows_by_batch()] == [
+        DISC | {"t": T + 1}
+    ] * 3
 
 
 def test_a_waiting_batch_grows_older_with_its_watch():
