@@ -60,11 +60,12 @@ class Watch:
 
     def _exposures(self, x: Floats, y: Floats) -> Floats:
         sums, drawn = np.zeros((3, 3, x.size)), self.stays.take(~self.boxed)
-        if self.drawn and x.size:
-            point, stay, share = drawn.covering(x.ravel(), y.ravel())
+        for point, stay, share in (
+            drawn.covering_in_parts(x.ravel(), y.ravel()) if self.drawn else ()
+        ):
             at = drawn.table["sensor"].astype(np.int64)[stay] * x.size + point
             for k, each in enumerate(exposures(drawn.table, self.now)):
-                sums[:, k] = np.bincount(at, each[stay] * share, 3 * x.size).reshape(3, -1)
+                sums[:, k] += np.bincount(at, each[stay] * share, 3 * x.size).reshape(3, -1)
         return sums.reshape(3, 3, *x.shape)
 
     def _sampled(self, tiles: Ints) -> list[tuple[int, Ints, Floats]]:

@@ -9,7 +9,7 @@ The origin keeps a table of STAY, and a body has the same table in small integer
 """
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -53,6 +53,8 @@ Table = NDArray[np.void]
 Places = NDArray[np.complex128]
 """Each is x + iy."""
 
+_AT_ONCE = 1 << 18
+"""Pairs of a point and a stay, or a corner of one. Each takes about 150 bytes."""
 _DUTY_STEPS = 64
 _STEP_M, _BOX_STEP_M, _SPREAD_STEP_M = 8.0, 512.0, 32.0
 _CORNER_STEPS = np.array([1, 1024, 1024])
@@ -104,11 +106,24 @@ class Stays(NamedTuple):
 
     def covering(self, x: Floats, y: Floats) -> tuple[Ints, Ints, Floats]:
         """Points, stays, and the share of that stay for which that point was in sight."""
+        point, stay, share = map(np.concatenate, zip(*self.covering_in_parts(x, y), strict=True))
+        return point, stay, share
+
+    def covering_in_parts(self, x: Floats, y: Floats) -> Iterator[tuple[Ints, Ints, Floats]]:
+        """The same in bounded memory, for a caller that only adds them up."""
         order = (keys := tiles_of(x, y)).argsort(kind="stable")
         first = moments.starts(keys[order])
-        tile, stay = self.reaches(keys[order[first]]).nonzero()
-        sizes = np.diff(first, append=len(order))[tile]
-        point, stay = order[moments.runs(first[tile], sizes)], stay.repeat(sizes)
+        sizes, tiles = np.diff(first, append=len(order)), keys[order[first]]
+        most = _AT_ONCE // np.unique(self.corners[:, 0], return_counts=True)[1].max(initial=1)
+        for at in range(0, max(len(tiles), 1), step := _AT_ONCE // (len(self.table) + 1) + 1):
+            tile, stay = self.reaches(tiles[at : at + step]).nonzero()
+            edges = np.append(0, sizes[at + tile].cumsum())
+            for start in range(0, max(edges[-1], 1), most):
+                cut = edges.clip(start, start + most)
+                points = moments.runs(first[at + tile] + (cut - edges)[:-1], np.diff(cut))
+                yield self._shares(x, y, order[points], stay.repeat(np.diff(cut)))
+
+    def _shares(self, x: Floats, y: Floats, point: Ints, stay: Ints) -> tuple[Ints, Ints, Floats]:
         table, share = self.table, np.zeros(len(point))
         east, north = x[point] - table["x"][stay], y[point] - table["y"][stay]
         shape = table["shape"][stay]
