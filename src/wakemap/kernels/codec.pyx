@@ -59,7 +59,7 @@ cdef class Codec:
         memcpy(chances, self.rules.priors, 2 * SLOTS * M_EXTRA)
         walk_counts(c, &self.rules, old.header, goal.header, batches)
         reshaped = reshaped or memcmp(header.extra, goal.header.extra, 8 * SINCE) != 0
-        reshaped = header.format != FORMAT or bit(c, M_FLAG + whole, F_SHAPE, reshaped)
+        reshaped = header.format < REVIEWED or bit(c, M_FLAG + whole, F_SHAPE, reshaped)
         if reshaped:
             memcpy(c.chances + SLOTS * M_EXTRA, self.rules.priors[M_EXTRA], 2 * SLOTS * (M_VALUE - M_EXTRA))
             walk_extras(c, &self.rules, whole, goal.header)
@@ -103,22 +103,23 @@ cdef class Codec:
         return self.walk(&c, view(old, self.rules.format), view(b"", 0), batches, False)
 
 
-def counted(bytes old not None, int64_t measurements, int64_t step, int64_t last_t):
+def counted(bytes old not None, int64_t measurements, int64_t step, int64_t last_t,
+            int format=REVIEWED):
     """The body with this total, step and time, and the shape of `old`."""
     global header
-    cdef Body was = view(old, FORMAT)
+    cdef Body was = view(old, format)
     header = was.header[0]
-    header.format, header.measurements, header.step = FORMAT, measurements, step
+    header.format, header.measurements, header.step = format, measurements, step
     header.last_t = last_t
     if step > was.header.step:
         next_pace(was.header, &header)
     return built(was.components, was.tables, was.cells)
 
 
-def reviewed(bytes old not None):
+def reviewed(bytes old not None, int format=REVIEWED):
     """The body that a review is expected to make of `old`, which is the cheapest to send."""
     global header
-    cdef Body was = view(old, FORMAT)
+    cdef Body was = view(old, format)
     header = was.header[0]
     header.extra[REVIEW] = header.last_t
     for i in range(header.components):

@@ -36,7 +36,7 @@ cdef int walk_values(Coder* c, Rules* rules, int kind, int last, Cell* cell, Cel
     """Moves a cell from its guess to the goal, whose grain is likely its own or the `last` one."""
     cdef int grain = grain_of(rules, goal) if c.writing else 0, k = 0, shift
     cdef int64_t value
-    if kind == CHANGED and header.format == FORMAT:
+    if kind == CHANGED and header.format >= REVIEWED:
         last = grain_of(rules, cell)
     while k < GRAINS - 1 and bit(c, M_GRAIN + 3 * last + kind, k, grain > k):
         k += 1

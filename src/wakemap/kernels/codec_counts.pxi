@@ -3,7 +3,7 @@
 
 cdef void next_pace(Header* old, Header* new) noexcept:
     """The rows to expect in a batch, and how far off that guess has been, both in sixteenths."""
-    cdef int64_t batches = new.step - old.step if new.format == FORMAT else 1
+    cdef int64_t batches = new.step - old.step if new.format >= REVIEWED else 1
     cdef int64_t rows = min(16 * max(new.measurements - old.measurements, 0) // batches, 1 << 14)
     cdef int64_t rate = old.extra[0], jitter = old.extra[1], miss = llabs(rows - rate)
     new.extra[0] = rows if miss <= 4 or miss > 32 + 4 * jitter else rate + (rows - rate) // 4
@@ -13,7 +13,7 @@ cdef void next_pace(Header* old, Header* new) noexcept:
 cdef void advance(Header* old, int64_t rows) noexcept:
     """Those seen at the old review are seen at the new, and the new rows go by the shares."""
     cdef int64_t total = 0, upto = 0, given = 0, due, dither
-    cdef bint reviewed = header.format == FORMAT
+    cdef bint reviewed = header.format >= REVIEWED
     for i in range(header.components):
         if components[i].field[0] == (old.extra[REVIEW] if reviewed else old.last_t):
             components[i].field[0] = header.extra[REVIEW] if reviewed else header.last_t
@@ -47,7 +47,7 @@ cdef void walk_counts(Coder* c, Rules* rules, Header* old, Header* goal, int bat
 
 
 cdef void walk_extras(Coder* c, Rules* rules, bint whole, Header* goal) noexcept:
-    header.extra[REVIEW] = header.last_t * (header.format == FORMAT)
+    header.extra[REVIEW] = header.last_t * (header.format >= REVIEWED)
     if whole:
         header.extra[SINCE] = max(header.last_t - min(header.step, 1 << 20), 0)
     if bit(c, M_FLAG + whole, F_EXTRAS, memcmp(header.extra, goal.extra, 8 * EXTRAS) != 0):
@@ -80,7 +80,7 @@ cdef void walk_members(Coder* c, Body* old, Body* goal, bint whole) noexcept:
             if born[i]:
                 components[i].id = id
                 components[i].field[0] = components[i].field[1] = header.extra[REVIEW]
-                if header.format != FORMAT:
+                if header.format < REVIEWED:
                     components[i].field[0] = components[i].field[1] = header.last_t
 
 
@@ -137,7 +137,7 @@ cdef void walk_components(Coder* c, Rules* rules, Body* old, Body* goal) noexcep
     cdef int64_t rows = header.measurements, unplaced = rows
     for i in range(goal.header.components):
         unplaced -= goal.components[i].count
-    if header.format == FORMAT:
+    if header.format >= REVIEWED:
         rows -= within(c, natural(c, M_UNPLACED, unplaced), 0, rows)
     walk_members(c, old, goal, whole)
     advance(old.header, rows)

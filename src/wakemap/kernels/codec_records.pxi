@@ -1,7 +1,7 @@
 # The records of a body as `model/publish/body.py` lays them out, and the models that code them.
 
 cdef enum:
-    FORMAT = 4
+    REVIEWED = 4  # The first format with reviews. Later ones differ from it only by their `Rules`.
     COMPONENTS = 255
     CELLS = 4096
     DEPTH = 15
