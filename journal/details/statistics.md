@@ -4,13 +4,15 @@
 
 ## Statistics
 
-A row is z = (x, y, vx, vy), weighted by w, the seconds since its track's latest earlier row, clipped to
+A row is z = (x, y, vx, vy), weighted by w, the seconds that its source has watched since its track's latest earlier row, clipped to
 0.02 to 120, or to the stated time of one slower scan, up to 600. After a longer gap, of up to 600 s, a vessel under way may have sailed unheard or lain at
 its berth, so its row pays for more of the gap if its speed needs that for the distance made good. Each second of a track is paid for once, so a late or repeated row within such seconds weighs
 0.02. A row with none in the 600 s before it pays up to the track's next, if that is within 600 s and came in an earlier batch, and
-else gets the latest mean gap. If its sensor states a watch and is not AIS, that mean is weighted by length, up to twofold, to make up for the scans that it misses at a track's ends.
-Small batches of one such sensor pool their gaps. During a stream's first eight scans, each later row also pays what its track's first row has turned out to lack. No row pays across time that was not watched, nor, at a sensor that moves,
-for more than seven of its usual gaps. Rows without a track id get the tracker's gaps. A sensor that hears
+else gets the latest mean gap of its source's vessels under way. If its sensor states a watch and is not AIS, that mean is weighted by length, up to twofold, to make up for the scans that it misses at a track's ends.
+Small batches of one such sensor pool their gaps. Such a row stands for at least one *look*, the watched time from one scan to the next, once two batches or a scan of five rows have shown that.
+During a source's first eight scans, each later row also pays what its track's first row has turned out to lack.
+A vessel is new to a source if its moving water has just come over it. So is one that it has missed for seven of its usual gaps, if the sensor moves or the vessel has come from outside. Neither holds for AIS.
+Rows without a track id are weighed by the tracker's tracks, and a first one gets the tracker's interval. A sensor that hears
 more reports than it sends gives each row's `seconds` itself, up to an hour.
 
 A *cell* holds the sums w, wz and wzzᵀ of one component, and two sums for the slope of speed within
@@ -82,16 +84,16 @@ watched its water. So they do not depend on how many craft looked, or for how lo
 
 A body keeps what its sensors watched as *stays*. A stay is some water, a span of time, and the seconds
 watched in that span. A craft that stands has one for each outage. One that moves begins another each time
-that it has gone half its range. Beyond 64, the two merge whose merging misplaces the least exposure, and
+that it has gone half its range. Beyond 64, and one more for each further source up to 512, the two merge whose merging misplaces the least exposure, and
 the merged one keeps the spread of their centres. Each square of AIS has up to four stays of its own.
 
 | Case | Rule |
 |---|---|
-| A watch that is stated twice | A source's second counts once |
+| A watch that is stated twice | A source's second counts once in each water. Water is the same if over half of it is |
 | Several sensors, or craft | Their exposures add up, as their rows do. Track ids are each source's own |
 | A row outside its water | It is only counted, unless it is within 20 m |
 | A range that is stated too long | It is cut, by up to 35%, if the rows end at one distance on two sides and go no farther on any |
-| A polygon that moves | It keeps its outline, and each turn of 6° begins a stay. A vessel that it has just come over stands for one report |
+| A polygon that moves | It keeps its outline, and each turn of 6° begins a stay |
 | Rows without a watch, beside empty batches with one | They take that watch, if they lie in its water |
 | Radar beside AIS | Each pattern has the vessels of the kind that sees more of them |
 
@@ -116,7 +118,7 @@ The order of the rows plays no part in the vessel time. Each place's present is 
 | Traffic | The long run's, moved by n / (n + k) for n vessels towards the vessel time seen over that due: of the harbour, of each pattern, and of each 2 km of it |
 | Speed | The long run's, times a Gaussian process fitted to the pulses, if a change gains 4 nats, from over three vessels. Its variance is added to `mean_cov` |
 | Dormant | After twice the longest silence, and at least 30 minutes, of watched time; longer with under 32 passes. This judges patterns, and pieces or cells with 15 km of track |
-| `?at=` | A body has its vessel time and its watched time for each hour of the week. The long run is corrected by the fleet's hour of the day, then with weekends apart, then by the hour of the week, and last by each stream's own |
+| `?at=` | A body has its vessel time and its watched time for each hour of the week. The long run is corrected by the fleet's hour of the day, then with weekends apart, then by the hour of the week, and last by each stream's own. A route is left out after a fortnight's silence, and a new one's traffic is the mean of at least a fortnight |
 
 `wakemap score --file FILE --ahead` scores each next half hour. On the New York week, with 12 craft:
 
@@ -154,7 +156,7 @@ A lag is measured against the craft's clock, if the fleet or the stream has conf
 The first four do not apply to a file of `feed`, or to a batch that spans over two minutes. Without a confirmed clock, pace tells nothing of batches that have a watch or 180 rows.
 Of just two streams, the one that leapt takes the other's time, or else the one with smaller batches.
 A caller that trails by less keeps its dates, since it may only be delayed, and its traffic is carried on to the present. In real time, it adds no watched time before the others began. A clock that has stood for 17 scans is taken to go on.
-A few rows that lie apart from their batch are dated with it.
+A few rows that lie apart from their batch are dated with it, and none is over two minutes later than its watch.
 
 A stream's time is its latest date. It comes back to earlier rows if they are at the craft's clock, keep step with
 real time, go on as if a leap ahead had not happened, or outlast a short leap tenfold. The last two do not apply to files, unless the leap was of over eight days. What was dated ahead then counts only in the long run.

@@ -117,9 +117,10 @@ def test_a_lane_that_slows_is_followed_within_its_own_margin(new_streams):
     assert [p.speed_m_s for p in sea.map().patterns] == [pytest.approx(5.1, rel=0.03)]
 
 
-def test_a_slowed_lane_stays_slow_when_its_craft_begin_new_streams():
+@pytest.mark.parametrize("seed", [0, 2])
+def test_a_slowed_lane_stays_slow_when_its_craft_begin_new_streams(seed):
     slow = replace(LANE, speed_m_s=5.1)
-    sea = Sea().sail([LANE], 6, 600).sail([slow], 2, 300)
+    sea = Sea(seed).sail([LANE], 6, 600).sail([slow], 2, 300)
     sea.names = ["west again", "east again"]
     sea.sail([slow], 1 / 12, 60)  # A stream has not ended until it is two of its batches behind.
     for _ in range(8):

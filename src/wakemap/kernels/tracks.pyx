@@ -65,8 +65,9 @@ cdef inline double fit(const Atom* a, const double* row, const Gates* g) noexcep
 
 
 cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexcept nogil:
-    """The log odds that a row continues this track, against its being a false return."""
-    cdef double dt = row[0] - a.last_t
+    """The log odds that a row continues this track, against its being a false return. Scans may
+    come a little out of order."""
+    cdef double dt = fabs(row[0] - a.last_t)
     if not 0 < dt < min(g.patience * g.interval_s, g.gap_s):
         return g.least_gain
     return fit(a, row, g) - log(g.interval_s) - dt / g.interval_s - row[5]
@@ -115,7 +116,7 @@ cdef Atom* renamed(Atom* atoms, Py_ssize_t used, const double* row, int64_t trac
                    const Gates* g) noexcept nogil:
     """A sensor that loses a vessel finds it again under a new id, which its atom then takes."""
     cdef Atom* a = likeliest(atoms, used, row, g)
-    if a == NULL or a.score < 2 * g.sure or row[0] - a.last_t >= g.id_s:
+    if a == NULL or a.score < 2 * g.sure or not 0 < row[0] - a.last_t < g.id_s:
         return NULL
     a.track = track
     return a

@@ -7,6 +7,7 @@ move with it.
 """
 
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import Self
 
 import msgspec
@@ -20,7 +21,7 @@ from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.seating import Seating
 from wakemap.model.learn.tracks import Tracks
-from wakemap.model.learn.weights import LEAST_S, MOST_S, MOST_STATED_S, Weigher
+from wakemap.model.learn.weights import LEAST_S, MOST_STATED_S, Weigher
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses
 from wakemap.model.publish.body import REST, STRAY
@@ -31,9 +32,11 @@ from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
-STATE_FORMAT = 8
+STATE_FORMAT = 9
 NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel are soon merged.
 _RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
+_UNNAMED = -(1 << 62)
+"""Plus the tracker's number for a vessel without an id, it is the id that the weigher knows."""
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
 _VESSEL_STEPS = np.array([0, 1, 2, 3, 4, 6, 8, 10, 12, 16, 24, *2 ** np.arange(5, 31)])
 """A component's vessels are published in these steps, so that few updates change them."""
@@ -128,13 +131,13 @@ class Learner:
             start, end, by_s = scene.moved
             for dates in memory.tracks.atoms["first_t"], memory.tracks.atoms["last_t"]:
                 dates[(dates >= start) & (dates <= end)] += by_s
-            memory.weigher = Weigher(usual_s=memory.weigher.usual_s)
+            memory.weigher = Weigher(paces=memory.weigher.paces)
         if not len(batch := scene.batch):
             statistics.cover(batch, batch.t, statistics.usual_s)
             statistics.date(np.zeros(0, np.int64))
             return statistics.body(self._movable)
         rows = memory.tracks.follow(batch)
-        seconds, usual_s = self._weigh(scene, rows.seconds)
+        seconds, usual_s = self._weigh(scene, rows.atom)
         self.weights[used[scene.inside]] = seconds
         t = statistics.cover(batch, seconds, usual_s)
 
@@ -152,22 +155,17 @@ class Learner:
             self._describe(max(hint.stamp, stamps.at(t)))
         return statistics.body(self._movable)
 
-    def _weigh(self, scene: Scene, gaps_s: Floats) -> tuple[Floats, float]:
+    def _weigh(self, scene: Scene, atom: Ints) -> tuple[Floats, float]:
         """The vessel time of each row, and the usual time between a vessel's rows."""
         batch, memory = scene.batch, self._memory
         if batch.seconds is not None:
             seconds = batch.seconds.clip(LEAST_S, MOST_STATED_S)
             return seconds, float(seconds.mean())
-        if batch.track is not None:
-            scan_s = batch.watch.seconds if batch.watch else 0
-            seconds = memory.weigher.weigh(batch, scene.unbroken, scan_s)
-            if scene.swept.any():  # A camera that pans may never see a vessel twice in a row.
-                scan_s *= len(np.unique(batch.track)) / len(batch)
-                seconds[scene.swept] = min(max(scan_s, memory.weigher.steady_s), MOST_S)
-            return seconds, memory.weigher.usual_s
-        usual_s = min(memory.tracks.interval_s, MOST_S)
-        unwatched = batch.t - gaps_s < scene.unbroken[0] - LEAST_S
-        return np.where(unwatched, gaps_s.clip(max=usual_s), gaps_s), usual_s
+        pace, interval_s = memory.weigher.pace(batch), 0.0
+        if batch.track is None:
+            batch = replace(batch, track=_UNNAMED + memory.tracks.atoms["vessel"][atom])
+            interval_s = memory.tracks.sensor_of(batch).interval_s
+        return memory.weigher.weigh(batch, scene.in_sight(pace.again_s), interval_s), pace.usual_s
 
     def _take(self, fine: bytes) -> None:
         self._heed(Hint(generation=bodies.generation(fine)))
@@ -213,6 +211,7 @@ class Learner:
         if hint.generation > self._statistics.generation:
             self._statistics.discard(hint.generation)
             self._memory.weigher.forget()
+            self._memory.weigher.drop((_UNNAMED + self._memory.tracks.atoms["vessel"]).tolist())
             self._memory = _Memory(weigher=self._memory.weigher, stamp=self._memory.stamp)
         for key, adopted in hint.adopted:
             if key >= FIRST_PIECE and key in self._statistics.components:
@@ -298,6 +297,8 @@ class Learner:
             seats = tracks.atoms["component"][seated] - FIRST_PIECE
             memory.mixture.settle(tracks.segments(seated), seats)
             memory.settled_vessels += self._vessels()
+            ended = tracks.atoms["vessel"][old & (tracks.atoms["live"] > 0)]
+            memory.weigher.drop((_UNNAMED + ended).tolist())
             tracks.atoms = tracks.atoms[~old]
             memory.trails.keep(~old)
             memory.settled_vessels -= self._vessels()

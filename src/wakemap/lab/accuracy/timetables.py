@@ -73,8 +73,8 @@ class Harbour:
         return self.end_t - self.start_t >= DAY_S
 
     def reports(self, rng: np.random.Generator, every_s: float, in_scans: bool) -> Floats:
-        """Rows of t, x, y, vx, vy and vessel, in order. Unless they come in scans, each vessel has a
-        phase of its own, and moored ones report every three minutes."""
+        """Rows of t, x, y, vx, vy and vessel, in order. Unless they come in scans, each vessel has
+        a phase of its own, and moored ones report every three minutes."""
         found, first = [], 0
         for lane in self.lanes:
             count = len(lane.left_t)

@@ -142,10 +142,10 @@ class FleetMap:
     """One period's patterns, oldest first. With `other`, they hold all the measurements."""
 
     def __init__(self, joined: _Joined, total: int, period: Period, t: float | None = None) -> None:
-        """With `t`, the present's patterns have the traffic to expect at that time of the week."""
+        """With `t`, it has the routes that have not closed, as at that time of the week."""
         self._joined, self._total, self.period, self.t = joined, total, period, t
         self._when = period if t is None else t
-        self._shown = ~joined.present.dormant | (period == "all")
+        self._shown = joined.present.listed(self._when)
         self.ids = [names.text(name) for name in compress(joined.names.ids, self._shown)]
         """Of `patterns`, which cost more."""
 

@@ -16,7 +16,7 @@ again, so after a silence of SLOW_S the row must fit the forecast better than an
 would, and gains only that. Where all reports are that far apart, as with AIS, the id is believed.
 A batch that says it is AIS has no false returns, so one row confirms a vessel.
 
-The noise R and the interval T are learned from successive rows. The loop is `kernels/tracks.pyx`.
+The noise R and the interval T are those of the row's `Sensor`. The loop is `kernels/tracks.pyx`.
 
 Some tracks may come from a worse sensor. Noise undoes itself, which a turn does not: for successive
 changes of velocity, E[d d'] is -2 times its variance. A track with k times its craft's has k R, and
@@ -40,8 +40,9 @@ from wakemap.batch import Batch
 from wakemap.kernels.tracks import follow
 from wakemap.model.learn import clutter, moments
 from wakemap.model.learn.moments import Ints
-from wakemap.model.learn.weights import LEAST_S, MOST_S
+from wakemap.model.learn.sensor import Sensor
 from wakemap.model.settings import learn as settings
+from wakemap.model.sources import recalled
 
 ATOM = np.dtype(
     [
@@ -72,21 +73,7 @@ _IN_SIGHT_BATCHES = 30  # A track that has missed more has left, whatever the ro
 _SLACK = 100  # Atoms are let go of so many at a time, since that renumbers all their paths.
 _RUN_BLOCK_M = 8 * moments.LEAF_M  # A new cell's size.
 _LATEST_T = 1e12  # Keeps the powers of a wait finite.
-_FIRST_INTERVAL_S, _LOST_SHARE = 20.0, 0.02
-"""The interval that is guessed at first, and again once so few rows continue a track."""
-_SENSOR_ROWS = 100
-"""How many rows the estimates of the sensor remember."""
-_PRIOR_ROWS = np.array([10, 10, 0, 10])  # What the first guesses are worth. No interval is usual.
-_CLIP = np.array([1, 1, 4, 9])
-"""Samples count for at most so many times their estimate. Rows of two vessels that were taken for
-one would widen the gates, which would then take more for one."""
-_UNCLIP = np.array([1.58, 1.58, 1, 1])
-"""1 / E min(x, 1), for the exponential x that a squared error in the plane is."""
-_LESSON_ROWS, _MOST_LESSONS = 20, 8
-_SPEED_STEPS = 400
-_MEDIAN_STEP, _NOISE_SPREAD = 0.954, 7.5
-"""Of the distance between two standard normal draws: its median, and a generous bound on its ninth
-decile over its first quartile, which is 5.2."""
+_LEADING_ROWS = 1000  # Over so many, a stream knows which of its sensors sends the most.
 _CLUTTER_S = 60.0  # Enough false returns to count, before their patches have moved.
 _SECTOR_M2 = 5e6  # A 300th of the estuary.
 _LOG_UNRELATED = -np.log(_SECTOR_M2 * np.pi * 15**2)
@@ -125,26 +112,22 @@ class Followed(NamedTuple):
 
     atom: Ints
     z: Floats  # (n, 4)
-    seconds: Floats
-    """Since its vessel's last row, or else the usual interval."""
     runs: Floats  # (n, 2)
 
 
 class Tracks(msgspec.Struct):
     atoms: NDArray[np.void] = msgspec.field(default_factory=lambda: np.zeros(0, ATOM))
-    sensor: Floats = msgspec.field(
-        default_factory=lambda: np.array([400, 0.1, _FIRST_INTERVAL_S, 0.1])
-    )
-    """The variances of position and velocity, the interval, and the variance of a step in speed."""
-    sensor_rows: int = 0
-    speed_steps: Floats = msgspec.field(default_factory=lambda: np.zeros(0))
-    """The latest changes of speed from one row of a vessel under way to its next."""
+    sensors: dict[str, Sensor] = {}
+    """By source, in order of their last batch."""
+    leader: str = ""
+    """The source that sends the most rows."""
     tracked_share: float = 0.0
     """The share of rows in confirmed tracks. It falls slowly: water may be empty for hours."""
-    followed_share: float = 0.0
-    """The share of recent rows that continued a likely track."""
     batches: int = 0
     vessels: int = 0
+
+    def sensor_of(self, batch: Batch) -> Sensor:
+        return recalled(self.sensors, batch.watch.source if batch.watch else "", Sensor)
 
     def follow(self, batch: Batch) -> Followed:
         size, order = len(batch), batch.t.argsort(kind="stable")
@@ -156,51 +139,34 @@ class Tracks(msgspec.Struct):
             ids, rows[:, 5] = batch.track[order].astype(np.int64), settings.LOG_NEWCOMERS
         room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
         atom, steps = np.zeros(size, np.int64), np.zeros((size, 9))
-        sensor = Gates(*self.sensor[:3].tolist())
+        gates = Gates(*(sensor := self.sensor_of(batch)).expected())
         if ids is None and batch.watch:
-            sensor = sensor._replace(source=zlib.crc32(batch.watch.source.encode()))
-        if lost := self.followed_share < _LOST_SHARE:  # A slower sensor may have taken over.
-            sensor = sensor._replace(interval_s=max(sensor.interval_s, _FIRST_INTERVAL_S))
-        gates = np.array(sensor._replace(id_s=np.inf) if self._slow else sensor)
+            gates = gates._replace(source=zlib.crc32(batch.watch.source.encode()))
+        if sensor.is_slow:
+            gates = gates._replace(id_s=np.inf)
         rows = np.ascontiguousarray(rows)
         used, self.vessels = follow(
-            room, len(self.atoms), rows, ids, gates, self.vessels, atom, steps
+            room, len(self.atoms), rows, ids, np.array(gates), self.vessels, atom, steps
         )
         self.atoms, self.batches = room[:used], self.batches + 1
         room["touched"][atom] = self.batches
         likely = room["score"][atom] >= settings.ID_GAIN
-        self.followed_share += (int(likely.sum()) - size * self.followed_share) / (
-            size + _SENSOR_ROWS
-        )
-        if found := lost and (likely & (steps[:, 0] != 0)).sum() >= settings.CONFIRMED_HITS:
-            self.sensor[2], self.sensor_rows = sensor.interval_s, 0
-        if found or self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
-            self._learn(rows[:, 1:5], steps, likely, ids is not None and not self.sensor_rows)
+        sensor.note(rows[:, 1:5], steps, likely, ids is not None)
+        for each in self.sensors.values():
+            each.share += ((each is sensor) - each.share) * size / (size + _LEADING_ROWS)
+        self.leader = max(self.sensors, key=lambda source: self.sensors[source].share)
         if ids is not None and batch.watch and batch.watch.ais:
             room["hits"][atom] = room["hits"][atom].clip(settings.CONFIRMED_HITS)
             room["score"][atom] = room["score"][atom].clip(settings.SURE)
         rise = int(self._confirmed()[atom].sum()) / size - self.tracked_share
         self.tracked_share += rise * (0.1 if rise > 0 else 1 / settings.QUIET_BATCHES)
-        seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s)
-        seconds, back = seconds.clip(LEAST_S, MOST_S), order.argsort()
-        z, runs = np.c_[rows[:, 1:3], steps[:, 7:]], steps[:, 5:7] / self.sensor[3]
-        return Followed(atom[back], z[back], seconds[back], runs[back])
-
-    @property
-    def interval_s(self) -> float:
-        return float(self.sensor[2]) if self.sensor_rows else 1.0
+        back = order.argsort()
+        z, runs = np.c_[rows[:, 1:3], steps[:, 7:]], steps[:, 5:7] / sensor.estimates[3]
+        return Followed(atom[back], z[back], runs[back])
 
     @property
     def noise_m_s(self) -> float:
-        """Zero until tracks have shown it. Slow reports may also differ by manoeuvres. Those are
-        rare and large, so their steps of speed spread more widely than noise would."""
-        if self._slow and len(self.speed_steps) >= _SENSOR_ROWS // 2:
-            least, middle, most = np.quantile(self.speed_steps, (0.25, 0.5, 0.9)).tolist()
-            noise_m_s: float = middle / _MEDIAN_STEP
-            plausible = most < _NOISE_SPREAD * least and noise_m_s < settings.WORST_NOISE[1]
-            return noise_m_s if plausible else 0
-        known = self.exposes_false and self.sensor_rows >= _SENSOR_ROWS
-        return float(self.sensor[1]) ** 0.5 * known
+        return self._leading.noise_m_s(self.exposes_false)
 
     @property
     def tracking(self) -> bool:
@@ -222,7 +188,7 @@ class Tracks(msgspec.Struct):
         """The atoms that make a knot, by a margin that noise is unlikely to give, and are not known
         to be false returns."""
         rows, (vx, vy) = self.atoms["rows"], self.atoms["z"][:, 2:].T
-        variance = min(self.sensor[1], settings.SLOW_NOISE**2 if self._slow else np.inf)
+        variance = min(self._leading.estimates[1], settings.SLOW_NOISE**2 if self._slow else np.inf)
         moving = vx * vx + vy * vy >= rows * (rows * settings.MOVING_M_S**2 + 8 * variance)
         if self.exposes_false and len(doubtful := np.flatnonzero(moving & ~vessels)):
             moving[doubtful] = clutter.on_a_common_course(vx[doubtful], vy[doubtful])
@@ -265,13 +231,16 @@ class Tracks(msgspec.Struct):
         return which[~in_sight]
 
     @property
+    def _leading(self) -> Sensor:
+        return self.sensors.get(self.leader) or Sensor()
+
+    @property
     def _slow(self) -> bool:
-        """A few false returns that fit by chance also have long intervals."""
-        return self.interval_s >= settings.SLOW_S and self.followed_share > 0.1
+        return self._leading.is_slow
 
     def _in_sight(self) -> NDArray[np.bool_]:
         atoms, age = self.atoms, self.batches - self.atoms["touched"]
-        due = atoms["last_t"] > atoms["last_t"][age == 0].max() - 4 * self.interval_s - 1
+        due = atoms["last_t"] > atoms["last_t"][age == 0].max() - 4 * self._leading.interval_s - 1
         return due & (age < _IN_SIGHT_BATCHES) & (atoms["live"] > 0) & (atoms["hits"] > 1)
 
     def _confirmed(self) -> NDArray[np.bool_]:
@@ -284,33 +253,3 @@ class Tracks(msgspec.Struct):
         false = ~self._confirmed() & (ago_s > 0) & (ago_s < _CLUTTER_S)
         intensity = clutter.log_intensity(rows[:, 1:5], self.atoms["last"][false], _SECTOR_M2)
         return intensity - np.log(ago_s[false].max(initial=1))
-
-    def _learn(self, z: Floats, steps: Floats, trusted: NDArray[np.bool_], first: bool) -> None:
-        """Moves `sensor` towards what successive rows of one vessel show. The `first` with
-        ids count several times."""
-        trusted &= steps[:, 0] != 0
-        if not (count := np.count_nonzero(trusted)):
-            return
-        dt, now, then = steps[trusted, 0], z[trusted].view(complex).T, steps[trusted, 1:5]
-        place, velocity = now - np.ascontiguousarray(then).view(complex).T
-        # Rows that are a minute apart differ by manoeuvres more than by noise.
-        share = 1 / (4 + dt * dt / 150)
-        speed = np.abs(now[1])
-        faster = speed - np.abs(now[1] - velocity)
-        under_way = np.abs(faster[speed > settings.MOVING_M_S])
-        self.speed_steps = np.append(self.speed_steps, under_way)[-_SPEED_STEPS:]
-        samples = np.array(
-            [
-                np.abs(place - (now[1] - velocity / 2) * dt) ** 2 * share + 4,
-                np.abs(velocity) ** 2 * share + 1e-4,
-                np.abs(dt) + 0.01,
-                faster * faster / 2 + 1e-4,
-            ]
-        )
-        # One long batch must teach as much as its scans would have, one by one. Until the noise is
-        # known, it cuts tracks into scraps, which would widen their pieces for good.
-        for _ in range(1 + min(int(count) // _LESSON_ROWS, _MOST_LESSONS) * first):
-            mean = np.minimum(samples, (self.sensor * _CLIP)[:, None]).sum(axis=1) / count * _UNCLIP
-            self.sensor += (mean - self.sensor) * count / (count + self.sensor_rows + _PRIOR_ROWS)
-        self.sensor[:2] = np.minimum(self.sensor[:2], np.square(settings.WORST_NOISE))
-        self.sensor_rows = min(self.sensor_rows + int(count), _SENSOR_ROWS)

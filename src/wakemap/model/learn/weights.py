@@ -1,52 +1,55 @@
-"""The weight of a row that has a track id: the seconds of vessel time that it stands for.
+"""The weight of a row: the seconds of vessel time that it stands for.
 
-    w = clip(t - t of the track's latest earlier row, LEAST_S, MOST_S)
+    w = the time that its source has watched since the track's latest earlier row, up to MOST_S
 
 A row pays for those seconds, and one within seconds that are paid for weighs LEAST_S. So a track
-weighs about its span in whatever order its rows come. A row with none in the GAP_S before it pays
-up to the track's next, if that is within GAP_S and came in an earlier batch. Else it gets the mean
-w of the rows that followed another, in the latest batch that had any. No row pays across time that
-was not watched.
-
-A sensor that misses scans also misses a vessel before its first row and after its last. Those two
-times add up to the mean gap by length, sum(w w) / sum(w), which such a row gets instead if its
-sensor scans all vessels alike. That is taken for at most twice the mean, as of random reports.
-Small batches of one such sensor pool their gaps.
-
-A stream's first scans show no gap, and then only the short ones. So each later row of those scans
-also pays what its track's first row has turned out to lack.
+weighs about its span in whatever order its rows come. A row with none in the GAP_S before it, or
+whose vessel has been out of sight since, pays up to the track's next, if that is within GAP_S and
+came in an earlier batch. Else it stands for its source's `Pace`.
 
 In a gap of over MOST_S, the vessel may have sailed on unheard, or lain at its berth. So a track's
 newest row then pays for more of the gap if its own speed needs that for the distance made good.
 """
 
 import math
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Sequence
+from operator import sub
 from statistics import median
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import Batch
+from wakemap.model.learn.pace import POOLED_ROWS, Pace
 from wakemap.model.settings.learn import GAP_S
+from wakemap.model.settings.present import MISSED_SCANS
+from wakemap.model.sources import recalled
 
 LEAST_S, MOST_S = 0.02, 120.0  # A repeated row keeps some weight.
 MOST_STATED_S = 3600.0
 """Of a row whose sensor gives its weight."""
-FIRST_S = 1.0
-"""Until there is such a batch."""
 MAX_TRACKS = 8192  # Forty full batches of ids that all differ.
 MAX_SPANS = 16
 """Of a track. Beyond that the farthest from its newest row is forgotten."""
 
-_STEADY_ROWS, _POOLED_ROWS, _FIRST_SCANS = 100, 32, 8
 _ASIDE_S, _ASIDE = 10, 0.1
 """A straight run may lead aside by so many seconds' way, and this share of itself."""
-_ALWAYS = np.array([[-np.inf], [np.inf]])
 
 Paid = list[float]
 """The starts and ends of spans, in order. A span holds its end, and not its start."""
+
+
+class Sight(NamedTuple):
+    """The times that a batch's rows may pay for."""
+
+    limits: Floats = np.array([[-np.inf], [-np.inf], [np.inf]])
+    """(3, n): since when each one's vessel has been in its source's water. Then the start and the
+    end of the unbroken watch around it."""
+    watched: Sequence[float] = ()
+    """The starts and ends of all that its source has stated."""
 
 
 class Weigher(msgspec.Struct):
@@ -56,80 +59,74 @@ class Weigher(msgspec.Struct):
     """The others, in order of their last row."""
     places: dict[int, tuple[float, float]] = {}
     """Of each track's newest row."""
-    usual_s: float = FIRST_S
-    steady_s: float = FIRST_S
-    """The same over many batches."""
-    source: str = ""
-    pooled: tuple[float, float, float] = 0.0, 0.0, 0.0
-    """The faded sums of 1, w and w w, over the latest gaps of that source."""
-    first_t: float | None = None
-    given: dict[int, float] | None = {}
-    """To each track's first row so far, or None after the first scans."""
+    paces: dict[str, Pace] = {}
+    """By source, in order of their last batch."""
 
-    def weigh(self, rows: Batch, unbroken: Floats = _ALWAYS, scan_s: float = 0) -> Floats:
-        """`unbroken` (2, n) is the watch around each row. A sensor that states the time of one slow
-        scan, `scan_s`, may pay that much."""
-        order, once, known = rows.t.argsort(kind="stable"), self.once, self.known
-        weights, firsts, most_s = [], [], scan_s if MOST_S < scan_s <= GAP_S else MOST_S
-        watch, speeds = np.broadcast_to(unbroken, (2, len(rows))), np.sqrt(rows.vx**2 + rows.vy**2)
-        columns = rows.t, np.asarray(rows.track), rows.x, rows.y, speeds, *watch
-        table = zip(*(own[order].tolist() for own in columns), strict=True)
-        last_t = dict(zip(columns[1][order].tolist(), rows.t[order].tolist(), strict=True))
-        for now, key, x, y, speed, since, until in table:
-            paid = known.pop(key, None) or once.pop(key, [])
-            (known if paid else once)[key] = paid
-            gap_s, own_s = now - paid[-1] if paid else math.inf, most_s
-            if most_s < gap_s <= GAP_S and speed >= KNOT_M_S:
-                own_s = max(math.dist((x, y), self.places[key]) / speed, most_s)
-            if gap_s > 0:
-                self.places[key] = x, y
-            if 0 < gap_s <= MOST_S and paid[-1] >= since:
-                paid[-1] = now
-            elif (gap_s := _pay(paid, now, since, until if now == last_t[key] else 0, own_s)) < 0:
-                firsts.append((paid, now))
-            weights.append(gap_s)
-        for tracks in (once, known):
-            for key in list(tracks)[: MAX_TRACKS // 4] if len(tracks) > MAX_TRACKS else ():
-                del tracks[key], self.places[key]
-        seconds = np.empty(len(rows))
-        seconds[order] = weights
-        first_s, due_s = self.usual_s, 0.0
-        if (follows := seconds > 0).any():
-            gaps_s = seconds[follows].clip(LEAST_S, most_s)
-            first_s = self.usual_s = float(gaps_s.mean())
-            due_s, by_length_s = self._pool(gaps_s, rows.watch.source if rows.watch else "")
-            if rows.watch and not rows.watch.ais:
-                first_s = due_s = min(by_length_s, 2 * due_s)
-            self.steady_s += (self.usual_s - self.steady_s) / (
-                1 + _STEADY_ROWS / int(follows.sum())
-            )
+    def pace(self, rows: Batch) -> Pace:
+        return recalled(self.paces, rows.watch.source if rows.watch else "", Pace)
+
+    def weigh(self, rows: Batch, sight: Sight = Sight(), interval_s: float = 0) -> Floats:  # noqa: B008
+        """If the ids are a tracker's, some gaps are chance, so its `interval_s` gives the pace."""
+        pace, scan_s = self.pace(rows), rows.watch.seconds if rows.watch and not interval_s else 0
+        pace.look(rows)
+        most_s = max(scan_s if MOST_S < scan_s <= GAP_S else MOST_S, pace.look_s)
+        speeds = np.sqrt(rows.vx**2 + rows.vy**2)
+        seconds, waits_s, firsts = self._pay(rows, speeds, sight, most_s)
+        gaps_s, follows, moves = seconds.clip(LEAST_S, most_s), seconds > 0, speeds >= KNOT_M_S
+        first_s, due_s = pace.learn(rows, gaps_s[follows & moves])
+        # A vessel that was surely out of its water says nothing of how often a sensor looks.
+        missed = sight.limits[0] <= rows.t - MISSED_SCANS * pace.again_s
+        if (again := moves & (waits_s > 0) & (waits_s <= GAP_S) & (follows | missed)).any():
+            kept = again & follows
+            pace.again_s = float(waits_s[kept].mean() if kept.any() else waits_s[again].min())
+        if interval_s:
+            seconds, duty = seconds.clip(max=most_s), min(pace.gap_s / pace.again_s, 1)
+            first_s = max(min(interval_s, most_s) * duty, pace.look_s) or first_s
+        else:
+            pace.make_up(rows, seconds, first_s, due_s)
+        if follows.any() and not interval_s:
+            pace.usual_s = float(gaps_s[follows].mean())
+        elif interval_s or not pace.gap_s:
+            pace.usual_s = first_s
         for paid, now in firsts:
             if (at := bisect_left(paid, now)) % 2 == 0 and paid[at : at + 1] == [now]:
-                paid[at] = max([now - self.usual_s, *paid[max(at - 1, 0) : at]])
-        self._make_up(rows, seconds, first_s, due_s)
-        return np.where(seconds < 0, first_s, seconds.clip(LEAST_S))
+                paid[at] = max([now - pace.first_s, *paid[max(at - 1, 0) : at]])
+        return np.where(seconds < 0, first_s, seconds).clip(LEAST_S, MOST_STATED_S)
 
-    def _pool(self, gaps_s: Floats, source: str) -> tuple[float, float]:
-        """Adds a batch's gaps, and returns the mean gap by number and by length."""
-        kept = math.exp(-len(gaps_s) / _POOLED_ROWS) * (source == self.source)
-        count, total, squares = (
-            kept * own + float((gaps_s**power).sum()) for power, own in enumerate(self.pooled)
-        )
-        self.source, self.pooled = source, (count, total, squares)
-        return total / count, squares / total
+    def _pay(
+        self, rows: Batch, speeds: Floats, sight: Sight, most_s: float
+    ) -> tuple[Floats, Floats, list[tuple[Paid, float]]]:
+        """What each row adds to its track, or -1, and how long after the track's newest it is. Then
+        the tracks and times of those with -1."""
+        order, once, known = rows.t.argsort(kind="stable"), self.once, self.known
+        limits, found, firsts = np.broadcast_to(sight.limits, (3, len(rows))), [], []
+        columns = rows.t, np.asarray(rows.track), rows.x, rows.y, speeds, *limits
+        table = zip(*(own[order].tolist() for own in columns), strict=True)
+        last_t = dict(zip(columns[1][order].tolist(), rows.t[order].tolist(), strict=True))
+        for now, key, x, y, speed, came, since, until in table:
+            paid = known.pop(key, None) or once.pop(key, [])
+            (known if paid else once)[key] = paid
+            wait_s, own_s = now - paid[-1] if paid else math.inf, most_s
+            if most_s < wait_s <= GAP_S and speed >= KNOT_M_S:
+                own_s = max(math.dist((x, y), self.places[key]) / speed, most_s)
+            if wait_s > 0:
+                self.places[key] = x, y
+            if 0 < wait_s <= MOST_S and came <= paid[-1] >= since:
+                paid[-1], gap_s = now, wait_s
+            else:
+                watched = sight.watched if since > -math.inf else ()
+                gap_s = _pay(paid, now, came, until if now == last_t[key] else 0, own_s, watched)
+                if gap_s < 0:
+                    firsts.append((paid, now))
+            found.append((gap_s, wait_s))
+        seconds, waits_s = np.reshape(found, (-1, 2))[order.argsort()].T
+        return seconds, waits_s, firsts
 
-    def _make_up(self, rows: Batch, seconds: Floats, first_s: float, due_s: float) -> None:
-        """Adds to the `seconds` of the first scans what their tracks lack of `due_s`."""
-        if (given := self.given) is None:
-            return
-        for row, key in enumerate(np.asarray(rows.track).tolist()):
-            if seconds[row] < 0:
-                given[key] = first_s
-            elif seconds[row] > 0 and given.get(key, due_s) < due_s:
-                seconds[row], given[key] = seconds[row] + due_s - given[key], due_s
-        self.first_t = self.first_t or float(rows.t.min())
-        if 0 < _FIRST_SCANS * due_s < abs(rows.t - self.first_t).max() or len(given) > MAX_TRACKS:
-            self.given = None
+    def drop(self, keys: Iterable[int]) -> None:
+        """Of tracks that will have no more rows."""
+        for key in keys:
+            for table in self.once, self.known, self.places:
+                table.pop(key, None)
 
     def lag_s(self, rows: Batch) -> float:
         """What to add to a batch's times, if a sample of its vessels have sailed straight from or
@@ -137,7 +134,7 @@ class Weigher(msgspec.Struct):
         if rows.track is None or rows.watch or rows.age_s is not None:
             return math.nan
         lags_s = []
-        for row in range(0, len(rows), len(rows) // _POOLED_ROWS + 1):
+        for row in range(0, len(rows), len(rows) // POOLED_ROWS + 1):
             key, velocity = int(rows.track[row]), complex(rows.vx[row], rows.vy[row])
             if (paid := self.known.get(key) or self.once.get(key)) and abs(velocity) > KNOT_M_S:
                 took_s = (complex(rows.x[row], rows.y[row]) - complex(*self.places[key])) / velocity
@@ -151,20 +148,24 @@ class Weigher(msgspec.Struct):
             paid[:] = paid[-1:] * 2
 
 
-def _pay(paid: Paid, t: float, resumed_t: float, until_t: float, most_s: float) -> float:
+def _pay(
+    paid: Paid, t: float, came_t: float, until_t: float, most_s: float, watched: Sequence[float]
+) -> float:
     """The seconds that a row adds to its track's, or -1 if it has no neighbour to measure by."""
     at = bisect_left(paid, t)
     if at % 2 or paid[at : at + 2] == [t, t]:
         return 0
-    start = end = t
-    if at and t - paid[at - 1] <= GAP_S and paid[at - 1] >= resumed_t:
+    edges = [t, t]
+    if at and t - paid[at - 1] <= GAP_S and paid[at - 1] >= came_t:
         start = max(paid[at - 1], t - most_s)
+        breaks = watched[bisect_right(watched, start) : bisect_left(watched, t - 1e-6)]
+        edges = [start, *breaks, t][len(breaks) % 2 :]
     elif at < len(paid) and 0 <= paid[at] - t <= GAP_S and paid[at] <= until_t:
-        end = min(paid[at], t + most_s)
-    paid[at:at] = start, end
-    for joint in at + 1, at - 1:
+        edges[1] = min(paid[at], t + most_s)
+    paid[at:at] = edges
+    for joint in at + len(edges) - 1, at - 1:
         if 0 < joint < len(paid) - 1 and paid[joint] == paid[joint + 1]:
             del paid[joint : joint + 2]
-    if len(paid) > 2 * MAX_SPANS:
+    while len(paid) > 2 * MAX_SPANS:
         del paid[slice(2) if t - paid[0] > paid[-1] - t else slice(-2, None)]
-    return end - start or -1
+    return math.fsum(map(sub, edges[1::2], edges[::2])) or -1

@@ -12,12 +12,11 @@ import numpy as np
 from msgspec import structs
 
 from wakemap.area import Floats
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Watch
 from wakemap.model.publish.lags import MOST_LAGS, Lags, Outside
 from wakemap.model.publish.stream_time import StreamTime
 from wakemap.model.settings import present as settings
-
-_MOST_SOURCES = 64
+from wakemap.model.sources import recalled
 
 
 class _Sensor(msgspec.Struct, array_like=True):
@@ -57,14 +56,12 @@ class Clock(StreamTime):
         watch, t = batch.watch, batch.t.clip(0, settings.LATEST_T)
         self.lags.misdated = self.lags.trailing = None
         name = "+" + watch.source if watch else ""
-        sensor = self.sensors[name] = self.sensors.pop(name, _Sensor())
-        if len(self.sensors) > _MOST_SOURCES:
-            del self.sensors[next(iter(self.sensors))]
+        sensor = recalled(self.sensors, name, _Sensor)
         clock = batch.arrived_t + outside.clock_error_s
         if not batch.arrived_t or clock < settings.UNSET_T:
             clock = 0.0
-        if not watch:
-            batch = replace(batch, t=(t := self._gathered(t)))
+        t, watch = _within(t, watch) if watch else (self._gathered(t), None)
+        batch = replace(batch, t=t, watch=watch)
         every = np.append(t, watch.t) if watch else t
         ages_s = np.full(len(every), np.nan)
         if batch.age_s is not None:
@@ -100,6 +97,16 @@ class Clock(StreamTime):
         near = np.abs(t[:, None] - np.append(t, heard)) < settings.DOUBTED_S
         lone = (near.sum(axis=1) == 1) & (self.now > 0)
         return np.where(lone | (lone.mean() > 0.5), self.now, t)
+
+
+def _within(t: Floats, watch: Watch) -> tuple[Floats, Watch]:
+    """No row is much later than its watch. A watch that ends with its newest row takes no date from
+    a few that lie far ahead of the others."""
+    if len(t) > 2 and watch.t == t.max() and np.ptp(t) > watch.seconds + settings.STEP_S:
+        middle = np.median(t)
+        spread_s = max(watch.seconds, settings.FENCE * np.median(np.abs(t - middle)))
+        watch = structs.replace(watch, t=float(t[t <= middle + spread_s + settings.STEP_S].max()))
+    return np.where((t > watch.t + settings.STEP_S) & (watch.seconds > 0), watch.t, t), watch
 
 
 def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:

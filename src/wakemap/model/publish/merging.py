@@ -17,6 +17,7 @@ from wakemap.model.settings import present as settings
 
 STAYS_OF_A_SQUARE = 4
 _MOST_SQUARES, _ROUNDED = 3800, 1 / 32
+_MOST_OUTLINES = stays.LIMITS["mark"][1] // len(stays.TURNS)
 _POOL_M = 16 * SQUARE_M
 _KIND = ["sensor", "shape", "source", "mark"]
 _SPREAD = "xx", "xy", "yy"
@@ -37,6 +38,9 @@ class Kept(msgspec.Struct):
         leeway = 1.0 if moves or outline is None else _ROUNDED
         if outline is not None:
             stay[["shape", "mark"]] = POLYGON, self._mark(outline, leeway * settings.TURNED)
+            if stays.outlines_of(stay)[0] >= _MOST_OUTLINES:  # A body has no room for its corners.
+                self._reshape(stay[0], DISC, 0)
+                del self.outlines[_MOST_OUTLINES]
         table, (new,) = self.table, stay
         near = (table[_KIND] == new[_KIND]) & continues(table, new["start"], new["end"])
         near &= np.abs(table["rx"] - new["rx"]) <= leeway * settings.RANGE_CHANGE * new["rx"]
@@ -82,10 +86,20 @@ class Kept(msgspec.Struct):
         table[["shape", "mark", "rx", "ry"]][oldest] = DISC, 0, radius, radius
         if len(oldest) > settings.MOST_STAYS:
             self.table = np.r_[np.delete(table, oldest), _pooled(table[oldest])]
-        while len(at := np.flatnonzero(self.table["shape"] != BOX)) > settings.MOST_STAYS:
+        while len(at := self._crowded()):
             self._merge_cheapest(at[: 2 * settings.MOST_STAYS])
         used = stays.outlines_of(self.table[self.table["shape"] == POLYGON])[0]
         self.outlines = {number: own for number, own in self.outlines.items() if number in used}
+
+    def _crowded(self) -> NDArray[np.intp]:
+        """The discs and polygons, if there are too many. The sources with most come first."""
+        at = np.flatnonzero(self.table["shape"] != BOX)
+        _, source, counts = np.unique(
+            self.table["source"][at], return_inverse=True, return_counts=True
+        )
+        if len(at) < settings.MOST_STAYS + min(len(counts), settings.MOST_SOURCES):
+            return at[:0]
+        return at[(-counts[source]).argsort(kind="stable")]
 
     def _merge_cheapest(self, among: NDArray[np.intp]) -> None:
         """The last stay takes the place that this frees, so that all others keep theirs."""

@@ -19,6 +19,7 @@ class Spans(msgspec.Struct):
     edges: list[float] = []
     """The starts and ends, in order."""
     seconds: float = 0.0
+    forgotten_t: float = -np.inf
 
     @property
     def start(self) -> float:
@@ -36,6 +37,7 @@ class Spans(msgspec.Struct):
         ends = [] if last % 2 else [end]
         gaps = starts + edges[first:last] + ends
         edges[first:last] = starts + ends
+        self.forgotten_t = max([self.forgotten_t, *edges[: -2 * MOST_SPANS]])
         del edges[: -2 * MOST_SPANS]
         new = [(a, b) for a, b in zip(gaps[::2], gaps[1::2], strict=True) if a < b]
         self.seconds += sum(b - a for a, b in new)
@@ -58,6 +60,14 @@ class Spans(msgspec.Struct):
             return end - np.minimum(np.maximum(t, start), end)
         upto = self._upto()
         return np.interp(t, self.edges, upto[-1] - upto)
+
+    def lacks_s(self, start: float, end: float) -> float:
+        """The seconds of a span that it does not hold."""
+        return float(end - start - self.since(start) + self.since(end))
+
+    def recalls(self, t: float) -> bool:
+        """Whether it still has all its spans from this time on."""
+        return t >= self.forgotten_t
 
     def before(self, t: Any, seconds: Any) -> Any:
         """The times from which there are so many seconds up to `t`."""

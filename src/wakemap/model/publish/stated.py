@@ -1,8 +1,12 @@
 """The stays of the sensors that say what they watched.
 
-A source's second counts once, however often it is stated. Each square of AIS has stays of its own.
+A source's second counts once in each water, however often it is stated. Each square of AIS has
+stays of its own.
+
 A source that has sent only empty batches lends its watch to the rows that come without one.
 """
+
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -13,11 +17,14 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Batch, Disc, Polygon, Squares, Watch, Water
 from wakemap.model.publish import merging, stays
-from wakemap.model.publish.spans import Spans
+from wakemap.model.publish.spans import Span, Spans
 from wakemap.model.publish.stays import BOX, DISC, Places, Stays, Table
 from wakemap.model.settings import present as settings
+from wakemap.model.sources import recalled
 
-_MOST_SOURCES, _MOST_TILES, _RINGS, _MOST_LISTENED_S = 64, 16, 100, 255
+_MOST_TILES, _RINGS, _MOST_LISTENED_S = 16, 100, 255
+_SPOTS = np.sqrt((np.arange(32) + 0.5) / 32) * np.exp(2.39996j * np.arange(32))
+"""They lie evenly over the unit disc."""
 
 
 class _Source(msgspec.Struct):
@@ -25,6 +32,8 @@ class _Source(msgspec.Struct):
     last: Watch | None = None
     rings: Floats = msgspec.field(default_factory=lambda: np.zeros((8, _RINGS + 1)))
     """Its rows, by their bearing and by their distance as a share of the stated range."""
+    range_m: float = 0.0
+    """The longest that it has stated."""
     graded_t: float = 0.0
     has_rows: bool = False
     """Whether any have come together with its watch."""
@@ -42,6 +51,13 @@ class Stated(msgspec.Struct):
     kept: merging.Kept = msgspec.field(default_factory=merging.Kept)
     sources: dict[int, _Source] = {}
     """In the order of their latest watches."""
+    inherited: Spans = msgspec.field(default_factory=Spans)
+    """The times of the squares that came in bodies, which the `sources` do not know."""
+
+    def absorb(self, its: Stays) -> None:
+        self.kept.absorb(its)
+        for span in sorted(set(its.table[its.table["shape"] == BOX][["start", "end"]].tolist())):
+            self.inherited.add(*span)
 
     def lent(self, batch: Batch) -> Watch | None:
         """For rows without a watch: that of a source which sends no rows, carried on up to them."""
@@ -54,38 +70,41 @@ class Stated(msgspec.Struct):
                     return structs.replace(own.last, t=own.last.t + since_s, seconds=since_s)
         return None
 
-    def add(self, watch: Watch, batch: Batch) -> tuple[NDArray[np.bool_], Floats]:
-        """Returns which rows lie in its water, and (2, n) the unbroken watch around each."""
+    def add(self, watch: Watch, batch: Batch) -> tuple[NDArray[np.bool_], Spans]:
+        """Returns which rows lie in its water, and when its source has watched."""
         number, water = stays.source_number(watch.source), watch.water
-        own = self.sources[number] = self.sources.pop(number, _Source())
-        if len(self.sources) > _MOST_SOURCES:
-            del self.sources[next(iter(self.sources))]
+        own = recalled(self.sources, number, _Source)
         span, sensor = (watch.t - watch.seconds, watch.t), stays.AIS if watch.ais else stays.RADAR
-        spans = own.spans_of(water) if stays.is_file(number) else own.spans
-        new = spans.add(*span, settings.JITTER_S) if watch.seconds else []
+        spans = own.spans
+        new = unheard = spans.add(*span, settings.JITTER_S) if watch.seconds else []
+        if stays.is_file(number):
+            spans = own.spans_of(water)
+            new = spans.add(*span, settings.JITTER_S) if watch.seconds else []
         inside = _holds(water, batch)
         if isinstance(water, Squares):
-            self._add_squares(stays.one(*span, sensor=sensor, source=number), water)
+            unheard_s = sum(
+                self.inherited.lacks_s(*part) for part in unheard if own.spans.recalls(part[0])
+            )
+            self._add_squares(stays.one(*span, sensor=sensor, source=number), water, unheard_s)
             own.graded_t = own.graded_t if water.grades is None else watch.t
         else:
-            if (moves := self.is_moving(watch)) and watch.seconds > settings.STEP_S:
-                new = [span]  # No sensor moves in such strides.
+            moves = self.is_moving(watch)
+            if not stays.is_file(number) and sum(b - a for a, b in new) < watch.seconds / 2:
+                new = self._unwatched(number, water, span, new)
             for part in new:
                 self._add_shape(stays.one(*part, sensor=sensor, source=number), water, moves)
         if isinstance(water, Disc):
-            inside = _ranged(own, watch, water, batch)
+            inside, own.range_m = _ranged(own, watch, water, batch), max(own.range_m, water.range_m)
         if watch.t > own.graded_t + settings.OWNED_S:
             self.kept.table["mark"][self._squares_of(number)] = 0
         own.last, own.has_rows = watch, own.has_rows or bool(batch.watch and len(batch))
-        return inside, spans.around(batch.t)
+        return inside, spans
 
     def swept(self, watch: Watch, batch: Batch) -> NDArray[np.bool_]:
-        """Whether a polygon that moves has only just come over each row's vessel."""
+        """Whether water that moves has only just come over each row's vessel."""
         own = self.sources.get(stays.source_number(watch.source), _Source())
-        if own.last and isinstance(own.last.water, Polygon) and self.is_moving(watch):
-            ago_s = watch.t - own.last.t
-            then = batch.x - ago_s * batch.vx, batch.y - ago_s * batch.vy
-            return ~shapely.contains_xy(_shape(own.last.water), *then)
+        if own.last and self.is_moving(watch):
+            return ~was_in(own.last.water, batch, watch.t - own.last.t)
         return np.zeros(len(batch), bool)
 
     def is_moving(self, watch: Watch) -> bool:
@@ -100,9 +119,28 @@ class Stated(msgspec.Struct):
         every = self.kept.stays()
         for number, own in self.sources.items():
             if (share := _reach(own.rings)) < 1:
+                # A body's discs are cut already, so a second cut must leave them as they are.
                 discs = (every.table["source"] == number) & (every.table["shape"] == DISC)
-                every.table["rx"][discs] *= share
+                discs &= every.table["rx"] <= own.range_m + settings.NOISE_M
+                every.table["rx"][discs] = every.table["rx"][discs].clip(max=share * own.range_m)
         return every
+
+    def _unwatched(
+        self, source: int, water: Disc | Polygon, span: Span, new: list[Span]
+    ) -> list[Span]:
+        """The parts of a span in which most of some water was in no stay of its source. A stay may
+        have gaps, so the parts that are `new` to the source stand if they are longer."""
+        its, spots, known = self.kept.stays(), _spots(water), Spans()
+        table = its.table
+        its = its.take(
+            (table["source"] == source) & (table["end"] > span[0]) & (table["start"] < span[1])
+        )
+        stay = its.covering(spots.real, spots.imag)[1]
+        for start, end in its.table[np.flatnonzero(2 * np.bincount(stay) > len(spots))][
+            ["start", "end"]
+        ].tolist():
+            known.add(start, end, settings.JITTER_S)
+        return max(new, known.add(*span), key=lambda parts: sum(b - a for a, b in parts))
 
     def _add_shape(self, stay: Table, water: Disc | Polygon, moves: bool) -> None:
         if isinstance(water, Disc):
@@ -118,8 +156,9 @@ class Stated(msgspec.Struct):
         table = self.kept.table
         return np.flatnonzero((table["shape"] == BOX) & (table["source"] == source))
 
-    def _add_squares(self, like: Table, water: Squares) -> None:
-        """`like` has the watch's source and time."""
+    def _add_squares(self, like: Table, water: Squares, unheard_s: float) -> None:
+        """`like` has the watch's source and time. A stay does not say where its gaps are, so the
+        `unheard_s` that the source had not stated of any water count even within one."""
         table, (start, end, source) = self.kept.table, like[["start", "end", "source"]].item()
         centres = _centres(np.array(water.column), np.array(water.row))
         (centres, first), mine = np.unique(centres, return_index=True), self._squares_of(source)
@@ -142,7 +181,11 @@ class Stated(msgspec.Struct):
         table = self.kept.table = np.concatenate([table, new])
 
         gap_s = start - table["end"][at]
-        table["seconds"][at] += (end - start - np.bincount(square, known_s, len(at))).clip(0)
+        new_s = end - start - np.bincount(square, known_s, len(at))
+        np.minimum.at(first_t := np.full(len(at), start), square, old["start"])
+        np.maximum.at(last_t := np.full(len(at), end), square, old["end"])
+        room_s = last_t - first_t - np.bincount(square, old["seconds"], len(at))
+        table["seconds"][at] += new_s.clip(min(unheard_s, end - start), room_s.clip(0))
         table["seconds"][at] += np.where(gap_s < settings.JITTER_S, gap_s.clip(0), 0)
         table["start"][at] = np.minimum(table["start"][at], start)
         table["end"][at] = np.maximum(table["end"][at], end)
@@ -157,15 +200,30 @@ class Stated(msgspec.Struct):
             self.kept.bound(table[at[fresh & crowded]])
 
 
-def _holds(water: Water, batch: Batch) -> NDArray[np.bool_]:
+def was_in(water: Water, batch: Batch, ago_s: float) -> NDArray[np.bool_]:
+    """Whether each row's vessel was in the water so long before, if it has held its velocity."""
+    then = replace(batch, x=batch.x - ago_s * batch.vx, y=batch.y - ago_s * batch.vy)
+    return _holds(water, then, 0)
+
+
+def _holds(water: Water, batch: Batch, noise_m: float = settings.NOISE_M) -> NDArray[np.bool_]:
     """Whether each row lies in the water. Noise may take it a little outside."""
     z = batch.x + 1j * batch.y
     if isinstance(water, Disc):
-        return np.less_equal(abs(z - complex(water.x, water.y)), water.range_m + settings.NOISE_M)
+        return np.less_equal(abs(z - complex(water.x, water.y)), water.range_m + noise_m)
     if isinstance(water, Squares):
         centres = _centres(np.array(water.column), np.array(water.row))
         return np.isin(_centres(batch.x // SQUARE_M, batch.y // SQUARE_M), centres)
-    return shapely.dwithin(_shape(water), shapely.points(batch.x, batch.y), settings.NOISE_M)
+    return shapely.dwithin(_shape(water), shapely.points(batch.x, batch.y), noise_m)
+
+
+def _spots(water: Disc | Polygon) -> Places:
+    if isinstance(water, Disc):
+        return np.asarray(complex(water.x, water.y) + water.range_m * _SPOTS)
+    corners, shape = _corners(water), _shape(water)
+    spots = corners.mean() + np.abs(corners - corners.mean()).max() * _SPOTS
+    middle = shapely.get_coordinates(shape.representative_point()) @ np.array([1, 1j])
+    return np.append(spots[shapely.contains_xy(shape, spots.real, spots.imag)], middle)
 
 
 def _shape(polygon: Polygon) -> shapely.Polygon:

@@ -9,12 +9,13 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
+from wakemap.model.learn.weights import Sight
 from wakemap.model.publish import stays
 from wakemap.model.publish.assumed import Assumed
 from wakemap.model.publish.dates import Clock
 from wakemap.model.publish.lags import Move, Outside
 from wakemap.model.publish.spans import Span, Spans
-from wakemap.model.publish.stated import Stated
+from wakemap.model.publish.stated import Stated, was_in
 from wakemap.model.publish.stays import ASSUMED, Stays
 from wakemap.model.settings import present as settings
 
@@ -28,12 +29,23 @@ class Scene(NamedTuple):
     """With dates for its times, and track ids that no other source has."""
     inside: NDArray[np.bool_]
     """Which of the batch's rows these are."""
-    unbroken: Floats
-    """(2, n): no row stands for any time outside these two, since that was not watched."""
-    swept: NDArray[np.bool_]
-    """Whether each was out of sight until this watch."""
+    sight: Sight
+    moves: bool
+    """Whether its sensor does."""
     moved: Move | None
     """What this batch has shown of the few before it."""
+
+    def in_sight(self, again_s: float) -> Sight:
+        """For a sensor that sees a vessel so often. One that it has missed for long has been out of
+        sight, if the sensor moves or the vessel has come from outside."""
+        batch, (came_t, since_t, until_t) = self.batch, self.sight.limits
+        longest_s, lost = settings.MISSED_SCANS * again_s, np.full(len(batch), self.moves)
+        if self.moves:
+            until_t = np.minimum(until_t, batch.t + longest_s)
+        elif batch.watch and not batch.watch.ais:
+            lost = ~was_in(batch.watch.water, batch, longest_s)
+        came_t = np.where(lost, np.maximum(came_t, batch.t - longest_s), came_t)
+        return self.sight._replace(limits=np.array([came_t, since_t, until_t]))
 
 
 class Watching(msgspec.Struct):
@@ -47,26 +59,22 @@ class Watching(msgspec.Struct):
         """Dates a batch, and takes note of its watch."""
         batch = self.clock.date(batch, outside, usual_s)
         moved = self.clock.lags.misdated and self._shift(self.clock.lags.misdated)
+        limits, spans = Sight().limits.repeat(len(batch), axis=1), Spans()
         if (watch := batch.watch or self.stated.lent(batch)) is None:
-            unbroken = np.array([self.assumed.resumed_t(batch.t), np.full(len(batch), np.inf)])
-            swept = np.zeros(len(batch), bool)
+            limits[0] = self.assumed.resumed_t(batch.t)
             moves, inside = self.assumed.roving.moves, np.ones(len(batch), bool)
         else:
-            moves = self.stated.is_moving(watch) and not watch.ais
-            swept = self.stated.swept(watch, batch)
-            inside, unbroken = self.stated.add(watch, batch)
-            unbroken[0, swept] = watch.t - watch.seconds
+            if moves := self.stated.is_moving(watch) and not watch.ais:
+                limits[0, self.stated.swept(watch, batch)] = watch.t - watch.seconds + 1e-3
+            inside, spans = self.stated.add(watch, batch)
+            limits[1:] = spans.around(batch.t)
             inside, batch = inside | (batch.watch is None), replace(batch, watch=watch)
-            usual_s = max(usual_s, min(watch.seconds, settings.PAUSE_S))
-        if moves:  # A vessel that was missed for long has been out of sight.
-            longest_s = settings.MISSED_SCANS * usual_s
-            unbroken = unbroken.clip(batch.t - longest_s, batch.t + longest_s)
         if not inside.all():
-            batch, unbroken = batch[inside], unbroken[:, inside]
+            batch, limits = batch[inside], limits[:, inside]
         if watch and watch.source and batch.track is not None:
             mixed = stays.source_number(watch.source) * _MIXING % (1 << 62)
             batch = replace(batch, track=batch.track ^ mixed)
-        return Scene(batch, inside, unbroken, swept[inside], moved)
+        return Scene(batch, inside, Sight(limits, spans.edges), moves, moved)
 
     def cover(self, batch: Batch, seconds: Floats, usual_s: float) -> list[Span]:
         """Once a scene's rows are weighed. Returns the times that it adds to those watched."""
@@ -96,7 +104,7 @@ class Watching(msgspec.Struct):
         """Adds the stays of a body of this time, which had so many vessels recently."""
         assumed = its.table["sensor"] == ASSUMED
         self.clock.now = max(self.clock.now, float(now))
-        self.stated.kept.absorb(its.take(~assumed))
+        self.stated.absorb(its.take(~assumed))
         for span in self.assumed.absorb(its.table[assumed], vessels, saw_them_leave):
             self.spans.add(*span)
         for start, end, seconds in sorted(set(its.table[["start", "end", "seconds"]].tolist())):

@@ -8,6 +8,8 @@ Those of traffic were chosen by `wakemap score --ahead`: see journal/scoring-the
 MOST_STAYS = 64
 """Of a stream's discs and polygons. With half, a lone craft's exposure is twice as far off
 after a day."""
+MOST_SOURCES = 512
+"""That a stream tells apart. Each after the first adds one to its stays."""
 MOVED, RANGE_CHANGE, TURNED = 0.5, 0.2, 0.08
 """A new stay begins once the centre, the range or a corner is off by this share of the range,"""
 PAUSE_S = 30
@@ -130,6 +132,9 @@ LOOKED_S = 60
 """Where stated watches have so much exposure, a caller that says nothing and moves has none."""
 LEAST_KIND = 0.05
 """Radar or AIS counts for at least this share of the other."""
+HABIT_S = 14 * 86_400
+"""What is usual takes two turns of the week to show. For a time of the week, a new route's traffic
+is the mean of at least so long, and no shorter silence closes a route."""
 HOUR_VESSELS = 2.0, 10.0, 40.0, 4.0
 """The vessel hours at which a profile counts by half: the fleet's by the hour of the day, with
 weekends apart and by the hour of the week, and then a stream's."""

@@ -35,6 +35,10 @@ class _Lives(NamedTuple):
     """Since it began."""
     share: Floats
     """Of all the watch there."""
+    usual_share: Floats
+    """The same, if it had begun at least HABIT_S ago."""
+    away_s: Floats
+    """Since its last vessel, watched or not."""
     dormant: NDArray[np.bool_]
 
 
@@ -79,6 +83,12 @@ class Present:
         """For how long each pattern's water has been watched since it began."""
         return self._lives.age_s
 
+    def listed(self, when: When) -> NDArray[np.bool_]:
+        """Which patterns a map has."""
+        if isinstance(when, str):
+            return ~self.dormant | (when == "all")
+        return ~self.dormant | (self._lives.away_s <= settings.HABIT_S)
+
     def vessels(self, when: When) -> Floats:
         """(c,): how many to expect under way."""
         if when not in self._vessels:
@@ -121,7 +131,7 @@ class Present:
     def _in_cells(self, when: When) -> Floats:
         if isinstance(when, str):
             return self._usual if when == "all" else self._expected
-        return self._running * week.factors(self._census.watches.each, when)[self.cells.stream]
+        return self._habitual * week.factors(self._census.watches.each, when)[self.cells.stream]
 
     def _by_component(self, values: Floats) -> Floats:
         return np.bincount(self.cells.component, values, len(self._labels)).astype(float)
@@ -156,9 +166,12 @@ class Present:
         piece, group = cells.component[at], groups[cells.component[at]]
         first_t = -_most(groups[held], -self._records["first_t"][held], count)[group]
         last_t = _most(groups[held], self._records["last_t"][held], count)[group]
-        lately_t = np.minimum(first_t, exposure.now[at] - settings.MEMORY_S[1])
-        times = np.array([first_t, last_t, lately_t, np.full(len(at), -1.0)])
-        age_s, silent_s, lived_s, ever_s = exposure.since(at, times)
+        now = exposure.now[at]
+        begun_t = np.minimum(first_t, [now - settings.MEMORY_S[1], now - settings.HABIT_S])
+        watched_s = exposure.since(at, np.array([first_t, last_t, *begun_t, np.full(len(at), -1)]))
+        # Sensors that watched together did not make the time pass any faster.
+        age_s, silent_s = np.minimum(watched_s[:2], [now - first_t, now - last_t]).clip(0)
+        lived = (watched_s[2:4] + 1) / (watched_s[4] + 1)
 
         # Its traffic may also have passed while other streams had the watch.
         longest_s, own_s, passes = (each[piece] for each in self._history)
@@ -166,9 +179,10 @@ class Present:
         passes = passes * (1 + (life_s - own_s) / own_s.clip(settings.EPISODE_S))
         late = silent_s > pulses.patience_s(longest_s, life_s, passes, settings.QUIET_S)
         votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
-        share = np.bincount(group, (lived_s + 1) / (ever_s + 1), count) / settings.SAMPLES
+        share, usual_share = (np.bincount(group, own, count) / settings.SAMPLES for own in lived)
         dormant = np.bincount(group, votes, count) > 0
-        return _Lives(_most(group, age_s, count).clip(0), share, dormant)
+        age_s, away_s = (_most(group, own, count).clip(0) for own in (age_s, now - last_t))
+        return _Lives(age_s, share, usual_share, away_s, dormant)
 
     @cached_property
     def _gone(self) -> NDArray[np.bool_]:
@@ -196,6 +210,15 @@ class Present:
         cells, share = self.cells, np.r_[self._lives.share.clip(1e-9, 1), 1]
         running = cells.awake & ~self._gone[cells.component]
         return self._usual * running / share[self._labels[cells.component]]
+
+    @cached_property
+    def _habitual(self) -> Floats:
+        """The same for a time of the week. A route may rest for a night or a weekend."""
+        labels, lives = self._labels, self._lives
+        own_s = self._now[self._stream] - self._records["last_t"]
+        closed = self._gone & (np.maximum(np.r_[lives.away_s, 0][labels], own_s) > settings.HABIT_S)
+        share = np.r_[lives.usual_share.clip(1e-9, 1), 1][labels]
+        return self._usual * (~closed / share)[self.cells.component]
 
     @cached_property
     def _seen(self) -> Floats:
@@ -278,7 +301,9 @@ class Present:
         memory_s, watched_s = 2 * settings.MEMORY_S[1], self._census.watches.seconds
         window_s = (memory_s * np.tanh(watched_s / memory_s))[self._stream]  # A plain one as noisy.
         span_m = np.hypot(*(most(place) + most(-place) for place in self._xy.T))
-        vessels[1] *= np.maximum(1, window_s * speed / (span_m + most(length_m)))
+        # Pieces that share water make up its speed by their vessels, so all have the same window.
+        shared_s = total(window_s * (vessels[1] + 1e-12)) / total(vessels[1] + 1e-12)
+        vessels[1] *= np.maximum(1, shared_s * speed / (span_m + most(length_m)))
         return observed, vessels, window_s
 
 

@@ -80,8 +80,8 @@ class Exposure:
         """(n,) That of all time, where it is a plain sum as `at` gives it. Elsewhere 0."""
 
     def since(self, at: Ints, t: Floats) -> Floats:
-        """The time for which these cells were watched from (k, n) times on. Sensors that watched
-        together do not make it pass any faster."""
+        """The time for which these cells were watched from (k, n) times on. Sensors add up, as
+        they do in `fleet`."""
         drawn, stream = self._watches.drawn
         point, stay, share = drawn.covering(self._cells.x[at], self._cells.y[at])
         own, now = drawn.table[stay], self._watches.now[stream[stay]]
@@ -89,17 +89,16 @@ class Exposure:
         for total, since_t in zip(seconds, t, strict=True):
             part = (stays.share_since(own, since_t[point]) - stays.share_since(own, now)).clip(0)
             total += np.bincount(point, share * part * own["seconds"], len(at))
-        return np.minimum(seconds, self.now[at] - t).clip(0)
+        return np.array(seconds)
 
     def at(self, x: Floats, y: Floats) -> tuple[Floats, Floats]:
         """The seconds for which sensors have watched some points, and when one last did, or NaN."""
         drawn, stream = self._watches.drawn
-        point, stay, share = drawn.covering(x, y)
         seconds, last_t = self._assumed.at(x, y)
-        np.maximum.at(
-            last_t, point, np.minimum(drawn.table["end"], self._watches.now[stream])[stay]
-        )
-        seconds += np.bincount(point, share * drawn.table["seconds"][stay], len(x))
+        ends = np.minimum(drawn.table["end"], self._watches.now[stream])
+        for point, stay, share in drawn.covering_in_parts(x, y):
+            np.maximum.at(last_t, point, ends[stay])
+            np.add.at(seconds, point, share * drawn.table["seconds"][stay])
         return seconds, np.where(seconds > 0, last_t, np.nan)
 
     def _exact(self, at: Ints) -> tuple[Floats, Floats, Floats]:

@@ -1,0 +1,99 @@
+"""How often one source looks at a vessel under way. A row that follows no other stands for that.
+
+It is the mean gap between such a vessel's rows, in the latest batch that had any. A sensor that
+misses scans also misses a vessel before its first row and after its last. Those two times add up
+to the mean gap by length, sum(w w) / sum(w), which serves instead if the sensor scans all vessels
+alike. That is taken for at most twice the mean, as of random reports. Small batches pool their
+gaps.
+
+A slow sensor may see no vessel twice. So a row stands for at least one *look*: the watched
+time from one scan to the next.
+
+A source's first scans show no gap, and then only the short ones. So each later row of those scans
+also pays what its track's first row has turned out to lack.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.batch import Batch
+from wakemap.model.settings import present
+
+FIRST_S = 1.0
+"""Until a source has shown a gap or a look."""
+POOLED_ROWS = 32
+_FIRST_SCANS, _MOST_GIVEN = 8, 8192
+_SCAN_S = 5.0
+"""The rows of one scan lie within this time. A faster sensor sees its vessels twice."""
+
+
+class Pace(msgspec.Struct):
+    gap_s: float = 0.0
+    """Of the vessels under way, or 0 if that is not known. Moored ones report at another rate."""
+    usual_s: float = FIRST_S
+    """Of all vessels."""
+    again_s: float = FIRST_S
+    """How soon it sees a vessel again, whether or not it has kept it in sight."""
+    look_s: float = 0.0
+    last: tuple[float, float] = -math.inf, FIRST_S
+    """When its last batch ended, and the look that this showed."""
+    pooled: tuple[float, float, float] = 0.0, 0.0, 0.0
+    """The faded sums of 1, w and w w, over its latest gaps."""
+    first_t: float | None = None
+    given: dict[int, float] | None = {}
+    """To each track's first row so far, or None after the first scans."""
+
+    def look(self, rows: Batch) -> None:
+        """Takes note of a batch's scans. A few rows may only end a long and empty watch, so it
+        takes two such batches to show a long look."""
+        (was_t, was_s), t = self.last, np.sort(rows.t)
+        end_t = rows.watch.t if rows.watch else float(t[-1])
+        if end_t == was_t:  # It is one batch in parts.
+            return
+        first = np.flatnonzero(np.diff(t, prepend=-np.inf) > _SCAN_S)
+        look_s = rows.watch.seconds if rows.watch else float(t[0]) - was_t
+        look_s = float(np.diff(t[first]).min(initial=look_s))
+        scan = t[first].searchsorted(rows.t, "right") - 1
+        once = len(set(zip(scan.tolist(), np.asarray(rows.track).tolist(), strict=True))) == len(t)
+        full = len(t) >= present.MAJORITY_ROWS * len(first)
+        stated = rows.watch or (len(t) > len(first) and _SCAN_S < look_s <= present.GAP_S)
+        if not (stated and once and (rows.t - t[first][scan]).max() <= _SCAN_S):
+            look_s = 0.0
+        at_once = full and len(first) == 1 and t[0] == end_t
+        self.last, self.look_s = (end_t, look_s), look_s if at_once else min(look_s, was_s)
+
+    def learn(self, rows: Batch, gaps_s: Floats) -> tuple[float, float]:
+        """From the gaps of a batch's vessels under way: the weight of a first row in it, and what
+        earlier ones are due."""
+        if not len(gaps_s):
+            return self.first_s, 0.0
+        self.gap_s = float(gaps_s.mean())
+        self.look_s = min(self.look_s, float(gaps_s.min()))
+        kept = math.exp(-len(gaps_s) / POOLED_ROWS)
+        count, total, squares = (
+            kept * own + float((gaps_s**power).sum()) for power, own in enumerate(self.pooled)
+        )
+        self.pooled = count, total, squares
+        if rows.watch and not rows.watch.ais:
+            return (both_ends_s := min(squares / total, 2 * total / count)), both_ends_s
+        return self.gap_s, total / count
+
+    @property
+    def first_s(self) -> float:
+        return max(self.gap_s, self.look_s) or FIRST_S
+
+    def make_up(self, rows: Batch, seconds: Floats, first_s: float, due_s: float) -> None:
+        """Adds to the `seconds` of the first scans what their tracks lack of `due_s`."""
+        if (given := self.given) is None:
+            return
+        for row, key in enumerate(np.asarray(rows.track).tolist()):
+            if seconds[row] < 0:
+                given[key] = first_s
+            elif seconds[row] > 0 and given.get(key, due_s) < due_s:
+                seconds[row], given[key] = seconds[row] + due_s - given[key], due_s
+        self.first_t = self.first_t or float(rows.t.min())
+        if 0 < _FIRST_SCANS * due_s < abs(rows.t - self.first_t).max() or len(given) > _MOST_GIVEN:
+            self.given = None

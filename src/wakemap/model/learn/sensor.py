@@ -1,0 +1,108 @@
+"""The noise and the interval of one source, as successive rows of its vessels show them."""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.model.settings import learn as settings
+
+_FIRST_INTERVAL_S, _LOST_SHARE = 20.0, 0.02
+"""The interval that is guessed at first, and again once so few rows continue a track."""
+_SENSOR_ROWS = 100
+"""How many rows the estimates of the sensor remember."""
+_PRIOR_ROWS = np.array([10, 10, 0, 10])  # What the first guesses are worth. No interval is usual.
+_CLIP = np.array([1, 1, 4, 9])
+"""Samples count for at most so many times their estimate. Rows of two vessels that were taken for
+one would widen the gates, which would then take more for one."""
+_UNCLIP = np.array([1.58, 1.58, 1, 1])
+"""1 / E min(x, 1), for the exponential x that a squared error in the plane is."""
+_LESSON_ROWS, _MOST_LESSONS = 20, 8
+_SPEED_STEPS = 400
+_MEDIAN_STEP, _NOISE_SPREAD = 0.954, 7.5
+"""Of the distance between two standard normal draws: its median, and a generous bound on its ninth
+decile over its first quartile, which is 5.2."""
+
+
+class Sensor(msgspec.Struct):
+    estimates: Floats = msgspec.field(
+        default_factory=lambda: np.array([400, 0.1, _FIRST_INTERVAL_S, 0.1])
+    )
+    """The variances of position and velocity, the interval, and the variance of a step in speed."""
+    rows: int = 0
+    speed_steps: Floats = msgspec.field(default_factory=lambda: np.zeros(0))
+    """The latest changes of speed from one row of a vessel under way to its next."""
+    followed_share: float = 0.0
+    """The share of recent rows that continued a likely track."""
+    share: float = 0.0
+    """Of its stream's recent rows."""
+    batches: int = 0
+
+    def expected(self) -> tuple[float, float, float]:
+        """Both variances, and the interval. If few rows follow, it may have slowed down."""
+        position, velocity, interval_s = self.estimates[:3].tolist()
+        lost = self.followed_share < _LOST_SHARE
+        return position, velocity, max(interval_s, _FIRST_INTERVAL_S * lost)
+
+    def note(self, z: Floats, steps: Floats, likely: NDArray[np.bool_], has_ids: bool) -> None:
+        """Of a batch that was followed as `expected`."""
+        lost, interval_s = self.followed_share < _LOST_SHARE, self.expected()[2]
+        self.batches += 1
+        excess = int(likely.sum()) - len(z) * self.followed_share
+        self.followed_share += excess / (len(z) + _SENSOR_ROWS)
+        if found := lost and (likely & (steps[:, 0] != 0)).sum() >= settings.CONFIRMED_HITS:
+            self.estimates[2], self.rows = interval_s, 0
+        if found or self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
+            self._learn(z, steps, likely, has_ids and not self.rows)
+
+    @property
+    def interval_s(self) -> float:
+        return float(self.estimates[2]) if self.rows else 1.0
+
+    def noise_m_s(self, exposes_false: bool) -> float:
+        """Zero until tracks have shown it. Slow reports may also differ by manoeuvres. Those are
+        rare and large, so their steps of speed spread more widely than noise would."""
+        if self.is_slow and len(self.speed_steps) >= _SENSOR_ROWS // 2:
+            least, middle, most = np.quantile(self.speed_steps, (0.25, 0.5, 0.9)).tolist()
+            noise_m_s: float = middle / _MEDIAN_STEP
+            plausible = most < _NOISE_SPREAD * least and noise_m_s < settings.WORST_NOISE[1]
+            return noise_m_s if plausible else 0
+        known = exposes_false and self.rows >= _SENSOR_ROWS
+        return float(self.estimates[1]) ** 0.5 * known
+
+    @property
+    def is_slow(self) -> bool:
+        """A few false returns that fit by chance also have long intervals."""
+        return self.interval_s >= settings.SLOW_S and self.followed_share > 0.1
+
+    def _learn(self, z: Floats, steps: Floats, trusted: NDArray[np.bool_], first: bool) -> None:
+        """Moves `sensor` towards what successive rows of one vessel show. The `first` with
+        ids count several times."""
+        trusted &= steps[:, 0] != 0
+        if not (count := np.count_nonzero(trusted)):
+            return
+        dt, now, then = steps[trusted, 0], z[trusted].view(complex).T, steps[trusted, 1:5]
+        place, velocity = now - np.ascontiguousarray(then).view(complex).T
+        # Rows that are a minute apart differ by manoeuvres more than by noise.
+        share = 1 / (4 + dt * dt / 150)
+        speed = np.abs(now[1])
+        faster = speed - np.abs(now[1] - velocity)
+        under_way = np.abs(faster[speed > settings.MOVING_M_S])
+        self.speed_steps = np.append(self.speed_steps, under_way)[-_SPEED_STEPS:]
+        samples = np.array(
+            [
+                np.abs(place - (now[1] - velocity / 2) * dt) ** 2 * share + 4,
+                np.abs(velocity) ** 2 * share + 1e-4,
+                np.abs(dt) + 0.01,
+                faster * faster / 2 + 1e-4,
+            ]
+        )
+        # One long batch must teach as much as its scans would have, one by one. Until the noise is
+        # known, it cuts tracks into scraps, which would widen their pieces for good.
+        for _ in range(1 + min(int(count) // _LESSON_ROWS, _MOST_LESSONS) * first):
+            mean = (
+                np.minimum(samples, (self.estimates * _CLIP)[:, None]).sum(axis=1) / count * _UNCLIP
+            )
+            self.estimates += (mean - self.estimates) * count / (count + self.rows + _PRIOR_ROWS)
+        self.estimates[:2] = np.minimum(self.estimates[:2], np.square(settings.WORST_NOISE))
+        self.rows = min(self.rows + int(count), _SENSOR_ROWS)

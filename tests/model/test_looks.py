@@ -1,0 +1,95 @@
+"""A row stands for the time that its own source watched its vessel, at whatever pace it looks."""
+
+import numpy as np
+import pytest
+from passages import Fleet
+from regular_traffic import departures, disc, ends, observe, reports, route, seen, vessels
+
+from wakemap import model
+from wakemap.lab.accuracy.timetables import MIDDLE
+from wakemap.lab.sums import RowSums
+
+
+class Summed(Fleet):
+    """Holds each body against the oracle of weights."""
+
+    def __init__(self):
+        super().__init__()
+        self.sums, self.batches = RowSums(), 0
+
+    def add(self, stream, batch, *more):
+        self.batches += 1
+        self.sums.add(stream, self.batches, batch)
+        return super().add(stream, batch, *more)
+
+    def vessels(self):
+        assert self.sums.expected().problems(model.totals(self.fine["craft"])) == []
+        return vessels(self.map("all"))
+
+
+@pytest.mark.parametrize(
+    ("every_s", "batch_s", "ids"), [(180, 180, False), (180, 900, False), (900, 900, True)]
+)
+def test_scans_that_follow_no_vessel_count_them_all(every_s, batch_s, ids):
+    rows = reports(route(departures(range(-1, 8), 31)), every_s=every_s)
+    fleet = observe(Summed(), "craft", rows, (0, 8), batch_s, ids=ids)
+    assert fleet.vessels() == pytest.approx(31 / 3, rel=0.1)
+
+
+def test_so_do_those_of_a_sensor_that_states_no_watch():
+    rows, fleet = reports(route(departures(range(-1, 6), 31)), every_s=180), Summed()
+    fleet.fold("craft", *(seen(rows, t, 1, None) for t in ends(0, 6, 180)), ids=False)
+    assert fleet.vessels() == pytest.approx(31 / 3, rel=0.1)
+
+
+@pytest.mark.parametrize("ids", [True, False])
+@pytest.mark.parametrize("look_s", [0.1, 2.5])
+def test_the_length_of_a_look_changes_no_count(look_s, ids):
+    rows, fleet = reports(route(departures(range(-1, 1))), every_s=10), Summed()
+    for t in ends(0, 0.4, 10):
+        fleet.watch("craft", seen(rows, t, 1, disc()), t, look_s, disc(), ids=ids)
+    assert fleet.vessels() == pytest.approx(10, rel=0.1)
+
+
+def test_a_camera_that_looks_at_discs_in_turn_pays_only_for_each_turn():
+    rows, fleet = reports(route(departures(range(-1, 1))), every_s=5), Summed()
+    for turn, t in enumerate(ends(0, 0.4, 5)):
+        water = disc(MIDDLE - 2250 + 1500 * (turn % 4), 750)
+        fleet.watch("craft", seen(rows, t, 5, water), t, 5, water)
+    assert fleet.vessels() == pytest.approx(10, rel=0.1)
+
+
+def test_a_ferry_that_comes_back_does_not_count_while_it_was_away():
+    left_t = departures(range(2), 10)
+    rows = reports(*(route(left_t + 90 * way, length_m=600, way=way) for way in (1, -1)), every_s=2)
+    rows[:, 5] = 7
+    fleet = observe(Summed(), "craft", rows, (-0.05, 1.95), 60, disc(MIDDLE, 200))
+    assert fleet.vessels() == pytest.approx(20 * 80 / 3600, rel=0.1)
+
+
+def test_moored_vessels_lend_their_slow_reports_to_no_ferry():
+    ferries = route(departures(range(3), 6), length_m=1000, speed=10)
+    rows = reports(ferries, every_s=6, in_scans=False, moored=MIDDLE + 900j + 10 * np.arange(80))
+    fleet = observe(Summed(), "craft", rows, (0, 3), ais=True)
+    assert fleet.vessels() == pytest.approx(1 / 6, rel=0.1)
+
+
+def test_scans_without_ids_may_overtake_each_other():
+    rows, fleet, times = (
+        reports(route(departures(range(-1, 1))), every_s=1),
+        Summed(),
+        ends(0, 0.06, 1),
+    )
+    for t in np.random.default_rng(0).permuted(np.reshape(times, (-1, 4)), axis=1).ravel().tolist():
+        fleet.watch("craft", seen(rows, t, 1, disc()), t, 1, disc(), ids=False)
+    assert fleet.vessels() == pytest.approx(10, rel=0.1)
+
+
+def test_a_slow_camera_lists_its_lane_beside_a_fast_radar():
+    lane, far, fleet = route(left_t := departures(range(-1, 1))), MIDDLE + 9000j, Summed()
+    slow, fast = reports(lane, every_s=60), reports(route(left_t, far), every_s=2)
+    for t in ends(0, 0.5, 20):
+        fleet.watch("craft", seen(fast, t, 20, None), t, 20, disc(far), source="radar")
+        if t % 60 == 0:
+            fleet.watch("craft", seen(slow, t, 60, None), t, 60, disc(), ids=False, source="camera")
+    assert [each.vessels for each in fleet.map("all").patterns] == pytest.approx([10, 10], rel=0.1)
