@@ -140,7 +140,7 @@ Of two feeds on one machine that read the same radar for one fleet, only the fir
 
 ## Feeding a file again
 
-A ledger knows a row by its vessel, time and position, and also by the text that leads up to it. So it sends only the new rows of a file
+A ledger knows a row by its vessel, time and position, and also by the text that leads up to it. A radar's target is known by its time and position alone. So it sends only the new rows of a file
 that was renamed, packed, saved anew, read with other options, cut short or grown, even from half a line. It grows by about 60 bytes for
 each row that it sends. One file is fed from a ledger at a time: another waits its turn, for up to `--patience`. `--again` counts all rows once more, as if a second sensor had seen them.
 
@@ -149,12 +149,12 @@ and water are two sensors', and are averaged.
 
 **From another account or machine,** a file is refused if any of its new rows lie in the hours and the water of a file that another
 ledger has fed. Feed it with that ledger, or give `--as-new` if they are other rows. All that a fleet had measured before batches stated
-their watch counts as such a file. The craft can only refuse what they know of: two ledgers that feed one file at the same moment, or on two sides
+their watch counts as such a file, but for the late rows of a file that this ledger fed then. So do the hours that a copy of this ledger has stated. The craft can only refuse what they know of: two ledgers that feed one file at the same moment, or on two sides
 of a partition, count its rows twice. Its watched time then counts twice too, so densities stay right.
 
 **After a restore of every craft,** feed again what was fed since the copies were made. The ledger keeps each batch with its token, and at each run asks
-which of the file's batches the fleet does not count. It repeats those under their old calls, and whole, even if the file now has only a part of one.
-So they count once, also if a newer disk turns up later.
+which of the file's batches, and of those that stated its hours, the fleet does not count. It repeats those under their old calls, and whole, even if the file now has only a part of one.
+So they count once, also if a newer disk turns up later. Those that were discarded are only counted.
 
 Any craft can tell, so one that is merely off holds nothing up. But a lost batch can go only to its own craft, or to any other once that is retired.
 `feed` sends the rest, waits for it, and then exits 1. Other craft take a token [on trust](../../docs/replication.md) once its craft has booted about 500 times since.

@@ -7,8 +7,9 @@ import time
 from contextlib import closing, suppress
 
 import numpy as np
-from msgspec import msgpack
 from readers.sentences import T, framed, tagged, vdm
+
+from wakemap.feeder.parcel import unpacked
 
 HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
 
@@ -80,5 +81,5 @@ def spooled(folder):
     rows = 0
     for path in folder.glob("wakemap/live-*.sqlite"):
         with closing(sqlite3.connect(path)) as db, suppress(sqlite3.OperationalError):
-            rows += sum(len(msgpack.decode(e)[1]) for _, e in db.execute("SELECT * FROM spool"))
+            rows += sum(len(unpacked(e)[1]) for _, e in db.execute("SELECT * FROM spool"))
     return rows

@@ -1,6 +1,7 @@
 """A row that `feed` has read leaves its disk only once its fate is known."""
 
 import asyncio
+import select
 import socket
 import sqlite3
 import subprocess
@@ -8,6 +9,7 @@ import time
 from contextlib import closing
 from itertools import count
 
+import msgspec
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, reply, serving
@@ -15,6 +17,7 @@ from feeder.feeding import broadcast, finish, listening, report, spooled, write_
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T, framed, vdm
 
+from wakemap.area import Area
 from wakemap.feeder.ages import stamp
 from wakemap.feeder.backlog import Backlog, Entry, Label
 from wakemap.feeder.parcel import Parcel
@@ -91,6 +94,9 @@ def test_another_fleets_backlog_stays_where_it_is():
     ours = Label("udp://:1", frozenset({"http://a"}), "ours")
     assert not ours.inherits(Label("udp://:1", frozenset({"http://a"}), "theirs"))
     assert not ours.inherits(Label("udp://:2", frozenset({"http://b"})))
+    assert not Label("-", ours.apis, "ours").inherits(Label("-", frozenset({"http://b"})))
+    assert not ours.inherits(Label("udp://:1", frozenset({"http://b"}), met="theirs"))
+    assert ours.inherits(Label("udp://:2", frozenset({"http://b"}), met="ours"))
 
 
 def test_a_live_feed_saves_while_a_files_feed_is_paused_in_a_commit(feed, tmp_path):
@@ -440,3 +446,40 @@ def test_two_boats_that_send_to_one_feed_are_two_radars_each_about_its_own_posit
         assert finish(process)["saved"] == 2
     watches = {batch["watch"]["source"]: batch["watch"]["x"] for batch in craft.folded}
     assert sorted(watches.values()) == pytest.approx([13_410, 20_000], abs=20)
+
+
+class Changing(ScriptedCraft):
+    fleet = "old"
+
+    async def _area(self, _):
+        return reply(200, fleet=self.fleet, area=msgspec.to_builtins(self.area))
+
+
+@pytest.mark.long
+def test_a_live_feed_places_its_rows_in_the_area_of_a_fleet_that_is_made_anew(feed):
+    with serving(Changing()) as craft:
+        process, address = listening(feed, craft)
+        broadcast([report(0)], address)
+        until(craft.rows)
+        craft.fleet, craft.area = "new", Area(lon=-4.1)
+        craft.replace()
+        broadcast([report(1)], address)
+        until(lambda: len(craft.rows()) > 1 or select.select([process.stderr], [], [], 0)[0])
+        broadcast([report(2)], address)
+        until(lambda: T + 2 in craft.rows())
+    assert craft.rows("x") == pytest.approx([20_000, 26_590], abs=20)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("at_its_start", [True, False])
+def test_a_live_feed_goes_on_recording_while_it_is_denied(feed, at_its_start):
+    with serving(ScriptedCraft()) as craft:
+        craft.key = "other" if at_its_start else "key"
+        process, address = listening(feed, craft)
+        until(lambda: at_its_start or craft.news)
+        craft.key = "other"
+        broadcast([report(0)], address)
+        assert "Waiting" in process.stderr.readline()
+        broadcast([report(1)], address)
+        craft.key = "key"
+        until(lambda: counted(craft) == [0, 1])

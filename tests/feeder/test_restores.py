@@ -2,13 +2,14 @@
 
 import shutil
 import sqlite3
+import subprocess
 from contextlib import closing
 
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, reply, serving
-from feeder.feeding import finish, write_table
-from readers.eight_rows import until
+from feeder.feeding import HEADER, ais_rows, finish, write_table
+from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T
 
 
@@ -251,3 +252,43 @@ def test_a_lost_batch_that_gave_up_its_old_call_is_not_forgotten(feed, tmp_path)
         craft.can_save = True
         finish(feed(table, craft))
     assert craft.rows() == list(range(T, T + 400))
+
+
+@pytest.mark.long
+def test_a_file_is_fed_to_a_restored_fleet_of_which_a_craft_stays_off(feed, make_fleet, tmp_path):
+    fleet = make_fleet(4)
+    restart(fleet, tmp_path, shutil.copytree)
+    for number in range(4):
+        fleet.kill(number)
+    for number, craft in enumerate(fleet.running.craft[:3]):
+        swap(craft.data, tmp_path / f"copy-{number}")
+        fleet.start(number)
+    table = write_table(tmp_path / "a.csv", 500)
+    assert finish(feed(table, fleet.folder, "--patience", "50"))["saved"] == 500
+
+
+@pytest.mark.long
+def test_lost_batches_are_repeated_for_another_file_whose_hours_they_stated(feed, tmp_path):
+    (table := tmp_path / "a.csv").write_text(HEADER + ais_rows(range(100)))
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        craft.restore(0)
+        table.write_text(table.read_text().replace(",3670", ",3680"))
+        finish(feed(table, craft))
+    assert len(craft.rows()) == 1000
+    assert sum(batch["watch"]["seconds"] for batch in craft.folded) == pytest.approx(100, abs=1)
+
+
+@pytest.mark.long
+def test_discarded_rows_that_a_restore_took_come_back_off_the_map(feed, make_fleet, tmp_path):
+    fleet, table = make_fleet(3), tmp_path / "a.csv"
+    restart(fleet, tmp_path, shutil.copytree)
+    finish(feed(write_table(table, 900), fleet.folder))
+    names = [craft.name for craft in fleet.running.craft]
+    subprocess.run([*WAKEMAP, "discard", fleet.folder, *names], check=True)
+    restart(fleet, tmp_path, swap)
+    subprocess.run([*WAKEMAP, "keys", fleet.folder], check=True)
+    assert finish(feed(write_table(table, 1500), fleet.folder))["saved"] == 1500
+    subprocess.run([*WAKEMAP, "settle", "--fleet", fleet.folder], check=True)
+    patterns = Caller(fleet.running).get("/v1/patterns?period=all")[1]["patterns"]
+    assert sum(pattern["measurements"] for pattern in patterns) == pytest.approx(600, abs=60)

@@ -259,3 +259,24 @@ def test_a_rolled_log_is_known_by_its_text_once_later_lines_date_it_anew(feed, t
             (tmp_path / "log").write_text("".join(boat_log(seconds).splitlines(True)[3 * first :]))
             finish(feed(tmp_path / "log", craft))
     assert np.count_nonzero(craft.rows("vx")) == 400
+
+
+@pytest.mark.long
+def test_a_log_without_line_ends_adds_its_new_rows(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        for rows in 40, 90, 90, 120:
+            (tmp_path / "log").write_bytes(b"".join(map(report, range(rows))))
+            finish(feed(tmp_path / "log", craft))
+    assert craft.rows() == list(range(T, T + 120))
+
+
+@pytest.mark.long
+def test_a_radars_log_that_is_cut_at_any_line_adds_only_its_new_rows(feed, tmp_path):
+    """Its radar loses the target, and gives its number out again, every ten seconds."""
+    lost, lines = framed("RATTM,01,1.0,10.0,R,10.0,10.0,T,,,N,,L,,,A"), radar_log(200, 0).split()
+    lines = [f"{line}\n" + f"{lost}\n" * (at % 30 == 29) for at, line in enumerate(lines)]
+    with serving(ScriptedCraft()) as craft:
+        for first in 0, 100, 200, 300:
+            (tmp_path / "log").write_text("".join(lines[first : first + 300]))
+            finish(feed(tmp_path / "log", craft))
+    assert craft.rows() == list(range(T, T + 200))

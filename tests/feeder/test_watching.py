@@ -259,6 +259,14 @@ def test_the_log_of_a_craft_that_moves_watches_each_place_as_it_passes(range_m):
     assert [watched_at(found, x, 9001) for x in (3000, 12_345)] == pytest.approx([200] * 2, abs=12)
 
 
+def test_a_short_sortie_in_a_long_log_watches_its_water_only_while_it_lasts():
+    rows, t = table(np.arange(0, 36_000, 10), 2), np.arange(0, 36_000.0, 10)
+    x = 1000 + 12_000.0 * ((t >= 9000) & (t < 9600))
+    rows = replace(rows, x=x.repeat(2), y=9000 + 990.0 * rows.track)
+    found = filed(rows, np.c_[T + t, x, 9000 + 0 * t])
+    assert watched_at(found, 13_000, 9001) == pytest.approx(600, abs=12)
+
+
 @pytest.mark.long
 def test_a_file_that_is_fed_again_is_another_source_and_a_grown_one_is_not(feed, tmp_path):
     with serving(ScriptedCraft()) as craft:

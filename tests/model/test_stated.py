@@ -224,10 +224,10 @@ def test_a_body_tells_which_source_watched_a_time_and_place():
     fleet = Fleet().watch(
         "craft", NO_ROWS, START_T + HOUR_S, HOUR_S, squares(3, 4), source="file 1"
     )
-    t, x = START_T + np.array([60, 60, HOUR_S]), SQUARE_M * np.array([3.5, 4.5, 3.5])
-    ((source, held),) = model.watched_by(fleet.coarse["craft"], t, x, np.full(3, 20_000.0)).items()
-    assert (source, held.tolist()) == (model.source_number("file 1"), [True, False, False])
-    assert model.is_file(source)
+    t = START_T + np.array([60, 60, 0, 1, HOUR_S, HOUR_S + 1])
+    x = SQUARE_M * np.array([3.5, 4.5, 3.5, 3.5, 3.5, 3.5])
+    [(stay, held)] = model.filed_in(fleet.coarse["craft"], t, x, np.full(6, 20_000.0))
+    assert (stay["source"], held) == (model.source_number("file 1"), [0, 3, 4])
     assert not model.is_file(model.source_number("radar"))
 
 

@@ -57,8 +57,8 @@ class Summary:
             problems.append(f"{count:,} rows were rejected. {tally.errors['invalid']}")
         if count := tally.outcomes["unknown"]:
             problems.append(
-                f"{count:,} rows may or may not be counted: their feed is too old to tell. "
-                "They are not sent again."
+                f"{count:,} rows may or may not be counted: their feed is too old to tell, or "
+                "their record is damaged. They are not sent again."
             )
         if not self.live and (tally.gave_up or self.interrupted):
             cause = "interrupted" if self.interrupted else f"gave up. {tally.trouble}".rstrip(". ")

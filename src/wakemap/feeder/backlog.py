@@ -3,12 +3,21 @@
 They wait in the table `spool`. One transaction moves a stretch of it into batches, and into spans
 that are kept while another feed may own their water. Each run has a backlog to itself, so that no
 other process can hold it up. It also drains those that ended runs of its fleet have left.
+
+Commits go to a write-ahead log, which another thread syncs, so a slow disk holds up nothing but the
+calls. Damage in that log undoes all behind it. So a *mark* beside it counts the syncs, and says how
+much of the spool may have gone out by then.
 """
 
+import asyncio
 import math
+import os
+import re
 import secrets
+import sqlite3
+import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, Self
 
@@ -18,12 +27,14 @@ import numpy as np
 from wakemap.batch import Batch
 from wakemap.client import Unavailable
 from wakemap.errors import WakemapError
-from wakemap.feeder import migrate
+from wakemap.feeder import migrate, salvage
 from wakemap.feeder.ages import BOOT, Stamp, age_s, stamp, uptime_s
 from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.ownership import Span
-from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
+from wakemap.feeder.parcel import Parcel, packed, unpacked
 
+_UNNAMED = re.compile(r"-$|/dev/(stdin|fd/)|/proc/self/")
+"""Sources that are another pipe for each process."""
 _READ_ROWS = 32 * 200
 """A whole window of full batches."""
 
@@ -53,20 +64,38 @@ class Label(msgspec.Struct, frozen=True):
     fleet: str = ""
     """Empty until a craft has named it."""
     range_m: float | None = None
+    met: str = ""
+    """The fleet that the same command last met, if any."""
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:
             return earlier.fleet == self.fleet
-        return earlier.url == self.url or bool(earlier.apis & self.apis)
+        if earlier.met or earlier.apis & self.apis:
+            return earlier.met == self.fleet or bool(earlier.apis & self.apis)
+        return earlier.url == self.url and not _UNNAMED.match(self.url)
 
 
 class Backlog(Outbox):
+    _JOURNAL = """PRAGMA page_size = 512; PRAGMA journal_mode = WAL;
+        PRAGMA synchronous = NORMAL; PRAGMA wal_autocheckpoint = 16000"""
+    """Each datagram is a commit, which writes a page. Larger ones would wear out a card."""
+
     def __init__(self, path: Path) -> None:
         super().__init__(path, lock_suffix=".spool")
-        with explained(path):
+        with explained(path), self._held:
+            # Only a file that stays open is told of every failed write.
+            self._log = os.open(f"{path}-wal", os.O_RDONLY)
+            self._held.callback(os.close, self._log)
+            self._mark = os.open(path.with_suffix(".mark"), os.O_RDWR | os.O_CREAT, 0o600)
+            self._held.callback(os.close, self._mark)
+            [self._syncs] = self.db.execute("SELECT count FROM syncs").fetchone() or [0]
             label = self.db.execute("SELECT label FROM label").fetchone()
-        self.label = msgspec.json.decode(label[0], type=Label) if label else None
-        self._read = 0
+            self.label = msgspec.json.decode(label[0], type=Label) if label else None
+            self._held = self._held.pop_all()
+        self.given_up = 0
+        """Rows that may have been saved, of which damage has taken the record."""
+        self._read = self._planned = 0
+        """The last entry that was read, and the last that is in a batch or a span."""
         self.on_trial: dict[int, Entry] = {}
         """The newest entries, by their ids, while they are not to be read."""
         self.unread = 0
@@ -88,22 +117,51 @@ class Backlog(Outbox):
         own = heir.url, *sorted(heir.apis)
         for name in heir.fleet, "unmet":
             if (path := folder / f"feed-{name}.sqlite").exists():
-                with suppress(Unavailable), closing(Outbox(path)) as ledger, explained(path):
+                with _noted(path, notes), closing(Outbox(path)) as ledger:
                     migrate.move_backlog(ledger.db, path, own, heir.fleet)
         for path in sorted(folder.glob("live-*.sqlite")):
-            try:
-                backlog = cls(path)
-            except Unavailable:
-                continue
-            except WakemapError as error:
-                cause = error.__cause__ or error
-                notes[path.name] = f"The backlog in {path} cannot be read: {cause}"
-                continue
-            if backlog.label and heir.inherits(backlog.label):
-                backlog.relabel(msgspec.structs.replace(backlog.label, fleet=heir.fleet))
-                yield backlog
-            else:
-                backlog.close()
+            with _noted(path, notes), ExitStack() as held:
+                backlog = held.enter_context(closing(cls(path)))
+                if not backlog.label or heir.inherits(backlog.label):
+                    backlog._mend(notes)
+                if backlog.label and heir.inherits(backlog.label):
+                    backlog.relabel(msgspec.structs.replace(backlog.label, fleet=heir.fleet))
+                    held.pop_all()
+                    yield backlog
+
+    def _last_id(self) -> int:
+        """If damage hides it, one beyond any, so that the rest can still be mended."""
+        with suppress(sqlite3.DatabaseError):
+            return super()._last_id()
+        return (1 << 40) + secrets.randbits(40)
+
+    def _mend(self, notes: dict[str, str]) -> None:
+        is_damaged, syncs, read = salvage.mend(self.db), 0, 0
+        with suppress(zlib.error):
+            syncs, read = unpacked(os.pread(self._mark, 100, 0))
+        if syncs > self._syncs:
+            rows = [len(entry.rows) for _, entry in self._entries(before=read + 1)]
+            rows += [
+                len(unpacked(it)[3]["t"]) for (it,) in self.db.execute("SELECT span FROM kept")
+            ]
+            bodies = self.db.execute("SELECT columns FROM batches")
+            self.given_up = sum(rows) + sum(len(unpacked(body)["t"]) for (body,) in bodies)
+            gone = [(f"DELETE FROM {table}", ()) for table in ("kept", "batches")]
+            spooled = "DELETE FROM spool WHERE id <= ?", (read,)
+            self._steps.append([*gone, spooled, ("UPDATE syncs SET count = ?", (syncs,))])
+            self.commit()
+            is_damaged, self._syncs = True, syncs
+        if is_damaged:
+            notes[self.path.name] = f"The backlog in {self.path} is damaged, and has lost reports."
+
+    async def _sync(self) -> None:
+        self._syncs += 1
+        self._steps.append([("UPDATE syncs SET count = ?", (self._syncs,))])
+        mark = packed((self._syncs, self._planned), 0)
+        await super()._sync()
+        with explained(self.path):
+            await asyncio.to_thread(os.fsync, self._log)
+            await self.in_thread(os.pwrite, self._mark, mark, 0)
 
     def relabel(self, label: Label) -> None:
         self.label, data = label, msgspec.json.encode(label)
@@ -112,7 +170,7 @@ class Backlog(Outbox):
     def spool(self, entry: Entry, instead_of: int = 0) -> int:
         """Returns its id."""
         number = instead_of or next(self._ids)
-        self.queue(("REPLACE INTO spool VALUES (?, ?)", (number, encoded(entry))))
+        self.queue(("REPLACE INTO spool VALUES (?, ?)", (number, packed(entry, 0))))
         return number
 
     def resume(self) -> tuple[list[Span], list[Parcel]]:
@@ -149,7 +207,7 @@ class Backlog(Outbox):
         query = "SELECT * FROM spool WHERE id > ? AND id < ?"
         with explained(self.path), closing(self.db.execute(query, (after, before))) as found:
             for number, data in found:
-                yield number, (entry := msgspec.msgpack.decode(data, type=Entry))
+                yield number, (entry := msgspec.msgpack.decode(zlib.decompress(data), type=Entry))
                 if (most_rows := most_rows - max(len(entry.rows), 1)) <= 0:
                     return
 
@@ -159,7 +217,7 @@ class Backlog(Outbox):
             if "age_s" in (watch := parcel.body.get("watch", {})):
                 up_s = parcel.body["heard"][1] - self._shift_s - watch["age_s"]
                 watch["booted"] = self._boot, watch["t"] - up_s
-        before = self._kept
+        before, self._planned = self._kept, self._read
         self._kept = {
             span: (before[span][0] if span in before else secrets.randbits(62), len(span.squares))
             for span in kept
@@ -188,7 +246,20 @@ class Backlog(Outbox):
         """An empty one is deleted."""
         with self._held, explained(self.path):
             self._thread.shutdown()
-            if self.is_empty():
+            if self._failure:  # The last writer to close would copy a log that is not on disk.
+                address = f"{self.path.absolute().as_uri()}?mode=ro"
+                with closing(sqlite3.connect(address, uri=True)) as reader, closing(self.db):
+                    reader.execute("SELECT count FROM syncs").fetchall()
+            elif self.is_empty():
                 self.db.close()
-                for suffix in ".sqlite", ".lock", ".spool":
+                for suffix in ".sqlite", ".mark", ".lock", ".spool":
                     self.path.with_suffix(suffix).unlink(missing_ok=True)
+
+
+@contextmanager
+def _noted(path: Path, notes: dict[str, str]) -> Iterator[None]:
+    try:
+        with suppress(Unavailable), explained(path):
+            yield
+    except WakemapError as error:
+        notes[path.name] = f"The backlog in {path} cannot be read: {error.__cause__ or error}"

@@ -4,6 +4,7 @@
 2. Only a call in doubt is tied to a craft. The rest of a stuck craft's batches go to a neighbour.
 3. A call in doubt is repeated at its craft, and at the others, which answer for a retired one.
    They also answer for a batch that was saved once, by its token.
+4. A feed takes no batch until its craft has named the same fleet, whose area the rows are in.
 """
 
 import asyncio
@@ -67,7 +68,9 @@ class _Lane:
 
 
 class Courier:
-    def __init__(self, fleet: Fleet, tally: Tally) -> None:
+    def __init__(self, fleet: Fleet, tally: Tally, is_live: bool = False) -> None:
+        """A live source waits for a craft that denies it, since it must go on recording."""
+        self._is_live = is_live
         self._fleet, self._tally, self.able = fleet, tally, fleet.reached
         """The craft that save, as far as is known."""
         self._order = {name: place for place, name in enumerate(fleet.target.craft)}
@@ -137,7 +140,7 @@ class Courier:
                 most_rows = min((len(parcel) + 1) // 2, self._most_rows)
                 self.send(outbox, outbox.divide(parcel, most_rows))
                 break
-            if state == "denied" and len(self.able) == 1:
+            if state == "denied" and len(self.able) == 1 and not self._is_live:
                 raise ClientError(receipt.error)
             if state != "pending" and not is_rejected:
                 async with self._room[parcel.craft]:  # Those behind it rest too.
@@ -167,9 +170,15 @@ class Courier:
         return receipt
 
     def _lane(self, craft: str) -> _Lane:
+        confirmed, confirming = set[str](), asyncio.Lock()
+
         async def record(load: tuple[Outbox, Parcel], feed: str, number: int) -> None:
             """Calls that wait together share one commit."""
             outbox, parcel = load
+            async with confirming:
+                if feed not in confirmed:
+                    await self._fleet.confirm(craft)
+                    confirmed.add(feed)
             parcel.craft, parcel.api, parcel.feed, parcel.number = craft, api, feed, number
             outbox.note(parcel, "sent")
             await outbox.flush()

@@ -1,9 +1,10 @@
 """Takes a file to a fleet.
 
 1. The ledger knows which rows it has sent, and sends only the rest.
-2. A batch of the file that the fleet does not show is sent again, under its old call.
-3. Rows in the hours and the water of another ledger's file refuse the file. Where the fleet does
-   not know of that yet, they count twice, as does the time watched, which keeps densities right.
+2. A batch that the fleet does not show is sent again, under its old call, if it holds rows of the
+   file or has stated their hours.
+3. Rows in the hours and the water of another ledger's file refuse the file (see `coverage`).
+4. A batch that was discarded stays off the map, and its watch stands for no fresh row.
 """
 
 import asyncio
@@ -21,9 +22,8 @@ import aiohttp
 import numpy as np
 
 from wakemap.batch import Batch, Disc, Watch
-from wakemap.client import ClientError, Target, Unavailable, body_of, repeat
-from wakemap.errors import WakemapError
-from wakemap.feeder import watches
+from wakemap.client import Target, Unavailable, body_of, repeat
+from wakemap.feeder import coverage, watches
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import TIMEOUT_S, Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
@@ -33,7 +33,6 @@ from wakemap.readers.files import Reading
 from wakemap.readers.sectors import Sectors
 
 _T = TypeVar("_T")
-_SAMPLED, _ASKED_CRAFT = 1000, 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,12 +58,25 @@ class FileDelivery:
         open_ledger = partial(asyncio.to_thread, Ledger, self.state_dir, fleet.id)
         with closing(await self._patiently(open_ledger)) as ledger:
             with explained(ledger.path):
-                past = ledger.history(reading, Path(self.source).name, self.again, self.as_new)
-            if past.fresh.any() and not (self.again or self.as_new):
-                own = {"sources": ledger.sources(), "own_past": ledger.has_unsaid_past(reading)}
-                await self._patiently(partial(_refuse_if_covered, fleet, rows[past.fresh], own))
-            parcels = await self._in_doubt(fleet, ledger, rows, past)
-            parcels += self._new(fleet, ledger, reading, rows, past)
+                past = ledger.history(
+                    reading, rows, Path(self.source).name, self.again, self.as_new
+                )
+            if not (self.again or self.as_new):
+                await self._patiently(
+                    partial(coverage.refuse_if_covered, fleet, ledger, rows, past)
+                )
+            relied_on = [
+                call for call in past.relied_on(rows.t) if call.watch or call in past.calls
+            ]
+            doubted = await self._in_doubt(fleet, ledger, past, relied_on)
+            asked = list({*doubted, *relied_on})
+            gone = await self._patiently(partial(coverage.discarded, fleet, ledger, asked))
+            parcels, mapped = [], past.without(gone)
+            for call in doubted:
+                held = past.calls.get(call, np.zeros(0, int))
+                parcel = ledger.to_repeat(call, rows, held, self.as_new)
+                parcels.append(parcel.only_counted() if call in gone else parcel)
+            parcels += self._new(fleet, ledger, reading, rows, mapped)
             tally.total = tally.earlier + tally.outcomes["unknown"] + sum(map(len, parcels))
             ledger.begin(reading, self.again)
             if await self._send(fleet, ledger, parcels):
@@ -76,16 +88,16 @@ class FileDelivery:
             await fleet.target.renewed().order_settling(fleet.http, working)
 
     async def _in_doubt(
-        self, fleet: Fleet, ledger: Ledger, rows: Batch, past: History
-    ) -> list[Parcel]:
+        self, fleet: Fleet, ledger: Ledger, past: History, relied_on: list[Call]
+    ) -> list[Call]:
         """The batches of earlier runs that are to be repeated. It tallies the rest."""
-        lost = await _lost(fleet, ledger, past.calls)
-        doubted = [c for c in past.calls if c.state in ("planned", "sent") or c.id in lost]
-        settled = ~past.fresh & ~past.rows_in(doubted)
+        lost = await _lost(fleet, ledger, calls := list(dict.fromkeys([*past.calls, *relied_on])))
+        doubted = [call for call in calls if call.state in ("planned", "sent") or call.id in lost]
+        settled = ~past.fresh & ~past.rows_in(call for call in doubted if call in past.calls)
         unknown = settled & past.rows_in(call for call in past.calls if call.state == "unknown")
         self.tally.outcomes["unknown"] = int(unknown.sum())
         self.tally.earlier = int((settled & ~unknown).sum())
-        return [ledger.to_repeat(call, rows, past.calls[call], self.as_new) for call in doubted]
+        return doubted
 
     def _new(
         self, fleet: Fleet, ledger: Ledger, reading: Reading, rows: Batch, past: History
@@ -174,28 +186,3 @@ async def _tokens(fleet: Fleet, ledger: Ledger, craft: str, calls: list[Call]) -
         tokens[call.id] = of_feed[call.feed]
         ledger.note_token(call, tokens[call.id])
     return tokens
-
-
-async def _refuse_if_covered(fleet: Fleet, rows: Batch, own: dict[str, Any]) -> None:
-    """It asks about rows that are evenly spread in number and in time, and those at both ends."""
-    evenly = np.linspace(0, len(rows) - 1, _SAMPLED).astype(int)
-    in_time = rows.t.searchsorted(np.linspace(rows.t[0], rows.t[-1], _SAMPLED))
-    ends = np.geomspace(1, len(rows), _SAMPLED // 4).astype(int)
-    sample = np.r_[evenly, in_time, ends - 1, len(rows) - ends]
-    rows = rows[np.unique(sample.clip(0, len(rows) - 1))]
-    asked = fleet.reached[:: len(fleet.reached) // _ASKED_CRAFT + 1]
-    body = {"t": rows.t, "x": rows.x, "y": rows.y} | own
-    for craft in asked, fleet.target.craft:
-        polled = list((await fleet.poll(craft, "/v1/covered", body)).values())
-        if answers := [attempt.reply["rows"] for attempt in polled if attempt.status == 200]:
-            break
-    else:
-        failure = ClientError if all(a.status in (403, 404) for a in polled) else Unavailable
-        raise failure(f"cannot learn whether this file was fed before. {polled[0].error}")
-    if covered := sorted({row for answer in answers for row in answer}):
-        first, last = np.rint(rows.t[[covered[0], covered[-1]]]).astype("datetime64[s]")
-        raise WakemapError(
-            f"another account or machine has fed a file of the same water, from {first} to {last} "
-            "UTC, so these rows may count twice: feed this file there, or give --as-new if they "
-            "are other rows"
-        )

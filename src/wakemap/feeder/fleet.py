@@ -1,5 +1,6 @@
 """A fleet as a sensor finds it."""
 
+import asyncio
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import Any, Self
@@ -8,10 +9,15 @@ import aiohttp
 
 from wakemap.area import Area
 from wakemap.client import Attempt, ClientError, Endpoint, Target
+from wakemap.errors import WakemapError
 
 TIMEOUT_S = 15.0
 _GREETING_S = 8.0  # A first reply over TLS takes three round trips.
 _TOKENS_A_CALL = 2000
+
+
+class Replaced(WakemapError):
+    """Another fleet answers at a craft's address, and may have another area."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,6 +48,16 @@ class Fleet:
     ) -> dict[str, Attempt]:
         target = self.target.only(craft).renewed()
         return await target.poll(self.http, path, timeout_s, "POST", body)
+
+    async def confirm(self, craft: str) -> None:
+        """Waits until that craft names its fleet. Raises `Replaced` if it is another."""
+        while True:
+            attempt = await self.endpoint(craft).call("GET", "/v1/area", TIMEOUT_S)
+            if (said := attempt.reply.get("fleet")) == self.id:
+                return
+            if said:
+                raise Replaced(f"{craft} now belongs to another fleet")
+            await asyncio.sleep(0.5)
 
     async def can_save(self, craft: Iterable[str]) -> list[str]:
         opened = await self.poll(craft, "/v1/feeds", None, 5)

@@ -12,7 +12,7 @@ call is repeated whole, however few of its rows the file still has.
 import os
 import secrets
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -21,24 +21,25 @@ import msgspec
 import numpy as np
 import shapely
 
+from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.client import body_of
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate
 from wakemap.feeder.outbox import Outbox
-from wakemap.feeder.parcel import Parcel, unpacked
+from wakemap.feeder.parcel import Parcel, packed, unpacked
 from wakemap.feeder.watches import Stated, Stretch
 from wakemap.readers._lines import Ending
 from wakemap.readers._mixing import Keys, mix
 from wakemap.readers.files import Reading
-from wakemap.readers.reports import ROWS_IN_LINE, Mask
+from wakemap.readers.reports import ROWS_IN_LINE, Mask, Reports
 from wakemap.readers.sectors import Rows
 
 _OF_FILES = "fingerprints IS NOT NULL"
 _BEGUN = f"{_OF_FILES} AND (state != 'planned' OR columns IS NOT NULL)"
 _DURING = "last_t >= ? AND first_t <= ?"
 _DAY_S = 86_400
-_LATELY_S = 1800
+_LATELY_S, _LATE_S, _ROUNDED_S = 1800, 600, 2
 _COLUMNS = "t", "x", "y", "vx", "vy", "track"
 _EVERYWHERE = shapely.box(-1e7, -1e7, 1e7, 1e7)
 
@@ -84,6 +85,21 @@ class History:
     """The rows that are saved because a whole version was."""
     during: list[Call]
     """All batches of these hours."""
+    unsaid: Mask
+    """The rows that lie among those which it sent before batches named their source."""
+
+    def relied_on(self, t: Floats) -> list[Call]:
+        """The batches in whose hours it has fresh rows, given all its rows' times."""
+        t = t[self.fresh]
+        return [
+            c for c in self.during if t.searchsorted(c.first_t) < t.searchsorted(c.last_t, "right")
+        ]
+
+    def without(self, gone: set[Call]) -> "History":
+        """Their rows stay saved."""
+        calls = {call: rows for call, rows in self.calls.items() if call not in gone}
+        during = [call for call in self.during if call not in gone]
+        return History(calls, ~self.fresh, during, self.unsaid)
 
     def rows_in(self, calls: Iterable[Call]) -> Mask:
         found = np.zeros(len(self.proved) + 1, bool)
@@ -102,12 +118,18 @@ def default_folder() -> Path:
 
 def stated_by(calls: Sequence[Call]) -> Stated:
     """The craft took a batch without a watch to have watched for as long as it had rows."""
-    water = cache(lambda x, y: shapely.Polygon(zip(x, y, strict=True)))
     found = [Stretch(call.first_t, call.last_t, _EVERYWHERE) for call in calls if not call.watch]
-    for said in (msgspec.msgpack.decode(call.watch) for call in calls if call.watch):
-        corners = map(tuple, said["polygon"].values())
-        found.append(Stretch(said["t"] - said["seconds"], said["t"], water(*corners)))
-    return Stated([watch for watch in found if watch.from_t < watch.until_t])
+    found = [watch for watch in found if watch.from_t < watch.until_t]
+    return Stated(found + _stretches(call.watch for call in calls if call.watch))
+
+
+def _stretches(watches: Iterable[bytes]) -> list[Stretch]:
+    water, found = cache(lambda x, y: shapely.Polygon(zip(x, y, strict=True))), []
+    for said in map(msgspec.msgpack.decode, watches):
+        if said["seconds"] > 0:
+            corners = map(tuple, said["polygon"].values())
+            found.append(Stretch(said["t"] - said["seconds"], said["t"], water(*corners)))
+    return found
 
 
 class Ledger(Outbox):
@@ -121,11 +143,29 @@ class Ledger(Outbox):
         query = "SELECT DISTINCT source FROM batches WHERE source GLOB ?"
         return [name for (name,) in self.db.execute(query, (f"{self.name} *",))]
 
-    def has_unsaid_past(self, reading: Reading) -> bool:
-        """Whether it fed a file of about these hours before batches named a source."""
-        first_t, last_t = reading.reports.t[[0, -1]] + (-_DAY_S, _DAY_S)
-        query = f"SELECT 1 FROM batches WHERE {_OF_FILES} AND watch IS NULL AND {_DURING} LIMIT 1"
-        return bool(self.db.execute(query, (first_t, last_t)).fetchone())
+    def has_stated(self, stay: dict[str, float]) -> bool:
+        """Whether its own batches account for a watch that a craft has under its name."""
+        hours = stay["start"] - _ROUNDED_S, stay["end"] + _ROUNDED_S
+        query = f"SELECT watch FROM batches WHERE watch IS NOT NULL AND {_DURING}"
+        stated = Stated(_stretches(watch for (watch,) in self.db.execute(query, hours)))
+        from_t, until_t, seconds = stated.near(stay["x"], stay["y"], stay["reach_m"])
+        lacking_s = from_t - stay["start"], stay["end"] - until_t, 0.98 * stay["seconds"] - seconds
+        return max(lacking_s) <= _ROUNDED_S
+
+    def _unsaid(self, reading: Reading, past: History) -> Mask:
+        """Such batches have no water, so only the file can show that it goes on from them: a fresh
+        row lies just before one of theirs, and it has all their rows of its own hours."""
+        t = reading.reports.t
+        query = f"SELECT last_t, fingerprints FROM batches WHERE {_OF_FILES} AND watch IS NULL"
+        old = self.db.execute(f"{query} AND {_DURING}", (t[0] - 1, t[-1] + 1)).fetchall()
+        if not old or any(
+            not call.watch and t[0] < call.first_t and call.last_t < t[-1] and (rows < 0).any()
+            for call, rows in past.calls.items()
+        ):
+            return np.zeros(len(t), bool)
+        is_known = ~past.fresh | np.isin(reading.fingerprints, _joined(its for _, its in old))
+        known_t = np.sort(np.r_[t[is_known], max(last_t for last_t, _ in old), np.inf])
+        return np.less_equal(known_t[known_t.searchsorted(t - 1)] - t, _LATE_S)
 
     def near(self, source: str, t: float) -> Stated:
         """Enough of a source's batches to hold all its water at the nearest times."""
@@ -149,6 +189,14 @@ class Ledger(Outbox):
     def _body(self, call: Call) -> Any:
         [data] = self.db.execute("SELECT columns FROM batches WHERE id = ?", (call.id,)).fetchone()
         return unpacked(data) if data else {}
+
+    def note_generations(self, by_craft: object) -> None:
+        self.queue(("REPLACE INTO generations VALUES (?, ?)", (self.version, packed(by_craft))))
+
+    def generations(self, call: Call) -> bytes:
+        """As its run noted them, if it did."""
+        query = "SELECT by_craft FROM generations WHERE version = ?"
+        return b"".join(self.db.execute(query, (call.claim,)).fetchone() or ())
 
     def note_token(self, call: Call, token: str) -> None:
         self.queue(("UPDATE batches SET token = ? WHERE id = ?", (token, call.id)))
@@ -176,8 +224,10 @@ class Ledger(Outbox):
         saved = "UPDATE versions SET saved = ? WHERE id = ?", (all_saved, self.version)
         self.queue(saved, *(("UPDATE versions SET again = 0 WHERE id = ?", its) for its in ended))
 
-    def history(self, reading: Reading, name: str, again: bool, as_new: bool) -> History:
-        """`name` is the file's. `again`, only unfinished runs of that kind count."""
+    def history(
+        self, reading: Reading, placed: Batch, name: str, again: bool, as_new: bool
+    ) -> History:
+        """`placed` and `name` are the file's. `again`, only unfinished runs of that kind count."""
         kindred, every = self._kindred(reading, again), np.arange(len(reading.keys))
         calls = self._calls(f"claim IN ({', '.join(str(its.id) for its, _ in kindred)})")
         whole = [its for its, is_held in kindred if is_held]
@@ -194,12 +244,25 @@ class Ledger(Outbox):
             calls = list(dict.fromkeys(calls))
             migrate.check_old_runs(reading, [] if as_new else _old_runs(calls, name), keyed)
         held = _rows_held(calls, names)
+        self._find_targets(held, placed, np.flatnonzero(~np.asarray(reading.reports.ais)))
         own = {call: rows for call, rows in held.items() if (rows >= 0).any()}
         versions = {call.claim for call in own} | {its.id for its in whole}
         own |= {c: rows for c, rows in held.items() if not len(rows) and c.claim in versions}
-        past = History(own, proved, during)
+        past = History(own, proved, during, proved)
+        past.unsaid = self._unsaid(reading, past)
         # Rows that are only proved have been dated anew, so any of the batches may hold them.
-        return History(held, proved, during) if (proved & ~past.rows_in(own)).any() else past
+        return replace(past, calls=held) if (proved & ~past.rows_in(own)).any() else past
+
+    def _find_targets(self, held: dict[Call, Rows], placed: Batch, targets: Rows) -> None:
+        """A target's track, and so its fingerprint, depends on the lines before it, which a log
+        may have lost. It is the same row if it was sent with just that time and place."""
+        prints = _spots(placed.t, placed.x, placed.y)[targets]
+        targets, prints = targets[order := prints.argsort()], prints[order]
+        for call, rows in held.items() if len(targets) else ():
+            if " radar " in call.source and (rows < 0).any() and (body := self._body(call)):
+                wanted = _spots(*(np.array(body[name], float) for name in "txy"))
+                at = prints.searchsorted(wanted) % len(prints)
+                np.copyto(rows, targets[at], where=(rows < 0) & (prints[at] == wanted))
 
     def _kindred(self, reading: Reading, again: bool) -> list[tuple[_Version, bool]]:
         """The versions that begin as this file does, and whether it holds each whole."""
@@ -230,10 +293,16 @@ def _rows_held(calls: list[Call], names: list[tuple[Rows, Keys]]) -> dict[Call, 
     return {c: rows_of(c.places or c.fingerprints, rows_of(c.fingerprints, -1)) for c in calls}
 
 
+def _spots(t: Floats, x: Floats, y: Floats) -> Keys:
+    return Reports(t, x, y, 0 * t, 0 * t, None, in_degrees=False).fingerprints()
+
+
 def _saved_in(reading: Reading, versions: list[_Version]) -> Mask:
+    """A last line that has grown may have more rows, so its old ones are known by their keys."""
     for version in sorted(versions, key=lambda its: -its.ending.line):
         if version.placed == _placed(reading, version.ending.line):
-            return reading.places // ROWS_IN_LINE <= version.ending.line
+            has_grown = version.ending != reading.lines.ending(version.ending.line)
+            return reading.places // ROWS_IN_LINE <= version.ending.line - has_grown
     return np.zeros(len(reading.places), bool)
 
 

@@ -3,6 +3,7 @@
 Format 1  Up to 0.5.0. Batches have only fingerprints, and live feeds keep their rows in the ledger.
 Format 2  0.6.0. Each run has a claim. A live feed has a database of its own, with its rows in it.
 Format 3  Batches keep their body, watch and token, and live rows say how their source fared.
+Format 4  Live rows have checksums, a backlog counts its syncs, and a run notes the discards.
 """
 
 import fcntl
@@ -22,12 +23,12 @@ import numpy as np
 from wakemap.area import KNOT_M_S
 from wakemap.errors import WakemapError
 from wakemap.feeder.ages import Stamp, age_s, stamp
-from wakemap.feeder.parcel import encoded, packed
+from wakemap.feeder.parcel import packed
 from wakemap.readers._mixing import Keys
 from wakemap.readers.files import Reading
 from wakemap.readers.reports import NAMED_TRACKS, Mask, Reports
 
-VERSION = 3
+VERSION = 4
 _STEPS = (
     """CREATE TABLE batches (
         id INTEGER PRIMARY KEY, run TEXT NOT NULL, source TEXT NOT NULL, state TEXT NOT NULL,
@@ -47,6 +48,8 @@ _STEPS = (
     CREATE TABLE IF NOT EXISTS label (label BLOB);
     CREATE TABLE kept (id INTEGER PRIMARY KEY, span BLOB);
     CREATE TABLE spool (id INTEGER PRIMARY KEY, entry BLOB)""",
+    """CREATE TABLE syncs AS SELECT 0 AS count;
+    CREATE TABLE generations (version INTEGER PRIMARY KEY, by_craft BLOB)""",
 )
 _SPOOLED_1, _SPOOLED_2 = struct.Struct("<q5d2q"), struct.Struct("<2q7d2q")
 _LIVE = "fingerprints IS NULL AND state IN ('planned', 'sent')"
@@ -67,6 +70,10 @@ def upgrade(db: sqlite3.Connection, path: Path) -> None:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
     with db:
         db.executescript(f"BEGIN; {';'.join(_STEPS[version:])}; PRAGMA user_version = {VERSION}")
+        if version == 3:
+            db.create_function("sealed", 1, zlib.compress)
+            db.execute("UPDATE spool SET entry = sealed(entry)")
+            return
         _pack_bodies(db)
         if _has(db, "claims"):
             _claims_to_versions(db)
@@ -123,7 +130,7 @@ def _fill(db: sqlite3.Connection, heard: Sequence[tuple[Stamp, Any]]) -> None:
     db.execute("DELETE FROM spool")
     for ago_s, rows in groupby(aged, lambda one: float(int(one[0]))):
         entry = (boot, now_s - ago_s, now_t - ago_s), [row for _, row in rows]
-        db.execute("INSERT INTO spool (entry) VALUES (?)", (encoded(entry),))
+        db.execute("INSERT INTO spool (entry) VALUES (?)", (packed(entry),))
 
 
 def move_backlog(db: sqlite3.Connection, path: Path, own: Sequence[str], fleet: str) -> None:

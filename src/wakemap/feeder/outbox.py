@@ -5,15 +5,15 @@ disk before the call goes out. So after a crash at any moment, a planned batch i
 counted, and a sent one is settled by repeating its call. One that proves not to have been counted
 is planned again, and may go to any craft. Only a file's batches are kept once they are settled.
 
-Each step is committed in its turn by the outbox's own thread, and then outlasts a kill. It outlasts
-a power cut after a `flush`, which syncs the log from another thread. So a slow disk holds up
-nothing but the calls.
+Each step is committed in its turn by the outbox's own thread, and is on disk after a `flush`. There
+is no write-ahead log, since SQLite takes damage in one for its end, and forgets the steps behind.
 """
 
 import asyncio
 import fcntl
 import os
 import sqlite3
+import zlib
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +22,8 @@ from itertools import count
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
+
 from wakemap.client import Unavailable
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate
@@ -29,9 +31,6 @@ from wakemap.feeder.parcel import Parcel, encoded, packed
 
 _T = TypeVar("_T")
 Statement = tuple[str, Sequence[object]]
-_SETTINGS = """PRAGMA page_size = 512; PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = NORMAL; PRAGMA wal_autocheckpoint = 16000"""
-"""Each datagram is a commit, which writes a page. Larger ones would wear out a card."""
 _CALL = "state, craft, api, feed, number, token"
 _CONTENT = "source, claim, first_t, last_t, fingerprints, places, watch, columns"
 
@@ -42,7 +41,7 @@ def explained(path: Path) -> Iterator[None]:
         yield
     except BlockingIOError:
         raise Unavailable(f"another `wakemap feed` is using {path}") from None
-    except (sqlite3.Error, OSError) as error:
+    except (sqlite3.Error, OSError, zlib.error, msgspec.DecodeError) as error:
         raise WakemapError(
             f"cannot keep the record of what was sent in {path} ({error}); "
             "mend that, or choose another folder with --state-dir"
@@ -52,11 +51,14 @@ def explained(path: Path) -> Iterator[None]:
 class Outbox:
     """Opening and closing block."""
 
+    _JOURNAL = "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL"
+
     def __init__(self, path: Path, lock_suffix: str = ".lock") -> None:
         """Raises `Unavailable` if a running feed has it."""
         self.path, self._thread = path, ThreadPoolExecutor(1)
         self._steps: deque[Sequence[Statement]] = deque()
         self._queued, self._synced, self._syncing = 0, 0, asyncio.Lock()
+        self._failure: WakemapError | None = None
         with explained(path), ExitStack() as held:
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             lock = held.enter_context(path.with_suffix(lock_suffix).open("a"))
@@ -64,11 +66,14 @@ class Outbox:
             if not os.fstat(lock.fileno()).st_nlink:  # Its last owner has just deleted it.
                 raise BlockingIOError
             self.db = sqlite3.connect(path, 60, isolation_level=None, check_same_thread=False)
-            held.enter_context(closing(self.db)).executescript(_SETTINGS)
+            held.enter_context(closing(self.db)).executescript(self._JOURNAL)
             migrate.upgrade(self.db, path)
             self.db.execute("PRAGMA wal_checkpoint")  # Syncs what a killed run has left.
-            ids = self.db.execute("SELECT max(id) FROM batches UNION SELECT max(id) FROM spool")
-            self._ids, self._held = count(1 + max(last or 0 for (last,) in ids)), held.pop_all()
+            self._ids, self._held = count(self._last_id() + 1), held.pop_all()
+
+    def _last_id(self) -> int:
+        ids = self.db.execute("SELECT max(id) FROM batches UNION SELECT max(id) FROM spool")
+        return int(max(last or 0 for (last,) in ids))
 
     def close(self) -> None:
         with self._held:
@@ -85,15 +90,22 @@ class Outbox:
         self._thread.submit(self.commit)
 
     async def flush(self) -> None:
-        """Those who wait together share one sync."""
+        """Those who wait together share one sync. If one fails, so do all later ones: the kernel
+        then takes the pages that it could not write for written."""
         wanted = self._queued
         async with self._syncing:
-            if self._synced < wanted:
+            if self._synced < wanted and not self._failure:
                 queued = self._queued
-                await self.in_thread(self.commit)
-                with explained(self.path), Path(f"{self.path}-wal").open("rb") as log:
-                    await asyncio.to_thread(os.fsync, log)
-                self._synced = queued
+                try:
+                    await self._sync()
+                    self._synced = queued
+                except WakemapError as error:
+                    self._failure = error
+            if self._failure:
+                raise self._failure
+
+    async def _sync(self) -> None:
+        await self.in_thread(self.commit)
 
     def commit(self) -> None:
         """No step is dropped: a batch must give up its number before that is used again."""

@@ -2,12 +2,13 @@
 
 import math
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from wakemap.batch import ONLY_COUNTED
 from wakemap.client._arrays import older
 from wakemap.feeder.ages import age_s, stamp
 
@@ -54,6 +55,12 @@ class Parcel:
             body["watch"] = body["watch"] | {"squares": unowned}
         return older(body, waited_s) if waited_s else body
 
+    def only_counted(self) -> "Parcel":
+        """A file's, with nothing for the map."""
+        body: dict[str, Any] = self.body | {"track": [ONLY_COUNTED] * len(self)}
+        body |= {"watch": body["watch"] | {"seconds": 0}} if "watch" in body else {}
+        return replace(self, body=body)
+
     def cut(self, most_rows: int) -> list["Parcel"]:
         """Its parts share the watched time, one after another."""
         count, parts = max(math.ceil(len(self) / most_rows), 1), []
@@ -80,8 +87,9 @@ def encoded(value: object) -> bytes:
     return msgspec.msgpack.encode(value, enc_hook=lambda array: array.tolist())
 
 
-def packed(value: object) -> bytes:
-    return zlib.compress(encoded(value), 1)
+def packed(value: object, level: int = 1) -> bytes:
+    """At level 0, it only gains a checksum."""
+    return zlib.compress(encoded(value), level)
 
 
 def unpacked(data: bytes) -> Any:

@@ -17,11 +17,11 @@ import aiohttp
 from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
-from wakemap.client import Target, Unavailable
+from wakemap.client import ClientError, Target
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Label
 from wakemap.feeder.courier import Courier, Tally
-from wakemap.feeder.fleet import Fleet
+from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.owners import Owners
@@ -67,6 +67,7 @@ class Relay:
         """Has the id of the fleet that it last met, by which two feeds of one radar know it."""
         with suppress(OSError, UnicodeError):
             source.fleet = self._met.read_text()
+            self._label = structs.replace(self._label, met=source.fleet)
         self._lookouts: dict[Backlog, Lookout] = {}
         self._ask_now = asyncio.Event()
         self._moved_s, self._settled = time.monotonic(), 0
@@ -78,6 +79,16 @@ class Relay:
 
     async def run(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         """Delivers until `stop` is set. What is then not saved stays on disk."""
+        while True:
+            try:
+                return await self._run_for_one_fleet(stop, on_tick)
+            except Replaced as error:
+                left = f"so {self._tally.waiting:,} rows that were heard before stay on disk"
+                self._source.skipped.notes[self._label.fleet] = f"{error}, {left}."
+                self._tally.total -= self._tally.waiting
+                self._label, self._lookouts = structs.replace(self._label, fleet=""), {}
+
+    async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
         self._recorder = recorder = Recorder(self._source, self._own, self._tally)
         tasks = [*map(asyncio.create_task, [self._run(stop), recorder.sync()])]
@@ -91,7 +102,9 @@ class Relay:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            self._source.stop()
+            if stop.is_set():
+                self._source.stop()
+            self._source.on_rows = None
             with ExitStack() as stack:
                 for backlog in {self._own, *self._lookouts}:
                     stack.callback(backlog.close)
@@ -104,10 +117,12 @@ class Relay:
     async def _run(self, stop: Stop) -> None:
         while time.monotonic() < stop.last_s:
             try:
-                return await self._deliver(await Fleet.find(self._http, self._target), stop)
-            except Unavailable as error:
+                fleet = await Fleet.find(self._http, self._target)
+            except ClientError as error:  # A certificate, a key or a proxy may yet be mended.
                 self._tally.trouble = str(error)
-            await asyncio.sleep(0.25)
+                await asyncio.sleep(0.25)
+            else:
+                return await self._deliver(fleet, stop)
 
     async def _deliver(self, fleet: Fleet, stop: Stop) -> None:
         self._label, self._source.fleet = structs.replace(self._label, fleet=fleet.id), fleet.id
@@ -116,7 +131,7 @@ class Relay:
             await asyncio.to_thread(self._met.write_text, fleet.id)
         self._lookouts[self._own] = self._lookout(fleet, self._label)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
-        async with Courier(fleet, self._tally) as courier:
+        async with Courier(fleet, self._tally, is_live=True) as courier:
             await owners.ask(courier.able[0], self._news())
             courier.spawn(self._keep_asking(courier, owners))
             inherited_s, is_ending = -math.inf, False
@@ -170,6 +185,10 @@ class Relay:
             lookout = self._lookouts[backlog] = self._lookout(fleet, backlog.label or self._label)
             lookout.ownership.kept, parcels = await backlog.in_thread(backlog.resume)
             self._tally.total += backlog.unread + lookout.kept_rows + sum(map(len, parcels))
+            if backlog.given_up:
+                self._tally.total += backlog.given_up
+                self._tally.outcomes["unknown"] += backlog.given_up
+                self._tally.errors["unknown"] = "Damage has taken the record of what was sent."
             courier.send(backlog, parcels)
 
     async def _turn(self, courier: Courier, owners: Owners, is_ending: bool) -> None:

@@ -40,6 +40,7 @@ _LONGEST_S = 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
 """Of the range: how far a craft goes that moves, and that one disc stands for."""
 _SOON_S, _ENOUGH_VESSELS, _BEYOND_M = 1e-3, 50, 1000.0
+_ROUNDED_M = 100.0
 _THINNED_S, _MOST_S, _LATE_INTERVALS, _MOST_INTERVALS = 90.0, 120.0, 1.2, 2.5
 """A late row begins a voyage. But a vessel that holds its velocity may have missed one report."""
 _LONE_S = 1.0
@@ -83,7 +84,8 @@ def stretches(
             waters = [(shapes.around(hull, area), None)]
         away_m = abs(rows.x + 1j * rows.y - np.interp(rows.t, fixes[:, 0], at))
         range_m = range_m or max(float(np.quantile(away_m, shapes.IN_RANGE, method="higher")), 100)
-        if np.quantile(abs(at - at[len(at) // 2]), 0.95) > _MOVES * range_m:
+        is_away = abs(at - at[len(at) // 2]) > _MOVES * range_m
+        if is_away.mean() > 0.05 or np.diff(fixes[:, 0]) @ (is_away[1:] & is_away[:-1]) > _FIX_S:
             sailed = np.cumsum(abs(np.diff(at, prepend=at[0]))) // (_STEP * range_m)
             t, longest_s = np.union1d(t, fixes[:, 0]), _FIX_S
             steps = fixes[1:, 0][np.diff(sailed) > 0]
@@ -248,6 +250,19 @@ class Stated:
 
     def at(self, t: float) -> shapely.Geometry:
         return self._union(*np.flatnonzero((self._spans[:, 0] <= t) & (t < self._spans[:, 1])))
+
+    def holds(self, t: float, x: float, y: float) -> bool:
+        """As nearly as a craft keeps times and places."""
+        then = (self._spans[:, 0] - 1 <= t) & (t <= self._spans[:, 1] + 1)
+        return bool(shapely.dwithin(self._waters[then], shapely.Point(x, y), _ROUNDED_M).any())
+
+    def near(self, x: float, y: float, reach_m: float) -> tuple[float, float, float]:
+        """From when to when any water so near a place was watched, and for how many seconds."""
+        hulls, point = shapely.convex_hull(self._waters), shapely.Point(x, y)
+        spans = self._spans[shapely.dwithin(hulls, point, reach_m + _ROUNDED_M)]
+        from_t, until_t = np.sort(spans, axis=0).T
+        seconds = (until_t - np.maximum(from_t, np.r_[0, until_t][:-1])).sum()
+        return from_t.min(initial=np.inf), until_t.max(initial=0), seconds
 
     def began(self, water: shapely.Geometry, first_t: float, last_t: float) -> float:
         """When the watch of some water in these times began. A file that grows keeps that start."""

@@ -26,11 +26,12 @@ from wakemap.model.publish.fleet_time import FleetTime
 from wakemap.model.publish.gossip import only_counted, publish
 from wakemap.model.publish.stays import MIGRATED, is_file, source_number
 from wakemap.model.publish.water import (
+    filed_in,
     is_assumed_to_move,
     moves,
     owned_until,
     owned_water,
-    watched_by,
+    watched_hours,
 )
 
 __all__ = [
@@ -51,6 +52,7 @@ __all__ = [
     "adoption_is_due",
     "components",
     "diff",
+    "filed_in",
     "fleet_stamp",
     "flow_lines",
     "generation",
@@ -69,5 +71,5 @@ __all__ = [
     "source_number",
     "totals",
     "upgrade",
-    "watched_by",
+    "watched_hours",
 ]

@@ -164,7 +164,7 @@ def assemble(
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
     learners = Learners(craft, records, driver.write, Adoption(craft, views), budget)
     last_discard = LastDiscard(craft, {} if copied else records, driver.write)
-    water, recall = Listeners(craft, views), Recall(driver, views)
+    water, recall = Listeners(craft, views, tokens), Recall(driver, views)
     admission, held = Admission(driver, tokens, views), HeldMaps(views, recall)
     downloads = Downloads()
     reads = Reads(

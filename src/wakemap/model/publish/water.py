@@ -1,13 +1,14 @@
 """What a body tells the feeds and the status of the water that its stream watches."""
 
+from typing import Any
+
 import numpy as np
-from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Squares
 from wakemap.model import migrate
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish.stays import ASSUMED, BOX, DISC, is_file
+from wakemap.model.publish.stays import ASSUMED, BOX, DISC, LULL, is_file
 from wakemap.model.settings import present as settings
 
 
@@ -37,17 +38,22 @@ def owned_until(body: bytes, source: int) -> tuple[int, bool]:
     return int(own["end"][own["mark"] > 0].max()), is_alone
 
 
-def watched_by(body: bytes, t: Floats, x: Floats, y: Floats) -> dict[int, NDArray[np.bool_]]:
-    """For each source that watched any of these times and places, which it did. The first and the
-    last second of a stay do not count, since they are rounded."""
+def filed_in(body: bytes, t: Floats, x: Floats, y: Floats) -> list[tuple[Any, list[int]]]:
+    """Each stay of a file that holds any of these times and places, with those that it holds. Its
+    times are rounded down, and it began before its first row. A lull had no rows."""
     every = bodies.watched(migrate.current(body))
     point, stay, share = every.covering(x, y)
     own = every.table[stay]
-    held = (share > 0.5) & (t[point] > own["start"] + 1) & (t[point] < own["end"] - 1)
-    point, source = point[held], own["source"][held].astype(np.int64)
-    return {
-        key: np.bincount(point[source == key], None, len(t)) > 0 for key in set(source.tolist())
-    }
+    held = (share > 0.5) & (t[point] >= own["start"] + 1) & (t[point] < own["end"] + 1)
+    held &= own["shape"] != LULL
+    found = ((every.table[k], point[held & (stay == k)]) for k in np.unique(stay[held]))
+    return [(its, sorted(rows.tolist())) for its, rows in found if is_file(int(its["source"]))]
+
+
+def watched_hours(body: bytes, sources: set[int]) -> Floats:
+    """(n, 2): the start and the end of each stay of these sources."""
+    table = bodies.watched(migrate.current(body)).table
+    return np.column_stack([table["start"], table["end"]])[np.isin(table["source"], [*sources])]
 
 
 def is_assumed_to_move(body: bytes) -> bool:

@@ -3,7 +3,10 @@
 import math
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
+from itertools import chain
 from typing import Annotated
 
 import numpy as np
@@ -11,6 +14,7 @@ from msgspec import Meta, Struct, msgpack, structs
 
 from wakemap import model
 from wakemap.batch import Squares
+from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Views
 from wakemap.node.refusal import Refusal
 from wakemap.replication import Face, owner, stream_name
@@ -20,6 +24,7 @@ _DEAF_S = 60.0  # Until then, a receiver that has yet to give a line is neither 
 _MOST_FEEDS = 1000
 _Seconds = Annotated[float, Meta(ge=0, le=1e10)]
 _Source = Annotated[str, Meta(max_length=64, pattern=r"^[ -~]*$")]
+_Token = Annotated[str, Meta(max_length=100)]
 _Column = Annotated[list[Annotated[float, Meta(ge=-1e10, le=1e10)]], Meta(max_length=10_000)]
 
 
@@ -63,24 +68,46 @@ class Owners(Struct):
 
 class Sample(Struct):
     """Some rows of a file. The files of `sources` are the caller's own, and so, if `own_past`, may
-    be those that were fed before batches named a source."""
+    be those that were fed before batches named a source. `watches` are saved batches of
+    those sources: each one's token, its first and last time, and its place in `generations`, which
+    are those that earlier replies gave before it was sent."""
 
     t: _Column
     x: _Column
     y: _Column
     sources: Annotated[list[_Source], Meta(max_length=1000)]
     own_past: bool = False
+    watches: Annotated[list[tuple[_Token, _Seconds, _Seconds, int]], Meta(max_length=2000)] = []
+    generations: list[list[tuple[int, int]]] = []
 
 
-class Covered(Struct):
-    """The rows that lie in the hours and the water of another's file."""
+class Stay(Struct):
+    """A watch of one of the caller's sources, with the `rows` that lie in it. All its waters came
+    within `reach_m` of `x` and `y`. It lasted at least `seconds`, between `start` and `end`."""
 
+    start: float
+    end: float
+    x: float
+    y: float
+    reach_m: float
+    seconds: float
     rows: list[int]
 
 
+class Covered(Struct):
+    """The rows that lie in the hours and the water of another's file; the caller's `own` watches
+    that hold any; and which of its `watches` were `discarded`. `generations` has each craft that
+    was ever discarded, and how often."""
+
+    rows: list[int]
+    own: list[Stay]
+    discarded: list[int]
+    generations: list[tuple[int, int]]
+
+
 class Listeners:
-    def __init__(self, craft: Face, views: Views) -> None:
-        self._craft, self._views = craft, views
+    def __init__(self, craft: Face, views: Views, tokens: Tokens) -> None:
+        self._craft, self._views, self._tokens = craft, views, tokens
         self._feeds: dict[str, tuple[float, Listener]] = {}
         """When each last called, and how it fared."""
         self._owned: dict[int, tuple[bytes, dict[int, tuple[Squares, int, bool]]]] = {}
@@ -131,20 +158,60 @@ class Listeners:
     async def covered(self, asked: Sample) -> Covered:
         if not len(asked.t) == len(asked.x) == len(asked.y):
             raise Refusal(422, "`t`, `x` and `y` must have one length")
-        if not self._craft.ready:
+        craft = self._craft
+        # Craft that are off hold up its reads, but it knows as much as one side of a partition.
+        if not craft.ready and (craft.retired or not craft.awaited()):
             raise Refusal(503, "this craft is catching up, or retired; use another")
-        bodies = [summary.fine or summary.body for summary in self._craft.summaries.values()]
-        return await self._views.in_worker(lambda: _covered(bodies, asked))
+        bodies: dict[int, list[bytes]] = defaultdict(list)
+        for stream, summary in craft.summaries.items():
+            if model.generation(summary.body) >= craft.roster.generation(owner(stream)):
+                bodies[owner(stream)].append(summary.fine or summary.body)
+        roster, doubted = craft.roster, defaultdict[int, list[int]](list)
+        now = {
+            k: n
+            for k in sorted({craft.me, *craft.others, *roster.retired})
+            if (n := roster.generation(k))
+        }
+        known, reply = (
+            dict(enumerate(map(dict, asked.generations))),
+            Covered([], [], [], [*now.items()]),
+        )
+        for index, (token, *_, then) in enumerate(asked.watches):
+            with suppress(ValueError):
+                for origin in now.keys() & map(owner, self._tokens.version(token)):
+                    if then not in known:
+                        doubted[origin].append(index)
+                    elif known[then].get(origin, 0) < now[origin]:
+                        reply.discarded.append(index)
+        return await self._views.in_worker(lambda: _covered(reply, bodies, asked, doubted))
 
 
-def _covered(bodies: list[bytes], asked: Sample) -> Covered:
+def _covered(
+    reply: Covered, bodies: dict[int, list[bytes]], asked: Sample, doubted: dict[int, list[int]]
+) -> Covered:
+    """Both by craft: the `bodies` that are on the map, and the watches that may be from before a
+    discard. Those are, if their hours are no longer watched."""
     own = set(map(model.source_number, asked.sources))
-    if asked.own_past:
-        own.add(model.MIGRATED)
     t, x, y = (np.array(column, float) for column in (asked.t, asked.x, asked.y))
-    found = np.zeros(len(t), bool)
-    for body in bodies:
-        for source, rows in model.watched_by(body, t, x, y).items():
-            if model.is_file(source) and source not in own:
-                found |= rows
-    return Covered(np.flatnonzero(found).tolist())
+    found, stays, discarded = set[int](), reply.own, reply.discarded
+    for body in chain.from_iterable(bodies.values()) if len(t) else ():
+        for stay, rows in model.filed_in(body, t, x, y):
+            if stay["source"] in own:
+                stays.append(_stay(stay, rows))
+            elif not (asked.own_past and stay["source"] == model.MIGRATED):
+                found.update(rows)
+    for craft, indices in doubted.items():
+        spans = (model.watched_hours(body, {*own, model.MIGRATED}) for body in bodies[craft])
+        start, end = np.concatenate([np.zeros((0, 2)), *spans]).T
+        for index in indices:
+            if not all(((start <= at) & (at < end + 1)).any() for at in asked.watches[index][1:]):
+                discarded.append(index)
+    return structs.replace(reply, rows=sorted(found))
+
+
+def _stay(stay: np.void, rows: list[int]) -> Stay:
+    """One that is merged of several waters has the seconds of all."""
+    spread_m = math.sqrt(stay["xx"] + stay["yy"])
+    reach_m, seconds = (3 * spread_m + stay["rx"], 0) if spread_m else (0, stay["seconds"])
+    start, end, x, y = stay[["start", "end", "x", "y"]].item()
+    return Stay(start, end, x, y, float(reach_m), float(min(seconds, end - start)), rows)

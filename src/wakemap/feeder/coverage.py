@@ -1,0 +1,92 @@
+"""Asks a fleet what it holds of a file's hours and water.
+
+A file is refused if a fresh row lies where some file was watched, unless this ledger itself stated
+that watch. A name proves nothing: a copy of the ledger has the same, and what was fed before
+batches named their source has none. Where the fleet does not know of the other file yet, the rows
+count twice, as does the time watched, which keeps densities right.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from wakemap.batch import Batch
+from wakemap.client import ClientError, Unavailable
+from wakemap.errors import WakemapError
+from wakemap.feeder.fleet import Fleet
+from wakemap.feeder.ledger import Call, History, Ledger, stated_by
+from wakemap.feeder.parcel import unpacked
+
+_SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL = 1000, 8, 2000
+_NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
+
+
+async def refuse_if_covered(fleet: Fleet, ledger: Ledger, rows: Batch, past: History) -> None:
+    for own_past in False, True:
+        if len(some := rows[past.fresh & (past.unsaid == own_past)]):
+            await _refuse(fleet, ledger, _sample(some), past, own_past)
+
+
+async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call]:
+    """Those of these saved batches that a `discard` has taken. The ledger notes all discards so
+    far, for the batches of this run."""
+    found, calls = set[Call](), [call for call in calls if call.token]
+    for start in range(0, len(calls) or 1, _WATCHES_A_CALL):
+        some, places = calls[start : start + _WATCHES_A_CALL], dict[bytes, int]()
+        then = [ledger.generations(call) for call in some]
+        watches = [
+            (
+                call.token,
+                call.first_t,
+                call.last_t,
+                places.setdefault(its, len(places)) if its else -1,
+            )
+            for call, its in zip(some, then, strict=True)
+        ]
+        asked = {
+            "sources": ledger.sources(),
+            "watches": watches,
+            "generations": list(map(unpacked, places)),
+        }
+        replies = await _ask(fleet, _NO_ROWS | asked)
+        found |= {some[index] for reply in replies for index in reply.get("discarded", ())}
+    ledger.note_generations(
+        sorted({(*its,) for reply in replies for its in reply.get("generations", ())})
+    )
+    return found
+
+
+def _sample(rows: Batch) -> Batch:
+    """Rows that are evenly spread in number and in time, and those at both ends."""
+    evenly = np.linspace(0, len(rows) - 1, _SAMPLED).astype(int)
+    in_time = rows.t.searchsorted(np.linspace(rows.t[0], rows.t[-1], _SAMPLED))
+    ends = np.geomspace(1, len(rows), _SAMPLED // 4).astype(int)
+    sample = np.r_[evenly, in_time, ends - 1, len(rows) - ends]
+    return rows[np.unique(sample.clip(0, len(rows) - 1))]
+
+
+async def _refuse(fleet: Fleet, ledger: Ledger, rows: Batch, past: History, own_past: bool) -> None:
+    own = {"sources": ledger.sources(), "own_past": own_past}
+    replies = await _ask(fleet, {"t": rows.t, "x": rows.x, "y": rows.y} | own)
+    covered = {row for reply in replies for row in reply["rows"]}
+    who = "another account or machine" if covered else "a copy of this ledger"
+    stated = stated_by([call for call in past.during if call.watch])
+    for stay in (stay for reply in replies for stay in reply.get("own", ())):
+        beyond = {k for k in stay["rows"] if not stated.holds(rows.t[k], rows.x[k], rows.y[k])}
+        if beyond - covered and not ledger.has_stated(stay):
+            covered |= beyond
+    if covered:
+        first, last = np.rint(rows.t[[min(covered), max(covered)]]).astype("datetime64[s]")
+        raise WakemapError(
+            f"{who} has fed a file of the same water, from {first} to {last} UTC, so these rows "
+            "may count twice: feed this file there, or give --as-new if they are other rows"
+        )
+
+
+async def _ask(fleet: Fleet, body: dict[str, Any]) -> list[dict[str, Any]]:
+    for craft in fleet.reached[:: len(fleet.reached) // _ASKED_CRAFT + 1], fleet.target.craft:
+        polled = list((await fleet.poll(craft, "/v1/covered", body)).values())
+        if replies := [attempt.reply for attempt in polled if attempt.status == 200]:
+            return replies
+    failure = ClientError if all(a.status in (403, 404) for a in polled) else Unavailable
+    raise failure(f"cannot learn whether this file was fed before. {polled[0].error}")
