@@ -20,19 +20,16 @@ def run(model, *arguments):
 
 
 @pytest.mark.parametrize(
-    ("scenario", "most_s"),
+    "scenario",
     [
-        ("heal --kbit 500 --kbit-from 25 --stay 4 --tape-s 900", 30),
-        ("empty --kbit 500 --craft 100 --tape-s 400", 75),
+        "heal --kbit 500 --kbit-from 25 --stay 4 --tape-s 900",
+        "empty --kbit 500 --craft 100 --tape-s 400",
     ],
 )
-def test_radios_whose_frames_collide_catch_up_in_30_s(scenario, most_s, tmp_path):
-    """An empty disk misses 30 s. Beyond `most_s` is no expected failure."""
+def test_radios_whose_frames_collide_catch_up_in_30_s(scenario, tmp_path):
     said = run("air_model.py", *scenario.split(), "--cache", tmp_path)
     took = re.search(r"after (\d+) s", said)
-    assert took and int(took[1]) <= most_s, said
-    if int(took[1]) > 30:
-        pytest.xfail(f"one neighbour sends all, within its share, in {took[1]} s")
+    assert took and int(took[1]) <= 30, said
 
 
 idles = pytest.mark.xfail(reason="each link idles between fetches", raises=AssertionError)
