@@ -28,6 +28,16 @@ def test_a_small_fleet_settles_by_itself_well_inside_the_30_s():
     assert not fleet.unsettled(finely=True)
 
 
+def test_a_small_fleet_also_settles_just_after_it_has_caught_up():
+    fleet = chain(6, reach=5)
+    fleet.partition(fleet.hosts[:3])
+    load(fleet, 70, fleet.hosts[::3])
+    fleet.mend()
+    load(fleet, 5, fleet.hosts[::3])
+    fleet.clock.run(25)
+    assert not fleet.unsettled(finely=True)
+
+
 def test_sensors_that_send_every_eight_seconds_are_never_settled():
     fleet = chain(7)
     for _ in range(8):

@@ -9,7 +9,7 @@ On direct links a stream settles after a few quiet seconds. On radios a whole fl
 outlast the 30 s in which craft must agree. There a stream settles only:
 
 1. at its turn, on a clock that runs only while some stream's batches flow;
-2. just after the fleet's last batch, if all streams like it would fit in a few seconds;
+2. just after the fleet's last batch and any catching up, if all like it would fit a few seconds;
 3. by an order on any craft's card.
 
 A head settles at once if its craft is retired, or a mend wants its fine body.
@@ -34,10 +34,10 @@ _TURNS_S = 40.0, 440.0
 """The first and the last. With two longest gaps, they fit the ten minutes that are promised."""
 _LONGEST_GAP_S = 60.0
 """Between batches that flow. A keeper's turn comes this much later."""
-_LULL_S = 10.0, 13.0
-_LULL_BYTES, _LULL_DUTY_S = 30_000, 6.0
+_LULL_S = 10.0, 20.0  # Any later, it could change the digest after the time for agreement.
+_LULL_BYTES, _LULL_DUTY_S = 30_000, 12.0
 """At most; the second is of a duty cycle, since one craft may have to relay them all."""
-_AGREEING_S = 30.0  # The time that is promised for agreement, which comes first.
+_CAUGHT_UP_S = 4.0  # Since the last leap. Agreement comes first.
 _ORDER_SHOWN_S = 60.0
 _ORDER_SLACK_S = 2.0
 """A keeper may hear of an order before it hears that the last batch was published."""
@@ -125,5 +125,5 @@ class Settling(Part):
         return self._flowed_s - quiet.flowed_s > quiet.turn_s + _LONGEST_GAP_S * as_keeper or (
             _LULL_S[0] < now - self._batch_at < _LULL_S[1]
             and quiet.size <= min(_LULL_BYTES, _LULL_DUTY_S * self._peers.air_bytes_s)
-            and now - self._replica.leapt_at > _AGREEING_S
+            and now - self._replica.leapt_at > _CAUGHT_UP_S
         )
