@@ -5,8 +5,10 @@ from random import Random
 
 import numpy as np
 import pytest
+from replication.test_broadcast import chain, overheard
 
 from wakemap.replication import Effects
+from wakemap.replication.spread import frames
 from wakemap.replication.spread.airtime import Airtime, Radio
 from wakemap.replication.spread.duty import RECORD, SPENT, Duty
 
@@ -71,3 +73,19 @@ def test_a_share_of_a_few_frames_an_hour_is_kept_too():
         io.committed()
     hours = [sum(s for at, s in sent if 0 <= at - start < HOUR_S) for start, _ in sent]
     assert 0.7 * share * HOUR_S < max(hours) <= share * HOUR_S
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_an_image_that_proves_old_brings_back_no_airtime(is_rolled_back):
+    fleet = chain(4, duty=SHARE)
+    image = fleet.backup(host := fleet.hosts[0])
+    fleet.save(host)
+    host.crash()
+    if is_rolled_back:
+        fleet.restore(host, image)
+    fleet.boot(host)
+    fleet.clock.run(8)
+    heard = overheard(fleet)
+    fleet.clock.run(3)
+    says = {frames.decode(frame)[0].on_air == frames.SPENT for craft, frame in heard if not craft}
+    assert says == {is_rolled_back}

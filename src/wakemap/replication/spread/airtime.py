@@ -147,6 +147,10 @@ class Airtime:
         if self._duty:
             self._duty.spend(span_s)
 
+    def on_old_disk(self) -> None:
+        if self._duty:
+            self._duty.forfeit()
+
     def on_proved(self, now: float, kbit: float) -> None:
         if (kbit := min(round(kbit), MOST_PROVED_KBIT)) >= self._proved.kbit:
             self._proved, self._proved_at = replace(self.radio, kbit=kbit), now

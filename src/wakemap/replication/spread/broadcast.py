@@ -23,6 +23,7 @@ from wakemap.replication.spread.pieces import Inbox, Outbox
 from wakemap.replication.spread.records import Record
 from wakemap.replication.spread.relay import Relay
 from wakemap.replication.spread.repair import Parts, Repair
+from wakemap.replication.state.registers import RollCall
 from wakemap.replication.state.replica import Entry
 from wakemap.replication.state.streams import owner
 
@@ -150,6 +151,8 @@ class Broadcasting(Part):
         self._peers.least_timeout_s = TIMEOUT_BEATS * self.pauses.stretch * self._airtime.beat_s
         self._peers.air_load = self._airtime.worst_load(now)
         self._members.on_beat(self.pauses.news_beat_s)
+        if any(isinstance(note, RollCall) for note in self._members.notes(self._members.me)):
+            self._airtime.on_old_disk()
         self._repair.review()
 
     def _is_worth_a_frame(self) -> bool:

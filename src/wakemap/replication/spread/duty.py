@@ -4,7 +4,8 @@ A craft earns nine tenths of that share while it runs, and may save up the last 
 outlives a boot. Time for which the craft was off earns nothing, since no clock can vouch for it.
 
 The disk always shows less than is in hand, and what it shows is not spent. So a crash forfeits a
-little, and gains nothing. A disk that is lost, or may be old, shows nothing.
+little, and gains nothing. A disk that is lost, or may be old, shows nothing. If it
+proves old later, all that it showed is paid back.
 """
 
 from functools import partial
@@ -37,6 +38,7 @@ class Duty:
         self._most_s = min((_HOUR_S * (share - rate) - owed_s) / rate, _MOST_S)
         full_s = self._most_s - _UNSHOWN_S
         self._shown_s = min(msgpack.decode(record, type=float), full_s) if record else full_s
+        self._found_s = max(self._shown_s, 0)
         self._empty_at = io.now - self._shown_s + self._frame_s
         self._show()
 
@@ -52,6 +54,11 @@ class Duty:
         """An hour of silence pays any debt."""
         self._empty_at = self._io.now + min(on_air_s / self.rate - self.in_hand_s, _HOUR_S)
         self._review()
+
+    def forfeit(self) -> None:
+        """The disk has proved old, so what it showed may have been spent since."""
+        self.spend(self.rate * self._found_s)
+        self._found_s = 0.0
 
     def _review(self) -> None:
         rise_s = self._to_show_s - self._shown_s
