@@ -18,22 +18,33 @@ Independent models found three faults of `--duty`, all on real craft.
 | An option that names the radio's burst | Users would not know it. Not built |
 | **Run ahead only against proof** | A neighbour's prompt echo shows that all earlier frames have left, on any radio. Probes and echoes existed already |
 
-The window is 1.3 full frames, and grows by one with each prompt echo, to at most eight. An echo that takes over half a second ends probing for a minute.
+The window is 1.3 full frames. Each prompt echo allows a stride beyond what it proved, which grows from a fifth of a frame to eight. An echo that takes over half a second ends probing for a minute.
 
 ## What each rule gains
 
 In the simulation, a craft returns to a backlog of 120 kB under 2.8% of 300 kbit/s, while a neighbour goes on saving. Each cell is one run: the seconds until it answers.
 
-| Neighbours; the radio's burst | The window | And a craft that is held back says so | And its beats are then three times as far apart | The least that the duties allow |
-|---|---|---|---|---|
-| 3; 1.3 kB | 172 | 140 | 105 | 45 |
-| 3; 3 kB | 142 | 126 | 96 | 43 |
-| 7; 3 kB | 116 | 74 | 71 | 16 |
-| 3; 20 kB | 71 | 74 | 73 | 23 |
-| 3; no limit | 6 | 6 | 6 | |
+| Neighbours; the radio's burst | The window, a frame wider with each echo | And a craft that is held back says so | And its beats are then three times as far apart | And strides begin short | The least that the duties allow |
+|---|---|---|---|---|---|
+| 3; 1.3 kB | 172 | 140 | 105 | 96 | 45 |
+| 3; 3 kB | 142 | 126 | 96 | 93 | 43 |
+| 7; 3 kB | 116 | 74 | 71 | 62 | 16 |
+| 3; 20 kB | 71 | 74 | 73 | 68 | 23 |
+| 3; no limit | 6 | 6 | 6 | 6 | |
 
-Saves took 0.3 to 0.8 s in the mean, and at most 5 s, or 11 where the burst is 20 kB: there the window is wide when the radio's credit ends.
+Saves now take 0.2 to 0.7 s in the mean, and at most 2 s, or 10 where the burst is 20 kB: there the stride is long when the radio's credit ends.
 **Catching up on even radios thus takes two to four times the least.** The pupil asks one tutor at a time, and its own duty limits its asks.
+
+The five real craft, of 300 batches offered:
+
+| Design | Saved, by run |
+|---|---|
+| The window, a frame wider with each echo | 283, 278, 299, 262 |
+| With smaller reviews of detail, which we wrongly took for the cause. Dropped | 267, 264, 299, 277 |
+| With short first strides | 297, 285, 286, 294 |
+| And no save is repeated while the radio may still hold it | 299, 292, 293, 297, 299 |
+
+A log of frames showed the cause. The last prompt echo before the radio's credit ended released 4 kB more, and a save of 800 B then went five times into that queue.
 
 ## The other rules
 

@@ -52,7 +52,7 @@ with 300 craft a day old unless said. A range covers several runs, and a single 
 While batches flow, a patrol that returns takes about two more minutes to fetch the fine statistics of the craft that have landed. Its counts are exact meanwhile.
 
 With `--duty 2.8`, a craft sends a backlog from the air time that it has saved up, if its radio lets it. Radios that spread the duty evenly carry under 1 kB/s each on 300 kbit/s,
-so there a backlog of 120 kB takes [**70 to 105 s**](../a-duty-spent-evenly.md).
+so there a backlog of 120 kB takes [**60 to 100 s**](../a-duty-spent-evenly.md).
 
 [300 real craft](../three-hundred-real-craft.md) on 300 kbit/s agreed 29 s after a partition, but **42 to 50 s** after a power cut.
 On 64 kbit/s, when 36 new boats that had been out of touch were brought together, they agreed after **38 to 62 s**.

@@ -31,7 +31,7 @@ def spread_evenly(fleet, burst_bytes):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("burst_bytes", "within_s"), [(1300, 10), (3000, 10), (20_000, 25)])
+@pytest.mark.parametrize(("burst_bytes", "within_s"), [(1300, 3), (3000, 3.5), (20_000, 15)])
 def test_saves_go_on_while_the_neighbours_of_a_newcomer_owe_it_a_backlog(burst_bytes, within_s):
     fleet = chain(4, duty=DUTY)
     waits_s = spread_evenly(fleet, burst_bytes)
@@ -43,7 +43,7 @@ def test_saves_go_on_while_the_neighbours_of_a_newcomer_owe_it_a_backlog(burst_b
     fleet.boot(newcomer)
     began = fleet.clock.now
     while not newcomer.craft.ready:
-        fleet.save(fleet.hosts[0], within_s=2 * within_s)
+        fleet.save(fleet.hosts[0], within_s=10 + within_s)
         fleet.clock.run(1)
         assert fleet.clock.now - began < 150  # Its three neighbours' duties need 45 s.
     assert max(waits_s) < within_s

@@ -53,7 +53,7 @@ def test_a_keeper_that_missed_more_than_a_frame_gets_the_oldest_saves_first():
     saves = [wire.Advance((b"\0",), bytes([n]) * 350, None) for n in range(5)]
     (appends := Appends(neighbours)).post(1, wire.Append(home(0), 1, 5, saves))
     for _ in range(4):
-        appends.send(0, lambda _, append: not sent.append(append))
+        appends.send(0, 0, lambda _, append: not sent.append(append))
         appends.on_answer(1, wire.Kept(home(0), 1, sent[-1].n))
     assert [(its.n, its.advances) for its in sent] == [
         (2, saves[:2]),

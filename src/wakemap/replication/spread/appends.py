@@ -21,7 +21,7 @@ _TRIES = 4  # Without an answer, and without being posted again.
 class _Owed:
     append: wire.Append
     sent: tuple[int, float] | None = None
-    """Up to which count, and when."""
+    """Up to which count, and by when it has left a radio that holds frames back."""
     tries: int = 0
     is_published: bool = False
 
@@ -71,7 +71,9 @@ class Appends:
         elif isinstance(answer, wire.Kept) or owed.sent:
             del self._owed[key]
 
-    def send(self, now: float, fits: Callable[[list[int], wire.Append], bool]) -> None:
+    def send(
+        self, now: float, leaves_at: float, fits: Callable[[list[int], wire.Append], bool]
+    ) -> None:
         """Keepers whose saves end at one count share the longest. What goes in pieces goes once."""
         keepers = {n.craft: n for n in sorted(self._neighbours, key=lambda n: n.heard_at)}
         self._owed = {k: o for k, o in self._owed.items() if k[0] in keepers and o.tries < _TRIES}
@@ -84,5 +86,5 @@ class Appends:
                 longest = max((append for *_, append in group), key=lambda a: len(a.advances))
                 if fits([keeper for keeper, *_ in group], longest):
                     for _, owed, _ in group:
-                        owed.sent = n, now
+                        owed.sent = n, leaves_at
                         owed.tries += 1 if _is_short(longest) else _TRIES

@@ -175,7 +175,8 @@ class Broadcasting(Part):
             for craft, append in self._letters.take_early():
                 if address := self._peers.address(craft):
                     self._deliver(craft, address, append)
-        self._letters.fill(draft, now, 3 * beat_s, _LONG_BYTES)
+        leaves_at = self._airtime.bursts.leaves_at(now) if self._airtime.bursts else now
+        self._letters.fill(draft, now, leaves_at, 3 * beat_s, _LONG_BYTES)
         self._outbox.fill(draft, now, with_letters=True, leaving=_SPREADING_BYTES)
         self._inbox.ask(draft, now, _LONG_BYTES)
         self._repair.ask(draft, is_beat, _LONG_BYTES)

@@ -126,11 +126,13 @@ class Letters:
         self._early = {c: (a, n - 1) for c, (a, n) in early.items() if n and self._is_early(a)}
         return [(craft, append) for craft, (append, _) in early.items() if craft not in self._early]
 
-    def fill(self, draft: Draft, now: float, patience_s: float, leaving: int) -> None:
+    def fill(
+        self, draft: Draft, now: float, leaves_at: float, patience_s: float, leaving: int
+    ) -> None:
         if acks := [its for its, copies in self._acks.items() if copies][:_MOST_ACKS]:
             draft.add(frames.Acks(b"".join(acks)))
             self._acks |= {its: self._acks[its] - 1 for its in acks}
-        self._appends.send(now, partial(self._add_save, draft, leaving))
+        self._appends.send(now, leaves_at, partial(self._add_save, draft, leaving))
         waiting, self._waiting = self._waiting, {}
         for message, to in waiting.items():
             if len(message) > wire.LONG_BYTES:
