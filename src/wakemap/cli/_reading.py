@@ -70,6 +70,11 @@ def options(command: Command) -> Command:
         "--raw-ais", is_flag=True, help="The table is in 1/600,000 degree, and in tenths."
     )
     @click.option(
+        "--ais/--no-ais",
+        default=None,
+        help="Whether a table's rows are AIS reports. By default, those with an MMSI are.",
+    )
+    @click.option(
         "--positions-only", is_flag=True, help="Work a table's velocities out from its tracks."
     )
     @click.option(

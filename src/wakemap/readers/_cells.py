@@ -16,6 +16,7 @@ from wakemap.readers.reports import Ids, track_number
 NO_TRACK = np.iinfo(np.int64).min
 _EMPTY = {"", "-", "na", "n/a", "#n/a", "nan", "nat", "null", "none", "unknown", "\\n"}
 _GROUPED = re.compile(r"[+-]?[1-9]\d{0,2}([ ,.'])\d{3}(\1\d{3})*")
+_ROUNDED = re.compile(r"\d(?:[.,](\d{1,5}))?e\+(\d+)")
 _ANGLE = re.compile(
     r"([nsew]?) ?(-?)([\d.]+) ?"
     r"(?:[°o ] ?(?:([\d.]+) ?['\u2032 ]? ?(?:([\d.]+) ?[\"'\u2032]*)?)?)? ?([nsew]?)"
@@ -94,6 +95,12 @@ def _angle(text: str, hemispheres: str) -> float:
     return sign * (degrees + minutes / 60 + seconds / 3600)
 
 
+def is_rounded(cell: str) -> bool:
+    """Whether it is a whole number that lacks its last digits, as 3.16E+08 does."""
+    found = _ROUNDED.fullmatch(plain(cell))
+    return bool(found and len(found[1] or "") < int(found[2]))
+
+
 def tracks(cells: Sequence[str], numeric: bool) -> Ids:
     """Whole numbers stand for themselves and names are hashed; `NO_TRACK` where there is neither.
 
@@ -102,7 +109,7 @@ def tracks(cells: Sequence[str], numeric: bool) -> Ids:
 
     def parse(cell: str) -> int:
         text = plain(cell)
-        if text in _EMPTY:
+        if text in _EMPTY or text in ("-1", "-1.0"):  # Trackers write that for no track yet.
             return NO_TRACK
         if whole := re.fullmatch(r"(-?\d{1,18})([.,]0)?", text):
             return int(whole[1])

@@ -44,6 +44,8 @@ _UNITS = {
 _ZONE = re.compile(
     r"(UTC|GMT) ?[+\-\u2212] ?0*[1-9]|^\W*[+-]0*[1-9]|(?i:local)|\b(LT|[A-Z]{1,2}[ESD]T)\b"
 )
+_ZONE_COLUMN = re.compile(r"((utc|gmt|tz|time|zone)offset|offset(from|to)?(utc|gmt)|timezone).*|tz")
+_UTC = re.compile(r"(etc)?(utc|gmt|z|zulu)?0*")
 _WANTED = {"t": "the time", "lon": "the longitude", "lat": "the latitude"}
 _WANTED |= {name: f"the {name} over ground" for name in ("speed", "course")}
 _WANTED |= {name: name for name in ("x", "y", "vx", "vy")}
@@ -72,6 +74,23 @@ class Header:
             return False
         theirs = [word(row[at]) if at < len(row) else "" for at in self.index.values()]
         return theirs != [word(self.cells[at]) for at in self.index.values()]
+
+    def zone(self) -> str:
+        """Where the time's name, or another column, tells of a zone that is not UTC."""
+        names = self.name("t"), self.name("date")
+        for name in names:
+            if _ZONE.search(name.replace("_", " ").replace("utc", "UTC")) or re.search(
+                r"[+-]0*[1-9]\d?:", name
+            ):
+                return f"the name {name!r}"
+        if re.search("utc|gmt", plain("".join(names))):
+            return ""
+        for name, cell in zip(self.cells, self.first_row, strict=False):
+            is_offset = word(name) in ("offset", "zone") and re.search(r"[+-]\d\d:?\d\d$", cell)
+            is_utc = is_empty(cell) or _UTC.fullmatch(word(cell))
+            if (is_offset or _ZONE_COLUMN.fullmatch(word(name))) and not is_utc:
+                return f"column {name.strip()!r}"
+        return ""
 
     def speed_unit(self, field: str) -> str | None:
         """The unit that the table itself gives."""

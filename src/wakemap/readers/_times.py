@@ -20,6 +20,8 @@ from wakemap.readers.reports import SourceError
 SET_AFTER_T = 631_152_000
 """1990. A clock that was never set counts from 1970 or 1980."""
 UNIX_UNITS = {"unix": 1, "unix-ms": 1e3, "unix-us": 1e6, "unix-ns": 1e9}
+_DAYS_TO_1970 = 25_569
+"""As a spreadsheet counts them."""
 _LAST_T = 253_402_300_799
 _RELEASED_T = 1_798_761_600
 """2027. This machine's clock may be unset."""
@@ -61,14 +63,31 @@ def numeric_format(name: str, sample: Sequence[str]) -> str | None:
         if SET_AFTER_T < typical / UNIX_UNITS[unit] < LATEST_T:
             return unit
     maybe_days = 30_000 <= typical < 80_000 and word != "t"
-    if maybe_days and re.search("date|stamp", word):
+    if maybe_days and re.search("date|stamp", word) and _are_days(values[np.isfinite(values)]):
         return "spreadsheet"
     if maybe_days or typical >= 1e11:
         raise SourceError(
             f"times like {typical:.15g} in column {name!r} are in no certain unit: "
             f"give --time-format {', '.join(UNIX_UNITS)} or spreadsheet"
         )
+    if np.nanmax(values) < SET_AFTER_T and word != "t":
+        raise SourceError(
+            f"times like {typical:.15g} in column {name!r} have no date, and may count from "
+            "midnight or a recording's start: write them in UTC, or give --time-format unix or "
+            "unix-ms to date them in 1970"
+        )
     return "unix"
+
+
+def _are_days(values: Floats) -> bool:
+    """Seconds since midnight are as large as a spreadsheet's days, but move in larger steps."""
+    steps = np.diff(np.unique(values))
+    is_fine = np.median(steps) < 0.009 if len(steps) else values[0] != values[0].round(3)
+    return bool(is_fine) and _is_past((float(np.median(values)) - _DAYS_TO_1970) * 86_400)
+
+
+def has_zone(cell: str) -> bool:
+    return bool(re.search(r":\d\d.*([+-]\d|z$|utc|gmt)|\d{6} ?(z$|[+-]\d)", _cells.plain(cell)))
 
 
 def _is_past(t: float) -> bool:
@@ -124,7 +143,7 @@ def padded(cell: str, digits: int) -> str:
     return found[1].zfill(digits) + (found[2] or "") if found and digits else cell
 
 
-def day_order(texts: Iterable[str]) -> str:
+def day_order(texts: Iterable[str], are_all: bool = True) -> str:
     """The first date that can be read only one way settles it for all.
 
     Where every date could begin with a year of two digits, it must be shown to end with one: by
@@ -137,7 +156,7 @@ def day_order(texts: Iterable[str]) -> str:
             first, second = int(date[1]), int(date[3])
             if min(first, second) <= 12 < max(first, second) <= 31:
                 order = order or ("day-first" if first > 12 else "month-first")
-            elif first != second and date[2] != ".":  # Nobody writes the month first with dots.
+            elif (first != second or not are_all) and date[2] != ".":  # With dots, the day leads.
                 doubtful = doubtful or text
             as_first = _parse_one(date[0], date[2].join(("%y", "%m", "%d")))
             may_be_first &= len(date[1]) == len(date[3]) == len(date[4]) == 2 and _is_past(as_first)
@@ -176,8 +195,8 @@ def parse(cells: Sequence[str], form: str, thousands: str = ",") -> Floats:
     """Unix seconds; NaN where a cell is no time."""
     if form in UNIX_UNITS:
         seconds = _cells.numbers(cells, thousands) / UNIX_UNITS[form]
-    elif form == "spreadsheet":  # Days, of which 25,569 had passed in 1970.
-        seconds = np.rint((_cells.numbers(cells, thousands) - 25_569) * 86_400)
+    elif form == "spreadsheet":
+        seconds = np.rint((_cells.numbers(cells, thousands) - _DAYS_TO_1970) * 86_400)
     else:
         with suppress(ValueError):  # Ten times as fast, if all are like 2024-01-31T12:00:00.
             if (

@@ -9,6 +9,8 @@ from wakemap.area import Floats
 NO_POSITION = "position not available"
 NO_SPEED = "speed not available"
 NO_COURSE = "course not available"
+NO_LONGITUDE = 181
+MMSI_BITS = 30
 
 _SPEED_CEILING_KN = 102.15
 """102.2 means "this or more", and 102.3 "not available"."""
@@ -30,19 +32,24 @@ def is_course(course_deg: Any) -> Any:
     return (course_deg >= 0) & (course_deg < 360)
 
 
+def is_ship(mmsi: Any) -> Any:
+    """MIDxxxxxx, where MID is a country's code."""
+    return _is_country(mmsi // 1_000_000)
+
+
+def _is_country(mid: Any) -> Any:
+    return (mid >= 201) & (mid <= 775)
+
+
 def is_other_station(mmsi: Any) -> Any:
     """Shore stations 00MIDxxxx, aircraft 111MIDxxx, buoys 99MIDxxxx and beacons 97xxxxxxx.
 
     The country code MID must be a real one: ships do sail as 111111111 or 999999999.
     """
-
-    def country(mid: Any) -> Any:
-        return (mid >= 201) & (mid <= 775)
-
     return (
-        country(mmsi // 10_000)
-        | country(mmsi // 1000 - 111_000)
-        | country(mmsi // 10_000 - 99_000)
+        _is_country(mmsi // 10_000)
+        | _is_country(mmsi // 1000 - 111_000)
+        | _is_country(mmsi // 10_000 - 99_000)
         | (mmsi // 10_000_000 == 97)
     )
 

@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from ipaddress import ip_address, ip_network
 from itertools import product
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -19,7 +20,7 @@ from wakemap.readers.files import FileOptions
 from wakemap.readers.live_table import LiveTable
 from wakemap.readers.own import Position
 from wakemap.readers.radar import Row
-from wakemap.readers.reports import Skipped, SourceError
+from wakemap.readers.reports import Skipped, SourceError, track_number
 from wakemap.readers.streams import MAX_SENDERS, Streams
 
 DEFAULT_PORT = 10110
@@ -46,7 +47,12 @@ class LiveSource(asyncio.DatagramProtocol):
     """Decodes what arrives, and holds the reports until they are taken, unless `on_rows` is set."""
 
     def __init__(
-        self, url: str, options: FileOptions, senders: Sequence[str], joined: bool
+        self,
+        url: str,
+        options: FileOptions,
+        senders: Sequence[str],
+        joined: bool,
+        state_dir: Path | None = None,
     ) -> None:
         """`senders` may send by UDP, besides this machine. If `joined`, all are on one craft."""
         try:
@@ -88,7 +94,10 @@ class LiveSource(asyncio.DatagramProtocol):
         self._named = [network for name in senders for network in _networks(name)]
         self._admits_all = False
         self._own = _own_addresses()
-        table = LiveTable(options.table, self.skipped) if self.is_pipe else None
+        header_file = None
+        if state_dir and self.is_pipe and (name := ports.name_of(url)):
+            header_file = state_dir / f"{track_number(name)}.header"
+        table = LiveTable(options.table, self.skipped, header_file) if self.is_pipe else None
         self._streams = Streams(url, options, self.skipped, table)
         self.motion, self.fixes = self._streams.motion, self._streams.fixes
         self._rows: list[Row] = []

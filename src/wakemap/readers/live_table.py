@@ -1,6 +1,10 @@
 """A table whose rows come down a pipe as a tracker makes them."""
 
+import re
+from collections import OrderedDict
 from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 
@@ -8,24 +12,35 @@ from wakemap.readers import _header, forms, mavlink, nmea, velocities
 from wakemap.readers._rows import Block
 from wakemap.readers.motion import LiveMotion
 from wakemap.readers.radar import Row
-from wakemap.readers.reports import NAMED_TRACKS, Reports, Skipped, SourceError
-from wakemap.readers.table import Table, TableOptions
+from wakemap.readers.reports import NAMED_TRACKS, REPEATED, Reports, Skipped, SourceError
+from wakemap.readers.table import Table, TableOptions, Unsettled
+
+_HEAD_LINES = 100
+_ROW = re.compile(r"([,;\t|][ \"]*-?\d[^,;\t|]*){3}")
+_MOST_HEADLESS = 20
 
 
 class LiveTable:
-    """Its first rows settle how it is written."""
+    """Its first rows with a time settle how it is written.
 
-    def __init__(self, options: TableOptions, skipped: Skipped) -> None:
-        self._options, self._skipped = options, skipped
+    A writer that outlives its reader gives no second header, so that is kept in `header_file`."""
+
+    def __init__(
+        self, options: TableOptions, skipped: Skipped, header_file: Path | None = None
+    ) -> None:
+        self._options, self._skipped, self._header_file = options, skipped, header_file
         self._block: Block = (1, [])
         self._table: Table | None = None
         self._recent = velocities.Recent()
+        self._seen: OrderedDict[int, None] = OrderedDict()
         self.motion = LiveMotion(skipped)
         self._is_table: bool | None = None
-
-    @property
-    def is_ais(self) -> bool:
-        return not self._table or self._table.is_ais
+        self.is_ais = True
+        """Whether every row so far was."""
+        self._last_header: list[str] = []
+        self._headless = 0
+        with suppress(OSError, UnicodeError):
+            self._last_header = header_file.read_text("utf-8").split("\n") if header_file else []
 
     def claims(self, lines: list[str]) -> bool:
         """Whether the pipe holds a table: a header comes before any sentence or frame."""
@@ -38,7 +53,25 @@ class LiveTable:
                 raise SourceError(advice)
             elif _header.names_fields(line, self._options.columns):
                 self._is_table = True
+        if self._is_table is None and any(map(self._goes_on, lines[:_HEAD_LINES])):
+            self._is_table, self._block = True, (1, self._last_header)
+        if self._is_table is None:
+            self._headless += sum(bool(_ROW.search(it)) and not {*"!${"} & {*it} for it in lines)
+            if self._headless > _MOST_HEADLESS:
+                raise SourceError(
+                    "the pipe gives a table's rows, but no header that names their columns: start "
+                    "its writer again, or name them with --column"
+                )
         return bool(self._is_table)
+
+    def _goes_on(self, line: str) -> bool:
+        """Whether it is a sound row under the last header."""
+        lines = [*self._last_header, line]
+        try:
+            table = Table(lambda: iter([(1, lines)]), lines, self._options, is_live=True)
+            return any(table.read(Skipped()))
+        except (SourceError, Unsettled):
+            return False
 
     def rows(self, lines: list[str]) -> list[Row]:
         first, before = self._block
@@ -50,7 +83,9 @@ class LiveTable:
         r = Reports.join(parts)
         if r.track is None or not r.in_degrees:
             raise SourceError("a live table needs a track, a longitude and a latitude")
-        r = r[np.argsort(r.t, kind="stable")]
+        self.is_ais &= bool(np.all(r.ais))
+        if not (r := self._without_repeats(r[np.argsort(r.t, kind="stable")])):
+            return []
         if table.positions_only:
             r = velocities.derived(r, self._recent.swap(r), self._skipped)
         else:
@@ -62,10 +97,36 @@ class LiveTable:
     def _blocks(self) -> Iterator[Block]:
         yield self._block
 
+    def _without_repeats(self, reports: Reports) -> Reports:
+        keep, repeats = np.ones(len(reports), bool), []
+        for fingerprint in reports.fingerprints().tolist():
+            repeats.append(fingerprint in self._seen)
+            self._seen[fingerprint] = None
+            self._seen.move_to_end(fingerprint)
+        while len(self._seen) > nmea.Heard.LIMIT:
+            self._seen.popitem(last=False)
+        self._skipped.sift(keep, np.array(repeats), REPEATED)
+        return reports[keep]
+
     def _settle(self) -> Table | None:
-        table = Table(self._blocks, self._block[1], self._options, is_live=True)
+        lines = self._block[1]
+        try:
+            table = Table(self._blocks, lines, self._options, is_live=True)
+        except Unsettled as unsettled:
+            header_lines, rows = unsettled.args
+            self._block = (1, lines[:header_lines])
+            if rows:
+                self._skipped.add(
+                    "no readable time (see --time-format)", repr(lines[-1][:40]), rows
+                )
+            return None
         if table.doubt:
             raise SourceError(table.doubt)
-        if table.has_rows:
-            self._table, self.motion.unit = table, table.speed_unit
-        return self._table
+        self._table, self.motion.unit = table, table.speed_unit
+        if self._header_file and (header := lines[: table.header_lines]) != self._last_header:
+            try:
+                self._header_file.parent.mkdir(0o700, parents=True, exist_ok=True)
+                self._header_file.write_text("\n".join(header), "utf-8")
+            except OSError as error:
+                self._skipped.notes["header"] = f"The header is not kept for a restart: {error}"
+        return table

@@ -30,6 +30,12 @@ def is_pipe(source: str) -> bool:
     return source in _STDIN or Path(source).is_fifo()
 
 
+def name_of(pipe: str) -> str:
+    """Its path, also if it is given as standard input. Empty if it has none."""
+    path = Path("/dev/stdin" if pipe in _STDIN else pipe).resolve()
+    return ascii(str(path)) if path.is_fifo() else ""
+
+
 def is_serial(source: str) -> bool:
     """Also one that is unplugged."""
     named = source.startswith(("/dev/tty", "/dev/serial"))

@@ -1,8 +1,10 @@
 """Tables of reports: Marine Cadastre and Danish CSV, and any other by its column names."""
 
 import re
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
 
 import numpy as np
 
@@ -11,8 +13,10 @@ from wakemap.readers import _cells, _header, _times, ais
 from wakemap.readers._rows import Blocks, Chunk, chunks
 from wakemap.readers.motion import SPEED_UNITS_M_S
 from wakemap.readers.reports import (
+    NAMED_TRACKS,
     NOT_A_VESSEL,
     ROWS_IN_LINE,
+    Ids,
     Mask,
     Reports,
     Skipped,
@@ -29,7 +33,12 @@ _LABELS |= {"speed": "speed", "course": "course", "vx": "velocity", "vy": "veloc
 
 _WITH_DATE = re.compile(r"(?<![.,\d])\d{8}|\d[/.-]\w+[/.-]\d+[ T]| \d{4}")
 _DANISH = re.compile(r"\s*\d\d/(0\d|1[012])/\d{4} ")
+_NO_TIME, _UNSET_TIME = re.compile(r"\D*"), re.compile(r"\D*|\s*(0|-1)([.,]0*)?\s*")
 _RAW_DEGREE = 600_000
+
+
+class Unsettled(Exception):
+    """No row of a live table has had a time yet. It carries the header's lines, and the rows."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +52,8 @@ class TableOptions:
     raw_ais: bool = False
     positions_only: bool = False
     """Velocities come from each track's positions, as they do in a table that has no others."""
+    ais: bool | None = None
+    """Whether the rows are AIS reports. By default, those are that have an MMSI."""
 
 
 class Table:
@@ -52,20 +63,28 @@ class Table:
         self, blocks: Blocks, head: Sequence[str], options: TableOptions, is_live: bool = False
     ) -> None:
         self._blocks = blocks
-        self._options = options
+        self._options, self._is_live = options, is_live
         self._header = header = _header.find(head, options.columns, options.positions_only)
         self._index, self._digits_of_day = header.index, 0
         first = next(self._chunks(Skipped()), Chunk((), dict.fromkeys(self._index, ())))
+        unset = _NO_TIME if header.name("t") == "t" else _UNSET_TIME
+        if is_live and all(map(unset.fullmatch, first.cells["t"])):
+            raise Unsettled(header.line, len(first.lines))
         if not (options.time_format or "t" in options.columns) and self._choose_time(first):
             first = next(self._chunks(Skipped()))
-        sample, self.has_rows = first.cells, bool(first.lines)
+        sample, self.header_lines = first.cells, header.line
         if "date" in sample and any(map(_WITH_DATE.search, sample["t"][:20])):
             del self._index["date"]  # The time column has the date too.
         self.doubt = ""
         """Why it is refused, unless its vessels' positions bear out its times."""
         if "date" in self._index:
             self._digits_of_day, self.doubt = self._find_digits_of_day()
-        if "track" in sample and not is_live and all(map(_cells.is_empty, sample["track"])):
+        ids = (cell for chunk in self._chunks(Skipped()) for cell in chunk.cells["track"])
+        if (
+            "track" in sample
+            and not is_live
+            and all(map(_cells.is_empty, chain(sample["track"], ids)))
+        ):
             del self._index["track"]
         self.positions_only = not self._index.keys() & {"speed", "vx"}
         """If so, the velocities that it reads are NaN."""
@@ -81,7 +100,14 @@ class Table:
 
         names = {name: _cells.word(header.name(name)) for name in ("track", "speed", "course")}
         self._has_mmsi = "mmsi" in names["track"]
-        self.is_ais = self._has_mmsi or names["speed"][:3] == "sog" or names["course"][:3] == "cog"
+        self._in_knots = (
+            self._has_mmsi or "sog" in names["speed"][:3] or "cog" in names["course"][:3]
+        )
+        self._is_ais = options.ais
+        """Of every row. None while each row's id tells."""
+        if options.ais is None and (self._has_mmsi or options.raw_ais or "kind" in self._index):
+            self._is_ais = True
+        self._rounded = Counter[bool]()
         speeds = sorted(self._index.keys() & {"speed", "vx", "vy"})
         self._units = {name: self._speed_unit(name) for name in speeds}
         self.speed_unit = self._units[speeds[0]] if speeds else "m/s"
@@ -89,6 +115,14 @@ class Table:
         text = "".join("".join(sample[name]) for name in small)
         self._thousands = "." if text.count(",") > text.count(".") else ","
         self._time_format = options.time_format or self._find_time_format(self._times(first))
+        if is_live and np.isnan(_times.parse(self._times(first), self._time_format)).all():
+            raise Unsettled(header.line, len(first.lines))
+        is_absolute = self._time_format in _times.UNIX_UNITS
+        if (zone := header.zone()) and not (is_absolute or any(map(_times.has_zone, sample["t"]))):
+            raise SourceError(
+                f"{zone} tells of a time zone, but the times have no offset: write each with its "
+                "offset, as 2024-01-31T12:00:00-07:00. If they are in UTC, name their column `utc`"
+            )
         lat = np.abs(_cells.numbers(sample.get("lat", ())))
         if 2 * np.sum((lat > 91 * _RAW_DEGREE) & (lat <= 90e7)) > len(lat):
             raise SourceError(
@@ -139,7 +173,8 @@ class Table:
         )
         if form or danish or not _times.has_year_last(sample):
             return form or "day-first"
-        return _times.day_order(t for chunk in self._chunks(Skipped()) for t in self._times(chunk))
+        times = (t for chunk in self._chunks(Skipped()) for t in self._times(chunk))
+        return _times.day_order(times, are_all=not self._is_live)
 
     def __str__(self) -> str:
         used = ", ".join(f"{name}={self._header.name(name)!r}" for name in self._index)
@@ -159,7 +194,7 @@ class Table:
     def _speed_unit(self, name: str) -> str:
         unit = "kn/10" if self._options.raw_ais else self._options.speed_unit
         unit = unit or self._header.speed_unit(name)
-        if unit is None and name == "speed" and not self.is_ais:
+        if unit is None and name == "speed" and not (self._in_knots or self._is_ais):
             raise SourceError(
                 f"column {self._header.name(name)!r} does not say its unit: "
                 f"give --speed-unit {' or '.join(SPEED_UNITS_M_S)}"
@@ -200,7 +235,9 @@ class Table:
             other = _cells.each(cells["kind"], _is_other_station, bool)
             skipped.sift(keep, other, NOT_A_VESSEL, chunk.example("kind"))
         track = _cells.tracks(cells["track"], self._has_mmsi) if "track" in cells else None
+        by_ais = self._by_ais(track, len(t))
         if track is not None:
+            self._check_ids(chunk)
             example = chunk.example("track")
             skipped.sift(keep, track == _cells.NO_TRACK, "vessel not identified", example)
             if self._has_mmsi:
@@ -210,7 +247,9 @@ class Table:
             east, north = number("lon", hemispheres="ew"), number("lat", hemispheres="ns")
             if self._options.raw_ais:
                 east, north = east / _RAW_DEGREE, north / _RAW_DEGREE
-            east = np.where((east > 181) & (east <= 360), east - 360, east)
+            east = np.where(
+                (east > 180) & (east <= 360) & (east != ais.NO_LONGITUDE), east - 360, east
+            )
             skipped.sift(keep, ~ais.is_position(0, north), ais.NO_POSITION, chunk.example("lat"))
             skipped.sift(keep, ~ais.is_position(east, 0), ais.NO_POSITION, chunk.example("lon"))
         else:
@@ -220,7 +259,8 @@ class Table:
             speed_m_s = number("speed") * SPEED_UNITS_M_S[self.speed_unit]
             bad = ~ais.is_speed(speed_m_s / KNOT_M_S) if "kn" in self.speed_unit else speed_m_s < 0
             skipped.sift(keep, bad, ais.NO_SPEED, chunk.example("speed"))
-            course = self._courses(number("course") / 10**self._options.raw_ais, keep, chunk)
+            course = number("course") / 10**self._options.raw_ais
+            course = self._courses(np.where(keep, course, np.nan), by_ais, chunk, skipped)
             skipped.sift(keep, ~ais.is_course(course), ais.NO_COURSE, chunk.example("course"))
             vx, vy = velocity(speed_m_s, course)
         elif self.positions_only:
@@ -228,20 +268,43 @@ class Table:
         else:
             vx, vy = (number(name) * SPEED_UNITS_M_S[self._units[name]] for name in ("vx", "vy"))
         place = np.array(chunk.lines, np.int64) * ROWS_IN_LINE
-        by_ais = np.full(len(t), self.is_ais)
         return Reports(t, east, north, vx, vy, track, "lon" in cells, place, by_ais)[keep]
 
-    def _courses(self, course: Floats, keep: Mask, chunk: Chunk) -> Floats:
-        meaning = self._options.negative_course or ("ais" if self.is_ais else None)
-        if meaning is None and (negative := keep & (course < 0)).any():
+    def _by_ais(self, track: Ids | None, count: int) -> Mask:
+        """Radars too name their columns SOG and COG, so only an MMSI tells."""
+        if self._is_ais is None and track is not None:
+            if not ((track >> ais.MMSI_BITS > 0) & (track < NAMED_TRACKS)).any():
+                return ais.is_ship(track)
+            self._is_ais = False  # Of such long numbers, some are like an MMSI by chance.
+        return np.full(count, bool(self._is_ais))
+
+    def _check_ids(self, chunk: Chunk) -> None:
+        rounded = _cells.each(chunk.cells["track"], _cells.is_rounded, bool)
+        self._rounded.update({True: int(rounded.sum()), False: int((~rounded).sum())})
+        if self._rounded[True] > self._rounded[False]:
             raise SourceError(
+                f"the ids have lost digits ({chunk.example('track')(int(rounded.argmax()))}), so "
+                "many vessels share one. Save the table again with that column as text"
+            )
+
+    def _courses(self, course: Floats, by_ais: Mask, chunk: Chunk, skipped: Skipped) -> Floats:
+        """Only in AIS does 360 stand for none."""
+        meaning = self._options.negative_course
+        if meaning is None and (negative := ~by_ais & (course < 0)).any():
+            doubt = (
                 f"a course is negative ({chunk.example('course')(int(negative.argmax()))}): give "
                 "--negative-course signed (add 360), ais (add 409.6, as in older Marine Cadastre "
                 "files) or skip"
             )
+            if not self._is_live:
+                raise SourceError(doubt)
+            skipped.notes.setdefault("negative", f"Rows are skipped: {doubt}.")
+        course = np.where(~by_ais & (course == 360), 0, course)
         if meaning == "signed":
             return np.where(course < 0, course + 360, course)
-        return ais.unsigned_course(course) if meaning == "ais" else course
+        return np.where(
+            meaning == "ais" if meaning else by_ais, ais.unsigned_course(course), course
+        )
 
 
 def _refuse_if_degrees(x: Sequence[str], y: Sequence[str], x_name: str, y_name: str) -> None:
