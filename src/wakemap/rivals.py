@@ -43,8 +43,10 @@ def join(newer: Roster, other: Roster) -> Roster:
         elif generation == generations[name] and own and moment:
             if own._replace(confirmed=moment.confirmed) == moment:
                 moments[name] = own if own.confirmed else moment
+            elif (later := max(own, moment, key=lambda its: its.t)).confirmed:
+                moments[name] = later  # A restored craft has begun this generation again.
             else:
-                generations[name] += 1  # Two commands. Nobody can tell which was later, but now is.
+                generations[name] += 1  # Two commands. Its craft must hear of the later one.
                 del moments[name]
 
     makings = (other.makings or {}) | (newer.makings or {})

@@ -6,7 +6,7 @@ import signal
 import time
 from base64 import b64decode
 from concurrent.futures import ThreadPoolExecutor
-from itertools import count
+from itertools import count, permutations
 from types import SimpleNamespace
 
 import pytest
@@ -215,3 +215,13 @@ def test_each_row_in_flight_is_judged_against_the_command(make_fleet):
     save_lane(craft, 9000.0, age_s=[0] * 200)
     eventually(lambda: not craft.status()["holding_back"], 30)
     assert lanes(craft, 3000, 9000) == [False, True]
+
+
+def test_one_that_is_repeated_after_a_restore_is_not_repeated_again_by_a_spare(tmp_path):
+    lost = Authority.create(tmp_path, 3, Area())
+    restored = Authority(tmp_path)
+    for authority in lost, restored:
+        authority.discard({0}, confirmed=True)
+    for pair in permutations((lost.roster(), restored.roster())):
+        both = rivals.join(*pair)
+        assert (both.generation(0), both.last_discard(0)) == (1, restored.roster().last_discard(0))

@@ -298,3 +298,29 @@ def test_whatever_two_copies_have_signed_a_craft_takes_the_next_roster_of_each(t
         folder.catch_up([held.signed])
         held = rivals.opened([held.signed, folder.signed_roster()], open_roster)
         assert held.roster == open_roster(folder.signed_roster())
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_stolen", [False, True])
+def test_a_retired_craft_hands_over_again_to_a_restored_fleet(make_fleet, tmp_path, is_stolen):
+    fleet = make_fleet(4)
+    apis = [f"--api={craft.api}" for craft in fleet.running.craft]
+    disks = [craft.data for craft in fleet.running.craft[:3]]
+    for craft, disk in enumerate(disks):
+        fleet.kill(craft)
+        shutil.copytree(disk, tmp_path / str(craft))
+        fleet.start(craft)
+    staying = Caller(fleet.running, 0)
+    staying.status(Caller(fleet.running, 3).save(rows(7))["token"])
+    assert "Not handed over" not in run("retire", fleet.folder, "craft-003")
+    for craft in range(3):
+        fleet.kill(craft)
+    for craft, disk in enumerate(disks):
+        shutil.rmtree(disk)
+        shutil.copytree(tmp_path / str(craft), disk)
+        fleet.start(craft)
+    assert staying.status()["measurements"] == 0
+    if is_stolen:
+        run("retire", fleet.folder, "craft-003", "--stolen", *apis)
+    assert ("done so again" in run("retire", fleet.folder, "craft-003", *apis)) != is_stolen
+    eventually(lambda: staying.status()["measurements"] == 7 * (not is_stolen))

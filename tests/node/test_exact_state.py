@@ -49,6 +49,7 @@ class Origin:
 
     def boot(self):
         alone = SimpleNamespace(news=lambda *_: (), after_save=lambda *_: None)
+        alone.with_ids = lambda fine, _: fine
         self.learners = Learners(self.craft, dict(self.disk), self.disk.__setitem__, alone)
         self.piece = b""
 

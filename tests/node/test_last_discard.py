@@ -4,6 +4,7 @@ import asyncio
 import time
 from contextlib import closing
 from math import inf
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -219,3 +220,32 @@ def test_a_clock_that_stood_still_while_off_takes_no_good_backlog(machine, ahead
     machine.hear(by_command=True)
     machine.reboot(by_wall_s=200)  # Of 1,000 s.
     assert machine.taken(1100, 900, sensor_ahead_s=ahead_s + 800) == [True, False]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_row_is_judged_against_the_last_command_whatever_comes_between(machine, seed):
+    """Calls wait, overtake each other, and are sent again after reboots and lost disks."""
+    random, waiting, generation, given_t = Random(seed), [], 0, -inf
+
+    def send(times):
+        ages = {"t": times, "age_s": [machine.t - t for t in times], "track": [1] * len(times)}
+        return times, machine.receive(rows(len(times)) | ages)
+
+    for _ in range(200):
+        passed_s = random.randint(1, 20)
+        machine.uptime_s, machine.t = machine.uptime_s + passed_s, machine.t + passed_s
+        event = random.choices(["call", "fold", "discard", "reboot", "loss"], [8, 7, 2, 1, 1])[0]
+        if event == "call":
+            waiting.append(send([machine.t - random.randrange(300) - 0.5 for _ in range(5)]))
+        elif event == "discard":
+            generation, given_t = generation + 1, machine.t
+            machine.hear(generation, True, Moment("id", given_t, 0, confirmed=True))
+        elif event == "fold" and waiting:
+            times, received = waiting.pop(random.randrange(len(waiting)))
+            taken = machine.discard.judge(0, received).track == ONLY_COUNTED
+            assert taken.tolist() == [t < given_t for t in times]
+        elif event != "fold":
+            machine.uptime_s = 10.0
+            machine.reboot(by_wall_s=60)
+            machine.start(copied=event == "loss")
+            waiting = [send(times) for times, _ in waiting]

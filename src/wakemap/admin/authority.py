@@ -12,6 +12,7 @@ data/NAME/       goes to the craft once, before its first start
 """
 
 import fcntl
+import ipaddress
 import logging
 import os
 import re
@@ -21,7 +22,7 @@ import time
 import unicodedata
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import lru_cache, partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -50,7 +51,7 @@ LONGEST_PATTERN_NAME = 60
 KEY_KINDS = ("sensor", "operator")
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,62}")
 _PATTERN_ID = re.compile(r"[a-z2-7]{8}")
-_HOST = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,252}|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*")
+_HOST = re.compile(r"(?=.{1,253}$)[A-Za-z0-9][A-Za-z0-9-]{0,62}(\.[A-Za-z0-9-]{1,63})*\.?")
 
 log = logging.getLogger(__name__)
 
@@ -91,6 +92,8 @@ class _Secrets(msgspec.Struct):
     revoked_before_ms: dict[str, int] = {}
     made_here: dict[str, str] = {}
     """By kind, the salt of the last key that this copy of the folder made."""
+    handed_over: frozenset[int] = frozenset()
+    """The retired craft that were shut out only because they had."""
     checksum: int | msgspec.UnsetType = msgspec.UNSET
     retired_hosts: dict[str, str] = {}
     seen_certificates: dict[str, bytes] = {}
@@ -99,6 +102,13 @@ class _Secrets(msgspec.Struct):
 
 _packed = lru_cache(1)(zlib.compress)
 """Every bundle gets the same."""
+
+
+def _is_host(text: str) -> bool:
+    try:
+        return "%" not in str(ipaddress.ip_address(text))
+    except ValueError:
+        return bool(_HOST.fullmatch(text)) and not text.replace(".", "").isdecimal()
 
 
 @contextmanager
@@ -124,6 +134,8 @@ class Authority:
             self.folder / FLEET_FILE, _Secrets, what, _FORMAT
         )
         self._held.format = _FORMAT
+        # Up to release 0.7.0, `add` took some addresses that were mistyped.
+        self._held.hosts = [host if host and _is_host(host) else None for host in self._held.hosts]
         self._stamp = self.folder / "stamp"
         stamp_ns = self._stamp.stat().st_ctime_ns if self._stamp.exists() else None
         self._may_be_old = held is None and stamp_ns != self._held.stamp_ns
@@ -397,7 +409,7 @@ class Authority:
         held.nonces = (followed.nonces or {}) | held.nonces
         for name in followed.names[len(held.names) :]:
             held.names.append(name)
-            held.hosts.append(held.added_hosts.get(name))
+            held.hosts.append(host if _is_host(host := held.added_hosts.get(name, "")) else None)
 
     def _merge(self, theirs: Roster) -> None:
         held, mine = self._held, self.roster()
@@ -439,7 +451,7 @@ class Authority:
 
     def move(self, craft: int, host: str | None) -> None:
         refuse_link_local(host or "")
-        if host is not None and not _HOST.fullmatch(host):
+        if host is not None and not _is_host(host):
             raise WakemapError(f"{host!r} is not a host name or an IP address; leave out any port")
         self._refuse_excluded(host or "")
         self._held.hosts[craft] = host
@@ -476,8 +488,20 @@ class Authority:
         self._held.handing_over |= {craft}
         self._changed()
 
-    def shut_out(self, crafts: Set[int]) -> None:
-        """Nothing more is taken from these retired craft."""
+    def has_left_in_good_order(self, craft: int) -> bool:
+        return craft in self._held.handed_over
+
+    def old_address(self, craft: int) -> tuple[list[str], bytes]:
+        """A retired craft's API, if it had a host, and a `ca.pem` that does not refuse it."""
+        held, host = self._held, self._held.hosts[craft]
+        ca = certificates.for_programs(held.fleet, held.tls_key, {}, [self.name(craft)])
+        ca += certificates.of_others(held.fleet, self.ca)
+        return [f"https://{join(host, API_PORT)}"] if host else [], ca
+
+    def shut_out(self, crafts: Set[int], have_handed_over: bool = False) -> None:
+        """No craft takes anything more from these retired ones."""
+        known = self._held.handed_over
+        self._held.handed_over = known | crafts if have_handed_over else known - crafts
         if self._held.handing_over & crafts:
             self._held.handing_over -= crafts
             self._changed()
@@ -666,7 +690,7 @@ class Authority:
             if (host := self._held.hosts[index]) and name not in known:
                 api, peer = f"https://{join(host, API_PORT)}", join(host, self.peer_port)
                 known[name] = RunningCraft(name, 0, api, peer, "", [])
-                if name in before and urlsplit(before[name].api).hostname == host.lower():
+                if name in before and _is_at(before[name].api, host):
                     known[name] = before[name]  # Its ports may have been edited.
         if listed := [known[name] for name in self.serving().values() if name in known]:
             self.running(listed).save(self.folder)
@@ -676,6 +700,12 @@ class Authority:
     def running(self, craft: list[RunningCraft]) -> Running:
         ca = str(self.ca) if any(c.api.startswith("https") for c in craft) else None
         return Running(self.key("sensor"), self.key("operator"), craft, self.area, ca)
+
+
+def _is_at(api: str, host: str) -> bool:
+    with suppress(ValueError):
+        return urlsplit(api).hostname == host.lower()
+    return False
 
 
 def seeds_of(craft: int, fleet: list[int]) -> list[int]:

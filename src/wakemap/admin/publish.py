@@ -12,7 +12,7 @@ from tempfile import TemporaryDirectory
 from wakemap.admin import discarding
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
-from wakemap.admin.retiring import Leaving, await_hand_over
+from wakemap.admin.retiring import Leaving, await_hand_over, warn_of_lost_hand_overs
 from wakemap.errors import WakemapError
 
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
@@ -42,6 +42,7 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
                 reached |= replies(asyncio.run(calls.attempts(added)))
                 _catch_up(authority, list(reached.values()))
         discarding.reconcile(authority, reached.values())
+        warn_of_lost_hand_overs(authority, reached.values())
         authority.renew_roster()
         authority.has_public_certificates = bool(calls.public)
         earlier = Calls(authority, Path(shutil.copy(authority.ca, scratch)))
@@ -89,6 +90,6 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
         raise WakemapError("it has reached only retired craft, and they have not handed over")
     authority.handed_over = handed
     if staying and handed:
-        authority.shut_out(handed)
+        authority.shut_out(handed, have_handed_over=True)
         authority.save()
         calls.ask(staying, roster=authority.signed_roster())

@@ -5,9 +5,13 @@ reaches and the fleet does not. So it may die at any step.
 """
 
 import asyncio
+import logging
 import time
+from base64 import b64decode
 from collections import Counter
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Collection, Mapping, Sequence, Set
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, replies
@@ -16,6 +20,12 @@ from wakemap.replication import HEIRS
 _LOOK_EVERY_S = 0.25
 _CARRY_AFTER_S = 3.0  # Its own link has served by then, as a rule.
 _PATIENCE_S = 10.0
+_FORGOTTEN = (
+    "The craft in reach do not know that %s has handed over. If they were restored, its disk may"
+    " have batches that they lack. Start it, and run: wakemap retire %s %s"
+)
+
+log = logging.getLogger(__name__)
 
 
 class Leaving:
@@ -57,10 +67,35 @@ def await_hand_over(
 
 def _carry(
     authority: Authority, calls: Calls, heirs: Sequence[str], leaving: Leaving, craft: int
-) -> None:
-    """A summary at a time, for the limit on a body. An heir that misses one gets no more."""
+) -> bool:
+    """A summary at a time, for the limit on a body. An heir that misses one gets no more.
+
+    Whether any has it all.
+    """
     roster = authority.signed_roster()
     for reply in leaving.ask({craft}, roster=roster, hand_over=True).values():
         for item in reply.bequest or ():
             decree = {"roster": roster, "bequest": authority.sign_bequest(craft, item)}
             heirs = list(replies(asyncio.run(calls.attempts(heirs, **decree))))
+        return bool(reply.bequest and heirs)
+    return False
+
+
+def warn_of_lost_hand_overs(authority: Authority, reached: Collection[Reply]) -> None:
+    rosters = [authority.open_roster(b64decode(each)) for each in {its.roster for its in reached}]
+    for craft in filter(authority.has_left_in_good_order, sorted(authority.roster().retired)):
+        if rosters and not any(roster.shuts_out(craft) for roster in rosters):
+            log.warning(_FORGOTTEN, name := authority.name(craft), authority.folder, name)
+
+
+def carry_again(authority: Authority, craft: int, given: Sequence[str]) -> bool:
+    """From one that has handed over before, for a fleet that was restored. It stays shut out."""
+    heirs = [api for api, its in authority.reached.items() if its in authority.serving()]
+    apis, ca = authority.old_address(craft)
+    with TemporaryDirectory() as scratch:
+        (lenient := Path(scratch) / "ca.pem").write_bytes(ca)
+        for api in (api for api in (*given, *apis) if api not in heirs):
+            leaving = Leaving(Calls(authority, lenient), {craft: api})
+            if any(reply.craft == craft for reply in leaving.ask({craft}).values()):
+                return _carry(authority, Calls(authority), heirs[:HEIRS], leaving, craft)
+    return False

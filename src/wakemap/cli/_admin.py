@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from wakemap.admin import discarding
+from wakemap.admin import discarding, retiring
 from wakemap.admin.authority import KEY_KINDS, Authority
 from wakemap.admin.publish import changing
 from wakemap.cli import _fleet
@@ -58,6 +58,10 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
         if stolen:
             authority.shut_out(crafts.keys())
     click.echo(f"Retired {', '.join(names)}. The fleet has {len(authority.serving())} craft.")
+    for craft in filter(authority.has_left_in_good_order, crafts.keys() - authority.handed_over):
+        has_come = retiring.carry_again(authority, craft, apis)
+        how = "and has done so again" if has_come else "and nothing more came from it now"
+        click.echo(f"{crafts[craft]} had handed over before, {how}.")
     awaited = authority.roster().handing_over - authority.handed_over
     if authority.has_other_authorities():
         click.echo(

@@ -152,7 +152,7 @@ class Learner:
         memory.trails.add(atom, leaves, sums)
         self._settle()
         if changed or not memory.unswept:
-            self._describe(max(hint.stamp, stamps.at(t)))
+            self._describe(stamps.salted(max(hint.stamp, stamps.at(t)), batch))
         return statistics.body(self._movable)
 
     def _weigh(self, scene: Scene, atom: Ints) -> tuple[Floats, float]:

@@ -10,8 +10,13 @@ from wakemap.roster import Roster
 log = logging.getLogger(__name__)
 
 
-def codec_of(open_roster: Callable[[bytes], Roster]) -> Codec:
-    return Codec(model.diff, model.patch, open_roster, model.measurements, add)
+def codec_of(
+    open_roster: Callable[[bytes], Roster], with_ids: Callable[[bytes], bytes] = bytes
+) -> Codec:
+    def mend(bodies: list[bytes]) -> bytes:
+        return add([*map(with_ids, bodies)])
+
+    return Codec(model.diff, model.patch, open_roster, model.measurements, mend)
 
 
 def check(old: bytes, new: bytes, rows: int) -> None:

@@ -70,9 +70,9 @@ class Driver:
         self._io.real_clock = kernel.uptime
         checkpoint = store.read_checkpoint()
         settings = replace(settings, copied=settings.copied or store.lost_checkpoint)
-        self._core = Craft(
-            settings, self._io, codec_of(bundle.open_roster), store.records, checkpoint
-        )
+        self.with_ids: Callable[[bytes], bytes] = bytes
+        codec = codec_of(bundle.open_roster, lambda body: self.with_ids(body))
+        self._core = Craft(settings, self._io, codec, store.records, checkpoint)
         self.craft = self._core.face
         self.write = self._io.write
         self.fold: Callable[[Fold], Folded | None] = lambda _: None

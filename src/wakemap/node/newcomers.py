@@ -1,8 +1,9 @@
-"""Added craft: finds those whose seeds are off or have left, and stops one whose id is taken."""
+"""Finds added or moved craft whose seeds are off or have left, and stops one whose id is taken."""
 
 import asyncio
 import random
 from contextlib import suppress
+from itertools import cycle
 
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
@@ -35,23 +36,39 @@ async def keep_identity(driver: Driver, bundle: Bundle) -> None:
 
 
 async def seek(driver: Driver, bundle: Bundle) -> None:
-    """Until cancelled. Once it has an address, such a craft is probed like any that is silent."""
+    """Until cancelled. Once it has an address, such a craft is probed like any that is silent.
+
+    A silent craft may also have moved. Where its card and its host differ, each gets a turn.
+    """
     craft, port = driver.craft, bundle.peer_port
 
     def unheard() -> frozenset[int]:
-        return craft.others.difference(craft.cards)
+        return craft.others.difference(craft.cards).union(craft.silent())
 
-    async def locate(other: int, host: str) -> None:
+    async def locate(other: int, host: str, is_hosts_turn: bool) -> None:
+        found = []
         with suppress(WakemapError):
-            found, *_ = await addresses.look_up(addresses.join(host, port))
-            with driver as core:
-                if other in unheard() and other not in core.peers.up:
-                    core.peers.locate(other, addresses.join(found, port))
+            found = await addresses.look_up(addresses.join(host, port))
+        address = addresses.join(found[0], port) if found else ""
+        if card := craft.cards.get(other):
+            listed = card.presence.address
+            has_moved = listed and addresses.split(listed)[0] not in found
+            if not (address and has_moved and is_hosts_turn) or _is_local(listed):
+                address = listed
+        with driver as core:
+            if other in unheard() and other not in core.peers.up:
+                core.peers.locate(other, address)
 
-    while True:
+    for is_hosts_turn in cycle((True, False)):
         await asyncio.sleep(_LOOK_UP_EVERY_S)
         if others := sorted(unheard()):
-            hosts = bundle.hosts | (craft.roster.added_hosts or {})
+            added = craft.roster.added_hosts or {}
+            hosts = added | bundle.hosts
             named = [(c, hosts[name]) for c in others if (name := craft.roster.name(c)) in hosts]
             some = random.sample(named, min(len(named), _AT_ONCE))
-            await asyncio.gather(*(locate(*pair) for pair in some))
+            await asyncio.gather(*(locate(*pair, is_hosts_turn) for pair in some))
+
+
+def _is_local(address: str) -> bool:
+    """As under `wakemap up`, whose craft must not seek the real ones."""
+    return addresses.is_loopback(addresses.split(address)[0])

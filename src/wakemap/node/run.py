@@ -162,7 +162,9 @@ def assemble(
     bytes_s = FLEET_BYTES_PER_KBIT * options.radio_kbit / (1 + len(craft.others))
     bytes_s /= duty_slowness(options.duty_share)
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
-    learners = Learners(craft, records, driver.write, Adoption(craft, views), budget)
+    adoption = Adoption(craft, views)
+    learners = Learners(craft, records, driver.write, adoption, budget)
+    driver.with_ids = adoption.with_ids
     last_discard = LastDiscard(craft, {} if copied else records, driver.write)
     water, recall = Listeners(craft, views, tokens), Recall(driver, views)
     admission, held = Admission(driver, tokens, views), HeldMaps(views, recall)

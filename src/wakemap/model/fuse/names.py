@@ -54,6 +54,10 @@ class Names:
         adopted, votes = pieces.adopted[by_age], census.records["count"][pieces.at[by_age]] + 1.0
         own = np.array([next(self._given(k)) for k in range(len(found))], np.int64)
         choice = np.where(adopted > 0, adopted, own[self.labels[by_age]])
+        # Until its first batch since 0.2.0, a piece follows the oldest, whose stream is renamed.
+        is_renamed = np.array([*map(_has_round, census.keys)], bool)[pieces.stream]
+        led = (pieces.adopted * is_renamed)[[its[0] for its in self.members]][self.labels[by_age]]
+        choice = np.where(~is_renamed[by_age] & (adopted == 0) & (led > 0), led, choice)
         votes = np.where(adopted > 0, votes, settings.NEWCOMERS * votes)
         ballots, ballot = np.unique(np.c_[self.labels[by_age], choice], axis=0, return_inverse=True)
         self._keeps = pieces.disorder >= 0.5
@@ -134,11 +138,14 @@ def adoption_is_due(stream: str, body: bytes, before_t: float, t: float, streams
     return bool(turns[0] != turns[1] or (1 < streams <= _FEW_STREAMS and early[0] != early[1]))
 
 
+def _has_round(stream: str) -> bool:
+    return "." in stream.rpartition("-")[2]
+
+
 @lru_cache(maxsize=4096)
 def _hashed(stamp: bytes, stream: str) -> int:
     """A stream with a round hands its pieces on to the next, so only its craft's name counts."""
-    craft, _, own = stream.rpartition("-")
-    stream = craft if "." in own else stream
+    stream = stream.rpartition("-")[0] if _has_round(stream) else stream
     return int.from_bytes(hashlib.blake2s(stamp + stream.encode(), digest_size=_ID_BYTES).digest())
 
 

@@ -4,13 +4,16 @@ A piece gets one once it holds a few vessels: the fleet's time and its count of 
 craft knew them. A component's *tag* is its oldest stamp, and then those that it has inherited.
 """
 
+import zlib
 from collections.abc import Iterable
 
+from wakemap.batch import Batch
 from wakemap.model.publish import body as bodies
 
 STAMP_BYTES = 10
 _KEPT_STAMPS = bodies.MAX_TAG_BYTES // STAMP_BYTES
 _HALF_BITS = 4 * STAMP_BYTES
+_SALTS, _SPREAD_COUNTS = 1 << 12, 1 << 27
 
 
 def at(t: float, measurements: int = 0) -> bytes:
@@ -20,6 +23,14 @@ def at(t: float, measurements: int = 0) -> bytes:
 
 def time(stamp: bytes) -> int:
     return int.from_bytes(stamp) >> _HALF_BITS
+
+
+def salted(stamp: bytes, batch: Batch) -> bytes:
+    """After a restore, other rows may come at the same time and count, and must get other ids.
+    Counts are spread to make room, as far as they fit, so that the order stays."""
+    count = int.from_bytes(stamp[STAMP_BYTES // 2 :])
+    salt = zlib.crc32(batch.x.tobytes() + batch.y.tobytes()) % _SALTS
+    return at(time(stamp), count + min(count, _SPREAD_COUNTS) * (_SALTS - 1) + salt)
 
 
 def after(*stamps: bytes) -> bytes:

@@ -113,7 +113,7 @@ class Rosters:
                 raise Refusal(422, why) from None
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
-            if decree.hand_over and craft.me in held.handing_over:
+            if decree.hand_over and craft.me in held.retired:
                 items = craft.bequeathing.items()
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)

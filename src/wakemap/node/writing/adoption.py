@@ -8,6 +8,7 @@ a tenth of a second at 300 craft, so it is rare, and craft take turns.
 import asyncio
 import logging
 import time
+from typing import cast
 
 from wakemap import model
 from wakemap.node.reading.views import Snapshot, Views
@@ -43,6 +44,19 @@ class Adoption:
         (fused, ids), self._found = self._found, None
         same = dict(_pieces(fused) & _pieces(body))
         return tuple(pair for pair in ids if pair[0] in same)
+
+    def with_ids(self, fine: bytes, body: bytes | None = None) -> bytes:
+        """For a fold or a mend that goes on from a head of release 0.2.0, and waits for this fuse.
+        Its ids follow from its stream's name, and would end with that. `body` is the head's."""
+        heads = (head for head in self._craft.summaries.values() if head.body == (body or fine))
+        name = next((n for head in heads if "." not in (n := stream_name(head.stream))), None)
+        if not (fine and name):
+            return fine
+        now = self._views.snapshot()
+        records = model.components(cast(bytes, adopted := bytearray(fine)))
+        for component, id_ in model.Fuser().fuse(now.bodies, now.generations).adoptions(name):
+            records["adopted"][records["id"] == component] = id_
+        return bytes(adopted)
 
     def after_save(self, t: float) -> None:
         heads = self._craft.summaries

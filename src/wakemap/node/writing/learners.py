@@ -23,6 +23,7 @@ from wakemap.replication import Face, Fold, Folded, home, owner
 
 _LONGEST_REPLAY_S = 3.0
 """Where folds are slow, a checkpoint comes early: a restart matters more than the flash."""
+_Resume = Callable[[bytes], model.Learner]
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +39,7 @@ class _Learning:
         fine: bytes,
         batch: Batch,
         hint: model.Hint,
-        resume: Callable[[bytes], model.Learner] = model.Learner.resume,
+        resume: _Resume = model.Learner.resume,
     ) -> bytes:
         """It has no learner until a fold has succeeded."""
         learner, self.learner = self.learner, None
@@ -102,15 +103,18 @@ class Learners:
         return Folded(model.publish(fold.body, fine, 0), fine, piece)
 
     def _learn(self, fold: Fold, batch: Batch, piece: bytes) -> Folded:
+        def anew(fine: bytes) -> model.Learner:
+            return model.Learner.resume(self._adoption.with_ids(fine, fold.body))
+
         if owner(fold.stream) == self._craft.me:
             head, hint = self._head, self._hint(home(self._craft.me), fold.body)
-            fine = self._fold_own(fold.fine, batch, hint)
+            fine = self._fold_own(fold.fine, batch, hint, anew)
         else:  # A retired craft's call in doubt. A discard that it never heard of takes them all.
             roster, generation = self._craft.roster, model.generation(fold.fine)
             if roster.has_confirmed_discard(craft := owner(fold.stream)):
                 generation = max(generation, roster.generation(craft))
             head, hint = self._retired, model.Hint(generation=generation)
-            fine = head.fold(fold.fine, batch, hint)
+            fine = head.fold(fold.fine, batch, hint, anew)
         if not fold.ends_step:
             body = model.publish(fold.body, fine, 0)
         elif self._budget:
@@ -126,26 +130,26 @@ class Learners:
             return Folded(body, fine, _Learning().fold(b"", weighed, hint))
         return Folded(body, fine, self._piece.fold(piece, batch, hint))
 
-    def _fold_own(self, fine: bytes, batch: Batch, hint: model.Hint) -> bytes:
+    def _fold_own(self, fine: bytes, batch: Batch, hint: model.Hint, anew: _Resume) -> bytes:
         head = self._head
         if head.learner and head.fine == fine and self._log.length == MOST_BATCHES:
             self._checkpoint(head.learner, fine)
         began_s = time.thread_time()
         try:
-            finer = head.fold(fine, batch, hint, self._resume)
+            finer = head.fold(fine, batch, hint, lambda body: self._resume(body, anew))
         finally:
             self._has_folded = True
         self._replay_s += time.thread_time() - began_s
         self._log.append(fine, Packed.of(batch), hint)
         return finer
 
-    def _resume(self, fine: bytes) -> model.Learner:
+    def _resume(self, fine: bytes, anew: _Resume) -> model.Learner:
         """Only at a boot can the log lead to a body that the learner is not at."""
         learner = None if self._has_folded else self._log.replay(fine)
         if learner is None and fine:
             log.info("no learner here has made its statistics; going on from them alone")
         if learner is None or self._log.length == MOST_BATCHES:
-            self._checkpoint(learner := learner or model.Learner.resume(fine), fine)
+            self._checkpoint(learner := learner or anew(fine), fine)
         return learner
 
     def _checkpoint(self, learner: model.Learner, fine: bytes) -> None:

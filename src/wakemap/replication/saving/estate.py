@@ -39,7 +39,7 @@ class Estate(Part):
         item, cold = msgpack.decode(data, type=Item), self._ledger.cold
         if item.whole and item.whole.key == ROSTER_KEY:
             self._replica.offer(self._codec.read(item.whole))
-        elif craft not in self._members.roster.handing_over:
+        elif craft not in self._members.roster.retired:
             return
         elif data == LAST:
             bequests = self._ledger.state.bequests | {(craft, checksum)}
