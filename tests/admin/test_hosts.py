@@ -8,6 +8,7 @@ from machines import Machines
 
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
+from wakemap.lab.launcher import LocalFleet
 
 
 @pytest.mark.parametrize("host", ["fd07:1:5", "10.7.0", "10.7.0.256", "boat..b", "b" * 64])
@@ -49,3 +50,13 @@ def test_craft_that_have_all_moved_meet_without_their_seeds(tmp_path):
             path.write_text(json.dumps(json.loads(path.read_text()) | {"seeds": ["10.7.0.9:7403"]}))
         lan.start(0, 1, 2)
         assert lan.joins(*new) == 30
+
+
+@pytest.mark.long
+def test_a_trial_on_this_machine_does_not_answer_for_the_deployed_craft(tmp_path):
+    Authority.create(tmp_path, 3, Area(), ["127.0.0.1", "127.0.0.2", "127.0.0.3"])
+    with LocalFleet(tmp_path) as trial:
+        refused = run("keys", tmp_path, "--new", "operator")
+        assert refused.exit_code == 1
+        assert "https://127.0.0." in refused.output and "`wakemap up`" in refused.output
+        assert run("keys", tmp_path, "--api", trial.running.craft[0].api).exit_code == 0

@@ -496,7 +496,7 @@ class Authority:
         held, host = self._held, self._held.hosts[craft]
         ca = certificates.for_programs(held.fleet, held.tls_key, {}, [self.name(craft)])
         ca += certificates.of_others(held.fleet, self.ca)
-        return [f"https://{join(host, API_PORT)}"] if host else [], ca
+        return [_api_at(host)] if host else [], ca
 
     def shut_out(self, crafts: Set[int], have_handed_over: bool = False) -> None:
         """No craft takes anything more from these retired ones."""
@@ -682,13 +682,19 @@ class Authority:
         """Those that `wakemap up` started."""
         return [craft for craft in self.listed_craft() if craft.pid]
 
+    def stand_ins(self) -> dict[str, str]:
+        """The APIs of craft that `wakemap up` runs here though they have hosts, with the real."""
+        hosts = dict(zip(self._held.names, self._held.hosts, strict=True))
+        local = self.local_craft()
+        return {its.api: _api_at(host) for its in local if (host := hosts.get(its.name))}
+
     def list_craft(self, local: Sequence[RunningCraft]) -> None:
         """Writes `running.json` for these and the craft that have hosts, or removes it for none."""
         known = {craft.name: craft for craft in local}
         before = {craft.name: craft for craft in self.listed_craft() if not craft.pid}
         for index, name in self.serving().items():
             if (host := self._held.hosts[index]) and name not in known:
-                api, peer = f"https://{join(host, API_PORT)}", join(host, self.peer_port)
+                api, peer = _api_at(host), join(host, self.peer_port)
                 known[name] = RunningCraft(name, 0, api, peer, "", [])
                 if name in before and _is_at(before[name].api, host):
                     known[name] = before[name]  # Its ports may have been edited.
@@ -700,6 +706,10 @@ class Authority:
     def running(self, craft: list[RunningCraft]) -> Running:
         ca = str(self.ca) if any(c.api.startswith("https") for c in craft) else None
         return Running(self.key("sensor"), self.key("operator"), craft, self.area, ca)
+
+
+def _api_at(host: str) -> str:
+    return f"https://{join(host, API_PORT)}"
 
 
 def _is_at(api: str, host: str) -> bool:

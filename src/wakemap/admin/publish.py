@@ -17,6 +17,7 @@ from wakemap.errors import WakemapError
 
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
 _NOT_CAUGHT_UP = "If %s is a restored copy, run `wakemap keys` before you hand out its files: %s"
+_ONLY_A_TRIAL = "{}. To tell only the craft that `wakemap up` runs here, give --api {}"
 
 log = logging.getLogger(__name__)
 
@@ -30,10 +31,13 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
     with Authority.editing(folder) as authority, TemporaryDirectory() as scratch:
         calls, reached = Calls(authority), dict[str, Reply]()
         given, apis = apis, apis or _listed(authority)
+        trial = [] if given else list(authority.stand_ins())
         if apis:
             try:
                 reached = calls.ask(apis)
             except Unreached as error:
+                if trial and not offline:
+                    raise Unreached(_ONLY_A_TRIAL.format(error, trial[0])) from error
                 if not offline:
                     raise
                 log.warning(_NOT_CAUGHT_UP, folder, error)
@@ -54,6 +58,8 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
         authority.save()
         if not (apis or offline):
             log.warning(_NOBODY_TOLD, folder)
+        if trial:
+            asyncio.run(calls.attempts(trial, roster=authority.signed_roster()))
         try:
             if reached:
                 _spread(authority, calls, earlier, reached)
@@ -64,7 +70,8 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
 
 
 def _listed(authority: Authority) -> list[str]:
-    return [craft.api for craft in authority.listed_craft()]
+    real = authority.stand_ins()
+    return [real.get(craft.api, craft.api) for craft in authority.listed_craft()]
 
 
 def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
