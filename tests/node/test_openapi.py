@@ -29,7 +29,7 @@ from wakemap.node.run import assemble
 
 
 async def unserved():
-    options = MagicMock(bundle=Path("no bundle"))
+    options = MagicMock(bundle=Path("no bundle"), duty_share=None)
     return assemble(options, MagicMock(), MagicMock(), MagicMock(), copied=True)
 
 
