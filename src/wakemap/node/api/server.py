@@ -16,6 +16,7 @@ from aiohttp.http_exceptions import BadHttpMessage, LineTooLong
 
 from wakemap.errors import WakemapError
 from wakemap.node.api import http
+from wakemap.node.host import memory
 from wakemap.node.links import addresses
 
 _MAX_CONNECTIONS = 2000
@@ -24,6 +25,8 @@ _MAX_UNANSWERED_BYTES = 32 << 20
 _HEAVY_BYTES = 48 << 10
 _MAX_HEAVY = 32
 _BACKLOG = 512
+_CROWD = 100
+"""Each TLS connection leaves a quarter of a megabyte, which the allocator would keep."""
 _ACCEPT_AGAIN_S = 0.01
 _SEGMENT_BYTES = 1220  # Both ends then keep to IP packets of 1,280 bytes, which any path carries.
 # Connections inherit these. Without them a caller that went out of range is held for two hours,
@@ -79,12 +82,18 @@ class _Connections:
         """Bytes of requests that have no reply yet, by kind of key and connection, oldest first."""
         self._totals: Counter[str | None] = Counter()
         self._heavy: set[_Connection] = set()
+        self._most = 0
+        """That were open at once, since memory was last given back."""
+
+    def __len__(self) -> int:
+        return sum(map(len, self._unanswered.values()))
 
     def add(self, connection: "_Connection") -> None:
-        if sum(map(len, self._unanswered.values())) >= self._allowed:
+        if len(self) >= self._allowed:
             commonest = max(self._unanswered.values(), key=len)
             self._break(next(iter(commonest)))
         self._unanswered[connection.kind][connection] = 0
+        self._most = max(self._most, len(self))
 
     def received(self, connection: "_Connection", size: int) -> None:
         if connection in (its_kind := self._unanswered[connection.kind]):
@@ -122,6 +131,9 @@ class _Connections:
     def remove(self, connection: "_Connection") -> None:
         self._totals[connection.kind] -= self._unanswered[connection.kind].pop(connection, 0)
         self._heavy.discard(connection)
+        if len(self) <= self._most - _CROWD:
+            self._most = len(self)
+            memory.give_back()
 
     def _break(self, connection: "_Connection") -> None:
         self.remove(connection)
