@@ -9,7 +9,7 @@ from wakemap.cli._ask import unix_seconds
 
 
 @pytest.mark.parametrize(
-    "text", ["1767600000", "2026-01-05 08:00", "2026-01-05T09:00+01:00", "2026-01-05T08:00:00Z"]
+    "text", ["1767600000", "2026-01-05 08:00", "2026-01-05T09:00+01:00", "2026-01-05T08:00:00.000Z"]
 )
 def test_a_date_is_in_utc_unless_it_has_an_offset(text):
     assert unix_seconds(None, None, text) == 1767600000
@@ -30,7 +30,10 @@ def test_a_weekday_means_the_latest(text, weekday, hour):
     assert 0 <= time.time() - t < 7 * 86_400 + 60
 
 
-@pytest.mark.parametrize("text", ["10/01/2026", "Tuesday 13:00 UTC+1", "noon", "13:00", ""])
+@pytest.mark.parametrize(
+    "text",
+    ["10/01/2026", "Tuesday 13:00 UTC+1", "noon", "13:00", "", "Monday 20.45", "1767600000000"],
+)
 def test_nothing_is_guessed(text):
     with pytest.raises(click.BadParameter, match="Unix seconds"):
         unix_seconds(None, None, text)

@@ -14,6 +14,7 @@ import msgspec
 from dateutil import parser
 
 from wakemap import client
+from wakemap.batch import LATEST_T
 from wakemap.cli._options import FILE, FOLDER, Command, Decorator
 from wakemap.client import Operator, Role
 
@@ -107,6 +108,8 @@ json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, 
 def _moment(text: str) -> datetime:
     """ISO 8601. The date may also be as "5 Jan 2026", or a weekday, which means the latest."""
     text = re.sub(r"^\d\d? [A-Za-z]+ \d{4}", lambda date: str(parser.parse(date[0]).date()), text)
+    if re.search(r"[.,]", re.sub(r"\d\d(:?)\d\d\1\d\d[.,]", "", text)):
+        raise ValueError("Python would take 20.45 for 20:00:00.45")
     day, _, clock = text.strip().partition(" ")
     if len(day) < 3 or not (named := [d for d in _WEEKDAYS if d.startswith(day.lower())]):
         moment = datetime.fromisoformat(text.strip())
@@ -122,6 +125,8 @@ def unix_seconds(_: click.Context, __: click.Parameter, text: str | None) -> flo
     if text is None:
         return None
     if re.fullmatch(r"\d{9,}(\.\d*)?", text):
+        if float(text) > LATEST_T:
+            raise click.BadParameter("that is past the year 2100; give Unix seconds")
         return float(text)
     try:
         return _moment(text).timestamp()
