@@ -4,6 +4,6 @@ An independent model that tested exports found it. NetCDF's longitudes ran below
 
 **Cause.** Longitudes were unwrapped around the centre. The CSV began with thousands of empty rows. netCDF4 raises RuntimeError with no cause, and nothing was synced.
 
-**Fix.** Such longitudes go on past 180. `heaviest_pattern` is new. The first candidate leads the CSV. NetCDF is made in the temporary folder and then copied, which gives the true error at the cost of one copy. The file and its folder are synced.
+**Fix.** Such longitudes go on past 180. `heaviest_pattern` is new. The first full row leads the CSV. NetCDF is made in the temporary folder and then copied, which gives the true error at the cost of one copy. The file and its folder are synced.
 
 **Test.** `export/test_files.py`, and `export/test_water.py` for the first row.

@@ -37,11 +37,11 @@ class Grid:
     def csv(self, area: Area, header: bool = True) -> bytes:
         """One row for each candidate, and one without a velocity for each point that has none.
 
-        The first candidate and its parallel lead: some readers type a column by its first rows.
+        The first full row and its parallel lead: some readers type a column by its first rows.
         """
         found, size = self.found, self.lon.size * self.lat.size
         point = np.r_[found.point, np.setdiff1d(np.arange(size), found.point)]
-        first = next(iter(found.point), 0)
+        first = next(iter(found.point[found.densities.watched_s.ravel()[found.point] > 0]), 0)
         turn = (point - first + first % self.lon.size) % size
         order = np.argsort(np.where(point == first, -1, turn), kind="stable")
         point, bare = point[order], len(point) - len(found.point)

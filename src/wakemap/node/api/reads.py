@@ -274,7 +274,8 @@ class Reads:
             response = web.StreamResponse(headers=headers | {"Content-Type": "text/csv"})
             response.enable_compression()
             await response.prepare(request)
-            first = next((row for row, part in enumerate(parts) if len(part.candidates)), 0)
+            counts = np.concatenate([np.diff(part.bounds) for part in parts])
+            first = int(np.argmax(counts * water["watched_s"] > 0)) // len(lon)
             parts.rotate(-first)
             for row in np.roll(np.arange(len(lat)), -first).tolist():
                 lines = partial(csv, row, parts.popleft(), row == first)
