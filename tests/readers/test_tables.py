@@ -262,9 +262,10 @@ def test_what_the_positions_contradict_is_refused(read, text, cause):
         read(text)
 
 
-def test_speeds_that_no_unit_explains_get_a_warning(read):
+def test_speeds_that_no_unit_explains_are_refused(read):
     assert not read(voyage()).skipped.notes
-    assert "3 times what the positions show" in read(voyage(speed=30)).skipped.notes["speed"]
+    with pytest.raises(SourceError, match="3 times what the positions show"):
+        read(voyage(speed=30))
 
 
 def test_rows_in_any_order_come_out_in_time_order_across_blocks(read):

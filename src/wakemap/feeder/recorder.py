@@ -8,6 +8,7 @@ from wakemap.feeder.ages import stamp
 from wakemap.feeder.backlog import Backlog, Entry
 from wakemap.feeder.courier import Tally
 from wakemap.readers.live import LiveSource
+from wakemap.readers.live_motion import TRIAL_S
 from wakemap.readers.radar import Row
 
 _MOST_WAITING_ROWS = 1_000_000
@@ -71,8 +72,12 @@ class Recorder:
         if len(self._radars) > 1:
             self._tell_radars_apart(entry, now_s)
         backlog.on_trial[backlog.spool(entry)] = entry
-        while backlog.on_trial and not source.motion.is_on_trial:
-            number, entry = backlog.on_trial.popitem()
+        tried_s = entry.heard[1] - TRIAL_S * source.motion.is_on_trial
+        while backlog.on_trial:
+            number, entry = next(iter(backlog.on_trial.items()))
+            if entry.heard[1] > tried_s:
+                break
+            del backlog.on_trial[number]
             if lost := len(entry.rows) - len(upheld := source.motion.upheld(entry.rows)):
                 entry.rows, gained = upheld, gained - lost
                 backlog.spool(entry, instead_of=number)

@@ -29,6 +29,7 @@ from wakemap.readers.reports import (
     Skipped,
     SourceError,
 )
+from wakemap.readers.stale import Stale
 from wakemap.readers.table import Table, TableOptions
 from wakemap.readers.tracks import Tracker
 
@@ -60,7 +61,9 @@ class Reading:
         self.positions: Floats = np.zeros((0, 3))
         """The craft's own: time, longitude and latitude, once a second at most, in time order."""
         self._parts, self._prints, tracker = SortedReports(), scratch_file(self), Tracker()
-        for part in reports:
+        stale = Stale()
+        for whole in reports:
+            part = whole if self.is_log else stale.without(whole, skipped)
             fingerprints = part.fingerprints()
             first = np.sort(np.unique(fingerprints, return_index=True)[1])
             if repeats := len(part) - len(first):
@@ -162,7 +165,8 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
                 f"this is not UTF-8 text: save it as CSV in UTF-8, plain or {packings}"
             )
         table = Table(text.blocks, first_lines, options.table)
-        return _gather(str(table), table.read, area, Motion(table.speed_unit, table.doubt), text)
+        motion = Motion(table.speed_unit, table.doubt, is_table=True)
+        return _gather(str(table), table.read, area, motion, text)
 
     form, found, own = options.table.time_format, Findings(), set[int]()
     doubt, first_legs, positions = None, dict[str, bool](), list[Floats]()

@@ -10,9 +10,10 @@ import numpy as np
 
 from wakemap.readers import _header, forms, mavlink, nmea, velocities
 from wakemap.readers._rows import Block
-from wakemap.readers.motion import LiveMotion
+from wakemap.readers.live_motion import LiveMotion
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import NAMED_TRACKS, REPEATED, Reports, Skipped, SourceError
+from wakemap.readers.stale import Stale
 from wakemap.readers.table import Table, TableOptions, Unsettled
 
 _HEAD_LINES = 100
@@ -31,7 +32,7 @@ class LiveTable:
         self._options, self._skipped, self._header_file = options, skipped, header_file
         self._block: Block = (1, [])
         self._table: Table | None = None
-        self._recent = velocities.Recent()
+        self._recent, self._stale = velocities.Recent(), Stale()
         self._seen: OrderedDict[int, None] = OrderedDict()
         self.motion = LiveMotion(skipped)
         self._is_table: bool | None = None
@@ -89,7 +90,8 @@ class LiveTable:
         if table.positions_only:
             r = velocities.derived(r, self._recent.swap(r), self._skipped)
         else:
-            self.motion.judge(r)
+            r = self._stale.without(r, self._skipped)
+            self.motion.judge(r, table.speed_unit, is_table=True)
         track = np.asarray(r.track) % (2 * NAMED_TRACKS)
         columns = r.t, r.east, r.north, r.vx, r.vy, track, np.asarray(r.ais)
         return self.motion.upheld(list(zip(*(column.tolist() for column in columns), strict=True)))
@@ -122,7 +124,7 @@ class LiveTable:
             return None
         if table.doubt:
             raise SourceError(table.doubt)
-        self._table, self.motion.unit = table, table.speed_unit
+        self._table = table
         if self._header_file and (header := lines[: table.header_lines]) != self._last_header:
             try:
                 self._header_file.parent.mkdir(0o700, parents=True, exist_ok=True)

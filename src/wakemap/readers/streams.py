@@ -11,8 +11,8 @@ from typing import Any
 from wakemap.readers import mavlink, nmea
 from wakemap.readers._clock import Clock
 from wakemap.readers.files import FileOptions
+from wakemap.readers.live_motion import LiveMotion
 from wakemap.readers.live_table import LiveTable
-from wakemap.readers.motion import LiveMotion
 from wakemap.readers.own import CONTRADICTED, Position
 from wakemap.readers.radar import Radar, Row
 from wakemap.readers.reports import Skipped
@@ -58,12 +58,12 @@ class Streams:
             if not self._table.is_ais:
                 self.radar_s = self.heard_s
             return rows
-        contradicted = self._skipped.counts[CONTRADICTED]
+        contradicted, radar = self._skipped.counts[CONTRADICTED], self.motion.targets
         rows = [row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)]
         if decoder.radar_lines:
             self.radar_s, decoder.radar_lines = self.heard_s, 0
-        if self._skipped.counts[CONTRADICTED] > contradicted and self.motion.is_on_trial:
-            self.motion.is_wrong = True  # Its targets so far rest on the craft's wrong course.
+        if self._skipped.counts[CONTRADICTED] > contradicted and radar.is_on_trial:
+            radar.condemn()  # Its targets so far rest on the craft's wrong course.
         if targets := [row for row in rows if not row[6]]:
             self.motion.judge(nmea.to_reports(targets))
         return self.motion.upheld(rows)
