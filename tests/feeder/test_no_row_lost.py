@@ -483,3 +483,31 @@ def test_a_live_feed_goes_on_recording_while_it_is_denied(feed, at_its_start):
         broadcast([report(1)], address)
         craft.key = "key"
         until(lambda: counted(craft) == [0, 1])
+
+
+class Remembering(ScriptedCraft):
+    """The first feed's source is number 1, and once that has gone it seems to own all for good."""
+
+    first = None
+
+    async def _water(self, request):
+        self.news = news = msgspec.msgpack.decode(await request.read())
+        self.first = self.first or news["source"]
+        numbers = {its: 1 + (its != self.first) for its in news.get("inherited", ())}
+        owners = [] if news["source"] == self.first else self.owners()
+        return reply(200, name="1 2", craft=300, owners=owners, numbers=numbers)
+
+
+@pytest.mark.long
+def test_a_backlog_does_not_wait_for_the_claim_of_the_feed_that_left_it(feed, tmp_path):
+    with serving(Remembering()) as craft:
+        owner_of_all(craft)
+        process, address = listening(feed, craft)
+        until(lambda: craft.news)
+        label = Label("udp://{}:{}".format(*address), frozenset({craft.api}))
+        process.terminate()
+        finish(process)
+        with closing(Backlog.new(tmp_path / "wakemap", label)) as backlog:
+            backlog.spool(Entry(stamp(), [(T, -4.0, 53.8, 1.0, 0.0, 7, True)]))
+        listening(feed, craft, address=("127.0.0.2", address[1]))
+        until(lambda: counted(craft) == [0])

@@ -259,6 +259,7 @@ def test_a_rolled_log_is_known_by_its_text_once_later_lines_date_it_anew(feed, t
             (tmp_path / "log").write_text("".join(boat_log(seconds).splitlines(True)[3 * first :]))
             finish(feed(tmp_path / "log", craft))
     assert np.count_nonzero(craft.rows("vx")) == 400
+    assert len(craft.rows()) == 600
 
 
 @pytest.mark.long

@@ -65,7 +65,7 @@ class Summary:
             problems.append(f"{cause}. Run it again for the rest; no row will count twice.")
         if self.live and self.is_pipe and tally.waiting:
             cause = f"{tally.waiting:,} rows are not saved. {tally.trouble}".rstrip(". ")
-            problems.append(f"{cause}. The next live feed sends them, so do not pipe them again.")
+            problems.append(f"{cause}. They are on disk, and the next live feed sends them.")
         return "\n".join(problems)
 
     def _fields(self) -> dict[str, object]:
@@ -125,7 +125,7 @@ class Display:
         )
         self._task = self._bar.add_task("Starting", total=None, figures="")
         self._logged_s = time.monotonic()
-        self._well_s = time.monotonic()
+        self._well_s = self._troubled_s = time.monotonic()
         self._causes: set[str] = set()
         self._warned: set[str] = set()
         self._bar.start()
@@ -173,12 +173,14 @@ class Display:
             self.say(f"{step}: {figures}")
 
     def _watch(self, trouble: str) -> None:
-        """Each cause is said once, until all is well again."""
+        """Each cause is said once, until all has been well for a moment."""
         if not trouble:
-            if self._causes:
+            self._well_s = time.monotonic()
+            if self._causes and self._well_s - self._troubled_s >= _TROUBLE_AFTER_S:
                 self.say("Going on.")
-            self._well_s, self._causes = time.monotonic(), set()
-        elif time.monotonic() - self._well_s >= _TROUBLE_AFTER_S:
+                self._causes = set()
+        elif time.monotonic() - self._well_s >= _TROUBLE_AFTER_S or self._causes:
+            self._troubled_s = time.monotonic()
             if (cause := re.sub(r"\d+", "", trouble)) not in self._causes:
                 self.say(f"Waiting: {trouble}")
             self._causes.add(cause)

@@ -12,7 +12,7 @@ call is repeated whole, however few of its rows the file still has.
 import os
 import secrets
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -21,7 +21,7 @@ import msgspec
 import numpy as np
 import shapely
 
-from wakemap.area import Floats
+from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import Batch
 from wakemap.client import body_of
 from wakemap.errors import WakemapError
@@ -87,6 +87,8 @@ class History:
     """All batches of these hours."""
     unsaid: Mask
     """The rows that lie among those which it sent before batches named their source."""
+    piped: list[tuple[float, float]] = field(default_factory=list)
+    """The hours of the rows that each pipe has sent."""
 
     def relied_on(self, t: Floats) -> list[Call]:
         """The batches in whose hours it has fresh rows, given all its rows' times."""
@@ -99,7 +101,7 @@ class History:
         """Their rows stay saved."""
         calls = {call: rows for call, rows in self.calls.items() if call not in gone}
         during = [call for call in self.during if call not in gone]
-        return History(calls, ~self.fresh, during, self.unsaid)
+        return replace(self, calls=calls, proved=~self.fresh, during=during)
 
     def rows_in(self, calls: Iterable[Call]) -> Mask:
         found = np.zeros(len(self.proved) + 1, bool)
@@ -116,10 +118,10 @@ def default_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "wakemap"
 
 
-def stated_by(calls: Sequence[Call]) -> Stated:
+def stated_by(calls: Sequence[Call], piped: Sequence[tuple[float, float]] = ()) -> Stated:
     """The craft took a batch without a watch to have watched for as long as it had rows."""
-    found = [Stretch(call.first_t, call.last_t, _EVERYWHERE) for call in calls if not call.watch]
-    found = [watch for watch in found if watch.from_t < watch.until_t]
+    hours = [*piped, *((call.first_t, call.last_t) for call in calls if not call.watch)]
+    found = [Stretch(from_t, until_t, _EVERYWHERE) for from_t, until_t in hours if from_t < until_t]
     return Stated(found + _stretches(call.watch for call in calls if call.watch))
 
 
@@ -250,8 +252,15 @@ class Ledger(Outbox):
         own |= {c: rows for c, rows in held.items() if not len(rows) and c.claim in versions}
         past = History(own, proved, during, proved)
         past.unsaid = self._unsaid(reading, past)
-        # Rows that are only proved have been dated anew, so any of the batches may hold them.
-        return replace(past, calls=held) if (proved & ~past.rows_in(own)).any() else past
+        if not (proved & ~past.rows_in(own)).any():
+            return past
+        # Rows that are only proved have been dated anew, so any of the batches may hold them. A
+        # moored vessel's new row may then have an old one's fingerprint, but no moving one's.
+        moves, by_text = np.hypot(placed.vx, placed.vy) >= KNOT_M_S, {its.id for its, _ in kindred}
+        for call, rows in held.items():
+            if call.claim not in by_text and (rows < 0).any() and not moves[rows[rows >= 0]].any():
+                rows[~proved[rows]] = -1
+        return replace(past, calls=held)
 
     def _find_targets(self, held: dict[Call, Rows], placed: Batch, targets: Rows) -> None:
         """A target's track, and so its fingerprint, depends on the lines before it, which a log

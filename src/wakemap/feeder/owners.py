@@ -32,8 +32,13 @@ class Owners:
         self._fleet, self._source = fleet, source
         self._known: dict[tuple[str, str], _Known] = {}
         self._asked_s, self.all = -math.inf, list[Owner]()
+        self._numbers: dict[str, int] = {}
         self.name, self.craft = source, 1
         """What other feeds know this one as, and the size of the fleet."""
+
+    def besides(self, source: str) -> list[Owner]:
+        """An ended feed's last claim is not to hold up its own backlog."""
+        return [its for its in self.all if not its.name.endswith(f" {self._numbers.get(source)}")]
 
     async def ask(self, craft: str, news: dict[str, Any]) -> None:
         """Without an answer, the owners fall silent."""
@@ -44,6 +49,7 @@ class Owners:
             return
         self.name, self.craft, known = attempt.reply["name"], attempt.reply["craft"], self._known
         self._known = {key: it for key, it in known.items() if asked_s - it[1].until_s < _KEPT_S}
+        self._numbers = attempt.reply.get("numbers", {})
         for said in attempt.reply["owners"]:
             if (grades := waters.get(said["tag"])) is None:
                 squares = hearing.numbers(np.array(said["column"]), np.array(said["row"]))

@@ -115,7 +115,7 @@ def replayed(rows: Batch, before: Batch) -> Iterator[tuple[Batch, float]]:
     Each has the seconds watched up to its last row. `before` are the rows that led up to them."""
     both = Batch.joined([before.columns(), rows.columns()])
     both = both[order := both.t.argsort(kind="stable")]
-    usual_s, fresh = _usual_s(both), order >= len(before)
+    usual_s, fresh = usual_interval_s(both), order >= len(before)
     by_track = np.lexsort((both.t, np.asarray(both.track)))
     rows = replace(both, seconds=_seconds(both[by_track], usual_s)[by_track.argsort()])[fresh]
     silences = np.r_[_outages(both, usual_s), _silences(both.t, np.diff(both.t) > EMPTY_S)]
@@ -149,7 +149,7 @@ def _is_cropped(rows: Batch, water: shapely.Geometry) -> bool:
     if rows.track is None:
         return False
     rest, cut = water.buffer(-_BEYOND_M) - shapes.hull(rows.x, rows.y).buffer(_BEYOND_M / 3), set()
-    away_s = max(_MOST_INTERVALS * _usual_s(rows), _MOST_S)
+    away_s = max(_MOST_INTERVALS * usual_interval_s(rows), _MOST_S)
     for way in 1, -1:
         order = np.arange(len(rows))[::-way]
         ends = _under_way(rows[order[np.unique(rows.track[order], return_index=True)[1]]])
@@ -191,7 +191,7 @@ def _weighed(rows: Batch, fresh: Mask, usual_s: float) -> Batch:
     if len(saved := np.flatnonzero(~fresh[order])):
         following = saved.searchsorted(np.arange(len(rows))).clip(max=len(saved) - 1)
         payers = by_track[saved]
-        payer, paid_s = payers[following], _seconds(payers, _usual_s(payers))[following]
+        payer, paid_s = payers[following], _seconds(payers, usual_interval_s(payers))[following]
         early_s = payer.t - by_track.t
         is_paid = (payer.track == by_track.track) & (early_s > 0) & (early_s < paid_s)
     return replace(rows, seconds=(seconds * ~is_paid)[order.argsort()])
@@ -215,14 +215,14 @@ def _gaps_s(by_track: Batch) -> Floats:
 
 def _pace(rows: Batch, before: Iterable[Batch]) -> tuple[float, float]:
     """Their usual interval. If only the rows `before` show it, also the time since those."""
-    if (usual_s := _usual_s(rows)) or rows.track is None:
+    if (usual_s := usual_interval_s(rows)) or rows.track is None:
         return usual_s, _LONE_S
     both = Batch.joined([part.columns() for part in (rows, *before)])
-    usual_s = _usual_s(both)
+    usual_s = usual_interval_s(both)
     return usual_s, float(rows.t[0] - both.t[len(rows) :].max()) if usual_s else _LONE_S
 
 
-def _usual_s(rows: Batch) -> float:
+def usual_interval_s(rows: Batch) -> float:
     """Between the reports of a vessel under way, or without ids between scans. 0 if not known."""
     if rows.track is None:
         gaps_s = np.diff(np.unique(rows.t))

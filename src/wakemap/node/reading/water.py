@@ -31,7 +31,8 @@ _Column = Annotated[list[Annotated[float, Meta(ge=-1e10, le=1e10)]], Meta(max_le
 class Listener(Struct):
     """A live feed, and how it fares. `known` are the tags of water that it need not be told again.
     `silent_s` is since its receiver gave any line, or else since its start, and `report_s` since it
-    gave a report. For `stalled_s`, rows of its `backlog` have waited and none was settled."""
+    gave a report. For `stalled_s`, rows of its `backlog` have waited and none was settled.
+    It also sends the backlogs of the `inherited` sources."""
 
     source: _Source
     known: Annotated[set[int], Meta(max_length=10_000)] = set()
@@ -40,6 +41,7 @@ class Listener(Struct):
     has_heard: bool = True
     report_s: _Seconds | None = None
     stalled_s: _Seconds = 0.0
+    inherited: Annotated[list[_Source], Meta(max_length=1000)] = []
 
 
 class Owner(Struct, omit_defaults=True):
@@ -59,11 +61,13 @@ class Owner(Struct, omit_defaults=True):
 
 
 class Owners(Struct):
-    """With the caller's own `name`, and the number of `craft` in the fleet."""
+    """With the caller's own `name`, and the number of `craft` in the fleet. An owner's name ends in
+    its source's number, and `numbers` are those of the inherited sources."""
 
     name: str
     craft: int
     owners: list[Owner]
+    numbers: dict[str, int]
 
 
 class Sample(Struct):
@@ -131,14 +135,15 @@ class Listeners:
         """Notes how that feed fares, too."""
         now, craft = time.monotonic(), self._craft
         if len(self.feeds) < _MOST_FEEDS or asked.source in self._feeds:
-            self._feeds[asked.source] = now, structs.replace(asked, known=set())
+            self._feeds[asked.source] = now, structs.replace(asked, known=set(), inherited=[])
         if asked.has_heard or asked.silent_s >= _DEAF_S:
             self._heard_s = max(self._heard_s or -math.inf, now - asked.silent_s)
         if asked.report_s is not None:
             self.reported_at = max(self.reported_at, now - asked.report_s)
         name = f"{craft.me} {model.source_number(asked.source)}"
         others = [other for other in self._owners(asked.known) if other.name != name]
-        return Owners(name, len(craft.others) + 1, others)
+        numbers = {source: model.source_number(source) for source in asked.inherited}
+        return Owners(name, len(craft.others) + 1, others, numbers)
 
     def _owners(self, known: set[int]) -> Iterator[Owner]:
         before, self._owned, away = self._owned, {}, set(self._craft.silent())
