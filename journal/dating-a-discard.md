@@ -15,7 +15,7 @@ Independent models that tested 0.7.0 found five ways in which a discard took the
 ## When a batch is judged
 
 A batch now waits with the clocks' readings at its arrival, and is judged as it is folded (`node/writing/last_discard.py`). No event lies between that and the choice of its generation.
-A row without `age_s` is as old as its call, so a file's queued batches go too.
+A row without `age_s` is as old as its call, so a file's queued batches go too. A batch without tracks that spans the discard used to go whole, and is now parted like any other.
 
 The other way was to fix the generation when the request is read. But calls of several feeds are not folded in the order of their arrival, and a learner cannot go back a generation.
 
@@ -58,7 +58,7 @@ A restored craft cannot tell a new batch from one that a newer copy held. So wit
 
 - A craft whose copy or bundle has the discard spreads it when it starts, and it is then a late one. So is a discard of a restored craft that saves out of everybody's reach.
   Only the rebuilt head above would mend these.
-- A batch without tracks that spans the discard goes whole, since a row is marked by its track.
+- A file that is fed again after a restore brings its discarded rows back, since they have no age. The `saved` reply would have to name the generation, and the feed's ledger keep it.
 - A discard of 0.7.0 has no date in the roster, nor has one of 0.6.0 from a machine without a steered clock. After a lost disk its backlog is learned.
 - A call without `age_s` that is refused, and repeated after the discard, cannot be told from a new one.
 

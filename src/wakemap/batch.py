@@ -15,6 +15,8 @@ LATEST_T = 4_133_980_800
 """The end of the year 2100."""
 ONLY_COUNTED = -(1 << 63)
 """The track of a row that is not learned from."""
+UNTRACKED = ONLY_COUNTED + 1
+"""Beside such rows, that of all the others if their sensor gave no tracks."""
 SQUARE_M = 1024.0
 """The side of a square of `Squares`."""
 

@@ -55,7 +55,7 @@ def test_a_damaged_folder_is_refused(tmp_path, file):
     Authority.create(tmp_path, 3, Area())
     move_north(tmp_path / file)
     refused = run("add", tmp_path)
-    assert (refused.exit_code, "damaged" in refused.output) == (1, True)
+    assert (refused.exit_code, "is damaged" in refused.output) == (1, True)
 
 
 @pytest.mark.long

@@ -127,6 +127,18 @@ def test_a_discard_that_one_copy_has_seen_confirmed_is_still_one_discard(tmp_pat
     assert (both.generation(0), both.has_confirmed_discard(0)) == (1, True)
 
 
+def copy_while_off(fleet, source, target):
+    for each in range(3):
+        fleet.kill(each, signal.SIGTERM)
+    for part in "data", "bundles":
+        shutil.rmtree(target / part, ignore_errors=True)
+        shutil.copytree(source / part, target / part)
+    for each in range(3):
+        fleet.start(each)
+    for each in range(3):
+        Caller(fleet.running, each).status()
+
+
 def lanes(craft, *ys):
     reads = (f"/v1/velocity?x=5400&y={y + 40}&period=all" for y in ys)
     return [bool(craft.get(read)[1].get("candidates")) for read in reads]
@@ -140,22 +152,10 @@ def test_keys_repeats_a_discard_after_a_restore_unless_that_takes_later_rows(
 ):
     fleet = make_fleet(3)
     craft = Caller(fleet.running, 0)
-
-    def copy_while_off(source, target):
-        for each in range(3):
-            fleet.kill(each, signal.SIGTERM)
-        for part in "data", "bundles":
-            shutil.rmtree(target / part, ignore_errors=True)
-            shutil.copytree(source / part, target / part)
-        for each in range(3):
-            fleet.start(each)
-        for each in range(3):
-            Caller(fleet.running, each).status()
-
     save_lane(craft, 3000.0)
-    copy_while_off(fleet.folder, tmp_path)
+    copy_while_off(fleet, fleet.folder, tmp_path)
     assert run("discard", fleet.folder, "craft-000").exit_code == 0
-    copy_while_off(tmp_path, fleet.folder)
+    copy_while_off(fleet, tmp_path, fleet.folder)
     if has_saved:
         save_lane(craft, 9000.0)
         eventually(lambda: Caller(fleet.running, 1).status()["measurements"] == 2000)

@@ -259,12 +259,13 @@ async def stand_in(stack, pem, news=bytes, shows=b""):
     return f"https://localhost:{runner.addresses[0][1]}"
 
 
+@pytest.mark.parametrize("retired", ["localhost", "tender"])
 @pytest.mark.parametrize("shows", ["its own", "none", "a member's", "a forgery", "the heir's"])
 def test_under_another_authority_only_the_heir_is_trusted_at_a_retired_crafts_host(
-    tmp_path, monkeypatch, shows
+    tmp_path, monkeypatch, shows, retired
 ):
     fleet, key = Authority.create(tmp_path, 3, Area(), list("abc")), certificates.new_key()
-    fleet.provision(fleet.add("localhost", "localhost"))
+    fleet.provision(fleet.add(retired, "localhost"))
     fleet.retire(3)
     fleet.provision(fleet.add(None, "localhost"))
     fleet.save()

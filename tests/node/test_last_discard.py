@@ -11,11 +11,13 @@ import pytest
 from calls import rows
 from msgspec import msgpack
 
+from wakemap import model
 from wakemap.area import Area
 from wakemap.batch import ONLY_COUNTED
 from wakemap.feeder import ages, backlog
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.parcel import encoded
+from wakemap.model.publish.body import rows as cells
 from wakemap.node.host import kernel
 from wakemap.node.writing import batches
 from wakemap.node.writing.last_discard import LastDiscard
@@ -249,3 +251,20 @@ def test_each_row_is_judged_against_the_last_command_whatever_comes_between(mach
             machine.reboot(by_wall_s=60)
             machine.start(copied=event == "loss")
             waiting = [send(times) for times, _ in waiting]
+
+
+def test_the_later_rows_of_a_batch_without_tracks_are_learned_as_if_alone(machine):
+    machine.hear(by_command=True)
+    machine.uptime_s += 10
+    body = rows(4, age_s=[20, 20, 0, 0], x=[100, 900, 5000, 9000])
+    judged, alone = machine.read(body), machine.receive(body).batch[2:]
+    bodies = [model.Learner().fold(batch) for batch in (judged, alone)]
+    assert cells(bodies[0]).tolist() == cells(bodies[1]).tolist() != []
+    assert model.measurements(bodies[0]) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no clock spans the reboot")
+def test_a_backlog_goes_though_both_machines_lost_the_time_before_its_first_call(machine):
+    machine.hear(by_command=True)
+    machine.reboot(by_wall_s=-1e9)
+    assert machine.taken(900) == [True]

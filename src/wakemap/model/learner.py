@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.batch import ONLY_COUNTED, Batch
+from wakemap.batch import ONLY_COUNTED, UNTRACKED, Batch
 from wakemap.model import arrays, migrate
 from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.mixture import MAX_TABLES, Mixture
@@ -123,6 +123,8 @@ class Learner:
         if batch.track is not None and (spare := batch.track == ONLY_COUNTED).any():
             statistics.count(int(spare.sum()))
             batch, used = batch[~spare], used[~spare]
+            if np.any(batch.track == UNTRACKED):
+                batch = replace(batch, track=None)
         if not batch:
             return statistics.body(self._movable)
         of_fleet = hint.fleet_t, hint.clock_error_s, hint.outvoted

@@ -6,7 +6,7 @@ from math import inf
 import numpy as np
 from msgspec import structs
 
-from wakemap.batch import ONLY_COUNTED, Batch
+from wakemap.batch import ONLY_COUNTED, UNTRACKED, Batch
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,9 +31,8 @@ class Received:
         if batch.age_s is not None:
             early = batch.age_s > discard_age_s
         if early.any():
-            if batch.track is None:  # Its rows cannot be told apart, so it goes whole.
-                return replace(batch, track=np.full(len(batch), ONLY_COUNTED), watch=None)
-            batch = replace(batch, track=np.where(early, ONLY_COUNTED, batch.track))
+            later = UNTRACKED if batch.track is None else batch.track
+            batch = replace(batch, track=np.where(early, ONLY_COUNTED, later))
         if (watch := batch.watch) and (watch.age_s is not None or came_first):
             seconds = min(watch.seconds, max(discard_age_s - (watch.age_s or 0), 0))
             batch = replace(batch, watch=structs.replace(watch, seconds=seconds))
