@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pandas as pd
 import pytest
 from readers.sentences import T
-from readers.traffic import as_file, as_pipe, lines_of, sailing
+from readers.traffic import as_file, as_pipe, held, lines_of, sailing
 
 from wakemap.feeder import ages
 from wakemap.feeder.courier import Tally
@@ -41,11 +41,6 @@ WRONG = {
 def test_what_the_positions_steadily_contradict_is_refused(tmp_path, make, cause):
     with pytest.raises(SourceError, match=cause):
         as_file(tmp_path, make())
-
-
-def held(frame, for_s):
-    fix = frame.groupby([frame.track, (frame.time - T) // for_s])[["lon", "lat"]]
-    return frame.assign(**fix.transform("first"))
 
 
 @pytest.mark.parametrize(

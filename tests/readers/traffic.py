@@ -21,6 +21,11 @@ def sailing(courses=(90,) * 6, knots=10.0, every_s=5, for_s=300, first_id=1, lon
     )
 
 
+def held(frame, for_s):
+    fix = frame.groupby([frame.track, (frame.time - T) // for_s])[["lon", "lat"]]
+    return frame.assign(**fix.transform("first"))
+
+
 def as_file(folder, frame, **options):
     frame.to_csv(path := folder / "a.csv", index=False)
     return read_file(path, None, FileOptions(TableOptions(**options)))

@@ -230,9 +230,15 @@ def _gather(
         places.append(chunk[np.arange(0, len(chunk), len(chunk) // 64 + 1)])
     motion.check(skipped)
     if reports and any(np.isnan(some.vx).any() for some in places):
-        placed, reports = reports, SortedReports()
+        placed, reports, derived = reports, SortedReports(), 0
         for part in velocities.of_parts(placed, skipped):
             reports.add(part.acceptable(None, skipped))
+            derived += len(part)
+        if 10 * skipped.counts[velocities.SHARED] > derived:
+            raise SourceError(
+                "the tracks leap to and fro, as if several vessels share an id. Give each vessel "
+                "its own, or feed each sensor's rows as a file of their own"
+            )
     if not reports:
         raise SourceError(_why_nothing(skipped, places, area))
     return Reading(form, skipped, reports, text)

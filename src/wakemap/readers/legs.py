@@ -53,7 +53,7 @@ def of(reports: Reports) -> Legs:
         return b, dt, np.dot([1, 1j], b.moved_m(a)) / dt.clip(min=1)
 
     pace = abs(until(np.minimum(np.searchsorted(key, key + _PACE_S), last))[2])
-    least_m = max(LEG_M, 8 * _rounding_m(r, np.diff(vessel) == 0))
+    least_m = max(LEG_M, 8 * rounding_m(r, np.diff(vessel) == 0))
     needed_s = (1.2 * least_m / pace.clip(min=_SLOWEST_M_S)).clip(*LEG_S)
     b, dt, made = until(ends := np.minimum(np.searchsorted(key, key + needed_s), last))
     said = (a.vx + b.vx + 1j * (a.vy + b.vy)) / 2
@@ -69,7 +69,7 @@ def of(reports: Reports) -> Legs:
     return np.asarray(np.rec.fromarrays(columns, LEG))[is_leg]
 
 
-def _rounding_m(r: Reports, goes_on: Any) -> float:
+def rounding_m(r: Reports, goes_on: Any) -> float:
     """The step of degrees that have only two or three decimals."""
     for unit in (0.01, 0.001) if r.in_degrees else ():
         for axis in r.east, r.north:

@@ -1,5 +1,10 @@
-"""Velocities for tracks that have only positions, as a camera's do."""
+"""Velocities for tracks that have only positions, as a camera's do.
 
+Rows are not fixes: several vessels may share an id, and a logger repeats a fix until the next, as
+rounding does. So the vessels are parted first, and each step is spread over the time that it took.
+"""
+
+import math
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import chain
@@ -7,15 +12,20 @@ from itertools import chain
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.readers.reports import Reports, Skipped
+from wakemap.readers.legs import by_vessel, rounding_m
+from wakemap.readers.reports import Ids, Mask, Reports, Skipped
 from wakemap.readers.tracks import Fix
 
 TOO_SHORT = "track too short to show a velocity"
+TOO_SPARSE = "fixes over ten minutes apart show no velocity"
+SHARED = "track that leaps to and fro, as if several vessels share its id"
 _WINDOW_S = 10.0
 _LEAST_S = 2.0
 """Between the two mean positions. Over less, the error of a fix outweighs the way made."""
 _GAP_S = 600.0
 _JUMP_M, _FASTEST_M_S = 50.0, 30.0
+_LEAP_M, _LEAP_M_S = 150.0, 7.0
+_MAX_BRANCHES, _KEPT_STEPS = 8, 5
 
 
 def derived(reports: Reports, around: Iterable[Reports], skipped: Skipped) -> Reports:
@@ -24,10 +34,13 @@ def derived(reports: Reports, around: Iterable[Reports], skipped: Skipped) -> Re
     if not len(reports):
         return reports
     every = Reports.join([reports, *around])
-    r = every[order := np.lexsort((every.t, np.asarray(every.track)))]
-    step_m, step_s = np.dot([1, 1j], Fix.of(r[1:]).moved_m(Fix.of(r[:-1]))), np.diff(r.t)
-    joined = (np.diff(np.asarray(r.track)) == 0) & (step_s <= _GAP_S)
-    joined &= abs(step_m) <= _JUMP_M + _FASTEST_M_S * step_s
+    order = np.lexsort((every.t, np.asarray(every.track)))
+    vessel = _vessels(every[order])
+    r = every[order := order[parted := np.argsort(vessel, kind="stable")]]
+    (step_m, step_s), goes_on = _steps(r), np.diff(vessel[parted]) == 0
+    joined = goes_on & (step_s <= _GAP_S)
+    shared = _leap_to_and_fro(step_m, step_s, joined)
+    step_m = _spread(step_m.real, step_s, joined) + 1j * _spread(step_m.imag, step_s, joined)
     # One time line and one path for all tracks, with more than a window between any two.
     t = np.r_[0, np.cumsum(np.where(joined, step_s, 2 * _WINDOW_S))]
     path_m, at = np.r_[0, np.cumsum(step_m * joined)], np.arange(len(r))
@@ -41,9 +54,87 @@ def derived(reports: Reports, around: Iterable[Reports], skipped: Skipped) -> Re
 
     own = np.argsort(order)[: len(reports)]
     took_s, keep = across(t)[own], np.ones(len(reports), bool)
-    skipped.sift(keep, took_s < _LEAST_S - 1e-3, TOO_SHORT)
+    is_short, gap = took_s < _LEAST_S - 1e-3, goes_on & ~joined
+    skipped.sift(keep, shared[own], SHARED)
+    skipped.sift(keep, is_short & (np.r_[gap, False] | np.r_[False, gap])[own], TOO_SPARSE)
+    skipped.sift(keep, is_short, TOO_SHORT)
     made = across(path_m)[own] / took_s.clip(min=1)
     return replace(reports, vx=made.real, vy=made.imag)[keep]
+
+
+def _steps(r: Reports) -> tuple[Floats, Floats]:
+    """From each row to the next: metres, as complex numbers, and seconds."""
+    return np.dot([1, 1j], Fix.of(r[1:]).moved_m(Fix.of(r[:-1]))), np.diff(r.t)
+
+
+def _vessels(r: Reports) -> Ids:
+    """Of rows by track and time. Where a track jumps, each of its rows goes to the nearest of its
+    vessels that could have come there since it last moved, or else to a new one."""
+    (step_m, step_s), goes_on = _steps(r), np.diff(np.asarray(r.track)) == 0
+    track, path_m = np.r_[0, np.cumsum(~goes_on)], np.r_[0, np.cumsum(step_m * goes_on)]
+    vessel, jump_m = np.asarray(np.searchsorted(track, track)), _JUMP_M + rounding_m(r, goes_on)
+    for one in np.unique(track[1:][goes_on & (abs(step_m) > jump_m + _FASTEST_M_S * step_s)]):
+        rows = range(*np.searchsorted(track, [one, one + 1]))
+        last: dict[int, tuple[complex, float]] = {}
+        for row, place, t in zip(rows, path_m[rows].tolist(), r.t[rows].tolist(), strict=True):
+            near = [
+                (apart_m, its)
+                for its, (was, since_t) in last.items()
+                if (apart_m := abs(place - was)) <= jump_m + _FASTEST_M_S * (t - since_t)
+            ]
+            apart_m, its = min(near, default=(math.inf, row))
+            since_t = last.pop(its, (place, t))[1]
+            vessel[row], last[its] = its, (place, t if apart_m > 0.01 else since_t)
+            if len(last) > _MAX_BRANCHES:
+                del last[next(iter(last))]
+    return vessel
+
+
+def _leap_to_and_fro(step_m: Floats, step_s: Floats, joined: Mask) -> Mask:
+    """The rows of vessels that could not be parted, since their fixes are too sparse."""
+    far_m = abs(step_m) * joined
+    both_m = far_m[1:] + far_m[:-1]
+    leaps = (np.minimum(far_m[1:], far_m[:-1]) > _LEAP_M) & (
+        both_m
+        > np.maximum(2 * abs(step_m[1:] + step_m[:-1]), _LEAP_M_S * (step_s[1:] + step_s[:-1]))
+    )
+    t = np.r_[0, np.cumsum(np.where(joined, step_s, 2 * _GAP_S))]
+
+    def around(times: Floats) -> Ids:
+        return times.searchsorted(t + _GAP_S, "right") - times.searchsorted(t - _GAP_S)
+
+    return around(t[1:-1][leaps]) >= np.maximum(3, around(t) / 5)
+
+
+def _spread(step_m: Floats, step_s: Floats, joined: Mask) -> Floats:
+    """Along one axis. A *hold* lasts from one change of place to the next. One that is about as
+    long as those around it was sailed evenly, and any longer one is a stop."""
+    stays = joined & (step_m == 0)
+    if not stays.any():
+        return step_m
+    begins = np.r_[True, ~stays[:-1]] | ~joined
+    hold, is_gap = np.cumsum(begins) - 1, ~joined[begins]
+    took_s, made_m, repeats = (
+        np.bincount(hold, its * joined).astype(float) for its in (step_s, step_m, stays)
+    )
+    piece = np.cumsum(is_gap) + 1
+
+    def beside(values: Floats, by: int) -> Floats:
+        at = np.arange(len(piece)) + by
+        inside = at.clip(0, len(piece) - 1)
+        return np.where((at == inside) & (piece[inside] == piece), values[inside], 0)
+
+    usual_s = np.max([beside(took_s * (made_m != 0), by) for by in (-2, -1, 1, 2)], axis=0)
+    usual_s = np.where(usual_s > 0, usual_s, _GAP_S)
+    is_held = (repeats > 0) & (took_s > 0) & (took_s <= np.minimum(2.5 * usual_s, _GAP_S))
+    # A track begins and ends within a hold.
+    is_first, is_last = np.r_[True, is_gap[:-1]], (made_m == 0) & ~is_gap
+    whole_s = np.maximum(took_s, is_first * beside(took_s * (is_held & ~is_last), 1))
+    rate = made_m / whole_s.clip(min=1e-9)
+    may_last_s = np.maximum(beside(took_s * is_held, -1), beside(took_s * is_held, -2))
+    is_held = np.where(is_last, took_s < 1.25 * may_last_s, is_held)
+    rate = np.where(is_last, beside(rate, -1), rate)
+    return np.where(is_held[hold], rate[hold] * step_s, step_m)
 
 
 def of_parts(parts: Iterable[Reports], skipped: Skipped) -> Iterator[Reports]:
@@ -65,8 +156,13 @@ class Recent:
         """Returns what came before these, and keeps them in turn."""
         before = self._kept
         if len(reports):
-            r = Reports.join([reports[::-1], *before])
-            age_s, is_last = abs(reports.t[-1] - r.t), np.zeros(len(r), bool)
-            is_last[np.unique(np.asarray(r.track), return_index=True)[1]] = True
-            self._kept = [r[(age_s <= _WINDOW_S) | (is_last & (age_s <= _GAP_S))]]
+            r = by_vessel(Reports.join([*before, reports]))
+            age_s, track = abs(reports.t[-1] - r.t), np.asarray(r.track)
+            last = np.searchsorted(track, track, "right") - 1
+            is_needed = last == np.arange(len(r))
+            for axis in r.east, r.north:
+                is_new = np.r_[True, (np.diff(axis) != 0) | (np.diff(track) != 0)]
+                is_new &= (count := np.cumsum(is_new))[last] - count < _KEPT_STEPS
+                is_needed |= is_new | np.roll(is_new, -1)
+            self._kept = [r[(age_s <= _WINDOW_S) | (is_needed & (age_s <= 4 * _GAP_S))]]
         return before
