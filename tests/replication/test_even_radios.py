@@ -49,6 +49,16 @@ def test_saves_go_on_while_the_neighbours_of_a_newcomer_owe_it_a_backlog(burst_b
     assert max(waits_s) < within_s
 
 
+def test_one_long_burst_shows_the_whole_fleet_that_its_radios_allow_them():
+    fleet = chain(7, reach=2, duty=DUTY)
+    heard = overheard(fleet)
+    fleet.clock.run(2)
+    assert not any(frames.decode(frame)[0].trusts for _, frame in heard)
+    heads.plant(fleet, fleet.hosts[0], [heads.first(100 + n, 600).settle() for n in range(30)])
+    fleet.clock.run(10)
+    assert {craft for craft, frame in heard if frames.decode(frame)[0].trusts} == {*range(7)}
+
+
 @pytest.mark.parametrize("duty", [0.01, 0.002])
 def test_an_idle_fleet_leaves_a_part_of_a_tight_duty_unspent(duty):
     fleet = chain(4)
@@ -66,6 +76,6 @@ def test_an_idle_fleet_leaves_a_part_of_a_tight_duty_unspent(duty):
 
 @pytest.mark.parametrize("beat_s", [0.25, 0.75, 3, 7, 100])
 def test_a_frame_tells_any_beat(beat_s):
-    sent = frames.Head(1, True, True, False, 1, beat_s, frames.SPENT)
+    sent = frames.Head(1, True, True, False, 1, beat_s, frames.SPENT, trusts=True)
     heard, _ = frames.decode(frames.encode(sent, []))
     assert heard == sent._replace(beat_s=pytest.approx(beat_s, rel=0.08))

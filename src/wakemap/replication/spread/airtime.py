@@ -73,10 +73,11 @@ class Airtime:
         self._duty, self._was_a_frame = duty, True
         self._sent_share, self._sent_at = RESTED, now
 
-    def _duty_until(self, now: float) -> float:
+    @property
+    def _duty_until(self) -> float:
         if not (self._duty and self.bursts):
             return -inf
-        return max(self._duty.free_at, self.bursts.free_at(now))
+        return max(self._duty.free_at, self.bursts.free_at)
 
     def load(self, now: float) -> float:
         """The share of about the last second in which it heard or sent a frame."""
@@ -106,7 +107,7 @@ class Airtime:
     def free_at(self, now: float) -> float:
         """No frame may go sooner."""
         fair_at = now if self.may_borrow(now) else self._fair_until
-        return max(fair_at, self._peak_until, self._duty_until(now))
+        return max(fair_at, self._peak_until, self._duty_until)
 
     @property
     def has_spare_duty(self) -> bool:
@@ -130,12 +131,12 @@ class Airtime:
 
     def has_duty(self, now: float) -> bool:
         """For what goes ahead of the next frame."""
-        return now >= self._duty_until(now) - _HEAD_START_S
+        return now >= self._duty_until - _HEAD_START_S
 
     def take(self, now: float, packet_bytes: int) -> bool:
         """For a packet beside the frames. After one, a frame that waits has the head start."""
         late_s = -_HEAD_START_S if self._was_a_frame else _HEAD_START_S
-        if may_go := now >= max(self._duty_until(now) + late_s, self._peak_until - _HEAD_START_S):
+        if may_go := now >= max(self._duty_until + late_s, self._peak_until - _HEAD_START_S):
             self.on_sent(now, packet_bytes)
             self._was_a_frame = False
         return may_go

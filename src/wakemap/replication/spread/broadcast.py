@@ -201,7 +201,10 @@ class Broadcasting(Part):
         self._frames += 1
         has_more = self._backlog.has_more or self._outbox.has_more
         load, strain = self._airtime.load(now), self._airtime.strain(now)
-        head = frames.Head(self._frames, caught_up, self._able(), has_more, load, beat_s, strain)
+        trusts = bool(self._airtime.bursts and self._airtime.bursts.trusts)
+        head = frames.Head(
+            self._frames, caught_up, self._able(), has_more, load, beat_s, strain, trusts
+        )
         self._io.frames.append(frame := frames.encode(head, draft.parts))
         self._airtime.on_sent(now, len(frame))
 
@@ -219,6 +222,8 @@ class Broadcasting(Part):
         now, (head, parts) = self._io.now, frames.decode(frame)
         sender, missed = self._neighbours.heard(craft, address, head, now)
         self._airtime.on_heard(now, len(frame), missed)
+        if head.trusts and self._airtime.bursts:
+            self._airtime.bursts.on_trusting_neighbour()
         if craft < len(self._replica.heard_at):  # On a full channel, its news may be slow to come.
             self._replica.heard_at[craft] = now
         self._peers.pushed(craft)

@@ -4,78 +4,99 @@ Most radios enforce a duty themselves, by holding packets back. What a craft sen
 pace then waits in a queue that it cannot see, and so does every save behind it. Other radios send
 at once, and there a backlog may use what the craft has saved up.
 
-So a craft runs only a *window* ahead. As that fills, it asks a neighbour to echo a frame. A prompt
-echo proves that all up to that frame has left, and allows a *stride* beyond it. That begins short,
-since the radio's own credit may just have ended. A late echo shows a queue.
+So a craft asks neighbours to echo its frames. A prompt echo proves that all up to that frame has
+left, and so that the radio allows the *lead* which the craft then had. It goes only a little beyond
+the greatest such lead, and never has much that is unproved. A late echo shows a queue.
+
+That would be slow to learn for each craft in each sortie. So once a radio has let a long burst
+through, its craft *trusts* it with any lead, and says so. Craft that hear that do the same, unless
+their own radio has shown a queue.
 """
 
 from math import inf
 from random import Random
+from typing import NamedTuple
 
 from wakemap.replication.recent import remember
 
-_WINDOW_FRAMES, _STRIDE_FRAMES, _GROWTH = 1.3, (0.2, 8.0), 1.7
+_LEAST_LEAD, _MOST_UNPROVED = 1.3, 8.0
 """In full frames. One more can go, since each is paid for afterwards."""
-_PROBE_EVERY = 0.4  # Of the window.
+_GROWTH = 1.1
+_LONG_BURST, _BRISK = 3.5, 2  # Frames beyond so many times the pace, which is only roughly known.
+_PROBE_EVERY = 0.3  # Of what it may send without an echo.
+_LEAST_APART = 0.7  # Frames. Echoes cost the neighbours' duties.
 _PROMPT_S = 0.5  # Beside the frame's own time. Each end may take a tick to read.
-_WIDE_FOR_S, _SHY_FOR_S = 3.0, 60.0
+_SHY_FOR_S = 60.0
 _MOST_PROBES = 32
+
+
+class _Probe(NamedTuple):
+    at: float
+    sent_s: float
+    lead_s: float
+    burst_s: float
 
 
 class Bursts:
     def __init__(self, rate: float, frame_s: float) -> None:
         """`rate` is the even share of the time. Sizes are in the seconds that they take at it."""
         self._rate, self._frame_s, self._prompt_s = rate, frame_s / rate, _PROMPT_S + frame_s
-        self._frames, self._widened_at = 0.0, -inf
-        self._clear_at = self._shy_until = -inf
-        """The first is when a radio at the even pace would have sent all."""
-        self._sent_s = self._probed_s = 0.0
-        self._probes: dict[int, tuple[float, float]] = {}
-        """By stamp: when each went, and how much had been sent with it."""
+        self._even_at = self._clear_at = self._shy_until = -inf
+        """When the even pace would have sent all, and all that no echo has proved to have left."""
+        self._proved_s = self._sent_s = self._probed_s = 0.0
+        self._brisk_at = -inf
+        self.trusts = False
+        self._probes: dict[int, _Probe] = {}
         self._stamp: int | None = None
 
-    def _stride(self, now: float) -> float:
-        return self._frames * (now < self._widened_at + _WIDE_FOR_S)
+    @property
+    def _most_lead_s(self) -> float:
+        return inf if self.trusts else max(_GROWTH * self._proved_s, _LEAST_LEAD * self._frame_s)
 
-    def _window_s(self, now: float) -> float:
-        return self._frame_s * max(self._stride(now), _WINDOW_FRAMES)
+    def on_trusting_neighbour(self) -> None:
+        self.trusts |= self._shy_until == -inf
+
+    @property
+    def free_at(self) -> float:
+        unproved_s = _MOST_UNPROVED * self._frame_s
+        return max(self._even_at - self._most_lead_s, self._clear_at - unproved_s)
 
     def leaves_at(self, now: float) -> float:
-        """By when a frame that is sent now has left any radio that allows half a frame's burst."""
-        return max(self._clear_at - self._frame_s * max(self._stride(now), 0.5), now)
-
-    def free_at(self, now: float) -> float:
-        return self._clear_at - self._window_s(now)
+        """By when a frame that is sent now has left, if the radio has half the lead's credit."""
+        return max(min(self._even_at - self._most_lead_s / 2, self._clear_at), now)
 
     def is_held_back(self, now: float) -> bool:
-        """Whether its radio has a queue, and the rest of the window is best left to saves."""
-        return now < self._shy_until and self._clear_at - now > self._window_s(now) / 2
+        """Whether its radio has a queue, and the rest of its lead is best left to saves."""
+        return now < self._shy_until and self.leaves_at(now) > now
 
     def probe(self, now: float, random: Random) -> int | None:
         """The stamp that the next frame should ask to have echoed, if any."""
-        unproved_s = min(self._clear_at - now, self._sent_s - self._probed_s)
-        if now >= self._shy_until and unproved_s > _PROBE_EVERY * self._window_s(now):
+        room_s = min(self._most_lead_s, _MOST_UNPROVED * self._frame_s)
+        is_near = now - self.free_at < (1 - _PROBE_EVERY) * room_s
+        apart_s = max(_PROBE_EVERY * (now - self.free_at), _LEAST_APART * self._frame_s)
+        is_due = self._sent_s - self._probed_s > apart_s
+        if now >= self._shy_until and is_near and is_due:
             self._stamp, self._probed_s = random.getrandbits(32), self._sent_s
         return self._stamp
 
     def spend(self, now: float, on_air_s: float) -> None:
-        self._sent_s += on_air_s / self._rate
-        self._clear_at = max(self._clear_at, now) + on_air_s / self._rate
+        self._sent_s += (size_s := on_air_s / self._rate)
+        self._even_at = max(self._even_at, now) + size_s
+        self._clear_at = max(self._clear_at, now) + size_s
+        self._brisk_at = max(self._brisk_at, now) + size_s / _BRISK
         if self._stamp is not None:
-            remember(self._probes, self._stamp, (now, self._sent_s), _MOST_PROBES)
+            probe = _Probe(now, self._sent_s, self._even_at - now, _BRISK * (self._brisk_at - now))
+            remember(self._probes, self._stamp, probe, _MOST_PROBES)
         self._stamp = None
 
     def on_echo(self, now: float, stamp: int) -> None:
-        if stamp not in self._probes:
+        if not (probe := self._probes.pop(stamp, None)):
             return
-        sent_at, sent_s = self._probes.pop(stamp)
-        clear_at = now + self._sent_s - sent_s
-        if now - sent_at <= self._prompt_s:
-            self._frames = min(
-                max(_GROWTH * self._stride(now), _STRIDE_FRAMES[0]), _STRIDE_FRAMES[1]
-            )
-            clear_at += self._frame_s * max(_WINDOW_FRAMES - self._frames, 0)
-            self._clear_at, self._widened_at = min(self._clear_at, clear_at), now
-        else:  # The radio has no room for a window either.
-            self._widened_at, self._shy_until = -inf, now + _SHY_FOR_S
-            self._clear_at = max(self._clear_at, clear_at + self._window_s(now))
+        clear_at, took_s = now + self._sent_s - probe.sent_s, now - probe.at
+        if took_s <= self._prompt_s:
+            self._clear_at = min(self._clear_at, clear_at)
+            self._proved_s = max(self._proved_s, probe.lead_s - took_s)
+            self.trusts |= probe.burst_s - _BRISK * took_s > _LONG_BURST * self._frame_s
+        else:
+            self.trusts, self._proved_s, self._shy_until = False, 0.0, now + _SHY_FOR_S
+            self._even_at = self._clear_at = clear_at + self._most_lead_s

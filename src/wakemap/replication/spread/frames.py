@@ -22,10 +22,10 @@ FRAME_BYTES = ROOM_BYTES + 6
 SERIALS = 32
 """Frames count round to this, so that their loss shows."""
 MOST_PART_BYTES = wire.MAX_FRAGMENTS * wire.FRAGMENT_BYTES
-_LEVELS, _FINE_LEVELS = 15, 63
+_LEVELS, _FINE_LEVELS = 15, 31
 _BEATS_S = [0.25 * level if level <= 12 else 3 * 1.15 ** (level - 12) for level in range(1, 65)]
 _BEAT_ENDS_S = [(shorter + longer) / 2 for shorter, longer in pairwise(_BEATS_S)]
-SPENT = 0.063
+SPENT = 0.042
 _TAGS, _ONLY_BYTES = 0x80, b"\x92\xc4"  # In MessagePack, these surround such a part's tag.
 Block = Annotated[int, Meta(ge=0, lt=1 << 11)]
 Version = tuple[int, int]
@@ -44,6 +44,8 @@ class Head(NamedTuple):
     beat_s: float
     on_air: float = 0.0
     """The share of the last minutes for which it has sent; `SPENT` if it has no duty to spare."""
+    trusts: bool = False
+    """Its radio with long `bursts`."""
 
 
 class _Part(Struct, array_like=True, omit_defaults=True, gc=False):
@@ -211,7 +213,7 @@ class Draft:
 def encode(head: Head, parts: Iterable[bytes]) -> bytes:
     flags = head.caught_up << 7 | head.able << 6 | head.has_more << 5 | head.serial % SERIALS
     load, beat = min(round(head.load * _LEVELS), _LEVELS), bisect(_BEAT_ENDS_S, head.beat_s)
-    levels = load << 12 | beat << 6 | round(_FINE_LEVELS * head.on_air / SPENT)
+    levels = load << 12 | beat << 6 | head.trusts << 5 | round(_FINE_LEVELS * head.on_air / SPENT)
     frame, rest = bytes([flags]) + levels.to_bytes(2), []
     for part in parts:
         if part[0:3:2] == _ONLY_BYTES:
@@ -230,5 +232,5 @@ def decode(frame: bytes) -> tuple[Head, list[Part]]:
     parts += _decode_parts(rest) if rest else []
     caught_up, able, has_more = (bool(flags >> bit & 1) for bit in (7, 6, 5))
     load, beat_s = (high >> 4) / _LEVELS, _BEATS_S[(high & _LEVELS) << 2 | low >> 6]
-    on_air = (low & _FINE_LEVELS) / _FINE_LEVELS * SPENT
-    return Head(flags % SERIALS, caught_up, able, has_more, load, beat_s, on_air), parts
+    on_air, trusts = (low & _FINE_LEVELS) / _FINE_LEVELS * SPENT, bool(low >> 5 & 1)
+    return Head(flags % SERIALS, caught_up, able, has_more, load, beat_s, on_air, trusts), parts

@@ -26,6 +26,7 @@ FLOWING_SHARE, STOPPED_SHARE = 0.003, 0.02
 _ANSWERING_BEATS = 40  # After a roll call.
 _MOST_KBIT = 300  # A faster radio has no more to list.
 _MOST_BYTES = 120  # For each beat.
+_DUTY_SHARE = 0.1
 _HAIL_EVERY_BEATS, _ACQUAINTED_BEATS = 10, 8
 _CALM_LOAD = 0.25
 _MOST_ECHOES = 24
@@ -106,7 +107,8 @@ class Listings(Part):
             share = STOPPED_SHARE if has_no_next and airtime.has_room(now) else FLOWING_SHARE
             all_bytes = share * 125 * min(airtime.radio.kbit, _MOST_KBIT) * airtime.usual_beat_s
             senders = min(self._neighbours.fewest_ways**2, self._neighbours.all.bit_count())
-            self._credit += min(all_bytes / airtime.slowness / senders, _MOST_BYTES)
+            duty_bytes = _DUTY_SHARE * airtime.duty_bytes_s * airtime.usual_beat_s
+            self._credit += min(all_bytes / senders, duty_bytes, _MOST_BYTES)
 
     def _listing(self, block: int) -> frames.Listing:
         entries = self._replica.entries.values()
