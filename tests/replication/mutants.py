@@ -25,6 +25,7 @@ from replication import test_giving_up as giving_up
 from replication import test_hand_over as hand_over
 from replication import test_links as links
 from replication import test_migrate as migrate
+from replication import test_pages as pages
 from replication import test_reads as reads
 from replication import test_restores as restores
 from replication import test_saves as saves
@@ -41,6 +42,7 @@ from wakemap.replication.saving.fetching import Fetching
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.mending import Mending
+from wakemap.replication.saving.pages import Pages
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.roll import Roll
@@ -284,7 +286,7 @@ MUTANTS = {
         Keeper,
         "take",
         on_taking(lambda held, pieces: (replace(held, piece=b"", base=None, advances=()), pieces)),
-        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
+        links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown,
     ),
     "keepers have the guests' pieces": Swap(
         Keeper,
@@ -386,7 +388,7 @@ MUTANTS = {
         heads,
         "sort_out",
         lambda sort: lambda *args: heads.Sorted(sort(*args).placed),
-        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
+        links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown,
     ),
     "a page that two heads share is not needed": Swap(
         heads,
@@ -429,7 +431,7 @@ MUTANTS = {
         Mending,
         "_add_piece",
         lambda add: lambda self, total, name: (add(self, total, name), total.lacking.clear()),
-        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
+        links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown,
     ),
     "a boot's last head is kept": Swap(
         Ledger,
@@ -467,7 +469,7 @@ MUTANTS = {
     "the pieces of the latest saves stay": Swap(
         Cold,
         "trim",
-        lambda trim: lambda self, in_use, is_ward, latest: trim(self, in_use, is_ward, ()),
+        lambda trim: lambda self, in_use, latest: trim(self, in_use, ()),
         with_patches(links.test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves),
     ),
     "more pieces stay beside a fork": Mutant(
@@ -644,7 +646,7 @@ MUTANTS = {
         Ledger,
         "piece",
         lambda piece: lambda self, name: piece(self, name) if is_page(name) else None,
-        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
+        links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown,
     ),
     "a disk in doubt skips rounds": Swap(
         origin,
@@ -721,11 +723,23 @@ MUTANTS = {
         lambda heard: lambda self, craft: self._members.is_silent(craft) or heard(self, craft),
         reads.test_a_lost_disk_awaits_every_craft_although_none_in_reach_has_heard_of_it,
     ),
-    "reads are withheld for a head that is set aside": Swap(
+    "a save's disks keep its pages": Swap(
+        Cold,
+        "put",
+        lambda put: lambda self, name, data, is_spare=True: put(self, name, data, True),
+        with_patches(pages.test_keepers_that_are_no_wards_keep_the_pages_of_an_island),
+    ),
+    "a ward fetches all pages": Swap(
+        Pages,
+        "_charges",
+        always([]),
+        with_patches(pages.test_pages_outlive_any_number_of_disks_that_are_lost_in_turn),
+    ),
+    "reads stand at a head that is set aside": Swap(
         Replica,
-        "_note_aside",
-        lambda note: lambda self, *args: (note(self, *args), self.withheld.clear()),
-        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
+        "_note_owed",
+        always(None),
+        links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown,
     ),
     "a retired craft hands over": Swap(
         Bequeathing,

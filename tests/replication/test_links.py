@@ -12,7 +12,7 @@ from replication.script import LINKS, Script, all_in_range
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk
 from wakemap.replication import Effects, Summary, round_of, wire
-from wakemap.replication.saving import keeper, origin, writer
+from wakemap.replication.saving import origin, pages, writer
 from wakemap.replication.state import cold as cold_module
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, Missing
@@ -137,7 +137,8 @@ def test_a_craft_that_was_off_for_many_pages_fetches_them_before_it_answers(in_r
     s.end(batches=13)
 
 
-def test_on_radios_it_fetches_one_link_in_their_place():
+def test_on_radios_it_fetches_one_link_in_their_place(monkeypatch):
+    monkeypatch.setattr(pages.Pages, "tick", lambda _: None)  # It would fetch them at leisure.
     s = with_short_window(6, all_in_range)
     late = next(host for host in s.hosts if not any("held" in key for key in host.disk.records))
     reader = s.read(late)
@@ -151,9 +152,8 @@ def test_on_radios_it_fetches_one_link_in_their_place():
 
 
 def test_a_fork_that_lies_before_the_pages_of_most_craft_is_counted_and_mended(monkeypatch):
-    monkeypatch.setattr(cold_module, "NEWEST_PAGES", 2)
-    monkeypatch.setattr(keeper, "NEWEST_PAGES", 2)
-    monkeypatch.setattr(keeper, "_WARDS", 2)
+    monkeypatch.setattr(pages, "_SPARE_PAGES", 2)
+    monkeypatch.setattr(pages, "_WARDS", 2)
     s = with_short_window(8)
     s.fly(4, 1)
     image, side = s.backup(s.origin), s.hosts[1:4]
@@ -167,7 +167,7 @@ def test_a_fork_that_lies_before_the_pages_of_most_craft_is_counted_and_mended(m
     assert s.read(s.hosts[5], reader)
 
 
-def test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown():
+def test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown():
     s = with_short_window(7)
     image, side, rest = s.backup(s.origin), s.hosts[1:3], s.hosts[3:6]
     s.stop(messenger := s.hosts[6])
@@ -185,8 +185,8 @@ def test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it
     s.mend()
     s.start(messenger)
     s.wait(60)
-    assert side[0].craft.face.waiting_for() == ["any craft that has the earlier boots of craft-000"]
-    assert not s.read(side[0])
+    assert s.read(side[0], reader)
+    assert (s.counted(side[0]), s.counted(messenger)) == (3, 9)
     s.start(*rest)
     s.end(batches=11)
     assert s.read(side[0], reader)
@@ -530,7 +530,9 @@ def test_a_head_that_is_set_aside_spreads_once_an_old_disk_brings_its_lost_page_
     forget(s, "p", s.hosts)
     s.mend()
     s.wait(60)
-    assert {s.counted(host) for host in s.hosts} == {8}
+    assert {host: s.counted(host) for host in s.hosts if host.craft.ready} == {
+        host: 8 for host in s.hosts if host not in side
+    }
     s.stop(*s.hosts[3:7], s.origin)
     s.put_back({spare: old}, as_images=True)
     assert s.clock.run_until(lambda: {s.counted(host) for host in (*side, spare)} == {9}, 30)

@@ -4,9 +4,9 @@ import pytest
 
 from wakemap.lab.dst.flights import Flights
 from wakemap.lab.dst.toy import CODEC
-from wakemap.lab.dst.years import Year
-from wakemap.replication.saving import keeper
-from wakemap.replication.state import cold, heads, replica
+from wakemap.lab.dst.years import BOOTS_A_DAY, Year
+from wakemap.replication.saving import pages
+from wakemap.replication.state import cold
 
 SMALL_WINDOW = CODEC.window // 16
 """Three boots, and two in a page."""
@@ -15,10 +15,9 @@ SMALL_WINDOW = CODEC.window // 16
 @pytest.mark.long
 @pytest.mark.parametrize("days", [1, pytest.param(8, marks=pytest.mark.long)])
 def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
-    """With limits that a day reaches, in place of two years."""
-    for module in cold, heads, keeper, replica:
-        for name, limit in ("MOST_PIECES", 32), ("MOST_PAGES", 8), ("NEWEST_PAGES", 4):
-            monkeypatch.setattr(module, name, limit, raising=False)
+    """With limits that a day reaches. Only the lists of boots grow, by a few bytes a boot."""
+    monkeypatch.setattr(cold, "MOST_PIECES", 32)
+    monkeypatch.setattr(pages, "_SPARE_PAGES", 28)
     life = Year(6, seed=1, window=SMALL_WINDOW)
     for _ in range(2):
         life.day()
@@ -27,6 +26,8 @@ def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
         life.day()
     late = life.sizes()
     assert late["entries in a token"] == 7
+    boots = 6 * BOOTS_A_DAY * 2 * days
+    assert late.pop("bytes of pages") - early["bytes of pages"] < 40 * boots
     assert not {what: (early[what], n) for what, n in late.items() if n > 1.1 * early[what]}
 
 

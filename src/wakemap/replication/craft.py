@@ -145,6 +145,7 @@ class Craft:
         replica.offer(roster)
         self._stirred_at = io.now
         replica.on_change = self._on_change
+        replica.is_unread = lambda: ledger.state.is_blank
         replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
         keeper.start()
         io.before_commit = heard.ride
@@ -217,7 +218,7 @@ class Craft:
 
     def lacks(self, token: Mapping[int, int]) -> dict[int, int]:
         """The entries of a reader's version vector that this craft is behind."""
-        lacking = {s: n for s, n in token.items() if n and not self.replica.reflects(Tip(s, 0, n))}
+        lacking = {s: n for s, n in token.items() if n and not self.replica.shows(Tip(s, 0, n))}
         for stream, n in lacking.items():
             if owner(stream) == self.me:
                 self._recovery.on_token(Tip(stream, 0, n))

@@ -149,9 +149,13 @@ class Face(Part):
         entries = (entry for entry in self._replica.entries.values() if entry.key != ROSTER_KEY)
         return dict(sorted((entry.craft, entry.advanced_at or entry.came_at) for entry in entries))
 
-    def reflects(self, token: Mapping[int, int]) -> bool:
-        """Whether its summaries count all of these batches. Asking casts no doubt on its disk."""
-        return all(self._replica.reflects(Tip(stream, 0, n)) for stream, n in token.items())
+    def reflects(self, token: Mapping[int, int]) -> bool | None:
+        """Whether its reads count all of these batches, or None until it has the pages that tell.
+
+        Asking casts no doubt on its disk.
+        """
+        found = {self._replica.shows(Tip(stream, 0, n)) for stream, n in token.items()}
+        return False not in found and (None if None in found else True)
 
     def streams(self) -> set[int]:
         """Those that its heads name."""

@@ -26,7 +26,7 @@ from wakemap.replication.state.registers import (
 from wakemap.replication.state.streams import Count, Stream
 from wakemap.roster import CraftId
 
-VERSION = 6
+VERSION = 7
 ON_AIR = "air "
 """What begins the address of a craft that was heard on a radio of short range."""
 MAX_REGISTERS = 1 << 17

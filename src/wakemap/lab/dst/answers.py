@@ -61,6 +61,10 @@ def pieces_in(records: Mapping[str, bytes]) -> dict[str, bytes]:
     return {key: data for key, data in records.items() if key.startswith("cold/")}
 
 
+def pages_in(records: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {key: data for key, data in records.items() if key.startswith(f"cold/{b'p'.hex()}")}
+
+
 def heard_in(records: Mapping[str, bytes]) -> list[bytes]:
     """The log of gossip, whose compression hides its batches."""
     packed = (data for key, data in records.items() if data and key.startswith("heard/"))

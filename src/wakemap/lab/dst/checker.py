@@ -80,8 +80,6 @@ class Checker:
         """The batches of which some disk has dropped a piece."""
         self.rolled_back: set[int] = set()
         """The craft that have had an image or a second copy, or for which another has stood in."""
-        self._forgone: defaultdict[Disk, int] = defaultdict(int)
-        """The batches that reads have lost, for want of a page."""
         self.calls: list[Call] = []
         self.folded = self.refolded = 0
         """The batches that some history of their craft has summed, and those that several have."""
@@ -156,6 +154,11 @@ class Checker:
         fleet = [o.craft for o in self._hosts if o.craft and o.me not in self.retired]
         return has_lost_a_page(craft, origin, fleet)
 
+    def may_refuse(self, host: Host) -> bool:
+        """For good, since an answer could lack what an earlier one had."""
+        withheld = host.craft.replica.withheld if host.craft else ()
+        return any(self.cannot_compare(host, origin) for origin in withheld)
+
     def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
         origin, bit = owner(call.feed.stream), 1 << call.batch
         holders = self.holders(call.batch)
@@ -220,29 +223,12 @@ class Checker:
             self._on_change(host, process, answer(craft))
         if craft.ready:
             if process.answered is not process.read:
-                _check_rise(host, process.answered, process.read, self._forgo(host, process))
+                _check_rise(host, process.answered, process.read)
                 process.answered = process.read
             if lacking := host.disk.vouched & ~process.counted:
                 raise Violation(f"backwards: {host} has forgotten batches {toy.listed(lacking)}")
             if lacking := self.saved[host.me] & ~process.counted:
                 self._check_excuse(host, craft, lacking)
-
-    def _forgo(self, host: Host, process: _Process) -> set[int]:
-        """Reads may lose the batches of a head that is set aside for a lost page, and each once.
-
-        Returns the craft of which they have lost some.
-        """
-        lost = (counted(process.answered) | host.disk.vouched) & ~process.counted
-        origins, excused = set[int](), 0
-        for origin, heads in process.craft.replica.aside.items() if lost else ():
-            if self.cannot_compare(host, origin):
-                origins.add(origin)
-                excused |= reduce(or_, (toy.batches(head.body) for head in heads))
-        if unexcused := lost & (self._forgone[host.disk] | ~excused):
-            raise Violation(f"backwards: {host} no longer counts batches {toy.listed(unexcused)}")
-        self._forgone[host.disk] |= lost
-        host.disk.vouched &= ~lost
-        return origins
 
     def _on_change(self, host: Host, process: _Process, read: Answer) -> None:
         self._check_sums(host, read)
@@ -355,13 +341,15 @@ class Checker:
         return ""
 
 
-def _check_rise(host: Host, before: Answer, after: Answer, excused: Collection[int]) -> None:
+def _check_rise(host: Host, before: Answer, after: Answer) -> None:
     """An entry may leave `version` only for `finished`."""
+    if lost := counted(before) & ~counted(after):
+        raise Violation(f"backwards: {host} no longer counts batches {toy.listed(lost)}")
     for craft, (round_, batches) in before.finished.items():
         now_round, now_batches = after.finished.get(craft, (0, 0))
-        if (now_round < round_ or now_batches < batches) and craft not in excused:
+        if now_round < round_ or now_batches < batches:
             raise Violation(f"backwards: `finished` of craft {craft} has fallen at {host}")
     for stream, n in before.version.items():
         is_finished = round_of(stream) < after.finished.get(owner(stream), (0, 0))[0]
-        if after.version.get(stream, n if is_finished else 0) < n and owner(stream) not in excused:
+        if after.version.get(stream, n if is_finished else 0) < n:
             raise Violation(f"backwards: {stream_name(stream)} has fallen at {host}")

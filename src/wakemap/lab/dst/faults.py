@@ -37,6 +37,7 @@ class Faults:
         bad = [
             *(self.wipe, self.image, self.image, self.copy, self.clone, self.sink),
             *(self.restore_all, self.fork, self.fork, self.fork, self.damage),
+            *(self.outlive, self.outlive),
         ]
         chosen = self._random.sample(kinds, self._random.randint(2, len(kinds)))
         return chosen + self._random.sample(bad, self._random.randint(1, 4))
@@ -241,6 +242,31 @@ class Faults:
         self.after(span_s, forget)
         for _ in range(6):
             self.after(random.uniform(0, 3 * span_s), fleet.sensors[host.me].submit)
+
+    def outlive(self, host: Host) -> None:
+        """It saves on many feeds, perhaps on an island, loses its disk, and does the same again
+        before its keepers are back. With small caps, each of those stands for years."""
+        fleet, random = self.fleet, self._random
+        keepers = [other for other in random.sample(fleet.hosts, 3) if other is not host][:2]
+        sensor, span_s = fleet.sensors[host.me], random.uniform(3, 7)
+
+        def live() -> None:
+            sensor.parallel_feeds, sensor.in_flight, sensor.feed_churn = 2, 1, 1.0
+            for _ in range(random.choice((2, 40, 40))):
+                sensor.submit()
+
+        def lose() -> None:
+            if host in fleet.hosts:
+                self.wipe(host)
+                fleet.boot(host)
+                live()
+
+        first = self._around([host, *keepers])
+        if random.random() < 0.5:
+            first = [way for way in first if host in way]
+        self._cut_for([(first, span_s), (self._around(keepers), 2 * span_s)])
+        live()
+        self.after(span_s, lose)
 
     def _around(self, island: list[Host]) -> list[tuple[Host, Host]]:
         ways = permutations(self.fleet.hosts, 2)

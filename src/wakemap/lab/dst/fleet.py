@@ -224,6 +224,8 @@ class Fleet:
         heard = [host for host in self.hosts if host.craft and not self.roster.shuts_out(host.me)]
         faults = self.disagreements([host for host, _ in running])
         for host, craft in running:
+            if self.checker.may_refuse(host):
+                continue
             if not craft.ready:
                 faults.append(f"{host} waits for {craft.face.waiting_for()}")
             elif not faults and (lack := self.checker.shortfall(answer(craft), heard, finely)):

@@ -7,12 +7,14 @@ from functools import partial
 from types import MethodType
 
 from wakemap.replication.craft import Craft
+from wakemap.replication.state.cold import is_page
 
 _FOLLOWED = (dict, list, tuple, set, frozenset, deque, partial, MethodType)
+_BESIDE_A_PAGE = 130  # Its name, two objects' headers, and a place in a dict.
 
 
 def footprint_bytes(craft: Craft) -> int:
-    """All that is reachable through containers and the core's own objects."""
+    """All that is reachable through containers and the core's own objects, but for pages."""
     seen, total = {id(craft)}, 0
     stack: list[object] = [craft]
     while stack:
@@ -24,4 +26,5 @@ def footprint_bytes(craft: Craft) -> int:
                 if id(part) not in seen and not isinstance(part, type):
                     seen.add(id(part))
                     stack.append(part)
-    return total
+    pages = (data for name, data in craft.replica.cold.items.items() if is_page(name))
+    return total - sum(len(data) + _BESIDE_A_PAGE for data in pages)

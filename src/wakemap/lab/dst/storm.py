@@ -12,7 +12,7 @@ from math import inf
 from random import Random
 from unittest.mock import patch
 
-from wakemap.lab.dst import toy
+from wakemap.lab.dst import caps, toy
 from wakemap.lab.dst.answers import answer, has_lost_a_page
 from wakemap.lab.dst.checker import SURVIVED, Violation, counted, mapped
 from wakemap.lab.dst.clients import Reader
@@ -49,7 +49,7 @@ class Storm:
         self.faults = Faults(fleet, _BAD_DISKS[seed % len(_BAD_DISKS)])
         self.faults.on_added = self._load
         self._clock, self._random = fleet.clock, fleet.clock.random
-        self._founders = size
+        self._founders, self._caps = size, caps.shrunk(Random(f"caps {seed}"))
         self._readers = [Reader(fleet.checker) for _ in range(3)]
         fleet.seeds = self._random.choice((3, 12))
 
@@ -57,7 +57,7 @@ class Storm:
         """Raises Violation, or whatever the core raised."""
         most_pieces = self._random.choice(_MOST_PIECES)
         self.fleet.checker.pieces_may_be_dropped = most_pieces < cold.MOST_PIECES
-        with patch.object(cold, "MOST_PIECES", most_pieces):
+        with patch.object(cold, "MOST_PIECES", most_pieces), self._caps:
             for _ in range(self._random.choice((1, 1, 2))):
                 self._rage(self._random.uniform(8, 25))
                 if self._random.random() < 0.5:
@@ -185,7 +185,7 @@ class Storm:
                 continue
             lacking = host.craft.lacks(reader.token) if host.craft else {}
             is_unlisted = lacking and all(checker.cannot_compare(host, owner(s)) for s in lacking)
-            if not (may_be_lost or is_unlisted):
+            if not (may_be_lost or is_unlisted or checker.may_refuse(host)):
                 raise Violation(f"no progress: {host} does not answer an earlier token")
             reader.token, reader.due = {}, 0
 

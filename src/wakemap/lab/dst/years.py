@@ -1,12 +1,12 @@
 """Days of 18 boots a craft, with a third off, one craft gone for good, and a daily partition.
 
 A flight lasts only the few simulated seconds in which a craft writes a checkpoint and tidies up.
-What the fleet keeps must level off.
+What the fleet keeps must level off, but for the pages that list the boots.
 """
 
 from collections import deque
 
-from wakemap.lab.dst.answers import answer
+from wakemap.lab.dst.answers import answer, pages_in
 from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.fleet import CONVERGE_S
 from wakemap.lab.dst.footprint import footprint_bytes
@@ -61,11 +61,14 @@ class Year:
         for host in fleet.hosts:
             host.write_checkpoint()
         disks = [host.disk for host in fleet.hosts]
+        pages = [pages_in(disk.records) for disk in disks]
+        ledgers = [dict(d.records.items() - pages_in(d.records).items()) for d in disks]
         return {
             "entries in the version": max(len(answer(craft).version) for craft in crafts),
             "entries in a token": max(len(answer(craft).token) for craft in crafts),
-            "records in a ledger": max(len(disk.records) for disk in disks),
-            "bytes of ledger": max(sum(map(len, disk.records.values())) for disk in disks),
+            "records in a ledger": max(map(len, ledgers)),
+            "bytes of ledger": max(sum(map(len, its.values())) for its in ledgers),
+            "bytes of pages": max(sum(map(len, its.values())) for its in pages),
             "bytes of checkpoint": max(sum(len(w.data) for w in d.checkpoint) for d in disks),
             "bytes of memory": max(map(footprint_bytes, crafts)),
         }

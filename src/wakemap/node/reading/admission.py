@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from wakemap.node.driver import Driver
 from wakemap.node.reading.tokens import Tokens
@@ -11,6 +11,8 @@ from wakemap.node.refusal import Refusal
 from wakemap.replication import owner
 
 _TOKEN_WAIT_S = 2.0
+_LOOK_EVERY_S = 0.25
+"""An old token may take a page, whose coming wakes no watcher."""
 _FEW_TOKENS = 200
 """More are decoded beside the loop: the most that fit a header take a second."""
 _MAX_WAITING = 512
@@ -74,7 +76,8 @@ class Admission:
             with self.watching(lambda _: woken.set()):
                 async with asyncio.timeout(_TOKEN_WAIT_S):
                     while lacking:
-                        await woken.wait()
+                        with suppress(TimeoutError):
+                            await asyncio.wait_for(woken.wait(), _LOOK_EVERY_S)
                         woken.clear()
                         lacking = self._behind(lacking)
         except TimeoutError:

@@ -198,6 +198,7 @@ class Views:
             _remove(self._tips, old.reading.token)
             _remove(self._version, old.version)
             _remove(self._bodies, old.bodies)
+            self._finished.pop(craft_name(craft), None)
         if (reading := self._craft.readings.get(craft)) and reading.batches:
             share = self._shares[craft] = _Share.of(craft, reading)
             self._tips |= reading.token

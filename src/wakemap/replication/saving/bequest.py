@@ -20,7 +20,7 @@ from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember, since
 from wakemap.replication.saving.ledger import packed
-from wakemap.replication.state.cold import craft_of, is_page
+from wakemap.replication.state.cold import craft_of
 from wakemap.replication.state.links import Tip
 from wakemap.replication.state.registers import ROSTER_KEY, Whole
 
@@ -97,7 +97,7 @@ class Bequeathing(Part):
     def _is_bequeathed(self, name: bytes) -> bool:
         """All pieces are, and the pages of which it may be the last holder."""
         is_kept = self._ledger.of(craft := craft_of(name)) or craft in self._members.roster.retired
-        return bool(is_kept) or not is_page(name)
+        return bool(is_kept) or name not in self._ledger.cold.spare
 
     def heard(self, source: str) -> None:
         """A neighbour on the radio, whose frames it may no longer read."""

@@ -11,13 +11,14 @@ A craft that was laid up only needs to know that its old heads are outdated. So 
 asks neighbours for just the links of their tips.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain, filterfalse, takewhile
 from math import inf
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.pages import Pages
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import (
     craft_of,
@@ -37,13 +38,15 @@ _MOST_NAMES_SHOWN = 512
 _MOST_BYTES = 16_000  # Of one reply, or one card. The first always goes.
 _LOOKED_FOR_S = 30.0  # A reader that got 503 has asked again by then.
 _LACKED_AFTER_S = 5.0  # After the last turn. Most wants have ended by then, and need no answer.
+_BUSY = 0.45  # Of a radio's time. Beyond it, craft are catching up.
 _TURN_S = 0.05  # For each craft of the fleet.
+_LONGEST_LEISURE_S = 30.0  # Between questions for spare pages that no neighbour has had.
 
 
 class Fetching(Part):
     def __init__(self, shared: Shared, heard: Heard) -> None:
         super().__init__(shared)
-        self._heard = heard
+        self._heard, self._pages = heard, Pages(shared)
         self.for_mends: set[bytes] = set()
         self._changes: dict[bytes, int] = {}
         """The same, each since so many changes of the replica."""
@@ -53,25 +56,33 @@ class Fetching(Part):
         """The links that would spare it pages."""
         self.turns: dict[bytes, tuple[float, float]] = {}
         """What others want, with the times to show it and to say that it is lacked."""
-        self._review_at = self._ask_at = -inf
+        self._review_at = self._ask_at = self._spares_at = -inf
+        self._leisure_s = 0.0
 
     def on_found(self, notes: Iterable[Pinned]) -> None:
         cold, has_pages = self._ledger.cold, False
         found = {note.name: note.data for note in notes if isinstance(note, Found)}
-        for name in sorted(found.keys() & self._since.keys() - cold.items.keys()):
+        wanted = (
+            name for name in found if name in self._since or name in self._pages.spares_lacked
+        )
+        for name in sorted(filterfalse(cold.items.__contains__, wanted)):
             with suppress(ValueError):  # A false page is ignored, since its card stays.
-                cold.put(name, found[name])
+                cold.put(name, found[name], is_spare=True)
                 has_pages |= is_page(name) or is_link(name)
                 for earlier in takewhile(found.__contains__, cold.earlier(name)):
-                    cold.put(earlier, found[earlier])
+                    cold.put(earlier, found[earlier], is_spare=True)
         if has_pages:
             self._replica.compare_again()
             self._review_at = self._ask_at = -inf
+            self._leisure_s = self._reach.patience_s
 
-    def found(self, names: Iterable[bytes]) -> Iterator[Found]:
+    def found(self, names: Sequence[bytes]) -> Iterator[Found]:
+        """With the pages before those, which are often needed next."""
         room = _MOST_BYTES // (4 if self._reach.short_range else 1)
-        for name in names:
-            if room > 0 and (data := self._find(name)) is not None:
+        for name in chain(names, *map(self._ledger.cold.earlier, names)):
+            if room <= 0:
+                return
+            if (data := self._find(name)) is not None:
                 room -= len(data)
                 yield Found(name, data)
 
@@ -87,20 +98,28 @@ class Fetching(Part):
         self._review_at = now + _REVIEW_EVERY_S
         if is_beside_a_copy:  # Each change of cards would have all the pieces shown anew.
             self.for_mends = {*filter(is_fine, self.for_mends)}
+        self._pages.tick()
         self._review_wants()
         late = now - self._reach.patience_s
         near = {name for name, at in self._since.items() if is_page(name) and at > late}
         near.update(filter(is_link, self._since))
-        self._ask_a_neighbour(sorted(near))
+        self._ask_a_neighbour(sorted(near or self._spares_due()))
         shown = [name for name in self._since if name not in near][:_MOST_NAMES_SHOWN]
         asking = (its for its in members.noted(Wanted) if its[0] in members.others)
         asked = (note.names for craft, note in asking if not members.is_silent(craft))
         self.turns = {name: self.turns.get(name) or self._turn(name) for name in chain(*asked)}
         due = [name for name, (at, _) in self.turns.items() if at <= now]
-        found = self.found(chain(due, *map(self._ledger.cold.earlier, due)))
         lacked = [name for name, (_, at) in self.turns.items() if at <= now and self._lacks(name)]
         lists = Wanted(tuple(shown)), Lacked(tuple(sorted(lacked)))
-        members.pin(self, [*(note for note in lists if note.names), *found])
+        members.pin(self, [*(note for note in lists if note.names), *self.found(due)])
+
+    def _spares_due(self) -> set[bytes]:
+        lacked, now = self._pages.spares_lacked, self._io.now
+        if not lacked or now < self._spares_at + self._leisure_s or self._peers.air_load > _BUSY:
+            return set()
+        self._spares_at = now
+        self._leisure_s = min(self._leisure_s + self._reach.patience_s, _LONGEST_LEISURE_S)
+        return lacked
 
     def _has(self, name: bytes) -> bool:
         """A tail counts too, and so does a head that waits aside for a page that may come."""

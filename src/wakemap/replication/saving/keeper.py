@@ -4,15 +4,12 @@
 2. What stays unpublished it finishes itself: see `saves`.
 3. It lets a head go only once its disk has a published one that goes beyond it. It keeps the piece,
    and the head as another, unless that boot has gone on.
-4. It fetches the newest pages of what it holds, and more of its own: without them, a head could
-   not be compared with another history.
 """
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from itertools import islice
 
 from msgspec import structs
 
@@ -21,7 +18,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.ledger import Held, piece_of
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import MOST_PAGES, NEWEST_PAGES, Missing, craft_of
+from wakemap.replication.state.cold import Missing
 from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import owner
@@ -29,8 +26,6 @@ from wakemap.replication.state.streams import owner
 _REVIEW_EVERY_S = 2.0
 _BEHIND_S = 30.0
 """On radios it keeps a head for so long after missing a save, which the next ones bring along."""
-_WARDS = 8
-"""About so many craft keep all of a craft's pages, itself among them."""
 
 
 class Keeper(Part):
@@ -40,8 +35,6 @@ class Keeper(Part):
         self.on_own_head: Callable[[Summary], None] = lambda head: None
         """Told before another craft's word puts one on this disk."""
         self._review_at = self._release_at = shared.io.now
-        self._complete: set[bytes] = set()
-        """The newest pages of those heads for which it has all that it should."""
         self._passed: tuple[int, list[tuple[Held, Summary]]] = 0, []
         """The heads that others had gone beyond, after so many changes of the replica."""
 
@@ -146,26 +139,9 @@ class Keeper(Part):
                 and replica.contains(head, held.head)
             ]  # fmt: skip
             self._passed = replica.changes, passed
-        self._look_for_pages()
         forked = {craft for craft, keys in replica.head_keys.items() if len(keys) > 1}
-        apart = max(len(self._members.roster.names) // _WARDS, 1)
-        in_use = {*forked, *replica.missing, *map(craft_of, self._ledger.cold.looked_for)}
         latest = {name for held in self._ledger.held.values() for name in held.pieces}
-        self._ledger.cold.trim(in_use, lambda craft: not (me - craft) % apart, latest)
-
-    def _look_for_pages(self) -> None:
-        cold, before, self._complete = self._ledger.cold, self._complete, set()
-        for held in self._ledger.held.values():
-            if not (page := held.head.chain.page):
-                continue
-            most = MOST_PAGES if owner(held.head.key) == self._members.me else NEWEST_PAGES
-            last = page.name
-            if last not in before:
-                *_, last = page.name, *islice(cold.earlier(page.name), most // 2)
-            if last in cold.items:
-                self._complete.add(page.name)
-            else:
-                cold.looked_for[last] = self._io.now
+        self._ledger.cold.trim({*forked, *replica.missing}, latest)
 
     def _release(self, held: Held, beyond: Summary) -> None:
         stream, last = held.head.stream, held.head.counts.links[-1]

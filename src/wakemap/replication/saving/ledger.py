@@ -45,6 +45,8 @@ class Standing(Struct, frozen=True):
     """The greatest that it has named."""
     keepers: frozenset[int] = frozenset()
     """Those of its last save. An image is likeliest to learn its age from them."""
+    is_blank: bool = False
+    """It was lost, and no roll call has ended since. So it has answered no read."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -139,7 +141,7 @@ class Ledger:
         self._codec = codec
         self.cold = Cold(records, io, codec.window)
         self.is_lost = "state" not in records
-        self.state = Standing()
+        self.state = Standing(is_blank=True)
         self.roster: SignedRoster | None = None
         self.held: dict[int, Held] = {}
         self.published: dict[int, Summary] = {}
@@ -208,6 +210,7 @@ class Ledger:
 
     def hold(self, new: Held) -> None:
         """In place of an earlier head of its stream. It writes only the last save, if it can."""
+        self.cold.keep(new.pieces)
         stream = new.head.stream
         old, self.held[stream] = self.held.get(stream), new
         is_next = old and new.base and new.base.name == old.head.name and old.head.exact is not None

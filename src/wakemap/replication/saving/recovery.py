@@ -208,6 +208,11 @@ class Recovery(Part):
             return [*map(self._members.roster.name, awaited)]
         own = {self._members.me}.intersection(map(craft_of, self._ledger.cold.looked_for))
         if withheld := self._replica.withheld or own:
-            names = map(self._members.roster.name, sorted(withheld))
-            return [f"any craft that has the earlier boots of {name}" for name in names]
+            return [*map(self._earlier_boots, sorted(withheld))]
         return ["the answers of craft that are running"]
+
+    def _earlier_boots(self, craft: int) -> str:
+        what = f"the earlier boots of {self._members.roster.name(craft)}"
+        if craft in self._replica.missing or craft not in self._replica.withheld:
+            return f"any craft that has {what}"
+        return f"a backup that has {what} (no craft does; failing that, empty this data folder)"

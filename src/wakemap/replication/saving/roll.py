@@ -49,7 +49,8 @@ class Roll(Part):
 
     def end_if_all_are_heard(self) -> None:
         if self.is_open and not self.absent:
-            self._ledger.put_state(replace(self._ledger.state, call=None, has_skipped=False))
+            state = self._ledger.state
+            self._ledger.put_state(replace(state, call=None, has_skipped=False, is_blank=False))
 
     def _countable(self, answer: Answer) -> tuple[Tip, ...]:
         return tuple(filterfalse(self._replica.is_given_up, answer.tips))

@@ -31,8 +31,8 @@ from wakemap.replication.saving.ledger import Held
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads, landmarks
-from wakemap.replication.state.cold import MOST_PAGES, Missing
-from wakemap.replication.state.links import Call, FeedId, Link, depth_of
+from wakemap.replication.state.cold import Missing
+from wakemap.replication.state.links import Call, FeedId, Link
 from wakemap.replication.state.registers import Beside, Summary, usual_batches
 from wakemap.replication.state.streams import owner, round_of
 
@@ -148,8 +148,7 @@ class Writer(Part):
         except heads.Ended:
             return calls.ENDED if self._replica.knows(head) else calls.PENDING
         except Missing as missing:
-            is_too_old = depth_of(head.chain.page) - depth_of(missing.page) >= MOST_PAGES
-            if is_too_old or missing.name in self._replica.lost:
+            if missing.name in self._replica.lost:
                 return calls.UNKNOWN
             self._ledger.cold.looked_for[missing.name] = self._io.now
             return calls.UNLISTED
@@ -291,8 +290,7 @@ class Writer(Part):
         if craft != self._members.me or is_doubted or craft in replica.missing:
             return None
         tips = [tip for head in replica.heads(craft) if head.name != base.name for tip in head.tips]
-        is_forked = tips or craft in replica.aside
-        return None if is_forked and len(base.chain.unfinished) <= _MOST_UNFINISHED else (*tips,)
+        return None if tips and len(base.chain.unfinished) <= _MOST_UNFINISHED else (*tips,)
 
     def _save(self, round_: _Round) -> None:
         base, head, diff = round_.base, round_.head, self._codec.diff

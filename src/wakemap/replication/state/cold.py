@@ -6,8 +6,8 @@
     tip     any head that has some tip. It comes by gossip, and is not stored here
     fine    the fine body of such a head, which comes by settling
 
-A craft keeps the newest pages of every craft, and the earlier ones of itself and a few others. It
-keeps the newest pieces that it has made or been given. `saving.fetching` finds the rest.
+A craft keeps the pages that `saving.pages` says, and the newest pieces that it has made or been
+given. `saving.fetching` finds the rest.
 """
 
 from collections import Counter
@@ -19,13 +19,21 @@ from msgspec import msgpack
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.recent import remember
-from wakemap.replication.state.links import Call, Chain, Leaves, Link, Page, Tip, depth_of, name_of
+from wakemap.replication.state.links import (
+    Call,
+    Chain,
+    Leaves,
+    Link,
+    Page,
+    Tip,
+    depth_in,
+    depth_of,
+    name_of,
+)
 from wakemap.replication.state.streams import owner, round_of
 
 MOST_PIECES = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
 _FORKED_FACTOR = 4  # So many times more while heads await a mend, which may need any of them.
-NEWEST_PAGES = 16  # A month of such a craft.
-MOST_PAGES = 512  # Over two years.
 BLOCK, LEVELS = 8, 6
 """So many blocks of guests make the next, up to three days of them."""
 _MOST_LINKS = 4096  # Only a bound on memory.
@@ -109,6 +117,8 @@ class Cold:
         )
         self.items = {name: data for _, name, data in found}
         """The oldest first."""
+        self.spare = {name for serial, name, _ in found if not serial}
+        """The pages that this disk may drop. Their records have no serial."""
         self.serial = found[-1][0] if found else 0
         """Rises with each that is added."""
         self.looked_for: dict[bytes, float] = {}
@@ -121,17 +131,25 @@ class Cold:
     def __contains__(self, name: bytes) -> bool:
         return name in self.items or name in self.links
 
-    def put(self, name: bytes, data: bytes) -> None:
+    def put(self, name: bytes, data: bytes, is_spare: bool = False) -> None:
+        """Only a page can be spare."""
         if is_link(name):
             remember(self.links, name, msgpack.decode(data, type=Link), _MOST_LINKS)
-        if name in self:
+        if name in self and (is_spare or name not in self.spare):
             return
         if is_page(name):
-            if name != name_of(b"p", craft_of(name), data, int.from_bytes(name[3:6])):
+            if name != name_of(b"p", craft_of(name), data, depth_in(name)):
                 raise ValueError("a page under another's name")
             _read_page(data)
         self.items[name], self.serial = data, self.serial + 1
-        self._io.write(_RECORD + name.hex(), self.serial.to_bytes(6) + data)
+        serial = 0 if is_spare and is_page(name) else self.serial
+        (self.spare.discard if serial else self.spare.add)(name)
+        self._io.write(_RECORD + name.hex(), serial.to_bytes(6) + data)
+
+    def keep(self, names: Iterable[bytes]) -> None:
+        """They are spare no longer."""
+        for name in filter(self.spare.__contains__, names):
+            self.put(name, self.items[name])
 
     def write_inherited(self) -> None:
         self._io.write(_INHERITED, msgpack.encode(sorted(self.inherited)))
@@ -170,40 +188,29 @@ class Cold:
         if old.page != new.page:
             return []
         for name, data in pages.items():
-            self.put(name, data)
+            self.put(name, data, is_spare=True)
         return [*pages]
 
-    def trim(
-        self, in_use: set[int], is_ward: Callable[[int], bool], latest: Iterable[bytes]
-    ) -> None:
-        """Spares the pages of craft whose heads are being compared, and the pieces of the `latest`
-        saves. Guests go first if a block has them; then the oldest of the craft that has most, so
-        that it pushes out no other's."""
+    def trim(self, in_use: set[int], latest: Iterable[bytes]) -> None:
+        """Spares the pieces of the `latest` saves. Guests go first if a block has them; then the
+        oldest of the craft that has most, so that it pushes out no other's."""
         if self._trimmed == self.serial:
             return
-        pages, spared = Counter[int](), False
-        for name in sorted(filter(is_page, self.items), reverse=True):
-            pages[craft := craft_of(name)] += 1
-            if pages[craft] > (MOST_PAGES if is_ward(craft) else NEWEST_PAGES):
-                if craft in in_use:
-                    spared = True
-                else:
-                    self._drop(name)
         most = MOST_PIECES * (_FORKED_FACTOR if in_use else 1)
         staying = self.inherited.union(latest)
         pieces = [name for name in self.items if not (is_page(name) or name in staying)]
         spare = (name for name in pieces if any(map(self.items.__contains__, _blocks_around(name))))
         for name in [*islice(spare, max(len(pieces) - most, 0))]:
-            self._drop(name)
+            self.drop(name)
         pieces = [name for name in pieces if name in self.items]
         counts = Counter(map(craft_of, pieces))
         while len(pieces) > most:
             counts[craft := counts.most_common(1)[0][0]] -= 1
             oldest = next(place for place, name in enumerate(pieces) if craft_of(name) == craft)
-            self._drop(pieces.pop(oldest))
-        if not spared:
-            self._trimmed = self.serial
+            self.drop(pieces.pop(oldest))
+        self._trimmed = self.serial
 
-    def _drop(self, name: bytes) -> None:
+    def drop(self, name: bytes) -> None:
         del self.items[name]
+        self.spare.discard(name)
         self._io.write(_RECORD + name.hex(), b"")

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from math import inf
 from operator import attrgetter
 
-from wakemap.replication.state.cold import MOST_PAGES, Cold, Missing, link_name
+from wakemap.replication.state.cold import Cold, Missing, link_name
 from wakemap.replication.state.links import (
     Call,
     Calls,
@@ -127,12 +127,14 @@ def opened(cold: Cold, chains: Sequence[Chain], depth: float = inf) -> list[Call
 def _next_to_open(
     pages: list[Page | None], links: list[tuple[Link, ...]], depth: float
 ) -> Page | None:
-    if (deepest := max(pages, key=depth_of)) is None:
+    """The latest, so that a history whose rounds all follow another's needs none of its pages."""
+    if not (sealed := [*filter(None, pages)]):
         return None
+    latest = max(sealed, key=lambda page: (page.top, depth_of(page)))
     loose = (link for page, its in zip(pages, links, strict=True) if not page for link in its)
-    may_meet = any(link.term or min(link.rounds) <= deepest.top for link in loose)
-    is_needed = may_meet or depth_of(deepest) > depth or {*pages} - {deepest, None}
-    return deepest if is_needed else None
+    may_meet = any(link.term or min(link.rounds) <= latest.top for link in loose)
+    is_needed = may_meet or depth_of(latest) > depth or {*sealed} != {latest}
+    return latest if is_needed else None
 
 
 @dataclass(slots=True)
@@ -159,8 +161,7 @@ def sort_out(cold: Cold, found: Sequence[Summary]) -> Sorted:
                 result.aside.append(head)
         else:
             result.placed.append(head)
-        if depth_of(result.placed[0].chain.page) - depth_of(head.chain.page) <= MOST_PAGES:
-            result.missing |= missing
+        result.missing |= missing
     return result
 
 

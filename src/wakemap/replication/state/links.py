@@ -146,8 +146,12 @@ def name_of(kind: bytes, craft: int, content: bytes, depth: int = 0) -> bytes:
     return kind + craft.to_bytes(2) + depth.to_bytes(3) + blake2b(content, digest_size=8).digest()
 
 
+def depth_in(name: bytes) -> int:
+    return int.from_bytes(name[3:6])
+
+
 def depth_of(page: Page | None) -> int:
-    return int.from_bytes(page.name[3:6]) if page else 0
+    return depth_in(page.name) if page else 0
 
 
 class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):

@@ -5,13 +5,17 @@ A card or roster replaces the one that is held if its `(epoch, mark)` is greater
 1. A head is dropped only for one that contains it.
 2. A craft's greatest head has the key `home`. Any other has that of its stream, until it is mended.
 3. Those that are held can all be compared. One that cannot, for want of a page, waits *aside*: it
-   is kept, but neither counted nor passed on. If it had been counted, answers are `withheld`.
-4. So they are while a head has finished rounds `beside` another that has not come.
+   is kept, but not passed on.
+4. Reads never lose a head that they have shown. While it is aside they *stand* at what they showed.
+   They are `withheld` if the page is lost, if the head is this craft's, or if a boot cannot tell
+   what they showed.
+5. So they are while a head has finished rounds `beside` another that has not come.
 """
 
 from array import array
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from itertools import chain
 from math import inf
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
@@ -24,10 +28,10 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.recent import remember
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import NEWEST_PAGES, Cold, Missing, tip_name
+from wakemap.replication.state.cold import Cold, Missing, tip_name
 from wakemap.replication.state.heads import Reading, Sorted
 from wakemap.replication.state.landmarks import EVERY, Hops, Landmarks
-from wakemap.replication.state.links import Tip, depth_of
+from wakemap.replication.state.links import Tip
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     USUAL_STEP,
@@ -51,6 +55,8 @@ _NO_VERSION = (-1, 0)
 _MOST_DROPPED = 4096  # One that is forgotten is fetched once more.
 _NO_LANDMARKS = Landmarks()
 _NO_EPOCH = (1 << 62) - 1
+_LANDMARKS, _LOG, _STANDING = range(3)
+"""The kinds of record without an epoch."""
 _R = TypeVar("_R", bound=Register)
 
 
@@ -129,6 +135,13 @@ class Replica:
         """By craft: the pages for want of which its heads could not all be compared, and tips."""
         self.withheld: set[int] = set()
         """The craft of which a read would show less than an earlier one, until those come."""
+        self._owed: dict[int, tuple[Summary, ...]] = {}
+        """By craft: heads that reads may have shown, not all known to be in those that are held."""
+        self.standing: set[int] = set()
+        """The craft of which reads have shown exactly those, and go on doing so."""
+        self._is_restored = False
+        self.is_unread: Callable[[], bool] = lambda: False
+        """Whether no read has ever been answered from this disk."""
         self.lost: set[bytes] = set()
         """Those that it has given up."""
         self._readings: dict[int, Reading] = {}
@@ -171,9 +184,13 @@ class Replica:
     def head(self, stream: int) -> Summary | None:
         return next((head for head in self.heads(owner(stream)) if head.stream == stream), None)
 
+    def shown(self, craft: int) -> tuple[Summary, ...]:
+        return self._owed[craft] if craft in self.standing else self.heads(craft)
+
     def reading(self, craft: int) -> Reading:
         if craft not in self._readings:
-            its = tuple(self.summaries[key] for key in self.head_keys[craft])
+            if not (its := self.shown(craft)):
+                raise KeyError(craft)
             self._readings[craft] = heads.reading(self.cold, its, self._codec.rows)
         return self._readings[craft]
 
@@ -198,18 +215,24 @@ class Replica:
         return any(its.name == head.name or self.contains(its, head) for its in others)
 
     def reflects(self, tip: Tip) -> bool:
-        """By name. Another craft's tip from before the pages that all keep is taken on trust."""
-        craft = owner(tip.stream)
-        for head in self.heads(craft):
+        """By name. False if it cannot tell."""
+        return bool(self._reflects(self.heads(owner(tip.stream)), tip))
+
+    def shows(self, tip: Tip) -> bool | None:
+        """Whether reads reflect it. None if that takes a page that may yet come."""
+        found = self._reflects(self.shown(craft := owner(tip.stream)), tip)
+        return found or (None if craft in self.missing else found)
+
+    def _reflects(self, among: Iterable[Summary], tip: Tip) -> bool | None:
+        lacked = []
+        for head in among:
             try:
                 if heads.reflects(self.cold, head, tip):
                     return True
             except Missing as missing:
-                is_old = depth_of(head.chain.page) - depth_of(missing.page) >= NEWEST_PAGES
-                if is_old and craft != self._me and craft not in self.aside:
-                    return True
-                self.cold.looked_for[missing.name] = self._io.now
-        return False
+                lacked.append(missing.name)
+        self.cold.looked_for |= dict.fromkeys(lacked, self._io.now)
+        return False if self.lost.issuperset(lacked) else None
 
     def offer(self, register: Register) -> None:
         """Takes a published register if it has anything new."""
@@ -270,7 +293,7 @@ class Replica:
             self._arrange(craft, None, None)
 
     def give_up(self, pages: Iterable[bytes]) -> None:
-        """No craft has them. What waits for them stays aside, and holds up nothing."""
+        """No craft has them. What waits for them stays aside."""
         if pages := {*pages} - self.lost:
             self.lost |= pages
             self.compare_again()
@@ -301,10 +324,12 @@ class Replica:
 
     def _arrange(self, craft: int, new: Summary | None, came: tuple[Summary, bytes] | None) -> None:
         shown = self.heads(craft)
-        found = [*shown, *self.aside.pop(craft, ()), *filter(None, [new])]
+        waiting = *self.aside.pop(craft, ()), *self._owed.get(craft, ())
+        found = [*shown, *waiting, *filter(None, [new])]
         result = heads.sort_out(self.cold, found)
         result.missing -= self.lost
-        self._note_aside(craft, result, shown, new)
+        self._note_owed(craft, result, shown)
+        self._note_aside(craft, result, new)
         self._await_beside(craft, result)
         keys = [head.stream for head in result.placed]
         if not result.placed[0].is_of_format_5:
@@ -321,19 +346,33 @@ class Replica:
             for head in changed:
                 self.on_change(head)
 
-    def _note_aside(
-        self, craft: int, result: Sorted, shown: Sequence[Summary], new: Summary | None
-    ) -> None:
-        was_shown = craft in self.withheld or not all(
-            any(self.contains(other, head) for other in result.placed) for head in shown
-        )
+    def _note_owed(self, craft: int, result: Sorted, before: tuple[Summary, ...]) -> None:
+        stood, owed = craft in self.standing, self._owed.pop(craft, ())
+        shown = owed if stood or self.is_unread() else (*owed, *before)
+        if lacked := tuple(head for head in shown if not self._is_among(head, result.placed)):
+            if self._is_restored and craft not in self.withheld and craft != self._me:
+                self.standing.add(craft)
+            self._owed[craft] = shown if craft in self.standing else lacked
+        elif stood:
+            self._go_on(craft)
+
+    def _go_on(self, craft: int) -> None:
+        self.standing.discard(craft)
+        self._readings.pop(craft, None)
+        self.changes += 1
+        self.advanced.add(home(craft))
+        if self.unwritten is not None:
+            self.unwritten.append((home(craft), _NO_EPOCH, _STANDING, b""))
+
+    def _note_aside(self, craft: int, result: Sorted, new: Summary | None) -> None:
         self.missing.pop(craft, None)
         self.withheld.discard(craft)
         if result.missing:
             self.missing[craft] = result.missing
         if result.aside:
             self.aside[craft] = result.aside
-            if result.missing and (was_shown or craft == self._me):
+            may_stand = craft in self.standing and result.missing
+            if (craft in self._owed and not may_stand) or (result.missing and craft == self._me):
                 self.withheld.add(craft)
         if new and new in result.aside and self.unwritten is not None:
             self.unwritten.append(new)
@@ -364,11 +403,12 @@ class Replica:
         """Packs the replica as it is now, in any thread.
 
         After the registers come two records without an epoch for each head that has landmarks:
-        those, and the steps since the newest of them.
+        those, and the steps since the newest of them. Another has the heads at which reads stand.
         """
         codec, registers = self._codec, [entry.register for entry in self.entries.values()]
-        for craft, aside in self.aside.items():  # What a boot finds first, it takes for shown.
-            registers = [*aside, *registers] if craft in self.withheld else [*registers, *aside]
+        # What a boot finds first, it takes for shown.
+        registers = [*chain(*self._owed.values()), *registers, *chain(*self.aside.values())]
+        standing = {craft: self._owed[craft] for craft in sorted(self.standing)}
         pasts = [
             (entry.register, entry.landmarks, entry.since_landmark())
             for entry in self.entries.values()
@@ -377,7 +417,11 @@ class Replica:
 
         def pack() -> list[Whole]:
             stored = (its.stored() if isinstance(its, Card) else its for its in registers)
-            return [*map(codec.whole, stored)] + [
+            stands = (
+                Whole(home(craft), _NO_EPOCH, _STANDING, msgpack.encode([*map(codec.whole, its)]))
+                for craft, its in standing.items()
+            )
+            return [*map(codec.whole, stored), *stands] + [
                 Whole(summary.key, _NO_EPOCH, kind, msgpack.encode(past))
                 for summary, landmarks, log in pasts
                 for kind, past in enumerate((landmarks.hops_from(codec, summary), log))
@@ -391,11 +435,14 @@ class Replica:
         heard: Iterable[KeyedStep | Whole],
         published: Iterable[Summary],
     ) -> None:
+        stands: dict[int, list[Whole]] = {}
         for whole in checkpoint:
             if whole.epoch != _NO_EPOCH:
                 self.offer(self._codec.read(whole))
+            elif whole.n == _STANDING:
+                stands[owner(whole.key)] = msgpack.decode(whole.data, type=list[Whole])
             elif self._on_air and (entry := self.entries.get(whole.key)):
-                if whole.n:
+                if whole.n == _LOG:
                     entry.log.extend(msgpack.decode(whole.data, type=Log))
                 else:
                     hops = msgpack.decode(whole.data, type=Hops)
@@ -403,6 +450,8 @@ class Replica:
         for change in heard:
             if isinstance(change, Whole):
                 self.offer(self._codec.read(change))
+            elif change[1] == _NO_EPOCH:
+                stands.pop(owner(change[0]), None)
             elif (entry := self.entries.get(change[0])) and change[1:3] == (
                 entry.epoch,
                 entry.mark,
@@ -410,11 +459,23 @@ class Replica:
                 self.offer_steps(entry, entry.epoch, entry.mark, change[3:])
         if self.unwritten:
             self.unwritten.clear()
-        for summary in published:
+        for summary in sorted(published, key=attrgetter("rank")):
             self.offer(summary)
+        for craft, wholes in stands.items():
+            self._stand_at(craft, tuple(map(self._codec.read_summary, wholes)))
+        self._is_restored = True
         for entry in self.slots:
             entry.advanced_at = None
         self.heard_at[:] = array("d", [-inf]) * len(self.heard_at)
+
+    def _stand_at(self, craft: int, shown: tuple[Summary, ...]) -> None:
+        """The pages that compare them with each other may have missed the disk."""
+        if heads.sort_out(self.cold, shown).aside:
+            self._go_on(craft)
+        else:
+            self._owed[craft] = shown
+            self.standing.add(craft)
+            self._arrange(craft, None, None)
 
     def _add(self, register: Register) -> Entry[Any]:
         slot = self._vacant.pop() if self._vacant else len(self.keys)

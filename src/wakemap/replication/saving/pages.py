@@ -1,0 +1,77 @@
+"""Says which pages this craft keeps. They are needed to compare a head with another history.
+
+No craft can know that no such history is hidden on a disk that is off. So a page is never deleted
+by the disks of the save that sealed it, by their heirs, or by its craft's *wards*: that craft and
+the next few that serve. A ward fetches all that it lacks, which makes up for lost disks.
+
+Any other copy is *spare*. Every craft keeps the newest pages of all heads as far as it has room,
+and asks its neighbours for them at leisure, so that whoever passes a head on can explain it.
+"""
+
+from math import inf
+
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.state.cold import craft_of
+from wakemap.replication.state.links import depth_in
+
+_WARDS = 5  # After two bad disks, a third may be off and still leave a choice.
+_SPARE_PAGES = 4800  # Some 4 MB: a month of 300 craft that boot 18 times a day.
+_REVIEW_EVERY_S = 2.0
+_TURN_S = 60.0
+"""On radios a ward wants one craft's pages at a time, since they may come by way of all cards."""
+
+
+class Pages(Part):
+    def __init__(self, shared: Shared) -> None:
+        super().__init__(shared)
+        self.spares_lacked: set[bytes] = set()
+        self._lacked: dict[tuple[bytes, int], bytes | None] = {}
+        """By a head's page and the depth that is kept: the newest of those that is not at hand."""
+        self._reviewed = -inf, -1
+
+    def tick(self) -> None:
+        now, replica, cold = self._io.now, self._replica, self._ledger.cold
+        has_come = any(name in cold.items for name in self._lacked.values())
+        is_recent = now < self._reviewed[0] + _REVIEW_EVERY_S
+        if is_recent and self._reviewed[1] == replica.rekeyed and not has_come:
+            return
+        self._reviewed = now, replica.rekeyed
+        found = *replica.summaries.values(), *(held.head for held in self._ledger.held.values())
+        tops = sorted({head.chain.page.name for head in found if head.chain.page})
+        share = _SPARE_PAGES // max(len(replica.head_keys), 1)
+        floors = {craft_of(top): max(depth_in(top) - share, 0) + 1 for top in tops}
+        floors |= dict.fromkeys(self._charges(floors), 0)
+        before, self._lacked = self._lacked, {}
+        for top in tops:
+            key = top, floors[craft_of(top)]
+            self._lacked[key] = self._first_lacked(before.get(key, top), key[1])
+        self._want([name for name in self._lacked.values() if name], floors)
+        forked = (craft for craft, keys in replica.head_keys.items() if len(keys) > 1)
+        for craft in (*forked, *replica.missing, *map(craft_of, cold.looked_for)):
+            floors.pop(craft, None)
+        for name in sorted(n for n in cold.spare if depth_in(n) < floors.get(craft_of(n), 0)):
+            cold.drop(name)
+
+    def _charges(self, crafts: dict[int, int]) -> list[int]:
+        """Those of them whose ward this craft is."""
+        me = self._members.me
+        before = sorted((me - other) & 0xFFFF for other in self._members.others)
+        limit = before[_WARDS - 1] if len(before) >= _WARDS else inf
+        return [craft for craft in crafts if (me - craft) & 0xFFFF < limit]
+
+    def _first_lacked(self, name: bytes | None, floor: int) -> bytes | None:
+        cold = self._ledger.cold
+        while name and depth_in(name) >= floor:
+            if name not in cold.items:
+                return name
+            if not floor:
+                cold.keep([name])
+            name = next(cold.earlier(name), None)
+        return None
+
+    def _want(self, names: list[bytes], floors: dict[int, int]) -> None:
+        self.spares_lacked = {name for name in names if floors[craft_of(name)]}
+        due = [name for name in names if name not in self.spares_lacked]
+        if due and self._reach.short_range:
+            due = [due[int(self._io.now / _TURN_S) % len(due)]]
+        self._ledger.cold.looked_for |= dict.fromkeys(due, self._io.now)

@@ -1,0 +1,132 @@
+"""Who keeps the pages that list a craft's boots, and what reads do while one is out of reach."""
+
+import pytest
+from replication.script import LINKS
+from replication.test_links import forget, with_short_window
+
+from wakemap.replication.saving import pages
+
+
+def with_few_copies(monkeypatch, size, wards=1, in_range=None):
+    monkeypatch.setattr(pages, "_SPARE_PAGES", 0)
+    monkeypatch.setattr(pages, "_WARDS", wards)
+    return with_short_window(size, in_range)
+
+
+def test_keepers_that_are_no_wards_keep_the_pages_of_an_island(monkeypatch):
+    s = with_few_copies(monkeypatch, 7)
+    s.partition([s.origin, *(keepers := s.hosts[5:])])
+    s.fly(12, 1)
+    reader = s.read(keepers[0])
+    s.partition(keepers)
+    s.lose_disks(s.origin)
+    s.fresh()
+    s.end(batches=14)
+    assert s.read(s.origin, reader)
+
+
+def test_pages_outlive_any_number_of_disks_that_are_lost_in_turn(monkeypatch):
+    """The craft that follow the origin by number are retired, and so are no wards."""
+    s = with_few_copies(monkeypatch, 7, wards=2)
+    s.retire_all(s.hosts[1:3], stolen=True)
+    s.fly(8, 1)
+    for host in reversed(s.serving):
+        s.lose_disks(host)
+        s.wait(12)
+    assert s.decide(s.feed, 1) == "saved"
+    s.end(batches=9)
+
+
+def test_a_history_whose_rounds_all_follow_another_s_needs_none_of_its_pages():
+    s = with_short_window(6)
+    s.partition([s.origin, *s.hosts[1:3]])
+    s.fly(8, 1)
+    s.wait(8)
+    s.hosts[1].write_checkpoint()
+    s.partition(s.hosts[1:3])
+    forget(s, "p", s.hosts[1:3])
+    s.lose_disks(s.origin, *s.hosts[3:])
+    s.fly(6, 1)
+    s.end(batches=15)
+
+
+def beside_a_newcomer(s):
+    """One craft was laid up for many boots. It meets only one that got the newest head whole."""
+    s.laid_up, s.newcomer = s.hosts[-2:]
+    s.reader = s.read(s.laid_up)
+    s.stop(s.laid_up, s.newcomer)
+    s.fly(10, 1)
+    s.lose_disks(s.newcomer)
+    s.wait(12)
+    s.partition([s.laid_up, s.newcomer])
+    s.start(s.laid_up)
+    s.wait(20)
+    return s
+
+
+@LINKS
+def test_a_craft_that_passes_a_head_on_has_fetched_its_pages(in_range, monkeypatch):
+    monkeypatch.setattr(pages, "_WARDS", 1)
+    s = beside_a_newcomer(with_short_window(6, in_range))
+    assert s.read(s.laid_up, s.reader)
+    assert s.counted(s.laid_up) == 11
+
+
+@LINKS
+def test_without_them_reads_stand_also_through_a_restart_but_never_again_later(
+    in_range, monkeypatch
+):
+    s = beside_a_newcomer(with_few_copies(monkeypatch, 6, in_range=in_range))
+    s.laid_up.write_checkpoint()
+    s.laid_up.checkpoint_every_s = 1000.0
+    s.restart(s.laid_up)
+    assert s.ready(s.laid_up, 15)
+    assert s.read(s.laid_up, s.reader)
+    assert s.counted(s.laid_up) == 1
+    assert not s.read(s.laid_up, s.read(s.origin))
+    s.end(batches=11)
+    assert s.read(s.laid_up)
+    s.wait(40)  # Until it has dropped the pages again.
+    s.partition([s.laid_up, s.newcomer])
+    s.restart(s.laid_up)
+    s.wait(15)
+    s.end(batches=11)
+
+
+def test_a_craft_that_has_shown_a_head_whose_page_is_lost_refuses_reads_and_says_why():
+    s = with_short_window(6)
+    image, side = s.backup(s.origin), s.hosts[1:3]
+    s.on_island(side)
+    s.wait(8)
+    assert s.read(side[0])
+    s.partition(side)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(6, 1)
+    s.wait(20)
+    forget(s, "p", s.hosts)
+    s.mend()
+    for _ in range(2):
+        s.wait(30)
+        assert "a backup that has the earlier boots of" in side[0].craft.face.waiting_for()[0]
+        s.restart(side[0])
+    s.lose_disks(*side)
+    assert s.ready(side[0], 30)
+    s.end(batches=7)
+
+
+@pytest.mark.parametrize("is_counted", [False, True])
+def test_an_old_token_is_looked_up_and_never_taken_on_trust(is_counted, monkeypatch):
+    s = with_few_copies(monkeypatch, 7)
+    s.stop(late := s.hosts[6])
+    s.on_island(side := s.hosts[1:3])
+    hidden, shared = s.read(s.origin), s.read(s.hosts[3])
+    s.stop(*side)
+    s.lose_disks(s.origin)
+    s.mend()
+    s.fly(36, 1)
+    s.start(late)
+    s.wait(40)
+    reader = shared if is_counted else hidden
+    assert late.craft.face.reflects(reader.token) is None
+    assert [bool(s.read(late, reader)) for _ in range(3)][-1] == is_counted
+    assert late.craft.face.reflects(reader.token) == is_counted
