@@ -254,6 +254,7 @@ async def a_craft_alone(call):
 
 async def a_lost_disk_and_no_coastline(call):
     craft = call.fleet.running.craft[0]
+    token = (await call.expect(200, "GET", "/v1/status"))["token"]
     call.fleet.kill(0)
     shutil.rmtree(craft.data)
     bundle = call.fleet.folder / "bundles" / craft.name / "craft.json"
@@ -271,6 +272,7 @@ async def a_lost_disk_and_no_coastline(call):
     for method in ("GET", "POST"):
         await call.expect(503, method, "/v1/settle")
     await call.expect(503, "POST", "/v1/covered", {"t": [], "x": [], "y": [], "sources": []})
+    await call.expect(503, "POST", "/v1/counted", {"tokens": [token]})
 
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():

@@ -35,7 +35,7 @@ class Replica:
         self.readings = {}
         roster = Roster(1, (), frozenset({RETIRED}), operator_key_hashes=(key_hash("key"),))
         self.craft = SimpleNamespace(
-            readings=self.readings, roster=roster, ready=True, me=1, changes=0
+            readings=self.readings, roster=roster, ready=True, me=1, changes=0, vouched=-1
         )
         self.recall = SimpleNamespace(keep=lambda: 0, has=lambda changes: True)
         self.views = views.Views(self.craft, Tokens(b"secret"))

@@ -219,7 +219,9 @@ MUTANTS = {
         Writer,
         "_find",
         lambda find: (
-            lambda self, among, call: find(self, among if call.stream == self._stream else (), call)
+            lambda self, among, call, *rest: find(
+                self, among if call.stream == self._stream else (), call, *rest
+            )
         ),
         partial(tails.test_so_is_one_that_a_restarted_origin_calls_saved, moment=1),
     ),

@@ -12,7 +12,8 @@ from msgspec import msgpack
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Clock, Network
-from wakemap.replication import ENDED, Folded, Settings, Whole, migrate, owner
+from wakemap.replication import ENDED, Folded, Settings, Whole, joined, migrate, owner
+from wakemap.roster import Roster
 
 STORMS = msgpack.decode(lzma.decompress((Path(__file__).parent / "format5/storms.xz").read_bytes()))
 AMENDED = 1 << 29
@@ -100,3 +101,61 @@ def test_an_upgrade_loses_and_doubles_nothing(seed):
         assert saved <= {*mapped}
         counted = {i for its in readings for h in its.heads for i in attempts_in(h.body)}
         assert not ended & {call_of[attempt] for attempt in counted}
+
+
+STREAM, LATER = joined(0, 1, 7), joined(0, 2, 9)
+OLD_FEED = migrate.feed(STREAM, 1 << 32, 1)
+
+
+def old_summary(stream, term, attempts, feeds, absorbed=()):
+    """As format 5 stored it. Each feed is its term, serial, batches, last `n` and stream."""
+    body = CODEC.diff(b"", np.array(attempts, np.uint32).tobytes())
+    table = [(its << 32, *rest) for its, *rest in feeds]
+    data = msgpack.encode(((), (), term << 32, table, body, None, 0, (0, 0, absorbed)))
+    n = len(attempts) - sum(its for _, its in absorbed)
+    return msgpack.encode(Whole(stream, term << 32, n, data, True))
+
+
+@pytest.mark.parametrize("is_repeated", [True, False])
+@pytest.mark.parametrize("then", ["goes on", "starts another stream", "absorbs the stream"])
+def test_a_tail_that_is_saved_after_an_upgrade_outlives_a_step_back(then, is_repeated):
+    """The earlier release goes on from a backup, and so ends the tail's term without it."""
+    clock, first = Clock(1), (1, 1, 2, 2, 0)
+    network, roster = Network(clock, None), toy.sign_roster(Roster(1, ("a", "b", "c")))
+    addresses = [f"10.0.0.{craft}:1" for craft in range(3)]
+
+    def boot(craft, records):
+        disk = Disk(migrate.chained({"state": msgpack.encode({})} | records, [], CODEC))
+        settings = Settings(craft, addresses[craft], craft, roster, addresses)
+        (host := Upgraded(settings, disk, CODEC, clock, network, Unchecked())).boot()
+        return host
+
+    floor = old_summary(STREAM, 1, [1, 2], [first])
+    tail = old_summary(STREAM, 1, [1, 2, 3], [(1, 1, 3, 3, 0)])
+    origin = boot(0, {f"floor/{STREAM}": floor, f"own/{STREAM}": tail})
+    others, said = [boot(1, {}), boot(2, {})], []
+    for _ in range(2 * is_repeated):
+        clock.run(5)
+        origin.step(lambda craft: craft.submit(OLD_FEED, 3, 3, said.append))
+    clock.run(10)
+    assert [outcome.state for outcome in said] == ["pending", "saved"] * is_repeated
+    assert others[0].craft.face.readings[0].batches == 3
+    origin.crash()
+    fresh = 2, 1, 1, 1, 0
+    found = {
+        "goes on": {STREAM: old_summary(STREAM, 2, [1, 2, 4], [first, (2, 1, 1, 3, 0)])},
+        "starts another stream": {
+            STREAM: old_summary(STREAM, 2, [1, 2], [first]),
+            LATER: old_summary(LATER, 2, [4], [fresh]),
+        },
+        "absorbs the stream": {
+            LATER: old_summary(LATER, 2, [1, 2, 4], [(1, 1, 2, 2, STREAM), fresh], [(STREAM, 2)])
+        },
+    }
+    others.append(boot(0, {f"floor/{stream}": data for stream, data in found[then].items()}))
+    clock.run(30)
+    due = [1, 2, 3, 4] if is_repeated else [1, 2, 4]
+    for host in others:
+        reading = host.craft.face.readings[0]
+        assert sorted(i for head in reading.mapped for i in attempts_in(head.body)) == due
+        assert (reading.batches, reading.unmapped_rows) == (len(due), 0)

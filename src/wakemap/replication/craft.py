@@ -20,7 +20,7 @@ from wakemap.replication.members.peers import Peers
 from wakemap.replication.members.reach import Reach
 from wakemap.replication.part import Shared
 from wakemap.replication.saving.bequest import Bequeathing
-from wakemap.replication.saving.calls import Outcome, Submission
+from wakemap.replication.saving.calls import UNJUDGED, Outcome, Submission
 from wakemap.replication.saving.estate import Estate
 from wakemap.replication.saving.fetching import Fetching
 from wakemap.replication.saving.keeper import Keeper
@@ -118,7 +118,7 @@ class Craft:
         self._saves = saves = Saves(shared, placement)
         self._keeper = keeper = Keeper(shared, saves, heard)
         self._fetching = fetching = Fetching(shared, heard)
-        self._origin = Origin(shared, placement, saves, fetching)
+        self._origin = Origin(shared, placement, saves, fetching, heard)
         self._settling = Settling(shared, fetching)
         self.estate = Estate(shared, keeper, heard)
         self.bequeathing = Bequeathing(shared, settings.seeds)
@@ -132,7 +132,7 @@ class Craft:
             record = duty.SPENT if ledger.is_lost or settings.copied else records.get(duty.RECORD)
             account = duty.Duty(io, settings.duty, radio.span_s(FRAME_BYTES), record)
         self._airtime = airtime = Airtime(radio, io.now, account)
-        self.face = Face(shared, overlay, recovery, saves, airtime)
+        self.face = Face(shared, overlay, recovery, saves, airtime, heard)
         self._spreads: list[Spread] = []
         on_exchanged, self._direct = self._on_exchanged, settings.direct
         self._short_range = settings.short_range
@@ -182,14 +182,21 @@ class Craft:
     ) -> None:
         """`feed` is this craft's, of any boot, or a retired craft's. `done` is called once.
 
-        With `instead`, it folds nothing, and answers that if the number is still free.
+        With `instead`, it folds nothing, and answers that if the number is surely free.
         One that `skips` does not wait for the call before it.
         """
         call, answer = Call(*feed, number), self._waiting(done)
-        self._recovery.on_call(call)
+        self._recovery.on_call(call, skips)
+        if instead and self.may_lack_calls_of(feed):
+            instead = UNJUDGED
         if self._short_range:
             self._radio.pauses.on_batch(self.io.now)
         self._origin.submit(Submission(call, rows, answer, self.io.now, instead, skips))
+
+    def may_lack_calls_of(self, feed: FeedId) -> bool:
+        """Whether some may be counted that it has not heard of."""
+        is_old = not self._origin.has_opened(feed)
+        return is_old and self._recovery.may_lack_calls_of(owner(feed.stream))
 
     def verdict(self, feed: FeedId, number: int) -> Outcome | None:
         """What is known of a call without asking anybody, on any craft's feed."""

@@ -39,6 +39,8 @@ class Fold(NamedTuple):
     done: Callable[[Folded | None], None]
     ends_step: bool = True
     """If not, the next fold replaces the new body, which therefore needs only its counts."""
+    is_repeat: bool = False
+    """The head has these rows already, so only the piece is used."""
 
 
 @dataclass(slots=True)

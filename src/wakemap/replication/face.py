@@ -10,6 +10,7 @@ from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.state.heads import Reading
+from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.links import Tip
 from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary
 from wakemap.replication.state.replica import Replica
@@ -33,11 +34,17 @@ class _Readings(Mapping[int, Reading]):
 
 class Face(Part):
     def __init__(
-        self, shared: Shared, overlay: Overlay, recovery: Recovery, saves: Saves, airtime: Airtime
+        self,
+        shared: Shared,
+        overlay: Overlay,
+        recovery: Recovery,
+        saves: Saves,
+        airtime: Airtime,
+        heard: Heard,
     ) -> None:
         super().__init__(shared)
         self._overlay, self._recovery, self._saves = overlay, recovery, saves
-        self._airtime = airtime
+        self._airtime, self._heard = airtime, heard
         self.me, self.booted_at = shared.members.me, shared.io.now
         self.level_at = shared.io.now
         """It holds all that some neighbour had then."""
@@ -85,6 +92,11 @@ class Face(Part):
     def changes(self) -> int:
         """How often the summaries or the roster have changed in this boot."""
         return self._replica.changes
+
+    @property
+    def vouched(self) -> int:
+        """Those with which it has last called another craft's batch saved."""
+        return self._heard.vouched
 
     @property
     def retired(self) -> bool:
@@ -150,12 +162,14 @@ class Face(Part):
         return dict(sorted((entry.craft, entry.advanced_at or entry.came_at) for entry in entries))
 
     def reflects(self, token: Mapping[int, int]) -> bool | None:
-        """Whether its reads count all of these batches, or None until it has the pages that tell.
+        """Whether its reads count all of these batches, or None until it can tell.
 
         Asking casts no doubt on its disk.
         """
         found = {self._replica.shows(Tip(stream, 0, n)) for stream, n in token.items()}
-        return False not in found and (None if None in found else True)
+        if False in found and self._recovery.caught_up:
+            return False
+        return all(found) or None
 
     def streams(self) -> set[int]:
         """Those that its heads name."""

@@ -211,6 +211,8 @@ def chained(
     kept = {key: value for key, value in old.items() if key.partition("/")[0] not in _KINDS}
     if ended := [*_ended(old)]:
         kept["feeds"] = msgpack.encode(ended)
+    if tips := {its.head(codec).tips[0] for its in summaries if its.n}:
+        kept["tips"] = msgpack.encode(sorted(tips))
     return kept | (io.take_commit() or {}) | replica
 
 

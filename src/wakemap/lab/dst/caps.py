@@ -5,6 +5,8 @@ from contextlib import ExitStack, contextmanager
 from random import Random
 from unittest.mock import patch
 
+from wakemap.replication.saving import writer
+
 _SMALL = {
     "saving.pages._SPARE_PAGES": (0, 8),
     "state.cold._MOST_LINKS": (8,),
@@ -24,10 +26,15 @@ _SMALL = {
 }
 
 
+def are_links_light() -> bool:
+    """If so, a storm leaves the pieces of hundreds of boots."""
+    return writer._HEAVIEST_LINK in _SMALL["saving.writer._HEAVIEST_LINK"]
+
+
 @contextmanager
-def shrunk(random: Random) -> Iterator[None]:
-    """None of them in a third of the storms, and all of them in another third."""
-    share = random.choice((0.0, 0.6, 1.0))
+def shrunk(random: Random, every: bool) -> Iterator[None]:
+    """Unless `every` one is, a third of the storms have none shrunk, and a third all."""
+    share = 1.0 if every else random.choice((0.0, 0.6, 1.0))
     with ExitStack() as stack:
         for name, values in _SMALL.items():
             if random.random() < share:

@@ -25,8 +25,9 @@ class Faults:
         self._clock, self._random = fleet.clock, fleet.clock.random
         self._backups: defaultdict[int, list[Disk]] = defaultdict(list)
         self._round = self._cuts = 0
+        self._living_until = 0.0
 
-    def draw(self) -> list[Callable[[Host], None]]:
+    def draw(self, is_aged: bool = False) -> list[Callable[[Host], None]]:
         """Each seed has its own few kinds, so that rare pairs of them meet often."""
         kinds = [
             *(self.crash, self.crash_mid_step, self.power_cut, self.pause, self.move),
@@ -37,8 +38,9 @@ class Faults:
         bad = [
             *(self.wipe, self.image, self.image, self.copy, self.clone, self.sink),
             *(self.restore_all, self.fork, self.fork, self.fork, self.damage),
-            *(self.outlive, self.outlive),
         ]
+        if is_aged:  # Many other faults would cut its long lives short.
+            return [self.outlive] * 6 + self._random.sample(kinds + bad, 1)
         chosen = self._random.sample(kinds, self._random.randint(2, len(kinds)))
         return chosen + self._random.sample(bad, self._random.randint(1, 4))
 
@@ -248,11 +250,14 @@ class Faults:
         before its keepers are back. With small caps, each of those stands for years."""
         fleet, random = self.fleet, self._random
         keepers = [other for other in random.sample(fleet.hosts, 3) if other is not host][:2]
-        sensor, span_s = fleet.sensors[host.me], random.uniform(3, 7)
+        sensor, span_s = fleet.sensors[host.me], random.uniform(4, 8)
+        if self._clock.now < self._living_until:
+            return
+        self._living_until = self._clock.now + 3 * span_s
 
         def live() -> None:
             sensor.parallel_feeds, sensor.in_flight, sensor.feed_churn = 2, 1, 1.0
-            for _ in range(random.choice((2, 40, 40))):
+            for _ in range(random.choice((2, 60, 60))):
                 sensor.submit()
 
         def lose() -> None:

@@ -10,10 +10,10 @@ from wakemap.replication.craft import Craft
 from wakemap.replication.state.cold import is_page
 
 _FOLLOWED = (dict, list, tuple, set, frozenset, deque, partial, MethodType)
-_BESIDE_A_PAGE = 130  # Its name, two objects' headers, and a place in a dict.
+_BESIDE_EACH = 130  # Its name, two objects' headers, and a place in a dict.
 
 
-def footprint_bytes(craft: Craft) -> int:
+def footprint_bytes(craft: Craft, with_pieces: bool = True) -> int:
     """All that is reachable through containers and the core's own objects, but for pages."""
     seen, total = {id(craft)}, 0
     stack: list[object] = [craft]
@@ -26,5 +26,6 @@ def footprint_bytes(craft: Craft) -> int:
                 if id(part) not in seen and not isinstance(part, type):
                     seen.add(id(part))
                     stack.append(part)
-    pages = (data for name, data in craft.replica.cold.items.items() if is_page(name))
-    return total - sum(len(data) + _BESIDE_A_PAGE for data in pages)
+    cold = craft.replica.cold.items.items()
+    apart = (data for name, data in cold if is_page(name) or not with_pieces)
+    return total - sum(len(data) + _BESIDE_EACH for data in apart)

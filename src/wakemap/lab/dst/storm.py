@@ -38,18 +38,21 @@ _FLEETS: list[tuple[int, InRange | None]] = [
 _BAD_DISKS = 0, SURVIVED, inf, inf
 _WINDOWS = toy.CODEC.window, toy.CODEC.window // 6, toy.CODEC.window // 16
 """With a small one, a few boots stand for those of days."""
+_AGED_EVERY = 7
+"""Those storms have every cap small, and craft that lose their disks after long lives."""
 _MOST_PIECES = *[cold.MOST_PIECES] * 5, 8
 
 
 class Storm:
     def __init__(self, seed: int, trace: Trace | None = None) -> None:
         size, in_range = _FLEETS[seed % len(_FLEETS)]
-        codec = replace(toy.CODEC, window=Random(seed).choice(_WINDOWS))
+        self._is_aged = seed % _AGED_EVERY == 1
+        codec = replace(toy.CODEC, window=Random(seed).choice(_WINDOWS[self._is_aged :]))
         self.fleet = fleet = Fleet(size, seed, trace, in_range, codec=codec)
         self.faults = Faults(fleet, _BAD_DISKS[seed % len(_BAD_DISKS)])
         self.faults.on_added = self._load
         self._clock, self._random = fleet.clock, fleet.clock.random
-        self._founders, self._caps = size, caps.shrunk(Random(f"caps {seed}"))
+        self._founders, self._caps = size, caps.shrunk(Random(f"caps {seed}"), self._is_aged)
         self._readers = [Reader(fleet.checker) for _ in range(3)]
         fleet.seeds = self._random.choice((3, 12))
 
@@ -74,7 +77,7 @@ class Storm:
         faults.repeat(0.5, faults.back_up)
         faults.repeat(3.0, faults.sell)
         self._clock.run(random.choice((0.0, 3.0, 3.0)))
-        chosen = faults.draw()
+        chosen = faults.draw(self._is_aged)
         victims = random.sample(fleet.hosts, random.randint(2, len(fleet.hosts)))
 
         def strike() -> None:
@@ -170,7 +173,7 @@ class Storm:
         for host in fleet.serving:
             if craft := host.craft:
                 fleet.checker.check_all_answered(craft, self._clock.now - answer_s)
-                size = footprint_bytes(craft)
+                size = footprint_bytes(craft, with_pieces=not caps.are_links_light())
                 if size > _BASE_BYTES + _BYTES_PER_CRAFT * len(fleet.sensors):
                     raise Violation(f"unbounded: {host} holds {size} bytes")
 

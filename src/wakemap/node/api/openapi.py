@@ -32,6 +32,7 @@ _PARTICULAR: dict[str, Replies] = {
     "settle": {202: ("The order is on its way.", dict), 503: ("The craft is not ready.", Error)},
     "holdingBack": {503: ("The craft is catching up.", Behind)},
     "getCovered": {503: ("The craft is not ready.", Error)},
+    "getLacking": {503: ("The craft cannot tell yet. Retry.", Error)},
     "getPattern": {404: ("No pattern has, or had, this id.", Error)},
     "getVelocity": {422: ("The position is incomplete or invalid.", Error)},
     "getCoastline": {404: ("There is none.", Error)},

@@ -9,7 +9,7 @@ from typing import Annotated, Any, TypeVar
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from wakemap.batch import Batch
+from wakemap.batch import GREATEST_MAX_ROWS, Batch
 from wakemap.credentials import Bundle
 from wakemap.node.api.http import read_body, reply
 from wakemap.node.driver import Driver
@@ -38,6 +38,8 @@ _STATUS = {
     State.UNKNOWN: 410,
     State.INVALID: 422,
 }
+_LOOKS, _LOOK_EVERY_S = 8, 0.25
+"""An old token may take pages that a neighbour has."""
 _FREE = Outcome(State.INVALID)
 _T = TypeVar("_T")
 
@@ -100,11 +102,17 @@ class Writes:
     async def counted(self, request: web.Request) -> web.Response:
         """Learn which saved batches are not counted here, as after a restore."""
         asked, craft = await read_body(request, Receipts), self._driver.craft
-        read = self._tokens.version
         try:
-            return reply(request, Lacking([t for t in asked.tokens if not craft.reflects(read(t))]))
+            versions = {token: self._tokens.version(token) for token in asked.tokens}
         except ValueError:
             raise Refusal(400, "one of these is not a token of this fleet") from None
+        found: dict[str, bool | None] = {}
+        for _ in range(_LOOKS):
+            found |= {t: craft.reflects(v) for t, v in versions.items() if found.get(t) is None}
+            if None not in found.values():
+                return reply(request, Lacking([t for t in asked.tokens if not found[t]]))
+            await asyncio.sleep(_LOOK_EVERY_S)
+        raise Refusal(503, "this craft is still fetching what would tell; retry, or ask another")
 
     async def open_feed(self, request: web.Request) -> web.Response:
         """Open a feed."""
@@ -168,7 +176,7 @@ class Writes:
         came_at = kernel.uptime()
         try:
             body, area = await read_body(request, dict[str, Any]), self._bundle.area
-            received = batches.receive(body, area, self._max_rows, came_at)
+            received = batches.receive(body, area, self._most_rows(feed), came_at)
             self._last_discard.on_received(received)
             remarks |= batches.remarks(body)
         except Refusal as refusal:
@@ -187,6 +195,12 @@ class Writes:
             self._saved_at = time.monotonic()
             asyncio.get_running_loop().call_soon(self._after_save, received.batch)
         return outcome
+
+    def _most_rows(self, feed: FeedId) -> int:
+        """A call that may be counted out of reach may have met a greater `--max-rows` there."""
+        with self._driver as craft:
+            is_sure = owner(feed.stream) == craft.me and not craft.may_lack_calls_of(feed)
+        return self._max_rows if is_sure else GREATEST_MAX_ROWS
 
     def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:
         """This one may have taken its place, with a sensor's batch in doubt."""

@@ -147,6 +147,8 @@ class Views:
         self._finished: dict[str, dict[str, int]] = {}
         self._snapshot: Snapshot | None = None
         self._expires_at = self._read_at = -inf
+        self._all_changes = -1
+        """The craft's, when a snapshot last took in every craft."""
         self._expiring = asyncio.Event()
         self._fusing_read_s = 0.0
         self._telling: asyncio.TimerHandle | None = None
@@ -214,7 +216,8 @@ class Views:
     def shared(self) -> Snapshot:
         """The last snapshot, with as little more as a read must reflect."""
         last, craft = self._snapshot, self._craft
-        if not last or time.monotonic() >= self._expires_at or last.roster is not craft.roster:
+        is_old = time.monotonic() >= self._expires_at or self._all_changes < craft.vouched
+        if not last or is_old or last.roster is not craft.roster:
             return self.snapshot()
         return self._advance(self._named.copy()) if self._named else last
 
@@ -223,6 +226,7 @@ class Views:
         last, self._expires_at = self._snapshot, inf if self._craft.ready else -inf
         if not last or self._unread or last.roster is not self._craft.roster:
             last = self._advance(self._unread.copy())
+        self._all_changes = self._craft.changes
         if self._telling:
             self._telling.cancel()
             self._telling = None

@@ -106,6 +106,9 @@ class Learners:
         def anew(fine: bytes) -> model.Learner:
             return model.Learner.resume(self._adoption.with_ids(fine, fold.body))
 
+        if fold.is_repeat:
+            hint = model.Hint(generation=model.generation(fold.fine))
+            return Folded(fold.body, fold.fine, _Learning().fold(b"", batch, hint))
         if owner(fold.stream) == self._craft.me:
             head, hint = self._head, self._hint(home(self._craft.me), fold.body)
             fine = self._fold_own(fold.fine, batch, hint, anew)

@@ -67,6 +67,8 @@ class Members:
         self._noted: dict[type, list[tuple[int, Any]]] = {}
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired."""
+        self.retired_at: dict[int, float] = {}
+        """When this boot learned that of each."""
         self.roster = roster.roster
         self.on_roster(roster)
 
@@ -81,6 +83,7 @@ class Members:
         self._list_others()
         self._elsewhere -= self.roster.retired
         for craft in self.roster.retired:
+            self.retired_at.setdefault(craft, self._io.now)
             self._peers.forget(craft)
             self._clones.pop(craft, None)
 

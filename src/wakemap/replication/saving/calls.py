@@ -31,7 +31,8 @@ class Outcome:
 
 PENDING = Outcome(State.PENDING, "the batch is not saved yet; retry this call")
 OLD_FEED = Outcome(
-    State.PENDING, "this feed is from an earlier boot; retry this call, and go on with a new feed"
+    State.PENDING,
+    "this feed is from an earlier boot, or old; retry this call, and go on with a new feed",
 )
 RETIRED_FEED = Outcome(
     State.PENDING, "this feed's craft is retired; retry this call, and go on with a new feed"
@@ -44,6 +45,11 @@ ENDED = Outcome(
 UNLISTED = Outcome(
     State.PENDING,
     "no craft in reach lists this feed's calls; retry this call, and go on with a new feed",
+)
+UNJUDGED = Outcome(
+    State.PENDING,
+    "these rows are invalid, but an earlier try of this call may have been counted out of reach;"
+    " retry this call, and go on with a new feed",
 )
 OUTSTAYED = Outcome(
     State.REFUSED,

@@ -6,6 +6,7 @@
     held/S/I    the I-th save after it. Each shows that the one before is published
     saved/S     the version of an own head that is published, which no read here may lack
     feeds       own feeds of format 5 that its heads have forgotten
+    tips        those of format 5 that an earlier release had published itself
     cold/N      pages, and all other pieces: see `cold`
     inherited   the names of those pieces that retired craft have handed over
     heard/I     the replica's steps since the checkpoint: see `heard`
@@ -25,7 +26,7 @@ from msgspec import Struct, msgpack
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.cold import Cold, craft_of, head_name, own_name
-from wakemap.replication.state.links import Call
+from wakemap.replication.state.links import Call, Link, Tip
 from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Version, Whole
 from wakemap.replication.state.streams import owner
 
@@ -149,6 +150,7 @@ class Ledger:
         self.places: dict[Call, tuple[int, int]] = {}
         """The stream and count of each of the last calls that were folded here."""
         self.old_feeds: list[OldFeed] = []
+        self._old_tips = frozenset[Tip]()
         self._advances = Counter[int]()
         for key, value in sorted(records.items()):
             match key.split("/"):
@@ -158,6 +160,8 @@ class Ledger:
                     self.roster = codec.read_roster(value)
                 case ["feeds"]:
                     self.old_feeds = msgpack.decode(value, type=list[OldFeed])
+                case ["tips"]:
+                    self._old_tips = msgpack.decode(value, type=frozenset[Tip])
                 case ["held", stream, *_]:
                     self._read(int(stream), msgpack.decode(value, type=_Whole | _Advance))
                 case ["saved", stream]:
@@ -182,6 +186,10 @@ class Ledger:
 
     def of(self, craft: int) -> list[Held]:
         return [held for stream, held in self.held.items() if owner(stream) == craft]
+
+    def is_for_good(self, link: Link, call: Call) -> bool:
+        """Whether no earlier release can take that call out of the link that holds it."""
+        return not link.may_lose(call) or link.tip in self._old_tips
 
     def piece(self, name: bytes) -> bytes | None:
         """As `cold` keeps it. Those of a head that is held have no records of their own."""

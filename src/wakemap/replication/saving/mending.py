@@ -176,7 +176,7 @@ class Mending(Part):
         parts = heads.opened(self._ledger.cold, [*chains, *map(self._codec.chain, usable)], depth)
         whole, total = union(parts[: len(chains)]), _Sum()
         for head, part in zip(usable, parts[len(chains) :], strict=True):
-            is_within = union([whole, part]).places == whole.places
+            is_within = union([whole, part]).places == whole.places and whole.keeps_all_of(part)
             is_complete = all(
                 link.own in (0, whole.links.get(stream, link).own)
                 for stream, link in part.links.items()

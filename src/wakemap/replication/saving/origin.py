@@ -24,6 +24,7 @@ from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.writer import Writer, saved
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing
+from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.links import FIRST_OLD_SERIAL, Call, FeedId
 from wakemap.replication.state.streams import new_stream, owner, round_of
 
@@ -37,10 +38,11 @@ _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
 
 class Origin(Part):
     def __init__(
-        self, shared: Shared, placement: Placement, saves: Saves, fetching: Fetching
+        self, shared: Shared, placement: Placement, saves: Saves, fetching: Fetching, heard: Heard
     ) -> None:
         super().__init__(shared)
         self._shared, self._placement, self._saves = shared, placement, saves
+        self._heard = heard
         self._mending = Mending(shared, saves, fetching, self._new_stream)
         self.caught_up = False
         self._booted_at = shared.io.now
@@ -57,8 +59,8 @@ class Origin(Part):
 
     def _writer(self, craft: int) -> Writer:
         if craft not in self._writers:
-            parts = self._saves, self._placement, self._new_stream, self._mending.try_for
-            self._writers[craft] = Writer(self._shared, craft, *parts)
+            parts = self._saves, self._placement, self._heard, self._new_stream
+            self._writers[craft] = Writer(self._shared, craft, *parts, self._mending.try_for)
         return self._writers[craft]
 
     def _new_stream(self, craft: int) -> int:
@@ -123,12 +125,18 @@ class Origin(Part):
         craft = owner(call.stream)
         if craft == self._members.me or craft in self._members.roster.retired:
             return self._recalled(call) or self._writer(craft).verdict(call)
-        for head in self._replica.heads(craft):
+        for head in self._replica.shown(craft):
             with suppress(Missing, heads.Forgotten, heads.Ended):
                 link = heads.find(self._ledger.cold, head, call)
                 if link and link.stream not in {tip.stream for tip in head.tips}:
-                    return saved(link, call)
+                    is_sure = self._ledger.is_for_good(link, call)
+                    return saved(link, call) if is_sure and self._heard.vouches(call) else None
         return None
+
+    def has_opened(self, feed: FeedId) -> bool:
+        """In this process, which therefore knows all its calls."""
+        writer = self._writers.get(self._members.me)
+        return writer is not None and feed.stream in writer.opened
 
     def take_fold(self) -> Fold | None:
         for writer in self._writers.values():

@@ -12,7 +12,7 @@ calls the `roll`. And it answers nothing while a head that it may have shown is 
 
 Two hints of an image are too weak for that, and only make it await two of its last keepers. After a
 power cut those may just be slower to boot, and get a few seconds. A sensor that is ahead of the
-disk may just have left a number out, and they get as long as that gap stays.
+disk may just have left a number out, and they get until it fills that gap or skips it.
 """
 
 from collections.abc import Iterable
@@ -73,6 +73,15 @@ class Recovery(Part):
         waits = self._roll.is_open or self._replica.withheld or self._is_overtaken
         return self._inquired and not waits
 
+    def may_lack_calls_of(self, craft: int) -> bool:
+        """That were saved out of reach. Any craft may have been a retired one's keeper."""
+        members = self._members
+        if craft == members.me or not self.ready:
+            return not self.ready
+        silent_s = max(map(members.silent_s, members.others), default=0.0)
+        is_unheard = silent_s > self._io.now - members.retired_at.get(craft, inf)
+        return is_unheard or craft in self._replica.missing
+
     def on_pulled(self, extent: wire.Extent, asked_at: float) -> None:
         if self._pulled_at < inf or extent == wire.Extent.NEARLY_ALL:
             return
@@ -101,14 +110,14 @@ class Recovery(Part):
         if not self._called:
             self.on_own_tips([tip])
 
-    def on_call(self, call: Call) -> None:
+    def on_call(self, call: Call, skips: bool) -> None:
         if self._called or owner(call.stream) != self._members.me:
             return
         if round_of(call.stream) >= self._first_round:
             if call.serial < FIRST_OLD_SERIAL and round_of(call.stream) > self._last_round():
                 self._call_roll()
         elif self._last_keepers and self._lacks(call):
-            before = call._replace(number=call.number - 1)
+            before = call._replace(number=0 if skips else call.number - 1)
             gap = min(before, self._gaps.get(call[:2], before))
             remember(self._gaps, call[:2], gap, _MOST_GAPS)
             self._review_keepers()

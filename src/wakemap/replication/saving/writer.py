@@ -4,7 +4,7 @@
 
 1. Its boot has a fresh random name, and goes on from a published head whose fine body it has, or
    else from nothing. It takes another name if it changes to another head, or its round is finished.
-2. A call is folded unless a head here has it. Once folded it is never withdrawn.
+2. A call is folded unless a head here has it for good. Once folded it is never withdrawn.
 3. The next call of one of the boot's own feeds goes into the boot's piece. Any other is a guest,
    and gets a piece of its own.
 4. It folds nothing while this disk has a tail of its craft. So every piece and page is on three
@@ -32,6 +32,7 @@ from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads, landmarks
 from wakemap.replication.state.cold import Missing
+from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.links import Call, FeedId, Link
 from wakemap.replication.state.registers import Beside, Summary, usual_batches
 from wakemap.replication.state.streams import owner, round_of
@@ -71,14 +72,17 @@ class Writer(Part):
         craft: int,
         saves: Saves,
         placement: Placement,
+        heard: Heard,
         new_stream: Callable[[int], int],
         mend: Callable[[int], None],
     ) -> None:
         """`craft` is this one, or a retired one whose sensors have calls in doubt."""
         super().__init__(shared)
         self._craft, self._saves, self._placement = craft, saves, placement
-        self._new_stream, self._mend = new_stream, mend
+        self._heard, self._new_stream, self._mend = heard, new_stream, mend
         self._stream = self._serials = 0
+        self.opened: dict[int, None] = {}
+        """The names under which this process has opened feeds."""
         self._tip: Held | None = None
         """The last save under the name `_stream`."""
         self._round: _Round | None = None
@@ -94,14 +98,15 @@ class Writer(Part):
             self._base()
         self._stream = self._stream or self._new_stream(self._craft)
         self._serials += 1
+        remember(self.opened, self._stream, None, _MOST_PLACES)
         return FeedId(self._stream, self._serials)
 
     def submit(self, batch: Submission) -> None:
-        if verdict := self.verdict(batch.call):
+        if verdict := self.verdict(batch.call, not batch.instead):
             batch.done(verdict)
         elif self._members.retired:
             batch.done(calls.RETIRED)
-        elif self._is_held(batch.call):
+        elif self._is_held(batch.call, for_good=not batch.instead):
             self._await(batch)
         elif batch.instead:
             waits = any(other.call == batch.call for other in self._queue)
@@ -110,10 +115,28 @@ class Writer(Part):
             batch.done(calls.OUTSTAYED)
         elif self._io.disk_is_slow:
             batch.done(calls.SLOW_DISK)
-        elif len(self._queue) >= MAX_QUEUED:
-            batch.done(calls.OVERLOADED)
         else:
             self._queue.append(batch)
+            if len(self._queue) > MAX_QUEUED:
+                self._queue.remove(last := self._last_in_turn())
+                last.done(calls.OVERLOADED)
+
+    def _last_in_turn(self) -> Submission:
+        """Calls that await an earlier one must leave that a place."""
+        awaited: dict[Call, Call] = {}
+        for call in sorted(batch.call for batch in self._queue):
+            before = call._replace(number=call.number - 1)
+            awaited[call] = awaited.get(before, before)
+        skipped = {awaited[batch.call] for batch in self._queue if batch.skips}
+        gaps = {
+            its for its in {*awaited.values()} - skipped if its.number and not self._is_held(its)
+        }
+        first = {call[:2]: call.number for call in reversed(awaited)}
+
+        def distance(batch: Submission) -> tuple[bool, int]:
+            return awaited[batch.call] in gaps, batch.call.number - first[batch.call[:2]]
+
+        return max(reversed(self._queue), key=distance)
 
     def _has_outstayed(self, batch: Submission) -> bool:
         """Whether it cannot have been in flight when its sensor was told of the retirement."""
@@ -127,15 +150,17 @@ class Writer(Part):
         else:
             batch.done(calls.PENDING)
 
-    def verdict(self, call: Call) -> Outcome | None:
-        """An own call is saved once a boot from this disk would count it."""
-        published: Iterable[Summary] = self._replica.heads(self._craft)
-        if self._craft == self._members.me:
-            published = [h for s, h in self._ledger.floors.items() if owner(s) == self._craft]
-        if link := self._find(published, call):
-            return saved(link, call, self._ledger.places.get(call))
+    def verdict(self, call: Call, for_good: bool = True) -> Outcome | None:
+        """A call is saved once a boot from this disk would count it."""
+        is_own = self._craft == self._members.me
+        floors = (h for s, h in self._ledger.floors.items() if owner(s) == self._craft)
+        if link := self._find(
+            floors if is_own else self._replica.shown(self._craft), call, for_good
+        ):
+            is_durable = is_own or self._heard.vouches(call)
+            return saved(link, call, self._ledger.places.get(call)) if is_durable else None
         doubts = [doubt for head in self._heads() if (doubt := self._doubt(head, call))]
-        if not doubts or self._is_held(call):
+        if not doubts or self._is_held(call, for_good):
             return None
         return min(doubts, key=_DOUBTS.index)
 
@@ -161,15 +186,16 @@ class Writer(Part):
         counted = filterfalse(self._replica.is_aside, held)
         return [*folding, *counted, *self._replica.heads(self._craft)]
 
-    def _find(self, among: Iterable[Summary], call: Call) -> Link | None:
+    def _find(self, among: Iterable[Summary], call: Call, for_good: bool) -> Link | None:
         for head in among:
             with suppress(Missing, heads.Forgotten, heads.Ended):
-                if link := heads.find(self._ledger.cold, head, call):
+                link = heads.find(self._ledger.cold, head, call)
+                if link and (not for_good or self._ledger.is_for_good(link, call)):
                     return link
         return None
 
-    def _is_held(self, call: Call) -> bool:
-        return self._find(self._heads(), call) is not None
+    def _is_held(self, call: Call, for_good: bool = False) -> bool:
+        return self._find(self._heads(), call, for_good) is not None
 
     def _base(self) -> Held:
         """What the next save goes on from, once there is no tail. It may take another name."""
@@ -203,14 +229,16 @@ class Writer(Part):
         round_ = self._round
         while round_ and (batch := self._next(round_)):
             self._queue.remove(batch)
-            if self._is_held(batch.call) or self.verdict(batch.call):  # A head has come since.
-                self.submit(batch)
+            if self._is_held(batch.call, for_good=True) or self.verdict(batch.call):
+                self.submit(batch)  # A head has come since.
                 continue
             head, is_own = round_.head, self._is_next(round_, batch.call)
             body, sharer = round_.start(batch.call).body, self._sharer(head, batch.call)
             piece = round_.piece if is_own else None
-            done = partial(self._on_folded, round_, batch, sharer)
-            return Fold(self._stream, body, head.exact or b"", piece, batch.rows, done, not sharer)
+            is_repeat = not is_own and self._find([head], batch.call, False) is not None
+            done = partial(self._on_folded, round_, batch, sharer, is_repeat)
+            fine = head.exact or b""
+            return Fold(self._stream, body, fine, piece, batch.rows, done, not sharer, is_repeat)
         self._round = None
         if round_ and round_.steps:
             self._save(round_)
@@ -236,9 +264,9 @@ class Writer(Part):
     def _next(self, round_: _Round) -> Submission | None:
         for batch in sorted(self._queue, key=lambda batch: batch.call.number):
             stream, serial, number = batch.call
-            is_guest = stream != self._stream and self._io.now - batch.since > _GUESTS_TURN_S
+            is_late = stream not in self.opened and self._io.now - batch.since > _GUESTS_TURN_S
             is_first = number == 1 or batch.skips
-            if is_guest or is_first or self._is_held(Call(stream, serial, number - 1)):
+            if is_late or is_first or self._is_held(Call(stream, serial, number - 1)):
                 return batch
         return None
 
@@ -249,7 +277,12 @@ class Writer(Part):
         return following if may_share and any(b.call == following for b in self._queue) else None
 
     def _on_folded(
-        self, round_: _Round, batch: Submission, sharer: Call | None, folded: Folded | None
+        self,
+        round_: _Round,
+        batch: Submission,
+        sharer: Call | None,
+        is_repeat: bool,
+        folded: Folded | None,
     ) -> None:
         codec, old, call = self._codec, round_.start(batch.call), batch.call
         if folded is None:
@@ -259,13 +292,15 @@ class Writer(Part):
             round_.piece = folded.piece
         else:
             round_.pieces += self._guests.keep(call, folded.piece)
+        body = codec.rows(folded.piece) if is_repeat else folded.body
         if old is not round_.head:
             step = codec.usual_step(old, usual_batches(round_.steps.pop()) + 1, folded.body)
         elif old.stream == self._stream:
-            step = codec.batch_step(old, call, folded.body)
+            step = codec.batch_step(old, call, body)
         else:
-            step = codec.link_step(old, self._stream, self._beside(old), call, folded.body)
-        round_.head = head = replace(codec.after(old, step), fine=folded.fine)
+            step = codec.link_step(old, self._stream, self._beside(old), call, body)
+        fine = old.exact if is_repeat else folded.fine
+        round_.head = head = replace(codec.after(old, step), fine=fine)
         round_.calls.append(call)
         round_.steps.append(step)
         round_.shared = (sharer, old) if sharer and usual_batches(step) else None
@@ -318,7 +353,7 @@ class Writer(Part):
         """Those whose save is over."""
         awaiting, self._awaiting = self._awaiting, []
         for batch in awaiting:
-            if verdict := self.verdict(batch.call):
+            if verdict := self.verdict(batch.call, not batch.instead):
                 batch.done(verdict)
             elif self._io.now - batch.since > self._reach.patience_s or self._members.retired:
                 batch.done(calls.PENDING)
@@ -344,7 +379,7 @@ class Writer(Part):
         queued = {batch.call for batch in self._queue}
         while call in queued:
             call = call._replace(number=call.number - 1)
-        return call.stream != self._stream or not call.number or self._is_held(call)
+        return call.stream not in self.opened or not call.number or self._is_held(call)
 
 
 def saved(link: Link, call: Call, place: tuple[int, int] | None = None) -> Outcome:

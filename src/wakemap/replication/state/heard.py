@@ -20,6 +20,8 @@ from math import inf
 from msgspec import msgpack
 
 from wakemap.replication.effects import Effects
+from wakemap.replication.recent import remember
+from wakemap.replication.state.links import Call
 from wakemap.replication.state.registers import Codec, Whole
 from wakemap.replication.state.replica import KeyedStep, Replica
 
@@ -34,6 +36,7 @@ _CHECKPOINT_AFTER_STEPS = 1 << 16
 """A boot applies them all, in some seconds."""
 _STEPS_FOR_A_RECORD = 32
 """What a record counts as besides its steps, so that there are at most about 2,000."""
+_MOST_VOUCHED = 1024  # A call that is forgotten waits for one more record.
 _FROM_NOTHING = -1
 """The epoch of a step that is a `Whole`."""
 _decode = msgpack.Decoder(tuple[int, list[KeyedStep]]).decode
@@ -62,6 +65,9 @@ class Heard:
         self._unbroken = self._always
         """Whether the log leads from the disk's checkpoint to `unwritten`."""
         self._writing = False
+        self._vouched: dict[Call, int] = {}
+        self.vouched = -1
+        """Of the replica's `changes`: those that every read must show, since a reply has."""
         self._needed = self._flushed = self.kept = -1
         """Of the replica's `changes`: those that an answer waits for, that the log's records
         reach, and that a boot from this disk would know."""
@@ -81,6 +87,13 @@ class Heard:
         self._read_at, self._needed = self._io.now, max(self._needed, changes)
         self._flush_if_needed()
         return self.kept >= changes
+
+    def vouches(self, call: Call) -> bool:
+        """Whether a boot from this disk would count a call that reads now count."""
+        changes = self._vouched.get(call, self._replica.changes)
+        remember(self._vouched, call, changes, _MOST_VOUCHED)
+        self.vouched = max(self.vouched, changes)
+        return self.keep(changes)
 
     @property
     def needs_checkpoint(self) -> bool:

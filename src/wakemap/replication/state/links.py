@@ -11,14 +11,15 @@ for every boot that it holds.
 
 A stream of format 5 is a link with a `term`. Among those alone, a later term wins whatever its
 count, and `ended` stands for all of the earlier rounds. It may have forgotten a feed, and is then
-taken to hold every call of that.
+taken to hold every call of that. An earlier release may still end it without its last batch, if
+that was a tail. So such a call is also held as a repeat *in reserve*, which then counts.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from hashlib import blake2b
-from itertools import accumulate
+from itertools import accumulate, starmap
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct, msgpack
@@ -29,13 +30,18 @@ from wakemap.replication.state.streams import Count, Stream, owner, round_of
 WINDOW = 432
 """The weight of the links that a head carries at most: 48 usual boots. A page takes two thirds."""
 REPEAT = -1
-"""In place of the rows of a guest that another link of its chain counts."""
+"""In place of the rows of a guest that another link of its chain counts. See also `in_reserve`."""
 LAST_TERM = 1 << 62
 FIRST_OLD_SERIAL = 1 << 62
 """Of the feeds of format 5."""
 Number = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 Name = Annotated[bytes, Meta(min_length=14, max_length=14)]
 """Of what `cold` keeps: its kind, its craft, a page's depth, and a hash."""
+
+
+def in_reserve(rows: int) -> int:
+    """As such a repeat has them, below `REPEAT`. It is its own inverse."""
+    return REPEAT - 1 - rows
 
 
 class FeedId(NamedTuple):
@@ -64,7 +70,7 @@ class Guests(Struct, frozen=True, array_like=True, gc=False):
     stream: Stream
     serial: Number
     first: Count
-    rows: tuple[Annotated[int, Meta(ge=REPEAT, lt=1 << 32)], ...]
+    rows: tuple[Annotated[int, Meta(gt=-(1 << 32), lt=1 << 32)], ...]
 
     def calls(self) -> Iterator[tuple[Call, int]]:
         for number, rows in enumerate(self.rows, self.first):
@@ -114,6 +120,11 @@ class Link(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
             (run.stream, run.serial) == call[:2] and 0 <= call.number - run.first < len(run.rows)
             for run in self.guests
         )
+
+    def may_lose(self, call: Call) -> bool:
+        """Whether that is the last of a term of format 5."""
+        is_last = call.stream == self.stream and self.feeds[-1:] == (call[1:],)
+        return is_last and 0 < self.term < LAST_TERM
 
     def with_own(self, serial: int, batches: int, rows: int) -> "Link":
         others = (feed for feed in self.feeds if feed[0] != serial)
@@ -210,6 +221,11 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         links = *self.links[:-1], last
         return replace(self, links=links, n=self.n + 1, rows=rows, batches=self.batches + 1)
 
+    def reserving(self, call: Call, rows: int) -> "Chain":
+        """With a repeat of a call that it holds, which has so many rows."""
+        links = *self.links[:-1], self.links[-1].with_guest(call, in_reserve(rows))
+        return replace(self, links=links, n=self.n + 1, repeats=self.repeats + 1)
+
     def linked(self, stream: int, beside: tuple[Tip, ...] | None, window: int) -> "Chain":
         """As a new boot goes on from it. `beside` is None if that finishes no round."""
         chain = self.sealed(window)[0]
@@ -264,7 +280,7 @@ class Calls:
     @cached_property
     def batches(self) -> int:
         own = self.ended[1] + sum(link.own for link in self.links.values())
-        return own + sum(rows != REPEAT for rows in self.guests.values())
+        return own + sum(rows > REPEAT for rows in self.guests.values())
 
     @cached_property
     def rows(self) -> int:
@@ -273,6 +289,12 @@ class Calls:
 
     def has(self, call: Call) -> bool:
         return call in self.guests or _is_own(call, self.links.get(call.stream), self.ended)
+
+    def keeps_all_of(self, part: "Calls") -> bool:
+        """False if a later term of format 5 has left out some of that one's calls."""
+        old = (link for link in part.links.values() if link.term)
+        last = (Call(link.stream, *feed) for link in old for feed in link.feeds)
+        return all(_is_own(call, self.links.get(call.stream), self.ended) for call in last)
 
     def overlaps(self, other: "Calls") -> bool:
         if (self.page and other.page) or (self.ended[1] and other.ended[1]):
@@ -309,15 +331,19 @@ def union(parts: Sequence[Calls]) -> Calls:
     links = {link.stream: link for link in sorted(found, key=lambda it: (it.tip, it.known_from))}
     counted = set[Call]()
 
-    def counts(call: Call, rows: int) -> bool:
-        is_first = call not in counted and not _is_own(call, links.get(call.stream), ended)
-        if rows != REPEAT:
-            counted.add(call)
-        return is_first
+    def mark(call: Call, rows: int) -> int:
+        origin = links.get(call.stream)
+        if rows == REPEAT or (rows < REPEAT and not origin):
+            return rows
+        is_first = call not in counted and not _is_own(call, origin, ended)
+        counted.add(call)
+        rows = max(rows, in_reserve(rows))
+        return (
+            rows if is_first else in_reserve(rows) if origin and origin.may_lose(call) else REPEAT
+        )
 
     def marked(runs: Iterable[Guests]) -> Iterator[Guests]:
-        for run in runs:
-            yield replace(run, rows=tuple(r if counts(c, r) else REPEAT for c, r in run.calls()))
+        return (replace(run, rows=(*starmap(mark, run.calls()),)) for run in runs)
 
     for stream, link in links.items():
         if is_ended(link.tip, ended):

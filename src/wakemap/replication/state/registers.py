@@ -56,6 +56,7 @@ _NEW_FEED, _GUEST, _LINK, _SETTLE = range(1, 5)
 _SEVERAL, _NOTES = 5, 69
 """From the first of these up to the second, it stands for 2 to 65 usual batches."""
 _NEXT_GUEST = 70
+_RESERVE = 71
 _FEEDS = 128
 """From here on, it names one of the boot's feeds."""
 
@@ -271,6 +272,7 @@ _R = TypeVar("_R", bound=Register)
 _summary_decoder = msgpack.Decoder(tuple[Chain, bytes, bytes | None])
 _feed_decoder = msgpack.Decoder(tuple[Number, bytes])
 _guest_decoder = msgpack.Decoder(tuple[Stream, Number, Count, bytes])
+_reserve_decoder = msgpack.Decoder(tuple[Stream, Number, Count, Serial])
 _link_decoder = msgpack.Decoder(tuple[Count, Serial, Beside, Step])
 _notes_decoder = msgpack.Decoder(tuple[frozenset[int], tuple[Pinned, ...]])
 
@@ -321,8 +323,13 @@ class Codec:
         chain = head.chain
         return chain if chain.n == head.n else chain.at(head.n, self.rows(head.body))
 
-    def batch_step(self, old: Summary, call: Call, body: bytes) -> bytes:
-        """To the head that also holds this call, in the boot of the old one's name."""
+    def batch_step(self, old: Summary, call: Call, body: bytes | int) -> bytes:
+        """To the head that also holds this call, in the boot of the old one's name.
+
+        A repeat in reserve leaves the body as it is, and gives its rows instead.
+        """
+        if isinstance(body, int):
+            return bytes([_RESERVE]) + msgpack.encode((*call, body))
         link, change = old.counts.links[-1], self.diff(old.body, body)
         if call == old.chain.next_guest:
             return bytes([_NEXT_GUEST]) + change
@@ -342,7 +349,7 @@ class Codec:
         return bytes([kind]) + self.diff(old.body, body, count)
 
     def link_step(
-        self, old: Summary, stream: int, beside: Beside, call: Call, body: bytes
+        self, old: Summary, stream: int, beside: Beside, call: Call, body: bytes | int
     ) -> bytes:
         """The same for a new boot's first batch."""
         round_, serial = split(stream)
@@ -410,6 +417,10 @@ class Codec:
             body = self.patch(old.body, change, count)
             return Summary(old.key, old.epoch, old.n + count, old.chain, body)
         chain = self.chain(old)
+        if kind == _RESERVE:
+            stream, serial, number, rows = _reserve_decoder.decode(change)
+            chain = chain.reserving(Call(stream, serial, number), rows)
+            return Summary(old.key, old.epoch, old.n + 1, chain, old.body)
         if kind == _GUEST:
             stream, serial, number, change = _guest_decoder.decode(change)
             call = Call(stream, serial, number)

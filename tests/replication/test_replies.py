@@ -1,0 +1,88 @@
+"""What a craft says of a call is true, and holds up nothing without need."""
+
+import pytest
+from replication.script import Script
+
+from wakemap.replication import OUT_OF_TURN, Outcome, State
+from wakemap.replication.saving import writer
+
+INVALID = Outcome(State.INVALID)
+
+
+def put_invalid(s, feed, number, host):
+    said = []
+    host.step(lambda craft: craft.submit(feed, number, None, said.append, INVALID))
+    assert s.clock.run_to(lambda: said, 3)
+    return said[0].state
+
+
+def test_a_lost_disk_calls_no_number_free_before_it_knows_what_it_had_saved():
+    s = Script(6)
+    hidden = s.on_island(s.hosts[1:3])
+    s.partition(s.hosts[1:3])
+    s.lose_disks(s.origin)
+    fresh = s.fresh()
+    assert put_invalid(s, hidden, 1, s.origin) == "pending"
+    assert put_invalid(s, fresh, 2, s.origin) == "invalid"
+    s.end(batches=3)
+    assert [put_invalid(s, hidden, n, s.origin) for n in (1, 2)] == ["saved", "invalid"]
+
+
+def test_nor_does_a_craft_that_answers_for_a_retired_one():
+    s = Script(6)
+    hidden, heir = s.on_island(s.hosts[1:3]), s.hosts[3]
+    s.stop(s.origin)
+    s.wait(1)
+    s.retire_all([s.origin], told=heir)
+    assert put_invalid(s, hidden, 1, heir) == "pending"
+    s.end(batches=2)
+    assert [put_invalid(s, hidden, n, heir) for n in (1, 2)] == ["saved", "invalid"]
+
+
+def test_a_craft_that_has_saved_a_retired_one_s_call_counts_it_after_a_crash():
+    s = Script(6)
+    heir, other = s.hosts[1], s.hosts[5]
+    s.sink(s.origin)
+    s.retire_all([s.origin], stolen=True)
+    s.copies()
+    s.stop(other)
+    assert s.decide(s.feed, 2, heir) == "saved"
+    s.stop(*s.hosts)
+    s.start(heir, other)
+    assert s.ready(heir, 15)
+    assert s.counted(heir) == 2
+
+
+def test_a_number_that_is_skipped_after_a_restart_holds_up_no_read():
+    s = Script(7)
+    s.stop(*s.keepers)
+    s.wait(10)
+    s.restart(s.origin)
+    assert s.ready(s.origin)
+    s.send(s.feed, 3, skips=True)
+    s.wait(3)
+    assert s.read(s.origin)
+    assert s.counted(s.origin) == 2
+
+
+@pytest.mark.parametrize("feeds", [3, 8])
+def test_calls_that_are_out_of_turn_leave_a_place_for_the_one_that_they_await(feeds):
+    s = Script(4)
+    opened = [s.open() for _ in range(feeds)]
+    for number in range(2, 33):
+        later = [s.send(feed, number) for feed in opened]
+    first = [s.send(feed, 1) for feed in opened]
+    s.wait(0.5)
+    assert {call.outcome.state for call in later} == {"refused"}
+    assert {call.outcome.state for call in first} == {"saved"}
+
+
+def test_a_feed_keeps_its_order_when_its_boot_takes_a_new_name(monkeypatch):
+    monkeypatch.setattr(writer, "_HEAVIEST_LINK", 12)
+    s = Script(4)
+    assert [s.fresh() for _ in range(6)][-1].stream != s.feed.stream
+    early = s.send(s.feed, 3)
+    s.wait(3)
+    assert early.outcome == OUT_OF_TURN
+    assert s.decide(s.feed, 2) == s.put(s.feed, 3) == "saved"
+    s.end(batches=9)
