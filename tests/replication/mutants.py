@@ -26,6 +26,7 @@ from replication import test_hand_over as hand_over
 from replication import test_links as links
 from replication import test_migrate as migrate
 from replication import test_pages as pages
+from replication import test_pieces as pieces
 from replication import test_reads as reads
 from replication import test_restores as restores
 from replication import test_saves as saves
@@ -471,13 +472,19 @@ MUTANTS = {
     "the pieces of the latest saves stay": Swap(
         Cold,
         "trim",
-        lambda trim: lambda self, in_use, latest: trim(self, in_use, ()),
+        lambda trim: lambda self, latest: trim(self, ()),
         with_patches(links.test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves),
     ),
-    "more pieces stay beside a fork": Mutant(
-        Cold.trim,
-        "_FORKED_FACTOR",
-        "1",
+    "all pieces stay during a roll call": Mutant(
+        Keeper._trim,
+        "*calling, ",
+        "",
+        with_patches(partial(pieces.test_any_number_of_repeats_leave_no_row_off_the_map, "lost")),
+    ),
+    "and beside a fork": Mutant(
+        Keeper._trim,
+        "*forked, *replica.missing, *calling, *retired",
+        "",
         with_patches(links.test_a_disk_keeps_more_pieces_while_it_knows_of_a_fork),
     ),
     "a lost page stays wanted": Swap(
@@ -560,7 +567,7 @@ MUTANTS = {
     ),
     "a fine body may yet be handed over": Mutant(
         Fetching._lacks,
-        "self._members.roster.handing_over.difference(*done)",
+        "self._members.yet_to_hand_over",
         "False",
         giving_up.test_a_mend_waits_for_the_fine_body_of_keepers_that_have_yet_to_hand_over,
     ),

@@ -16,7 +16,14 @@ from msgspec.structs import replace
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Card, Health, Pinned, Presence, SignedRoster
+from wakemap.replication.state.registers import (
+    Card,
+    HandedOver,
+    Health,
+    Pinned,
+    Presence,
+    SignedRoster,
+)
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.wire import Pong
 
@@ -67,7 +74,7 @@ class Members:
         self._noted: dict[type, list[tuple[int, Any]]] = {}
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired."""
-        self.retired_at: dict[int, float] = {}
+        self._retired_at: dict[int, float] = {}
         """When this boot learned that of each."""
         self.roster = roster.roster
         self.on_roster(roster)
@@ -83,7 +90,7 @@ class Members:
         self._list_others()
         self._elsewhere -= self.roster.retired
         for craft in self.roster.retired:
-            self.retired_at.setdefault(craft, self._io.now)
+            self._retired_at.setdefault(craft, self._io.now)
             self._peers.forget(craft)
             self._clones.pop(craft, None)
 
@@ -141,6 +148,22 @@ class Members:
 
     def serving(self, crafts: Iterable[int]) -> list[int]:
         return [craft for craft in crafts if craft not in self.roster.retired]
+
+    @property
+    def yet_to_hand_over(self) -> frozenset[int]:
+        done = (note.crafts for _, note in self.noted(HandedOver))
+        return self.roster.handing_over.difference(*done)
+
+    def is_unaccounted(self, craft: int) -> bool:
+        """Whether it is retired, and some craft that may have kept for it is unheard since."""
+        since_s = self._io.now - self._retired_at.get(craft, -inf)
+        return any(self.silent_s(other) > since_s for other in self.others)
+
+    def awaited_sponsors(self) -> list[int]:
+        """Those that must hear of an added craft in reach, before that can be a keeper."""
+        added = self.others.intersection(self._peers.up) - self.admitted
+        listed = {craft: card.presence.listed for craft, card in self.cards.items()}
+        return sorted(c for c in self.admitted if listed.get(c, 0) <= min(added, default=-1))
 
     def may_not_know_me(self, craft: int) -> bool:
         card = self.cards.get(craft)

@@ -55,6 +55,10 @@ OUTSTAYED = Outcome(
     State.REFUSED,
     "this feed's craft is retired; open a new feed, or add ?skip=true if this call is a repeat",
 )
+NO_ROOM = Outcome(
+    State.REFUSED,
+    "this old feed takes no more calls until all craft have been heard or retired; open a new feed",
+)
 OVERLOADED = Outcome(State.REFUSED, "the craft is overloaded; retry this call later")
 QUEUED = Outcome(State.REFUSED, "earlier batches still wait for their keepers; retry later")
 ALONE = Outcome(State.REFUSED, "no links join this craft to two others; retry this call later")

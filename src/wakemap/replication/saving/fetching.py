@@ -30,11 +30,12 @@ from wakemap.replication.state.cold import (
     tip_of,
 )
 from wakemap.replication.state.heard import Heard
-from wakemap.replication.state.registers import Found, HandedOver, Lacked, Pinned, Wanted
+from wakemap.replication.state.registers import Found, Lacked, Pinned, Wanted
 
 _REVIEW_EVERY_S = 0.3
 _MOST_NAMES = 32  # Of one question to a neighbour.
 _MOST_NAMES_SHOWN = 512
+_SHOWN_S = 25.0  # Long enough for 300 craft to say that they lack one.
 _MOST_BYTES = 16_000  # Of one reply, or one card. The first always goes.
 _LOOKED_FOR_S = 30.0  # A reader that got 503 has asked again by then.
 _LACKED_AFTER_S = 5.0  # After the last turn. Most wants have ended by then, and need no answer.
@@ -104,7 +105,7 @@ class Fetching(Part):
         near = {name for name, at in self._since.items() if is_page(name) and at > late}
         near.update(filter(is_link, self._since))
         self._ask_a_neighbour(sorted(near or self._spares_due()))
-        shown = [name for name in self._since if name not in near][:_MOST_NAMES_SHOWN]
+        shown = self._in_turn([name for name in self._since if name not in near])
         asking = (its for its in members.noted(Wanted) if its[0] in members.others)
         asked = (note.names for craft, note in asking if not members.is_silent(craft))
         self.turns = {name: self.turns.get(name) or self._turn(name) for name in chain(*asked)}
@@ -112,6 +113,11 @@ class Fetching(Part):
         lacked = [name for name, (_, at) in self.turns.items() if at <= now and self._lacks(name)]
         lists = Wanted(tuple(shown)), Lacked(tuple(sorted(lacked)))
         members.pin(self, [*(note for note in lists if note.names), *self.found(due)])
+
+    def _in_turn(self, names: list[bytes]) -> list[bytes]:
+        """As many as a card takes. Those that no craft has must not hide the others for ever."""
+        first = range(0, len(names) or 1, _MOST_NAMES_SHOWN)
+        return names[first[int(self._io.now / _SHOWN_S) % len(first)] :][:_MOST_NAMES_SHOWN]
 
     def _spares_due(self) -> set[bytes]:
         lacked, now = self._pages.spares_lacked, self._io.now
@@ -134,8 +140,7 @@ class Fetching(Part):
 
     def _lacks(self, name: bytes) -> bool:
         """No piece is given up. Nor is a fine body, while a craft has yet to hand over."""
-        done = (note.crafts for _, note in self._members.noted(HandedOver))
-        may_be_lost = is_fine(name) and not self._members.roster.handing_over.difference(*done)
+        may_be_lost = is_fine(name) and not self._members.yet_to_hand_over
         return (may_be_lost or is_page(name) or is_tip(name)) and not self._has(name)
 
     def is_lost(self, name: bytes) -> bool:

@@ -4,6 +4,8 @@
 2. What stays unpublished it finishes itself: see `saves`.
 3. It lets a head go only once its disk has a published one that goes beyond it. It keeps the piece,
    and the head as another, unless that boot has gone on.
+4. It drops no piece of a craft that has two heads, that calls the roll, or that is retired and may
+   have left batches out of reach.
 """
 
 from collections.abc import Callable, Iterator
@@ -20,12 +22,13 @@ from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing
 from wakemap.replication.state.heard import Heard
-from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.registers import RollCall, Summary
 from wakemap.replication.state.streams import owner
 
 _REVIEW_EVERY_S = 2.0
 _BEHIND_S = 30.0
 """On radios it keeps a head for so long after missing a save, which the next ones bring along."""
+_UNSURE_S = 60.0  # By then all have heard of a second head that a roll call has brought to light.
 
 
 class Keeper(Part):
@@ -35,6 +38,7 @@ class Keeper(Part):
         self.on_own_head: Callable[[Summary], None] = lambda head: None
         """Told before another craft's word puts one on this disk."""
         self._review_at = self._release_at = shared.io.now
+        self._unsure_at: dict[int, float] = {}
         self._passed: tuple[int, list[tuple[Held, Summary]]] = 0, []
         """The heads that others had gone beyond, after so many changes of the replica."""
 
@@ -139,9 +143,19 @@ class Keeper(Part):
                 and replica.contains(head, held.head)
             ]  # fmt: skip
             self._passed = replica.changes, passed
-        forked = {craft for craft, keys in replica.head_keys.items() if len(keys) > 1}
-        latest = {name for held in self._ledger.held.values() for name in held.pieces}
-        self._ledger.cold.trim({*forked, *replica.missing}, latest)
+        self._trim()
+
+    def _trim(self) -> None:
+        now, members, replica = self._io.now, self._members, self._replica
+        forked = (craft for craft, keys in replica.head_keys.items() if len(keys) > 1)
+        calling = members.serving(dict(members.noted(RollCall)))
+        calling += [members.me] * (self._ledger.state.call is not None)
+        retired = filter(members.is_unaccounted, members.roster.retired)
+        self._unsure_at |= dict.fromkeys((*forked, *replica.missing, *calling, *retired), now)
+        self._unsure_at |= dict.fromkeys(members.yet_to_hand_over, now)
+        self._unsure_at = {c: at for c, at in self._unsure_at.items() if now - at < _UNSURE_S}
+        self._ledger.cold.unsure = {*self._unsure_at}
+        self._ledger.cold.trim(name for held in self._ledger.held.values() for name in held.pieces)
 
     def _release(self, held: Held, beyond: Summary) -> None:
         stream, last = held.head.stream, held.head.counts.links[-1]

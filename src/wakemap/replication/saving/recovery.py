@@ -74,13 +74,10 @@ class Recovery(Part):
         return self._inquired and not waits
 
     def may_lack_calls_of(self, craft: int) -> bool:
-        """That were saved out of reach. Any craft may have been a retired one's keeper."""
-        members = self._members
-        if craft == members.me or not self.ready:
-            return not self.ready
-        silent_s = max(map(members.silent_s, members.others), default=0.0)
-        is_unheard = silent_s > self._io.now - members.retired_at.get(craft, inf)
-        return is_unheard or craft in self._replica.missing
+        """That were saved out of reach."""
+        return (
+            not self.ready or self._members.is_unaccounted(craft) or craft in self._replica.missing
+        )
 
     def on_pulled(self, extent: wire.Extent, asked_at: float) -> None:
         if self._pulled_at < inf or extent == wire.Extent.NEARLY_ALL:

@@ -113,6 +113,8 @@ class Writer(Part):
             batch.done(calls.PENDING if waits else batch.instead)
         elif self._has_outstayed(batch):
             batch.done(calls.OUTSTAYED)
+        elif not self._guests.has_room(batch.call):
+            batch.done(calls.NO_ROOM)
         elif self._io.disk_is_slow:
             batch.done(calls.SLOW_DISK)
         else:

@@ -10,7 +10,7 @@ A craft keeps the pages that `saving.pages` says, and the newest pieces that it 
 given. `saving.fetching` finds the rest.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import lru_cache
 from itertools import islice
@@ -33,7 +33,7 @@ from wakemap.replication.state.links import (
 from wakemap.replication.state.streams import owner, round_of
 
 MOST_PIECES = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
-_FORKED_FACTOR = 4  # So many times more while heads await a mend, which may need any of them.
+_SINGLE_FEEDS = 4  # A craft has a few sensors.
 BLOCK, LEVELS = 8, 6
 """So many blocks of guests make the next, up to three days of them."""
 _MOST_LINKS = 4096  # Only a bound on memory.
@@ -126,7 +126,9 @@ class Cold:
         self.links: dict[bytes, Link] = {}
         self.inherited: set[bytes] = {*msgpack.decode(records.get(_INHERITED, msgpack.encode(())))}
         """The pieces that retired craft have handed over. They take no room from the others."""
-        self._trimmed = 0
+        self.unsure: set[int] = set()
+        """The craft that are known to have another history, or may well have one out of reach."""
+        self._trimmed = 0, set[int]()
 
     def __contains__(self, name: bytes) -> bool:
         return name in self.items or name in self.links
@@ -191,24 +193,33 @@ class Cold:
             self.put(name, data, is_spare=True)
         return [*pages]
 
-    def trim(self, in_use: set[int], latest: Iterable[bytes]) -> None:
-        """Spares the pieces of the `latest` saves. Guests go first if a block has them; then the
-        oldest of the craft that has most, so that it pushes out no other's."""
-        if self._trimmed == self.serial:
+    def trim(self, latest: Iterable[bytes]) -> None:
+        """Spares the pieces of the `latest` saves, and all that a mend may be awaited for.
+
+        Of the rest, the oldest of the craft that has most go, so that it pushes out no other's.
+        """
+        if self._trimmed == (self.serial, self.unsure):
             return
-        most = MOST_PIECES * (_FORKED_FACTOR if in_use else 1)
         staying = self.inherited.union(latest)
-        pieces = [name for name in self.items if not (is_page(name) or name in staying)]
-        spare = (name for name in pieces if any(map(self.items.__contains__, _blocks_around(name))))
-        for name in [*islice(spare, max(len(pieces) - most, 0))]:
-            self.drop(name)
-        pieces = [name for name in pieces if name in self.items]
+        loose = (name for name in self.items if not (is_page(name) or name in staying))
+        pieces, in_blocks = list[bytes](), defaultdict[bytes, list[bytes]](list)
+        for name in (name for name in loose if craft_of(name) not in self.unsure):
+            has_block = any(map(self.items.__contains__, _blocks_around(name)))
+            (in_blocks[name[8:]] if has_block else pieces).append(name)
+        self._trim_guests([*in_blocks.values()])
         counts = Counter(map(craft_of, pieces))
-        while len(pieces) > most:
+        while len(pieces) > MOST_PIECES:
             counts[craft := counts.most_common(1)[0][0]] -= 1
             oldest = next(place for place, name in enumerate(pieces) if craft_of(name) == craft)
             self.drop(pieces.pop(oldest))
-        self._trimmed = self.serial
+        self._trimmed = self.serial, {*self.unsure}
+
+    def _trim_guests(self, feeds: list[list[bytes]]) -> None:
+        """Those that a block has. A feed's first ones stay, since repeats come first."""
+        share = MOST_PIECES // min(len(feeds) or 1, _SINGLE_FEEDS)
+        for age, names in enumerate(reversed(feeds)):
+            for name in names[share * (age < _SINGLE_FEEDS) :]:
+                self.drop(name)
 
     def drop(self, name: bytes) -> None:
         del self.items[name]
