@@ -364,10 +364,12 @@ class Craft:
                 self._on_notes(craft, address, message)
             case wire.Append() | wire.Keep() if not self._able():
                 reply(address, wire.Pong(None, False))
+                if message.relay and not self.face.retired:
+                    self._keeper.pass_on(craft, address, message)
             case wire.Append() | wire.Keep():
                 self._keeper.on_save(craft, address, message)
             case wire.Published():
-                self._saves.on_published(message)
+                self._saves.on_published(craft, message)
             case wire.Ping():
                 here = self.members.my_machine, self.members.my_kernel
                 reply(address, wire.Pong(message.stamp_ms, self._able(), *here))

@@ -55,6 +55,7 @@ class Face(Part):
         self.cards: Mapping[int, Card] = shared.members.cards
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
         self.awaited: Callable[[], list[int]] = recovery.awaited
+        self.awaited_sponsors: Callable[[], list[int]] = shared.members.awaited_sponsors
         self.silent: Callable[[], list[int]] = shared.members.silent
         self.silent_s: Callable[[int], float] = shared.members.silent_s
         self.sure_of: Callable[[int, bool], bool] = shared.members.sure_of

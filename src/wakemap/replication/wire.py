@@ -161,6 +161,8 @@ class Append(_AboutVersion, tag=6):
     """Those that have it, beside the sender."""
     relay: bool = False
     """The sender reaches too few craft, so the keeper is to finish the save."""
+    is_holder: bool = True
+    """False from a relay whose own disk fails."""
 
     @property
     def is_afresh(self) -> bool:
@@ -175,6 +177,7 @@ class Keep(_Message, tag=7):
     pieces: Pieces = ()
     holders: tuple[CraftId, ...] = ()
     relay: bool = False
+    is_holder: bool = True
 
 
 class Kept(_AboutVersion, tag=8):

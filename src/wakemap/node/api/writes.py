@@ -135,8 +135,16 @@ class Writes:
             )
         else:
             why = "this craft cannot reach two others that can keep a batch; retry later"
-            why += self._monitor.trouble
+            why += self._trouble
         raise Refusal(503, why, state=State.REFUSED)
+
+    @property
+    def _trouble(self) -> str:
+        craft = self._driver.craft
+        if not (awaited := craft.awaited_sponsors()):
+            return self._monitor.trouble
+        names = ", ".join(map(craft.roster.name, awaited[:3]))
+        return f". Added craft are no keepers yet: start or retire {names}"
 
     async def put_batch(self, request: web.Request) -> web.Response:
         """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice.
@@ -152,7 +160,7 @@ class Writes:
             outcome = self._shed(feed, number) or await self._save(request, feed, number, remarks)
         if outcome.state != State.SAVED:
             waits = outcome.state in (State.PENDING, State.REFUSED)
-            why = outcome.why + self._monitor.trouble * waits
+            why = outcome.why + self._trouble * waits
             sure = {"counted": False} if outcome == ENDED else {}
             raise Refusal(_STATUS[outcome.state], why, state=outcome.state, **sure)
         place = {"stream": stream_name(outcome.stream), "n": outcome.n if outcome.placed else None}

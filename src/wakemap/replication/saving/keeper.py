@@ -53,6 +53,31 @@ class Keeper(Part):
             self._saves.start(held, 0.0 if owner(stream) == self._members.me else self._wait_s)
 
     def on_save(self, craft: int, address: str, save: wire.Append | wire.Keep) -> None:
+        name, new = self._read(craft, save)
+        if new:
+            self.take(new, save.pieces)
+        is_held = bool(new) or self._holds(name)
+        if is_held and save.relay:
+            self._saves.hurry(name[0])
+        reply = wire.Kept(*name) if is_held else self._refusal(save)(*name)
+        self._io.when_durable(partial(self._peers.parcels.send, address, reply))
+        if is_held and not new and self._saves.is_published(name[0]):
+            self._peers.parcels.send(address, wire.Published(*name))
+
+    def pass_on(self, craft: int, address: str, save: wire.Append | wire.Keep) -> None:
+        """Relays a save that this disk cannot take."""
+        name, new = self._read(craft, save)
+        if self._holds(name):
+            self._saves.hurry(name[0])
+        elif new:
+            self._saves.pass_on(new, save.pieces)
+        else:
+            self._peers.parcels.send(address, self._refusal(save)(*name))
+
+    def _read(
+        self, craft: int, save: wire.Append | wire.Keep
+    ) -> tuple[tuple[int, int, int], Held | None]:
+        """Its name; and the save, unless it is held already or starts from a head that is not."""
         new: Held | None
         if isinstance(save, wire.Keep):
             head = self._codec.read_summary(save.whole)
@@ -60,17 +85,12 @@ class Keeper(Part):
         else:
             name = save.stream, save.epoch, save.n
             new = None if self._holds(name) else next(self._rebuilt(save), None)
-        if new:
-            self.take(replace(new, holders=frozenset({craft, *save.holders})), save.pieces)
-        is_held = bool(new) or self._holds(name)
-        if is_held and save.relay:
-            self._saves.hurry(name[0])
-        is_afresh = isinstance(save, wire.Append) and any(its.afresh for its in save.advances)
-        refusal = wire.StillNeedWhole if is_afresh and self._reach.short_range else wire.NeedWhole
-        reply = wire.Kept(*name) if is_held else refusal(*name)
-        self._io.when_durable(partial(self._peers.parcels.send, address, reply))
-        if is_held and not new and self._saves.is_published(name[0]):
-            self._peers.parcels.send(address, wire.Published(*name))
+        holders = frozenset([*save.holders, *[craft] * save.is_holder])
+        return name, new and replace(new, holders=holders)
+
+    def _refusal(self, save: wire.Append | wire.Keep) -> type[wire.NeedWhole]:
+        is_afresh = isinstance(save, wire.Append) and save.is_afresh
+        return wire.StillNeedWhole if is_afresh and self._reach.short_range else wire.NeedWhole
 
     def _holds(self, name: tuple[int, int, int]) -> bool:
         held = self._ledger.held.get(name[0])

@@ -61,11 +61,21 @@ class Placement(Part):
         if len(holders) <= QUORUM:
             return False
         members = self._members
-        if len({*map(self._machine, holders)}) > 1:
+        if self.are_apart(holders):
             return True
         has_saved = origin in self._replica.head_keys
         spared_from = (has_saved and members.roster.founders) or inf
         return not members.spans_machines and min(members.unplaced(), default=inf) >= spared_from
+
+    def are_apart(self, holders: Iterable[int]) -> bool:
+        return len({*map(self._machine, holders)}) > 1
+
+    def relays(self) -> list[int]:
+        """Craft in reach whose disks fail, if there are others that only they may reach."""
+        peers, members = self._peers, self._members
+        unable = sorted(filter(peers.cannot_keep, peers.up))[:KEEPERS]
+        beyond = (craft for craft in members.admitted if craft not in peers.up)
+        return unable if unable and not all(map(members.is_silent, beyond)) else []
 
     def can_save(self, origin: int) -> bool:
         """With its keepers, or through them."""
@@ -73,7 +83,10 @@ class Placement(Part):
         if self.are_enough({members.me, *keepers}, origin):
             return True
         heard = filterfalse(members.is_silent, members.admitted)
-        return bool(keepers) and self.are_enough({members.me, *keepers, *heard}, origin)
+        if not keepers:
+            relays = self.relays()
+            return bool(relays) and self.are_enough({members.me, *heard} - {*relays}, origin)
+        return self.are_enough({members.me, *keepers, *heard}, origin)
 
     def _machine(self, craft: int) -> int:
         """A craft whose card has not come yet may be on this one."""

@@ -3,8 +3,12 @@
 A *tail* is a head on this disk that is not known to be published. Whoever holds one finishes it:
 the craft that made it at once, and a keeper when it is asked to relay, or has waited in vain. It is
 sent unchanged, to any keepers in reach. A try that fails is repeated later, and never sooner.
+
+A keeper whose disk fails still passes a tail on, and does not count itself. Where the fleet has
+several machines, each keeper's disk names holders on two, so that it can finish the save anywhere.
 """
 
+import dataclasses
 from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
@@ -35,8 +39,12 @@ _GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
 class _Tail:
     held: Held
     holders: set[int]
+    after_s: float
+    """For which it is left to others."""
+    pieces: wire.Pieces = ()
+    """Of one that this disk was not given."""
     due_at: float = inf
-    """Of the next try. There is none before this disk has it."""
+    """Of the next try. There is none before this disk has it, or has failed to take it."""
     heeds_until: float = inf
     """So long, a keeper leaves it to an origin that is delayed. Its help would add to the load."""
     tries: int = 0
@@ -65,18 +73,33 @@ class Saves(Part):
         if self._replica.knows(held.head):
             self.tails.pop(held.head.stream, None)
             return
-        tail = self.tails[held.head.stream] = _Tail(held, {*held.holders, self._members.me})
-        self._io.when_durable(partial(self._on_durable, tail, after_s))
+        holders = {*held.holders} - {self._members.me}
+        tail = self.tails[held.head.stream] = _Tail(held, holders, after_s)
+        self._io.when_durable(partial(self._on_durable, tail))
+
+    def pass_on(self, held: Held, pieces: wire.Pieces) -> None:
+        old = self.tails.get(stream := held.head.stream)
+        if not old or old.held.head.name < held.head.name:
+            holders = {*held.holders} - {self._members.me}
+            self.tails[stream] = _Tail(held, holders, 0.0, pieces, self._io.now, self._io.now)
+            self._go_on(self.tails[stream])
 
     def hurry(self, stream: int) -> None:
         if (tail := self.tails.get(stream)) and not (tail.tries or tail.is_published):
-            self._io.when_durable(partial(self._on_durable, tail, 0.0))
+            tail.after_s = 0.0
+            self._go_on(tail)
 
-    def _on_durable(self, tail: _Tail, after_s: float) -> None:
-        if not tail.is_published:
-            tail.due_at = min(tail.due_at, self._io.now + after_s)
-            tail.heeds_until = min(tail.heeds_until, self._io.now + _HEEDED_WAITS * after_s)
+    def _on_durable(self, tail: _Tail) -> None:
+        tail.holders.add(self._members.me)
         self._go_on(tail)
+
+    def _schedule(self, tail: _Tail) -> None:
+        has_failed = self._io.disk_is_slow and bool(tail.held.holders)
+        if (self._members.me in tail.holders or has_failed) and not (
+            tail.tries or tail.is_published
+        ):
+            tail.due_at = min(tail.due_at, self._io.now + tail.after_s)
+            tail.heeds_until = min(tail.heeds_until, self._io.now + _HEEDED_WAITS * tail.after_s)
 
     def is_busy(self, craft: int) -> bool:
         """Whether this disk has a tail of that craft."""
@@ -95,6 +118,7 @@ class Saves(Part):
 
     def _go_on(self, tail: _Tail) -> None:
         now, origin = self._io.now, owner(tail.held.head.key)
+        self._schedule(tail)
         if self._is_over(tail) or self._members.retired or not (tail.tries or now >= tail.due_at):
             return
         if tail.is_published:
@@ -102,7 +126,8 @@ class Saves(Part):
                 self._offer(tail.held)
             return
         if self._placement.are_enough(tail.holders, origin):
-            self._publish(tail)
+            if self._has_noted_machines(tail):
+                self._publish(tail)
             return
         if not tail.tries and now < tail.heeds_until and self._is_delayed(origin):
             return
@@ -111,6 +136,12 @@ class Saves(Part):
             keepers -= tail.holders
         if tail.held.holders and tail.tries < _TRIES_WITH_ONE[self._reach.short_range]:
             keepers = self._likeliest(tail, keepers)
+        if not self._placement.are_apart(tail.holders) and self._members.spans_machines:
+            keepers = {
+                k for k in keepers if self._placement.are_apart({*tail.holders, k})
+            } or keepers
+        if self._needs_relay(tail):
+            keepers.update(self._placement.relays())
         if now < tail.due_at:
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
@@ -119,6 +150,19 @@ class Saves(Part):
             tail.due_at, tail.tries = now + min(retry_s, self._reach.patience_s), tail.tries + 1
         for keeper in sorted(keepers):
             self._ask(tail, keeper)
+
+    def _has_noted_machines(self, tail: _Tail) -> bool:
+        """A relay on its origin's machine got the tail before any other machine had it."""
+        held, me, are_apart = tail.held, self._members.me, self._placement.are_apart
+        is_kept = owner(held.head.key) != me and self._ledger.held.get(held.head.stream) is held
+        if not (is_kept and held.holders) or self._io.disk_is_slow:
+            return True
+        if are_apart(tail.holders) and not are_apart({me, *held.holders}):
+            tail.holders.discard(me)
+            tail.held = dataclasses.replace(held, holders=frozenset(tail.holders))
+            self._ledger.hold(tail.held)
+            self._io.when_durable(partial(self._on_durable, tail))
+        return me in tail.holders
 
     def _is_delayed(self, craft: int) -> bool:
         """It lives, and only the radio holds it up. One that calls the roll may lack the tail."""
@@ -184,8 +228,9 @@ class Saves(Part):
     def _message(self, tail: _Tail, keeper: int) -> wire.Message:
         held, codec = tail.held, self._codec
         head, key = held.head, (held.head.stream, keeper)
-        pieces = self._ledger.cold.named(held.pieces)
-        rest = pieces, tuple(sorted(held.holders - {self._members.me})), self._needs_relay(tail)
+        pieces, me = tail.pieces or self._ledger.cold.named(held.pieces), self._members.me
+        holders = held.holders if self._placement.are_apart((me, keeper)) else tail.holders
+        rest = pieces, tuple(sorted(holders - {me})), self._needs_relay(tail), me in tail.holders
         missed, misfits = self._missed(held, self._acknowledged.get(key)), self._misfits[key]
         if keeper in tail.holders and not misfits and self._reach.short_range:
             return wire.Append(*head.name, [], (), *rest[1:])
@@ -228,7 +273,9 @@ class Saves(Part):
             if tail:
                 self._ask(tail, craft)
 
-    def on_published(self, published: wire.Published) -> None:
+    def on_published(self, craft: int, published: wire.Published) -> None:
+        if self._peers.cannot_keep(craft):  # It has only relayed, and so says no more than this.
+            self._on_answered(craft, published.stream)
         if (tail := self._current(published)) and not tail.is_published:
             self._take(tail)
 

@@ -13,7 +13,6 @@ given. `saving.fetching` finds the rest.
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import lru_cache
-from itertools import islice
 
 from msgspec import msgpack
 

@@ -1,0 +1,72 @@
+"""Keepers whose disks fail, that share a machine, or that are not admitted yet."""
+
+from dataclasses import replace
+from itertools import permutations
+
+import pytest
+from replication.script import LINKS, Script
+
+
+def behind(s, relay):
+    """The origin reaches no other."""
+    s.cut(way for way in permutations(s.hosts, 2) if s.origin in way and relay not in way)
+    s.wait(10)
+
+
+@LINKS
+def test_a_relay_whose_disk_is_full_passes_saves_on(in_range):
+    s = Script(5, in_range)
+    behind(s, relay := s.hosts[1])
+    relay.disk_full = True
+    for number in range(2, 6):
+        assert s.decide(s.feed, number) == "saved"
+    s.restart(s.origin)
+    assert s.decide(s.feed, 6) == "saved"
+    s.fresh()
+    relay.disk_full = False
+    s.lose_disks(s.origin, relay)
+    s.end(batches=7)
+
+
+def test_a_keeper_whose_disk_has_failed_to_take_a_tail_holds_up_no_roll_call():
+    s = Script(5)
+    behind(s, relay := s.hosts[1])
+    relay.disk_full = True
+    s.send(s.feed, 2)
+    s.wait(0.5)
+    s.lose_disks(s.origin)
+    s.mend()
+    assert s.decide(s.feed, 2) == "saved"
+    assert s.ready(s.origin, 20)
+    assert s.counted(s.origin) == 2
+
+
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_a_keeper_publishes_a_saved_batch_while_the_only_other_machine_is_off(is_relayed):
+    s = Script(5)
+    s.stop(*s.hosts)
+    for host in s.hosts:
+        host.settings = replace(host.settings, machine=int(host.me == 4))
+    s.start(*s.hosts)
+    s.wait(5)
+    s.copies()
+    if is_relayed:
+        behind(s, s.hosts[1])
+    s.fresh()
+    s.stop(*s.hosts)
+    s.mend()
+    s.start(*(back := s.hosts[1:4]))
+    assert s.clock.run_until(lambda: {s.counted(host) for host in back} == {2}, 20)
+
+
+def test_a_craft_names_the_one_that_must_hear_of_added_craft_before_those_can_keep():
+    s = Script(3)
+    s.stop(off := s.hosts[2])
+    s.add()
+    s.wait(10)
+    assert s.origin.craft.face.awaited_sponsors() == [off.me]
+    s.start(off)
+    s.wait(5)
+    s.stop(off)
+    assert not s.origin.craft.face.awaited_sponsors()
+    s.fresh()
