@@ -1,5 +1,6 @@
 """Links and pages, against sets of calls; and scenarios that reach beyond a head's window."""
 
+from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
 from itertools import count
@@ -16,7 +17,7 @@ from wakemap.replication.saving import origin, pages, writer
 from wakemap.replication.state import cold as cold_module
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, Missing
-from wakemap.replication.state.links import Call
+from wakemap.replication.state.links import Call, Link
 from wakemap.replication.state.streams import new_stream
 
 
@@ -100,6 +101,16 @@ def test_without_some_pages_heads_are_compared_rightly_or_not_at_all(seed):
         with suppress(Missing):
             is_within = past.heads[other][1] <= past.heads[head][1]
             assert heads.contains(past.cold, head, other) == is_within
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_link_knows_how_far_each_feed_got_whichever_are_idle(seed):
+    random, link, reached = Random(seed), Link(new_stream(7, 0, Random(0))), Counter()
+    for _ in range(150):
+        reached[serial := random.randint(1, 40)] += 1
+        link = link.with_idle(random.choice((0, 0, 3))).with_own(serial, 1, 0)
+        assert [*map(link.reached, range(42))] == [reached[serial] for serial in range(42)]
+    assert link.idle
 
 
 def test_a_boot_costs_gossip_under_20_bytes_more_than_a_batch():
@@ -226,6 +237,7 @@ def test_a_sensor_that_opens_a_feed_for_each_batch_leaves_its_head_small():
         s.fresh()
     head = s.origin.craft.face.readings[0].heads[0]
     assert len(toy.CODEC.whole(structs.replace(head, body=b"")).data) < 4000
+    assert head.stream == s.feed.stream  # So it seals no page, however long it goes on.
     assert s.put(first, 1) == s.put(s.feed, 1) == "saved"
     s.end(batches=702)
 

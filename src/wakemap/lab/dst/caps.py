@@ -11,6 +11,7 @@ _SMALL = {
     "saving.pages._SPARE_PAGES": (0, 8),
     "state.cold._MOST_LINKS": (8,),
     "state.replica._MOST_DROPPED": (16,),
+    "state.registers._BUSY_FEEDS": (1, 2, 4),
     "saving.pages._WARDS": (2,),
     "saving.writer._HEAVIEST_LINK": (10, 16),
     "saving.writer._MOST_UNFINISHED": (2,),

@@ -24,7 +24,7 @@ from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing, fine_name, head_name, own_name
-from wakemap.replication.state.links import Calls, Chain, Link, depth_of, union
+from wakemap.replication.state.links import Calls, Chain, depth_of, union
 from wakemap.replication.state.registers import Summary, Whole
 from wakemap.replication.state.streams import epoch_of, home
 
@@ -185,7 +185,7 @@ class Mending(Part):
                 total.calls.append(part)
                 total.bodies.append(head.body)
         for link in whole.links.values():
-            part = Calls({link.stream: Link(link.stream, link.own, link.rows, link.feeds)})
+            part = Calls({link.stream: structs.replace(link, batches=link.own, guests=())})
             if link.own and not link.term and total.fits(part):
                 total.calls.append(part)
                 self._add_piece(total, own_name(link))

@@ -77,6 +77,14 @@ class Guests(Struct, frozen=True, array_like=True, gc=False):
             yield Call(self.stream, self.serial, number), rows
 
 
+class Idle(NamedTuple):
+    """Consecutive feeds with equally many batches, as from a sensor that opens one for each."""
+
+    first: Number
+    last: Number
+    batches: Count
+
+
 class Link(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     stream: Stream
     batches: Count = 0
@@ -91,6 +99,8 @@ class Link(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """Format 5 forgot the feeds below this serial."""
     open_from: Number = 0
     """It had ended those below this one, and may have told their sensors to use another."""
+    idle: tuple[Idle, ...] = ()
+    """Feeds that have not written for a while, by serial. An entry in `feeds` comes first."""
 
     @property
     def tip(self) -> Tip:
@@ -103,7 +113,8 @@ class Link(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
 
     @property
     def weight(self) -> int:
-        return 8 + len(self.feeds) + sum(3 + len(run.rows) // 4 for run in self.guests)
+        guests = sum(3 + len(run.rows) // 4 for run in self.guests)
+        return 8 + len(self.feeds) + len(self.idle) + guests
 
     @property
     def rounds(self) -> list[int]:
@@ -111,7 +122,24 @@ class Link(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         return [round_of(self.stream), *(round_of(run.stream) for run in self.guests)]
 
     def reached(self, serial: int) -> int:
-        return next((batches for its, batches in reversed(self.feeds) if its == serial), 0)
+        for its, batches in reversed(self.feeds):
+            if its == serial:
+                return batches
+        return next((run.batches for run in self.idle if run.first <= serial <= run.last), 0)
+
+    def with_idle(self, count: int) -> "Link":
+        """With so many of its first `feeds` moved there."""
+        runs = [*self.idle]
+        for serial, batches in self.feeds[:count]:
+            before = [r._replace(last=min(r.last, serial - 1)) for r in runs if r.first < serial]
+            after = [r._replace(first=max(r.first, serial + 1)) for r in runs if r.last > serial]
+            new = Idle(serial, serial, batches)
+            if before and before[-1][1:] == (serial - 1, batches):
+                new = new._replace(first=before.pop().first)
+            if after and after[0][::2] == (serial + 1, batches):
+                new = new._replace(last=after.pop(0).last)
+            runs = [*before, new, *after]
+        return replace(self, feeds=self.feeds[count:], idle=(*runs,))
 
     def has(self, call: Call) -> bool:
         if call.stream == self.stream and call.number <= self.reached(call.serial):
@@ -220,6 +248,9 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
             last = last.with_guest(call, rows - self.rows)
         links = *self.links[:-1], last
         return replace(self, links=links, n=self.n + 1, rows=rows, batches=self.batches + 1)
+
+    def with_idle(self, count: int) -> "Chain":
+        return replace(self, links=(*self.links[:-1], self.links[-1].with_idle(count)))
 
     def reserving(self, call: Call, rows: int) -> "Chain":
         """With a repeat of a call that it holds, which has so many rows."""

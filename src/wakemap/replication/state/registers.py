@@ -56,9 +56,10 @@ _NEW_FEED, _GUEST, _LINK, _SETTLE = range(1, 5)
 _SEVERAL, _NOTES = 5, 69
 """From the first of these up to the second, it stands for 2 to 65 usual batches."""
 _NEXT_GUEST = 70
-_RESERVE = 71
+_RESERVE, _IDLE = 71, 72
 _FEEDS = 128
 """From here on, it names one of the boot's feeds."""
+_BUSY_FEEDS = 16  # At twice as many, a boot takes the others for idle.
 
 
 def usual_batches(step: bytes) -> int:
@@ -271,6 +272,7 @@ _R = TypeVar("_R", bound=Register)
 
 _summary_decoder = msgpack.Decoder(tuple[Chain, bytes, bytes | None])
 _feed_decoder = msgpack.Decoder(tuple[Number, bytes])
+_idle_decoder = msgpack.Decoder(tuple[Count, Number, bytes])
 _guest_decoder = msgpack.Decoder(tuple[Stream, Number, Count, bytes])
 _reserve_decoder = msgpack.Decoder(tuple[Stream, Number, Count, Serial])
 _link_decoder = msgpack.Decoder(tuple[Count, Serial, Beside, Step])
@@ -340,6 +342,10 @@ class Codec:
             return USUAL_STEP + change
         if call.serial in serials[: 256 - _FEEDS]:
             return bytes([_FEEDS + serials.index(call.serial)]) + change
+        if len(serials) >= 2 * _BUSY_FEEDS:
+            return bytes([_IDLE]) + msgpack.encode(
+                (len(serials) - _BUSY_FEEDS, call.serial, change)
+            )
         return bytes([_NEW_FEED]) + msgpack.encode((call.serial, change))
 
     def usual_step(self, old: Summary, count: int, body: bytes) -> bytes:
@@ -429,6 +435,9 @@ class Codec:
         else:
             if kind == _NEW_FEED:
                 serial, change = _feed_decoder.decode(change)
+            elif kind == _IDLE:
+                idle, serial, change = _idle_decoder.decode(change)
+                chain = chain.with_idle(idle)
             elif 0 <= kind - _FEEDS < len(link.feeds):
                 serial = link.feeds[kind - _FEEDS][0]
             else:
