@@ -6,6 +6,10 @@ from itertools import permutations
 import pytest
 from replication.script import LINKS, Script
 
+from wakemap.lab.dst import toy
+from wakemap.replication import wire
+from wakemap.replication.saving import saves
+
 
 def behind(s, relay):
     """The origin reaches no other."""
@@ -70,3 +74,17 @@ def test_a_craft_names_the_one_that_must_hear_of_added_craft_before_those_can_ke
     s.stop(off)
     assert not s.origin.craft.face.awaited_sponsors()
     s.fresh()
+
+
+def test_a_keeper_that_is_behind_is_not_spared_for_one_that_never_answers(monkeypatch):
+    """That one still answers pings. The channel is too full for needless long messages."""
+    s = Script(4, codec=toy.bulky(4000))
+    _, mute, behind_ = s.keepers
+    s.fresh(20)
+    monkeypatch.setattr(saves, "_FULL", -1.0)
+    s.lose_disks(behind_)
+    s.wait(5)
+    s.network.drops = lambda _, target, message: (
+        target == mute.address and isinstance(message, wire.Append | wire.Keep)
+    )
+    assert s.decide(s.feed, 2) == "saved"

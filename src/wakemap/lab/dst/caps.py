@@ -28,7 +28,7 @@ _SMALL = {
 
 
 def are_links_light() -> bool:
-    """If so, a storm leaves the pieces of hundreds of boots."""
+    """If so, a storm leaves the heads and pieces of hundreds of boots."""
     return writer._HEAVIEST_LINK in _SMALL["saving.writer._HEAVIEST_LINK"]
 
 

@@ -10,12 +10,15 @@ from wakemap.replication.craft import Craft
 from wakemap.replication.state.cold import is_page
 
 _FOLLOWED = (dict, list, tuple, set, frozenset, deque, partial, MethodType)
-_BESIDE_EACH = 130  # Its name, two objects' headers, and a place in a dict.
+_BESIDE_A_PAGE = 130  # Its name, two objects' headers, and a place in a dict.
 
 
-def footprint_bytes(craft: Craft, with_pieces: bool = True) -> int:
+def footprint_bytes(craft: Craft, with_ledger: bool = True) -> int:
     """All that is reachable through containers and the core's own objects, but for pages."""
     seen, total = {id(craft)}, 0
+    cold = craft.replica.cold
+    if not with_ledger:
+        seen |= {id(craft._ledger), id(cold), *map(id, craft._ledger.held.values())}
     stack: list[object] = [craft]
     while stack:
         thing = stack.pop()
@@ -26,6 +29,5 @@ def footprint_bytes(craft: Craft, with_pieces: bool = True) -> int:
                 if id(part) not in seen and not isinstance(part, type):
                     seen.add(id(part))
                     stack.append(part)
-    cold = craft.replica.cold.items.items()
-    apart = (data for name, data in cold if is_page(name) or not with_pieces)
-    return total - sum(len(data) + _BESIDE_EACH for data in apart)
+    pages = (data for name, data in cold.items.items() if is_page(name) and with_ledger)
+    return total - sum(len(data) + _BESIDE_A_PAGE for data in pages)

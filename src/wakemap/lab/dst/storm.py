@@ -173,7 +173,7 @@ class Storm:
         for host in fleet.serving:
             if craft := host.craft:
                 fleet.checker.check_all_answered(craft, self._clock.now - answer_s)
-                size = footprint_bytes(craft, with_pieces=not caps.are_links_light())
+                size = footprint_bytes(craft, with_ledger=not caps.are_links_light())
                 if size > _BASE_BYTES + _BYTES_PER_CRAFT * len(fleet.sensors):
                     raise Violation(f"unbounded: {host} holds {size} bytes")
 

@@ -31,6 +31,7 @@ _WHOLE = 2
 _LOADED, _FULL = 0.25, 0.45  # Of a radio's time.
 _HEEDED_WAITS = 12
 _TRIES_WITH_ONE = 2, 5  # The second on radios, where another keeper needs a long letter first.
+_TRIES_WITHOUT_SPARES = 5
 _SPARE_S = 30.0  # Between long messages to a keeper that keeps falling behind.
 _GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
 
@@ -211,7 +212,9 @@ class Saves(Part):
             remember(self._long_at, keeper, self._io.now, _MOST_REMEMBERED)
 
     def _is_spare(self, tail: _Tail, keeper: int) -> bool:
-        """It has fallen behind, and enough others have not."""
+        """It has fallen behind, and enough others have not. But those may be heard, yet deaf."""
+        if tail.tries > _TRIES_WITHOUT_SPARES:
+            return False
         held, stream = tail.held, tail.held.head.stream
 
         def follows(craft: int) -> bool:
@@ -230,19 +233,19 @@ class Saves(Part):
         head, key = held.head, (held.head.stream, keeper)
         pieces, me = tail.pieces or self._ledger.cold.named(held.pieces), self._members.me
         holders = held.holders if self._placement.are_apart((me, keeper)) else tail.holders
-        rest = pieces, tuple(sorted(holders - {me})), self._needs_relay(tail), me in tail.holders
+        rest = tuple(sorted(holders - {me})), self._needs_relay(tail), me in tail.holders
         missed, misfits = self._missed(held, self._acknowledged.get(key)), self._misfits[key]
         if keeper in tail.holders and not misfits and self._reach.short_range:
-            return wire.Append(*head.name, [], (), *rest[1:])
+            return wire.Append(*head.name, [], (), *rest)
         may_hold = self._reach.short_range and owner(head.key) in self._replica.head_keys
         if not misfits and (missed or (may_hold and not held.advances)):
-            return wire.Append(*head.name, missed, *rest)
+            return wire.Append(*head.name, missed, pieces, *rest)
         piece = (head.fine is not None and held.piece == head.fine) or packed(codec, held.piece)
         if misfits < _WHOLE and held.advances and head.fine is not None:
             fine = codec.diff(head.body, head.fine)
             afresh = replace(held.advances[-1], fine=fine, piece=piece, afresh=True)
-            return wire.Append(*head.name, [afresh], *rest)
-        return wire.Keep(codec.whole(head), piece, *rest)
+            return wire.Append(*head.name, [afresh], pieces, *rest)
+        return wire.Keep(codec.whole(head), piece, pieces, *rest)
 
     def _missed(self, held: Held, acknowledged: int | None) -> list[wire.Advance]:
         """Nothing if they do not reach back so far. A new keeper may well have all but the last."""
