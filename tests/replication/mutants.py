@@ -419,7 +419,7 @@ MUTANTS = {
         Calls, "overlaps", always(False), restores.test_a_fork_is_mended_although_its_craft_is_gone
     ),
     "a token is checked by names": Swap(
-        Replica, "reflects", by_count, reads.test_the_one_exception_loses_nothing_and_fools_no_token
+        Replica, "shows", by_count, reads.test_the_one_exception_loses_nothing_and_fools_no_token
     ),
     "heads are mended": Swap(
         Mending, "try_for", always(None), restores.test_a_fork_is_mended_although_its_craft_is_gone

@@ -595,6 +595,7 @@ def test_a_lost_disk_answers_without_a_history_whose_page_is_on_no_disk():
     s.lose_disks(s.origin)
     s.mend()
     assert s.ready(s.origin, 60)
+    s.wait(10)
     assert not any(s.ready(host) for host in side)  # Their reads would go backwards.
     s.stop(*side)
     s.end(batches=8)
