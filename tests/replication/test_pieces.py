@@ -41,7 +41,7 @@ def test_any_number_of_repeats_leave_no_row_off_the_map(fault, monkeypatch):
     s.start(*[s.origin] * (fault == "retired"))
     s.end(batches=129)
     s.wait(70)
-    assert fault == "retired" or len(pieces_in(s.taker.disk.records)) < 20
+    assert fault == "retired" or len(pieces_in(s.taker.disk.records)) < 40
 
 
 def test_after_a_rollback_that_leaves_no_trace_a_feed_s_first_guests_stay_single(monkeypatch):

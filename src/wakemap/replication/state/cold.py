@@ -214,11 +214,16 @@ class Cold:
         self._trimmed = self.serial, {*self.unsure}
 
     def _trim_guests(self, feeds: list[list[bytes]]) -> None:
-        """Those that a block has. A feed's first ones stay, since repeats come first."""
+        """Those that a block has. A feed's first ones stay, since repeats come first, and so do
+        the smaller blocks that lead from them to the start of a larger one."""
         share = MOST_PIECES // min(len(feeds) or 1, _SINGLE_FEEDS)
         for age, names in enumerate(reversed(feeds)):
-            for name in names[share * (age < _SINGLE_FEEDS) :]:
-                self.drop(name)
+            seen = Counter[int]()
+            for name in names:
+                seen[level := LEVELS - name[3]] += 1
+                room = share // BLOCK**level + 2 * BLOCK * bool(level)
+                if age >= _SINGLE_FEEDS or seen[level] > room:
+                    self.drop(name)
 
     def drop(self, name: bytes) -> None:
         del self.items[name]
