@@ -32,6 +32,7 @@ def after_a_hidden_history(fault, last=75):
     return s
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("fault", ["lost", "retired", "stolen"])
 def test_any_number_of_repeats_leave_no_row_off_the_map(fault, monkeypatch):
     monkeypatch.setattr(cold, "MOST_PIECES", 8)

@@ -36,15 +36,18 @@ def test_on_a_narrow_radio_a_save_begins_with_its_fourth_batch():
 
 @pytest.mark.long
 def test_a_lossy_chain_repeats_steps_without_being_asked():
-    fleet, times_s = chain(10, reach=1), []
-    fleet.network.set_weather(Weather(loss=0.25))
-    with patch("wakemap.replication.spread.listings.Listings.due", return_value=[]):
-        for _ in range(21):
-            fleet.save(fleet.hosts[1], within_s=10)
-            began = fleet.clock.now
-            spreads(fleet, 5)
-            times_s.append(fleet.clock.now - began)
-    assert sorted(times_s)[14] < 2.5
+    """Over six fleets, since the figure of any one lies between 1.6 and 3.3 s."""
+    times_s = []
+    for seed in range(6):
+        fleet = chain(10, reach=1, seed=seed)
+        fleet.network.set_weather(Weather(loss=0.25))
+        with patch("wakemap.replication.spread.listings.Listings.due", return_value=[]):
+            for _ in range(21):
+                fleet.save(fleet.hosts[1], within_s=10)
+                began = fleet.clock.now
+                spreads(fleet, 5)
+                times_s.append(fleet.clock.now - began)
+    assert sorted(times_s)[6 * 15 - 1] < 2.5
 
 
 def test_a_keeper_that_missed_more_than_a_frame_gets_the_oldest_saves_first():
