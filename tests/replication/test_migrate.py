@@ -3,6 +3,7 @@
 import lzma
 from collections import defaultdict
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -107,38 +108,49 @@ STREAM, LATER = joined(0, 1, 7), joined(0, 2, 9)
 OLD_FEED = migrate.feed(STREAM, 1 << 32, 1)
 
 
-def old_summary(stream, term, attempts, feeds, absorbed=()):
+def old_summary(stream, term, attempts, feeds, absorbed=(), ended=(0, 0)):
     """As format 5 stored it. Each feed is its term, serial, batches, last `n` and stream."""
     body = CODEC.diff(b"", np.array(attempts, np.uint32).tobytes())
     table = [(its << 32, *rest) for its, *rest in feeds]
-    data = msgpack.encode(((), (), term << 32, table, body, None, 0, (0, 0, absorbed)))
-    n = len(attempts) - sum(its for _, its in absorbed)
+    data = msgpack.encode(((), (), term << 32, table, body, None, 0, (*ended, absorbed)))
+    n = len(attempts) - ended[1] - sum(its for _, its in absorbed)
     return msgpack.encode(Whole(stream, term << 32, n, data, True))
 
 
-@pytest.mark.parametrize("is_repeated", [True, False])
-@pytest.mark.parametrize("then", ["goes on", "starts another stream", "absorbs the stream"])
-def test_a_tail_that_is_saved_after_an_upgrade_outlives_a_step_back(then, is_repeated):
-    """The earlier release goes on from a backup, and so ends the tail's term without it."""
-    clock, first = Clock(1), (1, 1, 2, 2, 0)
-    network, roster = Network(clock, None), toy.sign_roster(Roster(1, ("a", "b", "c")))
+def boot_upgraded(clock, network, craft, records):
+    roster = toy.sign_roster(Roster(1, ("a", "b", "c")))
     addresses = [f"10.0.0.{craft}:1" for craft in range(3)]
+    disk = Disk(migrate.chained({"state": msgpack.encode({})} | records, [], CODEC))
+    settings = Settings(craft, addresses[craft], craft, roster, addresses)
+    (host := Upgraded(settings, disk, CODEC, clock, network, Unchecked())).boot()
+    return host
 
-    def boot(craft, records):
-        disk = Disk(migrate.chained({"state": msgpack.encode({})} | records, [], CODEC))
-        settings = Settings(craft, addresses[craft], craft, roster, addresses)
-        (host := Upgraded(settings, disk, CODEC, clock, network, Unchecked())).boot()
-        return host
 
+def assert_counts(hosts, due):
+    for host in hosts:
+        reading = host.craft.face.readings[0]
+        assert sorted(i for head in reading.mapped for i in attempts_in(head.body)) == due
+        assert (reading.batches, reading.unmapped_rows) == (len(due), 0)
+
+
+@pytest.mark.parametrize("repeats", [2, 1, 0])
+@pytest.mark.parametrize("then", ["goes on", "starts another stream", "absorbs the stream"])
+def test_a_tail_that_is_saved_after_an_upgrade_outlives_a_step_back(then, repeats):
+    """The earlier release goes on from a backup, and so ends the tail's term without it.
+
+    A sensor that was only ever told `pending` may be told `absent` there, and send the rows anew.
+    """
+    clock, first = Clock(1), (1, 1, 2, 2, 0)
+    boot = partial(boot_upgraded, clock, Network(clock, None))
     floor = old_summary(STREAM, 1, [1, 2], [first])
     tail = old_summary(STREAM, 1, [1, 2, 3], [(1, 1, 3, 3, 0)])
     origin = boot(0, {f"floor/{STREAM}": floor, f"own/{STREAM}": tail})
     others, said = [boot(1, {}), boot(2, {})], []
-    for _ in range(2 * is_repeated):
+    for _ in range(repeats):
         clock.run(5)
         origin.step(lambda craft: craft.submit(OLD_FEED, 3, 3, said.append))
     clock.run(10)
-    assert [outcome.state for outcome in said] == ["pending", "saved"] * is_repeated
+    assert [outcome.state for outcome in said] == ["pending", "saved"][:repeats]
     assert others[0].craft.face.readings[0].batches == 3
     origin.crash()
     fresh = 2, 1, 1, 1, 0
@@ -154,8 +166,25 @@ def test_a_tail_that_is_saved_after_an_upgrade_outlives_a_step_back(then, is_rep
     }
     others.append(boot(0, {f"floor/{stream}": data for stream, data in found[then].items()}))
     clock.run(30)
-    due = [1, 2, 3, 4] if is_repeated else [1, 2, 4]
-    for host in others:
-        reading = host.craft.face.readings[0]
-        assert sorted(i for head in reading.mapped for i in attempts_in(head.body)) == due
-        assert (reading.batches, reading.unmapped_rows) == (len(due), 0)
+    assert_counts(others, [1, 2, 3, 4] if repeats == 2 else [1, 2, 4])
+    assert repeats < 2 or others[0].craft.face.reflects({said[-1].stream: said[-1].n})
+
+
+@pytest.mark.parametrize("had_the_call", [True, False])
+def test_a_call_that_is_fed_again_counts_once_beside_a_disk_that_has_forgotten_its_feed(
+    had_the_call,
+):
+    clock, said = Clock(1), []
+    boot = partial(boot_upgraded, clock, Network(clock, None))
+    origin = boot(0, {f"floor/{STREAM}": old_summary(STREAM, 1, [1, 2], [(1, 1, 2, 2, 0)])})
+    other, spare = boot(1, {}), boot(2, {})
+    for _ in range(3):
+        origin.step(lambda craft: craft.submit(OLD_FEED, 3, 3, said.append))
+        clock.run(5)
+    assert said[-1].state == "saved"
+    spare.crash()
+    ended = [1, 2, 3][: 2 + had_the_call]
+    newer = old_summary(LATER, 2, [*ended, 4], [(2, 1, 1, 1, 0)], ended=(2, len(ended)))
+    spare = boot(2, {f"floor/{LATER}": newer})
+    clock.run(30)
+    assert_counts([origin, other, spare], [1, 2, 3, 4])

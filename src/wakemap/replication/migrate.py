@@ -19,7 +19,14 @@ from msgspec.structs import replace
 from wakemap.replication.effects import Effects
 from wakemap.replication.saving.ledger import Held, Ledger, OldFeed, Standing
 from wakemap.replication.state import heard
-from wakemap.replication.state.links import FIRST_OLD_SERIAL, LAST_TERM, Chain, FeedId, Link
+from wakemap.replication.state.links import (
+    ALL_FEEDS,
+    FIRST_OLD_SERIAL,
+    LAST_TERM,
+    Chain,
+    FeedId,
+    Link,
+)
 from wakemap.replication.state.registers import ROSTER_KEY, Codec, Presence, Summary, Whole
 
 _FEED_TABLE_SIZE = 64
@@ -30,7 +37,6 @@ _KINDS = {
     "estate", "ended", "runs", "heard",
 }  # fmt: skip
 """Of the records that `chained` replaces."""
-_ALL_FEEDS = (1 << 63) - 1
 
 Redo = Callable[[bytes], bytes]
 """From a stored body of format 1 to a stored body of today."""
@@ -183,8 +189,8 @@ class _Old(Struct, frozen=True):
         feeds = tuple((its.serial, batches) for its, batches in named if its.stream == stream)
         least = min(named)[0] if len(table) == _FEED_TABLE_SIZE else FeedId(0, 0)
         is_all = stream > least.stream or (n > 0 and n == sum(batches for _, batches in feeds))
-        known_from = 0 if is_all else least.serial if stream == least.stream else _ALL_FEEDS
-        open_from = feed(stream, self.data.since, 0).serial if stream == self.key else _ALL_FEEDS
+        known_from = 0 if is_all else least.serial if stream == least.stream else ALL_FEEDS
+        open_from = feed(stream, self.data.since, 0).serial if stream == self.key else ALL_FEEDS
         return Link(stream, n, rows, feeds, term=term, known_from=known_from, open_from=open_from)
 
 
@@ -244,7 +250,7 @@ def _ended(old: Mapping[str, bytes]) -> Iterator[OldFeed]:
     for key, value in sorted(old.items()):
         if key.startswith("ended/"):
             for stream, (epoch, serial, batches, n, *_), until in msgpack.decode(value).values():
-                last = min(feed(stream, *until).serial, _ALL_FEEDS)
+                last = min(feed(stream, *until).serial, ALL_FEEDS)
                 yield OldFeed(stream, feed(stream, epoch, serial).serial, last, batches, n)
 
 

@@ -24,7 +24,7 @@ from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing, fine_name, head_name, own_name
-from wakemap.replication.state.links import Calls, Chain, depth_of, union
+from wakemap.replication.state.links import REPEAT, Call, Calls, Chain, depth_of, union
 from wakemap.replication.state.registers import Summary, Whole
 from wakemap.replication.state.streams import epoch_of, home
 
@@ -45,6 +45,10 @@ class _Sum:
     """The names of pieces that it needs."""
     blocks: set[bytes] = field(default_factory=set)
     """Those that could stand for several of them."""
+
+    def has(self, guest: Call, rows: int) -> bool:
+        """One that counts is in no link's own feeds, though a part may have forgotten that."""
+        return any(guest in its.guests if rows > REPEAT else its.has(guest) for its in self.calls)
 
     def fits(self, part: Calls) -> bool:
         return not any(map(part.overlaps, self.calls))
@@ -189,7 +193,7 @@ class Mending(Part):
             if link.own and not link.term and total.fits(part):
                 total.calls.append(part)
                 self._add_piece(total, own_name(link))
-        guests = {call for call in whole.guests if not any(part.has(call) for part in total.calls)}
+        guests = {call for call, rows in whole.guests.items() if not total.has(call, rows)}
         for name, is_needed in cover(guests, self._ledger.piece):
             if is_needed:
                 self._add_piece(total, name)

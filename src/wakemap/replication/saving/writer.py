@@ -33,7 +33,7 @@ from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads, landmarks
 from wakemap.replication.state.cold import Missing
 from wakemap.replication.state.heard import Heard
-from wakemap.replication.state.links import Call, FeedId, Link
+from wakemap.replication.state.links import FIRST_OLD_SERIAL, Call, FeedId, Link
 from wakemap.replication.state.registers import Beside, Summary, usual_batches
 from wakemap.replication.state.streams import owner, round_of
 
@@ -92,6 +92,8 @@ class Writer(Part):
         """Those that some head here has."""
         self._moved: dict[tuple[int, int], int] = {}
         """The feeds of other boots whose sensors have been told so, and at which number."""
+        self._move_on = calls.OLD_FEED if craft == shared.members.me else calls.RETIRED_FEED
+        """A retired craft's sensor hears that each time, since its calls count as that craft's."""
 
     def open_feed(self) -> FeedId:
         if not (self._round or self._saves.is_busy(self._craft)):
@@ -111,6 +113,8 @@ class Writer(Part):
         elif batch.instead:
             waits = any(other.call == batch.call for other in self._queue)
             batch.done(calls.PENDING if waits else batch.instead)
+        elif batch.call.serial >= FIRST_OLD_SERIAL and self._is_news(batch.call):
+            batch.done(self._move_on)  # Not folded: an earlier release may yet call it absent.
         elif self._has_outstayed(batch):
             batch.done(calls.OUTSTAYED)
         elif not self._guests.has_room(batch.call):
@@ -155,16 +159,27 @@ class Writer(Part):
     def verdict(self, call: Call, for_good: bool = True) -> Outcome | None:
         """A call is saved once a boot from this disk would count it."""
         is_own = self._craft == self._members.me
-        floors = (h for s, h in self._ledger.floors.items() if owner(s) == self._craft)
-        if link := self._find(
-            floors if is_own else self._replica.shown(self._craft), call, for_good
-        ):
-            is_durable = is_own or self._heard.vouches(call)
-            return saved(link, call, self._ledger.places.get(call)) if is_durable else None
+        published: Iterable[Summary] = self._replica.shown(self._craft)
+        if is_own:
+            published = [h for s, h in self._ledger.floors.items() if owner(s) == self._craft]
+        if link := self._find(published, call, for_good):
+            if not (is_own or self._heard.vouches(call)):
+                return None
+            return saved(
+                self._old_link(published, call) or link, call, self._ledger.places.get(call)
+            )
         doubts = [doubt for head in self._heads() if (doubt := self._doubt(head, call))]
         if not doubts or self._is_held(call, for_good):
             return None
         return min(doubts, key=_DOUBTS.index)
+
+    def _old_link(self, among: Iterable[Summary], call: Call) -> Link | None:
+        """A call that is also held in reserve keeps the place that format 5 gave it."""
+        for head in among if call.serial >= FIRST_OLD_SERIAL else ():
+            with suppress(Missing):
+                if (link := heads.link_of(self._ledger.cold, head, call.stream)) and link.has(call):
+                    return link
+        return None
 
     def _doubt(self, head: Summary, call: Call) -> Outcome | None:
         """What to say in place of folding the call, if that head forbids it or cannot tell."""
@@ -308,15 +323,17 @@ class Writer(Part):
         round_.shared = (sharer, old) if sharer and usual_batches(step) else None
         round_.pieces += self._ledger.cold.derive(old.chain, head.chain)
         remember(self._ledger.places, call, (head.stream, head.tips[0].batches), _MOST_PLACES)
-        is_news = call.stream != self._stream and call[:2] not in self._moved
-        if is_news:
-            remember(self._moved, call[:2], call.number, _MOST_PLACES)
-        if self._craft != self._members.me:  # Each time, since these count as that craft's.
-            batch.done(calls.RETIRED_FEED)
-        elif is_news:
-            batch.done(calls.OLD_FEED)
+        is_told = self._is_news(call) or self._craft != self._members.me
+        if is_told and call.serial < FIRST_OLD_SERIAL:
+            batch.done(self._move_on)
         else:
             self._await(batch)
+
+    def _is_news(self, call: Call) -> bool:
+        """Whether its sensor is yet to be told that its feed is another boot's. True only once."""
+        if is_news := call.stream != self._stream and call[:2] not in self._moved:
+            remember(self._moved, call[:2], call.number, _MOST_PLACES)
+        return is_news
 
     def _beside(self, base: Summary) -> Beside:
         """The tips of all else that its craft has saved, or None if it is to finish no round.

@@ -15,6 +15,7 @@ from operator import attrgetter
 
 from wakemap.replication.state.cold import Cold, Missing, link_name
 from wakemap.replication.state.links import (
+    REPEAT,
     Call,
     Calls,
     Chain,
@@ -93,7 +94,7 @@ def contains(cold: Cold, head: Summary, other: Summary) -> bool:
 
 
 def find(cold: Cold, head: Summary, call: Call) -> Link | None:
-    """The link that holds a call."""
+    """The newest link that holds a call."""
     origin = None
     for link in links_since(cold, head.counts, round_of(call.stream)):
         if link.has(call):
@@ -182,7 +183,18 @@ def reflects(cold: Cold, head: Summary, tip: Tip) -> bool:
         return link.batches >= tip.batches
     if round_of(tip.stream) < head.chain.ended[0]:
         return True
-    return link is not None and (link.tip >= tip if tip.term else link.batches >= tip.batches)
+    if link is None or tip.term:
+        return link is not None and link.tip >= tip
+    return link.batches >= tip.batches or (
+        link.batches + 1 == tip.batches and _has_tail_as_guest(cold, head, link)
+    )
+
+
+def _has_tail_as_guest(cold: Cold, head: Summary, old: Link) -> bool:
+    """Whether it counts a call that format 5 has ended that stream without."""
+    links = links_since(cold, head.chain, round_of(old.stream))
+    runs = (run for link in links for run in link.guests if run.stream == old.stream)
+    return any(run.serial < old.open_from and run.rows[0] > REPEAT for run in runs)
 
 
 def any_reflects(cold: Cold, among: Iterable[Summary], tip: Tip) -> bool:

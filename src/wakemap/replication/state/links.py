@@ -34,6 +34,7 @@ REPEAT = -1
 LAST_TERM = 1 << 62
 FIRST_OLD_SERIAL = 1 << 62
 """Of the feeds of format 5."""
+ALL_FEEDS = (1 << 63) - 1
 Number = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 Name = Annotated[bytes, Meta(min_length=14, max_length=14)]
 """Of what `cold` keeps: its kind, its craft, a page's depth, and a hash."""
@@ -360,6 +361,10 @@ def union(parts: Sequence[Calls]) -> Calls:
     ended = max(part.ended for part in parts)
     found = (link for part in parts for link in part.links.values())
     links = {link.stream: link for link in sorted(found, key=lambda it: (it.tip, it.known_from))}
+    old = [link for link in links.values() if is_ended(link.tip, ended)]
+    if min(part.ended for part in parts)[1] + sum(link.batches for link in old) != ended[1]:
+        stale = (link for link in old if link.term < LAST_TERM)  # Their streams have gone on.
+        links |= {link.stream: replace(link, known_from=ALL_FEEDS) for link in stale}
     counted = set[Call]()
 
     def mark(call: Call, rows: int) -> int:
