@@ -235,3 +235,19 @@ def test_long_tables_share_only_mmsis(tmp_path, name, seconds, are_one):
 
     assert (tracks(0, seconds) == tracks(900, seconds)) == are_one
     assert tracks(0, seconds) == tracks(0, 2 * seconds)
+
+
+@pytest.mark.parametrize("unwritten", [b"\0", b"\xff"])
+def test_sectors_that_were_never_written_cost_no_sound_row(tmp_path, unwritten):
+    log = [f"{t} {vdm(mmsi=367000001 + i)}\n" for i, t in enumerate(TIMES)]
+    for lines in table(lambda t: t), log:
+        first, second = ("".join(part).encode() for part in (lines[:20], lines[20:]))
+        assert read(tmp_path, first + unwritten * 4096 + second + unwritten * 3_000_000) == TIMES
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"), [(bz2.compress(b"t"), "is packed"), (b"\xa3\x95\x80\x80YFMT", "tlog")]
+)
+def test_a_binary_file_is_named_for_what_it_is(tmp_path, content, cause):
+    with pytest.raises(SourceError, match=cause):
+        read(tmp_path, content)

@@ -1,14 +1,18 @@
 """Serial ports and pipes."""
 
 import asyncio
+import errno
 import os
+import socket
+import subprocess
 import termios
 from threading import Thread
+from types import SimpleNamespace
 
 import pytest
 from readers.sentences import T, tagged, vdm
 
-from wakemap.readers import FileOptions, SourceError, ports, read_file
+from wakemap.readers import FileOptions, SourceError, live, ports, read_file
 from wakemap.readers.live import LiveSource, is_live
 
 LINES = [f"{tagged(vdm(mmsi=367000000 + n), T + n)}\r\n".encode() for n in range(4)]
@@ -89,3 +93,69 @@ def test_a_pipe_that_stays_open_is_live_until_it_ends(tmp_path, lines, times):
         return source.take()
 
     assert [row[0] - T for row in asyncio.run(scenario())][-4:] == times
+
+
+def test_a_serial_port_is_left_to_a_program_that_takes_no_lock_and_is_left_as_it_was():
+    device, end = os.openpty()
+    mode = termios.tcgetattr(end)
+    with subprocess.Popen(["sleep", "60"], stdin=end) as other:
+        try:
+            with pytest.raises(SourceError, match="sleep"), ports.serial(os.ttyname(end), 4800):
+                pass
+        finally:
+            other.kill()
+    with ports.serial(os.ttyname(end), 4800):
+        assert termios.tcgetattr(end) != mode
+    assert termios.tcgetattr(end) == mode
+    os.close(device)
+    os.close(end)
+
+
+def test_a_udp_port_is_left_to_the_program_that_listens_there():
+    async def listen(url):
+        async with LiveSource(url, FileOptions(), (), False).receiving([]):
+            pass
+
+    with socket.socket(type=socket.SOCK_DGRAM) as station:
+        station.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        station.bind(("127.0.0.1", 0))
+        for host in "", "127.0.0.1":
+            with pytest.raises(SourceError, match="another program listens"):
+                asyncio.run(listen(f"udp://{host}:{station.getsockname()[1]}"))
+
+
+def test_a_named_sender_is_followed_to_its_new_address(monkeypatch):
+    hosts, networks = {"mast": "10.7.0.1"}, live._networks
+    monkeypatch.setattr(live, "_networks", lambda name: networks(hosts[name]))
+    monkeypatch.setattr(live, "_LOOK_UP_S", 0.01, raising=False)
+    source = LiveSource("udp://127.0.0.1:10177", FileOptions(), ["mast"], False)
+
+    def is_taken(host, line):
+        source.datagram_received(line, (host, 1))
+        return bool(source.take())
+
+    async def scenario():
+        async with source.receiving([]):
+            hosts["mast"] = "10.7.0.2"
+            await until(lambda: is_taken("10.7.0.2", LINES[0]))
+            assert not is_taken("10.7.0.1", LINES[1])
+
+    asyncio.run(scenario())
+
+
+def test_a_group_is_joined_again_after_descriptors_ran_out(monkeypatch):
+    source, tries = LiveSource("udp://239.192.0.2:10178", FileOptions(), (), False), []
+
+    def exhausted(*_):
+        tries.append(1)
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    async def scenario():
+        async with source.receiving([]):
+            monkeypatch.setattr(
+                live, "socket", SimpleNamespace(**vars(socket) | {"socket": exhausted})
+            )
+            await until(lambda: len(tries) > 1)
+            assert "open files" in source.trouble
+
+    asyncio.run(scenario())

@@ -15,6 +15,7 @@ from wakemap.batch import Batch
 from wakemap.cli._options import Command, Pair
 from wakemap.readers import FileOptions, TableOptions, ais, read_file, table
 from wakemap.readers.motion import SPEED_UNITS_M_S
+from wakemap.tracks import REST_M_S
 
 
 def _columns(_ctx: Any, _param: Any, pairs: Sequence[str]) -> dict[str, str]:
@@ -64,7 +65,9 @@ def options(command: Command) -> Command:
         help=f"{', '.join(table.TIME_FORMATS)}, or a strptime pattern.",
     )
     @click.option(
-        "--speed-unit", type=click.Choice(list(SPEED_UNITS_M_S)), help="Of a table's speeds."
+        "--speed-unit",
+        type=click.Choice(list(SPEED_UNITS_M_S)),
+        help="Of a table's or an autopilot's speeds.",
     )
     @click.option(
         "--raw-ais", is_flag=True, help="The table is in 1/600,000 degree, and in tenths."
@@ -97,17 +100,31 @@ def options(command: Command) -> Command:
         type=click.Choice(["true", "relative"]),
         help="Of a radar's bearings and courses, where it does not say.",
     )
+    @click.option(
+        "--mavlink-system",
+        type=click.IntRange(1, 255),
+        metavar="ID",
+        help="The craft's, on a link that carries several vehicles.",
+    )
     @functools.wraps(command)
     def gathered(*, start_time: Any, radar_at: Any, radar_reference: Any, **rest: Any) -> Any:
         own = {each.name: rest.pop(each.name) for each in fields(TableOptions) if each.name in rest}
         given = FileOptions(TableOptions(**own), start_time, radar_at, radar_reference)
+        given = replace(given, mavlink_system=rest.pop("mavlink_system"))
         return command(options=given, **rest)
 
     return gathered
 
 
-def vessels(path: Path, area: Area, given: FileOptions) -> Batch:
-    """A file's rows. A vessel keeps its MMSI as its track, also past a jump."""
-    reports = read_file(path, area, given).reports
-    rows, mmsi = reports.in_area(area), reports.mmsis()
-    return rows if rows.track is None else replace(rows, track=np.where(mmsi, mmsi, rows.track))
+def vessels(path: Path, area: Area, given: FileOptions) -> tuple[Batch, dict[Any, Any]]:
+    """A file's rows, and what it calls those tracks that have other numbers here. A vessel keeps
+    its MMSI as its track, also past a jump."""
+    reading = read_file(path, area, replace(given, table=replace(given.table, rest_m_s=REST_M_S)))
+    for note in reading.skipped.notes.values():
+        click.echo(note, err=True)
+    if skipped := reading.skipped.lines():
+        click.echo("\n".join(["Skipped:", *skipped]), err=True)
+    rows, mmsi, names = reading.reports.in_area(area), reading.reports.mmsis(), reading.names()
+    if rows.track is not None:
+        rows = replace(rows, track=np.where(mmsi, mmsi, rows.track))
+    return rows, names | {track: names.get(its, its) for track, its in reading.unbroken.items()}

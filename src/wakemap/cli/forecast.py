@@ -7,6 +7,7 @@ from typing import Any
 
 import click
 import numpy as np
+from msgspec.structs import replace
 
 from wakemap import replies
 from wakemap.cli import _ask, _health, _places, _reading
@@ -57,12 +58,15 @@ def command(
         raise click.UsageError("give one LON,LAT with --knots and --course, or else --file")
     with target.operator() as operator:
         if file:
-            reports = _reading.vessels(file, _places.area_of(operator), options)
+            reports, names = _reading.vessels(file, _places.area_of(operator), options)
             rows = reports.columns()
         else:
             _places.warn_if_swapped(operator, **places)
             rows = {"speed_kn": [knots], "course": [course], **places}
         reply = operator.forecast(rows, 60 * np.unique(minutes), **when)
+        if file:
+            named = [replace(its, track=names.get(its.track, its.track)) for its in reply.vessels]
+            reply = replace(reply, vessels=named)
         if as_json:
             _ask.print_json(reply)
         else:

@@ -38,7 +38,9 @@ def command(
     oddest: dict[int, dict[str, Any]] = {}
     with target.operator() as operator:
         area = _places.area_of(operator)
-        tracks = Tracks(_reading.vessels(file, area, options))
+        reports, names = _reading.vessels(file, area, options)
+        tracks = Tracks(reports)
+        ids = [names.get(track, track) for track in tracks.ids]
         rows = np.flatnonzero((voyage := tracks.voyages()) >= 0)
         for some in np.split(rows, range(MAX_VESSELS, len(rows), MAX_VESSELS)):
             reply = operator.match(columns(tracks.up_to(some)), **when)
@@ -46,7 +48,7 @@ def command(
                 if found.rarity <= oddest.get(voyage[row], {"rarity": rarity})["rarity"]:
                     t, x, y = tracks.table[row, :3].tolist()
                     lon, lat = np.round(area.to_lonlat(x, y), 6).tolist()
-                    own = {"track": tracks.ids[tracks.vessel[row]], "t": t, "lon": lon, "lat": lat}
+                    own = {"track": ids[tracks.vessel[row]], "t": t, "lon": lon, "lat": lat}
                     oddest[voyage[row]] = msgspec.to_builtins(found) | own
         listed = sorted(oddest.values(), key=lambda each: each["rarity"])
         if as_json:

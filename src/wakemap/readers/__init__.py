@@ -1,9 +1,9 @@
 """Readers of AIS, radar and tables: a file or a live source in, reports out."""
 
-from wakemap.readers.files import FileOptions, Reading, read_file
+from wakemap.readers.files import Reading, read_file
+from wakemap.readers.options import FileOptions, TableOptions
 from wakemap.readers.reports import Reports, Skipped, SourceError
 from wakemap.readers.sectors import Sectors
-from wakemap.readers.table import TableOptions
 
 __all__ = [
     "FileOptions",

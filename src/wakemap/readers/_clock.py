@@ -101,7 +101,7 @@ class Clock:
         self._ahead = found.course
         """From the log's last reading."""
         found.course, found.needs_course = Course(found.leader), False
-        self._live = live
+        self.is_live = live
         self._t = math.nan if start_t is None else start_t
         self._set_at_s = -math.inf
         self._last: dict[str, float] = {}
@@ -114,7 +114,7 @@ class Clock:
 
     def now(self) -> float:
         """NaN in a log before its first time."""
-        if not self._live:
+        if not self.is_live:
             return self._t
         if (age_s := time.monotonic() - self._set_at_s) <= _TRUSTED_S:
             return self._t + int(age_s)
@@ -137,12 +137,12 @@ class Clock:
         if rank == Rank.BASE_STATION:
             opens = name == found.opener and found.leader not in self._last
             if (found.rank <= Rank.LOGGER and not opens) or (
-                self._live and time.time() > _MACHINE_SET_T
+                self.is_live and time.time() > _MACHINE_SET_T
             ):
                 return
-            if not self._live:
+            if not self.is_live:
                 found.stations.heard(name, as_read)
-        if rank < found.rank and not (self._live and rank >= Rank.OF_DAY):
+        if rank < found.rank and not (self.is_live and rank >= Rank.OF_DAY):
             found.opener, found.leader, found.rank = found.opener or found.leader, name, rank
             found.course = Course("" if name in self._last else name)
         before, self._last[name] = self._last.get(name, math.nan), t
@@ -151,6 +151,13 @@ class Clock:
         elif found.leader:
             self._follow(name, rank, before, t)
         self._seconds.clear()
+
+    def dismiss(self, name: str, why: str) -> None:
+        found = self.found
+        found.stopped.add(name)
+        if name == found.leader:
+            found.leader, found.rank, self._offsets_s = "", Rank.NONE, {}
+        found.notes[name] = f"The time in {name} {why}, so it is not used."
 
     def nearest(self, of_day: TimeOfDay) -> float:
         """The moment with that time of day which is closest to now, or to the leader's next."""
@@ -161,7 +168,7 @@ class Clock:
 
     def pass_second(self, vessel: int, second: int) -> None:
         """While no clock is read, a vessel's reports show time pass, however its own is set."""
-        if self._live or second >= 60 or len(self._seconds) > _MAX_VESSELS:
+        if self.is_live or second >= 60 or len(self._seconds) > _MAX_VESSELS:
             return
         if vessel in self._seconds:
             last_second, last_t = self._seconds[vessel]
@@ -193,12 +200,10 @@ class Clock:
         self._since_lead.pop(name, None)
         if t == before:
             if any(self._last[other] - t0 > _SLACK_S for other, t0 in self._others_since_lead()):
-                found.stopped.add(name)
-                found.leader, found.rank, self._offsets_s = "", Rank.NONE, {}
-                found.notes[name] = f"The time in {name} stands still, so it is not used."
+                self.dismiss(name, "stands still")
             return
         # A log's first and last rows, and those around a gap, are where clocks go wrong.
-        if not self._live:
+        if not self.is_live:
             course = found.course
             if not abs(t - before) <= _SLACK_S:
                 others = {o: its for o, its in self._last.items() if o != name}
@@ -230,7 +235,7 @@ class Clock:
 
     def _follow(self, name: str, rank: Rank, before: float, t: float) -> None:
         offset_s, next_t = self._offsets_s.get(name, 0.0), self._next_t()
-        age_s = time.monotonic() - self._set_at_s if self._live else 0.0
+        age_s = time.monotonic() - self._set_at_s if self.is_live else 0.0
         now = self._t + int(age_s)
         if self.found.leader in self._last:
             self._since_lead.setdefault(name, t)
@@ -241,9 +246,9 @@ class Clock:
             return
         earliest = self._t - _SLACK_S
         latest = next_t + _SLACK_S if next_t >= earliest or math.isnan(now) else math.inf
-        if self._live:
+        if self.is_live:
             latest = now + _STEP_S
-        if math.isnan(before) and (self._live or rank == Rank.RADAR):
+        if math.isnan(before) and (self.is_live or rank == Rank.RADAR):
             latest = min(latest, now + _SLACK_S)
         elif latest == math.inf and rank == Rank.VOID:
             latest = now + _KEPT_S
@@ -288,7 +293,7 @@ class Clock:
 
     def _mend_rollover(self, name: str, t: float) -> None:
         other = self.found.leader
-        other_t = self._last.get(other, time.time() if self._live else t)
+        other_t = self._last.get(other, time.time() if self.is_live else t)
         if (turns := round((other_t - t) / _ROLLOVER_S)) and (
             abs(other_t - t - turns * _ROLLOVER_S) < _DAY_S
         ):

@@ -1,16 +1,20 @@
 """A file's lines in blocks of bounded size, and a table's lines as the cells in use."""
 
 import csv
+import io
+import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from operator import itemgetter
-from typing import TextIO
+from typing import IO, Any, TextIO
 
 from wakemap.readers._header import Header
 from wakemap.readers.reports import Skipped, SourceError
 
 _BLOCK_CHARACTERS = 1 << 20
 _MAX_LINES_IN_ROW = 32
+_SECTOR = 512
+_HOLE = re.compile(rb"[\0\xff]{%d,}" % _SECTOR)
 
 Block = tuple[int, list[str]]
 """The number of its first line, and the lines."""
@@ -26,6 +30,36 @@ class Chunk:
 
     def example(self, name: str) -> Callable[[int], str]:
         return lambda row: f"line {self.lines[row]}, {self.cells[name][row][:40]!r}"
+
+
+class WithoutHoles(io.RawIOBase):
+    """A power cut leaves sectors of 0x00 or 0xFF in a file. Between two lines they are nothing, and
+    within one they are a damaged character."""
+
+    def __init__(self, data: IO[bytes]) -> None:
+        self._pieces, self._piece = self._written(data), io.BytesIO()
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        while not (size := self._piece.readinto(buffer)):
+            if (piece := next(self._pieces, None)) is None:
+                return 0
+            self._piece = io.BytesIO(piece)
+        return size
+
+    @staticmethod
+    def _written(data: IO[bytes]) -> Iterator[bytes]:
+        last, unwritten = b"\n", b""
+        while more := data.read(_BLOCK_CHARACTERS):
+            block = (whole := unwritten + more).rstrip(b"\0\xff")
+            unwritten = whole[len(block) :][:_SECTOR]
+            pieces = _HOLE.split(block) if b"\0" in block or b"\xff" in block else [block]
+            for at, piece in enumerate(pieces):
+                yield b"\0" * (at > 0 and last != b"\n") + piece
+                last = piece[-1:] or last
+        yield unwritten if len(unwritten) < _SECTOR else b"\0" * (last != b"\n")
 
 
 def blocks(text: TextIO) -> Iterator[Block]:

@@ -2,7 +2,7 @@
 
 import io
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from functools import cached_property
 from os import PathLike
 from pathlib import Path
@@ -17,6 +17,7 @@ from wakemap.readers._mixing import Keys
 from wakemap.readers._packings import DAMAGE, UNPACK
 from wakemap.readers._sorted import SortedReports, scratch_file
 from wakemap.readers.motion import Motion
+from wakemap.readers.options import FileOptions
 from wakemap.readers.own import Craft
 from wakemap.readers.radar import Radar
 from wakemap.readers.reports import (
@@ -30,7 +31,7 @@ from wakemap.readers.reports import (
     SourceError,
 )
 from wakemap.readers.stale import Stale
-from wakemap.readers.table import Table, TableOptions
+from wakemap.readers.table import Table
 from wakemap.readers.tracks import Tracker
 
 _HEAD_LINES = 100
@@ -38,19 +39,6 @@ _LONG_TABLE_S = 1800.0
 """A shorter one may be one of a series, whose tracks must join up."""
 _MOST_READINGS = 5
 """To find the leader, outvote it, mend a rollover, learn its course, and use that."""
-
-
-@dataclass(frozen=True, slots=True)
-class FileOptions:
-    table: TableOptions = field(default_factory=TableOptions)
-    start_t: float | None = None
-    """When an NMEA log without times began."""
-    radar_at: tuple[float, float] | None = None
-    """The longitude and latitude of a radar that does not move."""
-    radar_reference: str | None = None
-    """`true` or `relative`, for a radar that does not say which its bearings and courses are."""
-    baud: int = 38400
-    """Of a serial port."""
 
 
 class Reading:
@@ -61,6 +49,10 @@ class Reading:
         self.positions: Floats = np.zeros((0, 3))
         """The craft's own: time, longitude and latitude, once a second at most, in time order."""
         self._parts, self._prints, tracker = SortedReports(), scratch_file(self), Tracker()
+        self.names: Callable[[], dict[int, str]] = dict
+        """Of a table's tracks that are no numbers."""
+        self.unbroken: dict[int, int] = {}
+        """For each track that begins at a jump, the one that it was broken from."""
         stale = Stale()
         for whole in reports:
             part = whole if self.is_log else stale.without(whole, skipped)
@@ -68,7 +60,10 @@ class Reading:
             first = np.sort(np.unique(fingerprints, return_index=True)[1])
             if repeats := len(part) - len(first):
                 skipped.add(REPEATED, count=repeats)
-            self._parts.add(tracker.follow(part[first]))
+            self._parts.add(followed := tracker.follow(part := part[first]))
+            if tracker.breaks:
+                pairs = np.c_[np.asarray(followed.track), np.asarray(part.track)]
+                self.unbroken.update(pairs[followed.track != part.track].tolist())
             self._prints.write(fingerprints[first].tobytes())
         self.track_breaks = tracker.breaks
 
@@ -140,10 +135,13 @@ def _blocks(path: Path, on_progress: Callable[[float], None]) -> Iterator[_rows.
         raise SourceError("Parquet is not read. Convert it: pandas.read_parquet(IN).to_csv(OUT)")
     with path.open("rb") as raw:
         data = io.BufferedReader(UNPACK[suffix](raw) if suffix in UNPACK else raw)  # type: ignore[type-var]
-        if mavlink.is_log(start := data.peek()):
+        if advice := forms.binary_advice(start := data.peek()):
+            raise SourceError(advice)
+        if mavlink.is_log(start):
             blocks = mavlink.blocks(data, start)
         else:  # Only vessels' names stray beyond ASCII, and they are not used.
-            blocks = _rows.blocks(io.TextIOWrapper(data, "utf-8-sig", errors="replace"))
+            written = io.BufferedReader(_rows.WithoutHoles(data))
+            blocks = _rows.blocks(io.TextIOWrapper(written, "utf-8-sig", errors="replace"))
         for block in blocks:
             yield block
             on_progress(1.0 if raw.closed else raw.tell() / size)
@@ -166,7 +164,9 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
             )
         table = Table(text.blocks, first_lines, options.table)
         motion = Motion(table.speed_unit, table.doubt, is_table=True)
-        return _gather(str(table), table.read, area, motion, text)
+        reading = _gather(str(table), table.read, area, motion, text)
+        reading.names = table.names
+        return reading
 
     form, found, own = options.table.time_format, Findings(), set[int]()
     doubt, first_legs, positions = None, dict[str, bool](), list[Floats]()
@@ -181,7 +181,11 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         radar = Radar("", options.radar_at, options.radar_reference, craft := Craft(first_legs))
         clock = Clock(start_t=options.start_t, found=found)
         decoder = (mavlink.Decoder if is_mavlink else nmea.Decoder)(
-            skipped, clock, radar, nmea.Heard(own), form
+            skipped,
+            clock,
+            radar,
+            nmea.Heard(own),
+            replace(options, table=replace(options.table, time_format=form)),
         )
         for first, lines in text.blocks():
             placed = [
@@ -196,11 +200,12 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         decoder.finish()
 
     name = "MAVLink log" if is_mavlink else "NMEA log"
+    unit = mavlink.speed_unit(options) if is_mavlink else None
     # Each reading may show which clock to trust in the next.
     for turn in range(_MOST_READINGS):
         before, known = found, (len(found.notes), all(first_legs.values()))
         try:
-            result: Reading | SourceError = _gather(name, read_log, area, Motion(), text)
+            result: Reading | SourceError = _gather(name, read_log, area, Motion(unit), text)
         except SourceError as error:
             result = error
         found = found if turn else found.after_vote(options.start_t)

@@ -33,6 +33,19 @@ _FORMS = {
         "Feed the log itself: wakemap feed FILE.tlog"
     ),
 }
+_BINARY_FORMS = {
+    rb"\x1f\x8b\x08|BZh\d1AY|\xfd7zXZ|PK\x03\x04|\x28\xb5\x2f\xfd": (
+        "this is packed, or a workbook. Unpack it, as with zcat, or feed the file itself under its "
+        "packing's ending. Save a workbook as CSV"
+    ),
+    rb"\xa3\x95\x80": (
+        "this is an autopilot's own log, which is not read. Feed the ground station's .tlog"
+    ),
+}
+
+
+def binary_advice(start: bytes) -> str:
+    return next((why for form, why in _BINARY_FORMS.items() if re.match(form, start)), "")
 
 
 def advice(start: str) -> str:

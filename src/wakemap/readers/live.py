@@ -1,11 +1,12 @@
 """A live source: a UDP port, a TCP connection to a receiver, a serial port or a pipe."""
 
 import asyncio
+import errno
 import re
 import socket
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from ipaddress import ip_address, ip_network
 from itertools import product
@@ -16,8 +17,8 @@ from urllib.parse import urlsplit
 import psutil
 
 from wakemap.readers import _locks, nmea, ports
-from wakemap.readers.files import FileOptions
 from wakemap.readers.live_table import LiveTable
+from wakemap.readers.options import FileOptions
 from wakemap.readers.own import Position
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import Skipped, SourceError, track_number
@@ -28,6 +29,11 @@ _SILENCE_S = 120.0
 """A TCP source that says nothing for this long is dialled again."""
 _QUIET_S, _RUNS_S = 50.0, 10.0
 _TWICE = "sends that to the same craft, and its rows would count twice"
+_TAKEN = (
+    "another program listens there, and only one would get the datagrams. Have the sensor send to "
+    "another port too, or name the broadcast address or group that it sends to"
+)
+_LOOK_UP_S = 2.0
 _GPSD_WATCH = b'?WATCH={"enable":true,"nmea":true};\n'
 _GPSD_NOTE = "This is gpsd, which drops TTM and tag blocks: a radar needs a feed of its own."
 
@@ -91,7 +97,7 @@ class LiveSource(asyncio.DatagramProtocol):
         """Both tell fleets apart. The key may be rotated, and the id not known yet."""
         self.options = options
         self._joined = joined
-        self._named = [network for name in senders for network in _networks(name)]
+        self._named = {name: _networks(name) for name in senders}
         self._admits_all = False
         self._own = _own_addresses()
         header_file = None
@@ -101,7 +107,7 @@ class LiveSource(asyncio.DatagramProtocol):
         self._streams = Streams(url, options, self.skipped, table)
         self.motion, self.fixes = self._streams.motion, self._streams.fixes
         self._rows: list[Row] = []
-        self._error: SourceError | None = None
+        self._error: BaseException | None = None
 
     @property
     def has_heard(self) -> bool:
@@ -126,6 +132,10 @@ class LiveSource(asyncio.DatagramProtocol):
             return ""
         skipped = self.skipped.counts - self._skipped_before
         cause = f"it gives only: {skipped.most_common(1)[0][0]}" if skipped else "it is silent"
+        if not skipped and now - self._streams.framed_s < _RUNS_S:
+            cause = "it sends MAVLink, but no AIS_VESSEL"
+        elif not skipped and now - self._streams.heard_s < _RUNS_S:
+            cause = "it runs, but gives no vessel"
         if ports.is_serial(self.url) and skipped[nmea.DAMAGED] > skipped.total() / 2:
             cause += f". Is --baud {self.options.baud} right?"
         return f"no report from {self.url} for {now - self._reported_s:.0f} s; {cause}"
@@ -162,10 +172,10 @@ class LiveSource(asyncio.DatagramProtocol):
                 stack.callback(transport.close)
             elif _is_url(self.url):
                 self._claim(self._resolve(self._host))
-                stack.callback(loop.create_task(self._dial()).cancel)
+                self._start(self._dial(), stack)
             else:
                 self._taken = ports.pipe(self.url).so_far() if self.is_pipe else self._taken
-                stack.callback(loop.create_task(self._read()).cancel)
+                self._start(self._read(), stack)
             yield
         if self._error:
             raise self._error
@@ -212,17 +222,39 @@ class LiveSource(asyncio.DatagramProtocol):
                 harm = "listens there, and would lose its rows"
                 raise SourceError(f"{self.url}: another `wakemap feed` {harm}; stop it first")
             self._claim(self._addresses)
-            udp = socket.socket(family, socket.SOCK_DGRAM)
-            udp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            udp = stack.enter_context(socket.socket(family, socket.SOCK_DGRAM))
+            # Only a group's or a broadcast's datagrams go to all who listen.
+            udp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, not self._is_own(str(host)))
             udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
             udp.bind(address)
             if host.is_multicast:
-                stack.callback(asyncio.create_task(self._stay_in(host, family)).cancel)
+                self._start(self._stay_in(host, family), stack)
         except (OSError, UnicodeError) as error:
-            raise SourceError(f"cannot listen on {self.url}: {error}") from error
+            why = _TAKEN if getattr(error, "errno", 0) == errno.EADDRINUSE else error
+            raise SourceError(f"cannot listen on {self.url}: {why}") from error
         # What binds, and is not this machine's, is a multicast group or a broadcast address.
         self._admits_all = not (self._named or self._is_own(str(host)))
+        self._start(self._follow_senders(), stack)
         return udp
+
+    def _start(self, work: Coroutine[Any, Any, None], stack: ExitStack) -> None:
+        """If it fails, the feed ends, and does not go on deaf."""
+
+        def on_done(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and (error := task.exception()):
+                self._error = error
+                self.on_end()
+
+        (task := asyncio.create_task(work)).add_done_callback(on_done)
+        stack.callback(task.cancel)
+
+    async def _follow_senders(self) -> None:
+        """A name that cannot be looked up for now keeps its addresses."""
+        while self._named:
+            await asyncio.sleep(_LOOK_UP_S)
+            for name in self._named:
+                with suppress(SourceError):
+                    self._named[name] = await asyncio.to_thread(_networks, name)
 
     async def _stay_in(self, group: Any, family: int) -> None:
         """A membership ends with its interface, so it is taken anew, on that of the group's route.
@@ -230,14 +262,15 @@ class LiveSource(asyncio.DatagramProtocol):
         join = (socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP)
         join = join if group.version == 4 else (socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP)
         while True:
-            with socket.socket(family, socket.SOCK_DGRAM) as member:
-                try:
+            try:
+                with socket.socket(family, socket.SOCK_DGRAM) as member:
                     member.setsockopt(*join, group.packed + bytes(4))
-                    self.trouble = ""
-                except OSError as error:
-                    self.trouble = f"{self.url}: {error} (a multicast group needs a route)"
-                # The next joins before this leaves, so that nothing is missed.
-                asyncio.get_running_loop().call_later(1.5, member.dup().close)
+                    # The next joins before this leaves, so that nothing is missed.
+                    asyncio.get_running_loop().call_later(1.5, member.dup().close)
+                self.trouble = ""
+            except OSError as error:
+                hint = " (a multicast group needs a route)" * (error.errno == errno.ENODEV)
+                self.trouble = f"{self.url}: {error}{hint}"
             await asyncio.sleep(1)
 
     def _is_own(self, host: str) -> bool:
@@ -248,7 +281,7 @@ class LiveSource(asyncio.DatagramProtocol):
         if (
             self._admits_all
             or self._is_own(host)
-            or any(ip_address(host) in n for n in self._named)
+            or any(ip_address(host) in n for its in self._named.values() for n in its)
         ):
             self._receive(data, host, addr)
         else:
@@ -298,6 +331,9 @@ class LiveSource(asyncio.DatagramProtocol):
                     async for data in ports.read(port):
                         self._receive(data)
                 why = "it is gone"
+            except BlockingIOError:
+                why = "another program took what it had"
+                self.skipped.notes["port"] = f"Another program reads {self.url}, so rows are lost."
             except PermissionError:
                 why = "this user may not read it; join its group, often dialout"
             except OSError as error:

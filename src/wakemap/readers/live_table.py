@@ -11,10 +11,11 @@ import numpy as np
 from wakemap.readers import _header, forms, mavlink, nmea, velocities
 from wakemap.readers._rows import Block
 from wakemap.readers.live_motion import LiveMotion
+from wakemap.readers.options import TableOptions
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import NAMED_TRACKS, REPEATED, Reports, Skipped, SourceError
 from wakemap.readers.stale import Stale
-from wakemap.readers.table import Table, TableOptions, Unsettled
+from wakemap.readers.table import Table, Unsettled
 
 _HEAD_LINES = 100
 _ROW = re.compile(r"([,;\t|][ \"]*-?\d[^,;\t|]*){3}")

@@ -6,7 +6,8 @@ decoded by pymavlink. They travel as lines of text, beside any NMEA from the sam
 
 import math
 import re
-from collections import OrderedDict
+import time
+from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from functools import cache
 from typing import IO, Any
@@ -15,6 +16,9 @@ from wakemap.area import KNOT_M_S
 from wakemap.readers import nmea
 from wakemap.readers._clock import Rank
 from wakemap.readers._rows import Block
+from wakemap.readers._times import SET_AFTER_T
+from wakemap.readers.motion import SPEED_UNITS_M_S
+from wakemap.readers.options import FileOptions
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import REPEATED, Skip, SourceError
 
@@ -26,12 +30,17 @@ _WANTED = re.compile(
 """Of `SYSTEM_TIME`, `GLOBAL_POSITION_INT` and `AIS_VESSEL`."""
 _STAMP = re.compile(rb"\0[\0-\x0e].{6}", re.DOTALL)
 """In a `.tlog`, each frame follows its time in microseconds."""
+_STAMPED = re.compile(rb"(?=(\0[\2-\x0e].).{5}[\xfd\xfe])", re.DOTALL)
+"""With that part of the time which stays the same for twelve days."""
 _LINE = "MAVLink "
 _BLOCK_BYTES = 1 << 20
 _LONGEST_BYTES = 8 + 10 + 0x50 + 2 + 13
 _VALID_COURSE, _VALID_SPEED, _TOO_FAST = 2, 4, 8
 _SAME_REPORT_S = 5.0
 _MAX_VESSELS = 10_000
+_AUTOPILOT = 1
+_GONE_S = _STEP_S = 60.0
+_SOURCE = "MAVLink"
 
 
 @cache
@@ -72,12 +81,24 @@ class Frames:
 
 def is_log(start: bytes) -> bool:
     """Other binary files hold such headers by chance, but seldom."""
-    return len(ANY_FRAME.findall(start)) > len(start) / 1000 or len(_WANTED.findall(start)) > 2
+    has_headers = len(ANY_FRAME.findall(start)) > len(start) / 1000
+    return has_headers or len(_WANTED.findall(start)) > 2 or _has_stamps(start)
+
+
+def _has_stamps(start: bytes) -> bool:
+    stamps = max(Counter(_STAMPED.findall(start)).values(), default=0)
+    return stamps > max(2, len(start) / 300, 0.8 * len(ANY_FRAME.findall(start)))
+
+
+def speed_unit(options: FileOptions) -> str:
+    """Some autopilots pass on AIS's tenths of a knot."""
+    return options.table.speed_unit or "cm/s"
 
 
 def blocks(data: IO[bytes], start: bytes) -> Iterator[Block]:
     parser()
-    first, frames = 1, Frames(stamped=bool(_STAMP.match(start)) and start[8] >= 0xFD)
+    stamped = (bool(_STAMP.match(start)) and start[8] >= 0xFD) or _has_stamps(start)
+    first, frames = 1, Frames(stamped)
     while more := data.read(_BLOCK_BYTES):
         if lines := frames.lines(more):
             yield first, lines
@@ -95,9 +116,14 @@ class Decoder(nmea.Decoder):
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
+        self._located_s: dict[int, float] = {}
+        self._reported_s: dict[int, float] = {}
+        """When each system last gave its position, and an AIS report."""
         self._system: int | None = None
-        """A link may carry several vehicles. The craft is the first, unless another has the AIS."""
-        self._has_ais = False
+        self._has_radar, self._stamp_t = False, 0.0
+        self._times: dict[str, tuple[float, float]] = {}
+        """Each sender's last time, and the log's stamp on it."""
+        self._passed_s = Counter[str]()
         self._reports: OrderedDict[int, tuple[object, float]] = OrderedDict()
 
     def decode(self, line: str) -> list[Row]:
@@ -113,7 +139,8 @@ class Decoder(nmea.Decoder):
         try:
             _, usec, frame = line.split()
             message = link.decode(bytearray.fromhex(frame))
-            self._clock.read("the log", Rank.LOGGER, int(usec) / 1e6)
+            self._stamp_t = int(usec) / 1e6
+            self._clock.read("the log", Rank.LOGGER, self._stamp_t)
             return self._message(message)
         except Skip as skip:
             self._skip(skip.args[0])
@@ -125,21 +152,56 @@ class Decoder(nmea.Decoder):
 
     def _message(self, message: Any) -> list[Row]:
         kind, system = message.get_type(), message.get_srcSystem()
+        if self._options.mavlink_system not in (None, system):
+            raise Skip("of another MAVLink system")
         if kind == "AIS_VESSEL":
-            if not self._has_ais:
-                self._system, self._has_ais = system, True
+            self._reported_s[system] = time.monotonic()
             return [self._ais_vessel(message)]
         if kind == "GLOBAL_POSITION_INT" and (message.lat or message.lon):
-            self._system = self._system or system
-            if system == self._system:
+            self._located_s[system] = time.monotonic()
+            if system == self._choose_system():
                 t, course_deg = self._clock.now(), math.degrees(math.atan2(message.vy, message.vx))
                 speed_kn = math.hypot(message.vx, message.vy) / 100 / KNOT_M_S
-                self.craft.locate(t, message.lon / 1e7, message.lat / 1e7, "MAVLink")
-                self.craft.move(t, speed_kn, course_deg % 360, "MAVLink")
-                self.craft.head(t, message.hdg / 100, "MAVLink")
+                self.craft.locate(t, message.lon / 1e7, message.lat / 1e7, _SOURCE)
+                self.craft.move(t, speed_kn, course_deg % 360, _SOURCE)
+                self.craft.head(t, message.hdg / 100, _SOURCE)
         elif kind == "SYSTEM_TIME" and system == (self._system or system):
-            self._clock.read("SYSTEM_TIME", Rank.GNSS, message.time_unix_usec / 1e6)
+            self._system_time(system, message.get_srcComponent(), message.time_unix_usec / 1e6)
         return []
+
+    def _choose_system(self) -> int | None:
+        """Of several, the craft is the one with the AIS. Nothing shows whose a radar is."""
+        since_s = time.monotonic() - _GONE_S if self._clock.is_live else -math.inf
+        systems = fitting = sorted(its for its, s in self._located_s.items() if s > since_s)
+        if len(systems) > 1 and not self._has_radar:
+            fitting = [its for its in systems if self._reported_s.get(its, -math.inf) > since_s]
+        if len(fitting) > 1:
+            self._skipped.notes["systems"] = (
+                f"MAVLink systems {' and '.join(map(str, fitting))} each give a position, so none "
+                "is taken for the craft's. Name it with --mavlink-system."
+            )
+        chosen = fitting[0] if len(fitting) == 1 else None
+        if self._system not in (None, chosen):
+            self.craft.forget(_SOURCE)
+        self._system = chosen
+        return chosen
+
+    def _target(self, ttm: Any, body: str) -> Row:
+        self._has_radar = self._options.radar_at is None
+        self._choose_system()
+        return super()._target(ttm, body)
+
+    def _system_time(self, system: int, component: int, t: float) -> None:
+        """Each sender has a clock of its own, and only an autopilot's is set by GNSS."""
+        name = f"SYSTEM_TIME of {system}/{component}"
+        last_t, stamp_t = self._times.get(name, (t, self._stamp_t))
+        self._times[name] = t, self._stamp_t
+        self._passed_s[name] += (int(t) - int(last_t)) * (0 < t - last_t <= _STEP_S)
+        has_stepped = abs(self._stamp_t - stamp_t) < _STEP_S < abs(t - last_t) - _STEP_S
+        if has_stepped and last_t > SET_AFTER_T and abs(t - self._stamp_t) < _STEP_S < stamp_t:
+            self._clock.dismiss(name, "was set late")
+            self._clock.found.notes["the log"] = "The rows are dated by the log's own stamps."
+        self._clock.read(name, Rank.GNSS if component <= _AUTOPILOT else Rank.ZDA, t)
 
     def _ais_vessel(self, its: Any) -> Row:
         """An autopilot sends each report again for minutes, with its age in `tslc`."""
@@ -151,8 +213,12 @@ class Decoder(nmea.Decoder):
             self._reports.popitem(last=False)
         if is_repeat:
             raise Skip(REPEATED)
+        listened_s = max(time.monotonic() - self._heard.since_s, 0, *self._passed_s.values())
+        if self._clock.is_live and its.tslc > listened_s:
+            raise Skip("heard before this feed began")  # The last may have sent it.
         has_speed = its.flags & (_VALID_SPEED | _TOO_FAST) == _VALID_SPEED
-        speed_kn = its.velocity / 100 / KNOT_M_S if has_speed else math.nan
+        unit_m_s = SPEED_UNITS_M_S[speed_unit(self._options)]
+        speed_kn = its.velocity * unit_m_s / KNOT_M_S if has_speed else math.nan
         course_deg = its.COG / 100 if its.flags & _VALID_COURSE else math.nan
         lon, lat = (its.lon / 1e7, its.lat / 1e7) if its.lon or its.lat else (math.nan, math.nan)
         return self._vessel(its.MMSI, lon, lat, speed_kn, course_deg, 60, its.tslc)

@@ -20,6 +20,7 @@ from wakemap.area import KNOT_M_S
 from wakemap.readers import _times, ais
 from wakemap.readers._clock import Clock, Rank
 from wakemap.readers.echoes import Echoes
+from wakemap.readers.options import FileOptions
 from wakemap.readers.own import NO_OWN, OWN_SENTENCES, has_fix, number
 from wakemap.readers.radar import Radar, Row
 from wakemap.readers.reports import (
@@ -66,7 +67,7 @@ class Heard:
     LIMIT = 100_000
 
     def __init__(self, own: set[int] | None = None) -> None:
-        self.echoes = Echoes()
+        self.echoes, self.since_s = Echoes(), time.monotonic()
         self.own = set() if own is None else own
         """The MMSIs in `VDO`. A second receiver hears them as it does any other."""
         self._seen: OrderedDict[int, tuple[float, str, object, float]] = OrderedDict()
@@ -97,7 +98,12 @@ class Decoder:
     """Decodes one sender's lines. Senders that hear the same vessels share what they `heard`."""
 
     def __init__(
-        self, skipped: Skipped, clock: Clock, radar: Radar, heard: Heard, form: str | None = None
+        self,
+        skipped: Skipped,
+        clock: Clock,
+        radar: Radar,
+        heard: Heard,
+        options: FileOptions | None = None,
     ) -> None:
         self.craft, self._radar = radar.craft, radar
         self.lacks_position = False
@@ -106,7 +112,7 @@ class Decoder:
         self._skipped = skipped
         self._clock = clock
         self._heard = heard
-        self._time_format = form
+        self._options = options or FileOptions()
         self._line, self._station = 0, ""
         self._unfinished: dict[Hashable, tuple[float, list[AISSentence]]] = {}
 
@@ -241,7 +247,9 @@ class Decoder:
         if not ais.is_speed(speed_kn):
             raise Skip(ais.NO_SPEED)
         if not ais.is_course(course_deg):
-            raise Skip(ais.NO_COURSE)
+            if speed_kn * KNOT_M_S >= self._options.table.rest_m_s:
+                raise Skip(ais.NO_COURSE)
+            speed_kn = course_deg = 0
         t = self._now() - age_s
         # Not by its payload: a repeater changes some other bits.
         content = (mmsi, lon, lat, speed_kn, course_deg, second)
@@ -293,7 +301,7 @@ class Decoder:
         if "{" in before and (received or _TELLS_TIME.match(body)):
             before, after = _JSON.sub("", before), after.rpartition("}")[2]
         if (before + after).strip():
-            written, digits = _times.parse_within([before, after], self._time_format)
+            written, digits = _times.parse_within([before, after], self._options.table.time_format)
             self._clock.read("a number on each line", Rank.ZDA, digits)
             self._clock.read("the logger", Rank.LOGGER, written)
         if received:

@@ -166,6 +166,17 @@ class Craft:
             self._listed_t = t
             self.positions.append((t, lon, lat))
 
+    def forget(self, source: str) -> None:
+        """It may have been another vehicle's."""
+        for what in [what for what, by in self._told_by.items() if by == source]:
+            del self._own[what], self._told_by[what]
+        if self._fixed_by == source:
+            del self._own["position"]
+            self._fixed_by, self._listed_t = "", math.nan
+            self.positions.clear()
+        self._legs.pop(source, None)
+        self._past.clear()
+
     def move(self, t: float, speed_kn: float, course_deg: float, source: str) -> None:
         """Some write a course from -180 to 180, and some -1 for none."""
         if 0 <= speed_kn < 0.05:

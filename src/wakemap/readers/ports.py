@@ -11,14 +11,16 @@ import time
 import tty
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 from pathlib import Path
+from typing import Any
 
 from wakemap.readers.reports import SourceError
 
 BAUDS = (4800, 9600, 19200, 38400, 57600, 115200, 230400, 460800, 921600)
 _STDIN = ("-", "/dev/stdin")
+_FAR_ENDS = {"/dev/ptmx", "/dev/pts/ptmx"}
 _FILE_BYTES_PER_S = 1 << 19
 """No sensor writes this fast."""
 _READ_BYTES = 1 << 16
@@ -94,24 +96,48 @@ def pipe(source: str) -> Pipe:
 
 @contextmanager
 def serial(path: str, baud: int) -> Iterator[int]:
-    """For reading only, and for one feed: two would each get some of the bytes."""
-    port = os.open(path, os.O_RDONLY | os.O_NOCTTY | os.O_NONBLOCK)
-    try:
-        fcntl.flock(port, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        tty.setraw(port, termios.TCSANOW)
-        mode = termios.tcgetattr(port)
-        mode[tty.IFLAG] &= ~(termios.INLCR | termios.IGNCR | termios.IXOFF)
-        mode[tty.CFLAG] |= termios.CLOCAL | termios.CREAD
-        mode[tty.ISPEED] = mode[tty.OSPEED] = getattr(termios, f"B{baud}")
-        termios.tcsetattr(port, termios.TCSANOW, mode)
-    except BlockingIOError:
-        raise SourceError(f"{path}: another program reads it; stop that first") from None
-    except termios.error:
-        raise SourceError(f"{path} is no serial port") from None
-    else:
+    """For reading only, and for one program: two would each get some of the bytes."""
+    with ExitStack() as stack:
+        port = os.open(path, os.O_RDONLY | os.O_NOCTTY | os.O_NONBLOCK)
+        stack.callback(os.close, port)
+        try:
+            fcntl.flock(port, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            found = termios.tcgetattr(port)
+            if other := _other_reader(os.ttyname(port)):
+                raise SourceError(f"{path}: another program has it open ({other}); stop that first")
+            stack.callback(_put_back, port, found)
+            tty.setraw(port, termios.TCSANOW)
+            mode = termios.tcgetattr(port)
+            mode[tty.IFLAG] &= ~(termios.INLCR | termios.IGNCR | termios.IXOFF)
+            mode[tty.CFLAG] |= termios.CLOCAL | termios.CREAD
+            mode[tty.ISPEED] = mode[tty.OSPEED] = getattr(termios, f"B{baud}")
+            termios.tcsetattr(port, termios.TCSANOW, mode)
+        except BlockingIOError:
+            raise SourceError(f"{path}: another program reads it; stop that first") from None
+        except termios.error:
+            raise SourceError(f"{path} is no serial port") from None
         yield port
-    finally:
-        os.close(port)
+
+
+def _put_back(port: int, mode: list[Any]) -> None:
+    with suppress(termios.error):  # It may be unplugged.
+        termios.tcsetattr(port, termios.TCSANOW, mode)
+
+
+def _other_reader(device: str) -> str:
+    """Most programs take no lock. One that makes a virtual port holds it open, but reads only its
+    far end. Other accounts' programs can be seen only by root."""
+    for process in Path("/proc").glob("[0-9]*"):
+        read = set()
+        with suppress(OSError):
+            for link in (process / "fd").iterdir():
+                with suppress(OSError):
+                    target = str(link.readlink())
+                    if target.startswith("/dev/") and link.lstat().st_mode & stat.S_IRUSR:
+                        read.add(target)
+            if device in read and not read & _FAR_ENDS and process != Path("/proc/self").resolve():
+                return f"{(process / 'comm').read_text(errors='replace').strip()}, {process.name}"
+    return ""
 
 
 async def read(

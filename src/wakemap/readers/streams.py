@@ -10,9 +10,9 @@ from typing import Any
 
 from wakemap.readers import mavlink, nmea
 from wakemap.readers._clock import Clock
-from wakemap.readers.files import FileOptions
 from wakemap.readers.live_motion import LiveMotion
 from wakemap.readers.live_table import LiveTable
+from wakemap.readers.options import FileOptions
 from wakemap.readers.own import CONTRADICTED, Position
 from wakemap.readers.radar import Radar, Row
 from wakemap.readers.reports import Skipped
@@ -30,6 +30,8 @@ class Streams:
         """`table` is for a source that may be one."""
         self.heard_s = -math.inf
         """When the last line came."""
+        self.framed_s = -math.inf
+        """When the last frame of MAVLink came, of any kind."""
         self.radar_s = -math.inf
         """When a radar or a tracker last showed that it runs."""
         self._url, self._options, self._skipped, self._table = url, options, skipped, table
@@ -59,14 +61,16 @@ class Streams:
                 self.radar_s = self.heard_s
             return rows
         contradicted, radar = self._skipped.counts[CONTRADICTED], self.motion.targets
-        rows = [row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)]
+        decoded = [(it, row) for it in lines if not _GPSD.match(it) for row in decoder.decode(it)]
         if decoder.radar_lines:
             self.radar_s, decoder.radar_lines = self.heard_s, 0
         if self._skipped.counts[CONTRADICTED] > contradicted and radar.is_on_trial:
             radar.condemn()  # Its targets so far rest on the craft's wrong course.
-        if targets := [row for row in rows if not row[6]]:
-            self.motion.judge(nmea.to_reports(targets))
-        return self.motion.upheld(rows)
+        # A sentence of AIS is the vessel's own word, which nothing on the way can have converted.
+        if doubted := [row for line, row in decoded if not row[6] or mavlink.is_line(line)]:
+            unit = mavlink.speed_unit(self._options) if doubted[0][6] else None
+            self.motion.judge(nmea.to_reports(doubted), unit)
+        return self.motion.upheld([row for _, row in decoded])
 
     def take_positions(self) -> list[Position]:
         """Of several hosts, the first to give any is followed until it falls silent."""
@@ -93,15 +97,14 @@ class Streams:
     def _decoder(self, host: str) -> nmea.Decoder:
         options = self._options
         radar = Radar(f"{self._url} {host}", options.radar_at, options.radar_reference)
-        form = options.table.time_format
-        return mavlink.Decoder(self._skipped, Clock(live=True), radar, self._heard, form)
+        return mavlink.Decoder(self._skipped, Clock(live=True), radar, self._heard, options)
 
     def _lines(self, origin: Any, data: bytes, is_datagram: bool) -> list[str]:
         """Every byte is searched both for frames and for sentences, and their checksums decide."""
         frames, framed_s = self._frames.pop(origin, (mavlink.Frames(), -math.inf))
         found, text = frames.lines(data), self._text(origin, data, is_datagram)
         if frames.has_header:
-            self.heard_s = framed_s = time.monotonic()
+            self.heard_s = self.framed_s = framed_s = time.monotonic()
         self._frames[origin] = frames, framed_s
         if time.monotonic() - framed_s < _FRAMED_S and not (self._table and self._table.claims([])):
             text = list(filter(nmea.SENTENCE.search, text))  # Frames are no damaged lines.

@@ -2,8 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterator, Sequence
 from itertools import chain
 
 import numpy as np
@@ -12,6 +11,7 @@ from wakemap.area import KNOT_M_S, Floats
 from wakemap.readers import _cells, _header, _times, ais
 from wakemap.readers._rows import Blocks, Chunk, chunks
 from wakemap.readers.motion import SPEED_UNITS_M_S
+from wakemap.readers.options import TableOptions
 from wakemap.readers.reports import (
     NAMED_TRACKS,
     NOT_A_VESSEL,
@@ -39,21 +39,6 @@ _RAW_DEGREE = 600_000
 
 class Unsettled(Exception):
     """No row of a live table has had a time yet. It carries the header's lines, and the rows."""
-
-
-@dataclass(frozen=True, slots=True)
-class TableOptions:
-    """Needed only where the table itself leaves something open."""
-
-    columns: Mapping[str, str] = field(default_factory=dict)
-    time_format: str | None = None
-    speed_unit: str | None = None
-    negative_course: str | None = None
-    raw_ais: bool = False
-    positions_only: bool = False
-    """Velocities come from each track's positions, as they do in a table that has no others."""
-    ais: bool | None = None
-    """Whether the rows are AIS reports. By default, those are that have an MMSI."""
 
 
 class Table:
@@ -191,6 +176,18 @@ class Table:
         for chunk in self._chunks(skipped):
             yield self._reports(chunk, skipped)
 
+    def names(self) -> dict[int, str]:
+        """The tracks that are names, by their numbers. It reads the table again."""
+        found: dict[int, str] = {}
+        for chunk in self._chunks(Skipped()) if "track" in self._index else ():
+            cells = list(dict.fromkeys(chunk.cells["track"]))
+            for number, cell in zip(
+                _cells.tracks(cells, self._has_mmsi).tolist(), cells, strict=True
+            ):
+                if number >= NAMED_TRACKS and not cell.strip().isdecimal():
+                    found.setdefault(number, cell.strip())
+        return found
+
     def _speed_unit(self, name: str) -> str:
         unit = "kn/10" if self._options.raw_ais else self._options.speed_unit
         unit = unit or self._header.speed_unit(name)
@@ -259,8 +256,12 @@ class Table:
             speed_m_s = number("speed") * SPEED_UNITS_M_S[self.speed_unit]
             bad = ~ais.is_speed(speed_m_s / KNOT_M_S) if "kn" in self.speed_unit else speed_m_s < 0
             skipped.sift(keep, bad, ais.NO_SPEED, chunk.example("speed"))
-            course = number("course") / 10**self._options.raw_ais
+            rests = speed_m_s < self._options.rest_m_s
+            course = _cells.numbers(cells["course"]) / 10**self._options.raw_ais
+            course = checked("course", np.where(rests & np.isnan(course), np.inf, course))
             course = self._courses(np.where(keep, course, np.nan), by_ais, chunk, skipped)
+            rests &= ~ais.is_course(course)
+            speed_m_s[rests] = course[rests] = 0
             skipped.sift(keep, ~ais.is_course(course), ais.NO_COURSE, chunk.example("course"))
             vx, vy = velocity(speed_m_s, course)
         elif self.positions_only:
