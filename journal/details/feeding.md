@@ -11,7 +11,8 @@ A pipe counts as a file if it runs to its end within a second, or at over 0.5 MB
 A live pipe's rows are known again for 30 days, by their vessel, time and position alone, and only with the same `--state-dir`. A file that has any is refused while their backlog exists.
 
 NMEA and UDP can be forged, so keep sensors on a network of their own. Each sending host has its own clock and position, and its targets are a radar of their own;
-give `--join-senders` if several are on one craft. Another program may share a UDP port for broadcasts, but only one gets unicast.
+give `--join-senders` if several are on one craft. A UDP port is shared with other programs only on a broadcast or multicast address.
+A serial port is refused if a process that the feeder can see has it open for reading, unless that process makes virtual ports. Its settings are put back at the end.
 A second `feed` that would take or double the rows of the first is refused. One that reads the same source for other craft skips its radar targets.
 
 ## Tables
@@ -42,7 +43,8 @@ A second header with other columns is refused, and so is a time zone in the row 
 
 A camera's tracker often gives only a time, a track and a position. Each row's velocity is then worked out from its track's positions
 within 10 s on either side, or else from the nearest within ten minutes. A live table has only the earlier ones, so it loses the first 4 s of each track.
-Nothing is taken across a jump, as when the tracker moves an id to another vessel.
+Nothing is taken across a jump, as when the tracker moves an id to another vessel. Vessels that share an id are parted at the jumps between them. Where a track still leaps to and fro its rows are skipped,
+and a file with a tenth of such rows is refused. A repeated coordinate is a held fix, and not a stop, if it lasts at most 2.5 times as long as those around it.
 
 ## NMEA
 
@@ -67,12 +69,13 @@ This needs the extra `mavlink`, which `pip install pymavlink` supplies. `feed` o
 | `GLOBAL_POSITION_INT` | The craft's own position, motion and heading, also for a radar that sends NMEA from the same host |
 | `SYSTEM_TIME` | The time. Without it, a `.tlog` has its own, and a live source gets this machine's |
 
-On a link with several vehicles, the craft is the one that sends `AIS_VESSEL`, or else the first that gives a position.
+On a link with several vehicles, the craft is the one that `--mavlink-system` names. Without that option and without a radar, it is the only one that sends `AIS_VESSEL`. Otherwise no position is used.
+Each component's `SYSTEM_TIME` is a clock of its own, and the autopilot's is the best. One that steps into agreement with a log's stamps was set late, and is not used.
 
 ## What is checked
 
 Each vessel's successive positions are held against its speeds, its courses and the clock. This finds wrong units, swapped axes, radians,
-speeds left at 0, a steady error of over 10 degrees, and a leap of daylight saving. A file with a consistent contradiction is refused, and a doubt gets a warning.
+speeds left at 0, a steady error of 8% or of 5 to 10 degrees ([why](../holding-velocities-to-positions.md)), and a leap of daylight saving. A file with a consistent contradiction is refused, and a doubt gets a warning.
 A live radar or table is checked every 10 s, and its rows are skipped while they are wrong. It takes 15 to 40 s to tell. So until its positions have once borne its
 velocities out, a source's rows wait on disk for up to 45 s whenever targets appear. They go unchecked if the targets vanish first, or `feed` ends. A fault that begins later is sent until it shows.
 
