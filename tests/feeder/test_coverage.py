@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 from calls import Caller
 from feeder.feeding import HEADER, ais_rows, finish, write_table
+from feeder.test_restores import change_ledger
 from readers.eight_rows import WAKEMAP, until
 
 from wakemap.area import Area
@@ -53,13 +54,19 @@ def test_another_ledgers_scans_are_refused(fed, tmp_path):
 
 
 @pytest.mark.long
-def test_a_file_that_is_mended_after_a_discard_states_its_hours_anew(fed, tmp_path):
+@pytest.mark.parametrize(
+    "change",
+    ["", "DELETE FROM generations", "UPDATE batches SET state = 'sent', token = NULL"],
+    ids=["saved", "saved by 0.7.0", "interrupted"],
+)
+def test_a_file_that_is_mended_after_a_discard_states_its_hours_anew(fed, tmp_path, change):
     (table := tmp_path / "a.csv").write_text(HEADER + ais_rows(range(0, 1200, 10), 8))
     fed("ann", table)
+    change_ledger(tmp_path, change)
     names = [craft.name for craft in fed.fleet.running.craft]
     subprocess.run([*WAKEMAP, "discard", fed.fleet.folder, *names], check=True)
     table.write_text(table.read_text().replace("0,10,0", "1,10,0").replace(",-", "9,-"))
-    assert fed("ann", table)["saved"] == 960
+    assert fed("ann", table)["saved"] == 960 + 960 * ("sent" in change)  # Calls in doubt too.
     subprocess.run([*WAKEMAP, "settle", "--fleet", fed.fleet.folder], check=True)
     caller = Caller(fed.fleet.running)
     until(lambda: caller.status()["measurements"] == 1920)

@@ -292,3 +292,14 @@ def test_discarded_rows_that_a_restore_took_come_back_off_the_map(feed, make_fle
     subprocess.run([*WAKEMAP, "settle", "--fleet", fleet.folder], check=True)
     patterns = Caller(fleet.running).get("/v1/patterns?period=all")[1]["patterns"]
     assert sum(pattern["measurements"] for pattern in patterns) == pytest.approx(600, abs=60)
+
+
+@pytest.mark.long
+def test_lost_batches_are_not_repeated_once_another_ledger_has_fed_their_rows(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 400)
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        craft.restore(0)
+        craft.covered = [0]
+        assert "--as-new" in finish(feed(table, craft), code=1)["stderr"]
+    assert not craft.rows()

@@ -21,22 +21,26 @@ _SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL = 1000, 8, 2000
 _NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
 
 
-async def refuse_if_covered(fleet: Fleet, ledger: Ledger, rows: Batch, past: History) -> None:
+async def refuse_if_covered(
+    fleet: Fleet, ledger: Ledger, rows: Batch, past: History, doubted: list[Call]
+) -> None:
+    """Another ledger may also have fed the rows that a restore took."""
+    lost = past.rows_in(c for c in doubted if c.state == "saved" and c.watch and c in past.calls)
     for own_past in False, True:
-        if len(some := rows[past.fresh & (past.unsaid == own_past)]):
+        if len(some := rows[(past.fresh | lost) & (past.unsaid == own_past)]):
             await _refuse(fleet, ledger, _sample(some), past, own_past)
 
 
 async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call]:
-    """Those of these saved batches that a `discard` has taken. The ledger notes all discards so
+    """Those of these batches that a `discard` has taken. The ledger notes all discards so
     far, for the batches of this run."""
-    found, calls = set[Call](), [call for call in calls if call.token]
+    found, calls = set[Call](), [call for call in calls if call.feed]
     for start in range(0, len(calls) or 1, _WATCHES_A_CALL):
         some, places = calls[start : start + _WATCHES_A_CALL], dict[bytes, int]()
         then = [ledger.generations(call) for call in some]
         watches = [
             (
-                call.token,
+                call.token or call.feed,
                 call.first_t,
                 call.last_t,
                 places.setdefault(its, len(places)) if its else -1,

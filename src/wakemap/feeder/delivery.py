@@ -67,14 +67,14 @@ class FileDelivery:
                 past.proved = past.proved | its
                 first_t, last_t = rows.t[its][[0, -1]].tolist()
                 past.piped.append((first_t - watches.usual_interval_s(rows[its]), last_t))
+            unsent = {c for c in past.during if c.state == "planned" and c not in past.calls}
+            past = past.without(unsent)
+            relied_on = [c for c in past.relied_on(rows.t) if c.watch or c in past.calls]
+            doubted = await self._in_doubt(fleet, ledger, past, relied_on)
             if not (self.again or self.as_new):
                 await self._patiently(
-                    partial(coverage.refuse_if_covered, fleet, ledger, rows, past)
+                    partial(coverage.refuse_if_covered, fleet, ledger, rows, past, doubted)
                 )
-            relied_on = [
-                call for call in past.relied_on(rows.t) if call.watch or call in past.calls
-            ]
-            doubted = await self._in_doubt(fleet, ledger, past, relied_on)
             asked = list({*doubted, *relied_on})
             gone = await self._patiently(partial(coverage.discarded, fleet, ledger, asked))
             parcels, mapped = [], past.without(gone)

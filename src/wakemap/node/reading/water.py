@@ -24,7 +24,7 @@ _DEAF_S = 60.0  # Until then, a receiver that has yet to give a line is neither 
 _MOST_FEEDS = 1000
 _Seconds = Annotated[float, Meta(ge=0, le=1e10)]
 _Source = Annotated[str, Meta(max_length=64, pattern=r"^[ -~]*$")]
-_Token = Annotated[str, Meta(max_length=100)]
+_Token = Annotated[str, Meta(max_length=200)]
 _Column = Annotated[list[Annotated[float, Meta(ge=-1e10, le=1e10)]], Meta(max_length=10_000)]
 
 
@@ -72,9 +72,9 @@ class Owners(Struct):
 
 class Sample(Struct):
     """Some rows of a file. The files of `sources` are the caller's own, and so, if `own_past`, may
-    be those that were fed before batches named a source. `watches` are saved batches of
-    those sources: each one's token, its first and last time, and its place in `generations`, which
-    are those that earlier replies gave before it was sent."""
+    be those that were fed before batches named a source. `watches` are sent batches of
+    those sources: each one's token or feed, its first and last time, and its place in
+    `generations`, which are those that earlier replies gave before it was sent."""
 
     t: _Column
     x: _Column
@@ -182,13 +182,19 @@ class Listeners:
             Covered([], [], [], [*now.items()]),
         )
         for index, (token, *_, then) in enumerate(asked.watches):
-            with suppress(ValueError):
-                for origin in now.keys() & map(owner, self._tokens.version(token)):
-                    if then not in known:
-                        doubted[origin].append(index)
-                    elif known[then].get(origin, 0) < now[origin]:
-                        reply.discarded.append(index)
+            for origin in now.keys() & map(owner, self._streams(token)):
+                if then not in known:
+                    doubted[origin].append(index)
+                elif known[then].get(origin, 0) < now[origin]:
+                    reply.discarded.append(index)
         return await self._views.in_worker(lambda: _covered(reply, bodies, asked, doubted))
+
+    def _streams(self, token_or_feed: str) -> list[int]:
+        with suppress(ValueError):
+            return [self._tokens.feed(token_or_feed).stream]
+        with suppress(ValueError):
+            return list(self._tokens.version(token_or_feed))
+        return []
 
 
 def _covered(
