@@ -13,6 +13,8 @@ But a stricter check may refuse sound files, and a log has no option that overru
 - **AIS and other rows are judged apart,** since either could hide in the other's majority.
 - **Each ten minutes, and each of eight directions, is judged too,** if three quarters of its vessels miss by 14%. That takes three vessels, or five in AIS, where one bad transponder is ordinary.
   A direction is that of a vessel's whole passage. Single legs would be sorted by their own noise.
+- **Without tracks,** a row should lead to a later one of like velocity. The table is refused if mended axes lead five times as many, and over 15%.
+  In 76 excerpts of New York that ratio is at most 0.25, and at least 6.3 once the axes are swapped.
 - **Live, a verdict lapses with its evidence,** and no row waits for over 45 s.
 
 ## False refusals
@@ -27,8 +29,9 @@ All eight are two minutes long or less. These are single runs, with one seed.
 ## Wrong guesses
 
 - Steps of 1e-20 degree passed for rounding to two decimals, which left a due-east lane without legs.
+- Without tracks, 70% of the rows had at first to lead to a later one. In real traffic only a fifth do, so nothing was caught.
 - A mistake was named if undoing it mended the median leg. Jitter along one axis meets that half the time. Where the positions are in doubt, it must now mend 70%.
 
 ## What is left
 
-A table without tracks is not checked. One wrong vessel among right ones is saved. A live fault that begins later is sent until it shows.
+The speeds of a table without tracks are not checked: in a lane, any speed leads to some vessel. One wrong vessel among right ones is saved. A live fault that begins later is sent until it shows.

@@ -67,3 +67,11 @@ def test_vessels_that_share_an_id_are_parted(tmp_path, every_s, later_s):
 def test_what_shows_no_velocity_is_refused_with_its_cause(tmp_path, frame, cause):
     with pytest.raises(SourceError, match=cause):
         as_file(tmp_path, frame)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks moored until then")
+def test_a_live_track_is_not_at_rest_during_its_first_hold():
+    r = as_pipe(lines_of(bare(held(sailing(every_s=1, for_s=90), 30))), at_once=6)
+    assert misses(r[r.t >= T + 30], 90).max() < 0.1
+    if (r.vx == 0).any():
+        pytest.fail("rows of the first hold are at rest")

@@ -25,6 +25,7 @@ WRONG = {
     "thrice, and swapped": (lambda: sailing().assign(sog=30, cog=0), "3 times"),
     "slow": (lambda: sailing(knots=2, every_s=2).assign(cog=0), "swapped"),
     "busy": (lambda: sailing([90] * 70, every_s=0.04, for_s=40).assign(cog=0), "swapped"),
+    "no tracks": (lambda: sailing([80] * 6).assign(cog=10).drop(columns="track"), "East and north"),
     "8 degrees": (lambda: sailing().assign(cog=98), "8 degrees"),
     "later": (
         lambda: sailing(for_s=5000).assign(cog=lambda it: it.cog.mask(late(it), 0)),
@@ -48,6 +49,8 @@ def test_what_the_positions_steadily_contradict_is_refused(tmp_path, make, cause
     [
         lambda it: it.round(3),
         lambda it: it.round(2),
+        lambda it: it.drop(columns="track"),
+        lambda it: it.drop(columns="track").sample(300, random_state=0),
         lambda it: held(it, 30),
         lambda it: held(it, 180),
         lambda it: it.assign(cog=it.cog.mask(it.track == 1, 200)),
@@ -85,3 +88,12 @@ def test_a_target_that_stirs_now_and_then_holds_no_row_for_long(monkeypatch, bli
         source.motion.judge(nmea.to_reports([row]))
         recorder._on_rows([row])
         assert now_s - min(backlog.on_trial, default=now_s) < longest_s
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is sent until it shows")
+def test_a_live_fault_that_begins_later_sends_no_row():
+    frame = sailing(for_s=600).assign(cog=lambda it: it.cog.mask(it.time >= T + 300, 0))
+    last_t = as_pipe(lines_of(frame), at_once=6).t.max()
+    assert last_t <= T + 360
+    if last_t >= T + 300:
+        pytest.fail(f"wrong rows were sent for {last_t - T - 300} s")

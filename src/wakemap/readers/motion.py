@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from wakemap.area import KNOT_M_S
-from wakemap.readers import legs
+from wakemap.readers import legs, untracked
 from wakemap.readers.legs import LEG_M, LEG_S, Legs
 from wakemap.readers.reports import Reports, Skipped, SourceError
 from wakemap.readers.tracks import Fix
@@ -77,6 +77,8 @@ class Motion:
         return bool(2 * np.sum(_misses(self._legs) < 0.3) > max(len(self._legs), 4))
 
     def add(self, reports: Reports) -> None:
+        if reports.track is None and (mistake := untracked.mistake(reports, _MISTAKES)):
+            self._partial_fault = f"the courses do not lead to the later positions. {mistake}"
         if reports.track is None or len(reports) < 2:
             return
         self._add_hours(reports)
