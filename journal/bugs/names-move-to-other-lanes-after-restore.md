@@ -9,6 +9,6 @@ A random salt would have cost a lane its name even when the same rows come again
 
 **Left.** Two stamps of the same second and count still agree once in 4,096 times. Beyond 134 million rows, stamps of one second that are under 4,096 rows apart may swap their order.
 
-**Cost.** A stamp keeps its ten bytes, of which 12 more bits do not pack.
+**Cost.** A stamp keeps its ten bytes, of which 12 more bits do not pack. On five kinds of world (12 craft, one fresh seed), a whole summary was 5 to 8 bytes larger than under 0.7.0, with other changes to the model. No id was lost, and the grouping scored the same.
 
 **Test.** `tests/model/test_ids_after_restore.py`.
