@@ -346,3 +346,20 @@ def test_totals_are_the_same_to_the_last_digit_in_whatever_order_the_heads_came(
         found.add((snapshot.fields["digest"], snapshot.totals))
     assert len(found) == 1
     assert snapshot.totals.cells[0] > 0
+
+
+def test_a_snapshot_has_nothing_of_a_craft_s_earlier_readings():
+    replica = Replica()
+    replica.publish({A: 1}, before=3, finished=40)
+    assert replica.views.snapshot().batches() == 41
+    replica.publish({A: 2})
+    assert replica.views.snapshot().batches() == 2
+
+
+def test_a_read_shows_what_its_craft_has_just_called_saved_for_another():
+    replica = Replica()
+    replica.views.shared()
+    replica.publish({B: 1})
+    assert replica.views.shared().batches() == 0
+    replica.craft.changes = replica.craft.vouched = 1
+    assert replica.views.shared().batches() == 1
