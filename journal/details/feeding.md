@@ -160,6 +160,6 @@ which of the file's batches, and of those that stated its hours, the fleet does 
 So they count once, also if a newer disk turns up later. Those that were discarded are only counted.
 
 Any craft can tell, so one that is merely off holds nothing up. But a lost batch can go only to its own craft, or to any other once that is retired.
-`feed` sends the rest, waits for it, and then exits 1. Other craft take a token [on trust](../../docs/replication.md) once its craft has booted about 500 times since.
+`feed` sends the rest, waits for it, and then exits 1.
 
 A batch for which an old ledger has no rows needs a file that has it whole. Any other is refused, and names the file.

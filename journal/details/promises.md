@@ -22,7 +22,10 @@ These waits are longer than a user may expect, because a shorter one could give 
 - **After a lost or copied disk, reads await the last craft.** Any two craft may have saved with this one on an island.
   `wakemap status` names the craft that are awaited and silent, and `wakemap retire` ends the wait for one that is gone for good.
 - **After a power cut of its whole neighbourhood, a craft's reads await two of its last keepers** for up to 8 s, in case its disk is an image. They also
-  do for as long as a sensor's calls lie beyond a number that the disk lacks.
+  do for as long as a sensor's calls lie beyond a number that the disk lacks, and do not skip it.
+- **An added craft keeps no batch until three established craft know of it.** Of A, B and C, let C be off while D is added, and let A save with B and D.
+  A and B then lose their disks, and meet C with their first bundles while D is away. Nothing there differs from a fleet of three that has lost two disks,
+  in which A must answer reads. Those would lack A's own batch.
 - **A call on an old feed stays `pending` while no craft in reach has the list of its boot,** which takes a lost disk. Batches on a new feed are saved meanwhile.
   A sum of bounded size cannot name all its calls, so the craft in reach hold the same whether the call is in the sum or not. To say `saved`, they
   would have to count it exactly once even if the list never returns. Adding it doubles it in the first case, and leaving it out loses it in the second.
@@ -71,7 +74,8 @@ python benchmarks/years.py boots --days 365     # 18 boots a day, with a third o
 
 A storm has 3 to 12 craft, on direct links or radios. It draws from crashes, pauses, slow and full disks, partitions, lost messages,
 retirements that go unheard, lost disks, images, second copies, and restores of every craft from copies of mixed ages. Half of the
-storms have no limit on bad disks. Sensors keep up to 32 calls in flight, stay on old feeds, and replay old calls.
+storms have no limit on bad disks. Two thirds of them shrink the caps of saving (`lab/dst/caps.py`), and in every seventh a craft loses its disk after a long life.
+Sensors keep up to 32 calls in flight, stay on old feeds, and replay old calls.
 `tests/replication` has written scenarios besides, and must fail when any one rule is removed.
 
 ## Running the faults

@@ -21,7 +21,8 @@
 ## Saves
 
 Only a bad disk or a second copy gives a craft two heads. A reboot or a partition never does.
-An added craft becomes a keeper once three older craft have its roster on disk, so that no roll call can miss it.
+An added craft becomes a keeper once three craft that may keep have its roster on disk, so that no roll call can miss it.
+A neighbour whose disk fails still relays a save. Where the fleet has several machines, a keeper on the origin's machine is asked after one elsewhere.
 
 One save covers all the batches that wait. A try that fails is repeated later, never sooner. A call is answered within 2 s on
 direct links, and within twelve beats on radios, if only by `pending` or `refused`.
@@ -37,16 +38,17 @@ whoever is off.
 
 A head carries the links of its last 17 to 48 boots. Earlier ones are sealed into *pages* of 32, at about 22 bytes a boot. They are needed
 only to compare a head that is older than that, as when a craft returns after days. It fetches the pages from its neighbours, or else by its
-card, and answers no read meanwhile.
+card. Meanwhile its reads *stand* at the head that they have shown. They wait if that is its own, or if it has crashed since the newer one came.
 
 | What | Who keeps it | At 18 boots a day |
 |---|---|---|
-| A craft's last 16 pages | Every craft that has followed it | A month |
-| Its last 512 pages | The craft itself, and about eight others | Over two years |
-| The last 1,024 pieces that a disk was given, or 4,096 while it knows of a second head | That disk | About a week |
+| Every page | The disks of the save that sealed it, their heirs, and the craft's *wards*: itself and the next four that serve | For good |
+| The newest 4,800 pages of the fleet, in equal shares | Every craft | A month among 300, and over a year among 16 |
+| Every piece of a craft that has two heads, calls the roll, or is retired and not accounted for | The disks that were given it | Until a minute after that has ended |
+| The last 1,024 other pieces, and the first 1,024 guests of its last four old feeds | The same | About a week |
 
-A head whose pages no craft has stays on its disk, and is not counted, even where it was before. Without its pieces, a second head is counted but cannot be mended.
-A reader takes a token on trust where it is older than the pages that all keep.
+A head whose pages no craft has stays on its disk, and is not counted. A craft that has shown it refuses reads. Without its pieces, a second head is counted but cannot be mended.
+An old token is looked up in the pages. [Every cap](../caps.md) is listed with what reaches it.
 
 ## Spreading
 
@@ -114,7 +116,7 @@ bundle, and a peer of another release.
 | Batches waiting for a save | 64, for as long as a call may wait | 429 `refused` |
 | Lateness of the event loop | 0.03 s | All timeouts and periods stretch with it, up to twentyfold. From 0.15 s, batches get 429 `refused`, but one is let in every 10 s |
 | Waiting for a processor | 15% of the time, and twelve times as long as it runs, with twelve or more craft to a core | While sensors offer batches, periods stretch in the same way, and saves are spaced by up to 10 s |
-| Feeds remembered | All whose links the craft has. A boot with 280 feeds, or a thousand guests, takes a new name | 410 `unknown` |
+| Feeds remembered | All whose links the craft has. A boot takes a new name after a thousand guests, or 280 feeds. Consecutive feeds with equally many batches count as one | 410 `unknown` |
 | Wait for the disk | 1 s, and three times its usual | New batches are refused, and the craft stops acting as a keeper |
 | Reads waiting for a fuse, or being sent | 64 of each call | 429 |
 | Time that a map is kept unread | 20 s | Its memory is freed, and the next read fuses from nothing |

@@ -31,7 +31,7 @@ from wakemap.replication.state.streams import epoch_of, home
 _QUIET_S = 2.0
 _TRY_EVERY_S = 1.0
 _MENDERS = 3
-_MOST_LINKS = 256  # No disk keeps the pieces of more boots of one craft.
+_MOST_LINKS = 256  # Of those before a fork. No disk has kept the pieces of more.
 _TURN_S = 12.0  # For a head to settle, pieces to come, and the mend to spread.
 
 

@@ -1,0 +1,46 @@
+# Every cap, and what reaches it
+
+[A cap on pages lost saved batches](pages-for-good.md), because we had asked only how soon boots would reach it. So we went through the others.
+Times are calculated for a batch a second and 18 boots a day. `lab/dst/caps.py` names those that storms shrink, beside the window and the pieces.
+
+## Caps on what a batch needs
+
+| Cap | Plain use that reaches it | What happens |
+|---|---|---|
+| A head's links weigh 432 | 48 boots | The oldest are sealed into a page |
+| A link weighs 288 | 17 minutes on an old feed; 280 feeds of uneven lengths | The boot takes a new name. Its feeds keep their order |
+| 4,800 spare pages | A month among 300 | Spare copies go. Wards and the save's disks keep theirs |
+| 1,024 pieces | A week | The oldest go, but none of a craft that has two heads, calls the roll, or is retired and not accounted for |
+| 1,024 single guests, of four feeds | 17 minutes on an old feed | The same. Their blocks stay |
+| 4,096 guests of a feed, while none may go | 68 minutes on an old feed after a lost disk | `refused`, with the advice to open a new feed |
+| A mend opens shared pages up to 256 links | Never alone: older pieces are gone by then | It waits |
+| 512 unfinished streams beside a fork | A month of a fork that cannot be mended | Rounds are finished beside it |
+| 1,024 rounds that a lost disk skips | Neighbours that were laid up for two months | [`finished` is early](bugs/lost-disk-saves-in-a-finished-round.md). Counts stay exact |
+| Four million rounds | 3,000 lost or moved disks and a million boots | The craft must be replaced |
+| A message of 2.4 MB | A mend of two weeks on an old feed, all of it hidden from the other history | The mend cannot be saved. Not tested |
+| 131,071 heads and cards | None: a fleet has at most 10,000 craft | Further ones are dropped |
+
+Two of these can still keep rows off the map, both only after a rollback that leaves no trace or beside an unheard copy, where no disk knows that a mend is to come:
+over 1,024 repeats on one feed, or both histories going on apart for over a week. A fork that cannot be mended keeps its craft's pieces for good, about 200 kB a day.
+
+## Caps that refuse
+
+| Cap | What happens |
+|---|---|
+| 64 calls wait for a save | The one furthest from its turn is `refused` |
+| 256 calls await their answer; 256 feeds are being opened | `pending`; `refused` |
+| 32 new numbers on a retired craft's feed | `refused`, unless they skip |
+
+## Caps that cost only time
+
+| Cap | What is done again |
+|---|---|
+| 64 steps and 48 landmarks of a stream; 8 saves that a keeper has missed | The whole head is sent |
+| 32 saves of a head, 512 batches of a learner, 65,536 logged steps, 16 MiB of a journal file | They are written whole, to a checkpoint or to the database |
+| 32 names in a question, 512 on a card, 16 kB in a reply | The rest take their turn |
+| 4,096 looked-up links or dropped versions; 1,024 calls vouched for; 256 keepers' counts; 64 bequests | One more round trip or write |
+| Parcels, parts of letters, neighbours, paths and askers | The sender repeats |
+| 4,096 places of calls, names of a boot, and feeds that were told to move | A reply has no `n`; an old feed's order is not enforced; one more `pending` |
+| 256 old feeds' gaps and first guests | A weak hint of an image is forgotten; a few more pieces stay single |
+
+A ledger's list of bequests has no cap. It grows by a few bytes for each hand-over that the craft takes.
