@@ -1,0 +1,7 @@
+# Added craft did not become keepers, and nothing said why
+
+An independent model that tested long lives added three craft to a fleet of three, of which one was off. The two older craft saved nothing, and their refusal did not name the one that was off.
+
+The wait stays. Counting added craft as sponsors, or only two sponsors, lets a read lack its craft's own batch after two lost disks: [the argument](../details/promises.md#the-waits) is short,
+and `tests/replication/mutants.py` has both changes with the scenario that they fail. The refusal now names the craft to start or retire, and the manual states the condition.
+`test_a_craft_names_the_one_that_must_hear_of_added_craft_before_those_can_keep` in `tests/replication/test_keepers.py` checks which craft is named.
