@@ -15,7 +15,7 @@ They had missed it, since they never shrank those caps, and their checker excuse
 | Every cap drawn small | None in 300. There were only wrong `unknown`s |
 | Also a fault in which a craft lives long, loses its disk, and lives long again | None in 128. Other faults cut the lives short, or had spent the two disks |
 | A fifth of the storms have hardly any other fault | None in 128. Small caps, a small window and that fault seldom met |
-| **Every seventh storm has all three** | Three in 50 (seeds 393, 841 and 1093), and a token that was taken on trust (113) |
+| **Every seventh storm has all three** | Three in 50: seed 393 with only the smaller cap shrunk, 841 with both caps equal, and 1093. Also a token that was taken on trust (113) |
 
 ## What is kept
 

@@ -58,6 +58,7 @@ def test_a_keeper_publishes_a_saved_batch_while_the_only_other_machine_is_off(is
         behind(s, s.hosts[1])
     s.fresh()
     s.stop(*s.hosts)
+    s.wait(1)  # Or the word that it is published would still arrive.
     s.mend()
     s.start(*(back := s.hosts[1:4]))
     assert s.clock.run_until(lambda: {s.counted(host) for host in back} == {2}, 20)

@@ -47,7 +47,12 @@ class Pages(Part):
             self._lacked[key] = self._first_lacked(before.get(key, top), key[1])
         self._want([name for name in self._lacked.values() if name], floors)
         forked = (craft for craft, keys in replica.head_keys.items() if len(keys) > 1)
-        for craft in (*forked, *replica.missing, *map(craft_of, cold.looked_for)):
+        for craft in (
+            *forked,
+            *replica.missing,
+            *replica.standing,
+            *map(craft_of, cold.looked_for),
+        ):
             floors.pop(craft, None)
         for name in sorted(n for n in cold.spare if depth_in(n) < floors.get(craft_of(n), 0)):
             cold.drop(name)
