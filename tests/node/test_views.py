@@ -57,7 +57,7 @@ async def watching(replica, query="", http="1.1"):
 
     async def handler(request):
         transports.append(request.transport)
-        watch = EventStream(request, replica.craft, replica.views, replica.recall)
+        watch = EventStream(request, replica.craft, replica.views, replica.recall, Tokens(b""))
         replica.views.watchers.add(watch.note)
         return await watch.serve()
 
