@@ -34,6 +34,13 @@ def test_held_or_rounded_fixes_give_the_true_velocities(tmp_path, seed):
         assert np.quantile(misses(r, courses[r.track % 8 - 1], knots), 0.95) < most
 
 
+def test_held_rows_are_carried_on_and_are_still_known_as_written(tmp_path):
+    true = sailing([70], every_s=60, for_s=900)
+    reading = as_file(tmp_path, bare(held(true, 180)))
+    assert reading.reports.east == pytest.approx(true.lon, abs=1e-6)
+    assert (reading.fingerprints == as_file(tmp_path, held(true, 180)).fingerprints).all()
+
+
 def test_a_ferrys_stop_is_no_held_fix(tmp_path):
     frame = sailing([90], every_s=10, for_s=900)
     frame["lon"] = np.interp(frame.time - T, [0, 300, 500, 800], [120, 120.01, 120.01, 120.02])
@@ -59,6 +66,7 @@ def test_vessels_that_share_an_id_are_parted(tmp_path, every_s, later_s):
     ("frame", "cause"),
     [
         (two_lanes(60, 30, lon=120.006), "share an id"),
+        (bare(sailing())[:0], "no rows"),
         (two_lanes(1, 0), "share an id"),
         (bare(sailing(every_s=900, for_s=9000)), "ten minutes apart"),
         (bare(sailing(every_s=10).eval("time = time // 60 * 60")), "lacks seconds"),

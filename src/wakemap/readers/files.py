@@ -1,7 +1,7 @@
 """Reads a whole file of reports: a table, or a log of NMEA or MAVLink, plain or packed."""
 
 import io
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import cached_property
 from os import PathLike
@@ -44,7 +44,10 @@ _MOST_READINGS = 5
 class Reading:
     """A file that has passed every check. Its reports wait on disk, in time order."""
 
-    def __init__(self, form: str, skipped: Skipped, reports: SortedReports, lines: Lines) -> None:
+    def __init__(
+        self, form: str, skipped: Skipped, parts: Iterable[tuple[Reports, Reports]], lines: Lines
+    ) -> None:
+        """Each part comes as it is written, by which its rows are known, and as it is meant."""
         self.format, self.skipped, self.lines = form, skipped, lines
         self.positions: Floats = np.zeros((0, 3))
         """The craft's own: time, longitude and latitude, once a second at most, in time order."""
@@ -53,19 +56,21 @@ class Reading:
         """Of a table's tracks that are no numbers."""
         self.unbroken: dict[int, int] = {}
         """For each track that begins at a jump, the one that it was broken from."""
-        stale = Stale()
-        for whole in reports:
-            part = whole if self.is_log else stale.without(whole, skipped)
-            fingerprints = part.fingerprints()
+        for written, part in parts:
+            fingerprints = written.fingerprints()
             first = np.sort(np.unique(fingerprints, return_index=True)[1])
             if repeats := len(part) - len(first):
                 skipped.add(REPEATED, count=repeats)
-            self._parts.add(followed := tracker.follow(part := part[first]))
+            self._parts.add(followed := tracker.follow(once := part[first]))
             if tracker.breaks:
-                pairs = np.c_[np.asarray(followed.track), np.asarray(part.track)]
-                self.unbroken.update(pairs[followed.track != part.track].tolist())
+                pairs = np.c_[np.asarray(followed.track), np.asarray(once.track)]
+                self.unbroken.update(pairs[followed.track != once.track].tolist())
             self._prints.write(fingerprints[first].tobytes())
         self.track_breaks = tracker.breaks
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._parts
 
     def parts(self) -> Iterator[Reports]:
         """Without repeats, and with tracks broken at jumps."""
@@ -234,19 +239,17 @@ def _gather(
         reports.add(chunk.acceptable(area, skipped))
         places.append(chunk[np.arange(0, len(chunk), len(chunk) // 64 + 1)])
     motion.check(skipped)
-    if reports and any(np.isnan(some.vx).any() for some in places):
-        placed, reports, derived = reports, SortedReports(), 0
-        for part in velocities.of_parts(placed, skipped):
-            reports.add(part.acceptable(None, skipped))
-            derived += len(part)
-        if 10 * skipped.counts[velocities.SHARED] > derived:
-            raise SourceError(
-                "the tracks leap to and fro, as if several vessels share an id. Give each vessel "
-                "its own, or feed each sensor's rows as a file of their own"
-            )
     if not reports:
         raise SourceError(_why_nothing(skipped, places, area))
-    return Reading(form, skipped, reports, text)
+    if any(np.isnan(some.vx).any() for some in places):
+        parts = velocities.of_parts(reports, skipped)
+    else:
+        stale, is_log = Stale(), form.endswith(" log")
+        fresh = (part if is_log else stale.without(part, skipped) for part in reports)
+        parts = ((part, part) for part in fresh)
+    if (reading := Reading(form, skipped, parts, text)).is_empty:
+        raise SourceError(_why_nothing(skipped, places, area))
+    return reading
 
 
 def _why_nothing(skipped: Skipped, places: list[Reports], area: Area | None) -> str:

@@ -89,7 +89,8 @@ class LiveTable:
         if not (r := self._without_repeats(r[np.argsort(r.t, kind="stable")])):
             return []
         if table.positions_only:
-            r = velocities.derived(r, self._recent.swap(r), self._skipped)
+            # A pipe's rows are known again by their places, so those stay as written.
+            r, _ = velocities.derived(r, self._recent.swap(r), self._skipped)
         else:
             r = self._stale.without(r, self._skipped)
             self.motion.judge(r, table.speed_unit, is_table=True)

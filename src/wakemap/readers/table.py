@@ -66,7 +66,8 @@ class Table:
             self._digits_of_day, self.doubt = self._find_digits_of_day()
         ids = (cell for chunk in self._chunks(Skipped()) for cell in chunk.cells["track"])
         if (
-            "track" in sample
+            first.lines
+            and "track" in sample
             and not is_live
             and all(map(_cells.is_empty, chain(sample["track"], ids)))
         ):

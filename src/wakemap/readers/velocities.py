@@ -13,7 +13,7 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.readers.legs import by_vessel, rounding_m
-from wakemap.readers.reports import Ids, Mask, Reports, Skipped
+from wakemap.readers.reports import Ids, Mask, Reports, Skipped, SourceError
 from wakemap.readers.tracks import Fix
 
 TOO_SHORT = "track too short to show a velocity"
@@ -28,11 +28,15 @@ _LEAP_M, _LEAP_M_S = 150.0, 7.0
 _MAX_BRANCHES, _KEPT_STEPS = 8, 5
 
 
-def derived(reports: Reports, around: Iterable[Reports], skipped: Skipped) -> Reports:
+def derived(
+    reports: Reports, around: Iterable[Reports], skipped: Skipped
+) -> tuple[Reports, Reports]:
     """A row's velocity leads from its track's mean position just before it to that just after.
-    Both means include the row and its neighbour, but nothing beyond a gap or a jump."""
+    Both means include the row and its neighbour, but nothing beyond a gap or a jump.
+
+    The rows come twice: at their places as written, and carried on from a held fix."""
     if not len(reports):
-        return reports
+        return reports, reports
     every = Reports.join([reports, *around])
     order = np.lexsort((every.t, np.asarray(every.track)))
     vessel = _vessels(every[order])
@@ -40,7 +44,8 @@ def derived(reports: Reports, around: Iterable[Reports], skipped: Skipped) -> Re
     (step_m, step_s), goes_on = _steps(r), np.diff(vessel[parted]) == 0
     joined = goes_on & (step_s <= _GAP_S)
     shared = _leap_to_and_fro(step_m, step_s, joined)
-    step_m = _spread(step_m.real, step_s, joined) + 1j * _spread(step_m.imag, step_s, joined)
+    east, north = (_spread(axis, step_s, joined) for axis in (step_m.real, step_m.imag))
+    step_m, ahead_m = east + 1j * north
     # One time line and one path for all tracks, with more than a window between any two.
     t = np.r_[0, np.cumsum(np.where(joined, step_s, 2 * _WINDOW_S))]
     path_m, at = np.r_[0, np.cumsum(step_m * joined)], np.arange(len(r))
@@ -59,7 +64,10 @@ def derived(reports: Reports, around: Iterable[Reports], skipped: Skipped) -> Re
     skipped.sift(keep, is_short & (np.r_[gap, False] | np.r_[False, gap])[own], TOO_SPARSE)
     skipped.sift(keep, is_short, TOO_SHORT)
     made = across(path_m)[own] / took_s.clip(min=1)
-    return replace(reports, vx=made.real, vy=made.imag)[keep]
+    written, ahead_m = replace(reports, vx=made.real, vy=made.imag), np.r_[0, ahead_m][own]
+    fix = Fix.of(written)
+    east, north = fix.east + ahead_m.real / fix.east_m, fix.north + ahead_m.imag / fix.north_m
+    return written[keep], replace(written, east=east, north=north)[keep]
 
 
 def _steps(r: Reports) -> tuple[Floats, Floats]:
@@ -108,10 +116,12 @@ def _leap_to_and_fro(step_m: Floats, step_s: Floats, joined: Mask) -> Mask:
 
 def _spread(step_m: Floats, step_s: Floats, joined: Mask) -> Floats:
     """Along one axis. A *hold* lasts from one change of place to the next. One that is about as
-    long as those around it was sailed evenly, and any longer one is a stop."""
+    long as those around it was sailed evenly, and any longer one is a stop.
+
+    Returns the even steps, and how far each leads beyond the place that is written."""
     stays = joined & (step_m == 0)
     if not stays.any():
-        return step_m
+        return np.array([step_m, 0 * step_m])
     begins = np.r_[True, ~stays[:-1]] | ~joined
     hold, is_gap = np.cumsum(begins) - 1, ~joined[begins]
     took_s, made_m, repeats = (
@@ -134,16 +144,26 @@ def _spread(step_m: Floats, step_s: Floats, joined: Mask) -> Floats:
     may_last_s = np.maximum(beside(took_s * is_held, -1), beside(took_s * is_held, -2))
     is_held = np.where(is_last, took_s < 1.25 * may_last_s, is_held)
     rate = np.where(is_last, beside(rate, -1), rate)
-    return np.where(is_held[hold], rate[hold] * step_s, step_m)
+    even_m = np.where(is_held[hold], rate[hold] * step_s, step_m)
+    held_s = (ends_s := np.cumsum(step_s * joined)) - (ends_s - step_s * joined)[begins][hold]
+    return np.array([even_m, (rate * is_held)[hold] * held_s * stays])
 
 
-def of_parts(parts: Iterable[Reports], skipped: Skipped) -> Iterator[Reports]:
+def of_parts(parts: Iterable[Reports], skipped: Skipped) -> Iterator[tuple[Reports, Reports]]:
     """Of a file's reports, in time order."""
-    before, held = Recent(), None
+    before, held, count = Recent(), None, 0
     for part in chain(parts, [None]):
         if held is not None:
-            yield derived(held, before.swap(held) + ([part] if part else []), skipped)
+            yield (both := derived(held, before.swap(held) + ([part] if part else []), skipped))
+            count += len(both[0])
         held = part
+    if 10 * skipped.counts[SHARED] > count:
+        raise SourceError(
+            "the tracks leap to and fro, as if several vessels share an id. Give each vessel its "
+            "own, or feed each sensor's rows as a file of their own"
+        )
+    if skipped.counts[TOO_SPARSE] > count:
+        raise SourceError(f"{TOO_SPARSE}, so this table needs speeds and courses of its own")
 
 
 class Recent:
