@@ -24,7 +24,7 @@ class End:
         self.air, self.bundle, self.records, self.stubborn = air, bundle, {}, False
         self.read_roster = codec_of(bundle.open_roster).read_roster
         self.roster, self.letters, self.heirs = self.read_roster(bundle.roster), [], set()
-        self.gap_s = self.free_at = 0
+        self.is_spent = self.has_turn = False
         self.boot()
 
     def boot(self):
@@ -33,10 +33,14 @@ class End:
         self.group = Group(self.bundle, core, self.records, self.emit, 300, self.air.random)
 
     def take(self, _):
-        """A duty that allows one aside in each gap."""
-        if is_free := self.air.now >= self.free_at:
-            self.free_at = self.gap_s and self.air.now + self.gap_s
-        return is_free
+        """A duty that is spent has room for one aside, just before each frame."""
+        had_turn, self.has_turn = self.has_turn, False
+        return had_turn or not self.is_spent
+
+    def tend(self):
+        self.has_turn = True
+        self.group.tend(self.air.now)
+        self.has_turn = False
 
     def emit(self, packet):
         self.air.flying.append((self, packet))
@@ -82,7 +86,7 @@ class Air:
     def run(self, seconds):
         for end in self.ends * round(seconds / BEAT_S):
             self.now += BEAT_S / len(self.ends)
-            end.group.tend(self.now)
+            end.tend()
             self.shout(end)
 
     def replay(self, recorded):
@@ -348,9 +352,9 @@ def test_a_stolen_craft_that_answers_keeps_no_craft_from_its_retirement(air):
 
 def test_a_retirement_spreads_though_the_duty_allows_one_packet_at_a_time(air):
     for end in air.ends:
-        end.gap_s = 3
+        end.is_spent = True
     air.retire(4, air.ends[0])
-    air.run(45)
+    air.run(20)
     assert air.shout(air.ends[0]) == [1, 2, 3]
     assert air.shout(air.ends[3]) == [0, 1, 2]
 
@@ -365,13 +369,15 @@ def test_letters_beyond_the_pace_take_turns(air):
     assert all(len(end.letters) > 15 for end in air.ends[:4])  # The pace allows 80 in all.
 
 
-def test_a_key_that_awaits_its_turn_is_not_sent_after_a_further_retirement(air):
-    air.retire(4, *air.ends)
-    air.in_range = lambda *_: False
-    air.run(5)
-    air.ends, air.in_range = [air.ends[0], air.ends[3]], lambda *_: True
-    air.ends[0].free_at = air.now + 5
-    air.run(4)
-    air.retire(3, air.ends[0])
-    air.ends[0].group.tend(air.now + 2)
-    assert not air.flying
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_a_key_that_awaits_its_turn_is_not_sent_to_a_craft_that_is_retired_since(air, is_retired):
+    holder, asker = air.ends = [air.ends[0], air.ends[3]]
+    holder.is_spent = True
+    air.retire(4, holder)
+    for end in [holder, asker] * 5:
+        air.now += BEAT_S
+        air.shout(end)
+    if is_retired:
+        air.retire(3, holder)
+    holder.tend()
+    assert len(air.flying) == (not is_retired)

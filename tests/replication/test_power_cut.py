@@ -1,9 +1,12 @@
 """What a boot puts on the radios, which after a power cut is done by every craft at once."""
 
+from dataclasses import replace
+
 import pytest
+from replication.test_broadcast import chain
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.tangles import Tangle
+from wakemap.lab.dst.tangles import Late, Tangle
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.streams import home, new_stream, round_of
@@ -44,3 +47,19 @@ def test_on_a_busy_channel_only_a_card_with_nothing_new_waits(
         host.craft.settle()
     assert fleet.clock.run_until(lambda: cards[0].epoch > epoch, most_s)
     assert fleet.clock.now - began >= least_s
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="each craft answers each other, twice", raises=Late, strict=True)
+def test_a_restored_crowd_of_slow_radios_answers_in_30_s():
+    fleet = chain(42, reach=42)
+    for host in fleet.hosts:
+        host.write_checkpoint()
+        host.settings = replace(host.settings, radio_kbit=64)
+        fleet.move_folder(host)
+    for host in fleet.hosts:
+        fleet.boot(host)
+    began = fleet.clock.now
+    assert fleet.clock.run_until(lambda: all(host.craft.ready for host in fleet.hosts), 150)
+    if fleet.clock.now - began > 30:
+        raise Late(f"it took {fleet.clock.now - began:.0f} s")
