@@ -1,8 +1,14 @@
 """A retired craft finds the heirs that can take its disk, whatever has become of the others."""
 
+from functools import partial
+
 from replication.script import LINKS, Script, all_in_range
 
 from wakemap.replication import wire
+from wakemap.replication.saving.bequest import LAST
+from wakemap.replication.state import cold
+from wakemap.replication.state.cold import Cold, head_name
+from wakemap.replication.state.links import Tip
 
 
 @LINKS
@@ -19,12 +25,39 @@ def test_an_heir_whose_disk_is_full_gives_up_its_place(in_range):
     assert s.clock.run_until(lambda: s.heirs(s.origin) >= 3, 20)
 
 
-def test_a_radio_that_has_left_is_no_longer_written_to():
+def test_craft_that_have_left_are_sent_no_item():
     s, written = Script(5, all_in_range), []
     s.retire_all([s.origin])
     s.wait(5)
-    s.partition([s.origin])
+    s.stop(*s.hosts[1:])
     s.wait(30)
-    s.network.drops = lambda _, __, message: written.append(type(message))
+    s.network.drops = lambda _, __, message: written.append(message.data)
     s.wait(10)
-    assert wire.Bequest not in written
+    assert not any(written)
+
+
+def test_an_heir_that_has_booted_is_not_sent_its_pieces_again(monkeypatch):
+    s, sent, lost = Script(5), [], {LAST}
+    heir, boot = s.others[0], s.feed[0]
+    for n in range(2, 34):
+        put = partial(Cold.put, name=head_name(Tip(boot, 0, n)), data=bytes(4000))
+        s.origin.step(lambda craft, put=put: put(craft._ledger.cold))
+    s.wait(1)
+    s.cut((s.origin, host) for host in s.hosts if host is not heir)
+
+    def drops(_, __, message):
+        sent.append(message.data if isinstance(message, wire.Bequest) else b"")
+        return sent[-1] in lost
+
+    s.network.drops = drops
+    s.retire_all([s.origin], told=heir)
+    assert s.clock.run_until(lambda: LAST in sent, 20)
+    assert sum(map(len, sent)) > 32 * 4000
+    s.wait(1)
+    sent.clear()
+    monkeypatch.setattr(cold, "MOST_PIECES", 0)
+    s.restart(heir)
+    s.wait(10)
+    lost.clear()
+    assert s.clock.run_until(lambda: s.heirs(s.origin), 10)
+    assert sum(map(len, sent)) < 16 * 4000  # It may have trimmed the last few.

@@ -232,6 +232,8 @@ class Bequest(_Message, tag=30):
     data: bytes
     tips: tuple[Tip, ...] | None = None
     """Of a head that is of no use to an heir that has them. The roster has none."""
+    name: Name | None = None
+    """Of a piece or page, likewise."""
 
 
 class Receipt(_Message, tag=31):

@@ -169,8 +169,12 @@ class Bequeathing(Part):
 
     def _send(self, address: str, item: int, offset: int, size: int = _CHUNK_BYTES) -> None:
         data, tips = self._items[item := min(item, len(self._items) - 1)]
+        said = Item() if offset or tips is not None else msgpack.decode(data, type=Item)
+        name = said.pieces[0][0] if said.pieces and not said.whole else None
+        if name and len(data) > size:  # The heir may have it, from a save or before its last boot.
+            size = 1
         part = data[offset : offset + size]
-        bequest = wire.Bequest(self._checksum, item, len(data), offset, part, tips)
+        bequest = wire.Bequest(self._checksum, item, len(data), offset, part, tips, name)
         self._io.datagrams.append((address, wire.encode(bequest)))
 
     def on_receipt(self, craft: int, address: str, receipt: wire.Receipt) -> None:

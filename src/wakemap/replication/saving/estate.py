@@ -2,7 +2,7 @@
 
 An *heir* keeps each head and piece as a keeper would, and so takes the retired craft's place. Its
 card says so once its disk has all. It takes the items only in their order, and forgets how far it
-got when it boots, since that may be from another disk.
+got when it boots, since that may be from another disk. The pieces that it has are then skipped.
 """
 
 from functools import partial
@@ -20,6 +20,7 @@ from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver
 
 _TOLD_OF = 3
+_NOTED_EVERY = 16  # Pieces. A boot may trim those that came since, and they are then sent again.
 _MOST_AT_ONCE = 64  # Only a bound on memory: a bequest that is forgotten starts again.
 
 
@@ -57,7 +58,10 @@ class Estate(Part):
         else:
             for name, data in item.pieces:
                 cold.put(name, data)
-                cold.inherited.add(name)
+                if name not in cold.inherited:
+                    cold.inherited.add(name)
+                    if not len(cold.inherited) % _NOTED_EVERY:
+                        cold.write_inherited()
 
     def show(self) -> None:
         if (cold := self._ledger.cold).inherited and not self._members.roster.handing_over:
@@ -81,6 +85,9 @@ class Estate(Part):
             tips = bequest.tips if craft in roster.retired else None
             if tips is not None and all(map(self._replica.reflects, tips)):
                 item, data, self._known = item + 1, b"", self._replica.changes
+            elif bequest.name and (own := self._ledger.cold.named([bequest.name])):
+                self.take(craft, msgpack.encode(Item(pieces=own)))
+                item, data = item + 1, b""
             elif len(whole := data + bequest.data) < bequest.size:
                 data = whole
             elif bequest.tips is not None or self._heard.keep(self._known):
