@@ -18,7 +18,7 @@ Independent models found three faults of `--duty`, all on real craft.
 | An option that names the radio's burst | Users would not know it. Not built |
 | **Run ahead only against proof** | A neighbour's prompt echo shows that all earlier frames have left, on any radio. Probes and echoes existed already |
 
-A craft may lead the even pace by 1.3 full frames, or by a tenth more than any lead that an echo has proved. An echo that takes over half a second ends probing for a minute.
+A craft may lead the even pace by 1.3 full frames, or by a tenth and 0.4 frames more than any lead that an echo has proved. An echo that takes over half a second ends probing for a minute.
 Once a burst of 3.5 frames has been proved, the craft *trusts* its radio, and only keeps what is unproved under eight frames. Its frames say so, and the fleet follows.
 
 ## Proof alone was too slow for patrols
@@ -32,6 +32,7 @@ The first designs forgot a proof after 3 s. Every test passed, but a patrol that
 | A *window* of 1.3 frames, and a *stride* beyond each echo, which grows while echoes come | 29 to 57 | 13.5 |
 | The proved lead is kept | 28 to 43 | 10.0 |
 | **And trust spreads** | 7 to 19 | 9.7 |
+| The final code, with other changes to saving | 7 to 21 | 10.7 |
 
 ## What each rule gains on even radios
 

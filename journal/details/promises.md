@@ -50,7 +50,7 @@ with 300 craft a day old unless said. A range covers several runs, and a single 
 | All boot after a power cut | 300 | 28 to **33** |
 | A patrol answers after 25 minutes off | 300 | 14 to 20 in five of eight cases, and **up to 38** |
 | A quarter of the fleet returns at once | 300 | **38**, though all answer by 30 |
-| An empty disk fills, among 100 craft | 500 | 15 to 19 |
+| An empty disk fills, among 100 craft | 500 | 15 to 25 |
 
 While batches flow, a patrol that returns takes about two more minutes to fetch the fine statistics of the craft that have landed. Its counts are exact meanwhile.
 

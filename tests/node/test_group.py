@@ -364,7 +364,7 @@ def test_letters_beyond_the_pace_take_turns(air):
     air.run(25)
     for _ in range(40):
         for heir in range(4):
-            air.ends[4].group.send(heir, bytes(1100), air.now)
+            air.ends[4].group.send(heir, bytes(2200), air.now)
         air.run(BEAT_S)
     assert all(len(end.letters) > 15 for end in air.ends[:4])  # The pace allows 80 in all.
 

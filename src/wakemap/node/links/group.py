@@ -68,7 +68,7 @@ _USUAL_ASKS = 1 / 60, 12  # A retirement takes about four.
 _BYTES_TO_ANYONE = 30, 10_000  # Apart, since a question to all may be a recording.
 _BYTES_TO_MEMBERS = 100, 40_000
 _BYTES_TO_SHUT_OUT = 30, 20_000
-_HAND_OVER_BYTES = 3000, 6000  # A twelfth of the channel, while it lasts.
+_HAND_OVER_BYTES = 6000, 6000  # A sixth of the channel, while it lasts.
 
 
 class _Hello(Struct, array_like=True, tag=0):

@@ -21,10 +21,10 @@ from wakemap.replication.recent import remember
 
 _LEAST_LEAD, _MOST_UNPROVED = 1.3, 8.0
 """In full frames. One more can go, since each is paid for afterwards."""
-_GROWTH = 1.1
+_GROWTH, _STEP = 1.1, 0.4  # Beyond a proved lead: a factor, and frames.
 _LONG_BURST, _BRISK = 3.5, 2  # Frames beyond so many times the pace, which is only roughly known.
 _PROBE_EVERY = 0.3  # Of what it may send without an echo.
-_LEAST_APART = 0.7  # Frames. Echoes cost the neighbours' duties.
+_LEAST_APART = 0.3  # Frames. Echoes cost the neighbours' duties.
 _PROMPT_S = 0.5  # Beside the frame's own time. Each end may take a tick to read.
 _SHY_FOR_S = 60.0
 _MOST_PROBES = 32
@@ -51,7 +51,8 @@ class Bursts:
 
     @property
     def _most_lead_s(self) -> float:
-        return inf if self.trusts else max(_GROWTH * self._proved_s, _LEAST_LEAD * self._frame_s)
+        beyond_s = _GROWTH * self._proved_s + _STEP * self._frame_s
+        return inf if self.trusts else max(beyond_s, _LEAST_LEAD * self._frame_s)
 
     def on_trusting_neighbour(self) -> None:
         self.trusts |= self._shy_until == -inf
