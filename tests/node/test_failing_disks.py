@@ -140,21 +140,47 @@ def test_files_that_are_removed_under_it_are_written_anew(store, folder, pattern
     assert boot(folder)[0] == joined(*COMMITS, LATER if then == "commit" else {})
 
 
-def test_a_folder_that_is_moved_away_under_it_is_an_old_copy(store, folder):
+def test_nothing_is_confirmed_while_its_folder_is_moved_away(store, folder):
     moved = folder.rename(folder.with_name("moved"))
-    for _ in range(3):
-        store.commit(LATER)
+    for _ in range(9):
+        with pytest.raises(OSError, match="moved"):
+            store.commit(LATER)
+    assert not folder.exists()
+    moved.rename(folder)
+    store.commit(LATER)
     store._close()
     assert boot(folder) == (joined(*COMMITS, LATER), False)
-    assert boot(moved)[1]
+
+
+@pytest.mark.parametrize("how", [shutil.move, shutil.copyfile])
+def test_another_ledger_that_takes_its_place_is_left_whole(store, folder, how):
+    with PlacedStore(true := folder.with_name("true"), "me") as other:
+        other.commit(records := {"held/true": b"rows"})
+    for path in true.iterdir():
+        how(path, folder / path.name)
+    for write in [lambda: store.commit(LATER)] * 9 + [lambda: store.write_checkpoint([])]:
+        with pytest.raises(OSError, match="replaced"):
+            write()
+    store.__exit__()
+    assert boot(folder) == (records, True)
+
+
+@pytest.mark.parametrize("name", ["ledger.db", "ledger.recent"])
+def test_a_file_that_is_emptied_in_place_is_written_anew(store, folder, name):
+    os.truncate(folder / name, 0)
+    store.commit(LATER)
+    store._close()
+    assert boot(folder) == (joined(*COMMITS, LATER), False)
 
 
 @pytest.mark.parametrize("name", ["ledger.db", "ledger.recent", None])
 def test_a_thorough_check_mends_damage_that_no_write_has_met(store, folder, name):
     if name:
+        was = (folder / name).stat()
         with open(folder / name, "r+b") as file:
             file.seek(PAGE)
             file.write(bytes(PAGE))
+        os.utime(folder / name, ns=(was.st_atime_ns, was.st_mtime_ns))
     store.check(thoroughly=True)
     store.commit(LATER)
     store._close()
@@ -164,13 +190,34 @@ def test_a_thorough_check_mends_damage_that_no_write_has_met(store, folder, name
 
 @pytest.mark.parametrize("moves", range(8))
 @pytest.mark.parametrize("goes_on", [False, True])
-def test_a_renewal_that_is_cut_short_loses_nothing(store, folder, monkeypatch, moves, goes_on):
+@pytest.mark.parametrize("works", [False, True])
+def test_a_renewal_that_fails_loses_nothing(store, folder, monkeypatch, moves, goes_on, works):
     replace, left = Path.replace, iter(range(moves, 0, -1))
-    shutil.move(folder / "ledger.recent3", folder / "elsewhere")
+
+    def move(*both):
+        if (succeeds := next(left, 0)) or works:
+            replace(*both)
+        return succeeds or fail()
+
+    (folder / "ledger.recent3").unlink()
     with monkeypatch.context() as failing, suppress(OSError):
-        failing.setattr(Path, "replace", lambda *both: replace(*both) if next(left, 0) else fail())
+        failing.setattr(Path, "replace", move)
         store.check(thoroughly=False)
     if goes_on:
         store.commit(LATER)
     store._close()
     assert boot(folder) == (joined(*COMMITS, LATER if goes_on else {}), False)
+
+
+def test_old_files_take_nothing_once_a_new_database_may_have_its_name(store, folder, monkeypatch):
+    replace = Path.replace
+    spoil(monkeypatch, "pwrite", folder / "ledger.recent", len(COMMITS), times=4)
+    with monkeypatch.context() as failing:
+        failing.setattr(Path, "replace", lambda *both: replace(*both) and fail())
+        for _ in range(4):
+            with pytest.raises(OSError):
+                store.commit(COMMITS[0])
+    store.commit(COMMITS[0])
+    store.commit(LATER)
+    store._close()
+    assert boot(folder) == (joined(*COMMITS, LATER), False)

@@ -159,7 +159,7 @@ def test_a_batch_that_two_records_hold_takes_its_pages_once(folder, tmp_path):
 LARGE = {"model/1/state": bytes(300_000)}
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(6))
 def test_short_lived_records_outlast_any_number_of_laps_crashes_and_failures(
     folder, tmp_path, monkeypatch, seed
 ):
@@ -175,7 +175,7 @@ def test_short_lived_records_outlast_any_number_of_laps_crashes_and_failures(
                 if random.random() < 0.2:
                     store._database._db.execute("PRAGMA query_only = ON")
                     with suppress(Damaged):
-                        (store if life % 2 else store._database).commit(records)
+                        (store if seed >= 4 else store._database).commit(records)
                     store._database._db.execute("PRAGMA query_only = OFF")
                 store.commit(records)
                 expected |= records

@@ -21,6 +21,7 @@ from wakemap.credentials import sync
 from wakemap.errors import WakemapError
 from wakemap.node.storage import sectors
 from wakemap.node.storage.journal import Journal
+from wakemap.node.storage.stamps import Fate, Stamp
 
 NAME = "ledger.db"
 JOURNALS = "ledger.recent"
@@ -100,12 +101,13 @@ class Database:
         self.format = newest_format
         self.is_whole = True
         """If not, the journal is damaged, and `records` are as an old copy would have them."""
-        # This comes before SQLite's lock, which closing any descriptor of the file would drop.
-        with open(os.open(path := folder / NAME, os.O_RDWR | os.O_CREAT, 0o600), "rb") as file:
-            sectors.read(file.fileno(), folder)  # SQLite takes its first failed read for damage.
-        if (rollback := folder / f"{NAME}-journal").exists():
-            sync(rollback)  # A transaction ends when this file is empty.
         with ExitStack() as opened, _noticing_damage():
+            # It stays open: closing any descriptor of the file would drop SQLite's lock.
+            descriptor = os.open(path := folder / NAME, os.O_RDWR | os.O_CREAT, 0o600)
+            opened.callback(os.close, descriptor)
+            sectors.read(descriptor, folder)  # SQLite takes its first failed read for damage.
+            if (rollback := folder / f"{NAME}-journal").exists():
+                sync(rollback)  # A transaction ends when this file is empty.
             self._db = sqlite3.connect(
                 path, timeout=1.0, isolation_level=None, check_same_thread=False
             )
@@ -113,8 +115,8 @@ class Database:
             self._db.text_factory = bytes
             paths = [folder / f"{JOURNALS}{file or ''}" for file in range(_EARLIER_LAPS + 1)]
             self._journals = [opened.enter_context(closing(Journal(its))) for its in paths]
-            self._files = {its: its.stat() for its in (path, *paths)}
             self._read()
+            self._stamp = Stamp(path, descriptor)
             sync(folder)
             self.close = opened.pop_all().close
 
@@ -181,7 +183,10 @@ class Database:
             )
 
     def commit(self, records: Mapping[str, bytes]) -> None:
-        self._note(records, journaled := self._journal.append(records))
+        try:
+            self._note(records, journaled := self._journal.append(records))
+        finally:
+            self._journal.stamp.renew()
         if not journaled:
             self._transact(_EARLIER_LAPS)
 
@@ -191,14 +196,17 @@ class Database:
         self._note({**dict.fromkeys(self.records, b""), **records}, journaled=False)
         self._transact(0)
 
-    def require_names(self) -> None:
-        """A file that was deleted still takes every write, and a boot would find none of them."""
-        for path, was in self._files.items():
-            try:
-                if not os.path.samestat(path.stat(), was):
-                    raise Damaged(f"{path.name} has been replaced")
-            except FileNotFoundError:
-                raise Damaged(f"{path.name} has been removed") from None
+    def fates(self) -> dict[Fate, str]:
+        """Of the files that others have touched, each with the name of one."""
+        stamps = *(journal.stamp for journal in self._journals), self._stamp
+        found = {stamp.fate(): stamp.path.name for stamp in stamps}
+        found.pop(Fate.UNTOUCHED, None)
+        return found
+
+    @property
+    def lap(self) -> bytes:
+        """No other ledger has this one."""
+        return self._laps[-1].name
 
     def empty_the_journal(self) -> None:
         if self._recent or any(lap.left for lap in self._laps):
@@ -220,7 +228,8 @@ class Database:
         for lap in laps:
             lap.checksum = sum(checksums[key] for key in lap.left)
         seal = checked((self.format, self._holder, sum(checksums.values()), *laps))
-        with _noticing_damage(), self._db:
+        with ExitStack() as after, _noticing_damage(), self._db:
+            after.callback(self._stamp.renew)
             self._db.execute("BEGIN")
             self._db.executemany(
                 _PUT, [*(item for item in kept.items() if item[0] not in left), (_SEAL, seal)]

@@ -19,6 +19,7 @@ from msgspec import msgpack
 
 from wakemap.node.storage import sectors
 from wakemap.node.storage.sectors import PAGE
+from wakemap.node.storage.stamps import Stamp
 
 _MOST_BYTES = 16 << 20
 """It outlasts the batches between two checkpoints of a learner, which never reach the database."""
@@ -39,6 +40,7 @@ class Journal:
     def __init__(self, path: Path) -> None:
         self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", 0)  # noqa: SIM115
         self.path, self.close = path, self._file.close
+        self.stamp = Stamp(path, self._file.fileno())
         self._lap, self._end = b"", 0
 
     def begin(self, lap: bytes) -> None:

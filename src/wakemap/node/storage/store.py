@@ -5,13 +5,14 @@ whole new database is written beside them, and once it is on the disk they are s
 
 - A running craft has every record in memory. So it loses nothing if its files are removed, are
   damaged, or have a sector that takes no write.
+- But it displaces no other ledger, and makes no second one. If its files are replaced or moved,
+  nobody can tell which the next boot will find. So it writes nothing more.
 - A boot has what the disk gives. With a damaged journal that is an old copy, and with a damaged
   database a lost disk.
 """
 
 import errno
 import logging
-import os
 import sqlite3
 from collections.abc import Mapping
 from contextlib import suppress
@@ -24,6 +25,7 @@ from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.node.storage import database, migrate
 from wakemap.node.storage.database import Damaged, Database, checked, unchecked
+from wakemap.node.storage.stamps import Fate
 from wakemap.replication import Whole
 
 FORMAT = 7
@@ -56,16 +58,13 @@ class Store:
         self.renewals = 0
         """How often the ledger was written anew from memory."""
         self._is_sound, self._failures = True, 0
+        self._displaced = ""
+        """Why the folder is not this craft's to write in."""
         try:
             make_private_folder(folder)
-            self._home = os.open(folder, os.O_RDONLY)
-            try:
-                self._recover()
-                self.records = dict(self._database.records)
-                self._migrate()
-            except BaseException:
-                os.close(self._home)
-                raise
+            self._recover()
+            self.records = dict(self._database.records)
+            self._migrate()
         except (OSError, sqlite3.Error, Damaged) as error:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 raise WakemapError(
@@ -118,10 +117,10 @@ class Store:
         draft = self._folder / "ledger.draft"
         try:
             database.write_whole(draft, format_, self._holder, records)
+            self._is_sound = False  # Even if the renaming fails, a boot may find that it worked.
             draft.replace(self._folder / _NEXT)
         finally:
             draft.unlink(missing_ok=True)
-        self._is_sound = False  # A boot would drop what the old files take from now on.
         sync(self._folder)
 
     def _renew(self, format_: int, records: Mapping[str, bytes]) -> None:
@@ -133,16 +132,6 @@ class Store:
             raise Damaged("a new ledger lacks records")
         self._database, self._is_sound = new, True
 
-    def _come_home(self) -> None:
-        """A folder that was moved away is old from now on, and may be moved back."""
-        make_private_folder(self._folder)
-        if not os.path.samestat(os.fstat(self._home), self._folder.stat()):
-            with suppress(FileNotFoundError):  # It was removed.
-                os.close(os.open(RESTORED, os.O_CREAT, 0o600, dir_fd=self._home))
-                os.fsync(self._home)
-            left, self._home = self._home, os.open(self._folder, os.O_RDONLY)
-            os.close(left)
-
     def _distrust(self, cause: Exception) -> None:
         log.error("the ledger is damaged (%s); writing it anew from memory", cause)
         self._is_sound = False
@@ -152,23 +141,23 @@ class Store:
 
         An empty record is deleted.
         """
-        if self._is_sound:
-            try:
-                self._database.commit(records)
-                self._database.require_names()
-                self._failures = 0
-                return
-            except Damaged as damage:
-                self._distrust(damage)
-            except (OSError, sqlite3.Error) as error:
-                self._failures += _is_io_error(error)
-                if self._failures < _FAILURES_OF_A_SECTOR:
-                    raise
-                self._failures = 0  # There may be no room for new files, so the old get more tries.
-        self._rewrite(records)
+        self.check(thoroughly=False)
+        try:
+            self._database.commit(records)
+        except Damaged as damage:
+            self._distrust(damage)
+            return self._rewrite(records)
+        except (OSError, sqlite3.Error) as error:
+            self._failures += _is_io_error(error)
+            if self._failures < _FAILURES_OF_A_SECTOR:
+                raise
+            self._failures = 0  # There may be no room for new files, so the old get more tries.
+            return self._rewrite(records)
+        self._failures = 0
+        self.check(thoroughly=False)
 
     def _rewrite(self, more: Mapping[str, bytes]) -> None:
-        self._come_home()
+        make_private_folder(self._folder)
         try:
             self._renew(FORMAT, {**self._database.records, **more})
         except Damaged as damage:
@@ -176,25 +165,47 @@ class Store:
         self.renewals += 1
 
     def check(self, thoroughly: bool) -> None:
-        """Mends files that are gone; or `thoroughly`, any that would not give a boot all."""
-        try:
-            if self._is_sound:
-                self._database.require_names()
-            if self._is_sound and thoroughly:
-                self._reread()
-        except Damaged as damage:
-            self._distrust(damage)
+        """Returns once a boot would find these files; or `thoroughly`, all records in them."""
+        if self._is_sound:
+            try:
+                self._inspect(thoroughly)
+            except Damaged as damage:
+                self._distrust(damage)
+        self._require_the_folder()
         if not self._is_sound:
             self._rewrite({})
 
+    def _inspect(self, thoroughly: bool) -> None:
+        fates = self._database.fates()
+        if fate := next((its for its in (Fate.REPLACED, Fate.MOVED) if its in fates), None):
+            return self._give_way(fates[fate], fate)
+        self._displaced = ""
+        if Fate.REMOVED in fates:
+            raise Damaged(f"{fates[Fate.REMOVED]} {Fate.REMOVED.value}")
+        if fates or thoroughly:
+            self._reread()
+
     def _reread(self) -> None:
-        self._is_sound = False
-        self._database.close()
+        own, self._is_sound = self._database, False
+        own.close()
         found = Database(self._folder, self._holder, FORMAT)
-        if not (found.is_whole and found.records == self._database.records):
-            found.close()
+        if found.is_whole and found.records == own.records:
+            self._database, self._is_sound = found, True
+            return
+        found.close()
+        if found.lap in (own.lap, b""):
             raise Damaged("it has lost records")
-        self._database, self._is_sound = found, True
+        self._give_way(database.NAME, Fate.REPLACED)
+
+    def _give_way(self, name: str, fate: Fate) -> None:
+        if fate == Fate.REPLACED and not (self._folder / RESTORED).exists():
+            with suppress(OSError):
+                write_private(self._folder / RESTORED, b"")  # It lacks what this boot has saved.
+        self._displaced = f"{name} {fate.value}; start this craft again on the right folder"
+
+    def _require_the_folder(self) -> None:
+        if self._displaced:
+            raise OSError(self._displaced)
 
     def read_checkpoint(self) -> list[Whole]:
         """One of an earlier format has been moved into the ledger."""
@@ -215,6 +226,7 @@ class Store:
         return version, wholes if holder == self._holder else []
 
     def write_checkpoint(self, wholes: list[Whole]) -> None:
+        self._require_the_folder()
         try:
             write_private(self._folder / "checkpoint", checked((FORMAT, self._holder, wholes)))
         except OSError:
@@ -236,4 +248,3 @@ class Store:
 
     def _close(self) -> None:
         self._database.close()
-        os.close(self._home)

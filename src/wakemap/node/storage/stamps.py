@@ -1,0 +1,33 @@
+"""Tells what others have done to a file that this craft has open. It would take writes even so."""
+
+import os
+from enum import Enum
+from pathlib import Path
+
+
+class Fate(Enum):
+    UNTOUCHED = "is as it was"
+    CHANGED = "has been written by another program"
+    REMOVED = "has been removed"
+    MOVED = "has been moved, or its volume unmounted"
+    REPLACED = "has been replaced, or a volume mounted over it"
+
+
+class Stamp:
+    def __init__(self, path: Path, descriptor: int) -> None:
+        self.path, self._descriptor = path, descriptor
+        self.renew()
+
+    def renew(self) -> None:
+        """After this craft's own write."""
+        self._was = os.fstat(self._descriptor)
+
+    def fate(self) -> Fate:
+        try:
+            now, was = self.path.stat(), self._was
+        except FileNotFoundError:
+            return Fate.MOVED if os.fstat(self._descriptor).st_nlink else Fate.REMOVED
+        if not os.path.samestat(now, was):
+            return Fate.REPLACED
+        is_same = (now.st_size, now.st_mtime_ns) == (was.st_size, was.st_mtime_ns)
+        return Fate.UNTOUCHED if is_same else Fate.CHANGED
