@@ -43,7 +43,7 @@ class Grid:
         point = np.r_[found.point, np.setdiff1d(np.arange(size), found.point)]
         first = next(iter(found.point[found.densities.watched_s.ravel()[found.point] > 0]), 0)
         turn = (point - first + first % self.lon.size) % size
-        order = np.argsort(np.where(point == first, -1, turn), kind="stable")
+        order = np.argsort(np.where(header & (point == first), -1, turn), kind="stable")
         point, bare = point[order], len(point) - len(found.point)
         row, column = np.unravel_index(point, found.shape)
         lon, lat = unwrap(self.lon, 0)[column], self.lat[row]

@@ -189,3 +189,21 @@ def test_a_question_of_several_calls_is_answered_from_one_map(make_fleet, way):
         else:
             operator.match(rows(1001))
     assert len(digests) == 2 and digests[0] == digests[1]
+
+
+@pytest.mark.long
+def test_such_questions_pass_events_that_come_meanwhile_and_leave_no_map_held(make_fleet):
+    fleet, statuses = make_fleet(3), []
+    craft = Caller(fleet.running)
+
+    def announce(attempt):
+        statuses.append(attempt.status)
+        saved = craft.save(rows())
+        operator._operator._announced[saved["stream"]] = saved["n"]
+
+    with Operator.of_fleet(
+        fleet.folder, "craft-000", on_attempt=announce, timeout_s=60
+    ) as operator:
+        for _ in range(4):
+            operator.match(rows(1001))
+    assert statuses == [200] * 8

@@ -86,17 +86,21 @@ def test_the_grid_of_densities_is_watched_as_its_points_are_and_has_their_mean(s
     assert np.mean(cells["densities"]) * 64 == pytest.approx(0.8 * VESSELS, rel=0.1)
 
 
-@pytest.mark.parametrize(("columns", "rows"), [(1, 1), (2, 2), (3, 7), (5, 8), (2, 51)])
+@pytest.mark.parametrize(
+    ("columns", "rows"),
+    [(1, 1), (2, 2), (3, 7), (5, 8), (2, 51), pytest.param(20, 100, marks=pytest.mark.long)],
+)
 def test_each_cell_of_a_grid_has_the_vessels_of_a_zone_in_its_place(scene, craft, columns, rows):
     cells = craft.get(f"/v1/density?columns={columns}&rows={rows}&period=all")[1]
-    xs, ys = (list(pairwise(np.linspace(0, 8000, count + 1))) for count in (columns, rows))
+    west, south, east, north = gis.bounds(AREA)
+    xs, ys = np.linspace(west, east, columns + 1), np.linspace(south, north, rows + 1)
     with wakemap.Operator.of_fleet(scene[0].folder) as operator:
         zones = [
-            operator.zone("all", x=[w, e, e, w], y=[s, s, n, n]).vessels
-            for (s, n), (w, e) in product(ys, xs)
+            operator.zone("all", lon=[w, e, e, w], lat=[s, s, n, n]).vessels
+            for (s, n), (w, e) in product(pairwise(ys), pairwise(xs))
         ]
     found = np.array(cells["densities"]) * 64 / (columns * rows)
-    assert found == pytest.approx(zones, rel=0.03, abs=0.005 * VESSELS)
+    assert found == pytest.approx(zones, rel=0.03, abs=0.005 * VESSELS / columns)
 
 
 @pytest.mark.parametrize("step_m", [pytest.param(35, marks=pytest.mark.long), 400, 470, 1000])

@@ -9,7 +9,14 @@ from wakemap.cli._ask import unix_seconds
 
 
 @pytest.mark.parametrize(
-    "text", ["1767600000", "2026-01-05 08:00", "2026-01-05T09:00+01:00", "2026-01-05T08:00:00.000Z"]
+    "text",
+    [
+        "1767600000",
+        "2026-01-05 08:00",
+        "2026-01-05T09:00+01:00",
+        "2026-01-05T08:00:00.000Z",
+        "2026-01-05T08:00:00Z",
+    ],
 )
 def test_a_date_is_in_utc_unless_it_has_an_offset(text):
     assert unix_seconds(None, None, text) == 1767600000

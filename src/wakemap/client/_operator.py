@@ -217,12 +217,16 @@ class AsyncOperator:
             return [await self.read(path, body) for body in bodies]
         replies, called_s = list[Reply](), time.monotonic()
         async with self._turn:  # Another read would take the token past that map.
+            announced = dict(self._announced), dict(self._event_tokens)
             for tries_left in reversed(range(_HOLDS)):
                 try:
                     for body in bodies:
-                        hold = urlencode({"hold": replies[0]["digest"] if replies else "new"})
-                        held = f"{path}{'&' if '?' in path else '?'}{hold}"
-                        replies.append(await self._read(held, encode(body), (), called_s))
+                        hold = replies[0]["digest"] if replies else "new"
+                        hold += ",last" * (len(replies) == len(bodies) - 1)
+                        held = f"{path}{'&' if '?' in path else '?'}{urlencode({'hold': hold})}"
+                        replies.append(
+                            await self._read(held, encode(body), (), called_s, *announced)
+                        )
                     break
                 except ClientError as error:
                     if error.status != 410 or not tries_left:
@@ -251,10 +255,17 @@ class AsyncOperator:
         """Any read of the API: a GET, or a POST of `body`."""
         data, called_s = None if body is None else encode(body), time.monotonic()
         async with self._turn:
-            return await self._read(path, data, tokens, called_s)
+            announced = dict(self._announced), dict(self._event_tokens)
+            return await self._read(path, data, tokens, called_s, *announced)
 
     async def _read(
-        self, path: str, data: bytes | None, tokens: Iterable[str], called_s: float
+        self,
+        path: str,
+        data: bytes | None,
+        tokens: Iterable[str],
+        called_s: float,
+        announced: Mapping[str, int],
+        events: Mapping[str, str],
     ) -> Reply:
         method = "GET" if data is None else "POST"
         # Waiting behind calls that found no craft is part of this one's patience.
@@ -263,7 +274,6 @@ class AsyncOperator:
         if failed_s > since_s and 0 < self._patience_s < time.monotonic() - since_s + _SLOW_S:
             raise Unavailable(str(failure), failure.status, failure.reply)
         token = ",".join(filter(None, [self._token, *tokens]))
-        announced, events = dict(self._announced), dict(self._event_tokens)
         unsent = ",".join(dict.fromkeys(events.values()))
         while True:
             endpoint = self._endpoints[self._current]
@@ -294,7 +304,7 @@ class AsyncOperator:
             self._event_tokens = dict(self._event_tokens.items() - events.items())
         for stream in announced:
             if is_finished(reply, stream):  # The token covers it from now on.
-                del self._announced[stream]
+                self._announced.pop(stream, None)
         return True
 
     def _search(self, started_s: float | None = None) -> _Search:

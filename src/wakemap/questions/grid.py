@@ -1,7 +1,8 @@
 """The mean density in each cell of a grid that is regular in degrees.
 
 It counts the same sample of vessels as a zone does, so a grid's cells add up to the zone's answer
-at any step. Each vessel is spread over a small box, or a fine grid would show the sample's grain.
+at any step. Each vessel is spread over a small box, less a cell's own width, or a fine grid would
+show the sample's grain.
 """
 
 from collections.abc import Iterator
@@ -28,7 +29,7 @@ class Shares(NamedTuple):
     density: Floats
     """Vessels a square kilometre."""
     place: Floats
-    """(2, cells): the mean x and y of its vessels, or NaN."""
+    """(2, cells): the x and y of a vessel in the thick of its traffic, or NaN."""
 
 
 def shares(fleet_map: FleetMap, area: Area, box: gis.Box, columns: int, rows: int) -> Shares:
@@ -48,23 +49,26 @@ def shares(fleet_map: FleetMap, area: Area, box: gis.Box, columns: int, rows: in
     root = cells.root[:, :2]
     spread_m = abs(np.linalg.det(root @ root.swapaxes(1, 2))) ** 0.25
 
-    steps, sums = np.zeros((rows + 2) * (columns + 2)), np.zeros((3, rows * columns))
+    steps, best = np.zeros((rows + 2) * (columns + 2)), np.zeros(rows * columns)
+    thick = np.full((2, rows * columns), np.nan)
     for at, place, _ in _samples(cells, near, 4 * len(near)):
         draws = place.shape[2]
         offset = place - cells.mean[at, :2].T[..., None]
         on_grid = middle[at].T[..., None] + np.einsum("nij,jnk->ink", by_metre[at], offset)
         side_m = spread_m[at] * min(_OVERLAPPING / draws, 1) ** 0.5
-        sides = (side_m.clip(_LEAST_BOX_M) * scale[at].T)[..., None]
+        sides = (side_m.clip(_LEAST_BOX_M) * scale[at].T - 1).clip(1e-3)[..., None]
         weight = np.broadcast_to(each[at, None] / draws, place.shape[1:])
         for (column, across), (row, up) in product(*map(_edges, on_grid, sides, shape)):
             index = (row * (columns + 2) + column).ravel()
             steps += np.bincount(index, (weight * across * up).ravel(), len(steps))
         inside = ((on_grid >= 0) & (on_grid < shape[:, None, None])).all(axis=0)
         index = (1, columns) @ on_grid[:, inside].astype(int)
-        for total, values in zip(sums, (weight, *(weight * place)), strict=True):
-            total += np.bincount(index, values[inside], len(total))
+        merit = (weight / (np.hypot(*offset) + _LEAST_BOX_M))[inside]
+        np.maximum.at(best, index, merit)
+        leads = merit == best[index]
+        thick[:, index[leads]] = place[:, inside][:, leads]
     density = steps.reshape(rows + 2, -1).cumsum(axis=0).cumsum(axis=1)[:rows, :columns]
-    return Shares(density.ravel().clip(0), sums[1:] / np.where(sums[0] > 0, sums[0], np.nan))
+    return Shares(density.ravel().clip(0), thick)
 
 
 def _edges(middle: Floats, side: Floats, cells: int) -> Iterator[tuple[Ints, Floats]]:

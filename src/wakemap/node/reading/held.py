@@ -12,6 +12,8 @@ from wakemap.node.reading.views import Answer, Snapshot, Views
 from wakemap.node.refusal import Refusal
 
 NEW = "new"
+_LAST = ",last"
+"""Follows the digest in a series' last read."""
 _MOST_HELD = 2
 """Each takes as much memory as the current map."""
 _GIVES_WAY_AFTER_S = 5.0
@@ -29,8 +31,14 @@ class _Held:
     snapshot: Snapshot
     fused: model.FleetMap
     readers: int = 0
+    series: int = 0
+    """Those that have begun, and have not said that they end."""
     used_at: float = 0.0
     expiry: asyncio.TimerHandle | None = None
+
+    @property
+    def wanted_until(self) -> float:
+        return self.used_at + _GIVES_WAY_AFTER_S * bool(self.series)
 
     async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T:
         return await self.views.in_worker(lambda: answer(self.snapshot, self.fused))
@@ -48,6 +56,7 @@ class HeldMaps:
         if not hold:
             yield self._current
             return
+        is_last, hold = hold.endswith(_LAST), hold.removesuffix(_LAST)
         held = self._held.get(hold)
         if held is None or tokens not in ("", held.snapshot.fields["token"]):
             held = await self._hold_current(hold)
@@ -56,6 +65,7 @@ class HeldMaps:
         held.readers += 1
         try:
             yield held
+            held.series = max(held.series + (hold == NEW) - is_last, 0)
         finally:
             held.readers, held.used_at = held.readers - 1, time.monotonic()
             if not held.readers:
@@ -67,8 +77,8 @@ class HeldMaps:
         if hold not in (NEW, digest):
             raise Refusal(410, "that map is not held here, or lacks the token; begin with hold=new")
         if digest not in self._held and len(self._held) >= _MOST_HELD:
-            idlest = min(self._held.values(), key=lambda held: (held.readers, held.used_at))
-            if idlest.readers or time.monotonic() < idlest.used_at + _GIVES_WAY_AFTER_S:
+            idlest = min(self._held.values(), key=lambda it: (it.readers, it.wanted_until))
+            if idlest.readers or time.monotonic() < idlest.wanted_until:
                 raise Refusal(429, "too many maps are held; retry later, or ask another craft")
             self._drop(idlest)
         held = self._held.setdefault(digest, _Held(self._views, snapshot, fused))
