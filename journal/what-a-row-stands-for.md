@@ -24,7 +24,8 @@ All are within a tenth in `tests/model/test_looks.py`.
   Paying for the watched parts of a gap covers short looks, missed scans and outages alike, so it was chosen.
 - *A sweep's own weight.* A polygon that moved had its own formula for the vessels that it came over. The look makes that needless, and it is gone.
 - *Dead reckoning with the margin for noise* was a wrong guess. A vessel that was 20 m outside the last disc passed for in sight, paid for four turns, and set the pace of all others: the lane read 22 for 10. The test is now exact.
+- *Any rows that lie apart are scans* was another. One stray fix of each ferry, ten minutes apart, weighed 600 s, and doubled a file's vessels. The test of `score --ahead` showed it. Scans must now hold several rows, or end their watch.
 
-**What cannot be known.** A few rows at the end of a long watch may be one slow scan, or the first vessels of a fast sensor. So a long look is believed from the second such batch, or from a scan of five rows.
+**What cannot be known.** A few rows at the end of a long watch may be one slow scan, or the first vessels of a fast sensor. So a long look is believed from the second such batch, or from five rows in whole scans.
 
-**Costs.** The learner's state has format 9, and an older one is resumed from its body. Rows without ids now pass through the weigher's loop too. [The scores](counting-however-observed.md) have the rest.
+**Costs.** The learner's state has a new format, and an older one is resumed from its body. Rows without ids now pass through the weigher's loop too. [The scores](counting-however-observed.md) have the rest.

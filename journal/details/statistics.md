@@ -9,7 +9,7 @@ A row is z = (x, y, vx, vy), weighted by w, the seconds that its source has watc
 its berth, so its row pays for more of the gap if its speed needs that for the distance made good. Each second of a track is paid for once, so a late or repeated row within such seconds weighs
 0.02. A row with none in the 600 s before it pays up to the track's next, if that is within 600 s and came in an earlier batch, and
 else gets the latest mean gap of its source's vessels under way. If its sensor states a watch and is not AIS, that mean is weighted by length, up to twofold, to make up for the scans that it misses at a track's ends.
-Small batches of one such sensor pool their gaps. Such a row stands for at least one *look*, the watched time from one scan to the next, once two batches or a scan of five rows have shown that.
+Small batches of one such sensor pool their gaps. Such a row stands for at least one *look*, the watched time from one scan to the next, once two batches have shown that, or one of five rows in whole scans.
 During a source's first eight scans, each later row also pays what its track's first row has turned out to lack.
 A vessel is new to a source if its moving water has just come over it. So is one that it has missed for seven of its usual gaps, if the sensor moves or the vessel has come from outside. Neither holds for AIS.
 Rows without a track id are weighed by the tracker's tracks, and a first one gets the tracker's interval. A sensor that hears
@@ -44,13 +44,14 @@ Each track in sight loses one gap.
 `lab/sums.py` recomputes the weights from the rows, and holds the cells' totals against them. For
 rows without ids it can only use the totals that the body says it was given.
 
-## Format 4
+## Format 5
 
 A body is a header, up to 255 components, tables of stays and hours, and up to 4,096 cells, as plain
 records. Beyond that the lightest cells merge. Only range-coded differences of up to 256 KiB are sent or
 stored, with no checksum of their own. The decoder guesses that rows arrive at the old pace and that
 open stays go on, so such a step takes no bytes. The bodies of disjoint batches add up to one.
-`model/migrate/` reads the formats of all earlier releases.
+The table of hours also has *timetables*: five bits for each of 24 hours and 7 days. The 64 largest components with half an hour of vessel time have one, and those with twelve hours another of their speed.
+So have up to 512 stays with gaps. `model/migrate/` reads the formats of all earlier releases.
 
 Bytes, from `python benchmarks/steps.py fields12 mixed lanes --seed 51`:
 
@@ -85,7 +86,7 @@ watched its water. So they do not depend on how many craft looked, or for how lo
 A body keeps what its sensors watched as *stays*. A stay is some water, a span of time, and the seconds
 watched in that span. A craft that stands has one for each outage. One that moves begins another each time
 that it has gone half its range. Beyond 64, and one more for each further source up to 512, the two merge whose merging misplaces the least exposure, and
-the merged one keeps the spread of their centres. Each square of AIS has up to four stays of its own.
+the merged one keeps the spread of their centres. Each square of AIS has up to four stays of its own, and fewer if all would have over 3,800.
 
 | Case | Rule |
 |---|---|
@@ -95,7 +96,7 @@ the merged one keeps the spread of their centres. Each square of AIS has up to f
 | A range that is stated too long | It is cut, by up to 35%, if the rows end at one distance on two sides and go no farther on any |
 | A polygon that moves | It keeps its outline, and each turn of 6° begins a stay |
 | Rows without a watch, beside empty batches with one | They take that watch, if they lie in its water |
-| Radar beside AIS | Each pattern has the vessels of the kind that sees more of them |
+| Radar beside AIS | Each pattern has the vessels of the kind that sees more of them in the same hours. The other's seconds count for as much less, also as silence |
 
 A caller that states no watch is *assumed* to stand still. All such callers are one source, so their
 times are united and not added. That is right where they share the vessels out, or take turns.
@@ -118,7 +119,7 @@ The order of the rows plays no part in the vessel time. Each place's present is 
 | Traffic | The long run's, moved by n / (n + k) for n vessels towards the vessel time seen over that due: of the harbour, of each pattern, and of each 2 km of it |
 | Speed | The long run's, times a Gaussian process fitted to the pulses, if a change gains 4 nats, from over three vessels. Its variance is added to `mean_cov` |
 | Dormant | After twice the longest silence, and at least 30 minutes, of watched time; longer with under 32 passes. This judges patterns, and pieces or cells with 15 km of track |
-| `?at=` | A body has its vessel time and its watched time for each hour of the week. The long run is corrected by the fleet's hour of the day, then with weekends apart, then by the hour of the week, and last by each stream's own. A route is left out after a fortnight's silence, and a new one's traffic is the mean of at least a fortnight |
+| `?at=` | Each hour's vessel time is held against that due from its exposure. The long run is corrected for the harbour, each pattern, and each stream's part of one: by the hour of the day, the day, and the hour of the week. An hour of the day that nobody watched is not watched. A route is left out after a fortnight's silence, and a new one's traffic is the mean of at least a fortnight |
 
 `wakemap score --file FILE --ahead` scores each next half hour. On the New York week, with 12 craft:
 
@@ -137,7 +138,7 @@ When each day of that week is held out in turn, `?at=` misses the vessels of its
 
 A row is dated when it comes.
 
-1. A live row has an `age_s`. Its date is the craft's clock less that age, so its sensor's clock may be wrong.
+1. A live row has an `age_s`. Its date is the craft's clock less that age, so its sensor's clock may be wrong. A clock that runs on is taken to have fallen behind only after ten seconds, since a call may have waited.
 2. A craft whose clock is unset, or two minutes off the median of the live streams, goes by that median. A tie goes to the time that it went by before. With no such streams, an unset one leaves each row its `t`.
 3. A caller that gives no ages is live on a wrong clock if it has a *lag*, which is then added to its times.
 4. Any other row keeps its `t`. If that is behind, the row is history: it adds traffic and watched time, and ages nothing.

@@ -4,7 +4,7 @@ import gzip
 import json
 import shutil
 import subprocess
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from itertools import pairwise, product
 from urllib.request import Request, urlopen
 
@@ -119,7 +119,7 @@ def test_an_exported_grid_has_the_lanes_vessels_at_any_step(run, tmp_path, step_
         ("density?west=0&east=1&south=5&north=5", "greater `north`"),
         ("density?west=nan&east=1&south=4&north=5", "west"),
         ("density?columns=201", "columns"),
-        ("patterns?at=noon", "at"),
+        ("patterns?at=then", "at"),
         ("patterns?at=1.7e12", "at"),
         ("patterns?at=1.7e9&period=all", "not both"),
     ],
@@ -142,17 +142,19 @@ def test_the_command_says_it_too(run):
 
 
 def test_a_time_of_the_week_goes_through_every_way_of_asking(scene, run, tmp_path):
-    noon = datetime(2026, 1, 5, 12, tzinfo=UTC)
+    hour = datetime.fromtimestamp(scene[1] - WATCHED_S / 2, UTC).hour  # No other was watched.
+    then = datetime(2026, 1, 5, hour, tzinfo=UTC)
     with wakemap.Operator.of_fleet(scene[0].folder) as operator:
-        listed = operator.patterns(at=noon)
-        assert listed["at"] == operator.flows(at=noon)["at"] == noon.timestamp()
-        density = operator.velocity(at=noon, x=BUSY[0], y=BUSY[1]).densities.density
-    for text in "2026-01-05 12:00", "5 Jan 2026 13:00+01:00", int(noon.timestamp()):
+        listed = operator.patterns(at=then)
+        assert listed["at"] == operator.flows(at=then)["at"] == then.timestamp()
+        density = operator.velocity(at=then, x=BUSY[0], y=BUSY[1]).densities.density
+    east = f"{then + timedelta(hours=1):%-d %b %Y %H:%M}+01:00"
+    for text in f"2026-01-05 {hour:02}:00", east, int(then.timestamp()):
         assert json.loads(run("patterns", "--json", "--at", text))["patterns"] == listed["patterns"]
-    point = json.loads(run("velocity", "--x", BUSY[0], "--y", BUSY[1], "--json", "--at", noon))
+    point = json.loads(run("velocity", "--x", BUSY[0], "--y", BUSY[1], "--json", "--at", then))
     assert point["densities"] == [density]
     assert "Tuesday at 08:00 UTC" in run("export", tmp_path / "a.nc", "--at", "tuesday 8:00")
-    assert "not both" in run("patterns", "--at", noon, "--period", "all", code=2)
+    assert "not both" in run("patterns", "--at", then, "--period", "all", code=2)
     assert "Unix seconds" in run("patterns", "--at", "noon XYZT", code=2)
 
 

@@ -6,16 +6,21 @@ import numpy as np
 import pytest
 from map_screen import PHONE, alter, on_screen, open_map, shows
 from playwright.sync_api import expect
-from watched_water import BUSY, UNWATCHED, watched_water
+from watched_water import BUSY, UNWATCHED, WATCHED_S, watched_water
 
 INK = np.array([0x16, 0x23, 0x2E])
 
 
 @pytest.fixture(scope="module")
-def fleet(tmp_path_factory):
+def scene(tmp_path_factory):
     """Its lane has 4 vessels a kilometre, at 5 m/s."""
-    with watched_water(tmp_path_factory.mktemp("asking")) as (fleet, _):
-        yield fleet
+    with watched_water(tmp_path_factory.mktemp("asking")) as scene:
+        yield scene
+
+
+@pytest.fixture(scope="module")
+def fleet(scene):
+    return scene[0]
 
 
 def ask(page, question, *points):
@@ -102,20 +107,23 @@ def test_a_long_name_leaves_room_for_a_gates_speeds(page, fleet):
     assert page.locator("#probe-body").evaluate("body => body.scrollWidth <= body.clientWidth")
 
 
-def test_every_read_follows_the_hour_on_a_phone_at_night(page, fleet):
+def test_every_read_follows_the_hour_on_a_phone_at_night(page, fleet, scene):
     page.set_viewport_size(PHONE)
     page.emulate_media(color_scheme="dark")
     open_map(page, fleet)
     page.get_by_role("button", name="Hour").click()
-    tuesday_at_half_past_eight = "at=1704184200"
-    with page.expect_request(re.compile(f"density.*{tuesday_at_half_past_eight}")):
-        page.get_by_label("Hour of the week").fill("32")
+    hour = (scene[1] - WATCHED_S // 2) // 3600 % 24  # No other was watched.
+    on_tuesday = f"at={1704155400 + 3600 * hour}"
+    with page.expect_request(re.compile(f"density.*{on_tuesday}")):
+        page.get_by_label("Hour of the week").fill(str(24 + hour))
     page.reload()
-    expect(page.locator("#hour-name")).to_have_text(re.compile("Tue 08.09 UTC"))
+    expect(page.locator("#hour-name")).to_have_text(
+        re.compile(f"Tue {hour:02}.({hour + 1:02}|00) UTC")
+    )
     expect(page.locator("#water-key")).to_contain_text("vessels per km²")
     ask(page, "cross a line")
     box = page.locator("#map").bounding_box()
-    with page.expect_request(re.compile(f"gate.*{tuesday_at_half_past_eight}")):
+    with page.expect_request(re.compile(f"gate.*{on_tuesday}")):
         for down in 0.42, 0.58:
             page.mouse.click(box["width"] / 2, box["y"] + box["height"] * down)
     assert totals(page) == pytest.approx([0, 72], abs=10)

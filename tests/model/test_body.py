@@ -9,7 +9,6 @@ from hypothesis import strategies as st
 
 from wakemap import model
 from wakemap.batch import ONLY_COUNTED, Batch
-from wakemap.kernels import codec
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import rounding
 
@@ -59,7 +58,7 @@ def any_body(draw):
         limits = [*limits, *[(-rounding.MOST_REMAINDER, rounding.MOST_REMAINDER)] * 3]
         rows[address] = [*address[::-1], *(draw(within(*pair)) for pair in limits)]
     table = np.array([rows[key] for key in sorted(rows)], np.int16).reshape(-1, rounding.COLUMNS)
-    head = codec.counted(
+    head = bodies.counted(
         b"", records["count"].sum(), draw(within(1, 2**40)), draw(within(0, 2**40))
     )
     extras = {name: draw(within(*limits)) for name, limits in bodies.EXTRAS.items()}
@@ -172,4 +171,4 @@ def test_a_cell_wider_than_the_grid_of_knots_gives_answers():
     table[:, rounding.COMPONENT] = 2
     table[1, [rounding.COLUMN, rounding.WEIGHT]] = 1, 133
     table[2, [rounding.LEVEL, rounding.ROOT.start + 2]] = 15, 796
-    check_usable(bodies.write(codec.counted(b"", 1, 1, 0), records, table))
+    check_usable(bodies.write(bodies.counted(b"", 1, 1, 0), records, table))

@@ -8,7 +8,6 @@ from cell_traffic import Stream
 from exact_cells import FIRST, Exact, bend, posterior, sail
 
 from wakemap import model
-from wakemap.kernels import codec
 from wakemap.model.fuse.census import Decoder
 from wakemap.model.fuse.present import Present
 from wakemap.model.fuse.present.exposure import Tiles
@@ -55,7 +54,7 @@ def test_the_count_of_three_uneven_batches_takes_about_a_byte(warm):
     fine, coarse, sizes = warm.body, warm.coarse, []
     for rows in np.random.default_rng(0).poisson(450, 200).tolist():
         total, step, last_t = bodies.position(fine)
-        fine = codec.counted(fine, total + rows, step + 3, last_t + 3)
+        fine = bodies.counted(fine, total + rows, step + 3, last_t + 3)
         old, coarse = coarse, model.publish(coarse, fine, 0)
         sizes.append(len(change := model.diff(old, coarse, 3)))
         assert model.patch(old, change, 3) == coarse

@@ -2,8 +2,18 @@
 
 import numpy as np
 import pytest
-from passages import Fleet
-from regular_traffic import departures, disc, ends, observe, reports, route, seen, vessels
+from passages import Fleet, batch_of
+from regular_traffic import (
+    departures,
+    disc,
+    ends,
+    observe,
+    reports,
+    route,
+    seen,
+    vessels,
+    watched_s,
+)
 
 from wakemap import model
 from wakemap.lab.accuracy.timetables import MIDDLE
@@ -28,7 +38,7 @@ class Summed(Fleet):
 
 
 @pytest.mark.parametrize(
-    ("every_s", "batch_s", "ids"), [(180, 180, False), (180, 900, False), (900, 900, True)]
+    ("every_s", "batch_s", "ids"), [(180, 180, False), (180, 2880, False), (900, 900, True)]
 )
 def test_scans_that_follow_no_vessel_count_them_all(every_s, batch_s, ids):
     rows = reports(route(departures(range(-1, 8), 31)), every_s=every_s)
@@ -93,3 +103,31 @@ def test_a_slow_camera_lists_its_lane_beside_a_fast_radar():
         if t % 60 == 0:
             fleet.watch("craft", seen(slow, t, 60, None), t, 60, disc(), ids=False, source="camera")
     assert [each.vessels for each in fleet.map("all").patterns] == pytest.approx([10, 10], rel=0.1)
+
+
+def test_calls_that_waited_for_a_paused_craft_keep_their_dates():
+    rows, fleet, times = (
+        reports(route(departures(range(-1, 1))), every_s=1),
+        Fleet(),
+        ends(0, 0.02, 1),
+    )
+    for t in times:
+        arrived_t = times[50] if times[20] < t < times[50] else t
+        fleet.watch("craft", seen(rows, t, 1, disc()), t, 1, disc(), arrived_t, age_s=0)
+    assert watched_s(fleet.map()) == len(times)
+
+
+def test_batches_that_several_craft_fold_do_not_pay_for_each_other():
+    rows, times = reports(route(departures(range(-1, 1))), every_s=1), ends(0, 0.025, 1)
+    batches = [batch_of(seen(rows, t, 1, None)) for t in times]
+    *_, fine = map(model.Learner().fold, batches[:60])
+    learner = model.Learner.resume(fine)
+    for batch in batches[60::5]:
+        learner.fold(batch, model.Hint(scattered=True))
+        assert learner.weights == pytest.approx(1, rel=0.1)
+
+
+def test_vessels_that_each_leave_one_row_in_a_sector_are_no_slow_scans():
+    rows = reports(route(departures(range(6), 6), length_m=50), every_s=10, in_scans=False)
+    rows = rows[np.unique(rows[:, 5], return_index=True)[1]]
+    assert observe(Summed(), "craft", rows, (0, 6), 3600).vessels() < 1.5 * 10 / 600

@@ -1,4 +1,7 @@
-"""Bodies as 0.6.0 stored them: a lane through an outage and a relief, and one that closed."""
+"""Bodies as 0.6.0 stored them: a lane through an outage and a relief, and one that closed.
+
+The last test has one of 0.7.0: two days of a lane with four vessels from 07:00 to 19:00.
+"""
 
 import json
 from base64 import b64decode
@@ -7,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+from regular_traffic import at, departures, observe, reports, route, vessels
 
 from wakemap import model
 
@@ -52,3 +56,26 @@ def test_a_stream_goes_on_from_one_and_any_version_leads_to_any_other(fleet):
     for one, other in (old, new := fleet.coarse["relief"]), (new, old):
         assert model.patch(one, model.diff(one, other)) == other
     assert model.measurements(model.only_counted(old, 7)) == model.measurements(old) + 7
+
+
+def test_a_body_without_timetables_keeps_its_bytes_and_its_hours_and_a_stream_goes_on_from_it():
+    stored, fleet = json.loads(Path(__file__).with_name("bodies-0.7.0.json").read_text()), Fleet()
+    whole, finer = map(b64decode, stored["bodies"]["craft"])
+    old = fleet.coarse["craft"] = model.patch(b"", whole)
+    fine = fleet.fine["craft"] = model.patch(old, finer)
+    assert (model.diff(b"", old), model.diff(old, fine)) == (whole, finer)
+    (found,), ((name, count, usual),) = fleet.map("all").patterns, stored["patterns"]
+    assert (found.id, found.measurements, found.vessels) == (
+        name,
+        count,
+        pytest.approx(usual, 0.01),
+    )
+    assert [vessels(at(fleet, hour)) for hour in (2, 12)] == pytest.approx([0, 4], abs=0.4)
+
+    fleet.learners["craft"] = model.Learner.resume(fine)
+    observe(
+        fleet, "craft", reports(route(departures(range(55, 67), 12)), every_s=60), (48, 72), 1800
+    )
+    assert [vessels(at(fleet, hour, False)) for hour in (2, 12)] == pytest.approx([0, 4], abs=0.7)
+    for one, other in (old, new := fleet.coarse["craft"]), (new, old), (b"", new):
+        assert model.patch(one, model.diff(one, other)) == other

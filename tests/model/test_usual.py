@@ -1,10 +1,13 @@
 """`at` gives what is usual on a route at an hour, whoever watched it and whatever runs now."""
 
+import numpy as np
 import pytest
-from passages import Fleet
-from regular_traffic import at, departures, gate, observe, reports, route, vessels
+from passages import Fleet, cut
+from regular_traffic import at, departures, disc, gate, observe, reports, route, vessels
 
-from wakemap.lab.accuracy.timetables import MIDDLE
+from wakemap import model
+from wakemap.batch import Squares
+from wakemap.lab.accuracy.timetables import DAY_S, MIDDLE
 
 
 def daily(days, hours):
@@ -37,3 +40,79 @@ def test_one_regatta_is_not_usual_at_night():
     steady = route(departures(range(168), 2), MIDDLE + 2500j)
     rows = reports(steady, route(departures(range(157, 160))), every_s=60)
     assert gate(at(observe(Fleet(), "craft", rows, (0, 160), 3600), 27))["rightward"] < 1
+
+
+@pytest.mark.parametrize("kept", ["fine", "coarse", "resumed"])
+def test_each_direction_has_its_own_hours(kept):
+    ways = (1, range(6, 9)), (-1, range(16, 19))
+    lanes = [
+        route(departures(daily(range(3), own), 20), MIDDLE + 200j * way, way=way)
+        for way, own in ways
+    ]
+    fleet = observe(Fleet(), "craft", reports(*lanes, every_s=60), (0, 72), 1800)
+    if kept == "resumed":
+        fleet.fine["craft"] = model.Learner().absorb(fleet.fine["craft"])
+    found = [gate(at(fleet, hour, kept != "coarse")) for hour in (7.5, 17.5)]
+    counts = [each[side] for each in found for side in ("rightward", "leftward")]
+    assert counts == pytest.approx([20, 0, 0, 20], abs=3)
+    assert found[0]["margins"].leftward[0] < 0.01
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("water", [disc(), Squares(tuple(range(16, 23)), (19,) * 7)])
+def test_a_patrols_hours_are_not_its_lanes_even_once_its_stays_have_merged(water):
+    rows, fleet = reports(route(departures(range(24 * 80), 3)), every_s=100), Fleet()
+    for day in range(0, 24 * 80, 24):
+        observe(fleet, "boat", rows, (day + 8, day + 16), 4 * 3600, water)
+        observe(fleet, "boat", rows, (day + 16, day + 32), 16 * 3600, disc(MIDDLE / 2))
+        if day == 24 * 70:
+            fleet.learners["boat"] = model.Learner.resume(fleet.fine["boat"])
+    noon, night = (gate(at(fleet, hour)) for hour in (12, 3))
+    assert (noon["rightward"], noon["watched"]) == pytest.approx((3, 1), rel=0.12)
+    assert (
+        night["watched"] == night["margins"].rightward[0] == 0 < night["margins"].rightward[1] - 3
+    )
+
+
+@pytest.mark.parametrize("states_its_watch", [True, False])
+def test_an_hour_that_nobody_watched_is_not_watched(states_its_watch):
+    rows = reports(route(departures(range(7, 12))))
+    rows = rows[rows[:, 0] < rows[-1, 0] - 1800]
+    fleet = (
+        observe(Fleet(), "craft", rows, (8, 11))
+        if states_its_watch
+        else Fleet().fold("craft", *cut(rows))
+    )
+    assert [gate(at(fleet, hour))["watched"] for hour in (3, 24 + 9)] == [0, 1]
+    night, day, ever = (
+        its.density([MIDDLE.real], [MIDDLE.imag])[0]
+        for its in (at(fleet, 3), at(fleet, 9.5), fleet.map("all"))
+    )
+    assert (night, day) == pytest.approx((0, ever), rel=0.1)
+
+
+@pytest.mark.parametrize("craft", ["first", "second"])
+def test_the_hours_of_a_second_sensor_count_no_more_than_the_others(craft):
+    rows = reports(route(departures(range(8, 16))), every_s=60)
+    fleet = observe(Fleet(), "first", rows, (0, 24), 900, source="radar")
+    observe(fleet, craft, rows, (8, 16), 900, source="camera")
+    assert vessels(at(fleet, 12)) == pytest.approx(10, rel=0.1)
+    assert fleet.map("all").patterns[0].vessels == pytest.approx(10 / 3, rel=0.1)
+
+
+def test_speeds_follow_the_hour():
+    left_t = departures(range(48), 12)
+    rows = reports(route(left_t, speed=6 - np.cos(2 * np.pi * left_t / DAY_S)), every_s=60)
+    fleet = observe(Fleet(), "craft", rows, (0, 48), 1800)
+    for hour, speed in (12, 7), (24.5, 5):
+        its = at(fleet, hour)
+        found = its.velocity([MIDDLE.real], [MIDDLE.imag]).mean[0, 0]
+        others = its.patterns[0].speed_m_s, gate(its)["patterns"][0].speed
+        assert [found, *others] == pytest.approx([speed] * 3, rel=0.06)
+
+
+def test_a_margin_allows_for_a_change_of_the_clocks_only_across_one():
+    rows = reports(route(departures(daily(range(3), [8])), length_m=2000))
+    fleet = observe(Fleet(), "craft", rows, (0, 72), 3600)
+    winter, summer = (gate(at(fleet, 168 * week + 7.5))["margins"].rightward for week in (1, 20))
+    assert winter[1] < 10 and summer[0] == 0 and summer[1] > 30

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from passages import Fleet
 from regular_traffic import (
+    at,
     box,
     departures,
     disc,
@@ -51,6 +52,8 @@ def test_squares_are_watched_for_as_long_in_any_order_and_no_longer_for_a_repeat
         for t in times:
             fleet.watch("craft", NONE, t, 1800, SQUARES, ais=True)
         assert watched_s(fleet.map()) == pytest.approx(DAY_S, rel=0.02)
+        hourly_s = [watched_s(at(fleet, hour)) for hour in range(24)]
+        assert np.std(hourly_s) < HOUR_S / 6
         if resumes:
             fleet.learners["craft"] = model.Learner.resume(fleet.fine["craft"])
 
@@ -103,3 +106,40 @@ def test_many_points_under_many_outlines_take_little_memory():
         tracemalloc.stop()
     assert peak < 60e6
     assert found_s == pytest.approx(145, rel=0.02)
+
+
+@pytest.mark.long
+def test_a_whole_harbour_of_squares_keeps_its_water_through_many_breaks():
+    fleet, (column, row) = Fleet(), np.indices((40, 40)).reshape(2, -1)
+    for t in ends(0, 6, HOUR_S):
+        fleet.watch("craft", NONE, t, 300, Squares(tuple(column), tuple(row)), ais=True)
+    found_s = fleet.map().watched(1024 * (column + 0.5), 1024 * (row + 0.5))[0]
+    assert found_s == pytest.approx(1800, rel=0.02)
+    assert watched_s(fleet.map(), -1000 + 20_000j) == 0
+
+
+def test_a_second_file_of_the_same_hours_may_go_to_another_craft():
+    rows = reports(route(departures([8, 9, 32, 33, 56, 57])), every_s=60)
+    fleet = observe(Fleet(), "first", NONE, (0, 62), 3600, source="file")
+    observe(fleet, "second", NONE, (0, 62), 3600, disc(MIDDLE / 2), source="file")
+    for t in ends(0, 62, 3600):
+        fleet.watch("second", seen(rows, t, 3600, disc()), t, 0, disc(), source="file")
+    assert [each.state for each in fleet.map("all").patterns] == ["active"]
+
+
+def test_its_lane_may_lie_in_the_crack_between_the_waters_of_two_others():
+    rows, fleet = reports(route(departures(range(-1, 1)))), Fleet()
+    for side in 1, -1:
+        observe(
+            fleet,
+            str(side),
+            NONE,
+            (0, 1),
+            HOUR_S,
+            box(MIDDLE + 1030j * side, 4000 + 1000j),
+            source="file",
+        )
+    fleet.watch(
+        "added", seen(rows, t := MONDAY_T + HOUR_S, HOUR_S, disc()), t, 0, disc(), source="file"
+    )
+    assert vessels(fleet.map("all")) == pytest.approx(10, rel=0.1)

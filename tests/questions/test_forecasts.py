@@ -81,6 +81,18 @@ def test_an_answer_depends_on_no_other_vessel_and_a_guess_on_no_other_time(lanes
     assert [each.x[1:2] for each in together] == [each.x for each in forecast(lanes, tracks, [300])]
 
 
+def test_a_path_and_its_chance_depend_on_no_other_time(lanes):
+    tracks = np.vstack([reports(BEND, at) for at in (-3000, 0)])
+    alone, together = (
+        [
+            [(path.weight, path.x[-1]) for path in each.paths]
+            for each in forecast(lanes, tracks, own)
+        ]
+        for own in ([900], [30, 200, 900])
+    )
+    assert alone == together
+
+
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(

@@ -23,6 +23,7 @@ VELOCITY_ROUNDING_M_S = 1 / 128
 _LEAST_S, _MOST_S, _GAP_S, _FIRST_S = 0.02, 120.0, 600.0, 1.0
 _NOISE_M, _JITTER_S, _BREAK_S, _MISSED_SCANS = 20.0, 0.9, 10.0, 7
 _POOLED_ROWS, _FIRST_SCANS, _SCAN_S, _FULL_SCAN, _UNSAID_S = 32, 8, 5.0, 5, 300.0
+_PAUSE_S = 30.0
 _NAMES = "seconds", "seconds times vx", "seconds times vy"
 
 _Span = tuple[float, float]
@@ -148,6 +149,8 @@ class _Pace:
             if not scans or row[0] - scans[-1][-1][0] > _SCAN_S:
                 scans.append([])
             scans[-1].append(row)
+        if len(times) < 1.5 * len(scans) and end_t - min(times) > _PAUSE_S:
+            return
         apart_s = [later[0][0] - scan[0][0] for scan, later in pairwise(scans)]
         shown_s = min([watch.seconds if watch else min(times) - self.shown_t, *apart_s])
         if not watch and not (len(times) > len(scans) and _SCAN_S < shown_s <= _UNSAID_S):
@@ -155,7 +158,9 @@ class _Pace:
         for scan in scans:
             if scan[-1][0] - scan[0][0] > _SCAN_S or len({key for _, key in scan}) < len(scan):
                 shown_s = 0
-        is_sure = len(scans) == 1 and len(times) >= _FULL_SCAN and min(times) == end_t
+        is_sure = len(times) >= _FULL_SCAN and (
+            min(times) == end_t or 2 < len(scans) <= len(times) / 2
+        )
         self.look_s = shown_s if is_sure else min(shown_s, self.shown_s)
         self.shown_s, self.shown_t = shown_s, end_t
 
@@ -167,7 +172,7 @@ class _Pace:
         self.pool = self.pool * math.exp(-len(gaps_s) / _POOLED_ROWS) + powers
         mean_s, by_length_s = (self.pool[1:] / self.pool[:2]).tolist()
         self.gap_s, both_ends_s = float(gaps_s.mean()), min(by_length_s, 2 * mean_s)
-        self.look_s = min(self.look_s, *gaps_s)
+        self.look_s, self.shown_s = min(self.look_s, *gaps_s), min(self.shown_s, *gaps_s)
         return (both_ends_s, both_ends_s) if watch and not watch.ais else (self.gap_s, mean_s)
 
     def lacking_s(self, track: _Track, gap_s: float, first_s: float, due_s: float) -> float:

@@ -32,9 +32,10 @@ from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
-STATE_FORMAT = 9
+STATE_FORMAT = 10
 NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel are soon merged.
 _RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
+_SKIPPED = 2 / 3  # Rows that weigh half again the usual have paid for a batch that went elsewhere.
 _UNNAMED = -(1 << 62)
 """Plus the tracker's number for a vessel without an id, it is the id that the weigher knows."""
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
@@ -57,6 +58,8 @@ class Hint(msgspec.Struct, frozen=True, array_like=True):
     """`FleetTime.error_s` of the craft's clock."""
     outvoted: bool = False
     """`FleetTime.outvoted`."""
+    scattered: bool = False
+    """Whether other craft may be folding the batches between this stream's last and this one."""
 
 
 class _Memory(msgspec.Struct):
@@ -140,6 +143,8 @@ class Learner:
             return statistics.body(self._movable)
         rows = memory.tracks.follow(batch)
         seconds, usual_s = self._weigh(scene, rows.atom)
+        if hint.scattered and 0 < (share := statistics.row_s / float(seconds.mean())) < _SKIPPED:
+            seconds, usual_s = (seconds * share).clip(LEAST_S), usual_s * share
         self.weights[used[scene.inside]] = seconds
         t = statistics.cover(batch, seconds, usual_s)
 

@@ -15,11 +15,13 @@ from wakemap.questions.ellipses import Array, dot
 from wakemap.questions.fitted import FITTED
 from wakemap.questions.sailing import PARTICLES, Sea
 from wakemap.questions.weighing import STRAIGHT, Guesses, Mixture
-from wakemap.tracks import REST_M_S, speeds
+from wakemap.tracks import FARTHEST_S, REST_M_S, SECONDS, Ints, speeds
 
 _BRANCHES = 6
 _KINDS: list[replies.Kind] = ["map"] * _BRANCHES
 _KINDS += ["straight", "other"]
+_PATH_TIMES = *SECONDS, FARTHEST_S
+"""Paths are told apart and weighed at these, whatever times are asked for."""
 _LEAST_WEIGHT = 0.002
 _CAUTION = 1.2
 """On variances, since other traffic strays more than that to which the network was fitted."""
@@ -32,10 +34,12 @@ _NETWORK = list(map(np.array, astuple(FITTED.network)))
 def forecast(
     sea: Sea, area: Area, names: Sequence[int | str], tracks: Floats, seconds: Sequence[float]
 ) -> list[replies.Forecast]:
-    found = weighing.guesses(sea, tracks, np.array(seconds, float))
+    times = np.union1d(seconds, _PATH_TIMES).astype(float)
+    found, asked = weighing.guesses(sea, tracks, times), times.searchsorted(seconds)
     mixture, start = weighing.weighed(found, _NETWORK), tracks[:, -1, 1:3].T[:, None, :, None]
     best = best_guess(found, mixture) * (speeds(tracks[:, -1:]) >= REST_M_S)
-    weight, moved, cov = _paths(found, mixture)
+    weight, moved, cov = _paths(found, mixture, times.searchsorted(_PATH_TIMES))
+    best, moved, cov = best[:, asked], moved[:, asked], cov[:, asked]
     x, y = (start + np.concatenate([moved, best], axis=3)).round(1)
     places = np.array([x, y, *np.round(area.to_lonlat(x, y), 6)]).transpose(2, 3, 0, 1).tolist()
     covs = cov[[[0, 1], [1, 2]]].round().transpose(3, 4, 2, 0, 1).tolist()
@@ -68,16 +72,17 @@ def best_guess(found: Guesses, mixture: Mixture) -> Array:
     return straight + (best - straight) * trust[..., None]
 
 
-def _paths(found: Guesses, mixture: Mixture) -> Mixture:
-    """Each group of guesses as one Gaussian. A path has one weight for all times."""
+def _paths(found: Guesses, mixture: Mixture, telling: Ints) -> Mixture:
+    """Each group of guesses as one Gaussian. A path has one weight, from the `telling` times."""
     weight, moved, cov = mixture
-    member = _groups(moved / found.run_m, weight.mean(axis=0))[..., None] == range(len(_KINDS))
+    member = _groups((moved / found.run_m)[:, telling], weight[telling].mean(axis=0))
+    member = member[..., None] == range(len(_KINDS))
     share = (weight[..., None] + 1e-30) * member
     total = share.sum(axis=2)
     share /= total[:, :, None].clip(1e-300)
     moments = np.concatenate([moved, _CAUTION * cov + ellipses.outer(moved)])
     mean, second = np.split((moments.transpose(1, 2, 0, 3) @ share).transpose(2, 0, 1, 3), [2])
-    total = total.mean(axis=0)
+    total = total[telling].mean(axis=0)
     total *= total >= _LEAST_WEIGHT
     total = (total / total.sum(axis=1, keepdims=True)).round(6)
     total[np.arange(len(total)), total.argmax(axis=1)] += 1 - total.sum(axis=1)

@@ -16,6 +16,7 @@ from wakemap.model.fuse.watches import Watch, Watches
 from wakemap.model.learn.moments import LOWER, SUMS, Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import rounding
+from wakemap.model.publish.hours import SLOTS
 
 _TOGETHER = 32
 """Bodies decoded at once: enough to spread numpy's overhead, with little scratch memory."""
@@ -39,6 +40,13 @@ class Census(NamedTuple):
     )
     watches: Watches
     cells: Sequence[bytes] = ()  # (2 c,) for the posterior: each one's awake and its dormant cells
+
+    def slots(self, seconds: Floats) -> Floats:
+        """(c, SLOTS): the components' vessel time, by the hour of the day and by the day."""
+        pairs = zip(self.watches.each, np.split(seconds, self.starts[1:]), strict=False)
+        return np.vstack(
+            [np.zeros((0, SLOTS)), *(watch.timetables.slots(own) for watch, own in pairs)]
+        )
 
 
 class _Decoded(NamedTuple):

@@ -27,6 +27,7 @@ from wakemap.model.fuse.present.exposure import Tiles
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
+from wakemap.model.publish import hours
 
 
 class Pattern(msgspec.Struct, frozen=True):
@@ -96,7 +97,7 @@ class _Joined:
         self.labels = np.full(len(census.records), NO_PATTERN)
         self.labels[self.pieces.at] = self.names.labels
         self.present = Present(census, self.labels, tiles)
-        self.last_watched = b"", (np.zeros(0), np.zeros(0))
+        self.last_watched: tuple[object, tuple[Floats, Floats]] = None, (np.zeros(0), np.zeros(0))
         """Points and their watch. A reply asks for it twice."""
 
     @cached_property
@@ -126,7 +127,7 @@ class _Joined:
         return Pattern(
             id=names.text(name),
             measurements=sum(counts.tolist()),
-            vessels=round(float(self.present.vessels("all")[at].sum()), 3),
+            vessels=round(float(self.present.long_run[at].sum()), 3),
             aliases=(),
             extent=(*corners[:2].min(axis=1).tolist(), *corners[2:].max(axis=1).tolist()),
             speed_m_s=round(speed / total, 2),
@@ -157,10 +158,10 @@ class FleetMap:
         """By its index among all patterns."""
         joined = self._joined
         pattern, present = joined.patterns[index], joined.present
-        if self.period == "all":
-            return pattern
         vessels = float(present.vessels(self._when)[joined.labels == index].sum())
-        speed_m_s = pattern.speed_m_s * (present.faster(index) if self.t is None else 1)
+        speed_m_s = pattern.speed_m_s * (
+            1 if self.period == "all" else present.faster(index, self._when)
+        )
         return replace(pattern, vessels=round(vessels, 3), speed_m_s=round(speed_m_s, 2))
 
     @property
@@ -209,25 +210,61 @@ class FleetMap:
         )
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
-        return self.posterior.velocity(x, y, self.watched(x, y)[0])
+        return self.posterior.velocity(x, y, self._exposure_s(x, y))
 
     def density(self, x: ArrayLike, y: ArrayLike) -> Floats:
         """As `velocity` gives it, for far less work."""
-        return self.posterior.density(x, y, self.watched(x, y)[0])
+        return self.posterior.density(x, y, self._exposure_s(x, y))
+
+    def _exposure_s(self, x: ArrayLike, y: ArrayLike) -> Floats:
+        """That of all time, which divides the cells. It is 0 where the map's hour was not
+        watched."""
+        watched_s = self.watched(x, y)[0]
+        return (
+            watched_s if self.t is None else (watched_s > 0) * self.during("all").watched(x, y)[0]
+        )
 
     def watched(self, x: ArrayLike, y: ArrayLike) -> tuple[Floats, Floats]:
-        """For how long sensors have watched each point, added up, and when one last did, or NaN."""
-        xy = points(x, y)
+        """For how long sensors have watched each point, added up, and when one last did, or NaN.
+        For a time of the week, only that hour of each day counts."""
+        xy, hour = points(x, y), None if self.t is None else int(hours.of(self.t)) % hours.DAY
         asked, found = self._joined.last_watched
-        if asked != xy.tobytes():
-            found = self._joined.present.exposure.at(*xy.T)
-            self._joined.last_watched = xy.tobytes(), found
+        if asked != (xy.tobytes(), hour):
+            found = self._joined.present.exposure.at(xy[:, 0], xy[:, 1], hour)
+            self._joined.last_watched = (xy.tobytes(), hour), found
         return found
+
+    def own_share(self, at: Ints, x: Floats, y: Floats) -> Floats:
+        """At (n, k) points of some of the `cells`: their own streams' share of the stated watch."""
+        stream = self._joined.census.stream[self.cells.piece[at]].repeat(x.shape[1])
+        return self._joined.present.exposure.own_share(stream, x.ravel(), y.ravel()).reshape(
+            x.shape
+        )
+
+    def sensors(self, x: ArrayLike, y: ArrayLike) -> float:
+        """How many have watched some points at once, on average."""
+        return self._joined.present.exposure.sensors(*points(x, y).T)
+
+    @cached_property
+    def faster(self) -> Floats:
+        """The speed in each of the `cells` at the map's time, over the long run's."""
+        cells, logs = self.cells, np.zeros(len(self.cells.pattern))
+        for own, index in enumerate(np.flatnonzero(self._shown & (self.period != "all")).tolist()):
+            x, y = cells.mean[at := cells.pattern == own, :2].T
+            logs[at] = self._joined.present.speed(index, self._when, x, y)[0]
+        return np.exp(logs)
+
+    @cached_property
+    def readings(self) -> list[Floats]:
+        """What else the `vessels` of the `cells` may be. See `Present.other_rates`."""
+        present = self._joined.present
+        held = present.rates(None) * present.cells.stated_s > 0
+        return [(rates * present.cells.stated_s)[held] for rates in present.other_rates(self._when)]
 
     @cached_property
     def cells(self) -> MapCells:
         joined, present, traffic = self._joined, self._joined.present, self._joined.present.cells
-        usual, vessels = (present.rates(when) * traffic.stated_s for when in ("all", self._when))
+        usual, vessels = (present.rates(when) * traffic.stated_s for when in (None, self._when))
         index = np.append(np.where(self._shown, self._shown.cumsum() - 1, NO_PATTERN), NO_PATTERN)
         own, piece = stored.widened(stored.joined(joined.census.cells)), traffic.component
         columns = own["mean"], own["root"], own["size_m"], traffic.seconds, usual, vessels, piece
@@ -248,7 +285,7 @@ class FleetMap:
             watched_s = present.exposure.plain[own]
             if index == NO_PATTERN:
                 return Traffic(*known, watched_s=watched_s)
-            drift = partial(present.speed, index) if self._when == "present" else None
+            drift = None if self.period == "all" else partial(present.speed, index, self._when)
             age_s, trust = float(present.age_s[index]), partial(present.trust, index)
             return Traffic(*known, age_s, trust, drift, watched_s)
 

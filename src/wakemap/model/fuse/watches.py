@@ -1,6 +1,6 @@
 """The streams' watches. The reader keeps each for as long as its shape stays the same."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -11,6 +11,7 @@ from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding, stays
+from wakemap.model.publish.week import Timetables
 
 PIXELS = 8
 """Along each side of a tile."""
@@ -30,17 +31,24 @@ class Watch:
         self.now, self.quiet = int(head["review_t"]), bool(head["quiet"])
         self.seconds = max(self.now - int(head["since_t"]), 0) + 1
         """For how long any of its sensors has watched."""
-        self.stays, self.week = bodies.watched(body), bodies.tables(body).hours
+        self.stays, self._body = bodies.watched(body), body
         table = self.stays.table
         self.boxed = (table["sensor"] == stays.ASSUMED) & (table["shape"] >= stays.BOX)
         """The stays of a caller that says nothing and stands."""
         self.drawn = not self.boxed.all()
         """Whether it has any others."""
+        sources = set(table["source"][~self.boxed].astype(int).tolist())
+        self.filed = not len(table) or any(map(stays.is_file, sources))
+        """Whether it has a file's. It may then have rows of water that another craft has stated."""
         self.ago_s, self.share = self._of_components(body)
         self._wanted: Ints | None = None
         self._at: Floats | None = None
         self._reached = b""
         self._sheets: list[tuple[int, Ints, Floats]] = []
+
+    @cached_property
+    def timetables(self) -> Timetables:
+        return Timetables(self._body)
 
     def sheets(self, wanted: Ints) -> list[tuple[int, Ints, Floats]]:
         """Its other stays, sampled in those of some tiles that they reach. For each sensor: the
@@ -130,6 +138,17 @@ class Watches:
         """The same of all other stays."""
         every, stream, boxed = self._joined
         return every.take(~boxed), stream[~boxed]
+
+    def by_stream(self, stay: Ints) -> Iterator[tuple[Timetables, Ints, Ints]]:
+        """Of some of the `drawn`: each stream's timetables, which are its, and their places."""
+        stream, order = self.drawn[1], stay.argsort(kind="stable")
+        for at in np.split(order, moments.starts(stream[stay[order]])[1:]) if len(stay) else ():
+            watch = self.each[own := stream[stay[at[0]]]]
+            yield (
+                watch.timetables,
+                at,
+                np.flatnonzero(~watch.boxed)[stay[at] - stream.searchsorted(own)],
+            )
 
     @cached_property
     def _joined(self) -> tuple[stays.Stays, Ints, NDArray[np.bool_]]:

@@ -26,6 +26,7 @@ FIRST_S = 1.0
 """Until a source has shown a gap or a look."""
 POOLED_ROWS = 32
 _FIRST_SCANS, _MOST_GIVEN = 8, 8192
+_IN_A_SCAN = 1.5
 _SCAN_S = 5.0
 """The rows of one scan lie within this time. A faster sensor sees its vessels twice."""
 
@@ -54,15 +55,18 @@ class Pace(msgspec.Struct):
         if end_t == was_t:  # It is one batch in parts.
             return
         first = np.flatnonzero(np.diff(t, prepend=-np.inf) > _SCAN_S)
+        if len(t) < _IN_A_SCAN * len(first) and end_t - t[0] > present.PAUSE_S:
+            return  # Lone rows may be those of vessels that clip a corner of its water.
         look_s = rows.watch.seconds if rows.watch else float(t[0]) - was_t
         look_s = float(np.diff(t[first]).min(initial=look_s))
         scan = t[first].searchsorted(rows.t, "right") - 1
         once = len(set(zip(scan.tolist(), np.asarray(rows.track).tolist(), strict=True))) == len(t)
-        full = len(t) >= present.MAJORITY_ROWS * len(first)
         stated = rows.watch or (len(t) > len(first) and _SCAN_S < look_s <= present.GAP_S)
         if not (stated and once and (rows.t - t[first][scan]).max() <= _SCAN_S):
             look_s = 0.0
-        at_once = full and len(first) == 1 and t[0] == end_t
+        at_once = len(t) >= present.MAJORITY_ROWS and (
+            t[0] == end_t or 2 < len(first) <= len(t) / 2
+        )
         self.last, self.look_s = (end_t, look_s), look_s if at_once else min(look_s, was_s)
 
     def learn(self, rows: Batch, gaps_s: Floats) -> tuple[float, float]:
@@ -71,7 +75,8 @@ class Pace(msgspec.Struct):
         if not len(gaps_s):
             return self.first_s, 0.0
         self.gap_s = float(gaps_s.mean())
-        self.look_s = min(self.look_s, float(gaps_s.min()))
+        self.look_s = min(self.look_s, least_s := float(gaps_s.min()))
+        self.last = self.last[0], min(self.last[1], least_s)
         kept = math.exp(-len(gaps_s) / POOLED_ROWS)
         count, total, squares = (
             kept * own + float((gaps_s**power).sum()) for power, own in enumerate(self.pooled)

@@ -24,7 +24,7 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import hours, priors, rounding, stays
 from wakemap.model.settings import publish as settings
 
-FORMAT = 4
+FORMAT = 5
 MAX_COMPONENTS = 255
 MAX_CELLS = 4096
 MAX_TAG_BYTES = 64
@@ -52,7 +52,7 @@ EXTRAS = {
     "quiet": (0, 1),  # Whether a caller that says nothing has seen its vessels leave.
     "stays": (0, 4096),
     "corners": (0, 4096),
-    "hours": (0, hours.HOURS),
+    "hours": (0, hours.MOST_ROWS),
 }
 FIELDS = {
     "last_t": (0, 1 << 50),
@@ -99,19 +99,20 @@ def make_codec(
     table: bytes,
     most: Ints = rounding.MOST,
     grains: Ints = rounding.GRAINS,
+    entries: Limits = ENTRIES,
 ) -> codec.Codec:
     """From the codec's `Rules`: a format with the value and the bits of its mark, the limits of its
     numbers, and what to expect."""
     # A new cell's velocity and scatter are guessed from its neighbour's.
     inherited = np.isin(np.arange(len(rounding.LEAST)), (0, 3, 4, 10, 13, 14))
     usual = np.r_[most[0] // 8, np.zeros(len(inherited) - 1)]
-    tables: list[Any] = [marks, list(extras), list(fields), ENTRIES]
+    tables: list[Any] = [marks, list(extras), list(fields), list(entries)]
     tables += [rounding.LEAST, most, grains, usual, inherited]
     numbers = np.concatenate([*tables, settings.FIRST_LEVEL], None, dtype="<i8", casting="unsafe")
     return codec.Codec(numbers.tobytes() + priors.chances(table).astype("<u2").tobytes())
 
 
-CODEC = make_codec((FORMAT, 1, 2), EXTRAS.values(), FIELDS.values(), priors.TABLE)
+CODEC = make_codec((FORMAT, 2, 2), EXTRAS.values(), FIELDS.values(), priors.TABLE)
 
 
 class Tables(NamedTuple):
@@ -284,6 +285,11 @@ def totals(body: bytes) -> Totals:
     untracked_s, *untracked_m = (float(header(body)[name]) for name in UNTRACKED)
     untracked = untracked_s, untracked_m[0], untracked_m[1]
     return Totals((float(seconds.sum()), east_m, north_m), untracked)
+
+
+def counted(body: bytes, measurements: int, step: int, last_t: int) -> bytes:
+    """With these counts, and the same shape."""
+    return codec.counted(body, measurements, step, last_t, FORMAT)
 
 
 def write(

@@ -24,6 +24,8 @@ class _Sensor(msgspec.Struct, array_like=True):
     """By its own clock."""
     shift_s: float = 0.0
     """What its ages add to its times."""
+    later: tuple[float, float] | None = None
+    """What they have added instead, since when by its clock, if that is more."""
     pace_s: float = 1.0
     """Between a vessel's reports, while it last ran."""
     repeats: dict[int, int] = {}
@@ -110,10 +112,22 @@ def _within(t: Floats, watch: Watch) -> tuple[Floats, Watch]:
 
 
 def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:
-    """Calls take uneven times, so the sensor's own clock is followed while it keeps step."""
+    """Calls take uneven times, so the sensor's own clock is followed while it keeps step.
+
+    A call that has waited, as for a paused craft, seems later than it was. So a clock that runs on
+    is taken to be further behind only once it has stayed so for a while."""
     shift_s, last_t = float(np.nanmedian(dates - t)), float(t.max())
     stands = last_t == sensor.last_t and abs(shift_s - sensor.shift_s) > 0.5
-    if stands or abs(shift_s - sensor.shift_s) > settings.SLACK_S:
+    later, sensor.later = sensor.later, None
+    if (
+        shift_s > sensor.shift_s + settings.SLACK_S
+        and abs(last_t - sensor.last_t) < settings.SLACK_S
+    ):
+        if not later or abs(shift_s - later[0]) > settings.SLACK_S / 2:
+            later = shift_s, last_t
+        if not stands and last_t < later[1] + settings.SLACK_S:
+            sensor.later, dates = later, dates + sensor.shift_s - shift_s
+    if not sensor.later and (stands or abs(shift_s - sensor.shift_s) > settings.SLACK_S):
         sensor.shift_s = shift_s if abs(shift_s) > settings.SLACK_S else 0.0
     sensor.last_t, shifted = last_t, t + sensor.shift_s
     return np.where(np.abs(shifted - dates) > settings.STEP_S, dates, shifted)

@@ -37,7 +37,7 @@ def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf) -> bytes:
         return fine
     coarse, fine = migrate.current(coarse), migrate.current(fine)
     was, head = bodies.header(coarse), bodies.header(fine)
-    counted = codec.counted(coarse, *bodies.position(fine))
+    counted = bodies.counted(coarse, *bodies.position(fine))
     forced = was["generation"] != head["generation"] or was["measurements"] > head["measurements"]
     if not (forced or most_cells):
         return counted
@@ -54,7 +54,7 @@ def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf) -> bytes:
 def only_counted(body: bytes, count: int) -> bytes:
     """The next body, with so many more rows in no component."""
     before, step, last_t = bodies.position(body)
-    return codec.counted(migrate.current(body), before + count, step + 1, last_t)
+    return bodies.counted(migrate.current(body), before + count, step + 1, last_t)
 
 
 def _reviewed(counted: bytes, fine: bytes, rows: rounding.Rows, pulse: bool) -> bytes:
@@ -64,7 +64,7 @@ def _reviewed(counted: bytes, fine: bytes, rows: rounding.Rows, pulse: bool) -> 
         members["id"] = new["id"]
         members[np.isin(new["id"], old["id"])] = old[np.isin(old["id"], new["id"])]
         counted = bodies.write(counted, members, bodies.rows(counted))
-    guessed = codec.reviewed(counted)
+    guessed = codec.reviewed(counted, bodies.FORMAT)
     if pulse:
         new = _rebased(new, bodies.rows(fine), rows)
     records = _records(bodies.components(guessed), new, pulse, head)

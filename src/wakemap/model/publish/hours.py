@@ -1,57 +1,127 @@
-"""A stream's week: the vessel time under way and the time watched in each of its hours, in UTC."""
+"""The hours of the week, in UTC, and a body's table of them. Each row has a key and two numbers.
 
-import msgspec
+A key under HOURS is an hour of the stream's week, with its seconds watched and its mean vessels.
+The other rows are pairs, each of which is a *timetable*: a digit for each of the 24 hours of the
+day, and for each of the 7 days. Its number is that of its kind, plus its component's id or stay's
+place.
+
+    TRAFFIC  of a component's vessel time. A digit goes by the root of its slot's share
+    SPEED    of its speed in each hour of the day, as a logarithm over its mean
+    WATCH    of the seconds of a stay that has gaps, as for TRAFFIC
+"""
+
+from typing import Any
+
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish.spans import Span
 
-HOUR_S, HOURS = 3600, 168
-LIMITS = (0, HOURS - 1), (0, 1023), (0, 1023)
-"""A body has a row for each hour: its number, its seconds watched and its mean vessels."""
-_STEPS = np.array([8, 16])
-_LEAST = np.array([1, 2.0**-8])
-_MONDAY_T = 4 * 24 * HOUR_S
+HOUR_S, HOURS, DAY, SLOTS = 3600, 168, 24, 31
+TRAFFIC, SPEED, WATCH, _TIMETABLES = 0, 256, 512, 512 + 4096
+MOST_ROWS = 4096
+LIMITS = (0, HOURS + 2 * _TIMETABLES - 1), (0, (1 << 40) - 1), (0, (1 << 40) - 1)
+MOST_STEPS = 1023
+"""Of the numbers of an hour's row."""
+IN_SLOTS = np.hstack([np.tile(np.eye(DAY), (7, 1)), np.eye(7).repeat(DAY, axis=0)])
+"""(HOURS, SLOTS): each hour is in two."""
+
+_STEPS, _LEAST = np.array([8, 16]), np.array([1, 2.0**-8])
+_MONDAY_T = 4 * DAY * HOUR_S
+_TOP, _SHIFTS = 31, 5 * np.arange(8)
+_SPEED_STEP, _EVEN = 0.03, 16
+_STALE_S, _STALE_SHARE, _STALE_STEPS = 400, 0.08, 4
 
 
-def of(t: Floats) -> Ints:
+def of(t: Any) -> Ints:
     """Hour 0 begins a Monday."""
-    return ((t - _MONDAY_T) // HOUR_S).astype(np.int64) % HOURS
+    return np.asarray((t - _MONDAY_T) // HOUR_S % HOURS, np.int64)
 
 
-def restored(rows: Ints) -> Floats:
-    """(n, 2): each row's seconds watched and vessel time."""
-    return np.cumprod(_LEAST * 2 ** (rows[:, 1:] / _STEPS), axis=1)
+def spread(start: Any, end: Any) -> Floats:
+    """(..., HOURS): the seconds of some spans that lie in each hour."""
+    weeks, into_s = np.divmod(np.array([start, end], float)[..., None] - _MONDAY_T, HOURS * HOUR_S)
+    before, upto = weeks * HOUR_S + (into_s - HOUR_S * np.arange(HOURS)).clip(0, HOUR_S)
+    return np.asarray(upto - before)
 
 
-def is_stale(old: Ints, new: Ints) -> Ints:
+def shares(values: Floats) -> Floats:
+    """Along the last axis. Those of nothing are 0."""
+    return np.asarray(values / values.sum(axis=-1, keepdims=True).clip(1e-300))
+
+
+def raked(weeks: Floats, slots: Floats) -> Floats:
+    """Scales (n, HOURS) to the shares of the days in (n, SLOTS), and then to those of the hours."""
+    by_day = shares(weeks.reshape(-1, 7, DAY)) * slots[:, DAY:, None]
+    by_hour = shares(by_day.swapaxes(1, 2)) * slots[:, :DAY, None]
+    return shares(by_hour.swapaxes(1, 2).reshape(-1, HOURS))
+
+
+def rows_of_week(hours: Ints, sums: Floats) -> Ints:
+    """From (n, 2) seconds watched and vessel time."""
+    steps = _STEPS * np.log2((np.transpose([sums[:, 0], sums[:, 1] / sums[:, 0]]) / _LEAST).clip(1))
+    return np.column_stack([hours, np.rint(steps).clip(max=MOST_STEPS)]).astype(np.int64)
+
+
+def week(rows: Ints) -> Floats:
+    """(HOURS, 2): the seconds watched and the vessel time."""
+    sums, rows = np.zeros((HOURS, 2)), rows[rows[:, 0] < HOURS]
+    np.add.at(sums, rows[:, 0], _restored(rows))
+    return sums
+
+
+def rows_of_shares(numbers: Ints, slots: Floats) -> Ints:
+    """The scale is a power of two, so that a slot which grows seldom changes the others' digits."""
+    parts = np.split(slots.clip(0), [DAY], axis=1)
+    scaled = [own / 2.0 ** np.frexp(own.max(axis=1, keepdims=True))[1] for own in parts]
+    return _packed(numbers, _TOP * np.sqrt(np.hstack(scaled)))
+
+
+def timetables(rows: Ints, numbers: Ints) -> Floats:
+    """(n, SLOTS): the shares of the hours, and those of the days. Zeros where it has none."""
+    squares = _unpacked(rows, numbers, 0) ** 2
+    return np.hstack([shares(squares[:, :DAY]), shares(squares[:, DAY:SLOTS])])
+
+
+def rows_of_speeds(ids: Ints, logs: Floats) -> Ints:
+    """Of (n, DAY) logarithms. Those that hardly vary get none."""
+    varies = np.abs(logs).max(axis=1) > 2 * _SPEED_STEP
+    return _packed(SPEED + ids[varies], _EVEN + logs[varies] / _SPEED_STEP)
+
+
+def speeds(rows: Ints, ids: Ints) -> Floats:
+    return (_unpacked(rows, SPEED + ids, _EVEN)[:, :DAY] - _EVEN) * _SPEED_STEP
+
+
+def is_stale(old: Ints, new: Ints) -> NDArray[np.bool_]:
     """Whether each row is worth sending again."""
-    stale: Ints = (np.abs(new - old) > (0, 7, 4)).any(axis=1)
-    return stale
+    was_s, watched_s = _restored(old)[:, 0], _restored(new)[:, 0]
+    hourly = np.abs(watched_s - was_s) > np.minimum(was_s, _STALE_S + _STALE_SHARE * was_s)
+    hourly |= np.abs(new - old)[:, 2] > _STALE_STEPS
+    stale = np.where(
+        new[:, 0] < HOURS, hourly, (np.abs(_digits(new) - _digits(old)) > 1).any(axis=1)
+    )
+    return np.asarray(stale | (new[:, 0] != old[:, 0]))
 
 
-class Week(msgspec.Struct):
-    sums: Floats = msgspec.field(default_factory=lambda: np.zeros((HOURS, 2)))
-    order: list[int] = []
-    """The hours as they came, so that a row keeps its place."""
+def _restored(rows: Ints) -> Floats:
+    return np.cumprod(_LEAST * 2 ** (rows[:, 1:].clip(max=MOST_STEPS) / _STEPS), axis=1)
 
-    def add(self, watched: list[Span], t: Floats, seconds: Floats) -> None:
-        self.sums[:, 1] += np.bincount(of(t), seconds, HOURS)
-        for start, end in watched:
-            weeks = (end - start) // (HOURS * HOUR_S)
-            start += weeks * HOURS * HOUR_S
-            edges = np.arange(start // HOUR_S, end // HOUR_S + 2) * HOUR_S
-            lengths_s = np.diff(edges.clip(start, end))
-            self.sums[:, 0] += np.bincount(of(edges[:-1]), lengths_s, HOURS) + weeks * HOUR_S
 
-    def absorb(self, rows: Ints) -> None:
-        np.add.at(self.sums, rows[:, 0], restored(rows))
+def _packed(numbers: Ints, values: Floats) -> Ints:
+    digits = np.zeros((len(numbers), 4 * len(_SHIFTS)), np.int64)
+    digits[:, : values.shape[1]] = np.rint(values).clip(0, _TOP)
+    keys = (HOURS + 2 * numbers[:, None] + (0, 1)).ravel()
+    return np.column_stack([keys, (digits.reshape(-1, 2, len(_SHIFTS)) << _SHIFTS).sum(axis=2)])
 
-    def rounded(self) -> Ints:
-        held = np.flatnonzero(self.sums[:, 0] >= 60)
-        if len(held) > len(self.order):
-            self.order += [hour for hour in held.tolist() if hour not in self.order]
-        watched_s, seconds = self.sums[self.order].T
-        steps = _STEPS * np.log2((np.transpose([watched_s, seconds / watched_s]) / _LEAST).clip(1))
-        return np.column_stack([self.order, np.rint(steps).clip(max=1023)]).astype(np.int64)
+
+def _digits(rows: Ints) -> Ints:
+    return (rows[:, 1:, None] >> _SHIFTS & _TOP).reshape(-1, 2 * len(_SHIFTS))
+
+
+def _unpacked(rows: Ints, numbers: Ints, absent: int) -> Floats:
+    place = np.full(HOURS + 2 * _TIMETABLES, -1)
+    place[rows[:, 0]] = np.arange(len(rows))
+    digits = np.vstack([_digits(rows), np.full(2 * len(_SHIFTS), absent)]).astype(float)
+    return digits[place[HOURS:].reshape(-1, 2)[numbers]].reshape(-1, 4 * len(_SHIFTS))

@@ -2,7 +2,7 @@
 
 A watch goes into the stay that it continues, and else begins one. When there are too many, the two
 merge whose merging changes the exposure least: in all, recently and now. Squares of AIS are bounded
-one by one, and the oldest become discs.
+one by one. Only if there are too many with one stay each do the oldest become discs.
 """
 
 import msgspec
@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import SQUARE_M
-from wakemap.model.publish import stays
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import hours, stays
 from wakemap.model.publish.stays import BOX, DISC, POLYGON, STAY, Places, Stays, Table
 from wakemap.model.settings import present as settings
 
@@ -21,18 +22,36 @@ _MOST_OUTLINES = stays.LIMITS["mark"][1] // len(stays.TURNS)
 _POOL_M = 16 * SQUARE_M
 _KIND = ["sensor", "shape", "source", "mark"]
 _SPREAD = "xx", "xy", "yy"
-_SQUARE = ["shape", "source", "x", "y"]
+_SQUARE = list(map(list(stays.LIMITS).index, ["shape", "source", "x", "y"]))
 
 
 class Kept(msgspec.Struct):
     table: Table = msgspec.field(default_factory=lambda: np.zeros(0, STAY))
     outlines: dict[int, Places] = {}
+    slots: Floats = msgspec.field(default_factory=lambda: np.zeros((0, hours.SLOTS)))
+    """Of the first stays: their seconds by hour and by day. Zeros for one that has never merged."""
 
     def stays(self) -> Stays:
         corners = [(k, z.real, z.imag) for k in sorted(self.outlines) for z in self.outlines[k]]
         return Stays(self.table.copy(), np.reshape(corners, (-1, 3)))
 
-    def extend(self, stay: Table, outline: Places | None = None, moves: bool = False) -> None:
+    def timetables(self, published: int) -> Ints:
+        """Of those whose gaps a body could not place. They are the last of so many in it."""
+        table = self.table[: len(self.slots)]
+        span_s = table["end"] - table["start"]
+        broken = (span_s > settings.TIMED_SPAN_S) & (table["seconds"] < settings.UNBROKEN * span_s)
+        if not len(at := np.flatnonzero(broken & self.slots.any(axis=1))):
+            return np.zeros((0, len(hours.LIMITS)), np.int64)
+        at = at[(-table["seconds"][at]).argsort(kind="stable")[: settings.TIMED_STAYS]]
+        return hours.rows_of_shares(hours.WATCH + published - len(self.table) + at, self.slots[at])
+
+    def extend(
+        self,
+        stay: Table,
+        outline: Places | None = None,
+        moves: bool = False,
+        slots: Floats | None = None,
+    ) -> None:
         """Adds one disc, or polygon, to the latest stay that it continues if there is one. Only a
         polygon that `moves` may differ from that by more than a body's rounding."""
         leeway = 1.0 if moves or outline is None else _ROUNDED
@@ -47,22 +66,45 @@ class Kept(msgspec.Struct):
         reach_m = leeway * settings.MOVED * np.sqrt(new["rx"] ** 2 + new["xx"] + new["yy"])
         near &= np.hypot(table["x"] - new["x"], table["y"] - new["y"]) <= reach_m
         near &= np.abs([table[k] - new[k] for k in _SPREAD]).max(axis=0) <= 2 * reach_m**2
-        if near.any():
+        if near.any() and slots is None:
             at = np.flatnonzero(near)[table["end"][near].argmax()]
             table[at] = _merged(table[at].item(), new.item())
+            self.gain(np.array([at]), new["start"], new["end"], stay["seconds"])
         else:
-            self.table = np.r_[table, stay]
+            self._append(stay, slots)
             self.bound()
 
-    def absorb(self, its: Stays) -> None:
+    def absorb(self, its: Stays, timetables: Floats | float = 0) -> None:
         """Adds the stays of other batches."""
-        squares, had_any = its.table[its.table["shape"] == BOX], len(self.table) > 0
-        for stay in its.table[its.table["shape"] != BOX].reshape(-1, 1):
+        slots, drawn = timetables * its.table["seconds"][:, None], its.table["shape"] != BOX
+        squares, had_any = its.table[~drawn], len(self.table) > 0
+        for stay, own in zip(its.table[drawn].reshape(-1, 1), slots[drawn], strict=True):
             number, turn = stays.outlines_of(stay)
             x, y = its.corners[its.corners[:, 0] == number, 1:].T
-            self.extend(stay, (x + 1j * y) * turn if stay["shape"] == POLYGON else None)
-        self.table = np.r_[self.table, squares]
+            outline = (x + 1j * y) * turn if stay["shape"] == POLYGON else None
+            self.extend(stay, outline, slots=own if own.any() else None)
+        self._append(squares, slots[~drawn] if slots[~drawn].any() else None)
         self.bound(squares if had_any else None)
+
+    def _append(self, more: Table, slots: Floats | None) -> None:
+        self.table = np.r_[self.table, more]
+        if slots is not None:
+            self._all_slots()[-len(more) :] = slots
+
+    def _all_slots(self) -> Floats:
+        if lacking := len(self.table) - len(self.slots):
+            self.slots = np.pad(self.slots, ((0, lacking), (0, 0)))
+        return self.slots
+
+    def _slots_now(self, at: int) -> Floats:
+        slots, (start, end, seconds) = self._all_slots()[at], self.table[at].item()[3:6]
+        return slots if slots.any() else seconds * _evenly(start, end)
+
+    def gain(self, at: NDArray[np.intp], start: float, end: float, seconds: Floats) -> None:
+        """Takes note that some stays have gained so many seconds within a span."""
+        own = np.flatnonzero(at < len(self.slots))
+        if len(own := own[self.slots[at[own]].any(axis=1)]):
+            self.slots[at[own]] += np.outer(seconds[own], _evenly(start, end))
 
     def _mark(self, outline: Places, leeway: float) -> int:
         """That of a known outline, if one can be turned so as to fit."""
@@ -77,19 +119,36 @@ class Kept(msgspec.Struct):
 
     def bound(self, crowded: Table | None = None) -> None:
         """`crowded` are squares that may have too many stays."""
-        for square in () if crowded is None else crowded[_SQUARE]:
-            while len(at := np.flatnonzero(self.table[_SQUARE] == square)) > STAYS_OF_A_SQUARE:
+        for square in () if crowded is None else stays.columns(crowded)[:, _SQUARE]:
+            while len(at := self._stays_of(square)) > STAYS_OF_A_SQUARE:
                 self._merge_cheapest(at)
+        self._thin_squares()
         table, radius = self.table, SQUARE_M / np.sqrt(np.pi)
         squares = np.flatnonzero(table["shape"] == BOX)
         oldest = squares[table["end"][squares].argsort(kind="stable")][:-_MOST_SQUARES]
         table[["shape", "mark", "rx", "ry"]][oldest] = DISC, 0, radius, radius
         if len(oldest) > settings.MOST_STAYS:
+            self.slots = np.delete(self._all_slots(), oldest, axis=0)
             self.table = np.r_[np.delete(table, oldest), _pooled(table[oldest])]
         while len(at := self._crowded()):
             self._merge_cheapest(at[: 2 * settings.MOST_STAYS])
         used = stays.outlines_of(self.table[self.table["shape"] == POLYGON])[0]
         self.outlines = {number: own for number, own in self.outlines.items() if number in used}
+
+    def _thin_squares(self) -> None:
+        """Merges the stays of those that have most, while there are too many in all."""
+        while (excess := np.count_nonzero(boxes := self.table["shape"] == BOX) - _MOST_SQUARES) > 0:
+            places = stays.columns(self.table)[boxes][:, _SQUARE]
+            squares, counts = np.unique(places, return_counts=True, axis=0)
+            at = (-counts).argsort(kind="stable")[: min(excess, np.count_nonzero(counts > 1))]
+            if not len(at):
+                break
+            for square in squares[at]:
+                self._merge_cheapest(self._stays_of(square))
+
+    def _stays_of(self, square: Floats) -> NDArray[np.intp]:
+        at = np.flatnonzero(self.table["y"] == square[-1])
+        return at[(stays.columns(self.table)[at][:, _SQUARE] == square).all(axis=1)]
 
     def _crowded(self) -> NDArray[np.intp]:
         """The discs and polygons, if there are too many. The sources with most come first."""
@@ -112,10 +171,12 @@ class Kept(msgspec.Struct):
             turn = np.abs(stays.TURNS - both["seconds"] @ turns).argmin()
             table["mark"][a] = number[0] * len(stays.TURNS) + turn
         self._reshape(table[b], table["shape"][a], table["mark"][a])
-        table[a] = _merged(table[a].item(), table[b].item())
+        slots = self._slots_now(a) + self._slots_now(b)
+        table[a], self.slots[a] = _merged(table[a].item(), table[b].item()), slots
         if table["shape"][a] == POLYGON and stays.is_blurred(table[a : a + 1]):
             self._reshape(table[a], DISC, 0)
         table[b], self.table = table[-1], table[:-1]
+        self.slots[b], self.slots = self.slots[-1], self.slots[:-1]
 
     def _reshape(self, stay: np.void, shape: float, mark: float) -> None:
         """Gives it another outline, and keeps its area."""
@@ -133,6 +194,11 @@ class Kept(msgspec.Struct):
 def continues(table: Table, start: float, end: float) -> NDArray[np.bool_]:
     """Whether a span follows or precedes each stay with no more than a pause."""
     return (table["end"] + settings.PAUSE_S >= start) & (table["start"] - settings.PAUSE_S <= end)
+
+
+def _evenly(start: float, end: float) -> Floats:
+    """(SLOTS,): the shares of a span."""
+    return hours.shares(hours.spread(start, end)) @ hours.IN_SLOTS
 
 
 def _pooled(table: Table) -> Table:

@@ -104,6 +104,8 @@ class Pulses(msgspec.Struct):
             sensor = stays.AIS if watch.ais else stays.RADAR
             if np.ptp(t) < apart_s:
                 apart_s = max(apart_s, watch.seconds)
+            elif len(scans := np.unique(t)) < len(t):
+                apart_s = max(apart_s, np.diff(scans).min())
         self.seconds[sensor] += np.bincount(ids, seconds, MAX_COMPONENTS)
         self._fade(ids, t, seconds.clip(max=apart_s), seconds, now)
         pauses.note(self.seen, ids, t, t, watched)

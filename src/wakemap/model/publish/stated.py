@@ -54,8 +54,8 @@ class Stated(msgspec.Struct):
     inherited: Spans = msgspec.field(default_factory=Spans)
     """The times of the squares that came in bodies, which the `sources` do not know."""
 
-    def absorb(self, its: Stays) -> None:
-        self.kept.absorb(its)
+    def absorb(self, its: Stays, timetables: Floats) -> None:
+        self.kept.absorb(its, timetables)
         for span in sorted(set(its.table[its.table["shape"] == BOX][["start", "end"]].tolist())):
             self.inherited.add(*span)
 
@@ -185,10 +185,13 @@ class Stated(msgspec.Struct):
         np.minimum.at(first_t := np.full(len(at), start), square, old["start"])
         np.maximum.at(last_t := np.full(len(at), end), square, old["end"])
         room_s = last_t - first_t - np.bincount(square, old["seconds"], len(at))
-        table["seconds"][at] += new_s.clip(min(unheard_s, end - start), room_s.clip(0))
+        new_s = new_s.clip(min(unheard_s, end - start), room_s.clip(0))
+        table["seconds"][at] += new_s
+        self.kept.gain(at, start, end, new_s.astype(float))
         table["seconds"][at] += np.where(gap_s < settings.JITTER_S, gap_s.clip(0), 0)
-        table["start"][at] = np.minimum(table["start"][at], start)
-        table["end"][at] = np.maximum(table["end"][at], end)
+        grown = at[(new_s > 0) | (room_s > 0) | (gap_s > 0)]  # A mere repeat would give it a gap.
+        table["start"][grown] = np.minimum(table["start"][grown], start)
+        table["end"][grown] = np.maximum(table["end"][grown], end)
         if water.grades is not None:
             table["mark"][at], since_t = np.array(water.grades)[first], end - water.listened_s
             broke = table["listening_t"][at] < since_t - settings.SLACK_S

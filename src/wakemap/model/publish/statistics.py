@@ -17,12 +17,13 @@ from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import hours, pulses, rounding
+from wakemap.model.publish import pulses, rounding
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
 from wakemap.model.publish.lags import Outside
 from wakemap.model.publish.spans import Span
 from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Passage, Tree
 from wakemap.model.publish.watching import Scene, Watching
+from wakemap.model.publish.week import Week
 from wakemap.model.settings import present
 
 _RECUT_BATCHES, _RECUT_M = 16, 200.0  # Sooner than either, little can have changed in a cell.
@@ -69,7 +70,7 @@ class _State(msgspec.Struct):
     unjudged_s: float = 0.0
     """The time watched since cells were last split."""
     watching: Watching = msgspec.field(default_factory=Watching)
-    week: hours.Week = msgspec.field(default_factory=hours.Week)
+    week: Week = msgspec.field(default_factory=Week)
     pulse: pulses.Pulses = msgspec.field(default_factory=pulses.Pulses)
 
 
@@ -105,17 +106,27 @@ class Statistics:
         watched_s = max(its_t - int(head["since_t"]), 0) + 1
         rows, homes = bodies.rows(fine).copy(), homes[records["id"]]
         at = records["id"].searchsorted(rows[:, rounding.COMPONENT])
+        cells_s, mean, _ = rounding.restore(rows)
+        seconds, metres = (
+            np.bincount(at, cells_s * each, len(records)).astype(float)
+            for each in (1, np.hypot(*mean[:, 2:].T))
+        )
         if bodies.generation(fine) == state.generation:
             box = np.reshape(head[list(_EXTRAS[:4])].item(), (2, 2))
             if box[1, 0]:
                 state.box[:] = np.minimum(state.box[0], box[0]), np.maximum(state.box[1], box[1])
             state.noise, was_t = state.noise or int(head["noise"]), watching.clock.now
-            state.week.absorb(bodies.tables(fine).hours)
+            state.week.absorb(fine, homes, seconds, metres)
             if head["stays"] or head["cells"]:
                 vessels = float(pulses.lately(records).max(axis=0).sum())
-                watching.absorb(bodies.watched(fine), its_t, vessels, bool(head["quiet"]))
+                watching.absorb(
+                    bodies.watched(fine),
+                    bodies.tables(fine).hours,
+                    its_t,
+                    vessels,
+                    bool(head["quiet"]),
+                )
                 self._pass(was_t)
-        seconds = np.bincount(at, rounding.restore(rows)[0], len(records)).astype(float)
         its = its_t, watched_s
         state.pulse.absorb(records, seconds, homes, its, watching.spans, watching.clock.now)
         rows[:, rounding.COMPONENT], speeds = homes[at], np.zeros((MAX_COMPONENTS, 2))
@@ -149,6 +160,13 @@ class Statistics:
     @property
     def usual_s(self) -> float:
         return self._state.usual_s
+
+    @property
+    def row_s(self) -> float:
+        """The mean vessel time of its rows under way, or 0."""
+        ids = [key for key in self.components if key != REST]
+        rows = sum(self.components[key].count for key in ids)
+        return rows and float(self._state.pulse.seconds[:, ids].sum()) / rows
 
     @property
     def generation(self) -> int:
@@ -211,8 +229,11 @@ class Statistics:
         if self._rows:
             (batch, seconds, watched), state = self._rows, self._state
             watching = state.watching
-            state.week.add(watched, batch.t, seconds * (ids != REST))
+            state.week.watch(watched)
             if len(ids):
+                state.week.observe(
+                    ids, batch.t - seconds / 2, seconds, np.hypot(batch.vx, batch.vy)
+                )
                 state.pulse.trail(ids, batch.t, seconds, *watching.lateness(batch))
                 state.pulse.observe(ids, batch, seconds, watching.spans, watching.clock.now)
 
@@ -223,6 +244,8 @@ class Statistics:
         self._moved += [(_keys(ends[0, atom], leaves), -sums), (_keys(ends[1, atom], leaves), sums)]
         if len(own := np.unique(atom)):
             seconds = np.bincount(atom, sums[:, 0])[own].astype(float)
+            metres = np.bincount(atom, np.hypot(sums[:, 3], sums[:, 4]))[own]
+            self._state.week.move(ends[:, own], times[:, own], np.array([seconds, metres]))
             self._state.pulse.move(
                 ends[:, own], times[:, own], seconds, watching.spans, watching.clock.now
             )
@@ -236,6 +259,7 @@ class Statistics:
         kept.vessels += moved.vessels
         leaves, sums = self.cells(source)
         self._moved += [(_keys(source, leaves), -sums), (_keys(target, leaves), sums)]
+        self._state.week.merge(source, target)
         self._state.pulse.merge(source, target, self._state.watching.spans)
 
     def remove(self, component: int) -> None:
@@ -243,6 +267,7 @@ class Statistics:
         leaves, sums = self.cells(component)
         self._moved.append((_keys(component, leaves), -sums))
         self._state.pulse.remove(component)
+        self._state.week.components.pop(component, None)
         del self.components[component]
 
     def discard(self, generation: int) -> None:
@@ -254,7 +279,7 @@ class Statistics:
         self._file()
         state = self._state
         state.generation, state.box, state.watching = generation, _no_box(), Watching()
-        state.pulse, state.week = pulses.Pulses(), hours.Week()
+        state.pulse, state.week = pulses.Pulses(), Week()
 
     def body(self, movable: Callable[[], Entries] = paths.no_entries) -> bytes:
         """The next fine body. `movable` gives the ids, leaves and sums that `add` may yet move."""
@@ -281,7 +306,7 @@ class Statistics:
         state.pulse.fill(records, speeds[ids], new_s[ids], watching.spans, now)
         self._rows, self._passage = None, Passage(0, 0, np.ones(2))
         step = bodies.position(state.header)[1] + 1
-        state.header = codec.counted(state.header, state.rows, step, now)
+        state.header = bodies.counted(state.header, state.rows, step, now)
         extras = [*state.box.ravel().tolist(), *map(round, state.untracked.tolist())]
         named = dict(zip(_EXTRAS, extras, strict=True), generation=state.generation)
         named |= {
@@ -290,7 +315,9 @@ class Statistics:
         }
         named |= {"noise": state.noise, "live": watching.clock.live}
         named["quiet"] = watching.assumed.saw_them_leave(watching.clock.now)
-        tables = bodies.Tables(*watching.published().rounded(), state.week.rounded())
+        watched = watching.published()
+        week = state.week.rounded(watching.stated.kept.timetables(len(watched.table)))
+        tables = bodies.Tables(*watched.rounded(), week)
         return bodies.write(state.header, records, tree.cells(), tables, **named)
 
     def _file(self) -> Floats:

@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
+from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.weights import Sight
-from wakemap.model.publish import stays
+from wakemap.model.publish import hours, stays
 from wakemap.model.publish.assumed import Assumed
 from wakemap.model.publish.dates import Clock
 from wakemap.model.publish.lags import Move, Outside
@@ -100,11 +101,15 @@ class Watching(msgspec.Struct):
             self.spans.shift(*moved)
         return moved
 
-    def absorb(self, its: Stays, now: float, vessels: float, saw_them_leave: bool) -> None:
+    def absorb(
+        self, its: Stays, week: Ints, now: float, vessels: float, saw_them_leave: bool
+    ) -> None:
         """Adds the stays of a body of this time, which had so many vessels recently."""
         assumed = its.table["sensor"] == ASSUMED
         self.clock.now = max(self.clock.now, float(now))
-        self.stated.absorb(its.take(~assumed))
+        self.stated.absorb(
+            its.take(~assumed), hours.timetables(week, hours.WATCH + np.flatnonzero(~assumed))
+        )
         for span in self.assumed.absorb(its.table[assumed], vessels, saw_them_leave):
             self.spans.add(*span)
         for start, end, seconds in sorted(set(its.table[["start", "end", "seconds"]].tolist())):

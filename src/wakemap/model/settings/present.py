@@ -130,14 +130,26 @@ SAMPLES = 12
 """Of a pattern's cells, by which its silence is judged."""
 LOOKED_S = 60
 """Where stated watches have so much exposure, a caller that says nothing and moves has none."""
-LEAST_KIND = 0.05
-"""Radar or AIS counts for at least this share of the other."""
+LEAST_WORTH = 0.1
+"""A kind of sensor that sees this share of the vessels tells how busy an hour was."""
 HABIT_S = 14 * 86_400
 """What is usual takes two turns of the week to show. For a time of the week, a new route's traffic
 is the mean of at least so long, and no shorter silence closes a route."""
-HOUR_VESSELS = 2.0, 10.0, 40.0, 4.0
-"""The vessel hours at which a profile counts by half: the fleet's by the hour of the day, with
-weekends apart and by the hour of the week, and then a stream's."""
+HOUR_VESSELS = 2.0, 10.0, 40.0
+"""The vessel hours at which the harbour's profile counts by half: by the hour of the day, with
+weekends apart, and by the hour of the week."""
+HOUR_PASSES = 0.3, 1000.0
+"""The same for a route's own, in passes. It lies between these, by how much its hours differ."""
+HOUR_CHANCE = 0.5
+"""The variance of an hour's passes, over their mean. Much traffic keeps a timetable."""
+HOUR_ROUNDING = 0.05, 0.25
+"""By so much they differ through rounding alone: in a pattern, and in one stream's part of it."""
+TIMED_PIECES, TIMED_S, TIMED_SPEED_S = 64, 1800, 12 * 3600
+"""A body has the timetables of so many components with so much vessel time. Speeds need more."""
+TIMED_STAYS, TIMED_SPAN_S, UNBROKEN = 512, 7200, 0.9
+"""And of so many stays, if they span so long and were watched for under this share of it."""
+HOUR_SAMPLES = 48, 16
+"""Of the cells of a pattern, and of one stream's part of it, which give their hours' exposure."""
 
 FALSE_ROWS, FALSE_SHARE = 200, 0.9
 """So many rows that form no track and no flow are false returns, if they are this share of their

@@ -116,7 +116,7 @@ class Learners:
             roster, generation = self._craft.roster, model.generation(fold.fine)
             if roster.has_confirmed_discard(craft := owner(fold.stream)):
                 generation = max(generation, roster.generation(craft))
-            head, hint = self._retired, model.Hint(generation=generation)
+            head, hint = self._retired, model.Hint(scattered=True, generation=generation)
             fine = head.fold(fold.fine, batch, hint, anew)
         if not fold.ends_step:
             body = model.publish(fold.body, fine, 0)

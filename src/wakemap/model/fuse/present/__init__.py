@@ -7,6 +7,7 @@
 No clock is read: time is what the streams have reached.
 """
 
+from collections.abc import Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -16,12 +17,14 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
 from wakemap.model.fuse.pieces import Period
-from wakemap.model.fuse.present import speeds, week
+from wakemap.model.fuse.present import seasons, speeds
 from wakemap.model.fuse.present.exposure import Exposure, Tiles
 from wakemap.model.fuse.present.traffic import Traffic
+from wakemap.model.fuse.present.week import Week
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, stays
 from wakemap.model.publish.body import STRAY
+from wakemap.model.publish.hours import HOUR_S
 from wakemap.model.settings import present as settings
 
 When = Period | float
@@ -51,7 +54,7 @@ class Present:
         self._records, self._stream = census.records, census.stream
         self._cells_s = census.sums[:, 0]
         self._patterns = int(labels.max(initial=-1)) + 1
-        self._changes: dict[int, tuple[Ints, speeds.Change | None]] = {}
+        self._changes: dict[int, speeds.Change | None] = {}
         self._vessels: dict[When, Floats] = {}
 
         _, x, y, u, v, xx, xy, yy, _, _, uu, _, _, uv, vv = census.sums.T / self._cells_s.clip(1e-9)
@@ -95,28 +98,55 @@ class Present:
             self._vessels[when] = self._by_component(self._in_cells(when))
         return self._vessels[when]
 
-    def rates(self, when: When) -> Floats:
-        """A cell's published seconds times this are the vessels to expect in it."""
-        return self._in_cells(when) / self.cells.stated_s * ~self._false[self.cells.component]
+    @cached_property
+    def long_run(self) -> Floats:
+        """(c,): its vessel time over its exposure."""
+        return self._by_component(self._usual)
 
-    def speed(self, pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float, float]:
-        """The log of its speed now over the long run's, and the variance of that. Then the variance
-        of log speed that its changes have added to the long run's spread, and the speed of its
-        fastest piece now."""
-        at, change = self._change(pattern)
+    def rates(self, when: When | None) -> Floats:
+        """A cell's published seconds times this are its vessels then, or as in `long_run`."""
+        return self._rates(self._usual if when is None else self._in_cells(when))
+
+    def other_rates(self, when: When) -> list[Floats]:
+        """The same on the other readings that the bodies allow, which a margin must also hold.
+
+        A lane may not follow its harbour's present. And if the clocks may have changed, a
+        timetable may have moved by an hour."""
+        if isinstance(when, str):
+            levels = [each for each in settings.CREDIBILITY if each[1] != "harbour"]
+            return [self._rates(self._corrected(levels))] if when == "present" else []
+        held = self._records[self._cells_s > 0]
+        times = np.r_[held["first_t"], held["last_t"], when]
+        changed = seasons.may_have_changed(times.min(), times.max())
+        return [self.rates(when + by_s) for by_s in (-HOUR_S, HOUR_S)] if changed else []
+
+    def speed(
+        self, pattern: int, when: When, x: Floats, y: Floats
+    ) -> tuple[Floats, Floats, float, float]:
+        """The log of its speed, now or at a time of the week, over the long run's, and the variance
+        of that. Then the variance of log speed that its changes have added to the long run's
+        spread, and the speed of its fastest piece then."""
+        at = np.flatnonzero(self._labels == pattern)
         steps, seconds = self._records["drift"][at], self._cells_s[at]
         drift = (steps + (steps > 0) / 2) * pulses.DRIFT_STEP  # It was rounded down.
-        drifted = drift**2 @ seconds / seconds.sum()
+        drifted = float(drift**2 @ seconds / seconds.sum())
+        if not isinstance(when, str):
+            log, doubt, hourly = self._week.speed(
+                pattern, when, self._spread[at] @ seconds / seconds.sum()
+            )
+            mean, variance = np.outer([log, doubt + max(drifted - hourly, 0)], np.ones(len(x)))
+            return mean, variance, drifted, float(self._speed[at].max() * np.exp(log))
+        change = self._change(pattern)
         mean, variance = change.at(np.column_stack([x, y])) if change else np.zeros((2, len(x)))
         fastest = (self._speed[at] * np.exp(self._speeds[:, at].max(axis=0))).max()
-        return mean, variance, float(drifted), float(fastest)
+        return mean, variance, drifted, float(fastest)
 
-    def faster(self, pattern: int) -> float:
-        """Its mean speed now, over the long run's."""
-        at = self._change(pattern)[0]
-        speed, usual = self._speed[at], self.vessels("all")[at]
-        ratio, kept = np.exp(self.speed(pattern, *self._xy[at].T)[0]), usual * ~self._gone[at]
-        kept += 1e-12
+    def faster(self, pattern: int, when: When) -> float:
+        """Its mean speed then, over the long run's."""
+        at = np.flatnonzero(self._labels == pattern)
+        speed, usual = self._speed[at], self.long_run[at]
+        ratio = np.exp(self.speed(pattern, when, *self._xy[at].T)[0])
+        kept = usual * ~(self._gone[at] & (when == "present")) + 1e-12
         return float(kept @ (speed * ratio) / kept.sum() * usual.sum() / (usual @ speed))
 
     def trust(self, pattern: int) -> tuple[float, bool]:
@@ -129,9 +159,19 @@ class Present:
         return seconds.sum() / cells.stated_s[at].sum(), bool(seconds @ shared > seconds.sum() / 10)
 
     def _in_cells(self, when: When) -> Floats:
-        if isinstance(when, str):
-            return self._usual if when == "all" else self._expected
-        return self._habitual * week.factors(self._census.watches.each, when)[self.cells.stream]
+        if not isinstance(when, str):
+            return self._habitual * self._week.factors(when)[self.cells.component]
+        if when == "present":
+            return self._expected
+        evened = self._week.evened[self.cells.component] if self.exposure.has_hours else 1
+        return self._usual * evened
+
+    def _rates(self, vessels: Floats) -> Floats:
+        return vessels / self.cells.stated_s * ~self._false[self.cells.component]
+
+    @cached_property
+    def _week(self) -> Week:
+        return Week(self._census, self.cells, self.exposure, self._labels)
 
     def _by_component(self, values: Floats) -> Floats:
         return np.bincount(self.cells.component, values, len(self._labels)).astype(float)
@@ -162,7 +202,7 @@ class Present:
         """Some groups of components, by a sample of their cells. Those whose water was watched
         since the group's last vessel vote on whether it is dormant."""
         cells, exposure, held = self.cells, self.exposure, (groups >= 0) & (self._cells_s > 0)
-        at = _sample(groups[cells.component], self._usual, count)
+        at = cells.sample(groups, self._usual, settings.SAMPLES)
         piece, group = cells.component[at], groups[cells.component[at]]
         first_t = -_most(groups[held], -self._records["first_t"][held], count)[group]
         last_t = _most(groups[held], self._records["last_t"][held], count)[group]
@@ -176,6 +216,11 @@ class Present:
         # Its traffic may also have passed while other streams had the watch.
         longest_s, own_s, passes = (each[piece] for each in self._history)
         life_s = np.maximum(own_s, age_s - silent_s)
+        # Files of the same hours state their water once, whichever craft get their rows.
+        filed = np.array([watch.filed for watch in self._census.watches.each])[cells.stream[at]]
+        duty = filed * np.minimum(life_s / (last_t - first_t + 1), 1)
+        longest_s = np.maximum(longest_s, pulses.silence_s(self._records)[piece] * duty)
+        own_s = np.maximum(own_s, np.diff(cells.life[:, at], axis=0)[0] * duty)
         passes = passes * (1 + (life_s - own_s) / own_s.clip(settings.EPISODE_S))
         late = silent_s > pulses.patience_s(longest_s, life_s, passes, settings.QUIET_S)
         votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
@@ -232,7 +277,10 @@ class Present:
 
     @cached_property
     def _expected(self) -> Floats:
-        """The running ones, corrected in turn at each level of CREDIBILITY, for each group there:
+        return self._corrected(settings.CREDIBILITY)
+
+    def _corrected(self, credibility: Sequence[tuple[str, str, float]]) -> Floats:
+        """The running ones, corrected in turn at each level, for each group there:
 
         expected <- expected (1 + z (seen / due - 1)),    z = n / (n + credible)
 
@@ -245,7 +293,7 @@ class Present:
         squares = pattern << 24 | stays.tiles_of(cells.x, cells.y, settings.PLACE_M)
         place = np.unique(squares, return_inverse=True)[1]
         levels = {"harbour": 0 * pattern, "pattern": pattern, "place": place}
-        for name, level, credible in settings.CREDIBILITY:
+        for name, level, credible in credibility:
             pulse, groups = ("now", "recent").index(name), levels[level]
             watched_s, memory_s = self.exposure.fleet[1 + pulse], settings.MEMORY_S[pulse]
             alone_s = np.minimum(watched_s, memory_s)  # Sensors that saw one vessel tell no more.
@@ -257,21 +305,21 @@ class Present:
             expected *= (1 + (seen - due) / np.maximum(due, least) * n / (n + credible))[groups]
         return expected
 
-    def _change(self, pattern: int) -> tuple[Ints, speeds.Change | None]:
-        """A pattern's components, and how its speed has changed."""
+    def _change(self, pattern: int) -> speeds.Change | None:
+        """How its speed has changed."""
         if pattern not in self._changes:
             at = np.flatnonzero(self._labels == pattern)
             observed, vessels, window_s = (each.take(at, -1) for each in self._pulsed)
-            spread = float(np.average(self._spread[at], weights=self.vessels("all")[at]))
+            spread = float(np.average(self._spread[at], weights=self.long_run[at]))
             change = speeds.fit(self._xy.take(at, 0), observed, vessels, spread, window_s.max())
-            self._changes[pattern] = at, change
+            self._changes[pattern] = change
         return self._changes[pattern]
 
     @cached_property
     def _pulsed(self) -> tuple[Floats, Floats, Floats]:
         """(2, c) each, now and recently: the change of log speed, and the vessels that tell it.
         Then (c,), the span of the recent pulse."""
-        groups, usual, exposure = self._labels + 1, self.vessels("all"), self.exposure
+        groups, usual, exposure = self._labels + 1, self.long_run, self.exposure
         speed, length_m = self._speed, self._length_m
         # What each adds to the vessels in its water, and how long ago its stream said so.
         lately = np.array(list(map(self._by_component, self._seen / exposure.fleet[1:].clip(1))))
@@ -311,12 +359,3 @@ def _most(groups: Ints, values: Floats | Ints, count: int = 1) -> Floats:
     most = np.full(max(groups.max(initial=0) + 1, count), -np.inf)
     np.maximum.at(most, groups, values.astype(float))
     return most
-
-
-def _sample(groups: Ints, weights: Floats, count: int) -> Ints:
-    """SAMPLES cells of each group that has any, spread evenly over its weight."""
-    order = groups.argsort(kind="stable")[np.count_nonzero(groups < 0) :]
-    totals = np.bincount(groups[order], weights[order], count)
-    upto = (weights[order] / totals[groups[order]]).cumsum()
-    wanted = (np.arange(np.count_nonzero(totals) * settings.SAMPLES) + 0.5) / settings.SAMPLES
-    return order[upto.searchsorted(wanted)]

@@ -17,11 +17,12 @@ from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.fuse.watches import Watches
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import pulses, stays
+from wakemap.model.publish import hours, pulses, stays
 from wakemap.model.settings import present as settings
 
 _AROUND_M = SQUARE_M / 2 * (np.indices((3, 3)).reshape(2, -1, 1) - 1)
 _OVERLAP = 0.1  # Of their time, two stations that take turns may share so much.
+_SPANS_AT_ONCE = 4096
 _DUTY_STEPS = 2**24  # So that sums of shares come back to zero exactly.
 
 
@@ -49,15 +50,18 @@ class Assumed:
         self.seconds, self.now, self.faded = self.union.totals(watches.now[self._stream])
         """By cell: the seconds watched, their streams' latest time, and (2, n) faded as of then."""
 
-    def at(self, x: Floats, y: Floats) -> tuple[Floats, Floats]:
-        """The seconds for which some points were watched, and up to when."""
+    def at(self, x: Floats, y: Floats, hour: int | None) -> tuple[Floats, Floats]:
+        """For how long some points were watched, or in one hour of the day, and up to when."""
         if not len(self._table):
             return np.zeros(len(x)), np.full(len(x), -np.inf)
         point, box, _ = stays.Stays(self._boxes[self._small], np.zeros((0, 3))).covering(x, y)
         east, north = (_AROUND_M + np.array([x, y])[:, None]).reshape(2, -1)
         near, station = self._beside(east, north, SQUARE_M / 2)
         pairs = np.hstack([[point, np.flatnonzero(self._small)[box]], [near % len(x), station]])
-        return Union(self._table, self._station, pairs, len(x)).totals()[:2]
+        seconds, last_t, _ = (union := Union(self._table, self._station, pairs, len(x))).totals()
+        if hour is not None:
+            seconds = union.hourly(np.arange(len(x)), hours.IN_SLOTS[:, [hour]])[:, 0]
+        return seconds, last_t
 
     def _holds(self, station: Ints, cell: Ints, margin_m: float = 0) -> NDArray[np.bool_]:
         x, y, rx, ry = stays.columns(self._boxes)[station, 6:10].T
@@ -142,6 +146,15 @@ class Union:
         sums = [np.bincount(self._of, self._seconds * own, self._count) for own in (1, *faded)]
         by_point = np.array(sums, float)[:, self._group]
         return by_point[0], now[self._group], by_point[1:]
+
+    def hourly(self, at: Ints, columns: Floats) -> Floats:
+        """(n, k): these points' seconds in each hour of the week, times (HOURS, k) columns."""
+        sums = np.zeros((self._count, columns.shape[1]))
+        spans = np.flatnonzero(np.isin(self._of, self._group[at]))
+        for own in np.array_split(spans, len(spans) // _SPANS_AT_ONCE + 1):
+            weeks = hours.shares(hours.spread(self._start[own], self._end[own]))
+            np.add.at(sums, self._of[own], weeks @ columns * self._seconds[own, None])
+        return sums[self._group[at]]
 
     def since(self, at: Ints, t: Floats) -> Floats:
         """The seconds for which these points were watched from these times on."""

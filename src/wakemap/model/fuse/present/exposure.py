@@ -7,17 +7,21 @@ that says nothing and moves counts only where none of them has looked.
 Each place has its own present: the latest time of the streams that have watched it.
 """
 
+from functools import cached_property
+
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
-from wakemap.model.fuse.present.assumed import Assumed
+from wakemap.model.fuse.present import kinds
+from wakemap.model.fuse.present.assumed import Assumed, Union
 from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.fuse.watches import PIXEL_M, PIXELS, exposures
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import pulses, stays
+from wakemap.model.publish import hours, pulses, stays
 from wakemap.model.publish.stays import AIS, ASSUMED, RADAR
+from wakemap.model.publish.week import Timetables
 from wakemap.model.settings import present as settings
 
 _MEMORY_S = pulses.MEMORY_S[:, None]
@@ -45,14 +49,18 @@ class Exposure:
     def __init__(self, census: Census, cells: Traffic, labels: Ints, tiles: Tiles) -> None:
         """`labels` has each component's pattern, or -1."""
         self._watches = watches = census.watches
-        self._cells, labels = cells, labels[cells.component]
+        self._census, self._cells, self._labels = census, cells, labels
+        labels = labels[cells.component]
         vessels = np.bincount(census.stream, pulses.lately(census.records)[1], len(watches.now))
         self._assumed = assumed = Assumed(watches, vessels.astype(float), cells, labels)
         drawn, stream = watches.drawn
         roves = np.isin(cells.stream, stream[drawn.table["sensor"] == ASSUMED])
         by_sensor, sheets_t, own, stated = self._sampled(tiles, roves)
         if len(missed := np.flatnonzero((own[0] <= 0) & (assumed.own < 0))):
-            by_sensor[..., missed], sheets_t[missed], own[:, missed] = self._exact(missed)
+            exact = self._exact(missed)
+            found = exact[0][:, 0].any(axis=0)  # Rounding leaves cracks between two craft's waters.
+            for sampled, its in zip((by_sensor, sheets_t, own), exact, strict=True):
+                sampled[..., missed[found]] = its[..., found]
         own_t = watches.now[cells.stream]
         self.now: Floats = np.maximum(np.maximum(own_t, sheets_t), assumed.now)
         self.left = np.exp((own_t - self.now) / _MEMORY_S)
@@ -62,8 +70,10 @@ class Exposure:
         shares = pulses.shares(census.records)[:, cells.component]
         self.counted: Floats = (1 - roves * stated * (1 - shares.sum(axis=0))).clip(1e-4, 1)
         """The share of its vessel time that counts."""
-        kinds = _kinds(by_sensor[:2, 0], cells.seconds * shares, labels + 1)
-        fleet = by_sensor[RADAR] * kinds[RADAR] + by_sensor[AIS] * kinds[AIS] + by_sensor[ASSUMED]
+        self._worth = np.ones((3, len(labels)))
+        """What a second of each sensor counts for."""
+        self._weigh_kinds(by_sensor[:2, 0], cells.seconds * shares)
+        fleet = (by_sensor * self._worth[:, None]).sum(axis=0)
         fleet[0] += assumed.seconds
         fleet[1:] += assumed.faded * np.exp((assumed.now - self.now) / _MEMORY_S)
 
@@ -83,7 +93,7 @@ class Exposure:
         """The time for which these cells were watched from (k, n) times on. Sensors add up, as
         they do in `fleet`."""
         drawn, stream = self._watches.drawn
-        point, stay, share = drawn.covering(self._cells.x[at], self._cells.y[at])
+        point, stay, share = self._covering(at)
         own, now = drawn.table[stay], self._watches.now[stream[stay]]
         seconds = [self._assumed.union.since(at, since_t) for since_t in t]
         for total, since_t in zip(seconds, t, strict=True):
@@ -91,15 +101,103 @@ class Exposure:
             total += np.bincount(point, share * part * own["seconds"], len(at))
         return np.array(seconds)
 
-    def at(self, x: Floats, y: Floats) -> tuple[Floats, Floats]:
-        """The seconds for which sensors have watched some points, and when one last did, or NaN."""
+    @cached_property
+    def slots(self) -> Floats:
+        """(c, SLOTS): each component's vessel time."""
+        cells = self._cells
+        return self._census.slots(
+            np.bincount(cells.component, cells.seconds, len(self._labels)).astype(float)
+        )
+
+    @property
+    def has_hours(self) -> bool:
+        """Whether any stream has watched for long enough to tell its hours apart."""
+        return bool(self._watches.seconds.max(initial=0) > 1.5 * hours.HOUR_S)
+
+    def hourly(self, at: Ints) -> tuple[Floats, Floats]:
+        """(n, HOURS) each: the seconds of `fleet` in these cells, and the most that one sensor
+        could have watched from the first of them to the last."""
+        (point, stay, share), table = self._covering(at), self._watches.drawn[0].table
+        seconds = (assumed := self._assumed.union.hourly(at, np.eye(hours.HOURS))).copy()
+        for timetables, own, places in self._watches.by_stream(stay):
+            _add_hours(seconds, timetables, point[own], places, share[own])
+        np.maximum.at(last_t := np.zeros(len(at)), point, table["end"][stay])
+        np.minimum.at(first_t := last_t.copy(), point, table["start"][stay])
+        worth = self._worth[:, at].min(axis=0).clip(settings.LEAST_WORTH)[:, None]
+        return seconds, np.maximum(hours.spread(first_t, last_t) * worth, assumed)
+
+    def own_hourly(self, stream: int, at: Ints) -> Floats:
+        """(n, HOURS): the seconds of `own`, in some cells of one stream."""
+        watch, seconds = self._watches.each[stream], np.zeros((len(at), hours.HOURS))
+        if watch.boxed.any():
+            seconds = self._assumed.union.hourly(at, np.eye(hours.HOURS))
+        drawn = watch.stays.take(places := np.flatnonzero(~watch.boxed))
+        point, stay, share = self._covering(at, drawn)
+        _add_hours(seconds, watch.timetables, point, places[stay], share)
+        return seconds
+
+    def at(self, x: Floats, y: Floats, hour: int | None = None) -> tuple[Floats, Floats]:
+        """The seconds for which sensors have watched some points, or in one hour of the day. Then
+        when one last did, or NaN."""
         drawn, stream = self._watches.drawn
-        seconds, last_t = self._assumed.at(x, y)
+        seconds, last_t = self._assumed.at(x, y, hour)
         ends = np.minimum(drawn.table["end"], self._watches.now[stream])
         for point, stay, share in drawn.covering_in_parts(x, y):
+            own_s = drawn.table["seconds"][stay]
+            for timetables, own, places in () if hour is None else self._watches.by_stream(stay):
+                own_s[own] = timetables.daily_s[places, hour]
             np.maximum.at(last_t, point, ends[stay])
-            np.add.at(seconds, point, share * drawn.table["seconds"][stay])
+            np.add.at(seconds, point, share * own_s)
+        if hour is not None:  # A stay's ends are rounded, perhaps into the next hour.
+            seconds *= seconds > 2
         return seconds, np.where(seconds > 0, last_t, np.nan)
+
+    def own_share(self, stream: Ints, x: Floats, y: Floats) -> Floats:
+        """Of the stated watch of some points, the share of a stream each."""
+        (drawn, owner), (own, every) = self._watches.drawn, np.zeros((2, len(x)))
+        for point, stay, share in drawn.covering_in_parts(x, y):
+            seconds = share * (drawn.table["seconds"] * (drawn.table["sensor"] != ASSUMED))[stay]
+            np.add.at(own, point, seconds * (owner[stay] == stream[point]))
+            np.add.at(every, point, seconds)
+        return np.asarray(own / every.clip(1e-9))
+
+    def sensors(self, x: Floats, y: Floats) -> float:
+        """How many have watched some points at once, on average."""
+        point, stay, share = (drawn := self._watches.drawn[0]).covering(x, y)
+        table, each = drawn.table[stay], np.arange(len(stay))
+        table["seconds"] *= share
+        once_s = Union(table, each, np.array([point, each]), len(x)).totals()[0].sum()
+        return max(float(table["seconds"].sum() / (once_s + 1)), 1)
+
+    def _covering(self, at: Ints, some: stays.Stays | None = None) -> tuple[Ints, Ints, Floats]:
+        """Of these cells. A stay's share is only what its kind of sensor counts for there."""
+        some = some or self._watches.drawn[0]
+        point, stay, share = some.covering(self._cells.x[at], self._cells.y[at])
+        return point, stay, share * self._worth[some.table["sensor"][stay].astype(int), at[point]]
+
+    def _weigh_kinds(self, watched_s: Floats, seconds: Floats) -> None:
+        """From (2, n) exposures and vessel times, of RADAR and AIS."""
+        cells, groups = self._cells, self._labels + 1
+        if not (both := watched_s.all(axis=0)).any():
+            return
+        ratio = kinds.ratios(watched_s, seconds, group := groups[cells.component])
+        if self.has_hours:
+            point, stay, share = self._covering(
+                at := cells.sample(groups, cells.seconds * both, settings.SAMPLES)
+            )
+            sensor = self._watches.drawn[0].table["sensor"][stay].astype(int)
+            daily_s, seen = (
+                np.zeros((3, len(ratio), hours.DAY)),
+                np.zeros((groups.max() + 1, hours.DAY)),
+            )
+            for timetables, own, places in self._watches.by_stream(stay):
+                where = sensor[own], group[at[point[own]]]
+                np.add.at(daily_s, where, timetables.daily_s[places] * share[own, None])
+            shared = np.bincount(cells.component, cells.stated_s * both, len(groups))
+            shared = shared / self._census.sums[:, 0].clip(1e-9)
+            np.add.at(seen, groups, self.slots[:, : hours.DAY] * shared[:, None])
+            ratio = kinds.in_the_same_hours(ratio, daily_s[:2], seen[: len(ratio)])
+        self._worth[:2, both] = np.minimum([1 / ratio, ratio], 1)[:, group[both]]
 
     def _exact(self, at: Ints) -> tuple[Floats, Floats, Floats]:
         """As `_sampled`, for cells whose water is so narrow that no pixel's centre lies in it."""
@@ -177,14 +275,9 @@ def _weights(seen: NDArray[np.bool_], seconds: Floats) -> Floats:
     return weights / weights.sum(axis=0)
 
 
-def _kinds(watched_s: Floats, seconds: Floats, groups: Ints) -> Floats:
-    """(2, n): what a second of RADAR and of AIS counts for, from exposures and vessel times."""
-    parts = seconds.sum(axis=0) * watched_s / watched_s.sum(axis=0).clip(1e-9)
-    both = watched_s.all(axis=0)
-    # A body says only of a whole component which kind saw it. Water of one kind tells nothing.
-    seen, due = (
-        np.array([np.bincount(groups, each, 1) for each in own]).clip(0) + 1
-        for own in (seconds - parts * ~both, parts * both)
-    )
-    ratio = seen / due
-    return np.where(both, (ratio / ratio.max(axis=0)).clip(settings.LEAST_KIND)[:, groups], 1)
+def _add_hours(seconds: Floats, its: Timetables, point: Ints, stay: Ints, share: Floats) -> None:
+    """Adds what some stays of one stream have watched of (n, HOURS) points."""
+    (points, row), (used, column) = (np.unique(own, return_inverse=True) for own in (point, stay))
+    shares = np.zeros((len(points), len(used)))
+    shares[row, column] = share
+    seconds[points] += shares @ its.watched_s(used)

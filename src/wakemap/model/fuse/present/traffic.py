@@ -29,6 +29,15 @@ class Traffic(NamedTuple):
     seconds: Floats  # (n,) with what its component has gained since
     life: Floats  # (2, n) when its component was first and last seen
 
+    def sample(self, groups: Ints, weights: Floats, size: int) -> Ints:
+        """So many cells of each group that has any, spread evenly over its weight. `groups` has
+        each component's, or -1."""
+        groups = np.where(weights > 0, groups[self.component], -1)
+        order = groups.argsort(kind="stable")[np.count_nonzero(groups < 0) :]
+        totals = np.bincount(groups[order], weights[order])
+        upto = (weights[order] / totals[groups[order]]).cumsum()
+        return order[upto.searchsorted((np.arange(np.count_nonzero(totals) * size) + 0.5) / size)]
+
     @classmethod
     def of(cls, census: Census) -> "Traffic":
         cells, records = stored.joined(census.cells), census.records

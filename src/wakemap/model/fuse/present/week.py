@@ -1,46 +1,201 @@
-"""How busy each stream's water is at a time of the week, over its long run.
+"""How busy and how fast each route is at a time of the week, over its long run.
 
-Observed vessel time is held against that expected, at one level after another, as far as each is
-credible. A day begins at the fleet's quietest hour, so no time zone is needed.
+An hour's vessel time is held against what was due, from the exposure of that route's water in that
+hour. One level after another corrects it, as far as each is credible: the harbour, each pattern,
+and each *leg*, which is one stream's part of a pattern. A day begins at the harbour's quietest
+hour, so no time zone is needed.
 """
 
-from collections.abc import Sequence
+from functools import cached_property
 
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model.fuse.watches import Watch
+from wakemap.model.fuse.census import Census
+from wakemap.model.fuse.present.exposure import Exposure
+from wakemap.model.fuse.present.traffic import Traffic
+from wakemap.model.learn import moments
+from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import hours
-from wakemap.model.publish.hours import HOUR_S, HOURS
+from wakemap.model.publish.hours import DAY, HOUR_S, HOURS
 from wakemap.model.settings import present as settings
 
-_SMOOTHING = {-1: 0.25, 0: 1.0, 1: 0.25}
+_HOUR = np.arange(HOURS)
+_DAILY = hours.IN_SLOTS[:, :DAY]
+_NEIGHBOURS, _FEW, _RAKINGS = 0.25, 4.0, 4
 
 
-def factors(watches: Sequence[Watch], t: float) -> Floats:
-    sums = np.zeros((len(watches), HOURS, 2))
-    for own, watch in zip(sums, watches, strict=True):
-        np.add.at(own, watch.week[:, 0], hours.restored(watch.week) / HOUR_S)
-    watched, seen = sums.transpose(2, 0, 1)
-    usual = watched * (seen.sum(axis=1) / watched.sum(axis=1).clip(1e-9))[:, None]
-    hour, factor = np.arange(HOURS), np.ones(seen.shape)
-
-    def corrections(groups: np.ndarray, credible: float, pooled: bool) -> Floats:
-        alike = sum(
-            weight * np.equal.outer(np.roll(groups, by), groups)
-            for by, weight in _SMOOTHING.items()
+class Week:
+    def __init__(self, census: Census, cells: Traffic, exposure: Exposure, labels: Ints) -> None:
+        """`labels` has each component's pattern, or -1."""
+        self._census, self._cells, self._exposure, self._labels = census, cells, exposure, labels
+        self._count = count = int(labels.max(initial=-1)) + 1
+        keys, self._leg = np.unique(
+            census.stream * (count + 1) + labels % (count + 1), return_inverse=True
         )
-        both = np.array([seen, usual * factor])
-        new, old = (both.sum(axis=1, keepdims=True) if pooled else both) @ np.transpose(alike)
-        found: Floats = (new + credible) / (old + credible)
-        return found
+        self._stream, self._pattern = np.divmod(keys, count + 1)
+        """Of each leg. The traffic in no pattern comes last, as if it were one."""
 
-    daily, weekend, weekly, alone = settings.HOUR_VESSELS
-    factor *= corrections(hour % 24, daily, True)
-    dawn = int(factor[0, :24].argmin()) if len(factor) else 0
-    kinds = hour % 24 + 24 * ((hour - (dawn + 8) % 24 + 8) % HOURS >= 5 * 24)
-    for level in (kinds, weekend, True), (hour, weekly, True), (kinds, alone, False):
-        factor *= corrections(*level)
-    before, past = hours.of(np.array(t - HOUR_S / 2)), (t / HOUR_S - 0.5) % 1
-    found: Floats = factor[:, before] * (1 - past) + factor[:, (before + 1) % HOURS] * past
-    return found
+    def factors(self, t: float) -> Floats:
+        """By component."""
+        factor, due = self._legs
+        return _between_hours(factor, due, t)[self._leg]
+
+    @cached_property
+    def evened(self) -> Floats:
+        """By component: the factor by which an hour of many sensors counts as much as one of
+        few."""
+        (due, once), factor = self._exposures, self._patterns
+        evened = (hours.shares(once) * factor).sum(axis=1)
+        return np.where(due.any(axis=1), evened, 1)[self._labels]
+
+    def speed(self, pattern: int, t: float, spread: float) -> tuple[float, float, float]:
+        """The log of its speed over the long run's, the variance of that, and the variance between
+        its hours. `spread` is that between its vessels."""
+        seconds = self._exposure.slots[own := self._labels == pattern, :DAY] + 1e-9
+        logs = (self._speeds[own] * seconds).sum(axis=0) / (total := seconds.sum(axis=0))
+        chance = spread * self._pass_s[0][pattern] / total
+        between = max(float(np.average(logs**2 - chance * (total > 1), weights=total)), 0)
+        trust = between / (between + chance)
+        both = np.tile([trust * logs, (1 - trust) * between], 7)
+        mean, variance = _between_hours(both, self._exposures[0][[pattern]], t).tolist()
+        return mean, variance, between
+
+    @cached_property
+    def _speeds(self) -> Floats:
+        return np.vstack([watch.timetables.speeds for watch in self._census.watches.each])
+
+    @cached_property
+    def _seen(self) -> Floats:
+        """(legs, HOURS): vessel time that fits both their timetables and their streams' weeks."""
+        each, stream = self._census.watches.each, self._stream
+        slots = moments.totals(self._exposure.slots, self._leg, len(stream))
+        whole = np.reshape([watch.timetables.traffic for watch in each], (-1, HOURS))[stream] + 1e-9
+        seen = np.ones(whole.shape)
+        for _ in range(_RAKINGS):
+            seen *= whole / moments.totals(seen, stream, len(each))[stream].clip(1e-30)
+            seen = hours.raked(seen, slots) * slots[:, :DAY].sum(axis=1, keepdims=True)
+        return seen
+
+    @cached_property
+    def _exposures(self) -> Floats:
+        """(2, patterns + 1, HOURS): how their exposure lies, and that of one sensor at a time."""
+        cells, size = self._cells, settings.HOUR_SAMPLES[0]
+        seconds, most_s = self._exposure.hourly(
+            at := cells.sample(self._labels, cells.seconds, size)
+        )
+        both = np.array([seconds, np.minimum(seconds, most_s)]) / seconds.sum(
+            axis=1, keepdims=True
+        ).clip(1e-9)
+        return np.array(
+            [
+                moments.totals(own, self._labels[cells.component[at]], self._count + 1)
+                for own in both
+            ]
+        )
+
+    @cached_property
+    def _pass_s(self) -> tuple[Floats, Floats]:
+        """How long a vessel takes through each pattern, and through each leg."""
+        legs = moments.totals(self._census.sums, self._leg, len(self._stream))
+        sailed_m = np.bincount(self._leg, np.hypot(*self._census.sums[:, 3:5].T), len(legs))
+        legs = np.column_stack([legs[:, [0, 1, 2, 5, 7]], sailed_m])
+        return _pass_s(moments.totals(legs, self._pattern, self._count + 1)), _pass_s(legs)
+
+    @cached_property
+    def _harbour(self) -> tuple[Floats, Floats, Floats, Ints]:
+        """Each pattern's vessel time and what was due. Then the factor that all of them share, and
+        each hour's kind: its hour of the day, with weekends apart."""
+        seen, due = _due(
+            moments.totals(self._seen, self._pattern, self._count + 1), self._exposures[0]
+        )
+        pooled, factor = np.sum([seen, due], axis=1) / HOUR_S, np.ones(HOURS)
+
+        def corrections(groups: Ints, credible: float) -> Floats:
+            new, old = _summed(np.array([pooled[0], pooled[1] * factor]), groups, True)
+            return np.asarray((new + credible) / (old + credible))[groups]
+
+        daily, weekend, weekly = settings.HOUR_VESSELS
+        factor *= corrections(_HOUR % DAY, daily)
+        dawn = int(factor[:DAY].argmin())
+        kinds = _HOUR % DAY + DAY * ((_HOUR - (dawn + 8) % DAY + 8) % HOURS >= 5 * DAY)
+        for level in (kinds, weekend), (_HOUR, weekly):
+            factor *= corrections(*level)
+        return seen, due, factor, kinds
+
+    @cached_property
+    def _patterns(self) -> Floats:
+        seen, due, factor, _ = self._harbour
+        return self._corrected(np.tile(factor, (len(seen), 1)), seen, due, 0)
+
+    @cached_property
+    def _legs(self) -> tuple[Floats, Floats]:
+        """(legs, HOURS) each: their factors, and whether anybody has watched."""
+        cells, watched = self._cells, np.zeros(self._seen.shape)
+        every = cells.sample(self._leg, cells.seconds, settings.HOUR_SAMPLES[1])
+        for stream in np.unique(cells.stream[every]).tolist():
+            at = every[cells.stream[every] == stream]
+            own = hours.shares(self._exposure.own_hourly(stream, at))
+            first = moments.starts(legs := self._leg[cells.component[at]])
+            watched[legs[first]] = np.add.reduceat(own, first)
+        prior, fleet = self._patterns[self._pattern], self._exposures[0][self._pattern]
+        seen, due = _due(self._seen, watched)
+        # Its own hours may be its pattern's busy ones, so only its shape within them is its own.
+        level = ((due * prior).sum(axis=1) + 1e-9) / (due.sum(axis=1) + 1e-9)
+        return self._corrected(prior, seen, due, 1) * level[:, None], watched + fleet
+
+    def _corrected(self, factor: Floats, seen: Floats, due: Floats, depth: int) -> Floats:
+        """Of patterns, or at depth 1 of legs. Hours count for more the more they differ beyond
+        chance (Buhlmann):
+
+        correction = (n + k) / (d + k),    1 / k = sum of ((n - d)^2 - n) / d, over the sum of d
+
+        for n passes where d were due. An hour that is far off by itself has a k of its own.
+        """
+        pass_s, rounding = (
+            settings.HOUR_CHANCE * self._pass_s[depth][:, None],
+            settings.HOUR_ROUNDING[depth],
+        )
+        fewest, most = settings.HOUR_PASSES
+        levels = _HOUR % DAY, _HOUR % DAY, _HOUR // DAY, self._harbour[3], _HOUR
+        for level, groups in enumerate(levels):
+            factor = _scaled(factor, due)
+            n, d = _summed(np.array([seen, due * factor]) / pass_s, groups, level == 0)
+            excess = (((n - d) ** 2 - n) / (d + fewest)).sum(axis=1) / (d.sum(axis=1) + 1)
+            own = ((n - d) ** 2 - 2 * (n + d + 1)) / (d + fewest) ** 2 - rounding**2
+            k = 1 / (np.maximum(excess[:, None], own) - rounding**2).clip(1 / most, 1 / fewest)
+            factor *= ((n + k) / (d + k))[:, groups]
+        return _scaled(factor, due)
+
+
+def _due(seen: Floats, watched: Floats) -> tuple[Floats, Floats]:
+    """The vessel time of the hours that were watched, and the same as if all were alike."""
+    seen = seen * (watched > 1e-4 * watched.max(axis=1, keepdims=True))
+    return seen, hours.shares(watched) * seen.sum(axis=1, keepdims=True)
+
+
+def _scaled(factor: Floats, due: Floats) -> Floats:
+    """So that the hours which were watched give the long run."""
+    return np.asarray(factor * ((due.sum(1) + 1e-9) / ((due * factor).sum(1) + 1e-9))[:, None])
+
+
+def _summed(both: Floats, groups: Ints, smoothed: bool) -> Floats:
+    """Of (2, ..., HOURS), by group. Where those have few vessels, the hours beside them help."""
+    sums = both @ (own := np.eye(groups.max() + 1)[groups])
+    usual = (hours.shares(sums[1]) * sums[1]).sum(axis=-1, keepdims=True)
+    beside = both @ (np.roll(own, 1, axis=0) + np.roll(own, -1, axis=0))
+    return np.asarray(sums + smoothed * _NEIGHBOURS / (1 + (usual / _FEW) ** 2) * beside)
+
+
+def _between_hours(values: Floats, watched: Floats, t: float) -> Floats:
+    """Interpolates (n, HOURS) between the hours' middles. One that was never watched has no say."""
+    both, past = hours.of(t + HOUR_S * np.array([-0.5, 0.5])), (t / HOUR_S - 0.5) % 1
+    weights = ((watched @ _DAILY[:, both % DAY] > 1e-4) + 1e-6) * (1 - past, past)
+    return np.asarray((values[:, both] * hours.shares(weights)).sum(axis=1))
+
+
+def _pass_s(sums: Floats) -> Floats:
+    """From (n, 6) sums of 1, x, y, xx, yy and speed. It is at most half an hour's worth."""
+    _, x, y, xx, yy, speed = sums.T / sums[:, 0].clip(1e-9)
+    length_m = np.sqrt(12 * (xx + yy - x * x - y * y).clip(0)) + settings.LEAST_LENGTH_M
+    return np.asarray(np.minimum(length_m / speed.clip(1e-3), HOUR_S / 2))

@@ -1,0 +1,11 @@
+# A retired craft's calls, repeated at five others, turned 20 vessels into 43
+
+An independent model that checked a record of the whole fleet found it.
+
+**Cause.** Each craft saw every fifth scan, and its rows paid for the four between. The mend added all five up.
+
+**Fix.** If such a batch's rows weigh half again as much as the stream's have on average, they are scaled to that average.
+
+**Left.** The last calls of a slow sensor, on a craft that also had a fast one, may so weigh too little.
+
+**Test.** `tests/model/test_looks.py`, `test_batches_that_several_craft_fold_do_not_pay_for_each_other`.

@@ -1,0 +1,156 @@
+"""When in the week a stream watched, and when its components had their traffic.
+
+The origin keeps a `Week`. What a body says of the same is its `Timetables`.
+"""
+
+from functools import cached_property
+
+import msgspec
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import body as bodies
+from wakemap.model.publish import hours
+from wakemap.model.publish.body import REST
+from wakemap.model.publish.hours import DAY, HOUR_S, HOURS, IN_SLOTS
+from wakemap.model.publish.spans import Span
+from wakemap.model.settings import present as settings
+
+_LEAST_WATCH_S = 60
+
+
+class Timetables:
+    def __init__(self, body: bytes) -> None:
+        self._rows, self._stays = bodies.tables(body).hours, bodies.watched(body).table
+        self._ids, head = bodies.components(body)["id"], bodies.header(body)
+        self._watched_s = max(int(head["review_t"] - head["since_t"]), 0) + 1
+
+    @cached_property
+    def traffic(self) -> Floats:
+        """(HOURS,): the shares of its vessel time. That of a watch whose hours it does not have, as
+        from before format 4, lies evenly over its stays."""
+        (watched_s, seconds), table = hours.week(self._rows).T, self._stays
+        known = watched_s.sum() / self._watched_s
+        if known > settings.UNBROKEN**2 and seconds.any():
+            return hours.shares(seconds)
+        evenly = table["seconds"] @ hours.shares(hours.spread(table["start"], table["end"]))
+        lacking = (hours.shares(evenly) * self._watched_s - watched_s).clip(0)
+        return hours.shares(known * hours.shares(seconds) + (1 - known) * hours.shares(lacking))
+
+    @cached_property
+    def components(self) -> Floats:
+        """(c, SLOTS): the shares of each one's vessel time, or zeros if it has no timetable."""
+        return hours.timetables(self._rows, hours.TRAFFIC + self._ids)
+
+    def slots(self, seconds: Floats) -> Floats:
+        """(c, SLOTS): the components' `seconds`. Those without a timetable share what is left."""
+        own, whole = self.components * seconds[:, None], self.traffic @ IN_SLOTS
+        lacks = ~own.any(axis=1)
+        # Rounding leaves a little in any slot, which must not pass for a small component's hours.
+        left = (whole * seconds.sum() - own.sum(axis=0)).clip(0) + whole * seconds.sum() / 20
+        own[lacks] = np.outer(
+            seconds[lacks], np.hstack(list(map(hours.shares, np.split(left, [DAY]))))
+        )
+        return own
+
+    @cached_property
+    def speeds(self) -> Floats:
+        """(c, DAY): the logarithm of each component's speed, over its mean."""
+        return hours.speeds(self._rows, self._ids)
+
+    def watched_s(self, at: Ints) -> Floats:
+        """(n, HOURS) of some stays. One without a timetable has its gaps where its stream has."""
+        table, every = self._stays[at], self._stays
+        weeks = hours.spread(table["start"], table["end"])
+        if (broken := table["seconds"] < settings.UNBROKEN * (table["end"] - table["start"])).any():
+            most_s = hours.spread(every["start"].min(), every["end"].max())
+            weeks[broken] *= (hours.week(self._rows)[:, 0] + 1e-3) / (most_s + 1)
+            slots = hours.timetables(self._rows, hours.WATCH + at)
+            own = slots.any(axis=1)
+            weeks[own] = hours.raked(hours.raked(weeks[own], slots[own]), slots[own])
+        return np.asarray(hours.shares(weeks) * table["seconds"][:, None])
+
+    @cached_property
+    def daily_s(self) -> Floats:
+        """(stays, DAY): the same of all, by the hour of the day."""
+        return self.watched_s(np.arange(len(self._stays))) @ IN_SLOTS[:, :DAY]
+
+
+class Week(msgspec.Struct):
+    sums: Floats = msgspec.field(default_factory=lambda: np.zeros((HOURS, 2)))
+    """The seconds watched, and the vessel time under way."""
+    components: dict[int, Floats] = {}
+    """(2, SLOTS) each: its vessel time, and the metres sailed."""
+    keys: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
+    """Of the last body's rows. A row that keeps its place costs no bytes."""
+
+    def watch(self, watched: list[Span]) -> None:
+        for span in watched:
+            self.sums[:, 0] += hours.spread(*span)
+
+    def observe(self, ids: Ints, t: Floats, seconds: Floats, speeds: Floats) -> None:
+        self._file(ids, t, np.array([seconds, seconds * speeds]))
+
+    def move(self, ends: Ints, times: Floats, sums: Floats) -> None:
+        """Stretches of track. All are (2, n): from where to where, their first and last times, and
+        their vessel time and metres."""
+        t = np.linspace(times[0], times[1], 7)[1::2].ravel()
+        for ids, sign in zip(ends, (-1, 1), strict=True):
+            self._file(np.tile(ids, 3), t, np.tile(sums, 3) * sign / 3)
+
+    def merge(self, source: int, target: int) -> None:
+        if source in self.components:
+            self._add(target, self.components.pop(source))
+
+    def absorb(self, body: bytes, homes: Ints, seconds: Floats, metres: Floats) -> None:
+        """The arrays have a row for each of its components."""
+        self.sums += hours.week(bodies.tables(body).hours)
+        slots = (its := Timetables(body)).slots(seconds)
+        speeds = (
+            np.exp(np.pad(its.speeds, ((0, 0), (0, 7)))) * (metres / seconds.clip(1e-9))[:, None]
+        )
+        for home, own in zip(
+            homes.tolist(), np.stack([slots, slots * speeds], axis=1), strict=True
+        ):
+            self._add(home, own)
+
+    def rounded(self, of_stays: Ints) -> Ints:
+        """A body's table, with these rows too."""
+        held = np.flatnonzero((watched_s := self.sums[:, 0]) >= _LEAST_WATCH_S)
+        parts = [hours.rows_of_week(held, self.sums[held]), of_stays]
+        if self.components and (watched_s.sum() > 1.5 * HOUR_S or np.count_nonzero(watched_s) > 3):
+            parts += self._timetables()
+        rows = np.concatenate(parts)
+        if not np.array_equal(np.sort(self.keys), wanted := np.sort(rows[:, 0])):
+            keys = np.append(self.keys, np.full(len(wanted), -1))[: len(wanted)]
+            free = ~np.isin(keys, wanted)
+            keys[free], self.keys = np.setdiff1d(wanted, keys), keys
+        return rows[rows[:, 0].argsort()[wanted.searchsorted(self.keys)]]
+
+    def _timetables(self) -> list[Ints]:
+        """Of the largest components. One that has its own keeps it until it is well outgrown."""
+        ids, sums = np.array(list(self.components)), np.array(list(self.components.values()))
+        size_s = sums[:, 0, :DAY].sum(axis=1) * (1 + np.isin(HOURS + 2 * ids, self.keys))
+        at = np.lexsort((ids, -size_s))[: settings.TIMED_PIECES]
+        at = at[size_s[at] >= settings.TIMED_S]
+        busy = at[sums[at, 0, :DAY].sum(axis=1) >= settings.TIMED_SPEED_S]
+        seconds, metres = sums[busy, :, :DAY].clip(1e-9).swapaxes(0, 1)
+        usual, guessed_s = (metres.sum(axis=1) / seconds.sum(axis=1))[:, None], settings.EPISODE_S
+        faster = (metres / usual + guessed_s) / (seconds + guessed_s)
+        return [
+            hours.rows_of_shares(hours.TRAFFIC + ids[at], sums[at, 0]),
+            hours.rows_of_speeds(ids[busy], np.log(faster)),
+        ]
+
+    def _file(self, ids: Ints, t: Floats, sums: Floats) -> None:
+        keys, at = np.unique(ids * HOURS + hours.of(t), return_inverse=True)
+        totals = np.transpose([np.bincount(at, each) for each in sums])
+        for key, own in zip(keys.tolist(), totals, strict=True):
+            if key // HOURS != REST:
+                self.sums[key % HOURS, 1] += own[0]
+                self._add(key // HOURS, own[:, None] * IN_SLOTS[key % HOURS])
+
+    def _add(self, key: int, sums: Floats) -> None:
+        if key != REST:
+            self.components[key] = sums + self.components.get(key, 0)

@@ -1,0 +1,15 @@
+"""The same traffic gives the same zones and gates, however it was observed."""
+
+import numpy as np
+import pytest
+
+from wakemap.lab.accuracy import sweep
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("first", [0, 6])
+def test_few_answers_are_a_quarter_off_and_margins_hold(first):
+    found = [each for seed in range(first, first + 6) for each in sweep.answers(seed)]
+    assert {each.when for each in found} == {"present", "all", "at"}
+    assert np.mean([each.is_off for each in found]) <= 0.03, sweep.table(found)
+    assert np.mean([each.holds for each in found]) >= 0.93, sweep.table(found)
