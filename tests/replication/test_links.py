@@ -7,17 +7,17 @@ from itertools import count
 from random import Random
 
 import pytest
-from msgspec import structs
+from msgspec import msgpack, structs
 from replication.script import LINKS, Script, all_in_range
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk
-from wakemap.replication import Effects, Summary, round_of, wire
+from wakemap.replication import Effects, Summary, joined, round_of, wire
 from wakemap.replication.saving import origin, pages, writer
 from wakemap.replication.state import cold as cold_module
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, Missing
-from wakemap.replication.state.links import Call, Link
+from wakemap.replication.state.links import Call, Chain, Guests, Leaves, Link
 from wakemap.replication.state.streams import new_stream
 
 
@@ -111,6 +111,16 @@ def test_a_link_knows_how_far_each_feed_got_whichever_are_idle(seed):
         link = link.with_idle(random.choice((0, 0, 3))).with_own(serial, 1, 0)
         assert [*map(link.reached, range(42))] == [reached[serial] for serial in range(42)]
     assert link.idle
+
+
+def test_a_page_has_the_name_that_release_0_7_0_gave_it():
+    """A boot seals pages again from its log, and heads on its disk name them."""
+    first, second, third = joined(7, 1, 5), joined(7, 2, 6), joined(7, 3, 8)
+    guests = (Guests(first, 1, 3, (9,)),)
+    links = Link(first, 3, 30, ((1, 2), (2, 1))), Link(second, 2, 10, ((1, 1),), guests)
+    _, page, data = Chain(third, (*links, Link(third))).seal(432)
+    assert page.name.hex() == "7000070000016e19976a43e90deb"
+    assert msgpack.decode(data, type=Leaves) == (None, links)
 
 
 def test_a_boot_costs_gossip_under_20_bytes_more_than_a_batch():

@@ -23,7 +23,7 @@ from itertools import accumulate, starmap
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct, msgpack
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from wakemap.replication.state.streams import Count, Stream, owner, round_of
 
@@ -121,6 +121,10 @@ class Link(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     def rounds(self) -> list[int]:
         """Its own, and those of its guests' feeds."""
         return [round_of(self.stream), *(round_of(run.stream) for run in self.guests)]
+
+    def as_sealed(self) -> tuple[object, ...]:
+        """A page's name is the hash of this, and must be the same whichever release seals it."""
+        return astuple(self) if self.idle else astuple(self)[:-1]
 
     def reached(self, serial: int) -> int:
         for its, batches in reversed(self.feeds):
@@ -281,7 +285,7 @@ class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         """One page. It depends on the oldest links alone, so an earlier head gives the same."""
         weights = accumulate(link.weight for link in self.links[:-2])
         links = self.links[: 1 + sum(3 * weight < 2 * window for weight in weights)]
-        data = msgpack.encode(Leaves(self.page, links))
+        data = msgpack.encode((self.page, [link.as_sealed() for link in links]))
         top = max(self.page.top if self.page else 0, *(r for link in links for r in link.rounds))
         page = Page(name_of(b"p", owner(self.stream), data, depth_of(self.page) + 1), top)
         unfinished = *self.unfinished, *((link.stream, link.batches) for link in links)
