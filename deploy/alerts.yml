@@ -25,7 +25,11 @@ groups:
         annotations: {summary: "{{ $labels.instance }} loses most packets. Check its antenna."}
       - alert: SensorSilent
         expr: wakemap_sensor_silent_seconds > 900
-        annotations: {summary: "{{ $labels.instance }} hears no vessel: empty water, or a dead sensor."}
+        annotations: {summary: "{{ $labels.instance }} hears no vessel. Unless SensorDead fires too, its water is empty or its antenna broken."}
+      - alert: SensorDead
+        expr: wakemap_sensor_state{state="silent"} == 1
+        for: 5m
+        annotations: {summary: "{{ $labels.instance }} gets nothing from its sensors, so it watches no water."}
       - alert: FeedBacklog
         expr: wakemap_feed_backlog_rows > 5000 or wakemap_feed_stalled_seconds > 60
         for: 5m

@@ -10,7 +10,7 @@ from matplotlib.image import imread
 from playwright.sync_api import expect
 
 EAST, NORTH = "0(89|90|91)°T", "(359|000|001)°T"
-ANSWERING = re.compile("^(Live|Listening|Sensors silent)$")  # A shared fleet is fed only once.
+ANSWERING = re.compile("^(Live|Listening|Sensors silent|No sensor yet)$")  # Fleets are fed once.
 PHONE = {"width": 390, "height": 800}
 
 
@@ -35,6 +35,21 @@ def pixels(page, x, y, size=60):
 
 def shows(page, at, colour, size=60):
     return bool((np.abs(pixels(page, *at, size) - colour).max(axis=1) < 25).any())
+
+
+def inked(page, sheet, at):
+    """The share of a sheet's pixels around a place that have anything drawn on them."""
+    origin, (x, y) = page.locator("#map").bounding_box(), on_screen(page, *at)
+    read = (
+        "(canvas, [x, y]) => [...canvas.getContext('2d').getImageData(x - 15, y - 15, 30, 30).data]"
+    )
+    data = page.locator(sheet).evaluate(read, [x - origin["x"], y - origin["y"]])
+    return np.mean(np.array(data[3::4]) > 0)
+
+
+def cut_off(page):
+    page.route(re.compile("/v1/"), lambda route: route.abort("connectionreset"))
+    expect(page.locator("#stale")).to_be_visible()
 
 
 def is_land(page, at):

@@ -1,10 +1,12 @@
 """Gates, zones and vessels that an operator draws, and the hours of the week."""
 
 import re
+import time
 
 import numpy as np
 import pytest
-from map_screen import PHONE, alter, on_screen, open_map, shows
+from calls import Caller
+from map_screen import PHONE, alter, cut_off, inked, on_screen, open_map, shows
 from playwright.sync_api import expect
 from watched_water import BUSY, UNWATCHED, WATCHED_S, watched_water
 
@@ -46,6 +48,8 @@ def test_a_gate_counts_each_way_and_goes_with_the_address(page, fleet):
     assert totals(page) == pytest.approx([0, 72], abs=5)
     assert shows(page, (4000, 4700), INK, 12)
     page.keyboard.press("Escape")
+    assert "gate" in page.url
+    page.locator("#probe-close").click()
     assert "gate" not in page.url and not shows(page, (4000, 4700), INK, 12)
     page.mouse.click(*on_screen(page, *BUSY))
     expect(page.locator("#probe")).to_contain_text("One vessel")
@@ -129,3 +133,108 @@ def test_every_read_follows_the_hour_on_a_phone_at_night(page, fleet, scene):
     assert totals(page) == pytest.approx([0, 72], abs=10)
     expect(page.locator("#probe table")).to_be_in_viewport(ratio=1)
     assert page.evaluate("document.documentElement.scrollWidth") == PHONE["width"]
+
+
+def drag(page, start, by_px, let_go=True):
+    page.mouse.move(*start)
+    page.mouse.down()
+    page.mouse.move(start[0] + by_px, start[1], steps=2)
+    if let_go:
+        page.mouse.up()
+
+
+@pytest.mark.long
+def test_a_finished_gate_grows_only_when_it_is_extended(page, fleet):
+    open_map(page, fleet)
+    ask(page, "cross a line", (4000, 5000), (4000, 3200))
+    pins = page.locator(".pin")
+    for by_px in 0, 2, 6, 13:
+        box = pins.first.bounding_box()
+        drag(page, (box["x"] + 9, box["y"] + 9), by_px)
+    page.mouse.click(*on_screen(page, 2000, 5000))
+    assert pins.count() == 2
+    assert totals(page) == pytest.approx([0, 72], abs=5)
+    page.get_by_role("button", name="Extend").click()
+    for place in (2000, 5000), (1000, 3200):
+        page.mouse.click(*on_screen(page, *place))
+    assert pins.count() == 3
+    assert totals(page) == pytest.approx([72, 72], abs=8)
+    drag(page, on_screen(page, 2000, 5000), 60, let_go=False)
+    expect(page.locator("#probe table")).to_be_hidden()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("off_px", [(3, 4), (-4, 3), (5, 11)])
+def test_a_click_on_its_first_corner_closes_a_zone(page, fleet, off_px):
+    open_map(page, fleet)
+    ask(page, "in a zone", (2000, 3200), (5000, 3200), (5000, 5000), (2000, 5000))
+    page.mouse.click(*np.add(on_screen(page, 2000, 3200), off_px))
+    page.mouse.click(*on_screen(page, 6000, 4000))
+    assert page.locator(".pin").count() == 4
+    assert totals(page) == pytest.approx([12], rel=0.1)
+
+
+@pytest.mark.long
+def test_a_dropped_vessel_keeps_what_was_typed(page, fleet):
+    open_map(page, fleet)
+    ask(page, "Where will a vessel be")
+    page.get_by_label("Knots").fill("3")
+    page.mouse.click(*on_screen(page, *BUSY))
+    expect(page.get_by_label("Course", exact=True)).to_have_value(re.compile("89|90|91"))
+    assert page.get_by_label("Knots").input_value() == "3"
+
+
+@pytest.mark.long
+def test_a_panel_that_covers_the_periods_buttons_names_its_period(page, fleet):
+    page.set_viewport_size({"width": 1100, "height": 700})
+    open_map(page, fleet)
+    page.get_by_role("button", name="All time").click()
+    ask(page, "cross a line", (4000, 5000), (4000, 3200))
+    expect(page.locator("#probe").get_by_text("All time")).to_be_in_viewport(ratio=1)
+
+
+@pytest.mark.long
+def test_no_figure_of_another_hour_stands_beside_the_slider(page, fleet):
+    open_map(page, fleet)
+    page.get_by_role("button", name="Hour", exact=True).click()
+    slider, watched = page.get_by_label("Hour of the week"), watched_hour(fleet)
+    slider.fill(str(watched))
+    ask(page, "cross a line", (4000, 5000), (4000, 3200))
+    assert totals(page)[1] > 0
+    expect(page.locator("#water-key")).to_contain_text("vessels per km²")
+    assert inked(page, "#water-density", BUSY) > 0.5
+    cut_off(page)
+    held = """(slider, hour) => {
+        slider.value = hour;
+        slider.dispatchEvent(new Event("input"));
+        const parts = "#probe table, #legend li, #flow-lines, #water-density, #water-key li";
+        const shows = (part) => part.checkVisibility({ visibilityProperty: true });
+        return [...document.querySelectorAll(parts)].filter(shows).length;
+    }"""
+    assert slider.evaluate(held, (watched + 50) % 168) == 0
+    expect(page.locator("#probe-body")).to_have_text("The craft does not answer.")
+    assert inked(page, "#water-density", BUSY) == 0
+    expect(page.locator("#water-key")).not_to_contain_text("vessels per km²")
+    expect(page.locator("#legend")).to_be_hidden()
+    expect(page.locator("#flow-lines")).to_be_hidden()
+
+
+def watched_hour(fleet):
+    last_t = Caller(fleet.running).get("/v1/fleet")[1]["craft"][0]["last_t"]
+    middle = time.gmtime(last_t - WATCHED_S / 2)
+    return 24 * middle.tm_wday + middle.tm_hour
+
+
+@pytest.mark.long
+def test_the_list_the_lines_and_a_files_name_follow_the_hour_step_by_step(page, fleet):
+    open_map(page, fleet)
+    page.get_by_role("button", name="Hour", exact=True).click()
+    page.get_by_label("Hour of the week").fill("1")
+    for call, at in ("patterns", 1704069000), ("flows", 1704670200):
+        with page.expect_request(re.compile(f"{call}.at={at}")):
+            page.get_by_role("button", name="Earlier").click()
+    page.get_by_role("button", name="Files").click()
+    with page.expect_download() as download:
+        page.get_by_role("button", name="as GeoJSON").click()
+    assert download.value.suggested_filename == "wakemap-sun-23-24-utc.geojson"
+    expect(page.locator("#events")).to_contain_text("geojson is ready")

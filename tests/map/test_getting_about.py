@@ -97,3 +97,59 @@ def test_a_phone_hints_at_more_rows_and_closes_a_notice(page, fleet):
     page.locator("#quiet").get_by_role("button", name="Close").click()
     expect(page.locator("#quiet")).to_be_hidden()
     expect(page.locator("#link")).to_have_text("Sensors silent")
+
+
+@pytest.mark.long
+def test_a_closed_notice_returns_when_more_craft_are_lost(page, fleet):
+    def losing(reply):
+        gone = reply["craft"][0] | {"reachable": False, "confirmed": True}
+        reply["craft"] += [gone | {"name": name} for name in lost]
+
+    lost = ["one"]
+    replies = alter(page, "fleet", losing)
+    open_map(page, fleet)
+    page.locator("#split").get_by_role("button", name="Close").click()
+    seen = len(replies)
+    while len(replies) < seen + 2:
+        page.wait_for_timeout(100)
+    expect(page.locator("#split")).to_be_hidden()
+    lost += "two", "three"
+    expect(page.locator("#split")).to_be_visible()
+
+
+@pytest.mark.long
+def test_the_hour_comes_back_after_a_pick(page, fleet):
+    def listing(route):
+        route.fulfill(response=route.fetch(url=route.request.url.partition("?")[0]))
+
+    page.route(re.compile("/v1/patterns"), listing)  # Whether or not that hour was watched.
+    open_map(page, fleet)
+    page.get_by_role("button", name="Hour", exact=True).click()
+    page.get_by_label("Hour of the week").fill("38")
+    legend_row(page, NORTH).click()
+    page.get_by_role("button", name="All time").click()
+    page.reload()
+    page.get_by_role("button", name="Show all").click()
+    expect(page).to_have_url(re.compile("hour=38"))
+
+
+@pytest.mark.long
+def test_a_huge_key_is_asked_for_again(page, fleet):
+    page.goto(fleet.running.craft[0].api)
+    page.get_by_label("Operator key").fill("k" * 40_000)
+    page.keyboard.press("Enter")
+    expect(page.get_by_text("does not accept that key")).to_be_visible()
+
+
+@pytest.mark.long
+def test_a_low_window_shows_a_pattern_and_an_unfed_fleet_no_alarm(page, fleet):
+    def unfed(reply):
+        reply["sensors_silent_s"] = 500
+        for craft in reply["craft"]:
+            craft["sensor"] = "none"
+
+    alter(page, "fleet", unfed)
+    page.set_viewport_size({"width": 720, "height": 340})
+    open_map(page, fleet)
+    expect(page.locator("#legend li").first).to_be_in_viewport(ratio=1)
+    expect(page.locator("#link:not(.alarm)")).to_have_text("No sensor yet")

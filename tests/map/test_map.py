@@ -210,7 +210,9 @@ def test_a_course_that_is_not_known_is_not_given(page, fleet, speed):
     expect(page.locator("#probe table")).to_contain_text("unknown")
     expect(page.locator("#probe table")).not_to_contain_text("°")
     (row,) = velocity._rows("", [vague], {})
-    assert row[4:] == ["unknown", "±7.6 kn", "±7.6 kn"]
+    most = {0.2: "8.1 kn", 3: "13.5 kn"}[speed]  # No margin reaches under 0.
+    assert row[4:] == ["unknown", f"0 to {most}", f"0 to {most}"]
+    expect(page.locator("#probe td", has_text=f"0\u2013{most}")).to_have_count(2)
 
 
 @pytest.mark.long

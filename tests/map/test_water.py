@@ -1,8 +1,8 @@
 """The map tells water that nobody watched from empty water, and gives stale water's age."""
 
-import numpy as np
 import pytest
-from map_screen import PHONE, alter, on_screen, open_map, pixels
+from calls import eventually
+from map_screen import ANSWERING, PHONE, alter, inked, on_screen, open_map, pixels
 from playwright.sync_api import expect
 from watched_water import BUSY, EMPTY, STALE, UNWATCHED, watched_water
 
@@ -11,16 +11,6 @@ from watched_water import BUSY, EMPTY, STALE, UNWATCHED, watched_water
 def fleet(tmp_path_factory):
     with watched_water(tmp_path_factory.mktemp("water")) as (fleet, _):
         yield fleet
-
-
-def inked(page, sheet, at):
-    """The share of a sheet's pixels around a place that have anything drawn on them."""
-    origin, (x, y) = page.locator("#map").bounding_box(), on_screen(page, *at)
-    read = (
-        "(canvas, [x, y]) => [...canvas.getContext('2d').getImageData(x - 15, y - 15, 30, 30).data]"
-    )
-    data = page.locator(sheet).evaluate(read, [x - origin["x"], y - origin["y"]])
-    return np.mean(np.array(data[3::4]) > 0)
 
 
 @pytest.mark.long
@@ -70,3 +60,19 @@ def test_a_craft_that_moves_has_no_sector_and_is_named_if_it_says_nothing(page, 
     page.mouse.move(*on_screen(page, *BUSY))
     expect(page.locator("#cursor")).to_contain_text("°")
     expect(page.locator("#cursor")).not_to_contain_text("craft-000")
+
+
+@pytest.mark.long
+def test_water_beyond_the_last_reply_is_not_plain(page, fleet):
+    open_map(page, fleet)
+    for _ in range(3):
+        page.get_by_role("button", name="Zoom in").click()
+    with page.expect_response("**/v1/density*"):
+        page.reload()
+    expect(page.locator("#link")).to_have_text(ANSWERING)
+    eventually(lambda: not inked(page, "#water-watched", (4000, 4000)))
+    page.route("**/v1/**", lambda route: None)  # Never answered.
+    page.get_by_role("button", name="Whole area").click()
+    assert inked(page, "#water-watched", UNWATCHED) == 1
+    assert inked(page, "#water-watched", (4000, 4000)) == 0
+    expect(page.locator("#water-key")).to_contain_text("Not read yet")

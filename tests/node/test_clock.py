@@ -8,7 +8,7 @@ from wakemap.area import Area
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.node.health import Monitor
 from wakemap.node.host import clock as clocks
-from wakemap.node.reading import overview
+from wakemap.node.reading import overview, sensing
 
 
 @pytest.fixture
@@ -54,7 +54,8 @@ def test_ages_that_operators_see_are_right_however_far_the_clock_has_fallen_behi
     fleet.settle()
     fleet.clock.run(10)
     face = fleet.hosts[0].craft.face
-    described = overview.describe(Area(width_m=4000, height_m=4000), face, lambda _: 0.0, {})
+    area = Area(width_m=4000, height_m=4000)
+    described = overview.describe(area, face, lambda _: 0.0, sensing.Sensing(face))
     assert all(0 <= member.news_age_s < 4 for member in described["craft"])
     assert 10 < described["sensors_silent_s"] < 20
     driver = SimpleNamespace(craft=face)

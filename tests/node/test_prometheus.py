@@ -81,6 +81,7 @@ CASES = {
     "a restart": ({"wakemap_unreachable_craft": "0 0 1 1 0+0x56"}, []),
     "loss": ({"wakemap_link_loss_ratio": "0.85+0x60"}, ["LinkLossy"]),
     "silence": ({"wakemap_sensor_silent_seconds": "0+60x60"}, ["SensorSilent"]),
+    "a dead sensor": ({"wakemap_sensor_state": "1+0x60"}, ["SensorDead"]),
     "off": ({"up": "0+0x60"}, ["CraftDown"]),
     "a recharge": ({"up": "0+0x20 1+0x40"}, []),
     "waiting": ({"wakemap_ready": "0+0x60"}, ["CraftAnswersNoReads"]),
@@ -116,6 +117,7 @@ def test_which_alerts_fire_within_an_hour(tmp_path, series, firing):
             "ab", [values] * 2 if isinstance(values, str) else values, strict=True
         ):
             labels = f'job="wakemap",instance="{half}"' + f',version="{half}"' * ("info" in name)
+            labels += ',state="silent"' * name.endswith("_state")
             inputs.append({"series": f"{name}{{{labels}}}", "values": its})
     fired = {
         "expr": 'group by (alertname) (count_over_time(ALERTS{alertstate="firing"}[1h]))',

@@ -9,7 +9,13 @@ import click
 from wakemap.cli import _ask
 from wakemap.client import Operator
 
-_HEADER = ("Craft", "Last news", "Link loss", "Behind", "Receiver last heard")
+_HEADER = ("Craft", "Last news", "Link loss", "Behind", "Sensor", "Receiver last heard")
+_SENSOR = {
+    "traffic": "sees vessels",
+    "quiet": "alive, no vessels to report",
+    "silent": "silent",
+    "none": "none",
+}
 _LISTED_IN_FULL = 20
 _NAMED = 5
 _OLD_NEWS_S = 8  # Two heartbeats have been missed.
@@ -79,19 +85,21 @@ def print_table(members: list[Member]) -> None:
         listed = [
             c
             for c in listed
-            if c["link_loss"] or (c["reachable"] and (c["behind_s"] or c["receiver_silent_s"]))
+            if c["link_loss"]
+            or c.get("sensor") == "silent"
+            or (c["reachable"] and (c["behind_s"] or c["receiver_silent_s"]))
         ]
         click.echo(f"{'In trouble':<14}{len(listed) or 'none'}; --json has all craft")
     if listed:
         click.echo()
-        _ask.print_table(_HEADER, map(_row, listed), "<>>><")
+        _ask.print_table(_HEADER, map(_row, listed), "<>>><<")
 
 
 def _row(craft: Member) -> list[str]:
     news = "never" if craft["news_age_s"] is None else f"{age(craft['news_age_s'])} ago"
     loss = "?" if craft["link_loss"] is None else f"{craft['link_loss']:.0%}"
     if loss == "?" or news == "never" or craft["news_age_s"] > _OLD_NEWS_S:
-        return [craft["name"], news, loss, "?", "?"]
+        return [craft["name"], news, loss, "?", "?", "?"]
     silent_s = craft["receiver_silent_s"]
     heard = f"over {age(silent_s)} ago" if silent_s else "within a minute"
     return [
@@ -99,5 +107,6 @@ def _row(craft: Member) -> list[str]:
         news,
         loss if craft["link_loss"] else "low",
         f"over {age(craft['behind_s'])}" if craft["behind_s"] else "no",
+        _SENSOR.get(craft.get("sensor", ""), "?"),
         "(no live feed)" if silent_s is None else heard,
     ]

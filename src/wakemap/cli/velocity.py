@@ -108,10 +108,15 @@ def _rows(
             f"{one['weight']:.0%}",
             f"{speed_kn:.1f} kn",
             _ask.course(math.degrees(math.atan2(vx, vy))) if known else "unknown",
-            *(f"±{knots:.1f} kn" + f" ±{turn}°" * known for knots, turn in (vessel, mean)),
+            *(_around(speed_kn, knots) + f" ±{turn}°" * known for knots, turn in (vessel, mean)),
         ]
     if rare := len(candidates) - len(common):
         yield [label, f"({rare} more)", f"<{_RARE:.0%} each", "", "", "", ""]
+
+
+def _around(speed_kn: float, margin_kn: float) -> str:
+    """No speed is under 0, so a margin that would reach there is given as a range."""
+    return f"0 to {speed_kn + margin_kn:.1f} kn" if margin_kn > speed_kn else f"±{margin_kn:.1f} kn"
 
 
 def _margins(vx: float, vy: float, cov: list[list[float]]) -> tuple[float, int]:

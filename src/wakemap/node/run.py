@@ -176,6 +176,7 @@ def assemble(
     driver.fold = lambda fold: learners.fold(last_discard.judged(fold))
     driver.on_kept = recall.on_kept
     monitor.receiver_silent_s = lambda: water.receiver_silent_s
+    reads.sensing.follow()
     metered = bundle.area if options.pattern_metrics else None
     return application(
         bundle,
@@ -186,7 +187,7 @@ def assemble(
         ask=Questions(bundle.area, reads),
         rosters=Rosters(bundle, driver, last_discard, options.bundle / API_CERTIFICATE_FILE),
         water=WaterCalls(water),
-        metrics=Metrics(driver, monitor, views, water, learners, metered),
+        metrics=Metrics(driver, monitor, views, water, learners, reads.sensing, metered),
     )
 
 

@@ -127,6 +127,9 @@ class Status(Read):
     """The sums of all published statistics, once no stream holds any back."""
 
 
+SensorState = Literal["traffic", "quiet", "silent", "none", "unknown"]
+
+
 class Member(Struct):
     """A craft. It is `reachable` if news of it came within 8 s, which is not `confirmed` while it
     may be due to a backlog, or to this craft's own absence. `last_t` is its newest measurement,
@@ -138,7 +141,10 @@ class Member(Struct):
     one. These three are coarse, and 0 while all is well. `saved_s_ago` is the time since a batch
     of it was counted here, unless that came in a backlog. It `moves` if it watches one place
     after another, and its `sector` then says little. With `watch_unsaid`, its rows show that it
-    moves, but its batches do not say what was watched."""
+    moves, but its batches do not say what was watched. `last_watched` is its newest row or watch.
+    Its `sensor` has `traffic` if it sent rows within about two minutes. It is `quiet` if it sent
+    none, but a batch or a receiver's line came, and `silent` if nothing did. It is `none` if
+    nothing ever has, and `unknown` out of reach, or just after this craft's start."""
 
     name: str
     host: str | None
@@ -156,6 +162,8 @@ class Member(Struct):
     receiver_silent_s: float | None = None
     moves: bool = False
     watch_unsaid: bool = False
+    last_watched: float | None = None
+    sensor: SensorState = "none"
 
 
 class BoxedArea(Box):
@@ -167,11 +175,13 @@ class BoxedArea(Box):
 
 class Fleet(Read):
     """`sensors_silent_s` is the time since a batch was counted, or a receiver heard anything.
-    `sensors_heard` is false if it may be longer, as after this craft's start."""
+    `sensors_heard` is false if it may be longer, as after this craft's start. `now_t` is this
+    craft's clock."""
 
     craft: list[Member]
     area: BoxedArea
     served_by: str
+    now_t: float
     sensors_silent_s: float
     sensors_heard: bool
 

@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator
 from functools import partial
 from importlib.metadata import version
+from typing import get_args
 
 from aiohttp import web
 from prometheus_client import (
@@ -24,10 +25,13 @@ from wakemap import model
 from wakemap.area import Area
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
+from wakemap.node.reading import sensing
 from wakemap.node.reading.answers import Describer
 from wakemap.node.reading.views import Snapshot, Views
 from wakemap.node.reading.water import Listeners
+from wakemap.node.shapes import SensorState
 from wakemap.node.writing.learners import Learners
+from wakemap.replication import Reading
 
 _RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)
@@ -43,6 +47,10 @@ def _traffic(area: Area, snapshot: Snapshot, fused: model.FleetMap) -> Metric:
     return gauge
 
 
+def _rows(reading: Reading) -> int:
+    return sum(model.measurements(head.body) for head in reading.mapped) + reading.unmapped_rows
+
+
 class Metrics(Collector):
     def __init__(
         self,
@@ -51,6 +59,7 @@ class Metrics(Collector):
         views: Views,
         water: Listeners,
         learners: Learners,
+        sensors: sensing.Sensing,
         area: Area | None,
     ) -> None:
         """With an `area`, it describes patterns too."""
@@ -58,7 +67,7 @@ class Metrics(Collector):
         self._patterns: list[Metric] = []
         self._next: asyncio.Task[bytes] | None = None
         """The rendering that has yet to begin. All who have asked by then share it."""
-        self._learners = learners
+        self._learners, self._sensors = learners, sensors
         self._views = views
         self._water = water
         self._registry = registry = CollectorRegistry()
@@ -72,12 +81,18 @@ class Metrics(Collector):
             registry=registry,
         )
         Info("wakemap_release", "The release", registry=registry).info({"version": _RELEASE})
-        self._saved_at = time.monotonic()
+        self._rows, self._rows_at = self._own_rows(), time.monotonic()
         registry.register(self)
+
+    def _own_rows(self) -> int:
+        craft = self._driver.craft
+        return _rows(reading) if (reading := craft.readings.get(craft.me)) else 0
 
     def observe(self, route: str, status: int, seconds: float) -> None:
         if status == 200 and route.endswith("/batches/{number}"):
-            self._saved_at = time.monotonic()
+            before, self._rows = self._rows, self._own_rows()
+            if self._rows > before:
+                self._rows_at = time.monotonic()
         self._calls.labels(route, status).inc()
         self._call_s.labels(route).observe(seconds)
 
@@ -106,6 +121,12 @@ class Metrics(Collector):
         feeds = self._water.feeds
         stalled.add_metric(["saving"], max((feed.stalled_s for feed in feeds), default=0.0))
         yield stalled
+        meaning = "1 for how its sensors fare, as `sensor` in /v1/fleet"
+        states = GaugeMetricFamily("wakemap_sensor_state", meaning, labels=["state"])
+        own = sensing.state(self._sensors.silences().get(craft.me, []))
+        for state in get_args(SensorState):
+            states.add_metric([state], state == own)
+        yield states
         yield from self._patterns
         rejected = sum(port.rejected for port in driver.ports)
         for name, meaning, count in (
@@ -116,20 +137,19 @@ class Metrics(Collector):
             ("fuse_seconds", "Time spent fusing", self._views.fuse_s),
         ):
             yield CounterMetricFamily(f"wakemap_{name}", meaning, count)
-        silent_s = time.monotonic() - max(self._saved_at, self._water.reported_at)
+        silent_s = time.monotonic() - max(self._rows_at, self._water.reported_at)
         neighbours, readings = craft.neighbours, [*craft.readings.values()]
-        mapped = sum(model.measurements(head.body) for its in readings for head in its.mapped)
         disk_lags = driver.disk_fails and driver.kept < craft.changes
         for name, meaning, value in (
             ("ready", "1 while the craft answers reads", craft.ready and not disk_lags),
             (
                 "sensor_silent_seconds",
-                "Since it heard a vessel, saved a batch or started",
+                "Since it heard a vessel, saved a row or started",
                 silent_s,
             ),
             ("streams", "Heads in the replica: one a craft, as a rule", len(craft.summaries)),
             ("batches", "Batches counted, fleet-wide", sum(its.batches for its in readings)),
-            ("measurements", "Rows counted", mapped + sum(its.unmapped_rows for its in readings)),
+            ("measurements", "Rows counted", sum(map(_rows, readings))),
             ("unreachable_craft", "Craft not heard from lately", len(craft.silent())),
             ("neighbours", "Craft that this one pulls from, or hears by radio", len(neighbours)),
             ("link_loss_ratio", "Packets lost on its median link", self._monitor.loss),

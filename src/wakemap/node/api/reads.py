@@ -23,6 +23,7 @@ from wakemap.node.reading.downloads import Downloads
 from wakemap.node.reading.held import HeldMaps, Maps
 from wakemap.node.reading.points import Points
 from wakemap.node.reading.recall import Recall
+from wakemap.node.reading.sensing import Sensing
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Snapshot, Views
 from wakemap.node.refusal import Refusal
@@ -70,7 +71,7 @@ class Reads:
         self._views, self.in_worker = views, views.in_worker
         self._held, self.downloads = held, downloads
         self._points = Points(views, downloads)
-        self._progress: overview.Progress | None = None
+        self.sensing = Sensing(craft)
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
         self._drawing = asyncio.Lock()
@@ -144,9 +145,7 @@ class Reads:
         http.query(request, inputs.Query)
         await self._admission.admit(_tokens_of(request))
         snapshot = self._views.snapshot()
-        if self._progress is None:
-            self._progress = overview.progress(self._craft)
-        described = overview.describe(self._area, self._craft, self._loss_with, self._progress)
+        described = overview.describe(self._area, self._craft, self._loss_with, self.sensing)
         await self._recall.wait(snapshot.changes)
         return reply(request, snapshot.fields | described)
 

@@ -1,6 +1,8 @@
 // What the address's fragment holds: `view`, `pattern`, `at`, `period`, `hour` and `density`; and a
 // `gate`, a `zone`, or a `vessel` with how it is `sailing`. A key is taken out at once.
 
+import { hourOfWeek } from "./units.js";
+
 const A_MONDAY_T = Date.UTC(2024, 0, 1) / 1000;
 const fragment = location.hash.slice(1);
 const held = new URLSearchParams(fragment.includes("=") ? fragment : { key: fragment });
@@ -43,5 +45,7 @@ export const hour = () => (period() === "present" && /^\d{1,3}$/.test(address.ge
 
 /** The query that asks for the chosen time. An hour is asked for by its middle. */
 export const when = () => (hour() === null ? `period=${period()}` : `at=${A_MONDAY_T + 3600 * (hour() + 0.5)}`);
+
+export const periodName = () => (hour() === null ? { present: "Now", all: "All time" }[period()] : hourOfWeek(hour()));
 
 addEventListener("hashchange", () => location.reload());

@@ -1,10 +1,10 @@
 // The map's main loop: ask the craft once a second, and hand each answer to the part that shows it.
 
-import { address, hour, period, when } from "./address.js";
+import { address, hour, period, periodName, when } from "./address.js";
 import { makeChart } from "./chart.js";
 import { Coastline } from "./coastline.js";
 import { byId, el, patch } from "./dom.js";
-import { announce } from "./events.js";
+import { announce, record } from "./events.js";
 import { Fleet } from "./fleet.js";
 import { Flows } from "./flows.js";
 import { Legend } from "./legend.js";
@@ -18,6 +18,8 @@ const POLL_MS = 1000;
 // Tracing is the craft's dearest read, so a page takes only a thirtieth of its time for that.
 const FLOWS_REST_MS = { least: 2500, most: 15_000, perMsTraced: 30 };
 const LINES_LATE_MS = 20_000;
+const SLIDER_RESTS_MS = 200;
+const HOURS = 168;
 
 const session = new Session();
 const link = new Link(session);
@@ -30,7 +32,7 @@ class View {
   #ever = {};
   #traced = { ids: null, digest: null, nextMs: 0 };
   #tracingSinceMs = 0;
-  /** The periods of the list and of the lines that are on the screen. */
+  /** The times, as queries, of the list and of the lines that are on the screen. */
   #shown = {};
 
   constructor(area) {
@@ -48,19 +50,20 @@ class View {
   /** The browser itself closes the menu, and empties the search. */
   #closeTopmost({ target }) {
     if (document.querySelector(":popover-open, dialog[open]") || (target === byId("search") && target.value)) return;
-    if (byId("probe").hidden) this.legend.pick(null);
-    else this.probe.close();
+    if (this.probe.isPassing) this.probe.close();
+    else this.legend.pick(null);
   }
 
   async update(fleet) {
     this.fleet.show(fleet);
-    const reply = await session.read(`v1/patterns?period=${period()}`);
-    const ids = String([reply.period, reply.patterns.map(({ id }) => id).sort()]);
+    const asked = when();
+    const reply = await session.read(`v1/patterns?${asked}`);
+    const ids = String([asked, reply.patterns.map(({ id }) => id).sort()]);
     const due = reply.digest !== this.#traced.digest && performance.now() > this.#traced.nextMs;
-    this.legend.show(reply, await this.#everListed(reply, ids));
-    this.#shown.list = reply.period;
+    this.legend.show(reply, asked, await this.#everListed(reply, ids));
+    this.#shown.list = asked;
     this.refresh();
-    if (due || ids !== this.#traced.ids) this.#tracing ??= this.#trace(reply.period, ids);
+    if (due || ids !== this.#traced.ids) this.#tracing ??= this.#trace(asked, ids);
     if (this.#traced.error?.status >= 500) throw this.#traced.error;
     link.answered(this.fleet);
     this.water.refresh();
@@ -71,9 +74,10 @@ class View {
   /** Hides what is not of the chosen period, and says when the lines have fallen behind. */
   refresh() {
     const { list, lines } = this.#shown;
-    document.body.classList.toggle("no-list", list !== period());
-    document.body.classList.toggle("no-lines", lines !== period());
-    byId("unread").hidden = !link.stale || list === period();
+    document.body.classList.toggle("no-list", list !== when());
+    document.body.classList.toggle("no-lines", lines !== when());
+    byId("unread").hidden = !link.stale || list === when();
+    this.probe.tick();
     const late = this.#tracing && performance.now() - this.#tracingSinceMs > LINES_LATE_MS;
     byId("old-lines").hidden = link.stale || !(late || this.#traced.error);
   }
@@ -88,15 +92,15 @@ class View {
   }
 
   /** It can take seconds, so clicks and counts do not wait for it. */
-  async #trace(period, ids) {
+  async #trace(asked, ids) {
     const beganMs = (this.#tracingSinceMs = performance.now());
     try {
-      const { flows, digest } = await (await session.readAside(`v1/flows?period=${period}`, "application/json")).json();
+      const { flows, digest } = await (await session.readAside(`v1/flows?${asked}`, "application/json")).json();
       const { least, most, perMsTraced } = FLOWS_REST_MS;
       const restMs = Math.min(most, Math.max(least, (performance.now() - beganMs) * perMsTraced));
       this.#traced = { ids, digest, nextMs: performance.now() + restMs };
       this.flows.show(flows);
-      this.#shown.lines = period;
+      this.#shown.lines = asked;
     } catch (error) {
       this.#traced = { error };
     }
@@ -128,21 +132,25 @@ function setTime(chosen) {
   byId("hours").hidden = chosen !== "hour";
   nameHour();
   view?.refresh();
+  view?.water.follow();
   view?.probe.askAfresh();
   hurry();
 }
 
+/** Until the slider's hour is the one that is asked for, no figure stands beside its name. */
 function nameHour() {
+  document.body.classList.toggle("sliding", hour() !== null && hour() !== byId("hour").valueAsNumber);
   byId("hour-name").value = byId("hour").ariaValueText = hourOfWeek(byId("hour").valueAsNumber);
 }
 
 async function download(path, ending, type) {
-  const name = `wakemap-${hour() === null ? period() : `hour-${hour()}`}.${ending}`;
+  const name = `wakemap-${hour() === null ? period() : periodName().toLowerCase().replace(/\W+/g, "-")}.${ending}`;
   announce(`Preparing ${name}`);
   try {
     const href = URL.createObjectURL(await (await session.readAside(`${path}?${when()}`, type)).blob());
     Object.assign(el("a"), { href, download: name }).click();
     URL.revokeObjectURL(href);
+    record(`${name} is ready`);
   } catch (error) {
     announce(`${name} cannot be made. ${error.message}`, "var(--alarm)");
   }
@@ -157,9 +165,21 @@ byId("night").onclick = () => {
   setNight(night);
 };
 choice("tabs", "patterns", (tab) => (document.body.dataset.tab = tab));
-byId("hour").value = hour() ?? (24 * (new Date().getUTCDay() + 6) + new Date().getUTCHours()) % 168;
-byId("hour").oninput = nameHour;
-byId("hour").onchange = () => setTime("hour");
+byId("hour").value = hour() ?? (24 * (new Date().getUTCDay() + 6) + new Date().getUTCHours()) % HOURS;
+const takeHour = () => document.body.classList.contains("sliding") && setTime("hour");
+let sliderRest;
+byId("hour").oninput = () => {
+  nameHour();
+  clearTimeout(sliderRest);
+  sliderRest = setTimeout(takeHour, SLIDER_RESTS_MS);
+};
+byId("hour").onchange = takeHour;
+for (const step of byId("hours").querySelectorAll("button")) {
+  step.onclick = () => {
+    byId("hour").value = (byId("hour").valueAsNumber + Number(step.value) + HOURS) % HOURS;
+    setTime("hour");
+  };
+}
 choice("period", hour() === null ? period() : "hour", (chosen) => {
   if (view && chosen === "hour" && !address.get("density")) byId("density").click();
   setTime(chosen);

@@ -1,9 +1,9 @@
-// The empty chart: the fleet's area, meridians and parallels, the scale and the cursor's position.
+// The empty chart: the fleet's area, meridians and parallels, and the scale.
 
 import { address } from "./address.js";
 import { byId, el, paint } from "./dom.js";
 import { Sheet, label } from "./sheet.js";
-import { NAUTICAL_MILE_M, latitude, longitude, near, position } from "./units.js";
+import { NAUTICAL_MILE_M, latitude, longitude, near } from "./units.js";
 
 const GRID_STEPS_MIN = [0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 30, 60, 120, 300, 600];
 const SCALE_STEPS_NM = [500, 200, 100, 50, 20, 10, 5, 2, 1, 0.5, 0.2, 0.1, 0.05, 0.02, 0.01];
@@ -44,7 +44,6 @@ export function makeChart(area) {
   new ResizeObserver(() => grid.redraw()).observe(byId("water-key"));
   L.control.zoom({ position: "bottomright" }).addTo(map);
   addScale(map);
-  map.on("mousemove", ({ latlng }) => (byId("cursor").value = position(latlng)));
   return map;
 }
 

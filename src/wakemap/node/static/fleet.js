@@ -4,12 +4,13 @@ import { boundsOf } from "./chart.js";
 import { button, byId, el, paint, patch } from "./dom.js";
 import { record } from "./events.js";
 import { Sheet, label } from "./sheet.js";
-import { age, moment, names, percent } from "./units.js";
+import { age, moment, names, percent, position } from "./units.js";
 
 const FRESH_S = 60;
 const SILENT_S = 120;
 const DISKS_TO_SAVE = 3;
 const COLOUR = { fresh: "--good", old: "--old", checking: "--quiet", retired: "--quiet", lost: "--alarm" };
+const SENSOR = { quiet: "sensor alive, no vessels to report", silent: "sensor silent" };
 const REACH = { in: "within reach", checking: "being checked", lost: "out of reach", retired: "retired" };
 
 export class Fleet {
@@ -17,7 +18,7 @@ export class Fleet {
   state = "Checking";
   /** The craft at which the map could be opened instead, those within reach first. */
   others = [];
-  /** The time of the newest measurement, unless that is dated ahead. */
+  /** The time of the newest row or watch, unless that is dated ahead. */
   newestT = -Infinity;
   /** The craft's clock, when it last answered. */
   #clockT = Date.now() / 1000;
@@ -25,13 +26,15 @@ export class Fleet {
   /** By name, each craft's last reach other than `checking`. */
   #known = new Map();
   #heardMs = 0;
+  /** Where the mouse last was. */
+  #cursor = null;
   #sheet;
 
   constructor(map) {
     this.#sheet = new Sheet(map, "sectors", 350, (context, sheet) => this.#draw(context, sheet));
     map.on("mousemove", ({ latlng }) => {
-      const here = this.#craft.find(({ sector, moves }) => sector && !moves && boundsOf(sector, latlng.lng).contains(latlng));
-      if (here) byId("cursor").value += ` · ${this.#describe(here)}`;
+      this.#cursor = latlng;
+      this.#describeCursor();
     });
     byId("absent").onclick = ({ target }) => {
       const { sector } = this.#craft.find(({ name }) => name === target.value) ?? {};
@@ -39,17 +42,20 @@ export class Fleet {
     };
   }
 
-  show({ craft, served_by: me, sensors_silent_s: silentS, sensors_heard: heard }) {
+  show({ craft, served_by: me, now_t: clockT, sensors_silent_s: silentS, sensors_heard: heard }) {
     const listed = new Set(this.#craft.map(({ name }) => name));
     this.#craft = craft.map((one) => ({ ...one, reach: this.#reach(one) }));
     this.#heardMs = performance.now();
     const [near, checking, lost] = ["in", "checking", "lost"].map((reach) => this.#having(reach));
     const all = near.length + checking.length + lost.length;
     const canSave = all - lost.length >= DISKS_TO_SAVE;
-    const sensors = silentS >= SILENT_S ? "Sensors silent" : heard ? "Live" : "Listening";
+    const silence = craft.every(({ sensor }) => sensor === "none") ? "No sensor yet" : "Sensors silent";
+    const isWorse = lost.some(({ name }) => this.#known.get(name) !== "lost") || (!canSave && this.state !== "Cannot save");
+    if (isWorse) byId("split").classList.remove("closed");
+    const sensors = silentS >= SILENT_S ? silence : heard ? "Live" : "Listening";
     this.state = !canSave ? "Cannot save" : near.length < DISKS_TO_SAVE ? "Checking" : sensors;
     this.others = [...near, ...checking, ...lost].filter(({ name, api }) => api && name !== me);
-    byId("quiet").hidden = this.state !== "Sensors silent" || craft.every(({ sector }) => !sector);
+    byId("quiet").hidden = this.state !== "Sensors silent";
     patch(byId("quiet-what"), el("strong", "", `No sensor has been heard for ${age(silentS)}${heard ? "" : " or more"}.`), " This is the traffic as it was.");
 
     const joined = this.#craft.filter(({ name }) => listed.size && !listed.has(name));
@@ -68,12 +74,11 @@ export class Fleet {
       byId("split-what"),
       el("strong", "", `${lost.length} of ${all} craft out of reach.`),
       canSave ? "" : el("strong", "", ` Nothing can be saved here: that takes ${DISKS_TO_SAVE} craft.`),
-      `${lost.length && lost.length <= 3 ? ` ${namesOf(lost)}.` : ""}${lost.some(({ sector, moves }) => sector && !moves) ? " Red hatching shows what was last heard." : ""}`,
+      `${lost.length && lost.length <= 3 ? ` ${namesOf(lost)}.` : ""}${lost.some(({ sector, moves }) => sector && !moves) ? " Red cross-hatching shows what was last heard." : ""}`,
     );
     const newest = Math.max(...craft.map(({ last_t: t }) => t ?? -Infinity));
-    const dated = craft.find(({ last_t: t }) => t !== null);
-    if (dated) this.#clockT = dated.last_t + dated.data_age_s;
-    this.newestT = Math.min(newest, this.#clockT);
+    this.#clockT = clockT;
+    this.newestT = Math.min(Math.max(...craft.map(({ last_watched: t }) => t ?? -Infinity)), clockT);
     patch(byId("newest"), Number.isFinite(newest) ? `The newest is of ${moment(newest)}.` : "");
     this.refresh();
   }
@@ -97,11 +102,19 @@ export class Fleet {
     const square = (craft) => Object.assign(el("i", this.#state(craft)), { title: this.#describe(craft) });
     patch(byId("roster"), ...serving.map(square));
     byId("roster").classList.toggle("few", serving.length <= 60);
-    const troubled = this.#having("in").filter((craft) => troubles(craft).length);
+    const troubled = this.#having("in").filter((craft) => troubles(craft).length || (craft.sensor === "silent" && this.state === "Live"));
     const absent = [...this.#having("lost"), ...troubled, ...this.#having("retired").filter(({ sector }) => sector)];
     patch(byId("absent"), ...absent.map((craft) => el("li", "", button(craft.name, this.#describe(craft)))));
+    this.#describeCursor();
     this.#sheet.redraw();
     this.#sheet.map.fire("relabel");
+  }
+
+  #describeCursor() {
+    const at = this.#cursor;
+    if (!at) return;
+    const here = this.#craft.find(({ sector, moves }) => sector && !moves && boundsOf(sector, at.lng).contains(at));
+    byId("cursor").value = position(at) + (here ? ` · ${this.#describe(here)}` : "");
   }
 
   /** A lost craft stays lost until it has shown that it lives. */
@@ -121,7 +134,7 @@ export class Fleet {
 
   #state(craft) {
     if (craft.reach !== "in") return craft.reach;
-    return Math.abs(this.#ageS(craft)) < FRESH_S ? "fresh" : "old";
+    return craft.sensor === "quiet" || Math.abs(this.#ageS(craft)) < FRESH_S ? "fresh" : "old";
   }
 
   #age(craft) {
@@ -131,7 +144,7 @@ export class Fleet {
 
   #describe(craft) {
     const data = craft.data_age_s === null ? "no data yet" : `data ${this.#age(craft)}`;
-    return `${craft.name}: ${craft.reach === "in" ? "" : `${REACH[craft.reach]}, `}${[data, ...troubles(craft)].join(", ")}`;
+    return `${craft.name}: ${craft.reach === "in" ? "" : `${REACH[craft.reach]}, `}${[data, SENSOR[craft.sensor], ...troubles(craft)].filter(Boolean).join(", ")}`;
   }
 
   #draw(context, sheet) {
@@ -173,11 +186,14 @@ const troubles = ({ link_loss: loss, behind_s: behindS, receiver_silent_s: silen
     unsaid && "moves, and does not say what it watches",
   ].filter(Boolean);
 
+/** Crossed, since single lines mean water that nobody has watched. */
 function hatch(context, { x: width, y: height }, region, strokeStyle) {
   const lines = new Path2D();
   for (let x = 0; x < width + height; x += 9) {
     lines.moveTo(x, 0);
     lines.lineTo(x - height, height);
+    lines.moveTo(x - height, 0);
+    lines.lineTo(x, height);
   }
   context.save();
   context.clip(region);

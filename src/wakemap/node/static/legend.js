@@ -1,6 +1,6 @@
 // The list of patterns. It gives each its title, tells of births and merges, and picks one.
 
-import { address, period as chosenPeriod } from "./address.js";
+import { address, hour, period } from "./address.js";
 import { colours } from "./colours.js";
 import { arrow, button, byId, el, patch } from "./dom.js";
 import { announce, record } from "./events.js";
@@ -13,7 +13,7 @@ const SPELLED = { æ: "ae", œ: "oe", ß: "ss", ø: "o", ł: "l", đ: "d", ı: "
 
 export class Legend {
   #map;
-  #period = null;
+  #asked = null;
   /** By id, in the order of the list. */
   #listed = new Map();
   /** By id: those that the period leaves out, and only a search shows. */
@@ -45,11 +45,14 @@ export class Legend {
    * Those are in the browser's history, so Back does the same, and they outlast a reload. */
   pick(id) {
     const [before, map] = [history.state, this.#map];
-    if (id && !address.get("pattern")) history.pushState({ centre: map.getCenter(), zoom: map.getZoom(), period: chosenPeriod() }, "");
+    if (id && !address.get("pattern")) history.pushState({ centre: map.getCenter(), zoom: map.getZoom(), time: chosenTime(), hour: byId("hour").value }, "");
     if (!id) history.replaceState(null, "");
     address.set("pattern", id);
-    const period = id ? this.#dormant.has(id) && "all" : before?.period;
-    if (period && period !== chosenPeriod()) byId("period").querySelector(`[value=${period}]`).click();
+    const time = id ? this.#dormant.has(id) && "all" : before?.time;
+    if (time && time !== chosenTime()) {
+      if (time === "hour") byId("hour").value = before.hour;
+      byId("period").querySelector(`[value=${time}]`).click();
+    }
     this.#render();
     if (id) map.fire("pick", { pattern: this.picked ?? this.#dormant.get(id) });
     else if (before) map.setView(before.centre, before.zoom, { animate: false });
@@ -69,8 +72,8 @@ export class Legend {
     };
   }
 
-  /** `ever` has the dormant patterns too. */
-  show({ patterns, other, period }, ever) {
+  /** `asked` is the query of the reply's time. `ever` has the dormant patterns too. */
+  show({ patterns, other }, asked, ever) {
     const before = this.#listed;
     const namedThenBusiest = (a, b) => !a.name - !b.name || b.measurements - a.measurements;
     this.#listed = new Map(patterns.toSorted(namedThenBusiest).map((pattern) => [pattern.id, pattern]));
@@ -79,9 +82,9 @@ export class Legend {
     this.#dormant = new Map(dormant.toSorted(namedThenBusiest).map((pattern) => [pattern.id, pattern]));
     this.#colours = colours([...patterns, ...dormant]);
     const woken = patterns.filter(({ id, aliases, state }) => state !== "dormant" && !before.has(id) && [id, ...aliases].some((one) => asleep.has(one)));
-    for (const one of woken) record(`${titleOf(one)} runs again`);
-    const born = patterns.filter((pattern) => this.#enrol(pattern, period === this.#period && !woken.includes(pattern) && before));
-    this.#period = period;
+    if (asked === this.#asked) for (const one of woken) record(`${titleOf(one)} runs again`);
+    const born = patterns.filter((pattern) => this.#enrol(pattern, asked === this.#asked && !woken.includes(pattern) && before));
+    this.#asked = asked;
     if (born.length > 3) announce(`${born.length} new patterns`);
     else for (const one of born) announce(`New pattern ${titleOf(one)}: ${knots(one.speed)}, ${course(one.course)}`, this.#colours.get(one.id));
     for (const id of this.#bornMs.keys()) {
@@ -155,6 +158,8 @@ function hintAtMore() {
   byId("below").hidden = !below.length;
   patch(byId("below"), `▾ ${below.length} more${fresh ? `, ${fresh} new` : ""}`);
 }
+
+const chosenTime = () => (hour() === null ? period() : "hour");
 
 const titleOf = ({ name, id }) => name ?? id;
 

@@ -59,7 +59,7 @@ export class Link {
     else if (keyless) state = "Key needed";
     else if (down) state = `Stale for ${age(sinceMs(this.#answeredMs) / 1000)}`;
     patch(byId("link"), state);
-    byId("link").className = `pill ${{ Live: "good", Connecting: "", Checking: "", Listening: "" }[state] ?? "alarm"}`;
+    byId("link").className = `pill ${{ Live: "good", Connecting: "", Checking: "", Listening: "", "No sensor yet": "" }[state] ?? "alarm"}`;
     document.body.classList.toggle("stale", this.stale);
     byId("stale").hidden = !down;
     patch(byId("stale-title"), never ? "No picture yet." : "This picture is not live.");

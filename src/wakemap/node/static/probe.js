@@ -1,11 +1,11 @@
 // The click panel. It has each pattern's share, speed, course and their margins at one point, or
 // else the answer to a sketch.
 
-import { address, period, when } from "./address.js";
+import { address, period, periodName, when } from "./address.js";
 import { arrow, button, byId, el, note, patch, row } from "./dom.js";
 import { Sketch } from "./sketch.js";
 import { tallies } from "./tallies.js";
-import { age, course, courseOf, density, knots, margins, moment, near, percent, position } from "./units.js";
+import { age, course, courseOf, density, knots, margins, moment, near, percent, position, speedMargin } from "./units.js";
 
 const RARE = 0.01;
 const UNKNOWN_PAST_DEG = 60;
@@ -54,6 +54,17 @@ export class Probe {
     this.#sketch.begin(null);
   }
 
+  /** Whether it is open, with nothing that took work to draw. */
+  get isPassing() {
+    return !byId("probe").hidden && !this.#sketch.isShape;
+  }
+
+  /** An age goes on growing while the craft does not answer. */
+  tick() {
+    const since = byId("probe-body").querySelector("data");
+    if (since && !isSelected()) patch(since, age(this.#fleet.secondsSince(since.value)));
+  }
+
   #showSketch() {
     const { kind } = this.#sketch;
     address.set("at", (this.#at = null));
@@ -62,6 +73,7 @@ export class Probe {
     byId("probe").hidden = !kind;
     byId("vessel").hidden = kind !== "vessel";
     byId("undo").hidden = !kind || kind === "vessel";
+    byId("extend").hidden = !this.#sketch.isShape;
     if (!kind) return;
     patch(byId("probe-at"), this.#sketch.title);
     this.askAfresh();
@@ -69,6 +81,7 @@ export class Probe {
 
   /** For another point or period, of which the last answer says nothing. */
   askAfresh() {
+    patch(byId("probe-when"), periodName());
     byId("probe-body").replaceChildren(note("Asking the craft…"));
     this.refresh();
   }
@@ -83,7 +96,7 @@ export class Probe {
       content = [note(error.status ? error.message : "The craft does not answer.")];
     }
     if (!content || at !== this.#at || asked !== when()) return;
-    const selected = !getSelection().isCollapsed && body.querySelector("table") && getSelection().containsNode(body, true);
+    const selected = isSelected();
     byId("probe-held").hidden = !selected;
     if (!selected) patch(body, ...content);
     hintAtMore();
@@ -110,7 +123,8 @@ export class Probe {
       const why = candidates.length ? "These figures come from the water nearby." : "No sensor has looked here, so it is not known to be empty.";
       return [el("p", "", el("strong", "", "Not watched. "), why), ...(candidates.length ? this.#table(candidates) : [])];
     }
-    const watched = el("p", "", `Last watched ${age(this.#fleet.secondsSince(lastT))} ago, and for ${age(watchedS)} in all.`);
+    const since = Object.assign(el("data", "", age(this.#fleet.secondsSince(lastT))), { value: lastT });
+    const watched = el("p", "", "Last watched ", since, ` ago, and for ${age(watchedS)} in all.`);
     watched.title = moment(lastT);
     if (!candidates.length) return [watched, note(period() === "all" ? "The fleet has seen no moving traffic here." : "By what it saw then, the fleet expects no moving traffic here.")];
     return [watched, ...this.#table(candidates, note(`${perKm2 < 0.01 ? "Under 0.01" : density(perKm2)} moving vessels per km².`))];
@@ -123,7 +137,7 @@ export class Probe {
     const bodies = common.map(({ pattern, weight, vx, vy, cov, mean_cov: meanCov }) => {
       const [vessel, mean] = [margins(vx, vy, cov), margins(vx, vy, meanCov)];
       const deg = vessel.turnDeg > UNKNOWN_PAST_DEG || mean.speed > Math.hypot(vx, vy) ? null : courseOf(vx, vy);
-      const within = (what, { speed, turnDeg }) => row("td", "quiet", what, "", `±${knots(speed)}`, deg === null ? "" : `±${turnDeg}°`);
+      const within = (what, { speed, turnDeg }) => row("td", "quiet", what, "", speedMargin(Math.hypot(vx, vy), speed), deg === null ? "" : `±${turnDeg}°`);
       return el(
         "tbody",
         "",
@@ -139,6 +153,11 @@ export class Probe {
       note("Margins are 95%: how far one vessel strays, and how well the average is known."),
     ];
   }
+}
+
+function isSelected() {
+  const body = byId("probe-body");
+  return !getSelection().isCollapsed && body.querySelector("table") && getSelection().containsNode(body, true);
 }
 
 /** Phones draw no scroll bar. */

@@ -9,6 +9,7 @@ import { record } from "./events.js";
 
 const TIMEOUT_MS = 20_000;
 const LONG_TIMEOUT_MS = 120_000;
+const LONGEST_KEY = 1000; // A far longer one is refused with the whole request, and not as a key.
 const HANDOVER_MS = 3000;
 const HANDOVER = "wakemap: the key, please";
 
@@ -91,6 +92,7 @@ export class Session {
     for (;;) {
       if (!sessionStorage.operatorKey) await this.#askForKey(why);
       try {
+        if (sessionStorage.operatorKey.length > LONGEST_KEY) throw Object.assign(new Error("The key is too long."), { status: 401 });
         const body = await (await this.#fetch(path, "application/json", TIMEOUT_MS)).json();
         if (typeof body.token === "string" && body.digest) sessionStorage.token = body.token;
         this.#formerKey = null;

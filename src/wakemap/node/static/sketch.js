@@ -12,6 +12,7 @@ const KINDS = {
 };
 const KNOT_M_S = NAUTICAL_MILE_M / 3600;
 const STEPS = 10;
+const ON_PIN_PX = 16;
 const REPORTS_AGO_S = [90, 60, 30, 0];
 const DEVIATIONS_90 = Math.sqrt(2 * Math.log(10));
 const REST_MS = { least: 2000, perMsRead: 30 };
@@ -25,15 +26,24 @@ export class Sketch {
   #sheet;
   #changed;
   #pins = [];
+  /** Whether a click adds a point to a shape that already has enough. */
+  #isOpen = false;
+  #isDragged = false;
   #asked = {};
   #fields = [...byId("vessel").elements];
+  #typed = new Set();
 
   constructor(map, session, changed) {
     [this.#map, this.#session, this.#changed] = [map, session, changed];
     this.#sheet = new Sheet(map, "sketch", 460, (context, sheet) => this.#draw(context, sheet));
-    byId("vessel").onchange = () => this.#edited();
+    byId("vessel").oninput = ({ target }) => {
+      this.#typed.add(target);
+      this.#edited();
+    };
+    byId("extend").onclick = () => this.#open(!this.#isOpen);
     byId("undo").onclick = () => {
       this.#pins.pop()?.remove();
+      this.#open(this.kind === "zone");
       this.#edited();
     };
     this.kind = Object.keys(KINDS).find((kind) => address.numbers(kind)) ?? null;
@@ -49,7 +59,13 @@ export class Sketch {
   /** What is left to do before it can be asked, if anything. */
   get hint() {
     if (this.#pins.length < KINDS[this.kind].least) return KINDS[this.kind].hint;
+    if (this.#isDragged) return "Let go of the pin for the answer.";
     return this.kind === "vessel" && this.#fields.find((field) => !field.validity.valid)?.title;
+  }
+
+  /** Whether it is a gate or a zone with enough points. */
+  get isShape() {
+    return ["gate", "zone"].includes(this.kind) && this.#pins.length >= KINDS[this.kind].least;
   }
 
   get #points() {
@@ -65,22 +81,44 @@ export class Sketch {
   /** Begins one of that kind, or with null only ends this one. */
   begin(kind) {
     for (const pin of this.#pins.splice(0)) pin.remove();
+    if (kind !== this.kind) this.#typed.clear();
     this.kind = kind;
+    this.#open(kind === "zone");
     this.#edited();
   }
 
-  /** A vessel starts out as the heaviest traffic there sails. A further click moves it. */
-  async add(point) {
-    const isNewVessel = this.kind === "vessel" && !this.#pins.length;
+  /** A click on the map. A gate ends at its second point, and a zone at a click on one of its corners. */
+  add(point) {
+    if (this.kind === "vessel") return this.#drop(point);
+    const onScreen = (place) => this.#map.latLngToContainerPoint(place);
+    if (this.#points.some((pin) => onScreen(pin).distanceTo(onScreen(point)) < ON_PIN_PX)) return this.#finish();
+    if (this.isShape && !this.#isOpen) return;
     if (this.#pins.length === KINDS[this.kind].most) this.#pins.pop().remove();
     this.#pin(point);
+    this.#open(this.kind === "zone");
     this.#edited();
-    if (!isNewVessel) return;
-    const [sailing, query] = [address.get("sailing"), `lon=${near(point.lng, 0)}&lat=${point.lat}&${when()}`];
+  }
+
+  #open(isOpen) {
+    byId("extend").ariaPressed = this.#isOpen = isOpen;
+  }
+
+  #finish() {
+    if (this.isShape) this.#open(false);
+  }
+
+  /** In what was not typed, a vessel starts out as the heaviest traffic there sails. A further click moves it. */
+  async #drop(point) {
+    const former = this.#pins.pop()?.remove();
+    this.#pin(point);
+    this.#edited();
+    if (former) return;
+    const query = `lon=${near(point.lng, 0)}&lat=${point.lat}&${when()}`;
     const usual = (await this.#session.read(`v1/velocity?${query}`).catch(() => null))?.candidates[0];
-    if (!usual || sailing !== address.get("sailing")) return;
-    this.#fields[0].value = (Math.hypot(usual.vx, usual.vy) / KNOT_M_S).toFixed(1);
-    this.#fields[1].value = Math.round(courseOf(usual.vx, usual.vy) + 360) % 360;
+    if (!usual || this.kind !== "vessel" || this.#isDragged) return;
+    const [speed, course] = this.#fields;
+    if (!this.#typed.has(speed)) speed.value = (Math.hypot(usual.vx, usual.vy) / KNOT_M_S).toFixed(1);
+    if (!this.#typed.has(course)) course.value = Math.round(courseOf(usual.vx, usual.vy) + 360) % 360;
     this.#edited();
   }
 
@@ -93,6 +131,7 @@ export class Sketch {
     const asked = this.#asked;
     if (beganMs >= asked.nextMs) {
       asked.nextMs = Infinity;
+      this.#sheet.redraw();
       asked.coming = Promise.all(Object.entries(bodies).map(ask)).then(Object.fromEntries);
       asked.reply = await asked.coming.catch(() => null);
       asked.nextMs = performance.now() + Math.max(REST_MS.least, asked.reply ? Math.min(performance.now() - beganMs, 1000) * REST_MS.perMsRead : 0);
@@ -124,10 +163,12 @@ export class Sketch {
 
   #pin(point) {
     const pin = L.marker(point, { icon: L.divIcon({ className: "pin movable", iconSize: [18, 18] }), draggable: true, keyboard: false });
-    this.#pins.push(pin.on({ drag: () => this.#sheet.redraw(), dragend: () => this.#edited() }).addTo(this.#map));
+    pin.on({ click: () => this.#finish(), dragstart: () => this.#edited(true), drag: () => this.#sheet.redraw(), dragend: () => this.#edited() });
+    this.#pins.push(pin.addTo(this.#map));
   }
 
-  #edited() {
+  #edited(isDragged = false) {
+    this.#isDragged = isDragged;
     const degrees = this.#points.flatMap(({ lat, lng }) => [lat, lng]);
     for (const kind in KINDS) address.set(kind, kind === this.kind && degrees.length ? degrees : null);
     address.set("sailing", address.get("vessel") && String(this.#fields.map(({ value }) => value)));

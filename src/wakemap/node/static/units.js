@@ -8,6 +8,9 @@ const pad = (value, width) => String(value).padStart(width, "0");
 
 export const knots = (speedMS) => `${((speedMS * 3600) / NAUTICAL_MILE_M).toFixed(1)} kn`;
 
+/** No speed is under 0, so a margin that would reach there is given as a range. */
+export const speedMargin = (speedMS, marginMS) => (marginMS > speedMS ? `0–${knots(speedMS + marginMS)}` : `±${knots(marginMS)}`);
+
 export const courseOf = (vx, vy) => (Math.atan2(vx, vy) * 180) / Math.PI;
 
 export const course = (deg) => `${pad((Math.round(deg) + 360) % 360, 3)}°T`;

@@ -1,7 +1,8 @@
 // The water in view: hatched where nobody has watched, dotted where that was long ago, and shaded
-// by the density of its traffic if that is switched on.
+// by the density of its traffic if that is switched on. Only water that is known to be watched is
+// plain: all that the last reply does not cover, in place or in time, is veiled.
 
-import { address, hour, period, when } from "./address.js";
+import { address, hour, when } from "./address.js";
 import { byId, el, paint, patch } from "./dom.js";
 import { Sheet, label } from "./sheet.js";
 import { age, density, near } from "./units.js";
@@ -11,6 +12,7 @@ const STALE_S = 300;
 const CELL_PX = 10;
 const MOST_ACROSS = 120;
 const HATCH_PX = 11;
+const ROUNDING_PX = 2;
 const DECADES = 2; // The shades span a hundredfold of density.
 const PEAK = 2; // About the busiest hour's traffic, over the long run's.
 const LABEL_EVERY_PX = 60;
@@ -22,8 +24,10 @@ export class Water {
   #session;
   #fleet;
   #sheets;
-  /** The last reply, with its box. */
-  #grid = null;
+  /** The last reply, with its box and the time that was asked for. */
+  #last = null;
+  #isCurrent = false;
+  #hasFailed = false;
   #reading = false;
   #asked = { query: "", nextMs: 0 };
 
@@ -35,12 +39,23 @@ export class Water {
       new Sheet(map, "water-labels", 440, (context, sheet) => this.#drawLabels(context, sheet)),
     ];
     map.on("relabel", () => this.#sheets.at(-1).redraw());
+    map.on("moveend", () => this.follow());
     byId("density").ariaPressed = isShaded();
     byId("density").onclick = () => {
       address.set("density", isShaded() ? null : "on");
       byId("density").ariaPressed = isShaded();
       this.#redraw();
     };
+  }
+
+  get #grid() {
+    return this.#isCurrent ? this.#last : null;
+  }
+
+  /** The view or the time has changed. */
+  follow() {
+    this.#redraw();
+    this.refresh();
   }
 
   /** Reads the water again if the view or the period has changed, or else after a rest. */
@@ -59,22 +74,26 @@ export class Water {
     try {
       // All hours share one scale, or the quietest would be as dark as the busiest.
       const [grid, usual] = await Promise.all([read(asked), hour() === null ? null : read("period=all")]);
-      this.#grid = { ...grid, box, most: (usual ? PEAK : 1) * (usual ?? grid).densities.reduce((a, b) => Math.max(a, b)) };
+      this.#last = { ...grid, box, asked, most: (usual ? PEAK : 1) * (usual ?? grid).densities.reduce((a, b) => Math.max(a, b)) };
     } catch {
-      this.#grid = null; // Or water that has since been watched, or gone stale, would not show it.
+      this.#last = null; // Or water that has since been watched, or gone stale, would not show it.
     }
     const restMs = Math.min(REST_MS.most, Math.max(REST_MS.least, (performance.now() - beganMs) * REST_MS.perMsRead));
     this.#asked = { query, nextMs: performance.now() + restMs };
+    this.#hasFailed = !this.#last;
     this.#reading = false;
     this.#redraw();
   }
 
   #redraw() {
+    this.#isCurrent = this.#last?.asked === when();
     for (const sheet of this.#sheets) sheet.redraw();
     const states = new Set(this.#grid?.watched_s.map((_, cell) => this.#state(cell)));
     const entry = (kind, text) => el("li", "", el("i", kind), text);
     const entries = [];
-    if (!this.#grid) entries.push(el("li", "", "What was watched cannot be read"));
+    const [sheet] = this.#sheets;
+    const isCovered = this.#known(sheet)?.contains(L.bounds([0, 0], sheet.size));
+    if (!isCovered) entries.push(entry("unknown", this.#hasFailed ? "What was watched cannot be read" : "Not read yet"));
     if (states.has("unwatched")) entries.push(entry("unwatched", "Not watched"));
     if (states.has("stale")) entries.push(entry("dotted", "Not watched lately"));
     const most = this.#mostDense();
@@ -89,17 +108,30 @@ export class Water {
   }
 
   #mostDense() {
-    return this.#grid?.period === period() ? this.#grid.most : 0;
+    return this.#grid?.most ?? 0;
   }
 
-  /** Each cell's index and `[left, top, width, height]`. */
-  *#cells(sheet) {
-    if (!this.#grid) return;
+  /** The bounds of the grid in pixels, if there is one. */
+  #known(sheet) {
+    if (!this.#grid) return null;
+    const [{ x, y }, { lon, lat }] = [this.#edges(sheet), this.#grid];
+    return L.bounds([x(0) - ROUNDING_PX, y(lat.length) - ROUNDING_PX], [x(lon.length) + ROUNDING_PX, y(0) + ROUNDING_PX]);
+  }
+
+  /** Where each column and each row begins. */
+  #edges(sheet) {
     const { box, lon, lat } = this.#grid;
     const middle = sheet.point((box.west + box.east) / 2, box.south).x;
     const widthPx = sheet.map.project([0, box.east]).x - sheet.map.project([0, box.west]).x;
     const x = (column) => Math.round(middle + widthPx * (column / lon.length - 0.5));
     const y = (row) => Math.round(sheet.point(box.west, box.south + ((box.north - box.south) * row) / lat.length).y);
+    return { x, y };
+  }
+
+  /** Each cell's index and `[left, top, width, height]`. */
+  *#cells(sheet) {
+    if (!this.#grid) return;
+    const [{ x, y }, { lon, lat }] = [this.#edges(sheet), this.#grid];
     for (let row = 0; row < lat.length; row++) {
       const [top, bottom] = [y(row + 1), y(row)];
       for (let column = 0; column < lon.length; column++) yield [row * lon.length + column, [x(column), top, x(column + 1) - x(column), bottom - top]];
@@ -117,6 +149,9 @@ export class Water {
   }
 
   #drawWatched(context, sheet) {
+    const known = this.#known(sheet);
+    Object.assign(context, { fillStyle: paint("--unknown") }).fillRect(0, 0, sheet.size.x, sheet.size.y);
+    if (known) context.clearRect(known.min.x, known.min.y, known.getSize().x, known.getSize().y);
     const regions = { unwatched: new Path2D(), stale: new Path2D() };
     for (const [cell, rectangle] of this.#cells(sheet)) regions[this.#state(cell)]?.rect(...rectangle);
     const lines = new Path2D();

@@ -1,0 +1,14 @@
+# Small faults of the map page
+
+An independent model that tried the map in Chromium found these. The tests are in `tests/map`.
+
+| Fault | Cause and fix | Test |
+|---|---|---|
+| A dropped vessel lost its typed speed and course. | Only typing after the drop was respected. The page now remembers which fields were typed. | `test_a_dropped_vessel_keeps_what_was_typed` |
+| A speed read 21.5 ± 39.5 kn. | The margin is a Gaussian's. One that reaches under 0 is now a range from 0, also in `wakemap velocity`. | `test_a_course_that_is_not_known_is_not_given` |
+| Ages stood still in an outage. | They were written only at a reply, or a move of the mouse. The page's timer now writes them. | `test_ages_go_by_the_crafts_clock_and_grow_while_it_does_not_answer` |
+| A closed notice stayed closed as more craft were lost. | It returned only after all were back. Each new loss now brings it back. | `test_a_closed_notice_returns_when_more_craft_are_lost` |
+| **Show all** lost the hour. | The history held only the period. | `test_the_hour_comes_back_after_a_pick` |
+| A key of 40,000 characters ended the prompt for good. | It got 431 and not 401. The page now refuses it itself. | `test_a_huge_key_is_asked_for_again` |
+| A fleet that was never fed showed an alarm, and a low window no pattern. | The first now has a state of its own. The second has its lists beside the map. | `test_a_low_window_shows_a_pattern_and_an_unfed_fleet_no_alarm` |
+| A lost craft's hatching looked like unwatched water, which was faint at night. | The first is now crossed, and the second brighter. | None |
