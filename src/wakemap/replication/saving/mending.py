@@ -7,7 +7,7 @@
 3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does, and then
    the next two that are heard. It waits for all other writers to be quiet.
 4. A coarse body takes the place of a fine one only if that is lost: see `fetching`. If the whole
-   cannot be made, such a head is mended alone.
+   cannot be made, or another head is still being written, such a head is mended alone.
 """
 
 from collections.abc import Callable
@@ -106,21 +106,24 @@ class Mending(Part):
         if not self._is_due(craft) or now - tried_at < _TRY_EVERY_S or self._saves.is_busy(craft):
             return
         usable = [head for head in map(self._with_fine, found) if self._is_usable(head)]
-        if len(found) == 1 and not usable:
+        coarse = [h for h in usable if h.exact is None and self._quiet_s(h) >= _QUIET_S]
+        are_quiet = min(map(self._quiet_s, found)) >= _QUIET_S
+        if (len(found) == 1 and not usable) or not (are_quiet or coarse):
             return
         state = (
             [head.rank for head in (*found, *usable)],
             self._ledger.cold.serial,
             self._has_waited(found),
+            are_quiet,
         )
-        if min(map(self._quiet_s, found)) < _QUIET_S or state == tried:
+        if state == tried:
             return
         self._tried[craft], self.wanted[craft] = (now, state), set()
         with suppress(ValueError):
-            if self._mend(craft, found, usable):
+            if are_quiet and self._mend(craft, found, usable):
                 return
-            for coarse in (head for head in usable if head.exact is None):
-                self._mend(craft, (coarse,), [coarse])
+            for head in coarse:
+                self._mend(craft, (head,), [head])
 
     def _quiet_s(self, head: Summary) -> float:
         """For ever, if it was made here: this craft would be busy otherwise."""
