@@ -6,6 +6,7 @@ stays of its own.
 A source that has sent only empty batches lends its watch to the rows that come without one.
 """
 
+import zlib
 from dataclasses import replace
 
 import msgspec
@@ -38,7 +39,8 @@ class _Source(msgspec.Struct):
     has_rows: bool = False
     """Whether any have come together with its watch."""
     tiles: list[tuple[Water, Spans]] = []
-    """Of files, which may cover the same hours in other water. The latest come first."""
+    """Of files, which may cover the same hours in other water; and of other sources' squares, by
+    their checksum. The latest come first."""
 
     def spans_of(self, water: Water) -> Spans:
         spans = next((spans for known, spans in self.tiles if known == water), Spans())
@@ -82,6 +84,9 @@ class Stated(msgspec.Struct):
             new = spans.add(*span, settings.JITTER_S) if watch.seconds else []
         inside = _holds(water, batch)
         if isinstance(water, Squares):
+            if not stays.is_file(number):  # A feed sends the same seconds of other squares later.
+                checksum = zlib.crc32(np.array([water.column, water.row], "<i8").tobytes())
+                unheard = own.spans_of(Squares((checksum,), ())).add(*span) if watch.seconds else []
             unheard_s = sum(
                 self.inherited.lacks_s(*part) for part in unheard if own.spans.recalls(part[0])
             )
@@ -158,7 +163,7 @@ class Stated(msgspec.Struct):
 
     def _add_squares(self, like: Table, water: Squares, unheard_s: float) -> None:
         """`like` has the watch's source and time. A stay does not say where its gaps are, so the
-        `unheard_s` that the source had not stated of any water count even within one."""
+        `unheard_s` that the source had not stated of this water count even within one."""
         table, (start, end, source) = self.kept.table, like[["start", "end", "source"]].item()
         centres = _centres(np.array(water.column), np.array(water.row))
         (centres, first), mine = np.unique(centres, return_index=True), self._squares_of(source)
