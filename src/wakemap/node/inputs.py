@@ -1,6 +1,6 @@
 """Checks what callers send: queries and positions. Rows are numbered from 0, as in the arrays."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
@@ -47,6 +47,10 @@ class MapQuery(Query):
         if self.at is None:
             return {"period": self.period or "present"}
         return {"period": "present", "at": self.at}
+
+
+class PointsQuery(MapQuery):
+    shape: Literal["columns"] | None = None
 
 
 class DensityQuery(MapQuery):

@@ -241,6 +241,28 @@ class Points(MapRead):
     last_watched: list[Time | None]
 
 
+class Columns(MapRead):
+    """`Points` as one array for each field. `point` is the index of each candidate's point, and
+    `part_candidate` that of each part's candidate. In MessagePack all but `pattern` are
+    little-endian bytes: int32 for those two, and else float64, with NaN for null."""
+
+    densities: list[Density]
+    watched_s: list[WatchedS]
+    last_watched: list[Time | None]
+    point: list[int]
+    pattern: list[str | None]
+    weight: list[Share]
+    vx: list[float]
+    vy: list[float]
+    cov: list[Matrix]
+    mean_cov: list[Matrix]
+    part_candidate: list[int]
+    part_weight: list[Share]
+    part_vx: list[float]
+    part_vy: list[float]
+    part_cov: list[Matrix]
+
+
 class Cells(MapRead):
     """The water at the centres of a grid's cells: by rows from the south, each from the west."""
 

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import re
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Iterable
@@ -24,6 +25,8 @@ MAX_HEADER_BYTES = 32 << 10
 """Of all but the tokens. Some headers take a time to parse that grows faster than they do."""
 MAX_HEADERS = 128
 TOKEN_HEADER = "Wakemap-Token"
+ANY_SITE = {"Access-Control-Allow-Origin": "*"}
+"""Any site's page may call. It still needs a key, which no browser sends by itself."""
 SENSOR, OPERATOR = "sensor", "operator"
 ON_KEY: web.AppKey[Callable[[web.Request, str], None]] = web.AppKey("on_key")
 """It is told the kind of each valid key."""
@@ -35,6 +38,7 @@ MALFORMED = (
 TOO_MANY_HEADERS = f"the headers exceed {MAX_HEADERS}, or one {MAX_TOKEN_BYTES:,} bytes; send less"
 _GZIP_OR_ZLIB = 32 + zlib.MAX_WBITS
 _MAX_MEMBERS = 256
+_RULED_OUT = re.compile(r";\s*q=0\.?0{0,3}\s*(;|$)")
 _MSGPACK = "application/msgpack"
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -44,8 +48,20 @@ _Q = TypeVar("_Q", bound=Query)
 log = logging.getLogger(__name__)
 
 
+def accepts(request: web.BaseRequest, word: str, header: str = "Accept") -> bool:
+    """Whether one of the header's choices has this word, and is not ruled out by `q=0`."""
+    choices = request.headers.get(header, "").lower().split(",")
+    return any(word in choice and not _RULED_OUT.search(choice) for choice in choices)
+
+
 def wants_msgpack(request: web.BaseRequest) -> bool:
-    return "msgpack" in request.headers.get("Accept", "")
+    return accepts(request, "msgpack")
+
+
+def compress(request: web.BaseRequest, response: web.StreamResponse) -> None:
+    for coding in web.ContentCoding.deflate, web.ContentCoding.gzip:
+        if accepts(request, coding.value, "Accept-Encoding"):
+            return response.enable_compression(coding)
 
 
 def _encoder(request: web.BaseRequest) -> Callable[[object], bytes]:
@@ -75,6 +91,13 @@ def reply(request: web.BaseRequest, content: object, status: int = 200) -> web.R
     return web.Response(body=body, status=status, headers=headers)
 
 
+def streamed(request: web.Request) -> web.StreamResponse:
+    response = web.StreamResponse(headers=_headers(request))
+    if not wants_msgpack(request):  # Doubles hardly pack.
+        compress(request, response)
+    return response
+
+
 async def reply_in_parts(
     request: web.Request, content: object, name: str, length: int, parts: Iterable[list[Any]]
 ) -> web.StreamResponse:
@@ -85,9 +108,7 @@ async def reply_in_parts(
         empty, opening, comma, closing = b":[]", b":[", b",", b"]"
     key = encode(request, name)
     head, between = encode(request, content).rpartition(key + empty)[0] + key + opening, b""
-    response = web.StreamResponse(headers=_headers(request))
-    if not wants_msgpack(request):  # Doubles hardly pack.
-        response.enable_compression()
+    response = streamed(request)
     for part in parts:
         await response.prepare(request)
         await response.write(head + between + comma.join(map(_encoder(request), part)))
@@ -187,6 +208,8 @@ def keyed(roster: Callable[[], Roster], kinds: tuple[str, ...], handler: Handler
 
 
 def _check_headers(request: web.Request) -> None:
+    if len(request.headers) > MAX_HEADERS:  # aiohttp 3.12.0 does not count them.
+        raise Refusal(431, TOO_MANY_HEADERS)
     tokens = sum(map(len, request.headers.getall(TOKEN_HEADER, ())))
     if tokens > MAX_TOKEN_BYTES:
         raise Refusal(431, f"the tokens exceed {MAX_TOKEN_BYTES:,} bytes; send only the newest")

@@ -11,7 +11,7 @@ from aiohttp import web
 
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
 from wakemap.node.inputs import MapQuery
-from wakemap.node.shapes import Behind, Error, Event, Feed, Saved, Unsaved
+from wakemap.node.shapes import Behind, Columns, Error, Event, Feed, Points, Saved, Unsaved
 
 _REF = "#/components/schemas/{name}"
 _ENCODINGS = "application/json", "application/msgpack"
@@ -112,7 +112,9 @@ def document(app: web.Application) -> bytes:
 
     def content(kind: type | str) -> dict[str, Any]:
         if not isinstance(kind, str):
-            return {encoding: {"schema": schema(kind)} for encoding in _ENCODINGS}
+            # As an extension, so that a client which is made from this keeps one type of reply.
+            other = {"x-shape-columns": schema(Columns)} if kind is Points else {}
+            return {encoding: {"schema": schema(kind)} | other for encoding in _ENCODINGS}
         media = {"schema": {"type": "object", "additionalProperties": True}}
         if "event-stream" in kind:
             return {kind: {"schema": _TEXT, "x-event-data": schema(Event)}}

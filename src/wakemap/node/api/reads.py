@@ -14,7 +14,7 @@ from aiohttp import web
 from wakemap import gis, model
 from wakemap.area import Area, Floats
 from wakemap.node import inputs, shapes
-from wakemap.node.api import http
+from wakemap.node.api import columnar, http
 from wakemap.node.api.http import read_body, reply
 from wakemap.node.api.watch import EventStream
 from wakemap.node.reading import answers, columns, grids, overview
@@ -193,8 +193,8 @@ class Reads:
         return await self.from_map(request, query, answer)
 
     async def velocities(self, request: web.Request) -> web.StreamResponse:
-        """The traffic at up to 10,000 points."""
-        query = http.query(request, inputs.MapQuery)
+        """The traffic at up to 10,000 points. With `shape=columns` the reply is `Columns`."""
+        query = http.query(request, inputs.PointsQuery)
         self.require_room(request)
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
 
@@ -208,6 +208,9 @@ class Reads:
             self._points.solved(maps, query, x, y, _POINTS_IN_PART) as ((fields, water), parts),
         ):
             densities = [density for part in parts for density in part.densities]
+            if query.shape:
+                water["densities"] = densities
+                return await columnar.reply(request, fields, water, parts)
             whole = shapes.Points(
                 **fields,
                 points=[],
@@ -271,7 +274,7 @@ class Reads:
             (fields, water), parts = await stack.enter_async_context(solved)
             headers = _version_headers(request, fields["digest"], fields["token"])
             response = web.StreamResponse(headers=headers | {"Content-Type": "text/csv"})
-            response.enable_compression()
+            http.compress(request, response)
             await response.prepare(request)
             counts = np.concatenate([np.diff(part.bounds) for part in parts])
             first = int(np.argmax(counts * water["watched_s"] > 0)) // len(lon)
@@ -294,7 +297,7 @@ class Reads:
                     if period not in self._flows or self._flows[period][0] < needed:
                         self._flows[period] = await self._draw(maps, query)
                     _, flows = self._flows[period]
-            if _GEOJSON in request.headers.get("Accept", ""):
+            if http.accepts(request, _GEOJSON):
                 file = gis.geojson(msgspec.to_builtins(flows.flows))
                 headers = _version_headers(request, flows.digest, flows.token)
                 return web.Response(body=file, content_type=_GEOJSON, headers=headers)

@@ -80,7 +80,7 @@ def _compressed(handler: Handler) -> Handler:
     @wraps(handler)
     async def serve(request: web.Request) -> web.StreamResponse:
         response = await handler(request)
-        response.enable_compression()
+        http.compress(request, response)
         return response
 
     return serve
@@ -88,8 +88,7 @@ def _compressed(handler: Handler) -> Handler:
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.setdefault("Cache-Control", "no-cache")
-    # Any site's page may call. It still needs a key, which no browser sends by itself.
-    response.headers["Access-Control-Allow-Origin"] = "*"
+    response.headers.update(http.ANY_SITE)
     response.headers["Access-Control-Expose-Headers"] = _EXPOSED
 
 
@@ -138,7 +137,7 @@ def application(
             reads.velocities,
             _READ,
             shapes.Points,
-            MapQuery,
+            inputs.PointsQuery,
             inputs.Positions,
         ),
         Call("POST /v1/forecast", "forecast", ask.forecast, _READ, Forecasts, MapQuery, Outlook),

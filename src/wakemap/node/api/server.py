@@ -198,6 +198,7 @@ class _Connection(web.RequestHandler):
             status = 431
         why = {400: http.MALFORMED, 431: http.TOO_MANY_HEADERS}.get(status, http.INTERNAL)
         response = http.reply(request, {"error": why}, status)
+        response.headers.update(http.ANY_SITE)
         response.force_close()
         return response
 

@@ -16,7 +16,7 @@ from wakemap.node import shapes
 from wakemap.replication import owner, stream_named
 from wakemap.roster import Roster
 
-_STEPS = 1e7
+STEPS = 1e7
 """Numbers are rounded to seven decimals: each more is 6% of a reply."""
 
 Ints = NDArray[np.integer]
@@ -105,7 +105,7 @@ def water(fleet_map: model.FleetMap, x: Floats, y: Floats) -> dict[str, list[Any
 
 
 def densities(values: Floats) -> list[float]:
-    return list((np.rint(values * _STEPS) / _STEPS).tolist())
+    return list((np.rint(values * STEPS) / STEPS).tolist())
 
 
 class Rounded(NamedTuple):
@@ -125,7 +125,7 @@ def rounded(found: model.Candidates, pattern_ids: Sequence[str], first: int, las
     """The points from `first` up to `last`."""
     bounds = found.point.searchsorted(np.arange(first, last + 1))
     own = slice(bounds[0], bounds[-1])
-    steps = _shares(found.weight[own], found.point[own] - first, np.full(last - first, _STEPS))
+    steps = _shares(found.weight[own], found.point[own] - first, np.full(last - first, STEPS))
     parts = slice(*found.parts.candidate.searchsorted([own.start, own.stop]))
     owners = found.parts.candidate[parts] - own.start
     shares = _shares(found.parts.weight[parts], owners, steps)
@@ -140,8 +140,8 @@ def rounded(found: model.Candidates, pattern_ids: Sequence[str], first: int, las
 
 def _table(index: Ints, steps: Floats, mean: Floats, *covs: Floats) -> Ints:
     """A diagonal is lifted by more than rounding can take from a matrix's definiteness."""
-    lifted = (cov[:, (0, 0, 1), (0, 1, 1)] * _STEPS + (2, 0, 2) for cov in covs)
-    table = np.rint(np.column_stack([index, steps, mean * _STEPS, *lifted]))
+    lifted = (cov[:, (0, 0, 1), (0, 1, 1)] * STEPS + (2, 0, 2) for cov in covs)
+    table = np.rint(np.column_stack([index, steps, mean * STEPS, *lifted]))
     return table.astype(np.int32 if np.abs(table).max(initial=0) < 2**31 else np.int64)
 
 
@@ -157,7 +157,7 @@ def candidates(answers: Rounded) -> list[list[shapes.Candidate]]:
 
 
 def _fields(table: Ints) -> Iterator[Iterable[Any]]:
-    columns = (table.T[1:] / _STEPS).tolist()
+    columns = (table.T[1:] / STEPS).tolist()
     yield from columns[:3]
     for first in range(3, len(columns), 3):
         xx, xy, yy = columns[first : first + 3]
@@ -166,7 +166,7 @@ def _fields(table: Ints) -> Iterator[Iterable[Any]]:
 
 def _shares(weights: Floats, owners: Ints, totals: Floats) -> Floats:
     """Whole steps that sum to each owner's total. Its first, the heaviest, takes the remainder."""
-    steps = np.floor(weights * _STEPS)
+    steps = np.floor(weights * STEPS)
     first = np.flatnonzero(np.diff(owners, prepend=-1))
     steps[first] += (totals - np.bincount(owners, steps, len(totals)))[owners[first]]
     return steps

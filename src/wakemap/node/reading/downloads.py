@@ -6,7 +6,7 @@ not had its turn within two seconds is refused. Its bytes count until the last h
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, nullcontext
 from typing import Any, TypeVar
 
@@ -37,10 +37,19 @@ class Portions(deque[_P]):
         return sum(map(self._bytes_of, self))
 
     def popleft(self) -> _P:
+        self._take(1)
+        return super().popleft()
+
+    def one_round(self, rounds: int) -> Iterator[_P]:
+        """For an answer that is sent in so many passes over all of them. They stay, and count."""
+        for portion in self:
+            self._take(1 / rounds)
+            yield portion
+
+    def _take(self, portions: float) -> None:
         """A caller that still takes portions is slow, and not gone."""
         self.limit.reschedule(asyncio.get_running_loop().time() + _LONGEST_PAUSE_S)
-        self.due_at += self.share_s
-        return super().popleft()
+        self.due_at += portions * self.share_s
 
 
 class Downloads:
