@@ -11,7 +11,7 @@ Times are calculated for a batch a second and 18 boots a day. `lab/dst/caps.py` 
 | A link weighs 288 | 17 minutes on an old feed; 280 feeds of uneven lengths | The boot takes a new name. Its feeds keep their order |
 | 4,800 spare pages | A month among 300 | Spare copies go. Wards and the save's disks keep theirs |
 | 1,024 pieces | A week | The oldest go, but none of a craft that has two heads, calls the roll, or is retired and not accounted for |
-| 1,024 single guests, of four feeds | 17 minutes on an old feed | The same. Their blocks stay |
+| 1,024 single guests, shared among feeds | 17 minutes on an old feed | The same. Their blocks stay |
 | 4,096 guests of a feed, while none may go | 68 minutes on an old feed after a lost disk | `refused`, with the advice to open a new feed |
 | A mend opens shared pages up to 256 links | Never alone: older pieces are gone by then | It waits |
 | 512 unfinished streams beside a fork | A month of a fork that cannot be mended | Rounds are finished beside it |
@@ -21,7 +21,7 @@ Times are calculated for a batch a second and 18 boots a day. `lab/dst/caps.py` 
 | 131,071 heads and cards | None: a fleet has at most 10,000 craft | Further ones are dropped |
 
 Two of these can still keep rows off the map, both only after a rollback that leaves no trace or beside an unheard copy, where no disk knows that a mend is to come:
-over 1,024 repeats on one feed, or both histories going on apart for over a week. A fork that cannot be mended keeps its craft's pieces for good, about 200 kB a day.
+more repeats than a feed's share of the 1,024 singles, or both histories going on apart for over a week. A fork that cannot be mended keeps its craft's pieces for good, about 200 kB a day.
 
 ## Caps that refuse
 

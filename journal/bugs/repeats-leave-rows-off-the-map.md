@@ -7,5 +7,5 @@ The mend needed two single pieces at the end of the overlap. Only a feed's first
 No disk now drops a piece of a craft that has two heads, calls the roll, or is retired and not accounted for. Meanwhile a feed takes 4,096 guests, or about 20 MB, and is then refused.
 The pieces of boots stay too, at about 200 kB a day for as long as a roll call is open.
 
-A rollback without a trace gives no such sign, so the first 1,024 singles of an old feed have room of their own, which is up to 5 MB more. Our first version kept only those, and the mend still failed:
-it also needs the small blocks that lead on to a large one. [The list of caps](../caps.md) has what is left. `tests/replication/test_pieces.py` shows all this.
+A rollback without a trace gives no such sign, so 1,024 of the first singles of old feeds have room of their own, which is up to 5 MB more. Our first version kept only those, and the mend still failed:
+it also needs the small blocks that lead on to a large one. Our second served only four feeds, and an independent tester broke it with six. [The list of caps](../caps.md) has what is left. `tests/replication/test_pieces.py` shows all this.

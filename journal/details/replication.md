@@ -45,7 +45,7 @@ card. Meanwhile its reads *stand* at the head that they have shown. They wait if
 | Every page | The disks of the save that sealed it, their heirs, and the craft's *wards*: itself and the next four that serve | For good |
 | The newest 4,800 pages of the fleet, in equal shares | Every craft | A month among 300, and over a year among 16 |
 | Every piece of a craft that has two heads, calls the roll, or is retired and not accounted for | The disks that were given it | Until a minute after that has ended |
-| The last 1,024 other pieces, and the first 1,024 guests of its last four old feeds | The same | About a week |
+| The last 1,024 other pieces, and 1,024 of the first guests of old feeds | The same | About a week |
 
 A head whose pages no craft has stays on its disk, and is not counted. A craft that has shown it refuses reads. Without its pieces, a second head is counted but cannot be mended.
 An old token is looked up in the pages. [Every cap](../caps.md) is listed with what reaches it.

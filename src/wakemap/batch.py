@@ -11,8 +11,6 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 
 MAX_ROWS = 200
-GREATEST_MAX_ROWS = 2000
-"""No craft can be set to take more."""
 LATEST_T = 4_133_980_800
 """The end of the year 2100."""
 ONLY_COUNTED = -(1 << 63)

@@ -5,8 +5,9 @@ from replication.script import Script, all_in_range
 from replication.test_links import forget, forked_for_good, with_short_window
 from replication.test_pieces import after_a_hidden_history, save
 
+from wakemap.lab.dst.answers import pages_in
 from wakemap.replication import round_of
-from wakemap.replication.saving import origin
+from wakemap.replication.saving import origin, pages
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.state import cold
 
@@ -35,6 +36,17 @@ def test_a_lost_disk_saves_in_no_finished_round_beside_craft_that_were_laid_up(m
     feed, before = s.fresh(), s.hosts[1].craft.face.readings[0].before
     s.end(batches=8)
     expect(before <= round_of(feed.stream))
+
+
+@known("a page may be needed by a disk that is off, so its last copies are never deleted")
+def test_a_craft_s_pages_level_off(monkeypatch):
+    monkeypatch.setattr(pages, "_SPARE_PAGES", 2)
+    s, sizes = with_short_window(4), []
+    for _ in range(2):
+        s.fly(10, 1)
+        sizes.append(sum(map(len, pages_in(s.origin.disk.records).values())))
+    assert sizes[1] - sizes[0] < 10 * 40
+    expect(sizes[1] <= sizes[0])
 
 
 @known("a head cannot be compared once every copy of a page is lost")

@@ -1,11 +1,16 @@
 """No cap on pieces takes a row off the map."""
 
+from itertools import chain
+from random import Random
+
 import pytest
 from replication.script import Script
 
 from wakemap.lab.dst.answers import pieces_in
+from wakemap.replication import Effects, joined
 from wakemap.replication.saving import calls, guests
 from wakemap.replication.state import cold
+from wakemap.replication.state.links import Call
 
 
 def save(s, numbers, host=None):
@@ -51,6 +56,17 @@ def test_after_a_rollback_that_leaves_no_trace_a_feed_s_first_guests_stay_single
     save(s, range(10, 300))
     s.wait(5)
     s.end(batches=299)
+
+
+def test_single_guests_of_any_number_of_feeds_stay_while_there_is_room():
+    disk = cold.Cold({}, Effects(0.0, Random(0)), 432)
+    guests_of = [[Call(joined(0, 1, 1), serial, n) for n in range(1, 41)] for serial in range(30)]
+    for call in chain(*guests_of):
+        disk.put(cold.guest_name(call), b"single")
+        disk.put(cold.guest_name(call, 1), b"block")
+    disk.trim(())
+    kept = [sum(cold.guest_name(call) in disk for call in feed) for feed in guests_of]
+    assert kept == [0] * 4 + [24] + [40] * 25
 
 
 def test_nor_do_any_number_of_boots_while_a_lost_disk_s_keepers_are_off(monkeypatch):

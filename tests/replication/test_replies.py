@@ -37,6 +37,11 @@ def test_nor_does_a_craft_that_answers_for_a_retired_one():
     assert put_invalid(s, hidden, 1, heir) == "pending"
     s.end(batches=2)
     assert [put_invalid(s, hidden, n, heir) for n in (1, 2)] == ["saved", "invalid"]
+    s.wait(3)
+    s.stop(s.hosts[5])
+    s.restart(heir)
+    assert s.ready(heir, 10)
+    assert put_invalid(s, hidden, 2, heir) == "invalid"
 
 
 def test_a_craft_that_has_saved_a_retired_one_s_call_counts_it_after_a_crash():

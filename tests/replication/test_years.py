@@ -28,6 +28,7 @@ def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
     assert late["entries in a token"] == 7
     boots = 6 * BOOTS_A_DAY * 2 * days
     assert late.pop("bytes of pages") - early["bytes of pages"] < 40 * boots
+    assert late.pop("bytes of memory") - 1.1 * early["bytes of memory"] < 100 * boots
     assert not {what: (early[what], n) for what, n in late.items() if n > 1.1 * early[what]}
 
 

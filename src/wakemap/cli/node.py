@@ -2,7 +2,7 @@ from typing import Any
 
 import click
 
-from wakemap.batch import GREATEST_MAX_ROWS, MAX_ROWS
+from wakemap.batch import MAX_ROWS
 from wakemap.cli import _options
 from wakemap.cli._options import FILE, FOLDER, count
 from wakemap.node.links.group import USUAL_KBIT
@@ -37,7 +37,7 @@ from wakemap.node.run import Options, run
     type=FILE,
     help="GeoJSON that this craft's map draws. No answer changes.  [default: the fleet's]",
 )
-@count("--max-rows", 1, GREATEST_MAX_ROWS, "The most rows in one batch.", default=MAX_ROWS)
+@count("--max-rows", 1, 2000, "The most rows in one batch.", default=MAX_ROWS)
 @click.option(
     "--pattern-metrics",
     is_flag=True,

@@ -109,7 +109,7 @@ class Craft:
         self.members = members = Members(
             me, settings.machine, settings.confined, roster, io, replica, peers
         )
-        members.my_kernel = settings.kernel
+        members.my_kernel, members.accounted = settings.kernel, ledger.state.accounted
         reach = Reach(members, peers, settings.short_range)
         shared = Shared(io, codec, ledger, replica, members, peers, reach)
         self.overlay = overlay = Overlay(shared, settings.seeds)

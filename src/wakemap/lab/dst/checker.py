@@ -117,6 +117,10 @@ class Checker:
     def _is_unscathed(self) -> bool:
         return not (self.bad_disks or self._had_bad_disks)
 
+    @property
+    def streams_named(self) -> int:
+        return len(self._places)
+
     def on_call(self, call: Call) -> None:
         self.calls.append(call)
         self._attempts[call.batch] += 1

@@ -28,6 +28,8 @@ _FRESH_SAVE_S = 5.0
 _ANSWER_S, _ANSWER_ON_AIR_S = 2.5, 10.0
 _BASE_BYTES = 400_000
 _BYTES_PER_CRAFT = 120_000
+_BYTES_PER_NAME = 8_000
+"""Where links are light, a stream of a few batches leaves a head or its pieces, and a link."""
 _FLEETS: list[tuple[int, InRange | None]] = [
     *((size, None) for size in (3, 4, 4, 5, 5, 6, 7, 4, 9, 6, 12)),
     (4, lambda a, b: True),
@@ -169,12 +171,13 @@ class Storm:
         fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
         fleet.settle(finely=True)
         self._check_tokens()
+        names_bytes = _BYTES_PER_NAME * fleet.checker.streams_named * caps.are_links_light()
         answer_s = _ANSWER_ON_AIR_S if fleet.network.in_range else _ANSWER_S
         for host in fleet.serving:
             if craft := host.craft:
                 fleet.checker.check_all_answered(craft, self._clock.now - answer_s)
-                size = footprint_bytes(craft, with_ledger=not caps.are_links_light())
-                if size > _BASE_BYTES + _BYTES_PER_CRAFT * len(fleet.sensors):
+                size = footprint_bytes(craft)
+                if size > _BASE_BYTES + _BYTES_PER_CRAFT * len(fleet.sensors) + names_bytes:
                     raise Violation(f"unbounded: {host} holds {size} bytes")
 
     def _check_tokens(self) -> None:

@@ -9,7 +9,7 @@ from typing import Annotated, Any, TypeVar
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from wakemap.batch import GREATEST_MAX_ROWS, Batch
+from wakemap.batch import Batch
 from wakemap.credentials import Bundle
 from wakemap.node.api.http import read_body, reply
 from wakemap.node.driver import Driver
@@ -184,7 +184,7 @@ class Writes:
         came_at = kernel.uptime()
         try:
             body, area = await read_body(request, dict[str, Any]), self._bundle.area
-            received = batches.receive(body, area, self._most_rows(feed), came_at)
+            received = batches.receive(body, area, self._max_rows, came_at)
             self._last_discard.on_received(received)
             remarks |= batches.remarks(body)
         except Refusal as refusal:
@@ -203,12 +203,6 @@ class Writes:
             self._saved_at = time.monotonic()
             asyncio.get_running_loop().call_soon(self._after_save, received.batch)
         return outcome
-
-    def _most_rows(self, feed: FeedId) -> int:
-        """A call that may be counted out of reach may have met a greater `--max-rows` there."""
-        with self._driver as craft:
-            is_sure = owner(feed.stream) == craft.me and not craft.may_lack_calls_of(feed)
-        return self._max_rows if is_sure else GREATEST_MAX_ROWS
 
     def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:
         """This one may have taken its place, with a sensor's batch in doubt."""

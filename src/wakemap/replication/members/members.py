@@ -76,6 +76,8 @@ class Members:
         """Every other craft that is not retired."""
         self._retired_at: dict[int, float] = {}
         """When this boot learned that of each."""
+        self.accounted = frozenset[int]()
+        """The retired craft that earlier boots have found not to be `is_unaccounted`."""
         self.roster = roster.roster
         self.on_roster(roster)
 
@@ -156,6 +158,8 @@ class Members:
 
     def is_unaccounted(self, craft: int) -> bool:
         """Whether it is retired, and some craft that may have kept for it is unheard since."""
+        if craft in self.accounted:
+            return False
         since_s = self._io.now - self._retired_at.get(craft, -inf)
         return any(self.silent_s(other) > since_s for other in self.others)
 

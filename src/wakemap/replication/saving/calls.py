@@ -57,7 +57,8 @@ OUTSTAYED = Outcome(
 )
 NO_ROOM = Outcome(
     State.REFUSED,
-    "this old feed takes no more calls until all craft have been heard or retired; open a new feed",
+    "this old feed takes no more calls until every craft has been heard, has handed over, or is"
+    " retired with --stolen; open a new feed",
 )
 OVERLOADED = Outcome(State.REFUSED, "the craft is overloaded; retry this call later")
 QUEUED = Outcome(State.REFUSED, "earlier batches still wait for their keepers; retry later")

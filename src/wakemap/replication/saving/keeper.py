@@ -170,7 +170,9 @@ class Keeper(Part):
         forked = (craft for craft, keys in replica.head_keys.items() if len(keys) > 1)
         calling = members.serving(dict(members.noted(RollCall)))
         calling += [members.me] * (self._ledger.state.call is not None)
-        retired = filter(members.is_unaccounted, members.roster.retired)
+        retired = [*filter(members.is_unaccounted, members.roster.retired)]
+        if (accounted := members.roster.retired.difference(retired)) - self._ledger.state.accounted:
+            self._ledger.put_state(structs.replace(self._ledger.state, accounted=accounted))
         self._unsure_at |= dict.fromkeys((*forked, *replica.missing, *calling, *retired), now)
         self._unsure_at |= dict.fromkeys(members.yet_to_hand_over, now)
         self._unsure_at = {c: at for c, at in self._unsure_at.items() if now - at < _UNSURE_S}

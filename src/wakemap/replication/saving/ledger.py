@@ -48,6 +48,8 @@ class Standing(Struct, frozen=True):
     """Those of its last save. An image is likeliest to learn its age from them."""
     is_blank: bool = False
     """It was lost, and no roll call has ended since. So it has answered no read."""
+    accounted: frozenset[int] = frozenset()
+    """The craft since whose retirement it has heard all others."""
 
 
 @dataclass(frozen=True, slots=True)

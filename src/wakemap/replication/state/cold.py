@@ -10,6 +10,7 @@ A craft keeps the pages that `saving.pages` says, and the newest pieces that it 
 given. `saving.fetching` finds the rest.
 """
 
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import lru_cache
@@ -32,7 +33,7 @@ from wakemap.replication.state.links import (
 from wakemap.replication.state.streams import owner, round_of
 
 MOST_PIECES = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
-_SINGLE_FEEDS = 4  # A craft has a few sensors.
+_MOST_SHARES = 16  # Of the room for single guests. With more feeds, the oldest get none.
 BLOCK, LEVELS = 8, 6
 """So many blocks of guests make the next, up to three days of them."""
 _MOST_LINKS = 4096  # Only a bound on memory.
@@ -216,14 +217,17 @@ class Cold:
     def _trim_guests(self, feeds: list[list[bytes]]) -> None:
         """Those that a block has. A feed's first ones stay, since repeats come first, and so do
         the smaller blocks that lead from them to the start of a larger one."""
-        share = MOST_PIECES // min(len(feeds) or 1, _SINGLE_FEEDS)
-        for age, names in enumerate(reversed(feeds)):
-            seen = Counter[int]()
+        singles = [sum(name[3] == LEVELS for name in names) for names in feeds]
+        shares = range(MOST_PIECES // _MOST_SHARES, MOST_PIECES + 1)
+        fitting = bisect(shares, MOST_PIECES, key=lambda most: sum(min(n, most) for n in singles))
+        share, left = shares[max(fitting - 1, 0)], MOST_PIECES
+        for names in reversed(feeds):
+            seen, share = Counter[int](), min(share, left)
             for name in names:
                 seen[level := LEVELS - name[3]] += 1
-                room = share // BLOCK**level + 2 * BLOCK * bool(level)
-                if age >= _SINGLE_FEEDS or seen[level] > room:
+                if seen[level] > share // BLOCK**level + 2 * BLOCK * bool(level and share):
                     self.drop(name)
+            left -= min(seen[0], share)
 
     def drop(self, name: bytes) -> None:
         del self.items[name]
