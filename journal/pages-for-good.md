@@ -17,6 +17,9 @@ They had missed it, since they never shrank those caps, and their checker excuse
 | A fifth of the storms have hardly any other fault | None in 128. Small caps, a small window and that fault seldom met |
 | **Every seventh storm has all three** | Three in 50: seed 393 with only the smaller cap shrunk, 841 with both caps equal, and 1093. Also a token that was taken on trust (113) |
 
+On the new core, storm 238 once failed its last demand, a fresh save at every craft. After 18 bad disks a page was on no disk, and the sensor put that batch on a feed of that page, which got `unknown`.
+The checker already took that reply for right, so the storm contradicted it. Only there, the sensor now opens a new feed first. A real sensor would have lost that unsaved batch too.
+
 ## What is kept
 
 | Option | Verdict |
