@@ -1,8 +1,6 @@
 # A radar without ids counts too few vessels
 
-The test of this bug has not been run, and is only [a patch](../patches/a-test-of-crowded-lanes.patch).
-
-This is open. `tests/model/test_crowded_lanes.py` has the case, and [the first attempts](../measured-watching.md#crowded-lanes-without-ids) have the cause.
+This is partly mended. `tests/model/test_crowded_lanes.py` has the case, and [the first attempts](../measured-watching.md#crowded-lanes-without-ids) have the cause.
 
 **Where the time goes.** In `radar` 118103, with 30 craft for 200 s, the rows of true vessels weigh 0.79 of the true vessel time. The map reads 0.80, and a central counter 1.00.
 So the loss is in the weights that the tracker gives, and not in `other`, the exposure or the scorer. The five craft that lose most see 77 to 97 vessels each, and weigh 58 to 69% of them.
@@ -17,4 +15,20 @@ So the loss is in the weights that the tracker gives, and not in `other`, the ex
 
 Every run lists the right number of patterns. `patches/early-rows-lose-the-choice.patch` has the last row. It is a gain and no cure, and neither the tests nor the other kinds of world were run on it.
 
-**Left to try.** In the lane of 56, the learned noise of a position is still 51 m, for a true 5 m. A gate at a chi-square of 20 beside this penalty, or a larger penalty, may stop that.
+**What helped.** The noise of a position is now learned from the nearest of a track's last four rows, and not from the last. A track that goes to and fro between two vessels then no longer widens the gates.
+And a row is also held against the chance of a vessel that has no track yet. The figures are shares of the truth, on one seed.
+
+| Change | A lane of 56 | A narrow lane of 96 | The first with 20 m of noise | A lane of 14 with 40 m |
+|---|---|---|---|---|
+| None | 0.44 | 0.16 | 0.46 | 0.90 |
+| A first guess of 5 m for the noise | 0.95 | 0.51 | 0.96 | **2.92** |
+| The nearest of four, roughly scaled | 0.78 | 0.18 | 0.51 | 0.99 |
+| The nearest of four, and unfollowed vessels. **Chosen.** | 0.86 | 0.24 | 0.64 | 1.00 |
+| The same, with a first guess of 12 m | 0.89 | 0.48 | 0.73 | **1.24** |
+
+A small first guess fails because a noisy vessel gets several tracks, each of which pays for the same seconds.
+
+On seeds 120000 to 120002, `radar` goes from 0.89, 0.84 and 0.87 to 0.92, 0.87 and 0.88, and its RMSE from 0.113, 0.228 and 0.132 to 0.110, 0.266 and 0.119. Its patterns stay exact.
+Of three worlds of `harbour`, one is no longer exact, and errs by 0.265 for 0.212; the others are unchanged. That is too few to tell from chance. A fold without ids took about a tenth longer, on busy cores.
+
+**Left to try.** Split a track that holds two vessels, and join two that hold one. The small first guess would then be safe.

@@ -18,7 +18,9 @@ one would widen the gates, which would then take more for one."""
 _UNCLIP = np.array([1.58, 1.58, 1, 1])
 """1 / E min(x, 1), for the exponential x that a squared error in the plane is."""
 _LESSON_ROWS, _MOST_LESSONS = 20, 8
-_SPEED_STEPS = 400
+_SPEED_STEPS, _RECENT_ROWS = 400, 600
+_NEAREST = np.array([np.inf, 1, 1.9, 2.8, 3.7])
+"""By k: a row's squared distance from one of its vessel's rows, over that from the nearest of k."""
 _MEDIAN_STEP, _NOISE_SPREAD = 0.954, 7.5
 """Of the distance between two standard normal draws: its median, and a generous bound on its ninth
 decile over its first quartile, which is 5.2."""
@@ -37,6 +39,8 @@ class Sensor(msgspec.Struct):
     share: float = 0.0
     """Of its stream's recent rows."""
     batches: int = 0
+    recent: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 6)))
+    """Its latest rows without ids: t, x, y, vx, vy and the vessel that each was taken for."""
 
     def expected(self) -> tuple[float, float, float]:
         """Both variances, and the interval. If few rows follow, it may have slowed down."""
@@ -44,8 +48,10 @@ class Sensor(msgspec.Struct):
         lost = self.followed_share < _LOST_SHARE
         return position, velocity, max(interval_s, _FIRST_INTERVAL_S * lost)
 
-    def note(self, z: Floats, steps: Floats, likely: NDArray[np.bool_], has_ids: bool) -> None:
-        """Of a batch that was followed as `expected`."""
+    def note(self, rows: Floats, steps: Floats, likely: NDArray[np.bool_], has_ids: bool) -> None:
+        """Of a batch that was followed as `expected`. Its rows are as in `recent`."""
+        z = rows[:, 1:5]
+        self.recent = self.recent[:0] if has_ids else np.vstack([self.recent[-_RECENT_ROWS:], rows])
         lost, interval_s = self.followed_share < _LOST_SHARE, self.expected()[2]
         self.batches += 1
         excess = int(likely.sum()) - len(z) * self.followed_share
@@ -89,9 +95,13 @@ class Sensor(msgspec.Struct):
         faster = speed - np.abs(now[1] - velocity)
         under_way = np.abs(faster[speed > settings.MOVING_M_S])
         self.speed_steps = np.append(self.speed_steps, under_way)[-_SPEED_STEPS:]
+        apart2 = np.abs(place - (now[1] - velocity / 2) * dt) ** 2
+        if len(self.recent):
+            nearest2 = _nearest2(self.recent)[-len(z) :][trusted]
+            apart2 = np.where(np.isfinite(nearest2), nearest2, apart2)
         samples = np.array(
             [
-                np.abs(place - (now[1] - velocity / 2) * dt) ** 2 * share + 4,
+                apart2 * share + 4,
                 np.abs(velocity) ** 2 * share + 1e-4,
                 np.abs(dt) + 0.01,
                 faster * faster / 2 + 1e-4,
@@ -106,3 +116,19 @@ class Sensor(msgspec.Struct):
             self.estimates += (mean - self.estimates) * count / (count + self.rows + _PRIOR_ROWS)
         self.estimates[:2] = np.minimum(self.estimates[:2], np.square(settings.WORST_NOISE))
         self.rows = min(self.rows + int(count), _SENSOR_ROWS)
+
+
+def _nearest2(rows: Floats) -> Floats:
+    """Each row's squared error, by the nearest of its track's last few, or infinity if none is
+    recent.
+
+    A track that has taken two vessels for one goes to and fro between them. By successive rows,
+    their distance would pass for noise, and widen the gates until they held the whole lane."""
+    t, x, y, vx, vy, vessel = rows[order := rows[:, 5].argsort(kind="stable")].T
+    place, velocity = x + 1j * y, vx + 1j * vy
+    before = np.arange(len(t)) - np.arange(1, len(_NEAREST))[:, None]
+    at = before.clip(0)
+    own = (before >= 0) & (vessel[at] == vessel) & (np.abs(t - t[at]) < settings.SLOW_S)
+    apart2 = np.abs(place - place[at] - (velocity + velocity[at]) / 2 * (t - t[at])) ** 2
+    nearest2 = apart2.min(axis=0, where=own, initial=np.inf) * _NEAREST[own.sum(axis=0)]
+    return np.asarray(nearest2[order.argsort()])

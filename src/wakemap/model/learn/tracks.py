@@ -134,7 +134,8 @@ class Tracks(msgspec.Struct):
         rows = np.array([batch.t, batch.x, batch.y, batch.vx, batch.vy, np.zeros(size)]).T[order]
         rows[:, 0] = rows[:, 0].clip(-_LATEST_T, _LATEST_T)
         if batch.track is None:
-            ids, rows[:, 5] = None, self._log_clutter(rows)
+            unfollowed = settings.LOG_UNFOLLOWED - np.log(self.sensor_of(batch).expected()[2])
+            ids, rows[:, 5] = None, self._log_clutter(rows).clip(unfollowed)
         else:
             ids, rows[:, 5] = batch.track[order].astype(np.int64), settings.LOG_NEWCOMERS
         room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
@@ -151,7 +152,7 @@ class Tracks(msgspec.Struct):
         self.atoms, self.batches = room[:used], self.batches + 1
         room["touched"][atom] = self.batches
         likely = room["score"][atom] >= settings.ID_GAIN
-        sensor.note(rows[:, 1:5], steps, likely, ids is not None)
+        sensor.note(np.c_[rows[:, :5], room["vessel"][atom]], steps, likely, ids is not None)
         for each in self.sensors.values():
             each.share += ((each is sensor) - each.share) * size / (size + _LEADING_ROWS)
         self.leader = max(self.sensors, key=lambda source: self.sensors[source].share)

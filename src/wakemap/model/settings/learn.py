@@ -14,6 +14,9 @@ LEAST_GAIN = -2.0
 LOG_NEWCOMERS = -12.0
 """A generous rate of new vessels, a second, m^2 and (m/s)^2. A row with a new id continues a track
 that fits it better."""
+LOG_UNFOLLOWED = -15.0
+"""Vessels without a track yet, a m^2 and (m/s)^2. Where false returns are fewer, a track would else
+take its neighbours' rows."""
 SURE = 10.0
 """Nats of track score that show a vessel, and no chain of false returns."""
 CONFIRMED_HITS = 4
