@@ -12,7 +12,7 @@ Times are calculated for a batch a second and 18 boots a day. `lab/dst/caps.py` 
 | 4,800 spare pages | A month among 300 | Spare copies go. Wards and the save's disks keep theirs |
 | 1,024 pieces | A week | The oldest go, but none of a craft that has two heads, calls the roll, or is retired and not accounted for |
 | 1,024 single guests, shared among feeds | 17 minutes on an old feed | The same. Their blocks stay |
-| 4,096 guests of a feed, while none may go | 68 minutes on an old feed after a lost disk | `refused`, with the advice to open a new feed |
+| 4,096 guests of a feed, while none may go | 68 minutes on an old feed after a lost disk | `refused`, with the advice to open a new feed. Repeats that skip have no cap |
 | A mend opens shared pages up to 256 links | Never alone: older pieces are gone by then | It waits |
 | 512 unfinished streams beside a fork | A month of a fork that cannot be mended | Rounds are finished beside it |
 | 1,024 rounds that a lost disk skips | Neighbours that were laid up for two months | [`finished` is early](bugs/lost-disk-saves-in-a-finished-round.md). Counts stay exact |

@@ -5,6 +5,7 @@ An independent model that tested long lives had a sensor repeat 70 calls after a
 The mend needed two single pieces at the end of the overlap. Only a feed's first 32 stayed single, and the others had made room for their blocks. A higher cap beside a fork had already failed for two running copies.
 
 No disk now drops a piece of a craft that has two heads, calls the roll, or is retired and not accounted for. Meanwhile a feed takes 4,096 guests, or about 20 MB, and is then refused.
+At first that held for repeats with `skip` too, and an independent tester showed that a sunk craft's backlog then waited for good. Those now have no cap, and their pieces stay until the hand-over.
 The pieces of boots stay too, at about 200 kB a day for as long as a roll call is open.
 
 A rollback without a trace gives no such sign, so 1,024 of the first singles of old feeds have room of their own, which is up to 5 MB more. Our first version kept only those, and the mend still failed:

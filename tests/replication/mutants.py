@@ -481,6 +481,12 @@ MUTANTS = {
         "",
         with_patches(partial(pieces.test_any_number_of_repeats_leave_no_row_off_the_map, "lost")),
     ),
+    "and until all are heard after a retirement": Mutant(
+        Keeper._trim,
+        ", *retired)",
+        ")",
+        with_patches(partial(pieces.test_any_number_of_repeats_leave_no_row_off_the_map, "stolen")),
+    ),
     "and beside a fork": Mutant(
         Keeper._trim,
         "*forked, *replica.missing, *calling, *retired",
@@ -743,6 +749,12 @@ MUTANTS = {
         "_charges",
         always([]),
         with_patches(pages.test_pages_outlive_any_number_of_disks_that_are_lost_in_turn),
+    ),
+    "reads are withheld for a head whose page is lost": Swap(
+        Replica,
+        "_note_aside",
+        lambda note: lambda self, *args: (note(self, *args), self.withheld.clear()),
+        pages.test_a_craft_that_has_shown_a_head_whose_page_is_lost_refuses_reads_and_says_why,
     ),
     "reads stand at a head that is set aside": Swap(
         Replica,

@@ -158,8 +158,7 @@ def test_a_craft_that_was_off_for_many_pages_fetches_them_before_it_answers(in_r
     s.end(batches=13)
 
 
-def test_on_radios_it_fetches_one_link_in_their_place(monkeypatch):
-    monkeypatch.setattr(pages.Pages, "tick", lambda _: None)  # It would fetch them at leisure.
+def test_on_radios_it_fetches_one_link_in_their_place():
     s = with_short_window(6, all_in_range)
     late = next(host for host in s.hosts if not any("held" in key for key in host.disk.records))
     reader = s.read(late)
@@ -168,8 +167,8 @@ def test_on_radios_it_fetches_one_link_in_their_place(monkeypatch):
     s.start(late)
     assert s.ready(late, 8)
     assert s.read(late, reader)
+    assert late.craft.replica.cold.links
     s.end(batches=13)
-    assert not any(key.startswith("cold/") for key in late.disk.records)
 
 
 def test_a_fork_that_lies_before_the_pages_of_most_craft_is_counted_and_mended(monkeypatch):

@@ -63,7 +63,7 @@ def test_a_history_is_counted_although_many_bad_disks_have_taken_a_page():
     s.wait(30)
     assert s.read(s.hosts[5])
     assert s.counted(s.hosts[5]) in (7, 8)
-    expect(s.counted(s.hosts[5]) == 8)
+    expect(all(s.read(host) and s.counted(host) == 8 for host in s.hosts))
 
 
 @known("two heads cannot be mended once every copy of a piece is lost")

@@ -107,6 +107,7 @@ def test_a_craft_that_has_shown_a_head_whose_page_is_lost_refuses_reads_and_says
     s.mend()
     for _ in range(2):
         s.wait(30)
+        assert not s.read(side[0])
         assert "a backup that has the earlier boots of" in side[0].craft.face.waiting_for()[0]
         s.restart(side[0])
     s.lose_disks(*side)

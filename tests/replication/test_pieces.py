@@ -47,7 +47,8 @@ def test_any_number_of_repeats_leave_no_row_off_the_map(fault, monkeypatch):
     s.start(*[s.origin] * (fault == "retired"))
     s.end(batches=129)
     s.wait(70)
-    assert fault == "retired" or len(pieces_in(s.taker.disk.records)) < 40
+    most = 2 * cold.MOST_PIECES + cold.BLOCK  # Loose ones, singles, and the parts of one block.
+    assert fault == "retired" or len(pieces_in(s.taker.disk.records)) <= most
 
 
 def test_after_a_rollback_that_leaves_no_trace_a_feed_s_first_guests_stay_single(monkeypatch):
@@ -84,6 +85,7 @@ def test_an_old_feed_is_refused_while_its_pieces_could_fill_the_disk(monkeypatch
     save(s, range(2, 7))
     assert s.send(s.feed, 7).outcome == calls.NO_ROOM
     assert s.put(s.feed, 6) == "saved"
+    s.send(s.feed, 7, skips=True)
     s.fresh()
-    s.end(batches=7)
-    assert s.decide(s.feed, 7, within_s=70) == "saved"
+    s.end(batches=8)
+    assert s.decide(s.feed, 8, within_s=70) == "saved"

@@ -160,8 +160,15 @@ class Checker:
 
     def may_refuse(self, host: Host) -> bool:
         """For good, since an answer could lack what an earlier one had."""
-        withheld = host.craft.replica.withheld if host.craft else ()
-        return any(self.cannot_compare(host, origin) for origin in withheld)
+        if self.bad_disks <= SURVIVED or host.craft is None or not host.craft.replica.withheld:
+            return False
+        replica = host.craft.replica
+        had = reduce(or_, (its for _, its in self._processes[host].history), host.disk.held)
+        return all(
+            self.cannot_compare(host, origin)
+            and any(toy.batches(head.body) & had for head in replica.aside.get(origin, ()))
+            for origin in replica.withheld
+        )
 
     def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
         origin, bit = owner(call.feed.stream), 1 << call.batch

@@ -18,6 +18,16 @@ from wakemap.roster import Roster, default_name
 CONVERGE_S = 30.0
 
 
+def _differ(craft: Craft, other: Craft) -> bool:
+    """In the heads of any craft for which neither withholds its reads."""
+    origins = {*craft.face.readings, *other.face.readings}
+    return any(
+        [head.rank for head in craft.replica.heads(origin)]
+        != [head.rank for head in other.replica.heads(origin)]
+        for origin in origins - craft.replica.withheld - other.replica.withheld
+    )
+
+
 class Fleet:
     def __init__(
         self,
@@ -225,8 +235,9 @@ class Fleet:
         faults = self.disagreements([host for host, _ in running])
         for host, craft in running:
             if self.checker.may_refuse(host):
-                continue
-            if not craft.ready:
+                if any(_differ(craft, other) for _, other in running):
+                    faults.append(f"{host} refuses reads, and differs in other craft's heads too")
+            elif not craft.ready:
                 faults.append(f"{host} waits for {craft.face.waiting_for()}")
             elif not faults and (lack := self.checker.shortfall(answer(craft), heard, finely)):
                 faults.append(f"{lack}, at {host}")

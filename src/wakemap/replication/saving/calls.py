@@ -57,8 +57,7 @@ OUTSTAYED = Outcome(
 )
 NO_ROOM = Outcome(
     State.REFUSED,
-    "this old feed takes no more calls until every craft has been heard, has handed over, or is"
-    " retired with --stolen; open a new feed",
+    "this old feed takes no more calls; open a new feed, or add ?skip=true if this is a repeat",
 )
 OVERLOADED = Outcome(State.REFUSED, "the craft is overloaded; retry this call later")
 QUEUED = Outcome(State.REFUSED, "earlier batches still wait for their keepers; retry later")

@@ -5,7 +5,7 @@ old feed would soon push all others off the disks. So those that follow each oth
 in blocks, which outlast them. A feed's first few are in none: they may have been in doubt.
 
 No block can be split. So while another history is awaited, every single piece stays, and a feed
-takes only so many guests.
+takes only so many guests, but for repeats that say so by skipping.
 """
 
 from collections.abc import Callable, Iterator, Set

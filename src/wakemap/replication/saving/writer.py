@@ -117,7 +117,7 @@ class Writer(Part):
             batch.done(self._move_on)  # Not folded: an earlier release may yet call it absent.
         elif self._has_outstayed(batch):
             batch.done(calls.OUTSTAYED)
-        elif not self._guests.has_room(batch.call):
+        elif not (batch.skips or self._guests.has_room(batch.call)):
             batch.done(calls.NO_ROOM)
         elif self._io.disk_is_slow:
             batch.done(calls.SLOW_DISK)
