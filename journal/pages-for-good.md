@@ -46,6 +46,9 @@ Comparisons also need fewer pages. The one with the latest round is opened first
 Our first plan was to leave the shown head in its slot, and set the newer one aside. Every neighbour would then send the newer one again with each pull, and none would get past this craft.
 So gossip goes on with the greatest head, and only the *reading* stands at the heads that were shown.
 
+So joined craft can differ until one with the pages is in reach. That takes an absence longer than the spare pages, or a neighbour that has yet to fetch them.
+One of 300 fresh storms (200144, which has no spare pages) fails for this reason, and we have not excused it.
+
 A boot cannot assume that the first head that it finds is the one that was shown: the newer may have been shown too, by a link that was never stored.
 So the checkpoint says where reads stand, and the log only ever cancels that. A record in the log that *set* it could outlive a later checkpoint. Without it, reads wait.
 

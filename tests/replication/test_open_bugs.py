@@ -3,6 +3,7 @@
 import pytest
 from replication.script import Script, all_in_range
 from replication.test_links import forget, forked_for_good, with_short_window
+from replication.test_pages import beside_a_newcomer, with_few_copies
 from replication.test_pieces import after_a_hidden_history, save
 
 from wakemap.lab.dst.answers import pages_in
@@ -47,6 +48,14 @@ def test_a_craft_s_pages_level_off(monkeypatch):
         sizes.append(sum(map(len, pages_in(s.origin.disk.records).values())))
     assert sizes[1] - sizes[0] < 10 * 40
     expect(sizes[1] <= sizes[0])
+
+
+@known("reads stand at an older head while no craft in reach has the pages since")
+def test_two_craft_agree_although_one_has_missed_more_than_the_spare_pages(monkeypatch):
+    s = beside_a_newcomer(with_few_copies(monkeypatch, 6))
+    counts = {s.counted(s.laid_up), s.counted(s.newcomer)}
+    s.end(batches=11)
+    expect(len(counts) == 1)
 
 
 @known("a head cannot be compared once every copy of a page is lost")
