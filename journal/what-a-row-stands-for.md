@@ -26,6 +26,6 @@ All are within a tenth in `tests/model/test_looks.py`.
 - *Dead reckoning with the margin for noise* was a wrong guess. A vessel that was 20 m outside the last disc passed for in sight, paid for four turns, and set the pace of all others: the lane read 22 for 10. The test is now exact.
 - *Any rows that lie apart are scans* was another. One stray fix of each ferry, ten minutes apart, weighed 600 s, and doubled a file's vessels. The test of `score --ahead` showed it. Scans must now hold several rows, or end their watch.
 
-**What cannot be known.** A few rows at the end of a long watch may be one slow scan, or the first vessels of a fast sensor. So a long look is believed from the second such batch, or from five rows in whole scans.
+**What cannot be known.** A few rows at the end of a long watch may be one slow scan, or the first vessels of a fast sensor. So a long look is believed from the second such batch. A source that has shown no gap is believed at once, of several scans or of one of up to 30 s.
 
 **Costs.** The learner's state has a new format, and an older one is resumed from its body. Rows without ids now pass through the weigher's loop too. [The scores](counting-however-observed.md) have the rest.

@@ -9,7 +9,7 @@ A row is z = (x, y, vx, vy), weighted by w, the seconds that its source has watc
 its berth, so its row pays for more of the gap if its speed needs that for the distance made good. Each second of a track is paid for once, so a late or repeated row within such seconds weighs
 0.02. A row with none in the 600 s before it pays up to the track's next, if that is within 600 s and came in an earlier batch, and
 else gets the latest mean gap of its source's vessels under way. If its sensor states a watch and is not AIS, that mean is weighted by length, up to twofold, to make up for the scans that it misses at a track's ends.
-Small batches of one such sensor pool their gaps. Such a row stands for at least one *look*, the watched time from one scan to the next, once two batches have shown that, or one of five rows in whole scans.
+Small batches of one such sensor pool their gaps. Such a row stands for at least one *look*, the watched time from one scan to the next, once two batches have shown that, or a new source's first of five rows in several scans or a short one.
 During a source's first eight scans, each later row also pays what its track's first row has turned out to lack.
 A vessel is new to a source if its moving water has just come over it. So is one that it has missed for seven of its usual gaps, if the sensor moves or the vessel has come from outside. Neither holds for AIS.
 Rows without a track id are weighed by the tracker's tracks, and a first one gets the tracker's interval. A sensor that hears

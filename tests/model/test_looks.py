@@ -1,5 +1,7 @@
 """A row stands for the time that its own source watched its vessel, at whatever pace it looks."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 from passages import Fleet, batch_of
@@ -131,3 +133,13 @@ def test_vessels_that_each_leave_one_row_in_a_sector_are_no_slow_scans():
     rows = reports(route(departures(range(6), 6), length_m=50), every_s=10, in_scans=False)
     rows = rows[np.unique(rows[:, 5], return_index=True)[1]]
     assert observe(Summed(), "craft", rows, (0, 6), 3600).vessels() < 1.5 * 10 / 600
+
+
+def test_a_flotilla_does_not_stand_for_the_quiet_watch_before_it():
+    rows, fleet = (
+        reports(route(departures(range(1, 4), 1).repeat(6), length_m=2000), every_s=20),
+        Summed(),
+    )
+    for was_t, t in pairwise([rows[0, 0] - 3200, *np.unique(rows[:, 0])]):
+        fleet.watch("craft", seen(rows, t, 1, None), t, t - was_t, disc())
+    assert fleet.vessels() == pytest.approx(2 / 3, rel=0.1)

@@ -8,6 +8,7 @@ from regular_traffic import at, departures, disc, gate, observe, reports, route,
 from wakemap import model
 from wakemap.batch import Squares
 from wakemap.lab.accuracy.timetables import DAY_S, MIDDLE
+from wakemap.model.publish import body as bodies
 
 
 def daily(days, hours):
@@ -116,3 +117,31 @@ def test_a_margin_allows_for_a_change_of_the_clocks_only_across_one():
     fleet = observe(Fleet(), "craft", rows, (0, 72), 3600)
     winter, summer = (gate(at(fleet, 168 * week + 7.5))["margins"].rightward for week in (1, 20))
     assert winter[1] < 10 and summer[0] == 0 and summer[1] > 30
+
+
+def test_stays_from_before_there_were_timetables_keep_their_streams_hours():
+    rows, fleet = reports(route(departures(range(24 * 15), 3)), every_s=100), Fleet()
+    for day in range(15):
+        observe(
+            fleet,
+            "craft",
+            rows,
+            (24 * day + 10, 24 * day + 14),
+            7200,
+            Squares(tuple(range(16, 23)), (19,) * 7),
+        )
+        if day == 9:
+            held = bodies.tables(fine := fleet.fine["craft"])
+            held = held._replace(hours=held.hours[held.hours[:, 0] < 168])
+            old = bodies.write(fine, bodies.components(fine), bodies.rows(fine), held)
+            fleet.learners["craft"] = model.Learner.resume(old)
+    assert gate(at(fleet, 12))["rightward"] == pytest.approx(3, rel=0.12)
+    assert gate(at(fleet, 2))["watched"] == 0
+
+
+@pytest.mark.long
+def test_so_do_the_merged_days_of_a_sensor_that_states_no_watch():
+    rows = reports(route(departures(daily(range(160), range(9, 12)), 24)), every_s=100)
+    rows = rows[abs(rows[:, 0] % DAY_S - 11 * 3600) < 3600]
+    fleet = Fleet().fold("craft", *cut(rows, 3600))
+    assert gate(at(fleet, 11))["rightward"] == pytest.approx(24, rel=0.12)

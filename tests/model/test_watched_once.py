@@ -21,7 +21,7 @@ from regular_traffic import (
 )
 
 from wakemap import model
-from wakemap.batch import Polygon, Squares
+from wakemap.batch import Batch, Polygon, Squares, Watch
 from wakemap.lab.accuracy.timetables import DAY_S, HOUR_S, MIDDLE, MONDAY_T
 
 NONE = np.zeros((0, 6))
@@ -143,3 +143,21 @@ def test_its_lane_may_lie_in_the_crack_between_the_waters_of_two_others():
         "added", seen(rows, t := MONDAY_T + HOUR_S, HOUR_S, disc()), t, 0, disc(), source="file"
     )
     assert vessels(fleet.map("all")) == pytest.approx(10, rel=0.1)
+
+
+def test_squares_that_two_sets_share_count_once_also_after_an_outage():
+    fleet = Fleet()
+    for t in ends(0, 0.5, 300) + ends(3, 4, 300):
+        for water in SQUARES, Squares((19, 21), (19, 19)):
+            fleet.watch("craft", NONE, t, 300, water, ais=True)
+        fleet.learners["craft"] = model.Learner.restore(fleet.learners["craft"].state())
+    found_s = [watched_s(fleet.map(), MIDDLE + by_m) for by_m in (0, 2048)]
+    assert found_s == pytest.approx([5400, 5400], rel=0.02)
+
+
+@pytest.mark.long
+def test_the_squares_of_many_sources_fit_a_body():
+    learner, (column, row) = model.Learner(), np.indices((60, 63)).reshape(2, -1).tolist()
+    for k, water in enumerate([Squares(tuple(column), tuple(row)), *[disc()] * 330]):
+        body = learner.fold(Batch.empty(Watch(MONDAY_T + k, 1, water, f"source {k}")))
+    assert model.patch(b"", model.diff(b"", body)) == body

@@ -32,7 +32,7 @@ from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
-STATE_FORMAT = 10
+STATE_FORMAT = 11
 NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel are soon merged.
 _RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
 _SKIPPED = 2 / 3  # Rows that weigh half again the usual have paid for a batch that went elsewhere.

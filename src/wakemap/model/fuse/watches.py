@@ -11,6 +11,7 @@ from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding, stays
+from wakemap.model.publish.hours import HOURS
 from wakemap.model.publish.week import Timetables
 
 PIXELS = 8
@@ -116,6 +117,12 @@ class Watches:
         """The stays of callers that say nothing and stand, and the stream of each."""
         every, stream, boxed = self._joined
         return every.table[boxed], stream[boxed]
+
+    @cached_property
+    def boxed_duty(self) -> Floats:
+        """(HOURS,): the share of each that those callers have watched."""
+        each = [watch.timetables.duty for watch in self.each if watch.boxed.any()]
+        return np.max([np.zeros(HOURS), *each], axis=0)
 
     def stacks(self, wanted: Ints) -> dict[int, tuple[Ints, Ints, Floats]]:
         """Each sensor's sheets, tile by tile: the stream, the place in `wanted`, the pixels."""

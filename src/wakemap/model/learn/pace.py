@@ -48,7 +48,7 @@ class Pace(msgspec.Struct):
     """To each track's first row so far, or None after the first scans."""
 
     def look(self, rows: Batch) -> None:
-        """Takes note of a batch's scans. A few rows may only end a long and empty watch, so it
+        """Takes note of a batch's scans. One scan may only end a long and empty watch, so it
         takes two such batches to show a long look."""
         (was_t, was_s), t = self.last, np.sort(rows.t)
         end_t = rows.watch.t if rows.watch else float(t[-1])
@@ -64,9 +64,8 @@ class Pace(msgspec.Struct):
         stated = rows.watch or (len(t) > len(first) and _SCAN_S < look_s <= present.GAP_S)
         if not (stated and once and (rows.t - t[first][scan]).max() <= _SCAN_S):
             look_s = 0.0
-        at_once = len(t) >= present.MAJORITY_ROWS and (
-            t[0] == end_t or 2 < len(first) <= len(t) / 2
-        )
+        plain = (t[0] == end_t and look_s <= present.PAUSE_S) or 2 < len(first) <= len(t) / 2
+        at_once = plain and len(t) >= present.MAJORITY_ROWS and not self.gap_s
         self.last, self.look_s = (end_t, look_s), look_s if at_once else min(look_s, was_s)
 
     def learn(self, rows: Batch, gaps_s: Floats) -> tuple[float, float]:

@@ -38,9 +38,7 @@ class Kept(msgspec.Struct):
     def timetables(self, published: int) -> Ints:
         """Of those whose gaps a body could not place. They are the last of so many in it."""
         table = self.table[: len(self.slots)]
-        span_s = table["end"] - table["start"]
-        broken = (span_s > settings.TIMED_SPAN_S) & (table["seconds"] < settings.UNBROKEN * span_s)
-        if not len(at := np.flatnonzero(broken & self.slots.any(axis=1))):
+        if not len(at := np.flatnonzero(has_gaps(table) & self.slots.any(axis=1))):
             return np.zeros((0, len(hours.LIMITS)), np.int64)
         at = at[(-table["seconds"][at]).argsort(kind="stable")[: settings.TIMED_STAYS]]
         return hours.rows_of_shares(hours.WATCH + published - len(self.table) + at, self.slots[at])
@@ -156,7 +154,8 @@ class Kept(msgspec.Struct):
         _, source, counts = np.unique(
             self.table["source"][at], return_inverse=True, return_counts=True
         )
-        if len(at) < settings.MOST_STAYS + min(len(counts), settings.MOST_SOURCES):
+        room = _MOST_SQUARES - (len(self.table) - len(at))  # What the squares leave of a body.
+        if len(at) < settings.MOST_STAYS + min(len(counts), settings.MOST_SOURCES, room + 1):
             return at[:0]
         return at[(-counts[source]).argsort(kind="stable")]
 
@@ -189,6 +188,12 @@ class Kept(msgspec.Struct):
             return np.pi
         outline = self.outlines[int(mark) // len(stays.TURNS)]
         return float(abs((outline.conj() @ np.roll(outline, 1)).imag)) / 2 + 1e-9
+
+
+def has_gaps(table: Table) -> NDArray[np.bool_]:
+    """Whether each stay's hours cannot be told from its span."""
+    span_s = table["end"] - table["start"]
+    return (span_s > settings.TIMED_SPAN_S) & (table["seconds"] < settings.UNBROKEN * span_s)
 
 
 def continues(table: Table, start: float, end: float) -> NDArray[np.bool_]:

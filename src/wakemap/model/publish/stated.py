@@ -6,7 +6,6 @@ stays of its own.
 A source that has sent only empty batches lends its watch to the rows that come without one.
 """
 
-import zlib
 from dataclasses import replace
 
 import msgspec
@@ -18,6 +17,7 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Batch, Disc, Polygon, Squares, Watch, Water
 from wakemap.model.publish import merging, stays
+from wakemap.model.publish.heard import Heard
 from wakemap.model.publish.spans import Span, Spans
 from wakemap.model.publish.stays import BOX, DISC, Places, Stays, Table
 from wakemap.model.settings import present as settings
@@ -35,6 +35,7 @@ class _Source(msgspec.Struct):
     """Its rows, by their bearing and by their distance as a share of the stated range."""
     range_m: float = 0.0
     """The longest that it has stated."""
+    heard: Heard = msgspec.field(default_factory=Heard)
     graded_t: float = 0.0
     has_rows: bool = False
     """Whether any have come together with its watch."""
@@ -78,19 +79,13 @@ class Stated(msgspec.Struct):
         own = recalled(self.sources, number, _Source)
         span, sensor = (watch.t - watch.seconds, watch.t), stays.AIS if watch.ais else stays.RADAR
         spans = own.spans
-        new = unheard = spans.add(*span, settings.JITTER_S) if watch.seconds else []
+        new = spans.add(*span, settings.JITTER_S) if watch.seconds else []
         if stays.is_file(number):
             spans = own.spans_of(water)
             new = spans.add(*span, settings.JITTER_S) if watch.seconds else []
         inside = _holds(water, batch)
         if isinstance(water, Squares):
-            if not stays.is_file(number):  # A feed sends the same seconds of other squares later.
-                checksum = zlib.crc32(np.array([water.column, water.row], "<i8").tobytes())
-                unheard = own.spans_of(Squares((checksum,), ())).add(*span) if watch.seconds else []
-            unheard_s = sum(
-                self.inherited.lacks_s(*part) for part in unheard if own.spans.recalls(part[0])
-            )
-            self._add_squares(stays.one(*span, sensor=sensor, source=number), water, unheard_s)
+            self._add_squares(stays.one(*span, sensor=sensor, source=number), water, own.heard)
             own.graded_t = own.graded_t if water.grades is None else watch.t
         else:
             moves = self.is_moving(watch)
@@ -161,9 +156,8 @@ class Stated(msgspec.Struct):
         table = self.kept.table
         return np.flatnonzero((table["shape"] == BOX) & (table["source"] == source))
 
-    def _add_squares(self, like: Table, water: Squares, unheard_s: float) -> None:
-        """`like` has the watch's source and time. A stay does not say where its gaps are, so the
-        `unheard_s` that the source had not stated of this water count even within one."""
+    def _add_squares(self, like: Table, water: Squares, heard: Heard) -> None:
+        """`like` has the watch's source and time."""
         table, (start, end, source) = self.kept.table, like[["start", "end", "source"]].item()
         centres = _centres(np.array(water.column), np.array(water.row))
         (centres, first), mine = np.unique(centres, return_index=True), self._squares_of(source)
@@ -190,7 +184,8 @@ class Stated(msgspec.Struct):
         np.minimum.at(first_t := np.full(len(at), start), square, old["start"])
         np.maximum.at(last_t := np.full(len(at), end), square, old["end"])
         room_s = last_t - first_t - np.bincount(square, old["seconds"], len(at))
-        new_s = new_s.clip(min(unheard_s, end - start), room_s.clip(0))
+        unheard_s = heard.add(centres, start, end, self.inherited) if end > start and len(at) else 0
+        new_s = new_s.clip(unheard_s, room_s.clip(0))
         table["seconds"][at] += new_s
         self.kept.gain(at, start, end, new_s.astype(float))
         table["seconds"][at] += np.where(gap_s < settings.JITTER_S, gap_s.clip(0), 0)

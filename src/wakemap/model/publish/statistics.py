@@ -23,7 +23,7 @@ from wakemap.model.publish.lags import Outside
 from wakemap.model.publish.spans import Span
 from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Passage, Tree
 from wakemap.model.publish.watching import Scene, Watching
-from wakemap.model.publish.week import Week
+from wakemap.model.publish.week import Timetables, Week
 from wakemap.model.settings import present
 
 _RECUT_BATCHES, _RECUT_M = 16, 200.0  # Sooner than either, little can have changed in a cell.
@@ -121,7 +121,7 @@ class Statistics:
                 vessels = float(pulses.lately(records).max(axis=0).sum())
                 watching.absorb(
                     bodies.watched(fine),
-                    bodies.tables(fine).hours,
+                    Timetables(fine).of_stays,
                     its_t,
                     vessels,
                     bool(head["quiet"]),

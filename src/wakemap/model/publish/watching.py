@@ -9,9 +9,8 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
-from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.weights import Sight
-from wakemap.model.publish import hours, stays
+from wakemap.model.publish import stays
 from wakemap.model.publish.assumed import Assumed
 from wakemap.model.publish.dates import Clock
 from wakemap.model.publish.lags import Move, Outside
@@ -102,14 +101,12 @@ class Watching(msgspec.Struct):
         return moved
 
     def absorb(
-        self, its: Stays, week: Ints, now: float, vessels: float, saw_them_leave: bool
+        self, its: Stays, timetables: Floats, now: float, vessels: float, saw_them_leave: bool
     ) -> None:
         """Adds the stays of a body of this time, which had so many vessels recently."""
         assumed = its.table["sensor"] == ASSUMED
         self.clock.now = max(self.clock.now, float(now))
-        self.stated.absorb(
-            its.take(~assumed), hours.timetables(week, hours.WATCH + np.flatnonzero(~assumed))
-        )
+        self.stated.absorb(its.take(~assumed), timetables[~assumed])
         for span in self.assumed.absorb(its.table[assumed], vessels, saw_them_leave):
             self.spans.add(*span)
         for start, end, seconds in sorted(set(its.table[["start", "end", "seconds"]].tolist())):

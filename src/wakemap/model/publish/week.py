@@ -13,7 +13,8 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import hours
 from wakemap.model.publish.body import REST
-from wakemap.model.publish.hours import DAY, HOUR_S, HOURS, IN_SLOTS
+from wakemap.model.publish.hours import DAY, HOUR_S, HOURS, IN_SLOTS, SLOTS
+from wakemap.model.publish.merging import has_gaps
 from wakemap.model.publish.spans import Span
 from wakemap.model.settings import present as settings
 
@@ -59,17 +60,29 @@ class Timetables:
         """(c, DAY): the logarithm of each component's speed, over its mean."""
         return hours.speeds(self._rows, self._ids)
 
+    @cached_property
+    def duty(self) -> Floats:
+        """(HOURS,): the share of each in which it has watched, from its first stay to its last."""
+        most_s = hours.spread(self._stays["start"].min(), self._stays["end"].max())
+        return np.asarray((hours.week(self._rows)[:, 0] + 1e-3) / (most_s + 1)).clip(max=1)
+
     def watched_s(self, at: Ints) -> Floats:
         """(n, HOURS) of some stays. One without a timetable has its gaps where its stream has."""
-        table, every = self._stays[at], self._stays
+        table = self._stays[at]
         weeks = hours.spread(table["start"], table["end"])
         if (broken := table["seconds"] < settings.UNBROKEN * (table["end"] - table["start"])).any():
-            most_s = hours.spread(every["start"].min(), every["end"].max())
-            weeks[broken] *= (hours.week(self._rows)[:, 0] + 1e-3) / (most_s + 1)
+            weeks[broken] *= self.duty
             slots = hours.timetables(self._rows, hours.WATCH + at)
             own = slots.any(axis=1)
             weeks[own] = hours.raked(hours.raked(weeks[own], slots[own]), slots[own])
         return np.asarray(hours.shares(weeks) * table["seconds"][:, None])
+
+    @property
+    def of_stays(self) -> Floats:
+        """(stays, SLOTS): the shares of those that need a timetable, and else zeros."""
+        shares, at = np.zeros((len(self._stays), SLOTS)), np.flatnonzero(has_gaps(self._stays))
+        shares[at] = hours.shares(self.watched_s(at)) @ IN_SLOTS
+        return shares
 
     @cached_property
     def daily_s(self) -> Floats:

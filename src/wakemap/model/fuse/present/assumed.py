@@ -29,6 +29,7 @@ _DUTY_STEPS = 2**24  # So that sums of shares come back to zero exactly.
 class Assumed:
     def __init__(self, watches: Watches, vessels: Floats, cells: Traffic, labels: Ints) -> None:
         """`vessels` are each stream's recent ones, and `labels` each cell's pattern or -1."""
+        self._watches = watches
         table, stream = lulls.watched(watches, vessels)
         keys = np.vstack([stays.columns(table)[:, 6:10].T, stream])
         order = np.lexsort(keys)
@@ -60,7 +61,9 @@ class Assumed:
         pairs = np.hstack([[point, np.flatnonzero(self._small)[box]], [near % len(x), station]])
         seconds, last_t, _ = (union := Union(self._table, self._station, pairs, len(x))).totals()
         if hour is not None:
-            seconds = union.hourly(np.arange(len(x)), hours.IN_SLOTS[:, [hour]])[:, 0]
+            seconds = union.hourly(
+                np.arange(len(x)), hours.IN_SLOTS[:, [hour]], self._watches.boxed_duty
+            )[:, 0]
         return seconds, last_t
 
     def _holds(self, station: Ints, cell: Ints, margin_m: float = 0) -> NDArray[np.bool_]:
@@ -147,13 +150,15 @@ class Union:
         by_point = np.array(sums, float)[:, self._group]
         return by_point[0], now[self._group], by_point[1:]
 
-    def hourly(self, at: Ints, columns: Floats) -> Floats:
-        """(n, k): these points' seconds in each hour of the week, times (HOURS, k) columns."""
+    def hourly(self, at: Ints, columns: Floats, duty: Floats) -> Floats:
+        """(n, k): these points' seconds in each hour of the week, times (HOURS, k) columns.
+        A span has its gaps in the hours of little `duty`."""
         sums = np.zeros((self._count, columns.shape[1]))
         spans = np.flatnonzero(np.isin(self._of, self._group[at]))
         for own in np.array_split(spans, len(spans) // _SPANS_AT_ONCE + 1):
-            weeks = hours.shares(hours.spread(self._start[own], self._end[own]))
-            np.add.at(sums, self._of[own], weeks @ columns * self._seconds[own, None])
+            weeks = hours.spread(self._start[own], self._end[own])
+            weeks[self._seconds[own] < settings.UNBROKEN * weeks.sum(axis=1)] *= duty
+            np.add.at(sums, self._of[own], hours.shares(weeks) @ columns * self._seconds[own, None])
         return sums[self._group[at]]
 
     def since(self, at: Ints, t: Floats) -> Floats:

@@ -118,7 +118,9 @@ class Exposure:
         """(n, HOURS) each: the seconds of `fleet` in these cells, and the most that one sensor
         could have watched from the first of them to the last."""
         (point, stay, share), table = self._covering(at), self._watches.drawn[0].table
-        seconds = (assumed := self._assumed.union.hourly(at, np.eye(hours.HOURS))).copy()
+        seconds = (
+            assumed := self._assumed.union.hourly(at, np.eye(hours.HOURS), self._watches.boxed_duty)
+        ).copy()
         for timetables, own, places in self._watches.by_stream(stay):
             _add_hours(seconds, timetables, point[own], places, share[own])
         np.maximum.at(last_t := np.zeros(len(at)), point, table["end"][stay])
@@ -130,7 +132,7 @@ class Exposure:
         """(n, HOURS): the seconds of `own`, in some cells of one stream."""
         watch, seconds = self._watches.each[stream], np.zeros((len(at), hours.HOURS))
         if watch.boxed.any():
-            seconds = self._assumed.union.hourly(at, np.eye(hours.HOURS))
+            seconds = self._assumed.union.hourly(at, np.eye(hours.HOURS), self._watches.boxed_duty)
         drawn = watch.stays.take(places := np.flatnonzero(~watch.boxed))
         point, stay, share = self._covering(at, drawn)
         _add_hours(seconds, watch.timetables, point, places[stay], share)
