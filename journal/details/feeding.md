@@ -8,7 +8,7 @@ A file is a table, an NMEA log or a MAVLink log. It may be packed as `.gz`, `.bz
 The whole file is checked before any row is sent, and sorted in `$TMPDIR`, which takes 130 bytes a row. Sending holds the rows in memory.
 
 A pipe counts as a file if it runs to its end within a second, or at over 0.5 MB a second, as `zcat` does. Any other is live.
-A live pipe's rows are known again for 30 days, by their vessel, time and position alone, and only with the same `--state-dir`. A file that has any is refused while their backlog exists.
+Only a file's rows are known again when they are fed twice, so save a slow download before you feed it.
 
 NMEA and UDP can be forged, so keep sensors on a network of their own. Each sending host has its own clock and position, and its targets are a radar of their own;
 give `--join-senders` if several are on one craft. A UDP port is shared with other programs only on a broadcast or multicast address.

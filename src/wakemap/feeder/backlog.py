@@ -66,8 +66,6 @@ class Label(msgspec.Struct, frozen=True):
     range_m: float | None = None
     met: str = ""
     """The fleet that the same command last met, if any."""
-    once: bool = False
-    """Whether it is a pipe's whose rows are not to count again."""
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:

@@ -1,6 +1,6 @@
 """Takes a file to a fleet.
 
-1. The ledger knows which rows it or a pipe has sent, and sends only the rest.
+1. The ledger knows which rows it has sent, and sends only the rest.
 2. A batch that the fleet does not show is sent again, under its old call, if it holds rows of the
    file or has stated their hours.
 3. Rows in the hours and the water of another ledger's file refuse the file (see `coverage`).
@@ -29,7 +29,6 @@ from wakemap.feeder.fleet import TIMEOUT_S, Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.parcel import Parcel
-from wakemap.feeder.piped import Piped
 from wakemap.readers.files import Reading
 from wakemap.readers.sectors import Sectors
 
@@ -62,11 +61,6 @@ class FileDelivery:
                 past = ledger.history(
                     reading, rows, Path(self.source).name, self.again, self.as_new
                 )
-            piped = Piped(self.state_dir, fleet.id)
-            for its in () if self.again else piped.runs(rows.t, reading.fingerprints):
-                past.proved = past.proved | its
-                first_t, last_t = rows.t[its][[0, -1]].tolist()
-                past.piped.append((first_t - watches.usual_interval_s(rows[its]), last_t))
             unsent = {c for c in past.during if c.state == "planned" and c not in past.calls}
             past = past.without(unsent)
             relied_on = [c for c in past.relied_on(rows.t) if c.watch or c in past.calls]
@@ -120,9 +114,7 @@ class FileDelivery:
             fresh_t = its.t[past.fresh[among]].min(initial=np.inf)
             watched = watches.stretches(its, fixes, range_m, fleet.area, near, before, fresh_t)
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
-            stated = stated_by(
-                own + [call for call in past.during if call.source == source], past.piped
-            )
+            stated = stated_by(own + [call for call in past.during if call.source == source])
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
             its = Batch.joined([part.columns() for part in (its, *ledger.other_rows(source, past))])
             fresh = np.pad(past.fresh[among], (0, len(its) - len(among)))

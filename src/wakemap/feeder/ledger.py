@@ -12,7 +12,7 @@ call is repeated whole, however few of its rows the file still has.
 import os
 import secrets
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -87,8 +87,6 @@ class History:
     """All batches of these hours."""
     unsaid: Mask
     """The rows that lie among those which it sent before batches named their source."""
-    piped: list[tuple[float, float]] = field(default_factory=list)
-    """The hours of the rows that each pipe has sent."""
 
     def relied_on(self, t: Floats) -> list[Call]:
         """The batches in whose hours it has fresh rows, given all its rows' times."""
@@ -118,9 +116,9 @@ def default_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "wakemap"
 
 
-def stated_by(calls: Sequence[Call], piped: Sequence[tuple[float, float]] = ()) -> Stated:
+def stated_by(calls: Sequence[Call]) -> Stated:
     """The craft took a batch without a watch to have watched for as long as it had rows."""
-    hours = [*piped, *((call.first_t, call.last_t) for call in calls if not call.watch)]
+    hours = [(call.first_t, call.last_t) for call in calls if not call.watch]
     found = [Stretch(from_t, until_t, _EVERYWHERE) for from_t, until_t in hours if from_t < until_t]
     return Stated(found + _stretches(call.watch for call in calls if call.watch))
 

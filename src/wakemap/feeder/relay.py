@@ -18,15 +18,13 @@ from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
 from wakemap.client import ClientError, Target
-from wakemap.errors import WakemapError
 from wakemap.feeder.ages import uptime_s
-from wakemap.feeder.backlog import Backlog, Entry, Label
+from wakemap.feeder.backlog import Backlog, Label
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.owners import Owners
-from wakemap.feeder.piped import Piped
 from wakemap.feeder.recorder import Recorder
 from wakemap.readers import ports
 from wakemap.readers.live import LiveSource
@@ -61,13 +59,10 @@ class Relay:
         tally: Tally,
         folder: Path,
         range_m: float | None,
-        again: bool,
     ) -> None:
         self._http, self._target, self._source, self._tally = http, target, source, tally
         self._folder = folder
-        self._label = Label(
-            source.url, frozenset(target.apis), range_m=range_m, once=source.is_pipe and not again
-        )
+        self._label = Label(source.url, frozenset(target.apis), range_m=range_m)
         self._met = folder / f"{self._name(self._label)}.fleet"
         """Has the id of the fleet that it last met, by which two feeds of one radar know it."""
         with suppress(OSError, UnicodeError):
@@ -152,7 +147,7 @@ class Relay:
                     is_ending = True
                 if is_ending:
                     self._own.on_trial.clear()
-                await self._turn(fleet, courier, owners, is_ending)
+                await self._turn(courier, owners, is_ending)
                 courier.check()
                 unread = sum(backlog.unread for backlog in self._lookouts)
                 if is_ending and not (unread or courier.batches):
@@ -197,14 +192,13 @@ class Relay:
                 self._tally.errors["unknown"] = "Damage has taken the record of what was sent."
             courier.send(backlog, parcels)
 
-    async def _turn(self, fleet: Fleet, courier: Courier, owners: Owners, is_ending: bool) -> None:
+    async def _turn(self, courier: Courier, owners: Owners, is_ending: bool) -> None:
         """Its own reports wait for those that it has inherited."""
         for backlog in sorted(self._lookouts, key=lambda backlog: backlog is self._own):
             if courier.on_their_way >= _FEW_BATCHES:
                 return
             entries, lookout = await backlog.read(), self._lookouts[backlog]
-            if (label := backlog.label or self._label).once:
-                await self._skip_known(fleet, backlog, [entry for _, entry in entries])
+            label = backlog.label or self._label
             lookout.ownership.join(owners.name, owners.craft)
             others = owners.besides(f"ais {self._name(label)}")
             parcels = lookout.take(entries, others, is_ending and not backlog.unread)
@@ -217,17 +211,6 @@ class Relay:
             lookout.rejected = lookout.ownership.left = 0
             if backlog.unread:
                 return
-
-    async def _skip_known(self, fleet: Fleet, backlog: Backlog, entries: list[Entry]) -> None:
-        if any(entry.rows for entry in entries):
-            await backlog.flush()  # A row that is claimed must outlast a power cut.
-            claim = Piped(self._folder, fleet.id).claim
-            try:
-                self._tally.earlier += await asyncio.to_thread(claim, backlog.path.name, entries)
-            except WakemapError as error:
-                self._source.skipped.notes["piped"] = (
-                    f"Rows that come again may count twice: {error}"
-                )
 
     def _news(self) -> dict[str, Any]:
         """Mostly for the craft's metrics."""
