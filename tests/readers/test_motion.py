@@ -97,3 +97,10 @@ def test_a_live_fault_that_begins_later_sends_no_row():
     assert last_t <= T + 360
     if last_t >= T + 300:
         pytest.fail(f"wrong rows were sent for {last_t - T - 300} s")
+
+
+def test_times_that_are_cut_to_the_minute_condemn_no_part_of_a_file(tmp_path):
+    north = sailing([0] * 6, every_s=72, for_s=1500, first_id=367000001)
+    true = pd.concat([north, sailing([90] * 12, every_s=60, for_s=3000, first_id=368000001)])
+    cut = true.assign(time=true.time // 60 * 60).sort_values("time")
+    assert len(as_file(tmp_path, cut).reports) == len(true)

@@ -106,7 +106,9 @@ class Motion:
 
     def _odd_parts(self, sailed: Legs, witnesses: int) -> Iterator[tuple[str, Legs]]:
         """The stretches of time, and the directions, in which most vessels miss their positions."""
-        is_off, made = _misses(sailed) > 0.14, sailed["made"]
+        # Times that are cut to the minute can put a true leg out by half.
+        most_miss = 0.14 if (sailed["t"] % 60).any() else 0.5
+        is_off, made = _misses(sailed) > most_miss, sailed["made"]
         stretch = sailed["t"] // self._stretch_s
         _, first, passage = np.unique(stretch + 1j * sailed["vessel"], True, True)
         wrong = 2 * np.bincount(passage, is_off) > np.bincount(passage)
