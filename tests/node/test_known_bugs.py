@@ -2,11 +2,12 @@
 
 import shutil
 
-from node.test_group import Air
+from node.test_group import BEAT_S, Air
 from node.test_last_discard import Machine
 from node.test_store import RECORDS
 from open_bugs import known, require
 
+from wakemap.node.links.group import Group
 from wakemap.node.storage.store import Store
 from wakemap.roster import Moment
 
@@ -80,3 +81,26 @@ def test_a_clock_that_stood_still_while_off_costs_no_good_backlog(monkeypatch):
     before, after = machine.taken(900 + off_s + 30, 900 + off_s - 30, sensor_ahead_s=off_s)
     require(before)
     assert not after
+
+
+@known("they await the key for longer on a slow radio, though its holder has left")
+def test_craft_that_overhear_a_retirement_hear_each_other_within_30_s(tmp_path):
+    air = Air(tmp_path / "fleet", 6)
+    air.ends.pop()
+    for end in air.ends:
+        end.group = Group(end.bundle, end.group._core, end.records, end.emit, 64, air.random)
+    teller, _, *three = air.ends
+    air.run(3)
+    air.in_range = lambda one, other: one is teller or (one in three) == (other in three)
+    air.retire(5, teller)
+    for _ in range(60):
+        air.run(BEAT_S)
+        if three[0].roster.roster.retired:
+            break
+    require(three[0].roster.roster.retired)
+    air.ends = three
+    air.run(30)
+    heard = air.shout(three[0])
+    air.run(30)
+    require(air.shout(three[0]) == [3, 4])
+    assert heard == [3, 4]

@@ -1,0 +1,99 @@
+"""Counts, ids and patterns that the model still gets wrong."""
+
+import numpy as np
+import pytest
+from model.test_present import TIDE_M_S, tide
+from model.test_stated import DISC, HERE, NO_ROWS, SCAN_S, scans, true_vessels, vessels, within
+from open_bugs import known, require
+from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+
+from wakemap import model
+from wakemap.batch import Disc
+from wakemap.model.learn import stamps
+from wakemap.model.publish import body as bodies
+
+
+@known("a pass seldom holds a long gap")
+def test_vessels_that_report_at_random_once_a_minute_all_count():
+    rng = np.random.default_rng(0)
+    rows = in_order(lane(rng, HERE, 6, (-0.2, 0.5), 1, an_hour=240))
+    rows = rows[(rows[:, 0] >= START_T) & (rows[:, 0] < START_T + 1800)]
+    reported = rows[rng.random(len(rows)) < 1 / 60]
+    share = vessels(Fleet().fold("craft", *cut(reported, 10))) / (len(rows) / 1800)
+    require(0.6 < share < 1.1)
+    assert share > 0.95
+
+
+@known("only a source tells two sensors' ids apart")
+def test_two_unnamed_sensors_that_use_the_same_ids_both_count():
+    fleet = Fleet()
+    for rows, t in scans(0.5):
+        for north in 0, 10_000:
+            own = within(rows, DISC) + north * np.eye(6)[2]
+            fleet.watch("craft", own, t, SCAN_S, Disc(DISC.x, DISC.y + north, 2000))
+    share = vessels(fleet) / (2 * true_vessels(DISC, hours=0.5))
+    require(0.04 < share < 1.05)
+    assert share > 0.95
+
+
+@known("a piece has room for six stamps")
+def test_a_piece_keeps_the_stamp_of_every_listed_pattern_that_it_takes_in():
+    given = [stamps.at(START_T + k) for k in range(bodies.MAX_TAG_BYTES)]
+    kept = stamps.split(stamps.inherit(*((stamp, True) for stamp in given)))
+    require(len(kept) >= 6)
+    assert kept == given
+
+
+@pytest.mark.long
+@known("gossip holds small changes back")
+def test_a_young_tide_is_followed_as_closely_before_its_streams_settle():
+    assert tide(200)[0].rmse_m_s < TIDE_M_S
+
+
+@pytest.mark.long
+@known("a thin flow passes for the tail of a busy one")
+def test_a_thin_flow_on_a_busy_ones_water_is_listed():
+    rng = np.random.default_rng(0)
+    thin = lane(rng, HERE, 6 * np.exp(1j * np.radians(9)), (0, 8), an_hour=2)
+    rows = in_order(lane(rng, HERE, 6, (0, 8), an_hour=300), thin)
+    found = len(Fleet().fold("craft", *cut(rows)).map("all").patterns)
+    require(found in (1, 2))
+    assert found == 2
+
+
+@pytest.mark.long
+@known("rows that end at one distance pass for the end of the range")
+def test_water_beyond_the_ends_of_a_short_lane_is_watched():
+    fleet = Fleet()
+    for rows, t in scans():
+        fleet.watch("craft", within(rows, Disc(DISC.x, DISC.y, 1500)), t, SCAN_S, DISC)
+    near_s, far_s = fleet.map("all").watched([DISC.x] * 2, [DISC.y + 1000, DISC.y + 1850])[0]
+    require(near_s > HOUR_S)
+    assert far_s > 0.9 * near_s
+
+
+@pytest.mark.long
+@known("a stream merges its stays")
+def test_water_that_a_roamer_never_saw_is_not_watched():
+    rng, fleet = np.random.default_rng(0), Fleet()
+    path = HERE + np.cumsum(600 * np.exp(1j * np.cumsum(rng.normal(0, 1.5, 1440))))
+    for minute, at in enumerate(path):
+        fleet.watch("craft", NO_ROWS, START_T + 60 * minute, 60, Disc(at.real, at.imag, 1000))
+    points = rng.choice(path, 1000) + 2000 * np.exp(2j * np.pi * rng.random(1000))
+    unseen = points[abs(points[:, None] - path).min(axis=1) > 1100]
+    share = (fleet.map("all").watched(unseen.real, unseen.imag)[0] > 0).mean()
+    require(share < 0.5)
+    assert share < 0.01
+
+
+@known("a craft needs two looks at its neighbours")
+def test_the_first_batch_after_a_boot_with_a_wrong_clock_is_dated_by_the_fleet():
+    fleet, errors_s = Fleet(), []
+    for rows, t in scans(0.1):
+        for craft in "abc":
+            fleet.fold(craft, rows, arrived_t=t, age_s=0)
+        if t > START_T + 200:
+            fleet.fold("slow", rows - HOUR_S * np.eye(6)[0], arrived_t=t - HOUR_S, age_s=0)
+            errors_s.append(abs(model.sector(fleet.fine["slow"]).last_t - t))
+    require(errors_s[-1] < 120)
+    assert errors_s[0] < 120
