@@ -41,7 +41,7 @@ All these scores predate the change for [crowded lanes](bugs/radar-counts-too-fe
 
 ## What the changes broke
 
-An independent model that read them found five new bugs on real craft. Each has a test in `tests/model/`.
+An independent model that read them found six new bugs on real craft. Each has a test in `tests/model/`.
 
 | What happened | Cause | Mend |
 |---|---|---|
@@ -49,4 +49,5 @@ An independent model that read them found five new bugs on real craft. Each has 
 | Six boats after a quiet watch read 5.95 for 0.67 | One full scan was believed to be a long look | Only up to 30 s, and of a source with no known gap |
 | Seconds that were stated of two overlapping sets of squares counted twice | Time was new to each set | It is new to each square |
 | After an upgrade, a day's watch was spread over the night | Old stays have no timetable | They start from their stream's hours |
+| A moving radar that followed one target at 1 Hz read 6 for 60 | That target set how soon a vessel counts as missed | It is at least the batch's watch, up to 30 s, as it was |
 | After 200 days, a day sensor without a watch read 90 for 24 | Its merged days were spread evenly | Their gaps lie where its stream's do |

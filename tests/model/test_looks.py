@@ -143,3 +143,12 @@ def test_a_flotilla_does_not_stand_for_the_quiet_watch_before_it():
     for was_t, t in pairwise([rows[0, 0] - 3200, *np.unique(rows[:, 0])]):
         fleet.watch("craft", seen(rows, t, 1, None), t, t - was_t, disc())
     assert fleet.vessels() == pytest.approx(2 / 3, rel=0.1)
+
+
+def test_a_moving_radar_may_follow_one_vessel_faster_than_it_scans():
+    rows, fleet = reports(route(departures(range(-1, 1))), every_s=1), Summed()
+    for t in ends(0, 0.3, 10):
+        own = seen(rows, t, 10, None)
+        own = own[(own[:, 0] == t) | (own[:, 5] == own[:, 5].max())]
+        fleet.watch("craft", own, t, 10, disc(MIDDLE + t % 700))
+    assert fleet.vessels() == pytest.approx(10, rel=0.1)

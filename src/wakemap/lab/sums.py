@@ -216,6 +216,7 @@ class _Sensor:
         z, velocity = batch.x + 1j * batch.y, batch.vx + 1j * batch.vy
         missed_s = _MISSED_SCANS * self.pace.again_s
         if last and last.water != watch.water and not watch.ais:
+            missed_s = max(missed_s, _MISSED_SCANS * min(watch.seconds, _PAUSE_S))
             came_t[~_within(last.water, z - velocity * (watch.t - last.t))] = (
                 watch.t - watch.seconds + 1e-3
             )

@@ -39,6 +39,8 @@ class Scene(NamedTuple):
         """For a sensor that sees a vessel so often. One that it has missed for long has been out of
         sight, if the sensor moves or the vessel has come from outside."""
         batch, (came_t, since_t, until_t) = self.batch, self.sight.limits
+        if self.moves and batch.watch:  # It may follow a few vessels faster than it scans all.
+            again_s = max(again_s, min(batch.watch.seconds, settings.PAUSE_S))
         longest_s, lost = settings.MISSED_SCANS * again_s, np.full(len(batch), self.moves)
         if self.moves:
             until_t = np.minimum(until_t, batch.t + longest_s)
