@@ -24,11 +24,11 @@ The other way was to fix the generation when the request is read. But calls of s
 | The craft | Its date |
 |---|---|
 | Heard of the discard with this disk | Its own, as before. That needs no wall clock |
-| Has a new or restored disk, or saves for a retired craft | The command's, which the roster now carries |
+| Has a new or restored disk, or saves for a retired craft | The command's, which the roster carries by the administrator's clock and by the craft's |
 
 The second compares clocks of different machines, which [0.7.0 had given up](late-discards.md#all-until-it-hears). So it is used only where 0.7.0 had no date at all, and it leans towards learning.
 A clock is ignored if by it the command came after the craft knew of it. Of the craft's clock and the sensor's, the one that takes fewer rows counts.
-Good rows are lost only if both are behind the administrator's, and then only those of a backlog that spans that difference.
+Good rows are lost only if both are behind the administrator's and the craft's has also gone back since, and then only those of a backlog that spans that difference.
 
 The roster also says whether the craft has *confirmed* the discard to a command. A confirmed discard that a craft gets by any other way is one that it has forgotten, so it is not dated as news.
 That holds even after a rollback that the craft cannot notice. And a retired craft's calls are folded in a generation that it has confirmed, whether or not any of its summaries shows it.
@@ -51,8 +51,8 @@ Restored craft add good rows to the sums that hold the bad ones. Neither sending
 | Rebuild the head from the piece of the restored boot | Not built. It would be exact for one boot without guests, but it changes a body without a batch, which is what made relearning fail |
 | **Send it unless the craft has saved since; otherwise withdraw it, do the rest, and say so** | Chosen. The administrator can still discard both, and nothing could bring good rows back |
 
-The craft's own word counts if it answers: its disk notes its first fold after a restore. Otherwise the others say when they last saw it save.
-A restored craft cannot tell a new batch from one that a newer copy held. So with copies of mixed ages, and that craft out of reach, a discard may be withdrawn without need.
+The craft's own word counts if it answers: its disk notes its first fold after a restore. Otherwise the others name the last boot in which it saved, and the folder knows which boots it had had by the discard.
+The first rule went by when the batches came, which [a craft that catches up cannot tell](bugs/discard-falsely-called-undone.md). A restored folder has only that rule, and may withdraw a discard without need.
 
 ## What is left
 
@@ -64,4 +64,4 @@ A restored craft cannot tell a new batch from one that a newer copy held. So wit
 
 ## The price
 
-A save costs two more readings of the uptime, and each disk one more record, once. A discard adds 9 bytes to the roster.
+A save costs two more readings of the uptime, and each disk one more record, once. A discard adds 18 bytes to the roster.

@@ -18,6 +18,8 @@ class Moment(NamedTuple):
     uptime_s: float
     confirmed: bool = False
     """The craft itself has told a command that it had the discard."""
+    craft_t: float | None = None
+    """The same moment by the craft's clock, or by its fellows' if it was out of reach."""
 
     @property
     def t(self) -> float:

@@ -225,3 +225,49 @@ def test_one_that_is_repeated_after_a_restore_is_not_repeated_again_by_a_spare(t
     for pair in permutations((lost.roster(), restored.roster())):
         both = rivals.join(*pair)
         assert (both.generation(0), both.last_discard(0)) == (1, restored.roster().last_discard(0))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("told", [0, 1])
+def test_it_is_also_dated_by_the_fleets_clocks(make_fleet, monkeypatch, told):
+    fleet, began = make_fleet(3), time.time()
+    monkeypatch.setattr("wakemap.admin.authority.time", SimpleNamespace(time=lambda: began + 900))
+    api = fleet.running.craft[told].api
+    assert run("discard", fleet.folder, "craft-000", "--late", "--api", api).exit_code == 0
+    assert began < Authority(fleet.folder).roster().last_discard(0).craft_t < time.time()
+
+
+@pytest.mark.long
+def test_another_crafts_catching_up_is_no_sign_that_a_discard_was_undone(make_fleet):
+    fleet = make_fleet(6, cuttable=True)
+    token = Caller(fleet.running, 0).save(rows(5))["token"]
+    Caller(fleet.running, 4).status(token)
+    fleet.partition(SIDES)
+    apis = [f"--api={craft.api}" for craft in fleet.running.craft]
+    old = (bundle := fleet.folder / "bundles/craft-003/craft.json").read_bytes()
+    assert run("discard", fleet.folder, "craft-000", apis[0]).exit_code == 0
+    fleet.kill(3)
+    shutil.rmtree(fleet.running.craft[3].data)
+    bundle.write_bytes(old)
+    fleet.start(3)
+    far = Caller(fleet.running, 3)
+    eventually(lambda: far.get("/v1/roster")[1].get("batch_ages_s"), 30)
+    assert run("keys", fleet.folder, apis[3]).exit_code == 0
+    assert generation_at(fleet, 3, 0) == 1
+
+
+@pytest.mark.long
+def test_keys_spares_the_later_rows_of_a_restored_craft_that_is_off(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    craft, other = Caller(fleet.running, 0), Caller(fleet.running, 1)
+    craft.save(rows(5))
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    copy_while_off(fleet, tmp_path, fleet.folder)
+    other.status(craft.save(rows(5))["token"])
+    for each in range(3):
+        fleet.kill(each, signal.SIGTERM)
+    fleet.start(1)
+    eventually(lambda: other.get("/v1/roster")[0] == 200)
+    assert "back on the map" in run("keys", fleet.folder).output
+    assert generation_at(fleet, 1, 0) == 0

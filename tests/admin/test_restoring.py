@@ -33,19 +33,26 @@ def run(*arguments):
 
 
 @pytest.mark.long
-def test_a_folder_from_before_every_kind_of_change_catches_up_from_the_fleet(make_fleet, tmp_path):
+@pytest.mark.parametrize("late", [False, True])
+def test_a_folder_from_before_every_kind_of_change_catches_up_from_the_fleet(
+    make_fleet, tmp_path, late
+):
     fleet, backup = make_fleet(4), tmp_path / "backup"
     shutil.copytree(fleet.folder, backup, ignore=shutil.ignore_patterns("data"))
     with changing(fleet.folder, ()) as authority:
         authority.provision(authority.add("tender", "127.9.9.9"))
         authority.retire(3)
+        if late:
+            del authority.reached[fleet.running.craft[0].api]
         discarding.discard(authority, {0})
+        assert authority.roster().has_confirmed_discard(0) != late
         authority.name_pattern("abcd2345", "Ferry")
         for kind in ("operator", "sensor"):
             authority.add_key(kind)
             authority.drop_old_keys(kind)
 
     run("keys", backup)
+    authority.confirm_discard(0)  # Its craft has now told a command that it has a late one.
     assert Authority(backup).roster() == authority.roster()
     for name in ("operator.key", "sensor.key", "ca.pem", "browser.pem"):
         assert (backup / name).read_bytes() == (fleet.folder / name).read_bytes()
@@ -301,8 +308,10 @@ def test_whatever_two_copies_have_signed_a_craft_takes_the_next_roster_of_each(t
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("is_stolen", [False, True])
-def test_a_retired_craft_hands_over_again_to_a_restored_fleet(make_fleet, tmp_path, is_stolen):
+@pytest.mark.parametrize(("is_stolen", "withdraws"), [(False, False), (True, False), (False, True)])
+def test_a_retired_craft_hands_over_again_to_a_restored_fleet(
+    make_fleet, tmp_path, is_stolen, withdraws
+):
     fleet = make_fleet(4)
     apis = [f"--api={craft.api}" for craft in fleet.running.craft]
     disks = [craft.data for craft in fleet.running.craft[:3]]
@@ -312,15 +321,26 @@ def test_a_retired_craft_hands_over_again_to_a_restored_fleet(make_fleet, tmp_pa
         fleet.start(craft)
     staying = Caller(fleet.running, 0)
     staying.status(Caller(fleet.running, 3).save(rows(7))["token"])
+    shutil.copytree(fleet.folder / "bundles", tmp_path / "bundles")
+    if withdraws:
+        run("discard", fleet.folder, "craft-000")
     assert "Not handed over" not in run("retire", fleet.folder, "craft-003")
     for craft in range(3):
         fleet.kill(craft)
+    if withdraws:  # With their old bundles, the others would take its batches by themselves.
+        fleet.kill(3)
+        shutil.copytree(tmp_path / "bundles", fleet.folder / "bundles", dirs_exist_ok=True)
     for craft, disk in enumerate(disks):
         shutil.rmtree(disk)
         shutil.copytree(tmp_path / str(craft), disk)
         fleet.start(craft)
-    assert staying.status()["measurements"] == 0
+    if withdraws:
+        staying.save(rows(5))
+        assert "back on the map" in CliRunner().invoke(_wakemap, ["keys", str(fleet.folder)]).output
+        fleet.start(3)
+        eventually(lambda: call(apis[3].removeprefix("--api="), "GET", "/healthz"))
+    assert staying.status()["measurements"] == 5 * withdraws
     if is_stolen:
         run("retire", fleet.folder, "craft-003", "--stolen", *apis)
     assert ("done so again" in run("retire", fleet.folder, "craft-003", *apis)) != is_stolen
-    eventually(lambda: staying.status()["measurements"] == 7 * (not is_stolen))
+    eventually(lambda: staying.status()["measurements"] == 7 * (not is_stolen) + 5 * withdraws)

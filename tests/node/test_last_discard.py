@@ -268,3 +268,9 @@ def test_a_backlog_goes_though_both_machines_lost_the_time_before_its_first_call
     machine.hear(by_command=True)
     machine.reboot(by_wall_s=-1e9)
     assert machine.taken(900) == [True]
+
+
+def test_an_administrators_fast_clock_takes_no_good_backlog_from_a_new_disk(machine):
+    machine.start(copied=True)
+    machine.hear(moment=Moment("id", machine.t - 300, 0, True, craft_t=machine.t - 600))
+    assert machine.taken(700, 500) == [True, False]

@@ -98,6 +98,8 @@ class _Secrets(msgspec.Struct):
     retired_hosts: dict[str, str] = {}
     seen_certificates: dict[str, bytes] = {}
     """By name, the one in the bundle from which the craft last ran."""
+    discarded_boots: dict[str, frozenset[int]] = {}
+    """By name, the recent streams of a craft when it confirmed its last discard."""
 
 
 _packed = lru_cache(1)(zlib.compress)
@@ -418,6 +420,8 @@ class Authority:
         held.retired, held.handing_over = sorted(both.retired), both.handing_over
         held.retired_hosts, held.checksum = both.retired_hosts or {}, both.checksum
         self._check()
+        for name, _ in (both.discards or {}).items() - held.discards.items():
+            held.discarded_boots.pop(name, None)  # They were of an earlier discard.
         held.discards, held.discarded_at = dict(both.discards or {}), dict(both.discarded_at or {})
         unsent = mine.pattern_names if theirs.version == mine.version else {}
         held.version, held.pattern_names = both.version, both.pattern_names | unsent
@@ -506,11 +510,15 @@ class Authority:
             self._held.handing_over -= crafts
             self._changed()
 
-    def discard(self, crafts: Set[int], confirmed: bool = False) -> None:
+    def discard(
+        self, crafts: Set[int], confirmed: bool = False, craft_t: float | None = None
+    ) -> None:
         """If `confirmed`, it must not be saved before these craft have said that they have it."""
         generations = self._next_generations(crafts)
         self._held.discards |= generations
-        moment = Moment(secrets.token_hex(8), time.time(), 0, confirmed)
+        moment = Moment(secrets.token_hex(8), time.time(), 0, confirmed, craft_t)
+        for name in generations:
+            self._held.discarded_boots.pop(name, None)
         self._held.discarded_at |= dict.fromkeys(generations, moment)
         self._changed()
 
@@ -520,11 +528,18 @@ class Authority:
             moments[name] = moments[name]._replace(confirmed=True)
             self._changed()
 
+    def note_discarded_boots(self, craft: int, boots: frozenset[int]) -> None:
+        self._held.discarded_boots.setdefault(self.name(craft), boots)
+
+    def discarded_boots(self, craft: int) -> frozenset[int] | None:
+        return self._held.discarded_boots.get(self.name(craft))
+
     def withdraw_discard(self, craft: int, back_to: Roster) -> None:
         """A craft that still has it will spread it all the same."""
         held, name = self._held, self.name(craft)
         held.reserved[name] = max(held.reserved.get(name, 0), held.discards.pop(name))
         held.discarded_at.pop(name, None)
+        held.discarded_boots.pop(name, None)
         if generation := back_to.generation(craft):
             held.discards[name] = generation
         if moment := back_to.last_discard(craft):

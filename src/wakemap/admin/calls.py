@@ -35,6 +35,8 @@ class Reply(msgspec.Struct):
     apis: list[tuple[int, str]] = []
     has_learned: bool = False
     batch_ages_s: list[tuple[int, float]] = []
+    boots: frozenset[int] = frozenset()
+    t: float | None = None
     bequest: list[bytes] | None = None
 
 

@@ -77,7 +77,7 @@ def _carry(
         for item in reply.bequest or ():
             decree = {"roster": roster, "bequest": authority.sign_bequest(craft, item)}
             heirs = list(replies(asyncio.run(calls.attempts(heirs, **decree))))
-        return bool(reply.bequest and heirs)
+        return reply.bequest is not None and bool(heirs)
     return False
 
 

@@ -14,6 +14,7 @@ from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.lab.launcher import command_to_join
 
+_NOT_AGAIN = "but could not do so now. If the fleet was restored, keep its disk and repeat this"
 _LATE = "all that {} measures until it hears of this is discarded too, good or bad"
 _NEW_HOST = "To reach it, browsers need the new browser.pem, Java java.p12, and others ca.pem."
 _craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
@@ -60,7 +61,7 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
     click.echo(f"Retired {', '.join(names)}. The fleet has {len(authority.serving())} craft.")
     for craft in filter(authority.has_left_in_good_order, crafts.keys() - authority.handed_over):
         has_come = retiring.carry_again(authority, craft, apis)
-        how = "and has done so again" if has_come else "and nothing more came from it now"
+        how = "and has done so again" if has_come else _NOT_AGAIN
         click.echo(f"{crafts[craft]} had handed over before, {how}.")
     awaited = authority.roster().handing_over - authority.handed_over
     if authority.has_other_authorities():

@@ -89,6 +89,10 @@ class RosterNews(Struct):
     """Whether it has folded rows since its disk was made, or put back."""
     batch_ages_s: list[tuple[Count, float]]
     """Each is a craft, and how long ago this one saw it save."""
+    boots: list[int]
+    """The streams of this craft's recent boots, and of the last in which each other one saved."""
+    t: float
+    """This craft's clock, in Unix time."""
 
 
 class RosterHeld(Struct):

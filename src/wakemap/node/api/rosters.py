@@ -1,6 +1,7 @@
 """The administrator's calls, and the list of retired craft that clients fetch."""
 
 import asyncio
+import time
 from base64 import b64encode
 from contextlib import suppress
 from pathlib import Path
@@ -9,6 +10,7 @@ from aiohttp import web
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from wakemap import model
 from wakemap.credentials import CRAFT_HEADER, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import challenges, inputs, shapes
@@ -75,8 +77,21 @@ class Rosters:
             list(craft.keepers),
             self._last_discard.has_learned,
             self._batch_ages_s(),
+            self._boots(),
+            time.time(),
         )
         return reply(request, news)
+
+    def _boots(self) -> list[int]:
+        """A head that is ahead of the roster has forgotten no discard, and is left out."""
+        craft, boots = self._driver.craft, set[int]()
+        for key, head in craft.summaries.items():
+            streams = [link.stream for link in head.counts.links if link.batches]
+            if owner(key) == craft.me:
+                boots.update(streams)
+            elif model.generation(head.body) <= craft.roster.generation(owner(key)):
+                boots.update(streams[-1:])
+        return sorted(boots)
 
     def _batch_ages_s(self) -> list[tuple[int, float]]:
         """After a restore even batches that came in a backlog count, since they may be new."""
@@ -98,7 +113,8 @@ class Rosters:
             try:
                 self._bundle.check_against(offered := self._bundle.open_roster(decree.roster))
                 craft.offer_roster(decree.roster)
-                if (held := self._held.roster) != offered:
+                # A retired disk may know what a restored fleet has lost. Its batches still count.
+                if (held := self._held.roster) != offered and not decree.hand_over:
                     raise Refusal(
                         409, "the fleet has a newer roster; `wakemap keys DIR` catches up"
                     )

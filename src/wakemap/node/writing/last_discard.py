@@ -106,12 +106,14 @@ class LastDiscard:
         return age_s
 
     def _age_as_given_s(self, craft: int, received: Received) -> float:
-        """Likewise, by the administrator's machine."""
+        """Likewise, by the command's dates. The pair of clocks that takes fewest rows counts."""
         roster = self._craft.roster
         if not (moment := roster.last_discard(craft)):
             return inf
         if moment.boot == kernel.BOOT_NAME:  # Release 0.6.0 named its boot, and often no time.
             return received.uptime_s - moment.uptime_s
         known = self._known_since.setdefault((craft, roster.generation(craft)), kernel.uptime())
-        ages_s = (now - moment.t for now in received.clocks)
+        ages_s = [now - moment.t for now in received.clocks]
+        if moment.craft_t is not None:
+            ages_s.append(received.clocks[0] - moment.craft_t)
         return max((each for each in ages_s if each >= received.uptime_s - known), default=inf)
