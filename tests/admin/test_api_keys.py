@@ -92,3 +92,21 @@ def test_copies_that_dropped_each_others_keys_under_0_7_0_get_a_new_one(copies):
     first, second = (Authority(its.folder) for its in copies[:2])
     first.catch_up([met(first, second).signed])
     assert met(first, second).roster.sensor_key_hashes == (key_hash(first.key("sensor")),)
+
+
+def test_a_folder_whose_slow_clock_lost_its_key_does_not_settle_for_the_leaked_one(copies, make):
+    lost, restored, _ = copies
+    make(lost, 30, drop=True)
+    make(restored, 7, drop=True)
+    restored.catch_up([met(lost, restored).signed])
+    with pytest.raises(WakemapError, match="--new sensor"):
+        restored.drop_old_keys("sensor")
+    newest = make(restored, 8, drop=True)
+    assert met(lost, restored).roster.sensor_key_hashes == (key_hash(newest),)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only clocks order the two copies")
+def test_a_key_from_a_slow_clock_outlasts_an_earlier_revocation(copies, make):
+    lost, restored, _ = copies
+    make(lost, 30, drop=True)
+    assert key_hash(make(restored, 7, drop=True)) in met(lost, restored).roster.sensor_key_hashes

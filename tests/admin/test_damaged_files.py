@@ -72,3 +72,14 @@ def test_a_bundle_of_0_7_0_is_checked_by_the_roster_after_the_upgrade(tmp_path):
         assert run("keys", tmp_path).exit_code == 0
         eventually(lambda: "bundle is damaged" in (tmp_path / "logs/craft-001.log").read_text())
         assert Caller(fleet.running, 0).status()
+
+
+@pytest.mark.parametrize("damage", [{"discards": {"craft-000": 1}}, {"retired": [2]}])
+def test_a_folder_that_names_the_wrong_craft_is_refused(tmp_path, damage):
+    authority, path = Authority.create(tmp_path, 4, Area()), tmp_path / "fleet.json"
+    authority.discard({1})
+    authority.retire(3)
+    authority.save()
+    path.write_text(json.dumps(json.loads(path.read_text()) | damage))
+    refused = run("keys", tmp_path)
+    assert (refused.exit_code, "is damaged" in refused.output) == (1, True)

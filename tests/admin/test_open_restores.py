@@ -5,7 +5,7 @@ from base64 import b64decode
 from types import SimpleNamespace
 
 import pytest
-from admin.test_discarding import copy_while_off
+from admin.test_discarding import copy_while_off, generation_at
 from admin.test_fleet_life import run, save_lane
 from calls import Caller, eventually, rows
 
@@ -95,4 +95,47 @@ def test_restored_craft_remember_a_retirement(make_fleet, tmp_path):
     fleet.start(0)
     signed = b64decode(eventually(lambda: craft.get("/v1/roster")[1].get("roster")))
     if not Authority(fleet.folder).open_roster(signed).retired:
+        raise Known
+
+
+def discard_through_another(fleet):
+    other = fleet.running.craft[1].api
+    assert run("discard", fleet.folder, "craft-000", "--late", "--api", other).exit_code == 0
+    eventually(lambda: generation_at(fleet, 0, 0))
+
+
+@pytest.mark.long
+@known("no command has seen that the craft heard of it")
+def test_keys_does_not_repeat_a_late_discard_that_a_restore_undid(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    craft = Caller(fleet.running, 0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    discard_through_another(fleet)
+    copy_while_off(fleet, tmp_path, fleet.folder)
+    save_lane(craft, 9000.0)
+    run("keys", fleet.folder)
+    found = craft.get("/v1/patterns?period=all", craft.save(rows(5))["token"])[1]
+    assert found["measurements"] == 1005
+    if found["other"] >= 1000:
+        raise Known
+
+
+@pytest.mark.long
+@known("no command has seen that the craft heard of it")
+def test_a_retired_crafts_calls_are_learned_after_a_late_discard_that_it_heard(make_fleet):
+    fleet, batches = make_fleet(4), []
+    leaving, staying = Caller(fleet.running, 0), Caller(fleet.running, 1)
+    staying.status(leaving.save(rows(5))["token"])
+    discard_through_another(fleet)
+    feed = leaving.feed()
+    fleet.kill(0)
+    assert run("retire", fleet.folder, "craft-000", "--stolen").exit_code == 0
+    save_lane(SimpleNamespace(save=batches.append), 9000.0)
+    for call in enumerate(batches, 1):
+        token = eventually(lambda call=call: staying.put(feed, *call)[1].get("token"))
+    staying.write("POST", "/v1/settle")
+    eventually(lambda: not staying.status(token)["holding_back"], 30)
+    found = staying.get("/v1/patterns?period=all", token)[1]
+    assert found["measurements"] == 1005
+    if found["other"] >= 1000:
         raise Known

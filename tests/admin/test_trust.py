@@ -330,3 +330,27 @@ def test_java_is_given_a_certificate_that_only_its_craft_still_has(fleet, tmp_pa
     with changing(tmp_path, ()) as restored:
         restored.note_certificate(0, der(fleet.folder / "ca.pem"))
     assert in_java_store(tmp_path) == set(map(der, fleet.folder.glob("bundles/*/api.pem")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no key to check the news by")
+def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch):
+    fleet, key = Authority.create(tmp_path, 4, Area(), ["localhost"] * 4), certificates.new_key()
+    own, others = (der(fleet.bundle_folder(craft) / "api.pem") for craft in (3, 0))
+    fleet.retire(3)
+    monkeypatch.setattr(certificates, "AUTHORITY_TITLE", "harbour ")
+    (pem := tmp_path / "own.pem").write_bytes(certificates.for_craft("IT", key, "localhost", None))
+    public = certificates.for_programs("IT", key, {}, ["localhost"]).decode()
+    system = ssl.create_default_context(cadata=public)
+    monkeypatch.setattr("aiohttp.connector._SSL_CONTEXT_VERIFIED", system)
+
+    async def scenario():
+        async with AsyncExitStack() as stack, session() as http:
+            knowing = await stand_in(stack, pem, fleet.roster().ca.encode, others)
+            apis = knowing, await stand_in(stack, pem, shows=own)
+            both = [Endpoint(http, api, "key") for api in apis]
+            return [(await its.call("GET", "/v1/status", 30)).status for its in both]
+
+    serving, retired = asyncio.run(scenario())
+    if serving != 200:
+        pytest.fail("the system's authority is not trusted")
+    assert retired != 200

@@ -231,7 +231,18 @@ class Authority:
                 f"{folder} and {FLEET_FILE} differ in the fleet's area or secret, so one is"
                 " damaged. Restore the folder from its backup"
             )
+        with suppress(ValueError):  # `catch_up` names that.
+            self._check_against(self.open_roster(bundle.roster))
         return bundle.roster
+
+    def _check_against(self, signed: Roster) -> None:
+        """What cannot be undone must be as this folder signed it."""
+        mine, theirs = ((r.names, r.retired, r.discards or {}) for r in (self.roster(), signed))
+        if signed.version == self._held.version and mine != theirs:
+            raise WakemapError(
+                f"{self.folder / FLEET_FILE} is damaged, or is another copy's: it differs from the"
+                " roster in its bundles. Restore the folder from its backup"
+            )
 
     @property
     def area(self) -> Area:
@@ -594,7 +605,10 @@ class Authority:
     def drop_old_keys(self, kind: str) -> None:
         held, (*older, newest) = self._held, self._hashes(kind)
         passed_over = api_keys.unsurpassed(self._makings(kind))[:-1]
-        if any(its.salt == held.made_here.get(kind) for its in passed_over):
+        salt = held.made_here.get(kind, "")
+        own = credentials.key_hash(api_keys.derived(held.signing_key, kind, salt))
+        is_revoked_unseen = salt and own not in {*older, newest, *held.dropped_keys}
+        if is_revoked_unseen or any(its.salt == salt for its in passed_over):
             raise WakemapError(
                 f"this folder and another copy of it have each made a new {kind} key, and either"
                 f" may be the one in use. Run `wakemap keys --new {kind}`, hand that key out, and"
@@ -702,6 +716,20 @@ class Authority:
         hosts = dict(zip(self._held.names, self._held.hosts, strict=True))
         local = self.local_craft()
         return {its.api: _api_at(host) for its in local if (host := hosts.get(its.name))}
+
+    def _is_stand_in(self, api: str) -> bool:
+        """By any name for this machine."""
+        given, trial = urlsplit(api), map(urlsplit, self.stand_ins())
+        return any((its.scheme, its.port) == (given.scheme, given.port) for its in trial)
+
+    def refuse_trial(self, command: str) -> None:
+        """For a change that cannot be undone."""
+        if any(map(self._is_stand_in, self.reached)):
+            raise WakemapError(
+                f"nothing is changed: the craft that `wakemap up` runs share {self.folder} with"
+                f" those at the hosts, so `{command}` would reach those too. Leave out --api to"
+                " change both, or try it on a fleet of its own: wakemap up trial --craft 4"
+            )
 
     def list_craft(self, local: Sequence[RunningCraft]) -> None:
         """Writes `running.json` for these and the craft that have hosts, or removes it for none."""

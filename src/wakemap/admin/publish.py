@@ -17,7 +17,10 @@ from wakemap.errors import WakemapError
 
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
 _NOT_CAUGHT_UP = "If %s is a restored copy, run `wakemap keys` before you hand out its files: %s"
-_ONLY_A_TRIAL = "{}. To tell only the craft that `wakemap up` runs here, give --api {}"
+_ONLY_A_TRIAL = (
+    "{}. To tell the craft that `wakemap up` runs here now, and those at the hosts by a later"
+    " command, give --api {}"
+)
 
 log = logging.getLogger(__name__)
 

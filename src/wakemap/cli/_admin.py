@@ -54,6 +54,7 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
     """
     with changing(folder, apis) as authority:
         crafts = {authority.find(name): name for name in names}
+        authority.refuse_trial("retire")
         for craft in crafts:
             authority.retire(craft)
         if stolen:
@@ -67,7 +68,7 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
     if authority.has_other_authorities():
         click.echo(
             "If one ran with --tls, have that certificate revoked. Wakemap's own clients refuse"
-            " it, but browsers and other programs cannot tell."
+            " it if they have ca.pem, but browsers and other programs cannot tell."
         )
     if stolen:
         click.echo("A batch that only retired craft hold is lost. That takes three of them.")
@@ -95,6 +96,7 @@ def discard(folder: Path, names: tuple[str, ...], late: bool, apis: tuple[str, .
     """
     with changing(folder, apis) as authority:
         crafts = {authority.find(name): name for name in names}
+        authority.refuse_trial("discard")
         away = ", ".join(
             crafts[c] for c in sorted(discarding.out_of_reach(authority, crafts.keys()))
         )
@@ -161,16 +163,16 @@ def name(
         raise click.UsageError("give ID and NAME, or ID and --remove, or neither to list the names")
     with changing(folder, apis) as authority:
         if pattern is not None:
-            for each in _meant(authority, apis, pattern, remove):
+            for each in _meant(authority, pattern, remove):
                 authority.name_pattern(each, name)
     lines = [f"{id_}  {text}" for id_, text in authority.roster().pattern_names.items()]
     click.echo("\n".join(lines) or "No pattern has a name.")
 
 
-def _meant(authority: Authority, apis: tuple[str, ...], given: str, remove: bool) -> list[str]:
+def _meant(authority: Authority, given: str, remove: bool) -> list[str]:
     """The ids to change. A name stays under the id that it was given to, whatever that merges into.
     With no craft running, nothing can be checked."""
-    urls = apis or [craft.api for craft in authority.listed_craft()]
+    urls = list(authority.reached)
     if not urls:
         return [given]
     ca = None if authority.has_public_certificates else authority.ca
