@@ -6,4 +6,7 @@ Found by an independent model that tested the fixes to the administrator's comma
 
 **Fix.** A retired craft answers the authority's signed call for its batches, whatever its roster has besides. If the carry fails, the command says so, and advises keeping the disk.
 
+The test first passed without the fix, which showed a second fault. Given the retired craft's `--api`, the command took the discard back from it, and sent it to the fleet.
+A craft that is shut out no longer counts as proof that the fleet still has a discard.
+
 **Test.** `test_a_retired_craft_hands_over_again_to_a_restored_fleet`, with `withdraws`.

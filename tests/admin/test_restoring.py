@@ -344,3 +344,4 @@ def test_a_retired_craft_hands_over_again_to_a_restored_fleet(
         run("retire", fleet.folder, "craft-003", "--stolen", *apis)
     assert ("done so again" in run("retire", fleet.folder, "craft-003", *apis)) != is_stolen
     eventually(lambda: staying.status()["measurements"] == 7 * (not is_stolen) + 5 * withdraws)
+    assert not Authority(fleet.folder).roster().discards

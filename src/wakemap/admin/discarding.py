@@ -32,10 +32,11 @@ def reconcile(authority: Authority, reached: Collection[Reply]) -> None:
     be a late one, so it is withdrawn if its craft has saved since."""
     mine = authority.roster()
     opened = {each: authority.open_roster(b64decode(each)) for each in {r.roster for r in reached}}
-    for name, generation in (mine.discards or {}).items() if reached else ():
+    spreading = [opened[reply.roster] for reply in reached if not mine.shuts_out(reply.craft)]
+    for name, generation in (mine.discards or {}).items() if spreading else ():
         craft = authority.find(name)
         own = next((reply for reply in reached if reply.craft == craft), None)
-        newest = max(opened.values(), key=lambda roster: roster.generation(craft))
+        newest = max(spreading, key=lambda roster: roster.generation(craft))
         if own and opened[own.roster].generation(craft) >= generation:
             if craft not in mine.retired:
                 authority.confirm_discard(craft)
