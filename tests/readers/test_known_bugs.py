@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import numpy as np
 from open_bugs import known, require
-from readers.sentences import T
+from readers.sentences import T, vdm
 from readers.test_coarse_tracks import bare, misses
 from readers.traffic import as_file, as_pipe, held, lines_of, sailing
 
@@ -51,3 +51,19 @@ def test_rows_of_a_stopped_clock_are_not_taken_at_its_time(tmp_path):
     with suppress(SourceError):
         r = as_file(tmp_path, true.assign(time=true.time.clip(upper=T + 450))).reports
         assert abs(np.interp(r.east, true.lon, true.time) - r.t).max() < 10
+
+
+@known("a pipe's first sentence settles its kind for good")
+def test_a_pipes_table_is_read_after_a_stray_sentence():
+    lines = lines_of(sailing())
+    require(rows := len(as_pipe(lines)))
+    with suppress(SourceError):
+        assert len(as_pipe([vdm(), *lines])) == rows
+
+
+@known("small numbers in a column named t pass for seconds")
+def test_milliseconds_from_zero_are_not_taken_for_seconds(tmp_path):
+    frame = bare(sailing([90], every_s=0.5, for_s=100))
+    frame = frame.assign(t=1000 * (frame.time - T)).drop(columns="time")
+    with suppress(SourceError):
+        assert misses(as_file(tmp_path, frame).reports, 90).max() < 0.1
