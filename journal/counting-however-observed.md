@@ -21,7 +21,9 @@ Release 0.7.0 ran on the first 30 of them. A width is the median margin, over th
 | The present | 13.0% | 0.9% | 98.3% | 100% | 1.07 | 1.02 |
 | `at` | 75.3% | 7.6% | 81.4% | 100% | 1.94 | 1.41 |
 
-**Left.** The four worst seeds for all time have AIS on a shift, in small water, beside a radar: 120006, 120009, 120057 and 120184. One reads 3.5 times the truth. The ratio of the kinds is the likely cause; it is not traced.
+The four worst seeds for all time had AIS on a shift beside a radar, and 120006 was worse than in 0.7.0. Hours with next to no vessels had made the radar seem to miss four in five. The hours may now only explain a difference away.
+The same bodies then give 0.6%, 2.6% and **4.5%**, and over 99% of margins hold. Those figures are no longer of fresh seeds.
+
 Every sensor of the sweep states its watch, and every vessel has AIS.
 
 ## Beside 0.7.0

@@ -13,3 +13,9 @@ def test_few_answers_are_a_quarter_off_and_margins_hold(first):
     assert {each.when for each in found} == {"present", "all", "at"}
     assert np.mean([each.is_off for each in found]) <= 0.03, sweep.table(found)
     assert np.mean([each.holds for each in found]) >= 0.93, sweep.table(found)
+
+
+@pytest.mark.long
+def test_ais_that_listens_only_in_a_lanes_quiet_hours_does_not_discount_its_radar():
+    found = [each.is_off for each in sweep.answers(120006) if each.when == "all"]
+    assert found and not any(found)

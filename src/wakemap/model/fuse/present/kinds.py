@@ -56,4 +56,5 @@ def in_the_same_hours(ratio: Floats, watched_s: Floats, seconds: Floats) -> Floa
     excess = -logs - np.log(busier)
     misfit = log_odds(tried) + logs + excess * (abs(excess - leeway / 2) < leeway)
     best = ((misfit / _ROUNDING) ** 2 + (_CORRECTIONS / _DOUBT) ** 2).argmin(axis=1)
-    return np.asarray(ratio * np.exp(_CORRECTIONS[best]))
+    # Hours may explain a difference away. Those with next to no vessels must not make one.
+    return np.asarray(ratio * np.exp(_CORRECTIONS[best])).clip(ratio.clip(max=1), ratio.clip(1))
