@@ -121,7 +121,8 @@ def test_a_whole_harbour_of_squares_keeps_its_water_through_many_breaks():
 def test_a_second_file_of_the_same_hours_may_go_to_another_craft():
     rows = reports(route(departures([8, 9, 32, 33, 56, 57])), every_s=60)
     fleet = observe(Fleet(), "first", NONE, (0, 62), 3600, source="file")
-    observe(fleet, "second", NONE, (0, 62), 3600, disc(MIDDLE / 2), source="file")
+    for elsewhere in MIDDLE / 2, MIDDLE / 4:
+        observe(fleet, "second", NONE, (0, 62), 3600, disc(elsewhere), source="file")
     for t in ends(0, 62, 3600):
         fleet.watch("second", seen(rows, t, 3600, disc()), t, 0, disc(), source="file")
     assert [each.state for each in fleet.map("all").patterns] == ["active"]
