@@ -145,3 +145,16 @@ def test_so_do_the_merged_days_of_a_sensor_that_states_no_watch():
     rows = rows[abs(rows[:, 0] % DAY_S - 11 * 3600) < 3600]
     fleet = Fleet().fold("craft", *cut(rows, 3600))
     assert gate(at(fleet, 11))["rightward"] == pytest.approx(24, rel=0.12)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="Only 512 stays have timetables.", raises=AssertionError, strict=True)
+def test_so_do_very_many_squares_beside_a_radar_that_is_always_on():
+    rows, fleet = reports(route(departures(range(24 * 12), 3)), every_s=100), Fleet()
+    wide = Squares(*map(tuple, np.indices((30, 30)).reshape(2, -1).tolist()))
+    for day in range(0, 24 * 12, 24):
+        observe(fleet, "craft", rows, (day + 10, day + 14), 4 * 3600, wide)
+        observe(fleet, "craft", rows, (day, day + 24), DAY_S, disc(MIDDLE / 4), source="radar")
+    if not 2 < (found := gate(at(fleet, 12))["rightward"]) < 20:
+        pytest.fail(f"{found} is farther from 3 than the hours explain")
+    assert found == pytest.approx(3, rel=0.25)
