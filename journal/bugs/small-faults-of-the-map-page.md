@@ -11,4 +11,5 @@ An independent model that tried the map in Chromium found these. The tests are i
 | **Show all** lost the hour. | The history held only the period. | `test_the_hour_comes_back_after_a_pick` |
 | A key of 40,000 characters ended the prompt for good. | It got 431 and not 401. The page now refuses it itself. | `test_a_huge_key_is_asked_for_again` |
 | A fleet that was never fed showed an alarm, and a low window no pattern. | The first now has a state of its own. The second has its lists beside the map. | `test_a_low_window_shows_a_pattern_and_an_unfed_fleet_no_alarm` |
+| A gate's Speed column was cut off. | Long margins could not wrap. | `test_a_long_name_leaves_room_for_a_gates_speeds` |
 | A lost craft's hatching looked like unwatched water, which was faint at night. | The first is now crossed, and the second brighter. | None |

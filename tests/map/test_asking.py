@@ -105,6 +105,8 @@ def test_a_vessel_in_unwatched_water_is_not_judged(page, fleet):
 
 def test_a_long_name_leaves_room_for_a_gates_speeds(page, fleet):
     alter(page, "patterns", lambda reply: reply["patterns"][0].update(name="Northbound" * 6))
+    long_margins = dict.fromkeys(("leftward", "rightward"), (0.812, 0.917))
+    alter(page, "gate", lambda reply: reply.update(margins=long_margins))
     open_map(page, fleet)
     ask(page, "cross a line", (4000, 5000), (4000, 3200))
     expect(page.locator("#probe")).to_contain_text("Northbound")

@@ -22,7 +22,7 @@ function counts(reply, sides, who, meaning) {
     "table",
     "tally",
     el("thead", "", row("th", "", "Pattern", ...sides.map(([heading]) => heading), "Speed")),
-    el("tbody", "", row("td", "", "All traffic", ...figures(reply), ""), row("td", "quiet", "95% margin", ...sides.map(([, , margin]) => range(margin)), "")),
+    el("tbody", "", row("td", "", "All traffic", ...figures(reply), ""), row("td", "quiet margins", "95% margin", ...sides.map(([, , margin]) => range(margin)), "")),
     ...common.map((own) => el("tbody", "", row("td", "", who(own.pattern, null), ...figures(own), knots(own.speed)))),
   );
   const partly = el("p", "", el("strong", "", `Only ${percent(reply.watched)} of it was watched. `), "The rest may have more traffic.");

@@ -12,6 +12,7 @@ const STALE_S = 300;
 const CELL_PX = 10;
 const MOST_ACROSS = 120;
 const HATCH_PX = 11;
+const CHEQUER_PX = 6;
 const ROUNDING_PX = 2;
 const DECADES = 2; // The shades span a hundredfold of density.
 const PEAK = 2; // About the busiest hour's traffic, over the long run's.
@@ -150,7 +151,7 @@ export class Water {
 
   #drawWatched(context, sheet) {
     const known = this.#known(sheet);
-    Object.assign(context, { fillStyle: paint("--unknown") }).fillRect(0, 0, sheet.size.x, sheet.size.y);
+    Object.assign(context, { fillStyle: context.createPattern(chequer(), "repeat") }).fillRect(0, 0, sheet.size.x, sheet.size.y);
     if (known) context.clearRect(known.min.x, known.min.y, known.getSize().x, known.getSize().y);
     const regions = { unwatched: new Path2D(), stale: new Path2D() };
     for (const [cell, rectangle] of this.#cells(sheet)) regions[this.#state(cell)]?.rect(...rectangle);
@@ -181,6 +182,15 @@ export class Water {
       label(context, `${age(this.#fleet.secondsSince(this.#grid.last_watched[cell]))} ago`, x + width / 2, y + height / 2, colour, halo);
     }
   }
+}
+
+/** An even grey would look like a density. */
+function chequer() {
+  const tile = new OffscreenCanvas(2 * CHEQUER_PX, 2 * CHEQUER_PX);
+  const context = Object.assign(tile.getContext("2d"), { fillStyle: paint("--unknown") });
+  context.fillRect(0, 0, tile.width, tile.height);
+  for (const at of [0, CHEQUER_PX]) context.fillRect(at, at, CHEQUER_PX, CHEQUER_PX);
+  return tile;
 }
 
 const isShaded = () => Boolean(address.get("density"));
