@@ -128,4 +128,4 @@ def test_status_says_when_each_receiver_last_heard_anything(lan):
 
 def test_a_craft_whose_packets_come_but_no_news_of_it_has_a_row(capsys):
     print_table([{"name": "craft-001", "retired": False, "news_age_s": None, "link_loss": 0.8}])
-    assert capsys.readouterr().out.split()[-5:] == ["craft-001", "never", "80%", "?", "?"]
+    assert capsys.readouterr().out.split()[-6:] == ["craft-001", "never", "80%", "?", "?", "?"]
