@@ -6,4 +6,4 @@ An independent model that tested the clients found it. Twelve bursts of 1,500 gr
 
 **Fix.** The craft gives memory back whenever a hundred fewer connections are open. The same bursts now level off at 175 to 205 MB. What stays is not traced. It costs one `malloc_trim` for each hundred.
 
-**Test.** `node/test_crowds_of_callers.py`.
+**Test.** `node/test_crowds_of_callers.py`. Its real craft kept under 60 MB in two runs, and more in a third. So the bug is partly open, and that test may fail.

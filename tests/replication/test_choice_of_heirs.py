@@ -61,3 +61,14 @@ def test_an_heir_that_has_booted_is_not_sent_its_pieces_again(monkeypatch):
     lost.clear()
     assert s.clock.run_until(lambda: s.heirs(s.origin), 10)
     assert sum(map(len, sent)) < 16 * 4000  # It may have trimmed the last few.
+
+
+def test_a_radio_that_has_left_is_no_longer_written_to():
+    s, written = Script(5, all_in_range), []
+    s.retire_all([s.origin])
+    s.wait(5)
+    s.partition([s.origin])
+    s.wait(30)
+    s.network.drops = lambda _, __, message: written.append(type(message))
+    s.wait(10)
+    assert wire.Bequest not in written
