@@ -25,6 +25,21 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [Sharing AIS out by water](owned-water.md) | One feeder sends each square's reports. |
 | [Deterministic simulation of the replication core](simulation.md) | How the rules of saving are tested. |
 
+## The rules that 0.8.0 changed
+
+| Entry | In short |
+|---|---|
+| [Pages for good](pages-for-good.md), and [every cap](caps.md) | No list of boots is deleted, and reads never lose a head that they have shown. |
+| [A ledger that is written anew](a-ledger-written-anew.md) | A failing disk costs time, and not the ledger. |
+| [What a row stands for](what-a-row-stands-for.md), [each route's hours](each-routes-hours.md) and [the sweep](counting-however-observed.md) | Vessel time and watched time are taken over the same looks and hours. |
+| [Vouching by watches](vouching-by-watches.md) | A report is left only to an owner that has saved that water. |
+| [Holding velocities to positions](holding-velocities-to-positions.md) | What the positions contradict is refused. |
+| [Dating a discard](dating-a-discard.md) | A row is judged as it is folded. |
+| [A duty spent evenly](a-duty-spent-evenly.md) | Keys and hand-overs await their turn. |
+| [What the fixes cost](what-the-fixes-cost.md) | Old and new, timed in turn. |
+
+`reports/` has the reports of the independent models that tested this release and its fixes, with their leads and their verdicts on changed tests. Their scripts are not kept.
+
 ## Today's design in detail
 
 These pages have the rules, constants and methods that the manual leaves out. Unlike the entries, they are kept up to date.

@@ -1,54 +1,61 @@
-# What is open after 0.7.0
+# What is open in 0.8.0
 
-This is the working list for whoever carries on. [Known issues](../docs/known-issues.md) has the open bugs; this page adds the order, the leads,
-and what has not been run. Delete each line as it is done.
+This is the working list for whoever carries on. [Known issues](../docs/known-issues.md) has the open bugs with their tests; this page adds the order, the leads,
+and what has not been run. K numbers are those of the list of 0.7.0's known bugs. Each of the [testers' reports](reports/) ends with more leads. Delete each line as it is done.
 
-## Patches that await a whole CI
+## Worse than in 0.7.0
 
-| Patch | What it does | Still to do |
-|---|---|---|
-| [Patrols and power cuts](patches/patrols-and-power-cuts.patch) | 300 real patrols reach 60 to 62 kbit/s and 10.5 s. A modelled power cut takes 33 s. It mends the slow change of key, tangle 88433 and the overloaded bridge | Mutants, `chaos/test_limits.py`, fresh storms, and a second reader for its kinder ageing |
-| [Fewer rules of saving](patches/fewer-rules-of-saving.patch) | It removes 88 lines, and `status` names a waiting fork | Every test, since its last merge |
-| [Clients among patrols](patches/clients-among-patrols.patch) | It is the independent check for moving craft | Run it with 300. On radios, the checker takes `on_air` of `/v1/status` for a shared answer. The manual lacks that field |
-| [Early rows lose the choice](patches/early-rows-lose-the-choice.patch), and [a test](patches/a-test-of-crowded-lanes.patch) | Radars without ids read 0.87 of the truth, for 0.80 | Try a wider gate, and score every world |
+| What | Lead |
+|---|---|
+| Two unnamed sensors with the same ids read 0.05 of their vessels, for 0.50 (K40) | Untraced. It came with [the new weights](what-a-row-stands-for.md) |
+| Craft that overhear a retirement are silent for 40 to 114 s, for 11 to 15 | `group.py` awaits a key for `_AWAIT_KEY_S * _slow`, though no holder is heard any more |
+| A hand-over under a duty takes 51 to 55 s, for 14 to 18 | A retired craft sends no frames, so `Bursts` gets no echo |
+| A retirement on a young line at 1% takes 43 to 61 s, for 3. It has no test | Each question awaits the lengthened beat. `retire_under_duty` also takes up to 57 s |
+| Pages grow for ever, and pieces while a roll call or a hand-over is open | [Pages for good](pages-for-good.md) |
+| Joined craft differ while none in reach has the pages. Storm 200144 fails so, 1 of 300 fresh ones | The same |
+| On radios the worst delay is about 2 s longer | [Untraced](what-the-fixes-cost.md) |
 
-## Wrong answers that have a fix left to try
+## Losses and doubles that have a fix left to try
 
-No speed work has begun, because of these. [Its plan](reads-from-a-sheet.md) is ready.
+- **The store:** keep every record that checks out, and read `ledger.damaged*` again ([what it needs](a-ledger-written-anew.md#left)). The driver still takes an exception of the core for a bad packet.
+- **Saving:** K2 and K3 are only partly mended; a mend could count the rows of a piece that all lack. One rollback with many repeats leaves rows off the map. K1, K5, K9, K17 and K18 were not tried.
+  An heir can call `invalid` a call that only the retired disk has. A mend whose pages exceed 2.4 MB cannot be sent.
+- **`feed`:** K6, K7, K8 and K13. [The claims of pipes](bugs/a-slow-pipe-counts-twice.md) lost rows and were taken back. A damaged backlog log loses its unsent tail. A replay's backlog escapes `discard`.
+- **Discards:** a forgotten one returns by gossip or after `--late`; feeding again undoes one; a retired craft's calls miss the map after an unconfirmed one ([leads](dating-a-discard.md)). K11, K12 and K43.
+  The simulation has no discards with calls in flight.
 
-- [A radar without ids counts too few vessels](bugs/radar-counts-too-few.md).
-- One mix of wrong clocks in thirty is misread. Mix 117448 passed before the last rules. One lead is at the end of [dating once](dating-once.md).
-- One real `overlap` fleet had 1.67 times a central counter's error, for a goal of 1.5. That is untraced.
+## Security
 
-78 of 87 worlds are exact, for a goal of 80, and [a dozen more designs](swaps-and-slices.md) gained nothing.
+K77 to K85 were not tried. K86 is half mended. A slow clock keeps a leaked key, clients without `ca.pem` trust a stolen craft, and `demo` gives its key to the browser as an argument.
 
-## Untraced
+## Wrong answers
 
-- The outside script `duty_cycle` saved 45 and 46 of 300 on busy cores, and 299 once. Before the duty's account was kept on disk, it saved 261 to 272. Saved airtime may overrun that radio's bursts.
-- `client/test_window.py`'s test of one slow save timed out in one CI run of two. Its mock refuses a call that is 0.1 s out of turn, which a busy machine may cause.
-- In `chaos restarts` on radios, with a draft of the first patch, a disk grew by 97% in the second half.
-- Scoring New York's next half hour had not ended after 17 minutes on a busy machine, where 0.6.0 took three.
-- Storm 84539 failed once on a draft, and on no commit that was tried since.
+- The sweep has 0.6% of all time's answers over a quarter off, 2.6% of the present's and 4.5% of `at`'s, for an aim of 3%. The last change was made on those same seeds.
+- `overlapping_sensors_add_up`: the same vessels give nearly equal cells in several streams. A timetable after the clocks change needs a time zone.
+- A pattern's `vessels` at an unwatched hour is an unmarked guess. Over 512 part-time squares lose their hours. A half-deaf owner's lane reads 30 for 41. `--as-new` after an upgrade probably halves `vessels`.
+- K15 is mended but for narrow, crowded lanes. K16, K20, K21, K31 to K33, K37, K38, K44 and K49 were not tried.
+- Readers: clock faults that only warn, multicast from anyone, and two guesses that latch (`take_positions`, and a pipe whose first line is NMEA).
+- `Operator.watch` never announces a finished stream. `--at "Monday 08:00-09:00"` means 17:00. An empty map's NetCDF has `time` 0. The cause of the pattern that once left the list is unknown.
 
-## Not run on the final code
+## Waits
 
-- The independent check of 300 moving craft, a newcomer's trial of the rewritten guide, and any benchmark of 300 or 1,000 craft.
-- 2,000 fresh storms: `python -m wakemap.lab.dst --seed 94000-95999` takes 70 core-minutes. 1,600 ran on three drafts, and the one that failed is mended.
-- The outside scripts at one commit. `saved stuck`, `answers` and `feed found` each passed on a late draft.
-- The main job, from a wheel and from git, and the README's commands on two cores.
-- Five runs of the newest fleet tests on a busy machine, and a second reading of the tests that changed last.
-- `python tests/released/record.py 0.7.0`, which must be run before a format next changes.
+Added craft (its proof is in [the waits](details/promises.md)), repeated calls that jam radios, restored radios, K53, K54, K58, K60 to K66, K68 and K70 to K76. K51, K52 and K59 are mended only in the model.
+What is left of [the patch for patrols](patches/patrols-and-power-cuts.patch) mends no bug.
 
-Fresh seeds begin at 120000 for worlds, and at 102000 for storms beyond those above.
+## Tests
 
-## Sizes
+- **No expected failure yet:** K1, K5, K8's two ledgers, K9, K18, K20, K30 to K33, K37 to K39, K46, K49, K53, K54, K60, K61, K63 to K65, K68, K70 to K76, K80, K82 to K84, and the items above that known issues gives no test.
+- **Judged weaker, and not yet restored:** `lab/sums.py` copies the model's weights, so it shares their faults. `test_hand_over.py` dropped its case without a checkpoint. The shared-port test names the broadcast address.
+  The storms' memory bound, their last save and `test_relay.py` were changed after failures. `test_openapi.py` no longer needs a cut-off craft's 503.
+- The outside scripts that made pages by a feed for each batch no longer reach the rules of pages. `full_keeper_blocks_anothers_reads` passes only [as adapted](patches/adapted-bug-scripts-0.8.0.patch).
+- K89 to K104 and the documents' contradictions are untouched. Tests that skip by themselves, as for CDO and `analyzerjs`, still do so in CI.
 
-| | Now | Aim |
-|---|---|---|
-| Lines outside `lab/`, after 1,100 were moved into it | About 47,500 | 39,000 |
-| `model/` | About 10,870 | 8,912 |
-| `replication/saving/`; the aim allows for 90 lines that only moved | About 2,510 | 2,412 |
-| Lines cut from the feeder | 834 | 1,000 |
-| Words in `docs/`, after 16,000 were moved to `details/` | About 14,100 | 12,000 |
+## Not run on this code
 
-Several searches found almost no dead or repeated code, so only features are left to remove.
+- All the outside scripts at one commit, and their controls. Most ran once, on the commit of their fix.
+- 2,000 fresh storms, any fleet of 300, the main job, and the README's commands on two cores.
+- Every kind of world beside 0.7.0: 29 standing kinds ran on one seed, before the change for K15. So the figures in `docs/accuracy.md` and `docs/benchmarks.md` are mostly 0.7.0's.
+- The one property test of a traffic as a file, a pipe, a live source and through each client. Five runs of every new fleet test on a busy machine.
+- A tester for the last fixes of discards, of counting and of times cut to the minute.
+
+Fresh seeds begin at 121000 for worlds, and at 201000 for storms.
