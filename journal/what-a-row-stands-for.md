@@ -25,6 +25,7 @@ All are within a tenth in `tests/model/test_looks.py`.
 - *A sweep's own weight.* A polygon that moved had its own formula for the vessels that it came over. The look makes that needless, and it is gone.
 - *Dead reckoning with the margin for noise* was a wrong guess. A vessel that was 20 m outside the last disc passed for in sight, paid for four turns, and set the pace of all others: the lane read 22 for 10. The test is now exact.
 - *Any rows that lie apart are scans* was another. One stray fix of each ferry, ten minutes apart, weighed 600 s, and doubled a file's vessels. The test of `score --ahead` showed it. Scans must now hold several rows, or end their watch.
+- *A scan takes at most five seconds* was a third. A radar that took ten over each of two waters showed neither a gap nor a look, and read a tenth. With no gap known, a watch of up to 30 s that has no vessel twice is one look.
 
 **What cannot be known.** A few rows at the end of a long watch may be one slow scan, or the first vessels of a fast sensor. So a long look is believed from the second such batch. A source that has shown no gap is believed at once, of several scans or of one of up to 30 s.
 

@@ -152,3 +152,14 @@ def test_a_moving_radar_may_follow_one_vessel_faster_than_it_scans():
         own = own[(own[:, 0] == t) | (own[:, 5] == own[:, 5].max())]
         fleet.watch("craft", own, t, 10, disc(MIDDLE + t % 700))
     assert fleet.vessels() == pytest.approx(10, rel=0.1)
+
+
+def test_a_slow_turn_over_each_of_two_waters_is_one_look():
+    places, fleet = [MIDDLE, MIDDLE + 10_000j], Summed()
+    rows = reports(
+        *(route(departures(range(-1, 1)), z) for z in places), every_s=10, in_scans=False
+    )
+    for t in ends(0, 0.2, 10):
+        for water in map(disc, places):
+            fleet.watch("craft", seen(rows, t, 10, water), t, 10, water)
+    assert fleet.vessels() == pytest.approx(20, rel=0.1)

@@ -158,6 +158,8 @@ class _Pace:
         for scan in scans:
             if scan[-1][0] - scan[0][0] > _SCAN_S or len({key for _, key in scan}) < len(scan):
                 shown_s = 0
+        if watch and not (watch.ais or self.gap_s or shown_s) and len(set(tracks)) == len(tracks):
+            shown_s = watch.seconds * (watch.seconds <= _PAUSE_S)
         is_plain = (min(times) == end_t and shown_s <= _PAUSE_S) or 2 < len(scans) <= len(times) / 2
         is_sure = is_plain and len(times) >= _FULL_SCAN and not self.gap_s
         self.look_s = shown_s if is_sure else min(shown_s, self.shown_s)

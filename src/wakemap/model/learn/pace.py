@@ -64,6 +64,9 @@ class Pace(msgspec.Struct):
         stated = rows.watch or (len(t) > len(first) and _SCAN_S < look_s <= present.GAP_S)
         if not (stated and once and (rows.t - t[first][scan]).max() <= _SCAN_S):
             look_s = 0.0
+        if rows.watch and not (rows.watch.ais or self.gap_s or look_s):  # One slow turn of a radar.
+            is_turn = len(np.unique(np.asarray(rows.track))) == len(t)
+            look_s = rows.watch.seconds * (is_turn and rows.watch.seconds <= present.PAUSE_S)
         plain = (t[0] == end_t and look_s <= present.PAUSE_S) or 2 < len(first) <= len(t) / 2
         at_once = plain and len(t) >= present.MAJORITY_ROWS and not self.gap_s
         self.last, self.look_s = (end_t, look_s), look_s if at_once else min(look_s, was_s)
