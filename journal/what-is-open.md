@@ -13,6 +13,8 @@ and what has not been run. K numbers are those of the list of 0.7.0's known bugs
 | A retirement on a young line at 1% takes 43 to 61 s, for 3. It has no test | Each question awaits the lengthened beat. `retire_under_duty` also takes up to 57 s |
 | Pages grow for ever, and pieces while a roll call or a hand-over is open | [Pages for good](pages-for-good.md) |
 | Joined craft differ while none in reach has the pages. Storm 200144 fails so, 1 of 300 fresh ones | The same |
+| 1,000 forecasts take 2.1 s, for 0.6, in one run on busy cores | They now always sail 1,200 s |
+| One of three `harbour` worlds lost its exact patterns | It came with the change for K15 |
 | On radios the worst delay is about 2 s longer | [Untraced](what-the-fixes-cost.md) |
 
 ## Losses and doubles that have a fix left to try
