@@ -20,6 +20,7 @@ and what has not been run. K numbers are those of the list of 0.7.0's known bugs
 ## Losses and doubles that have a fix left to try
 
 - **The store:** keep every record that checks out, and read `ledger.damaged*` again ([what it needs](a-ledger-written-anew.md#left)). The driver still takes an exception of the core for a bad packet.
+  A move to another disk looks like a removal, so the craft goes on at the old path.
 - **Saving:** K2 and K3 are only partly mended; a mend could count the rows of a piece that all lack. One rollback with many repeats leaves rows off the map. K1, K5, K9, K17 and K18 were not tried.
   An heir can call `invalid` a call that only the retired disk has. A mend whose pages exceed 2.4 MB cannot be sent.
 - **`feed`:** K6, K7, K8 and K13. [The claims of pipes](bugs/a-slow-pipe-counts-twice.md) lost rows and were taken back. A damaged backlog log loses its unsent tail. A replay's backlog escapes `discard`.
@@ -37,18 +38,19 @@ K77 to K85 were not tried. K86 is half mended. A slow clock keeps a leaked key, 
 - A pattern's `vessels` at an unwatched hour is an unmarked guess. Over 512 part-time squares lose their hours. A half-deaf owner's lane reads 30 for 41. `--as-new` after an upgrade probably halves `vessels`.
 - K15 is mended but for narrow, crowded lanes. K16, K20, K21, K31 to K33, K37, K38, K44 and K49 were not tried.
 - Readers: clock faults that only warn, multicast from anyone, and two guesses that latch (`take_positions`, and a pipe whose first line is NMEA).
+- Under Hour, the map's list shows shares of all time (`legend.js`).
 - `Operator.watch` never announces a finished stream. `--at "Monday 08:00-09:00"` means 17:00. An empty map's NetCDF has `time` 0. The cause of the pattern that once left the list is unknown.
 
 ## Waits
 
-Added craft (its proof is in [the waits](details/promises.md)), repeated calls that jam radios, restored radios, K53, K54, K58, K60 to K66, K68 and K70 to K76. K51, K52 and K59 are mended only in the model.
+Added craft ([the proof](details/promises.md) holds only where the origin's bundle lacks the keeper), repeated calls that jam radios, restored radios, K53, K54, K58, K60 to K66, K68 and K70 to K76. K51, K52 and K59 are mended only in the model.
 What is left of [the patch for patrols](patches/patrols-and-power-cuts.patch) mends no bug.
 
 ## Tests
 
 - **No expected failure yet:** K1, K5, K8's two ledgers, K9, K18, K20, K30 to K33, K37 to K39, K46, K49, K53, K54, K60, K61, K63 to K65, K68, K70 to K76, K80, K82 to K84, and the items above that known issues gives no test.
 - **Judged weaker, and not yet restored:** `lab/sums.py` copies the model's weights, so it shares their faults. `test_hand_over.py` dropped its case without a checkpoint. The shared-port test names the broadcast address.
-  The storms' memory bound, their last save and `test_relay.py` were changed after failures. `test_openapi.py` no longer needs a cut-off craft's 503.
+  The storms' memory bound, their last save and `test_relay.py` were changed after failures. [Their reader](reports/last-fixes.md) accepts the last two. The bound needs only 1 kB a name, not 8; `may_refuse`, `test_years.py` and `test_tails.py` are weaker than in 0.7.0. `test_openapi.py` no longer needs a cut-off craft's 503.
 - The outside scripts that made pages by a feed for each batch no longer reach the rules of pages. `full_keeper_blocks_anothers_reads` passes only [as adapted](patches/adapted-bug-scripts-0.8.0.patch).
 - K89 to K104 and the documents' contradictions are untouched. Tests that skip by themselves, as for CDO and `analyzerjs`, still do so in CI.
 

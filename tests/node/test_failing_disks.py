@@ -221,3 +221,14 @@ def test_old_files_take_nothing_once_a_new_database_may_have_its_name(store, fol
     store.commit(LATER)
     store._close()
     assert boot(folder) == (joined(*COMMITS, LATER), False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a removal")
+def test_all_that_is_confirmed_is_in_a_folder_that_was_moved_to_another_disk(store, folder):
+    moved, confirmed = shutil.copytree(folder, folder.with_name("moved")), joined(*COMMITS)
+    shutil.rmtree(folder)
+    with suppress(OSError):
+        store.commit(LATER)
+        confirmed |= LATER
+    store._close()
+    assert boot(moved)[0] == confirmed
