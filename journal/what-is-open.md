@@ -10,7 +10,7 @@ and what has not been run. K numbers are those of the list of 0.7.0's known bugs
 | Two unnamed sensors with the same ids read 0.05 of their vessels, for 0.50 (K40) | Untraced. It came with [the new weights](what-a-row-stands-for.md) |
 | Craft that overhear a retirement are silent for 40 to 114 s, for 11 to 15 | `group.py` awaits a key for `_AWAIT_KEY_S * _slow`, though no holder is heard any more |
 | A hand-over under a duty takes 51 to 55 s, for 14 to 18 | A retired craft sends no frames, so `Bursts` gets no echo |
-| A retirement on a young line at 1% takes 43 to 61 s, for 3. It has no test | Each question awaits the lengthened beat. `retire_under_duty` also takes up to 57 s |
+| A retirement on a young line at 1% takes 43 to 61 s, for 3. It has no test | Each question awaits the lengthened beat. `retire_under_duty` also takes up to 57 s, and once missed its 70 s on busy cores |
 | Pages grow for ever, and pieces while a roll call or a hand-over is open | [Pages for good](pages-for-good.md) |
 | Joined craft differ while none in reach has the pages. Storm 200144 fails so, 1 of 300 fresh ones | The same |
 | 1,000 forecasts take 2.1 s, for 0.6, in one run on busy cores | They now always sail 1,200 s |
@@ -56,7 +56,7 @@ What is left of [the patch for patrols](patches/patrols-and-power-cuts.patch) me
 
 ## Not run on this code
 
-- All the outside scripts at one commit, and their controls. Most ran once, on the commit of their fix.
+- All the outside scripts at one commit, and their controls. On two late commits, 203 of the 208 cases of `keep`, `count`, `rows`, `admin`, `heal` and `serve` passed once, and all 63 of `saved`, `stuck` and `answers`.
 - 2,000 fresh storms, any fleet of 300, the main job, and the README's commands on two cores.
 - Every kind of world beside 0.7.0: 29 standing kinds ran on one seed, before the change for K15. So the figures in `docs/accuracy.md` and `docs/benchmarks.md` are mostly 0.7.0's.
 - The one property test of a traffic as a file, a pipe, a live source and through each client. Five runs of every new fleet test on a busy machine.
