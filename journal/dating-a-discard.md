@@ -37,30 +37,29 @@ My first rule folded every such call in the roster's generation, and only counte
 and the next four passed for good: 800 bad rows of 1,000, in the new test.
 
 A craft's clock that stands still while it is off used to take as many seconds of a good backlog. So the craft now also notes what its sensors' clocks said when it heard,
-and after a reboot believes the clock by which more time has passed. That helps only if a sensor had called in that boot.
+and after a reboot believes the clock by which more time has passed. A sensor that had not called in that boot is taken to have agreed with the craft, so one whose clock is fast lets that much bad backlog through.
 
-## A discard that the whole fleet has forgotten
+A replay's rows have no ages, since those would date them now. Its batches say `waited_s` instead, which serves only here.
 
-Restored craft add good rows to the sums that hold the bad ones. Neither sending the discard nor holding it back is then exact.
+[A discard that the whole fleet has forgotten](a-discard-that-returns.md) has an account of its own.
 
-| Option | Verdict |
-|---|---|
-| Refuse every command until `--late` is given | No. Revoking a key or retiring a stolen craft would then cost good rows |
-| Never send it again | No. The manual's order, with `keys` before the craft can save, is exact, and would stop being so |
-| Restored craft save nothing until a command has come | No. The administrator's machine is needed only for changes |
-| Rebuild the head from the piece of the restored boot | Not built. It would be exact for one boot without guests, but it changes a body without a batch, which is what made relearning fail |
-| **Send it unless the craft has saved since; otherwise withdraw it, do the rest, and say so** | Chosen. The administrator can still discard both, and nothing could bring good rows back |
+## What cannot be mended
 
-The craft's own word counts if it answers: its disk notes its first fold after a restore. Otherwise the others name the last boot in which it saved, and the folder knows which boots it had had by the discard.
-The first rule went by when the batches came, which [a craft that catches up cannot tell](bugs/discard-falsely-called-undone.md). A restored folder has only that rule, and may withdraw a discard without need.
+Each argument gives two runs in which every craft has the same state and gets the same messages, but which need different maps.
+
+**A backlog after both machines have lost the time (K43).** The feed's machine reads a row 100 s after its boot, and has never reached the craft. The craft hears of the discard 200 s after its own boot. Both then lose power, and the feed sends the row.
+If they had booted together, the row came first. If the feed's machine had booted 150 s later, the discard did. Neither has a wall clock, and no message passed, so both disks are the same in the two runs. The row is learned.
+
+**`--late` (K12).** [Two proofs](late-discards.md#no-late-discard-is-always-exact) show that no late discard is always exact, one from clocks and one from bounded state. Whole boots since the command could now be spared, and so could a backlog.
+That is not done, since the command promises to take all until the craft hears, and its user may mend the sensor in that time.
+
+**Three stolen copies (K11).** Three craft beyond a cut must save a batch, and only they hold it. All are then stolen, with their keys. In one run they offer the batch as it was saved. In the other nothing was saved,
+and the thief has fed them the same rows. The rest of the fleet sees the same bytes, and must refuse them in the second run. Retiring any one of the three without `--stolen` counts the batch.
 
 ## What is left
 
-- A craft whose copy or bundle has the discard spreads it when it starts, and it is then a late one. So is a discard of a restored craft that saves out of everybody's reach.
-  Only the rebuilt head above would mend these.
-- A file that is fed again after a restore brings its discarded rows back, since they have no age. The `saved` reply would have to name the generation, and the feed's ledger keep it.
 - A discard of 0.7.0 has no date in the roster, nor has one of 0.6.0 from a machine without a steered clock. After a lost disk its backlog is learned.
-- A call without `age_s` that is refused, and repeated after the discard, cannot be told from a new one.
+- A call with neither `age_s` nor `waited_s` that is refused, and repeated after the discard, cannot be told from a new one.
 
 ## The price
 

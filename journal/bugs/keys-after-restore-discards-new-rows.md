@@ -4,6 +4,6 @@ Found by an independent model that tested the operator's commands. It took 5,000
 
 **Cause.** Every command handed over the folder's discards, also one that the restored craft had forgotten.
 
-**Fix.** A command withdraws such a discard if its craft has saved since, and says so. [The design, its cost, and what is left.](../dating-a-discard.md)
+**Fix.** The craft keeps what it has saved since. [The design, its cost, and what is left.](../a-discard-that-returns.md)
 
-**Test.** `test_keys_repeats_a_discard_after_a_restore_unless_that_takes_later_rows`, in `tests/admin/test_discarding.py`.
+**Test.** `test_keys_repeats_a_discard_after_a_restore_and_takes_no_later_row`, in `tests/admin/test_discarding.py`.

@@ -7,6 +7,7 @@ until the next command takes them in. No retirement, discard or dropped key is e
 import zlib
 from collections.abc import Callable, Iterable
 from functools import reduce
+from math import inf
 from typing import Annotated, NamedTuple
 
 from msgspec import UNSET, Meta, msgpack
@@ -43,11 +44,11 @@ def join(newer: Roster, other: Roster) -> Roster:
         elif generation == generations[name] and own and moment:
             if own._replace(confirmed=moment.confirmed) == moment:
                 moments[name] = own if own.confirmed else moment
-            elif (later := max(own, moment, key=lambda its: its.t)).confirmed:
-                moments[name] = later  # A restored craft has begun this generation again.
-            else:
-                generations[name] += 1  # Two commands. Its craft must hear of the later one.
-                del moments[name]
+            else:  # Two commands. Its craft must hear of the later one, unless it has said so.
+                moments[name] = max(own, moment, key=lambda its: (its.t, its.name))
+                generations[name] += not moments[name].confirmed
+                if moments[name].t == -inf:  # Either may be that.
+                    del moments[name]
 
     makings = (other.makings or {}) | (newer.makings or {})
     revocations = *(newer.revoked_before_ms or {}).items(), *(other.revoked_before_ms or {}).items()

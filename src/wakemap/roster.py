@@ -20,6 +20,22 @@ class Moment(NamedTuple):
     """The craft itself has told a command that it had the discard."""
     craft_t: float | None = None
     """The same moment by the craft's clock, or by its fellows' if it was out of reach."""
+    round: int | None = None
+    """Of the craft's last boot by then, if it answered."""
+    feeds: tuple[tuple[int, int, int], ...] = ()
+    """The stream and serial of its last few feeds by then, and the last call of each."""
+
+    @property
+    def name(self) -> str:
+        return f"{self.boot} {self.uptime_s:.6f}"
+
+    @property
+    def fleet_t(self) -> float:
+        return self.t if self.craft_t is None else self.craft_t
+
+    def names(self, stream: int, serial: int, number: int) -> bool:
+        """Whether that call is known to have come before the discard."""
+        return any(feed[:2] == (stream, serial) and number <= feed[2] for feed in self.feeds)
 
     @property
     def t(self) -> float:

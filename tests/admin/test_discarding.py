@@ -127,13 +127,13 @@ def test_a_discard_that_one_copy_has_seen_confirmed_is_still_one_discard(tmp_pat
     assert (both.generation(0), both.has_confirmed_discard(0)) == (1, True)
 
 
-def copy_while_off(fleet, source, target):
+def copy_while_off(fleet, source, target, starting=3):
     for each in range(3):
         fleet.kill(each, signal.SIGTERM)
     for part in "data", "bundles":
         shutil.rmtree(target / part, ignore_errors=True)
         shutil.copytree(source / part, target / part)
-    for each in range(3):
+    for each in range(starting):
         fleet.start(each)
     for each in range(3):
         Caller(fleet.running, each).status()
@@ -147,7 +147,7 @@ def lanes(craft, *ys):
 @pytest.mark.long
 @pytest.mark.parametrize("has_saved", [True, False])
 @pytest.mark.parametrize("told", [0, 1])
-def test_keys_repeats_a_discard_after_a_restore_unless_that_takes_later_rows(
+def test_keys_repeats_a_discard_after_a_restore_and_takes_no_later_row(
     make_fleet, tmp_path, has_saved, told
 ):
     fleet = make_fleet(3)
@@ -160,10 +160,12 @@ def test_keys_repeats_a_discard_after_a_restore_unless_that_takes_later_rows(
         save_lane(craft, 9000.0)
         eventually(lambda: Caller(fleet.running, 1).status()["measurements"] == 2000)
     done = run("keys", fleet.folder, "--new", "sensor", "--api", fleet.running.craft[told].api)
-    assert (done.exit_code, "back on the map" in done.output) == (has_saved, has_saved)
+    waits = has_saved and told != 0
+    assert (done.exit_code, "back on the map" in done.output) == (waits, waits)
+    eventually(lambda: lanes(craft, 3000, 9000) == [waits, has_saved], 30)
     assert run("keys", fleet.folder).exit_code == 0
-    assert generation_at(fleet, 0, 0) == (not has_saved)
-    eventually(lambda: lanes(craft, 3000, 9000) == [has_saved] * 2, 30)
+    assert generation_at(fleet, 0, 0) == 1
+    eventually(lambda: lanes(craft, 3000, 9000) == [False, has_saved], 30)
     assert run("discard", fleet.folder, "craft-000").exit_code == 0
     assert generation_at(fleet, 0, 0) == 2
 
@@ -271,3 +273,20 @@ def test_keys_spares_the_later_rows_of_a_restored_craft_that_is_off(make_fleet, 
     eventually(lambda: other.get("/v1/roster")[0] == 200)
     assert "back on the map" in run("keys", fleet.folder).output
     assert generation_at(fleet, 1, 0) == 0
+
+
+@pytest.mark.long
+def test_keys_spares_them_too_if_the_disk_that_saved_them_is_lost(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    craft = Caller(fleet.running, 0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    copy_while_off(fleet, tmp_path, fleet.folder)
+    token = craft.save(rows(5))["token"]
+    fleet.kill(0)
+    shutil.rmtree(fleet.running.craft[0].data)
+    fleet.start(0)
+    craft.status(token)
+    assert "back on the map" in run("keys", fleet.folder).output
+    assert run("keys", fleet.folder).exit_code == 0
+    assert generation_at(fleet, 0, 0) == 0

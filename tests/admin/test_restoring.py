@@ -336,9 +336,12 @@ def test_a_retired_craft_hands_over_again_to_a_restored_fleet(
         fleet.start(craft)
     if withdraws:
         staying.save(rows(5))
-        assert "back on the map" in CliRunner().invoke(_wakemap, ["keys", str(fleet.folder)]).output
+        eventually(lambda: Caller(fleet.running, 1).get("/v1/roster")[1]["boots"])
+        del apis[0]  # It would get its discard.
+        keys = "keys", str(fleet.folder), *apis
+        assert "back on the map" in CliRunner().invoke(_wakemap, keys).output
         fleet.start(3)
-        eventually(lambda: call(apis[3].removeprefix("--api="), "GET", "/healthz"))
+        eventually(lambda: call(apis[-1].removeprefix("--api="), "GET", "/healthz"))
     assert staying.status()["measurements"] == 5 * withdraws
     if is_stolen:
         run("retire", fleet.folder, "craft-003", "--stolen", *apis)

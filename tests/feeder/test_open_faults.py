@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from feeder.test_no_row_lost import target
 from feeder.test_ownership import ROWS, everything, late, times, together
-from feeder.test_watching import live, ships
 
 from wakemap.readers import FileOptions
 from wakemap.readers.live import LiveSource
@@ -34,11 +33,6 @@ def test_a_report_that_only_a_neighbour_heard_is_sent():
     first, second = together([lambda rows: rng.random(len(rows)) < 0.9, everything], late(200))
     share = np.isin(ROWS.t[ROWS.t > 200], times(first) + times(second)).mean()
     assert within(share, 0.9, 1) == 1
-
-
-@known("Ages would date its rows now, and a craft has no other way to tell when they were heard.")
-def test_a_replays_backlog_can_be_dated_against_a_discard():
-    assert live(20, lambda s: ships(60 * s))[-1].watch.age_s is not None
 
 
 @known("A feed that has never met a craft is taken to be of any fleet.")

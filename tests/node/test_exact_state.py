@@ -57,7 +57,7 @@ class Origin:
         body, fine = self.bodies
         piece = None if is_guest else self.piece
         fold = Fold(stream, body, fine, piece, batch, None)
-        folded = self.learners.fold(fold)
+        folded = self.learners.fold(fold, self.craft.roster.generation(0))
         self.bodies, self.piece = folded[:2], self.piece if is_guest else folded.piece
         self.summaries[home(0)] = SimpleNamespace(body=folded.body)
         if replies:

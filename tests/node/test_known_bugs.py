@@ -73,16 +73,6 @@ def test_a_late_discard_spares_rows_from_after_it_was_given(monkeypatch):
     assert not between
 
 
-@known("after a reboot only the wall clock dates a discard")
-def test_a_clock_that_stood_still_while_off_costs_no_good_backlog(monkeypatch):
-    machine, off_s = Machine(monkeypatch), 600
-    machine.hear(by_command=True)
-    machine.reboot(by_wall_s=900)
-    before, after = machine.taken(900 + off_s + 30, 900 + off_s - 30, sensor_ahead_s=off_s)
-    require(before)
-    assert not after
-
-
 @known("they await the key for longer on a slow radio, though its holder has left")
 def test_craft_that_overhear_a_retirement_hear_each_other_within_30_s(tmp_path):
     air = Air(tmp_path / "fleet", 6)

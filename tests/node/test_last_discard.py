@@ -9,11 +9,13 @@ from types import SimpleNamespace
 
 import pytest
 from calls import rows
+from feeder.test_watching import AREA, HERE, ships
 from msgspec import msgpack
 
 from wakemap import model
 from wakemap.area import Area
 from wakemap.batch import ONLY_COUNTED
+from wakemap.client._arrays import older
 from wakemap.feeder import ages, backlog
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.parcel import encoded
@@ -22,12 +24,14 @@ from wakemap.node.host import kernel
 from wakemap.node.writing import batches
 from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.readers import Skipped
+from wakemap.replication import provisioned
 from wakemap.roster import Moment, Roster
 
 
 class Machine:
     def __init__(self, monkeypatch):
-        self.disk, self.uptime_s, self.t, self._patch = {}, 100.0, 1.7e9, monkeypatch.setattr
+        self.disk, self._patch = provisioned(), monkeypatch.setattr
+        self.uptime_s, self.t = 100.0, 1.7e9
         self.craft = SimpleNamespace(me=0, ready=True, roster=Roster(1, ("a",)))
         monkeypatch.setattr(kernel, "uptime", lambda: self.uptime_s)
         monkeypatch.setattr(time, "time", lambda: self.t)
@@ -40,8 +44,7 @@ class Machine:
 
     def start(self, copied=False):
         self.craft.ready = not copied
-        records = {} if copied else dict(self.disk)
-        self.discard = LastDiscard(self.craft, records, self.disk.__setitem__)
+        self.discard = LastDiscard(self.craft, dict(self.disk), self.disk.__setitem__, copied)
         self.discard.note()
 
     def hear(self, generation=1, by_command=False, moment=None, of="a"):
@@ -54,6 +57,7 @@ class Machine:
         return received
 
     def read(self, body, craft=0):
+        self.discard.note()
         return self.discard.judge(craft, self.receive(body))
 
     def age_after(self, seconds):
@@ -207,15 +211,6 @@ def test_a_retired_crafts_call_is_judged_by_that_crafts_discard(machine):
     assert machine.taken(700, 500, craft=1) == [True, False]
 
 
-def test_it_knows_through_restarts_whether_it_has_learned_since_a_restore(machine):
-    machine.read(rows())
-    machine.start()
-    assert machine.discard.has_learned
-    for copied in True, False:
-        machine.start(copied)
-        assert not machine.discard.has_learned
-
-
 @pytest.mark.parametrize("ahead_s", [0, -3600, 3600])
 def test_a_clock_that_stood_still_while_off_takes_no_good_backlog(machine, ahead_s):
     machine.taken(0, sensor_ahead_s=ahead_s)
@@ -274,3 +269,31 @@ def test_an_administrators_fast_clock_takes_no_good_backlog_from_a_new_disk(mach
     machine.start(copied=True)
     machine.hear(moment=Moment("id", machine.t - 300, 0, True, craft_t=machine.t - 600))
     assert machine.taken(700, 500) == [True, False]
+
+
+def test_a_clock_that_stood_still_takes_no_good_backlog_of_a_sensor_that_had_not_called(machine):
+    machine.hear(by_command=True)
+    machine.reboot(by_wall_s=900)  # Of 1,500 s.
+    assert machine.taken(1530, 1470, sensor_ahead_s=600) == [True, False]
+
+
+@pytest.mark.parametrize(("held_s", "is_taken"), [(0, False), (7200, True)])
+def test_a_replays_backlog_is_dated_by_how_long_it_has_waited(machine, held_s, is_taken):
+    lookout, began_s, parcels = Lookout(AREA, "x", None, Skipped()), ages.uptime_s() - 20, []
+    for s in range(20):
+        entry = backlog.Entry((0, 0, 0), ships(60 * s), HERE, 0.0)
+        parcels += lookout.take([(began_s + s, entry)], [], False)
+    body = older(msgpack.decode(encoded(parcels[-1].to_send())), held_s)
+    assert "age_s" not in body
+    machine.hear(by_command=True)
+    batch = machine.discard.judge(0, batches.receive(body, AREA, 200, machine.uptime_s + 3600))
+    assert {*(batch.track == ONLY_COUNTED)} == {is_taken}
+    assert (batch.watch.seconds == 0) == is_taken
+
+
+def test_one_command_under_a_second_number_keeps_its_date(machine):
+    late = Moment("id", machine.t, 0)
+    machine.hear(1, moment=late)
+    assert machine.age_after(50) == 50
+    machine.hear(2, moment=late)
+    assert machine.age_after(5) == 55

@@ -30,7 +30,7 @@ from wakemap.node.run import assemble
 
 async def unserved():
     options = MagicMock(bundle=Path("no bundle"), duty_share=None)
-    return assemble(options, MagicMock(), MagicMock(), MagicMock(), copied=True)
+    return assemble(options, MagicMock(), MagicMock(take_records=dict), MagicMock(), copied=True)
 
 
 APP = asyncio.run(unserved())

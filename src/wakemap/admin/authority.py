@@ -25,6 +25,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, contextmanager, suppress
 from functools import lru_cache, partial
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
@@ -100,6 +101,8 @@ class _Secrets(msgspec.Struct):
     """By name, the one in the bundle from which the craft last ran."""
     discarded_boots: dict[str, frozenset[int]] = {}
     """By name, the recent streams of a craft when it confirmed its last discard."""
+    withheld: dict[str, tuple[int, Moment, frozenset[int] | None]] = {}
+    """By name, a forgotten discard that waits for its craft: its generation, date and boots."""
 
 
 _packed = lru_cache(1)(zlib.compress)
@@ -521,13 +524,12 @@ class Authority:
             self._held.handing_over -= crafts
             self._changed()
 
-    def discard(
-        self, crafts: Set[int], confirmed: bool = False, craft_t: float | None = None
-    ) -> None:
-        """If `confirmed`, it must not be saved before these craft have said that they have it."""
+    def discard(self, crafts: Set[int], **known: Any) -> None:
+        """`known` is of its `Moment`. If that is `confirmed`, it must not be saved before these
+        craft have said that they have it."""
         generations = self._next_generations(crafts)
         self._held.discards |= generations
-        moment = Moment(secrets.token_hex(8), time.time(), 0, confirmed, craft_t)
+        moment = Moment(secrets.token_hex(8), time.time(), 0, **known)
         for name in generations:
             self._held.discarded_boots.pop(name, None)
         self._held.discarded_at |= dict.fromkeys(generations, moment)
@@ -545,18 +547,33 @@ class Authority:
     def discarded_boots(self, craft: int) -> frozenset[int] | None:
         return self._held.discarded_boots.get(self.name(craft))
 
-    def withdraw_discard(self, craft: int, back_to: Roster) -> None:
+    def withhold_discard(self, craft: int, back_to: Roster) -> None:
         """A craft that still has it will spread it all the same."""
         held, name = self._held, self.name(craft)
-        held.reserved[name] = max(held.reserved.get(name, 0), held.discards.pop(name))
-        held.discarded_at.pop(name, None)
-        held.discarded_boots.pop(name, None)
+        withheld, boots = held.discards.pop(name), held.discarded_boots.pop(name, None)
+        held.withheld[name] = withheld, held.discarded_at.pop(name), boots
+        held.reserved[name] = max(held.reserved.get(name, 0), withheld)
         if generation := back_to.generation(craft):
             held.discards[name] = generation
         if moment := back_to.last_discard(craft):
             held.discarded_at[name] = moment
         self.undone.append(name)
         self._changed()
+
+    @property
+    def withheld_discards(self) -> dict[int, frozenset[int] | None]:
+        """By craft, as `discarded_boots`."""
+        return {self.find(name): boots for name, (_, _, boots) in self._held.withheld.items()}
+
+    def resume_discard(self, craft: int) -> None:
+        """Unless it has come back by itself, or another has followed it."""
+        held, name = self._held, self.name(craft)
+        generation, moment, boots = held.withheld.pop(name)
+        if generation > held.discards.get(name, 0):
+            held.discards[name], held.discarded_at[name] = generation, moment
+            held.discarded_boots.pop(name, None)
+            held.discarded_boots |= {} if boots is None else {name: boots}
+            self._changed()
 
     def reserve_discards(self, crafts: Set[int]) -> None:
         """For discards that craft get before this folder does. Should it never, its later rosters

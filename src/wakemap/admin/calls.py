@@ -33,7 +33,9 @@ class Reply(msgspec.Struct):
     silent: frozenset[int] = frozenset()
     heirs: list[tuple[int, int]] = []
     apis: list[tuple[int, str]] = []
-    has_learned: bool = False
+    can_spare: frozenset[int] = frozenset()
+    is_sparing: bool = False
+    feeds: tuple[tuple[int, int, int], ...] = ()
     batch_ages_s: list[tuple[int, float]] = []
     boots: frozenset[int] = frozenset()
     t: float | None = None

@@ -18,36 +18,73 @@ from wakemap.errors import WakemapError
 from wakemap.replication import owner, round_of
 
 _CLOCKS = 3
-_UNDONE = (
-    "%s was restored from before its discard, and has saved rows since. These cannot be parted"
-    " from the discarded rows, so the discard is not sent again, and both are on the map."
-    " To take both: wakemap discard %s %s"
+_SPARING_S, _ASK_EVERY_S = 10.0, 0.1
+_WITHHELD = (
+    "%s was restored from before its discard, and has saved rows since. Only the disk that saved"
+    " them can part them from the discarded rows, so the discard waits, and both are on the map."
+    " Run `wakemap keys` when it is back. If that disk is lost, take both: wakemap discard %s %s"
 )
 
 log = logging.getLogger(__name__)
 
 
-def reconcile(authority: Authority, reached: Collection[Reply]) -> None:
-    """Notes which discards their craft have. One that the fleet has forgotten in a restore would
-    be a late one, so it is withdrawn if its craft has saved since."""
-    mine = authority.roster()
-    opened = {each: authority.open_roster(b64decode(each)) for each in {r.roster for r in reached}}
-    spreading = [opened[reply.roster] for reply in reached if not mine.shuts_out(reply.craft)]
+def reconcile(authority: Authority, reached: Mapping[str, Reply]) -> None:
+    """Notes which discards their craft have. One that the fleet has forgotten in a restore goes to
+    its craft again, which keeps what it has saved since. It waits while that could not."""
+    replied = reached.values()
+    opened = {each: authority.open_roster(b64decode(each)) for each in {r.roster for r in replied}}
+    serving = authority.serving()
+    present = {its.craft: its for its in replied if its.craft in serving}
+    for craft, known in authority.withheld_discards.items():
+        if craft in present and _can_spare_all(present[craft], craft, known):
+            authority.resume_discard(craft)
+    mine, lacking = authority.roster(), set[int]()
+    spreading = [opened[reply.roster] for reply in replied if not mine.shuts_out(reply.craft)]
     for name, generation in (mine.discards or {}).items() if spreading else ():
-        craft = authority.find(name)
-        own = next((reply for reply in reached if reply.craft == craft), None)
-        newest = max(spreading, key=lambda roster: roster.generation(craft))
+        own = present.get(craft := authority.find(name))
         if own and opened[own.roster].generation(craft) >= generation:
-            if craft not in mine.retired:
-                authority.confirm_discard(craft)
-                authority.note_discarded_boots(craft, _boots(own, craft))
-        elif newest.generation(craft) < generation and (moment := mine.last_discard(craft)):
-            known = authority.discarded_boots(craft)
-            seen = (_shows_a_later_boot(its, craft, known, moment.t) for its in reached)
-            has_saved = own.has_learned if own else any(seen)
-            if moment.confirmed and has_saved:
-                authority.withdraw_discard(craft, newest)
-                log.warning(_UNDONE, name, authority.folder, name)
+            authority.confirm_discard(craft)
+            authority.note_discarded_boots(craft, _boots(own, craft))
+            continue
+        newest = max(spreading, key=lambda roster: roster.generation(craft))
+        if newest.generation(craft) < generation and _would_take_more(authority, craft, replied):
+            authority.withhold_discard(craft, newest)
+            log.warning(_WITHHELD, name, authority.folder, name)
+        elif own:
+            lacking.add(craft)
+    if apis := [api for api, its in reached.items() if its.craft in lacking]:
+        _remind(authority, apis)
+
+
+def _remind(authority: Authority, apis: list[str]) -> None:
+    """Before the command's own change, since a craft that is retired can put nothing back."""
+    authority.save()
+    calls, until = Calls(authority), time.monotonic() + _SPARING_S
+    apis = [*replies(asyncio.run(calls.attempts(apis, roster=authority.signed_roster())))]
+    while apis and time.monotonic() < until:
+        time.sleep(_ASK_EVERY_S)
+        asked = replies(asyncio.run(calls.attempts(apis)))
+        apis = [api for api, its in asked.items() if its.is_sparing]
+
+
+def _would_take_more(authority: Authority, craft: int, replied: Collection[Reply]) -> bool:
+    """Whether the craft has saved rows since it forgot its discard, and may never put them back."""
+    moment, known = authority.roster().last_discard(craft), authority.discarded_boots(craft)
+    if not (moment and moment.confirmed):
+        return False
+    own = next((reply for reply in replied if reply.craft == craft), None)
+    if own and craft in authority.serving():
+        return not _can_spare_all(own, craft, known)
+    return any(_shows_a_later_boot(its, craft, known, moment.t) for its in replied)
+
+
+def _can_spare_all(own: Reply, craft: int, known: Set[int] | None) -> bool:
+    return not _has_later(_boots(own, craft) - own.can_spare, known)
+
+
+def _has_later(boots: Set[int], known: Set[int] | None) -> bool:
+    first = min(map(round_of, known or ()), default=0)
+    return known is not None and any(round_of(boot) >= first for boot in boots - known)
 
 
 def _boots(reply: Reply, craft: int) -> frozenset[int]:
@@ -58,10 +95,8 @@ def _shows_a_later_boot(reply: Reply, craft: int, known: Set[int] | None, since_
     """Whether the craft has saved in a boot that it had not had by its discard. Of a boot that is
     older than all the `known` ones, only the time at which its batches came can tell."""
     others = _boots(reply, craft).difference(known or ())
-    if known is not None:
-        first = min(map(round_of, known), default=0)
-        if any(round_of(boot) >= first for boot in others):
-            return True
+    if _has_later(others, known):
+        return True
     ages_s = (age_s for c, age_s in reply.batch_ages_s if c == craft)
     return bool(others) and any(time.time() - age_s > since_t for age_s in ages_s)
 
@@ -79,7 +114,8 @@ def discard(authority: Authority, crafts: Set[int]) -> None:
     for craft, api in apis.items():
         try:
             own = calls.ask([api])[api]
-            authority.discard({craft}, confirmed=True, craft_t=own.t)
+            last = max(map(round_of, _boots(own, craft) | own.can_spare), default=0)
+            authority.discard({craft}, confirmed=True, craft_t=own.t, round=last, feeds=own.feeds)
             authority.note_discarded_boots(craft, _boots(own, craft))
             calls.ask([api], roster=authority.signed_roster(), discard=True)
         except WakemapError as error:

@@ -48,7 +48,7 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
             if not given and (added := [api for api in _listed(authority) if api not in apis]):
                 reached |= replies(asyncio.run(calls.attempts(added)))
                 _catch_up(authority, list(reached.values()))
-        discarding.reconcile(authority, reached.values())
+        discarding.reconcile(authority, reached)
         warn_of_lost_hand_overs(authority, reached.values())
         authority.renew_roster()
         authority.has_public_certificates = bool(calls.public)

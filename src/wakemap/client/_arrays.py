@@ -46,7 +46,8 @@ def unix_seconds(time: Any) -> float:
 
 def has_age(body: Mapping[str, Any]) -> bool:
     watch = body.get("watch")
-    return "age_s" in body or (isinstance(watch, Mapping) and "age_s" in watch)
+    has_own = "age_s" in body or "waited_s" in body
+    return has_own or (isinstance(watch, Mapping) and "age_s" in watch)
 
 
 def older(body: Mapping[str, Any], by_s: float) -> Body:
@@ -55,6 +56,8 @@ def older(body: Mapping[str, Any], by_s: float) -> Body:
     with suppress(TypeError):  # The craft names what is wrong.
         if "age_s" in body:
             aged["age_s"] = [age_s + by_s for age_s in body["age_s"]]
+        if "waited_s" in body:
+            aged["waited_s"] += by_s
         if "age_s" in (watch := body.get("watch") or {}):
             aged["watch"] = {**watch, "age_s": watch["age_s"] + by_s}
     return aged

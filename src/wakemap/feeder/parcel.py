@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from wakemap.batch import ONLY_COUNTED
-from wakemap.client._arrays import older
+from wakemap.client._arrays import has_age, older
 from wakemap.feeder.ages import age_s, stamp
 
 _OWNS_S = 30.0
@@ -53,6 +53,8 @@ class Parcel:
         if waited_s > _OWNS_S and (squares := body.get("watch", {}).get("squares")):
             unowned = {name: squares[name] for name in ("column", "row")}
             body["watch"] = body["watch"] | {"squares": unowned}
+        if "heard" in self.body and not has_age(body):  # A recording, for a discard to date.
+            body["waited_s"] = 0.0
         return older(body, waited_s) if waited_s else body
 
     def only_counted(self) -> "Parcel":

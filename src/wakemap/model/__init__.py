@@ -23,6 +23,7 @@ from wakemap.model.publish.body import (
     shape,
 )
 from wakemap.model.publish.fleet_time import FleetTime
+from wakemap.model.publish.generations import renewed, without
 from wakemap.model.publish.gossip import only_counted, publish
 from wakemap.model.publish.stays import MIGRATED, is_file, source_number
 from wakemap.model.publish.water import (
@@ -66,10 +67,12 @@ __all__ = [
     "patch",
     "progress",
     "publish",
+    "renewed",
     "sector",
     "shape",
     "source_number",
     "totals",
     "upgrade",
     "watched_hours",
+    "without",
 ]

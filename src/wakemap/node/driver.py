@@ -100,7 +100,7 @@ class Driver:
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.on_advanced: Callable[[set[int]], None] = lambda keys: None
         """Also called, with none, for a new roster."""
-        self.on_tick: Callable[[], None] = lambda: None
+        self.on_tick: Callable[[Craft], None] = lambda _: None
         self.on_kept: Callable[[], None] = lambda: None
         self._told_of = self.craft.roster, self.kept
         self._checkpoint_needed = asyncio.Event()
@@ -268,7 +268,7 @@ class Driver:
     def _tend_and_tick(self) -> None:
         if self._radio:
             self._radio.tend(time.monotonic())
-        self.on_tick()
+        self.on_tick(self._core)
         self._core.tick()
 
     def _commit_forever(self) -> None:

@@ -165,15 +165,15 @@ def assemble(
     adoption = Adoption(craft, views)
     learners = Learners(craft, records, driver.write, adoption, budget)
     driver.with_ids = adoption.with_ids
-    last_discard = LastDiscard(craft, {} if copied else records, driver.write)
+    last_discard = LastDiscard(craft, records, driver.write, copied)
     water, recall = Listeners(craft, views, tokens), Recall(driver, views)
     admission, held = Admission(driver, tokens, views), HeldMaps(views, recall)
     downloads = Downloads()
     reads = Reads(
         bundle.area, craft, monitor.loss_with, admission, views, recall, held, downloads, tokens
     )
-    driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.note
-    driver.fold = lambda fold: learners.fold(last_discard.judged(fold))
+    driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.tick
+    driver.fold = lambda fold: last_discard.fold(learners.fold, fold)
     driver.on_kept = recall.on_kept
     monitor.receiver_silent_s = lambda: water.receiver_silent_s
     reads.sensing.follow()

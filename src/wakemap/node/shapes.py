@@ -85,8 +85,12 @@ class RosterNews(Struct):
     apis: list[tuple[Count, str]]
     keepers: list[Count]
     """Those that acknowledged this craft's last save."""
-    has_learned: bool
-    """Whether it has folded rows since its disk was made, or put back."""
+    can_spare: list[int]
+    """The streams whose rows it could keep through a discard that came before them."""
+    is_sparing: bool
+    """Whether it has yet to put such rows back on the map."""
+    feeds: list[tuple[int, int, int]]
+    """The stream and serial of its last few feeds, and the last call of each."""
     batch_ages_s: list[tuple[Count, float]]
     """Each is a craft, and how long ago this one saw it save."""
     boots: list[int]

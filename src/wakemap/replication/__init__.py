@@ -17,7 +17,7 @@ from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.spread.duty import duty_slowness
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.state.heads import Reading
-from wakemap.replication.state.links import FeedId
+from wakemap.replication.state.links import Call, FeedId
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Codec,
@@ -52,6 +52,7 @@ __all__ = [
     "ROSTER_KEY",
     "TICK_S",
     "VERSION",
+    "Call",
     "Codec",
     "Craft",
     "Effects",

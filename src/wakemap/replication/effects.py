@@ -11,9 +11,15 @@ from random import Random
 from statistics import median
 from typing import Any, NamedTuple
 
+from wakemap.replication.state.links import Call
+
 SLOW_DISK_S = 1.0  # An fsync takes milliseconds, and a sensor sends a batch a second.
 _LATE = 3.0
 """A disk that is always slow is still used, until a commit takes this many times its usual."""
+
+Rewrite = Callable[
+    [int, Callable[[Call], bool], Callable[[bytes], bytes | None]], list[bytes] | None
+]
 
 
 class Folded(NamedTuple):
@@ -41,6 +47,9 @@ class Fold(NamedTuple):
     """If not, the next fold replaces the new body, which therefore needs only its counts."""
     is_repeat: bool = False
     """The head has these rows already, so only the piece is used."""
+    call: Call = Call(0, 0, 0)
+    rewrite: Rewrite = lambda *_: None
+    """The pieces of a boot that this head holds. See `saving.parting`."""
 
 
 @dataclass(slots=True)

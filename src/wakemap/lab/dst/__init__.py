@@ -9,6 +9,7 @@ checker   the promises
 fleet     all of those together, and what can be done to them
 faults    those things at random
 storm     one seed's faults, the healing, and the demand for progress
+discards  discards among calls in flight and bad disks, with each row checked against its command
 tangles   fleets on uneven links
 flights   a fleet's working life, with a quarter always off
 years     a long life, on the bodies of `tallies`, in which what is kept must level off

@@ -29,7 +29,7 @@ def put(host: Host, checker: Checker, call: Call, done: Callable[[Outcome], None
     def submit(craft: Craft) -> None:
         call.taken = weakref.ref(craft), host.now
         checker.on_call(call)
-        craft.submit(call.feed, call.number, call.batch, reply, skips=call.skips)
+        craft.submit(call.feed, call.number, host.rows_of(call.batch), reply, skips=call.skips)
 
     host.step(submit)
     return call

@@ -158,8 +158,11 @@ class Host:
         if self.steps_to_live <= 0:
             self.crash()
 
-    def _fold(self, fold: Fold) -> Folded | None:
+    def rows_of(self, batch: int) -> object:
         """Here a batch's rows are its number."""
+        return batch
+
+    def _fold(self, fold: Fold) -> Folded | None:
         if self.fold_failures and self._clock.random.random() < self.fold_failures:
             return None
         self._observer.on_fold(fold.rows)

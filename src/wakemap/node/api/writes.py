@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from math import inf
 from typing import Annotated, Any, TypeVar
 
@@ -117,12 +118,11 @@ class Writes:
     async def open_feed(self, request: web.Request) -> web.Response:
         """Open a feed."""
         feed: FeedId | None = await self._ask(Craft.open_feed)
+        craft = self._driver.craft
         if feed is not None:
             await asyncio.shield(self._restoring)  # Or its first batch would hold up the loop.
-            return reply(
-                request, {"feed": self._tokens.feed_name(feed), "window": MOST_IN_FLIGHT}, 201
-            )
-        craft = self._driver.craft
+            name = self._tokens.feed_name(feed, craft.roster.generation(craft.me))
+            return reply(request, {"feed": name, "window": MOST_IN_FLIGHT}, 201)
         if craft.retired:
             why = "this craft is retired; use another"
         elif craft.disk_is_slow:
@@ -185,6 +185,9 @@ class Writes:
         try:
             body, area = await read_body(request, dict[str, Any]), self._bundle.area
             received = batches.receive(body, area, self._max_rows, came_at)
+            if owner(feed.stream) != self._driver.craft.me:
+                generation = self._tokens.generation_of(request.match_info["feed"])
+                received = replace(received, feeds_generation=generation)
             self._last_discard.on_received(received)
             remarks |= batches.remarks(body)
         except Refusal as refusal:

@@ -72,12 +72,19 @@ class Tokens:
         discards = msgpack.decode(self._open(b"discards", token), type=dict[int, int])
         return {~key: least for key, least in discards.items() if key == owner(key)}
 
-    def feed_name(self, feed: FeedId) -> str:
-        return self._seal(b"feed", msgpack.encode(feed))
+    def feed_name(self, feed: FeedId, generation: int = 0) -> str:
+        """`generation` is its craft's."""
+        return self._seal(b"feed", msgpack.encode((*feed, generation) if generation else feed))
+
+    def generation_of(self, feed_name: str) -> int:
+        match msgpack.decode(self._open(b"feed", feed_name)):
+            case _, _, int(generation):
+                return generation
+        return 0
 
     def feed(self, name: str) -> FeedId:
         match msgpack.decode(self._open(b"feed", name)):
             case stream, _, epoch, serial, *_:  # Up to release 0.6.0 it named its keepers too.
                 return migrate.feed(stream, epoch, serial)
             case fields:
-                return FeedId(*fields)
+                return FeedId(*fields[:2])

@@ -83,7 +83,8 @@ class Rows(Positions):
     only within one source of one craft. `age_s` is the time for which a live sensor has held the
     row, and `seconds` the vessel time that it stands for, if the sensor knows more reports than it
     sends. A row of track -2^63 is only counted, in `other`. So is one outside the watched water,
-    and one whose `age_s` dates it before the craft heard of its last `discard`."""
+    and one whose `age_s` dates it before the craft heard of its last `discard`. For a
+    recording, whose rows have no age, `waited_s` says how long the sensor has held the batch."""
 
     t: list[float] = field(default_factory=list)
     vx: list[float] = field(default_factory=list)
@@ -92,6 +93,7 @@ class Rows(Positions):
     age_s: list[float] | None = None
     seconds: list[float] | None = None
     watch: Watched | None = None
+    waited_s: Annotated[float, Meta(ge=0, le=LATEST_T)] = 0.0
 
 
 def read(body: dict[str, Any], area: Area, max_rows: int) -> Batch:
@@ -107,7 +109,7 @@ def receive(body: dict[str, Any], area: Area, max_rows: int, uptime_s: float) ->
     batch, booted = _whole(body, rows, area, max_rows), rows.watch.booted if rows.watch else None
     if booted and batch.watch and batch.watch.age_s is not None:
         return Received(batch, uptime_s, (booted[0], batch.watch.t + batch.watch.age_s - booted[1]))
-    return Received(batch, uptime_s)
+    return Received(batch, uptime_s, waited_s=rows.waited_s)
 
 
 def _whole(body: dict[str, Any], rows: Rows, area: Area, max_rows: int) -> Batch:

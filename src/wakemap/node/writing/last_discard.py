@@ -1,4 +1,4 @@
-"""Decides which rows of a batch are from before their craft's last discard, as it is folded.
+"""Decides each row's generation, as its batch is folded. A discarded one is only counted.
 
 A craft dates a discard as it hears of it, by its uptime. After a reboot its wall clock does, or the
 sensor's if that one has plainly gone back. It is also dated by the uptime of each sensor's machine,
@@ -9,19 +9,27 @@ clock and the sensor's both bear it out. Where nothing dates it, a backlog is le
 discard mends that mistake, and nothing would mend the other. See journal/dating-a-discard.md.
 """
 
-import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from math import inf
 
-from msgspec import Struct, msgpack
+import numpy as np
+from msgspec import Struct, msgpack, structs
 
+from wakemap import model
 from wakemap.batch import Batch
+from wakemap.node.bodies import put_back
 from wakemap.node.host import kernel
 from wakemap.node.storage.batch_log import Write
+from wakemap.node.writing.clocks import Clocks
 from wakemap.node.writing.received import Received
-from wakemap.replication import Face, Fold, owner
+from wakemap.node.writing.sparing import Sparing, Sums
+from wakemap.replication import Craft, Face, Fold, Folded, owner, provisioned, remember
+from wakemap.roster import Moment
 
-_RECORD, _LEARNED, _MOST_BOOTS = "place/discard", "place/learned", 64
+_RECORD, _MOST_BOOTS = "place/discard", 64
+_NAMED_FEEDS = 4  # Each takes 14 bytes of a roster, for each craft that was discarded.
+_NO_ROWS = Received(Batch(*np.zeros((5, 0))), 0.0)
+_MODEL, _MACHINE = Sums(model.generation, model.renewed, put_back), Clocks()
 
 
 class _Heard(Struct, frozen=True, array_like=True):
@@ -31,13 +39,22 @@ class _Heard(Struct, frozen=True, array_like=True):
     t: float = -inf
     ahead_s: dict[int, float] = {}
     sensor_t: float = inf
-    """By the sensor whose clock was furthest ahead, if any had called."""
+    """By the sensor whose clock was furthest ahead, or by the craft's if none had called."""
+    name: str = ""
 
 
 class LastDiscard:
-    def __init__(self, craft: Face, records: Mapping[str, bytes], write: Write) -> None:
-        """`records` are the ledger's, or none if that may be old."""
-        self._craft, self._write = craft, write
+    def __init__(
+        self,
+        craft: Face,
+        records: Mapping[str, bytes],
+        write: Write,
+        copied: bool = False,
+        sums: Sums = _MODEL,
+        clocks: Clocks = _MACHINE,
+    ) -> None:
+        """`records` are the ledger's, which may be old if it was `copied`."""
+        self._craft, self._write, self._sums, self._clocks = craft, write, sums, clocks
         self._ahead_s = {kernel.BOOT_ID: 0.0}
         """By the boots of sensors' machines, how far their uptime is ahead of this one's."""
         self._sensors_ahead_s = -inf
@@ -45,28 +62,59 @@ class LastDiscard:
         self._known_since: dict[tuple[int, int], float] = {}
         """By craft and generation, an uptime at which that discard had been given."""
         record = records.get(_RECORD)
-        self._heard = msgpack.decode(record, type=_Heard) if record else None
-        self.is_restored = not records
-        self.has_learned = bool(records.get(_LEARNED))
-        """Whether it has folded rows of its own since this disk was made, or put back."""
-        for name in _RECORD, _LEARNED:
-            if not records.get(name):  # An old one must not pass for current at the next boot.
-                write(name, b"")
+        self._heard = msgpack.decode(record, type=_Heard) if record and not copied else None
+        self.sparing = Sparing(records, write, sums, clocks)
+        is_lost = records.keys().isdisjoint(provisioned())
+        self.is_restored = copied or is_lost
+        has_run = record or self.sparing.has_record  # A first disk is copied too.
+        if is_lost or (copied and has_run):
+            self.sparing.on_restored()
+        if not self._heard:  # An old one must not pass for current at the next boot.
+            write(_RECORD, b"")
+
+    def tick(self, core: Craft) -> None:
+        self.note()
+        self.sparing.ask(core, _NO_ROWS)
 
     def note(self, by_command: bool = False) -> None:
         """Call it whenever the roster may have changed, or the craft may have caught up."""
-        roster, me, heard = self._craft.roster, self._craft.me, self._heard
-        generation = roster.generation(me)
-        self._known_since.setdefault((me, generation), kernel.uptime())
-        has_risen = heard and generation > heard.generation
-        if by_command or (has_risen and not roster.has_confirmed_discard(me)):
-            now = kernel.BOOT, kernel.uptime(), time.time()
-            sensor_t = now[1] + self._sensors_ahead_s if self._sensors_ahead_s > -inf else inf
-            self._heard = _Heard(generation, *now, dict(self._ahead_s), sensor_t)
-        elif has_risen or (heard is None and self._craft.ready):
+        roster, me, heard, clocks = self._craft.roster, self._craft.me, self._heard, self._clocks
+        generation, moment = roster.generation(me), roster.last_discard(me)
+        self._known_since.setdefault((me, generation), clocks.uptime_s())
+        self.sparing.note(generation, moment, by_command)
+        if by_command:
+            self._heard = self._heard_now(generation, moment)
+        elif heard and generation > heard.generation:
+            self._heard = self._overheard(heard, generation, moment)
+        elif heard is None and self._craft.ready:
             self._heard = _Heard(generation)
         if self._heard is not heard:
             self._write(_RECORD, msgpack.encode(self._heard))
+
+    def _overheard(self, last: _Heard, generation: int, moment: Moment | None) -> _Heard:
+        """One that this craft has obeyed before is no news."""
+        if moment and (moment.name == last.name or (moment.confirmed and moment.fleet_t < last.t)):
+            return structs.replace(last, generation=generation)
+        if (moment and moment.confirmed) or self.sparing.was_restored_after(moment):
+            return _Heard(generation)
+        return self._heard_now(generation, moment)
+
+    def _heard_now(self, generation: int, moment: Moment | None) -> _Heard:
+        now = _, uptime_s, t = self._clocks.boot(), self._clocks.uptime_s(), self._clocks.t()
+        sensor_t = uptime_s + self._sensors_ahead_s if self._sensors_ahead_s > -inf else t
+        name = moment.name if moment else ""
+        return _Heard(generation, *now, dict(self._ahead_s), sensor_t, name)
+
+    def last_feeds(self) -> list[tuple[int, int, int]]:
+        """For a discard to name: if their calls come again after a restore, they have no age."""
+        last, craft = dict[tuple[int, int], int](), self._craft
+        heads = (head for key, head in craft.summaries.items() if owner(key) == craft.me)
+        for link in (link for head in heads for link in head.counts.links):
+            calls = [(run.stream, run.serial, run.first + len(run.rows) - 1) for run in link.guests]
+            for stream, serial, number in (*calls, *((link.stream, *its) for its in link.feeds)):
+                feed = stream, serial
+                remember(last, feed, max(number, last.get(feed, 0)), _NAMED_FEEDS)
+        return [(*feed, number) for feed, number in last.items()]
 
     def on_received(self, received: Received) -> None:
         """Even a batch that is then refused tells how its sensor's clocks compare."""
@@ -76,25 +124,31 @@ class LastDiscard:
             self._ahead_s = dict(list(self._ahead_s.items())[-_MOST_BOOTS:])
             self._ahead_s[boot] = its_uptime_s - received.uptime_s
 
-    def judged(self, fold: Fold) -> Fold:
-        """For `Learners.fold`, at once: that learns the rest under the roster's generation."""
-        return fold._replace(rows=self.judge(owner(fold.stream), fold.rows))
+    def fold(self, learn: Callable[[Fold, int], Folded], fold: Fold) -> Folded | None:
+        """`learn` gets it with a `Batch` for its `Received`, and the generation of the new sums."""
+        self.note()
+        roster, craft, received = self._craft.roster, owner(fold.stream), fold.rows
+        moment, generation = roster.last_discard(craft), self._sums.generation(fold.fine)
+        is_named = moment and moment.names(*fold.call)  # It is repeated after a restore.
+        fold = fold._replace(rows=received.since(-inf) if is_named else self.judge(craft, received))
+        if craft != self._craft.me:  # A discard that a retired craft never heard of takes all.
+            has_heard = moment and (moment.confirmed or moment.t == -inf)  # Or 0.7.0 gave it.
+            known = roster.generation(craft) if has_heard else received.feeds_generation
+            return learn(fold, max(generation, min(known, roster.generation(craft))))
+        generation = max(generation, roster.generation(craft))
+        spared = self.sparing.spared(fold, generation, moment)
+        return learn(spared, generation) if spared else None
 
     def judge(self, craft: int, received: Received) -> Batch:
         """`craft` is this one, or a retired one whose call was in doubt."""
-        if craft == self._craft.me:
-            self.note()
-            if len(received.batch) and not self.has_learned:
-                self.has_learned = True
-                self._write(_LEARNED, b"1")
-            if (age_s := self._age_as_heard_s(received)) < inf:
-                return received.since(age_s)
+        if craft == self._craft.me and (age_s := self._age_as_heard_s(received)) < inf:
+            return received.since(age_s)
         return received.since(self._age_as_given_s(craft, received))
 
     def _age_as_heard_s(self, received: Received) -> float:
         """The discard's age when the batch came. It is negative if the batch came first."""
         heard, uptime_s = self._heard or _Heard(0), received.uptime_s
-        if heard.boot == kernel.BOOT:
+        if heard.boot == self._clocks.boot():
             age_s = uptime_s - heard.uptime_s
         else:
             ages_s = (now - heard.t for now in received.clocks)
@@ -112,7 +166,8 @@ class LastDiscard:
             return inf
         if moment.boot == kernel.BOOT_NAME:  # Release 0.6.0 named its boot, and often no time.
             return received.uptime_s - moment.uptime_s
-        known = self._known_since.setdefault((craft, roster.generation(craft)), kernel.uptime())
+        discard = craft, roster.generation(craft)
+        known = self._known_since.setdefault(discard, self._clocks.uptime_s())
         ages_s = [now - moment.t for now in received.clocks]
         if moment.craft_t is not None:
             ages_s.append(received.clocks[0] - moment.craft_t)

@@ -83,39 +83,35 @@ class Learners:
                 if self._has_folded:
                     break
 
-    def _hint(self, key: int, body: bytes) -> model.Hint:
+    def _hint(self, key: int, body: bytes, generation: int) -> model.Hint:
         craft = self._craft
         bodies = {stream: summary.body for stream, summary in craft.summaries.items()}
         stamp, adopted = model.fleet_stamp(bodies.values()), self._adoption.news(body)
         fleet_time = self._fleet_time
         times = fleet_time.of(bodies, key, craft.real_now), fleet_time.error_s(time.time())
-        generation = craft.roster.generation(craft.me)
         return model.Hint(stamp, generation, adopted, *times, fleet_time.outvoted)
 
-    def fold(self, fold: Fold) -> Folded:
+    def fold(self, fold: Fold, generation: int) -> Folded:
         batch, piece = fold.rows, fold.piece or b""
         try:
-            return self._learn(fold, batch, piece)
+            return self._learn(fold, batch, piece, generation)
         except Exception:
             log.exception("the model failed on a batch, which counts as `other`")
             self.failures += 1
         fine, piece = (model.only_counted(body, len(batch)) for body in (fold.fine, piece))
         return Folded(model.publish(fold.body, fine, 0), fine, piece)
 
-    def _learn(self, fold: Fold, batch: Batch, piece: bytes) -> Folded:
+    def _learn(self, fold: Fold, batch: Batch, piece: bytes, generation: int) -> Folded:
         def anew(fine: bytes) -> model.Learner:
             return model.Learner.resume(self._adoption.with_ids(fine, fold.body))
 
         if fold.is_repeat:
-            hint = model.Hint(generation=model.generation(fold.fine))
+            hint = model.Hint(generation=generation)
             return Folded(fold.body, fold.fine, _Learning().fold(b"", batch, hint))
         if owner(fold.stream) == self._craft.me:
-            head, hint = self._head, self._hint(home(self._craft.me), fold.body)
+            head, hint = self._head, self._hint(home(self._craft.me), fold.body, generation)
             fine = self._fold_own(fold.fine, batch, hint, anew)
-        else:  # A retired craft's call in doubt. A discard that it never heard of takes them all.
-            roster, generation = self._craft.roster, model.generation(fold.fine)
-            if roster.has_confirmed_discard(craft := owner(fold.stream)):
-                generation = max(generation, roster.generation(craft))
+        else:  # A retired craft's call in doubt.
             head, hint = self._retired, model.Hint(scattered=True, generation=generation)
             fine = head.fold(fold.fine, batch, hint, anew)
         if not fold.ends_step:

@@ -16,6 +16,10 @@ class Received:
     """Of this machine. The batch's ages count back from then."""
     sensor_uptime: tuple[int, float] | None = None
     """The boot in which the sensor's machine watched, and that boot's age then."""
+    waited_s: float = 0.0
+    """The age of what has none of its own."""
+    feeds_generation: int = 0
+    """Its craft's, when that opened the feed."""
 
     @property
     def clocks(self) -> tuple[float, float]:
@@ -26,7 +30,7 @@ class Received:
 
     def since(self, discard_age_s: float) -> Batch:
         """Rows from before a discard are only counted, and that time was not watched."""
-        batch, came_first = self.batch, discard_age_s < 0
+        batch, came_first = self.batch, discard_age_s < self.waited_s
         early = np.full(len(batch), came_first)
         if batch.age_s is not None:
             early = batch.age_s > discard_age_s
@@ -34,6 +38,7 @@ class Received:
             later = UNTRACKED if batch.track is None else batch.track
             batch = replace(batch, track=np.where(early, ONLY_COUNTED, later))
         if (watch := batch.watch) and (watch.age_s is not None or came_first):
-            seconds = min(watch.seconds, max(discard_age_s - (watch.age_s or 0), 0))
+            age_s = self.waited_s if watch.age_s is None else watch.age_s
+            seconds = min(watch.seconds, max(discard_age_s - age_s, 0))
             batch = replace(batch, watch=structs.replace(watch, seconds=seconds))
         return batch

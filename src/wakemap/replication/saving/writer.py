@@ -24,7 +24,7 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Fold, Folded
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
-from wakemap.replication.saving import calls
+from wakemap.replication.saving import calls, parting
 from wakemap.replication.saving.calls import Outcome, State, Submission
 from wakemap.replication.saving.guests import GuestPieces
 from wakemap.replication.saving.ledger import Held
@@ -255,7 +255,9 @@ class Writer(Part):
             is_repeat = not is_own and self._find([head], batch.call, False) is not None
             done = partial(self._on_folded, round_, batch, sharer, is_repeat)
             fine = head.exact or b""
-            return Fold(self._stream, body, fine, piece, batch.rows, done, not sharer, is_repeat)
+            rewrite = partial(parting.rewrite, self._ledger, self._codec, head, self._stream)
+            about = not sharer, is_repeat, batch.call, rewrite
+            return Fold(self._stream, body, fine, piece, batch.rows, done, *about)
         self._round = None
         if round_ and round_.steps:
             self._save(round_)

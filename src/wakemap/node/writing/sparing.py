@@ -1,0 +1,148 @@
+"""Keeps on the map what a restored craft has saved, when a discard that it forgot comes back.
+
+Its head then holds rows from both sides of the discard, and cannot be parted. But a restore begins
+a boot, and each boot has pieces of its own. So the discard takes the whole head, and the pieces of
+the later boots are put back.
+
+1. Only a fold changes a body. The running boot's piece goes back in the fold that raises its
+   generation, and all else of a boot in a call without rows that the craft makes itself.
+2. That call's name follows from the boot and the generation. So it counts once, like any other.
+
+See journal/a-discard-that-returns.md.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import partial
+from math import inf
+
+from msgspec import Struct, msgpack
+
+from wakemap.node.storage.batch_log import Write
+from wakemap.node.writing.clocks import Clocks
+from wakemap.replication import Call, Craft, FeedId, Fold, Outcome, State, remember, round_of
+from wakemap.roster import Moment
+
+_RECORD = "place/boots"
+_MOST_BOOTS = 256  # A disk has dropped the pieces of older ones, as a rule.
+_FIRST_SERIAL = 1 << 40  # No boot opens so many feeds.
+_AT_ONCE = 8  # Sensors' calls must find room too.
+
+
+@dataclass(frozen=True, slots=True)
+class Sums:
+    """What a discard needs of the bodies."""
+
+    generation: Callable[[bytes], int]
+    renewed: Callable[[bytes, int], bytes]
+    """A piece, in another generation."""
+    put_back: Callable[[bytes, list[bytes]], bytes]
+    """A fine body in the generation of these renewed pieces of it, with their rows on the map."""
+
+
+class _Boot(Struct, array_like=True):
+    oldest: int
+    """No discard is meant for its pieces of this generation, or a later one."""
+    mapped: int
+    """The generation in which they are on the map."""
+
+
+class _Disk(Struct, array_like=True):
+    generation: int = 0
+    discard: str = ""
+    """The command that began that generation."""
+    restored: tuple[int, float, float] = (0, -inf, -inf)
+    """The machine's boot, uptime and time when it was put back, or found empty."""
+    boots: dict[int, _Boot] = {}
+    """By stream, those that have folded on it since."""
+
+
+class Sparing:
+    def __init__(
+        self, records: Mapping[str, bytes], write: Write, sums: Sums, clocks: Clocks
+    ) -> None:
+        self._write, self._sums, self._clocks = write, sums, clocks
+        record = records.get(_RECORD)
+        self._disk = msgpack.decode(record, type=_Disk) if record else _Disk()
+        self.has_record = bool(record)
+        self._asked: set[int] = set()
+
+    def on_restored(self) -> None:
+        clocks = self._clocks
+        self._disk = _Disk(restored=(clocks.boot(), clocks.uptime_s(), clocks.t()))
+        self._store()
+
+    def _store(self) -> None:
+        self._write(_RECORD, msgpack.encode(self._disk))
+
+    @property
+    def boots(self) -> list[int]:
+        """Those that it could spare."""
+        return [*self._disk.boots]
+
+    @property
+    def owed(self) -> list[int]:
+        """Those that are yet to be put back."""
+        disk = self._disk
+        return [stream for stream, boot in disk.boots.items() if boot.mapped < disk.generation]
+
+    def was_restored_after(self, moment: Moment | None) -> bool:
+        """By this craft's clock as it is now, if the machine has run since. A discard without a
+        date is an earlier release's, which noted no restores."""
+        boot, uptime_s, t = self._disk.restored
+        if boot == self._clocks.boot():
+            t = self._clocks.t() - (self._clocks.uptime_s() - uptime_s)
+        return moment is not None and moment.fleet_t < t <= self._clocks.t()
+
+    def note(self, generation: int, moment: Moment | None, by_command: bool) -> None:
+        """Decides, once for each discard, which boots came after it."""
+        if generation <= (disk := self._disk).generation:
+            return
+        is_obeyed = moment is not None and moment.name == disk.discard  # Under a lower number.
+        spares_all = is_obeyed or self.was_restored_after(moment)
+        last_round = inf if moment is None or moment.round is None else moment.round
+        for stream, boot in disk.boots.items():
+            if by_command or not (spares_all or round_of(stream) > last_round):
+                boot.oldest = boot.mapped = generation
+        disk.generation, disk.discard = generation, moment.name if moment else ""
+        self._store()
+
+    def ask(self, core: Craft, no_rows: object) -> None:
+        """Makes the calls that are owed."""
+        generation = self._disk.generation
+        for stream in self.owed:
+            may_ask = stream not in self._asked and len(self._asked) < _AT_ONCE
+            if may_ask and core.face.reflects({stream: 1}):
+                self._asked.add(stream)
+                done = partial(self._on_outcome, stream, generation)
+                core.submit(FeedId(stream, _FIRST_SERIAL + generation), 1, no_rows, done)
+
+    def _on_outcome(self, stream: int, generation: int, outcome: Outcome) -> None:
+        self._asked.remove(stream)
+        if outcome.state == State.SAVED and (boot := self._disk.boots.get(stream)):
+            boot.mapped = max(boot.mapped, generation)
+            self._store()
+
+    def spared(self, fold: Fold, generation: int, moment: Moment | None) -> Fold | None:
+        """With what it puts back in its sums. None for an owed call that this head cannot pay."""
+        if fold.stream not in (boots := self._disk.boots):
+            remember(boots, fold.stream, _Boot(generation, generation), _MOST_BOOTS)
+            self._store()
+        pieces: list[bytes] | None = []
+        if fold.call.serial == _FIRST_SERIAL + generation:
+
+            def is_later(call: Call) -> bool:
+                return not (moment and moment.names(*call))
+
+            renewed = partial(self._renewed, fold.call.stream, generation)
+            pieces = fold.rewrite(fold.call.stream, is_later, renewed)
+        if pieces is None:
+            return None
+        if fold.piece and (own := self._renewed(fold.stream, generation, fold.piece)):
+            fold, pieces = fold._replace(piece=own), [*pieces, own]
+        return fold._replace(fine=self._sums.put_back(fold.fine, pieces)) if pieces else fold
+
+    def _renewed(self, stream: int, generation: int, piece: bytes) -> bytes | None:
+        boot = self._disk.boots.get(stream)
+        is_spared = boot and boot.oldest <= self._sums.generation(piece) < generation
+        return self._sums.renewed(piece, generation) if is_spared else None

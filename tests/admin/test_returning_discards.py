@@ -1,0 +1,130 @@
+"""A discard takes the same rows, whatever was restored and however it comes back."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from admin.test_discarding import copy_while_off, generation_at, lanes
+from admin.test_fleet_life import run, save_lane
+from calls import Caller, eventually, rows
+
+from wakemap.admin.authority import Authority
+from wakemap.admin.calls import Calls
+
+
+@pytest.mark.long
+def test_a_restored_craft_keeps_new_rows_when_a_spare_brings_its_discard(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    craft = Caller(fleet.running, 0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    copy_while_off(fleet, tmp_path, fleet.folder)
+    save_lane(craft, 9000.0)
+    authority = Authority(fleet.folder)
+    Calls(authority).ask([craft.api], roster=authority.signed_roster())  # As gossip would.
+    found = craft.get("/v1/patterns?period=all", craft.save(rows(5))["token"])[1]
+    assert found["measurements"] == 1005
+    assert found["other"] < 100
+
+
+@pytest.mark.long
+def test_discarded_calls_stay_so_when_they_are_repeated_after_a_restore(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    craft, batches = Caller(fleet.running, 0), []
+    save_lane(SimpleNamespace(save=batches.append), 3000.0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    feed = craft.feed()
+
+    def send():
+        for call in enumerate(batches, 1):
+            token = eventually(lambda call=call: craft.put(feed, *call)[1].get("token"))
+        return token
+
+    send()
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    copy_while_off(fleet, tmp_path, fleet.folder)
+    assert run("keys", fleet.folder).exit_code == 0
+    token = send()
+    eventually(lambda: not craft.status(token)["holding_back"], 30)
+    found = craft.get("/v1/patterns?period=all", token)[1]
+    assert found["measurements"] == 1000
+    assert found["other"] == 1000
+
+
+def discard_through_another(fleet):
+    other = fleet.running.craft[1].api
+    assert run("discard", fleet.folder, "craft-000", "--late", "--api", other).exit_code == 0
+    eventually(lambda: generation_at(fleet, 0, 0))
+
+
+@pytest.mark.long
+def test_keys_does_not_repeat_a_late_discard_that_a_restore_undid(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    craft = Caller(fleet.running, 0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    discard_through_another(fleet)
+    copy_while_off(fleet, tmp_path, fleet.folder)
+    save_lane(craft, 9000.0)
+    run("keys", fleet.folder)
+    found = craft.get("/v1/patterns?period=all", craft.save(rows(5))["token"])[1]
+    assert found["measurements"] == 1005
+    assert found["other"] < 100
+
+
+@pytest.mark.long
+def test_a_retired_crafts_calls_are_learned_after_a_late_discard_that_it_heard(make_fleet):
+    fleet, batches = make_fleet(4), []
+    leaving, staying = Caller(fleet.running, 0), Caller(fleet.running, 1)
+    staying.status(leaving.save(rows(5))["token"])
+    discard_through_another(fleet)
+    feed = leaving.feed()
+    fleet.kill(0)
+    assert run("retire", fleet.folder, "craft-000", "--stolen").exit_code == 0
+    save_lane(SimpleNamespace(save=batches.append), 9000.0)
+    for call in enumerate(batches, 1):
+        token = eventually(lambda call=call: staying.put(feed, *call)[1].get("token"))
+    staying.write("POST", "/v1/settle")
+    eventually(lambda: not staying.status(token)["holding_back"], 30)
+    found = staying.get("/v1/patterns?period=all", token)[1]
+    assert found["measurements"] == 1005
+    assert found["other"] < 100
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("command", [("keys",), ("retire", "craft-000")])
+def test_the_rows_of_every_boot_since_a_restore_stay_with_no_further_batch(
+    make_fleet, tmp_path, command
+):
+    fleet = make_fleet(4)
+    fleet.kill(3)
+    craft, other = Caller(fleet.running, 0), Caller(fleet.running, 1)
+    save_lane(craft, 3000.0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    copy_while_off(fleet, tmp_path, fleet.folder, starting=4)
+    save_lane(craft, 9000.0)
+    fleet.kill(0)
+    fleet.start(0)
+    save_lane(Caller(fleet.running, 0), 15000.0)
+    assert run(command[0], fleet.folder, *command[1:]).exit_code == 0
+    eventually(lambda: lanes(other, 3000, 9000, 15000) == [False, True, True], 30)
+    assert other.status()["measurements"] == 3000
+
+
+@pytest.mark.long
+def test_two_forgotten_discards_take_nothing_from_after_a_third(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    craft, held = Caller(fleet.running, 0), fleet.folder / "fleet.json"
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    old = held.read_bytes()
+    for _ in range(2):
+        assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    spares = Authority(fleet.folder).signed_roster()
+    held.write_bytes(old)
+    copy_while_off(fleet, tmp_path, fleet.folder)
+    save_lane(craft, 3000.0)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    save_lane(craft, 9000.0)
+    asyncio.run(Calls(Authority(fleet.folder)).attempts([craft.api], roster=spares))
+    assert generation_at(fleet, 0, 0) == 2
+    eventually(lambda: lanes(craft, 3000, 9000) == [False, True], 30)

@@ -1,0 +1,31 @@
+"""Simulated discards, in which each row is checked against its command."""
+
+import pytest
+
+from wakemap.lab.dst.checker import Violation
+from wakemap.lab.dst.discards import Discards
+from wakemap.node.writing.received import Received
+from wakemap.node.writing.sparing import Sparing
+
+pytestmark = pytest.mark.long
+SEEDS = range(30)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_discard_takes_the_rows_from_before_it_and_no_others(seed):
+    Discards(seed).run()
+
+
+@pytest.mark.parametrize(
+    ("part", "name", "broken", "verdict"),
+    [
+        (Received, "since", lambda received, _: received.batch, "has escaped"),
+        (Sparing, "ask", lambda *_: None, "was taken"),
+        (Sparing, "was_restored_after", lambda *_: True, "has escaped"),
+    ],
+)
+def test_the_checker_finds_a_broken_rule(monkeypatch, part, name, broken, verdict):
+    monkeypatch.setattr(part, name, broken)
+    with pytest.raises(Violation, match=verdict):
+        for seed in SEEDS:
+            Discards(seed).run()
