@@ -6,6 +6,8 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 CraftId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
+MOST_IDS = 1 << 14
+"""That a fleet ever gives out."""
 
 
 class Moment(NamedTuple):

@@ -3,7 +3,7 @@
 from functools import partial
 
 import pytest
-from node.test_group import Air
+from node.test_group import Air, seed_secrets
 
 from wakemap.lab.channel import Channel
 from wakemap.lab.dst.world import Clock
@@ -34,11 +34,16 @@ def seconds_to_change_the_key(folder, kbit, seed):
         end.group.broadcast(bytes(100), clock.now)
         clock.after(beat_s * clock.random.uniform(1 - STRAY, 1 + STRAY), partial(beat, end))
 
+    def tick(end):
+        end.group.tend(clock.now)
+        clock.after(0.1, partial(tick, end))
+
     for craft, end in enumerate(members):
         roster, write = partial(getattr, end, "roster"), end.records.__setitem__
-        core = Core(roster, end.tell, None, None, write, bool)
+        core = Core(roster, end.tell, None, None, write, lambda *_: True)
         end.group = Group(end.bundle, core, end.records, partial(emit, craft), kbit, clock.random)
         clock.after(beat_s * clock.random.random(), partial(beat, end))
+        clock.after(0.1 * clock.random.random(), partial(tick, end))
     clock.run(began_s := 20)
     air.retire(CRAFT - 1, members[-1])
     clock.run_until(lambda: len(understood) == sum(map(len, near)), 600)
@@ -46,6 +51,7 @@ def seconds_to_change_the_key(folder, kbit, seed):
 
 
 @pytest.mark.parametrize("kbit", [300, 64])
-def test_a_line_of_radios_usually_has_its_new_key_in_30_s(tmp_path, kbit):
-    took_s = sorted(seconds_to_change_the_key(tmp_path / str(n), kbit, n) for n in range(5))
-    assert took_s[2] <= 30, took_s
+@pytest.mark.parametrize("seed", range(10))
+def test_a_line_of_radios_has_its_new_key_in_30_s(tmp_path, monkeypatch, kbit, seed):
+    seed_secrets(monkeypatch)
+    assert seconds_to_change_the_key(tmp_path, kbit, seed) <= 30

@@ -7,14 +7,17 @@ from random import Random
 import msgspec
 import pytest
 
+from wakemap.admin import certificates
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle
 from wakemap.node.bodies import codec_of
+from wakemap.node.links.ciphers import SECRET_BYTES, Session
 from wakemap.node.links.envelope import Key, Nonces
 from wakemap.node.links.group import Core, Group
 
 BEAT_S = 0.7
+GREETED_BYTES = 170  # A short frame among five craft. Every aside is longer.
 
 
 class End:
@@ -24,16 +27,22 @@ class End:
         self.air, self.bundle, self.records, self.stubborn = air, bundle, {}, False
         self.read_roster = codec_of(bundle.open_roster).read_roster
         self.roster, self.letters, self.heirs = self.read_roster(bundle.roster), [], set()
+        self.stamps, self.echoes = [], []
         self.is_spent = self.has_turn = False
         self.boot()
 
     def boot(self):
+        air = self.air
         on_letter, write = lambda *letter: self.letters.append(letter), self.records.__setitem__
         core = Core(lambda: self.roster, self.tell, on_letter, self.heirs.add, write, self.take)
-        self.group = Group(self.bundle, core, self.records, self.emit, 300, self.air.random)
+        core = core._replace(on_echo=self.echoes.append)
+        self.group = Group(
+            self.bundle, core, self.records, self.emit, air.kbit, air.random, air.slowness
+        )
 
-    def take(self, _):
+    def take(self, size, is_urgent, stamp):
         """A duty that is spent has room for one aside, just before each frame."""
+        self.stamps.append(stamp)
         had_turn, self.has_turn = self.has_turn, False
         return had_turn or not self.is_spent
 
@@ -51,11 +60,13 @@ class End:
 
 
 class Air:
-    def __init__(self, folder, craft=5):
+    def __init__(self, folder, craft=5, kbit=300, slowness=1):
+        self.kbit, self.slowness = kbit, slowness
         self.fleet, self.random = Authority.create(folder, craft, Area()), Random(1)
         self.now, self.flying, self.sent, self.loss = 100.0, deque(), [], 0.0
         self.in_range = lambda one, other: True
         self.ends = [End(self, self.bundle(each)) for each in range(craft)]
+        self.meet()
 
     def bundle(self, craft):
         return Bundle.load(self.fleet.bundle_folder(craft))
@@ -89,6 +100,11 @@ class Air:
             end.tend()
             self.shout(end)
 
+    def meet(self):
+        for end in self.ends * 3:
+            self.shout(end)
+        self.sent.clear()
+
     def replay(self, recorded):
         """The craft that took a frame, and the packets that were sent in answer."""
         self.flying.extend(recorded := [(None, packet) for _, packet in recorded])
@@ -96,7 +112,20 @@ class Air:
         return self.settle(), self.sent[len(recorded) :]
 
     def aside_bytes(self):
-        return sum(len(packet) + 28 for _, packet in self.sent if len(packet) > 50)
+        return sum(len(packet) + 28 for _, packet in self.sent if len(packet) > GREETED_BYTES)
+
+
+def seed_secrets(monkeypatch):
+    """Nonces decide which frames carry a report, and keys how long a roster is."""
+    random = Random(0)
+    monkeypatch.setattr("secrets.token_bytes", random.randbytes)
+    monkeypatch.setattr("secrets.randbits", random.getrandbits)
+    monkeypatch.setattr(certificates, "new_key", lambda: certificates._derived_key("", ""))
+
+
+@pytest.fixture(autouse=True)
+def _seeded(monkeypatch):
+    seed_secrets(monkeypatch)
 
 
 @pytest.fixture
@@ -104,19 +133,30 @@ def air(tmp_path):
     return Air(tmp_path / "fleet")
 
 
-def test_a_first_frame_is_understood_for_18_bytes_and_nothing_else_is_sent(air):
+def test_a_frame_takes_18_bytes_and_nothing_else_is_sent(air):
     for end in air.ends:
-        end.boot()
         assert all(len(air.shout(end, b"secret")) == 4 for _ in range(8))
     assert sorted(len(packet) - 6 for _, packet in air.sent) == [18] * 35 + [18 + 3] * 5
+    assert max(packet[0] for _, packet in air.sent) < 64  # From there on, 0.6.0's frames begin.
     assert not any(b"secret" in packet for _, packet in air.sent)
 
 
 def test_images_of_one_disk_repeat_no_nonce(air):
+    (end, *_), nonces = air.ends, set()
     for _ in range(300):
-        air.ends[0].boot()
-        assert air.shout(air.ends[0]) == air.shout(air.ends[0]) == [1, 2, 3, 4]
-    assert len({packet[2:10] for _, packet in air.sent}) == 600
+        end.boot()
+        air.meet()
+        assert air.shout(end) == air.shout(end) == [1, 2, 3, 4]
+        nonces |= {end.group._mask.take_off(packet)[:10] for _, packet in air.sent}
+    assert len(nonces) == 600
+
+
+def test_a_nonce_that_repeats_gives_no_text_away():
+    key, texts = Key(bytes(32), b"frames"), (bytes(64), bytes(63) + b"x")
+    on_air = [key.seal(bytes(10), text) for text in texts]
+    direct = [Session(0, bytes(SECRET_BYTES), True, 0).seal(128, text) for text in texts]
+    for one, other in on_air, direct:
+        assert sum(a == b for a, b in zip(one, other, strict=True)) < 8
 
 
 def test_a_neighbour_that_has_missed_any_number_of_frames_hears_the_next(air):
@@ -139,10 +179,10 @@ def test_a_recording_gives_no_frame_twice_and_gets_no_answer(air):
     air.ends[0].boot()
     air.run(3)
     assert air.replay([sent for sent in recorded if sent[0] is air.ends[0]]) == ([], [])
-    assert air.replay([sent for sent in recorded if len(sent[1]) > 50]) == ([], [])
+    assert air.replay([sent for sent in recorded if len(sent[1]) > GREETED_BYTES]) == ([], [])
 
 
-def test_damaged_packets_deliver_nothing_and_cost_little_air(air):
+def test_damaged_packets_deliver_nothing_and_draw_no_answer(air):
     air.run(3)
     recorded, answers = air.sent.copy(), []
     for _ in range(3600):
@@ -151,8 +191,9 @@ def test_damaged_packets_deliver_nothing_and_cost_little_air(air):
         air.now += 1
         heard, sent = air.replay([(None, bytes(data[: air.random.choice([99, 20, 9, 0])]))])
         assert heard == []
-        answers += [len(packet) + 28 for end, packet in sent if end is air.ends[0]]
-    assert 0 < sum(answers) * 8 / 3600 < 0.005 * 300_000
+        answers += sent
+    assert answers == []
+    air.meet()  # An hour has passed.
     assert air.shout(air.ends[0]) == [1, 2, 3, 4]
 
 
@@ -165,8 +206,8 @@ def test_another_fleet_is_named_and_not_asked(air, tmp_path):
             assert air.ends[0].group.receive(packet, air.now) is None
         except ValueError as error:
             causes.append(str(error))
-    assert len(causes) > 96 and "another fleet" in causes[0]  # One in 13,000 fits by chance.
-    assert len(air.flying) <= 100 - len(causes)
+    assert len(causes) > 96 and "another fleet" in causes[0]  # One in 3,300 fits by chance.
+    assert not air.flying
 
 
 @pytest.mark.parametrize("stubborn", [False, True])
@@ -212,6 +253,7 @@ def test_the_key_lasts_through_boots(air):
     air.sent.clear()
     for end in air.ends:
         end.boot()
+    air.run(BEAT_S)
     assert air.shout(air.ends[2]) == [0, 1, 3]
     air.run(10)
     assert air.aside_bytes() == 0
@@ -254,8 +296,10 @@ def test_a_retired_craft_writes_to_its_heirs_alone(air, told):
         assert retired.heirs == {0, 1, 2, 3}
         air.sent.clear()
         retired.group.send(1, b"bequest", air.now)
+        air.settle()
         heir.group.send(4, b"receipt", air.now)
         air.settle()
+        assert retired.echoes[-1] == retired.stamps[-1]
         assert not any(b"bequest" in packet for _, packet in air.sent)
         air.replay(air.sent)
         rebooted.boot()
@@ -277,7 +321,7 @@ def test_a_retirement_in_a_lossy_crowd_takes_two_seconds_of_a_narrow_channel(tmp
 def test_frames_under_a_members_name_do_not_silence_it_past_the_retirement(air):
     member, stolen = air.ends[1], air.ends[4]
     air.run(3)
-    counter = int.from_bytes(air.sent[1][1][2:10])  # The member's, which is sent in the clear.
+    counter = int.from_bytes(stolen.group._mask.take_off(air.sent[1][1])[2:10])
     stolen.group._frames = Nonces(1, (counter | 0xFFFF_FFFF) - 1)
     air.shout(stolen)
     air.ends.remove(stolen)
@@ -381,3 +425,45 @@ def test_a_key_that_awaits_its_turn_is_not_sent_to_a_craft_that_is_retired_since
         air.retire(3, holder)
     holder.tend()
     assert len(air.flying) == (not is_retired)
+
+
+@pytest.mark.parametrize("slowness", [1, 28])
+@pytest.mark.parametrize("teller_stays", [False, True])
+def test_craft_that_only_overhear_a_retirement_are_not_silent_for_long(
+    tmp_path, slowness, teller_stays
+):
+    air = Air(tmp_path, 6, 64, slowness)
+    air.ends.pop()
+    teller, other, *three = air.ends
+    air.in_range = lambda one, other: one is teller or (one in three) == (other in three)
+    air.retire(5, teller)
+    while not three[0].roster.roster.retired:
+        air.run(BEAT_S)
+        assert air.now < 110
+    air.ends, mark = air.ends if teller_stays else three, teller.group._ring.mark
+    air.run(13)
+    air.ends = three
+    air.run(2)
+    assert air.shout(three[0]) == [3, 4]
+    air.ends, air.in_range = [teller, other, *three], lambda *_: True
+    air.run(10)
+    assert {end.group._ring.mark for end in air.ends} == {mark}
+
+
+def test_a_roster_that_waits_in_a_radios_queue_is_not_sent_again(air):
+    holder, asker = air.ends = air.ends[:2]
+    air.retire(4, holder)
+    for _ in range(8):
+        air.now += BEAT_S
+        holder.group.broadcast(b"the map", air.now)
+    queue, air.flying = air.flying, deque()
+    for _, frame in [*queue]:
+        asker.group.receive(frame, air.now)
+        air.now += 2
+        asker.group.broadcast(b"the map", air.now)
+        for _, packet in [*air.flying]:
+            holder.group.receive(packet, air.now)
+        queue += (sent for sent in air.flying if sent[0] is holder)
+        air.flying.clear()
+    pages = -(-len(holder.roster.signed) // 1000)
+    assert sum(len(packet) > GREETED_BYTES for _, packet in queue) == pages + 1

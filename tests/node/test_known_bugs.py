@@ -2,12 +2,10 @@
 
 import shutil
 
-from node.test_group import BEAT_S, Air
 from node.test_last_discard import Machine
 from node.test_store import RECORDS
 from open_bugs import known, require
 
-from wakemap.node.links.group import Group
 from wakemap.node.storage.store import Store
 from wakemap.roster import Moment
 
@@ -40,30 +38,6 @@ def test_commits_behind_a_damaged_one_are_kept(tmp_path):
         assert store.records.keys() >= {"kept/4", "kept/5"}
 
 
-@known("all frames are sealed with one key of the fleet")
-def test_a_frame_under_another_members_name_is_refused(tmp_path):
-    air = Air(tmp_path / "fleet", 3)
-    sender, named, hearer = (end.group for end in air.ends)
-    sender._frames = named._frames  # Its nonces, which are no secret among members.
-    sender.broadcast(b"kept", air.now)
-    _, packet = air.flying.pop()
-    heard = hearer.receive(packet, air.now)
-    assert not heard or heard[0] != 1
-
-
-@known("a first frame has no proof of freshness")
-def test_a_craft_that_has_booted_takes_no_recording_of_an_ended_boot(tmp_path):
-    air = Air(tmp_path / "fleet", 3)
-    air.run(14)
-    recorded = [sent for sent in air.sent if sent[0] is air.ends[0]]
-    for end in air.ends:
-        end.boot()
-    air.run(3)
-    heard, _ = air.replay(recorded)
-    require(air.replay(recorded)[0] == [])
-    assert heard == []
-
-
 @known("a late discard is dated as it is heard")
 def test_a_late_discard_spares_rows_from_after_it_was_given(monkeypatch):
     machine = Machine(monkeypatch)
@@ -71,26 +45,3 @@ def test_a_late_discard_spares_rows_from_after_it_was_given(monkeypatch):
     before, between = machine.taken(90, 30)
     require(before)
     assert not between
-
-
-@known("they await the key for longer on a slow radio, though its holder has left")
-def test_craft_that_overhear_a_retirement_hear_each_other_within_30_s(tmp_path):
-    air = Air(tmp_path / "fleet", 6)
-    air.ends.pop()
-    for end in air.ends:
-        end.group = Group(end.bundle, end.group._core, end.records, end.emit, 64, air.random)
-    teller, _, *three = air.ends
-    air.run(3)
-    air.in_range = lambda one, other: one is teller or (one in three) == (other in three)
-    air.retire(5, teller)
-    for _ in range(60):
-        air.run(BEAT_S)
-        if three[0].roster.roster.retired:
-            break
-    require(three[0].roster.roster.retired)
-    air.ends = three
-    air.run(30)
-    heard = air.shout(three[0])
-    air.run(30)
-    require(air.shout(three[0]) == [3, 4])
-    assert heard == [3, 4]

@@ -7,7 +7,6 @@ from replication.script import Script
 from replication.test_duty import FRAME_S, HOUR_S, SHARE
 
 from wakemap.replication import Effects
-from wakemap.replication.spread.airtime import Airtime, Radio
 from wakemap.replication.spread.duty import RECORD, Duty
 
 
@@ -42,19 +41,6 @@ def commit(io, disk):
     if records := io.take_commit():
         disk.update(records)
         io.committed()
-
-
-@known("a craft that sends no frames gets no echo, so it may not use its saved airtime")
-def test_a_hand_over_of_55_kb_under_a_duty_leaves_within_30_s():
-    io, sent = Effects(0, Random(1)), 0
-    airtime = Airtime(Radio(300, 46), 0, Duty(io, SHARE, FRAME_S, None))
-    io.now = HOUR_S
-    while sent < 55:
-        sent += airtime.take(io.now, 1000)
-        commit(io, {})
-        io.now += 0.05
-        require(io.now < HOUR_S + 90)
-    assert io.now < HOUR_S + 30
 
 
 @known("an image with no save since leaves no sign that its account is old")

@@ -41,7 +41,7 @@ from wakemap.node.inputs import Decree
 from wakemap.node.links.addresses import join, refuse_link_local
 from wakemap.node.storage.store import Store
 from wakemap.replication import provisioned
-from wakemap.roster import Making, Moment, Roster, default_name
+from wakemap.roster import MOST_IDS, Making, Moment, Roster, default_name
 
 FLEET_FILE = "fleet.json"
 _FORMAT = 2
@@ -460,6 +460,10 @@ class Authority:
             raise WakemapError(f"{name!r} is no name for a craft; use letters, digits, '-' and '.'")
         if same := next((its for its in held.names if its.lower() == name.lower()), None):
             raise WakemapError(f"the fleet already has, or had, a craft named {same}")
+        if len(held.names) >= MOST_IDS:
+            raise WakemapError(
+                f"a fleet can have {MOST_IDS:,} craft, counting those it has retired"
+            )
         self._refuse_excluded(name)
         held.names.append(name)
         held.hosts.append(None)

@@ -86,8 +86,10 @@ class Driver:
                 self.write,
                 core.take_air,
                 core.charge_air,
+                core.on_air_echo,
             )
             radio.join(calls, store.records)
+            core.peers.attest = radio.attest
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
         self._checkpoint_bytes = 0
         """Of the last one, less what the time since has paid for."""

@@ -326,9 +326,13 @@ class Craft:
         if craft != self.me and not self.members.roster.retired & {craft, self.me}:
             self._radio.on_frame(craft, wire.ON_AIR + source, frame)
 
-    def take_air(self, size_bytes: int) -> bool:
+    def take_air(self, size_bytes: int, is_urgent: bool = False, stamp: int | None = None) -> bool:
         """Whether the radio may send a packet of the links' own. If so, that is counted."""
-        return self._airtime.take(self.io.now, size_bytes)
+        return self._airtime.take(self.io.now, size_bytes, is_urgent, stamp)
+
+    def on_air_echo(self, stamp: int) -> None:
+        """The packet with that stamp has been read."""
+        self._airtime.on_echo(self.io.now, stamp)
 
     def charge_air(self, packets: int, size_bytes: int) -> None:
         """Counts what other programs have sent through the radio."""

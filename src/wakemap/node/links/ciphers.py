@@ -1,6 +1,6 @@
 """Seals and opens the datagrams of a direct link, under keys that a handshake gave.
 
-    kind, 16 low bits of a counter, AES-256-GCM text, 16-byte tag             19 B
+    kind, 16 low bits of a counter, AES-256-GCM-SIV text, 16-byte tag         19 B
 
 The whole counter is the nonce, and the first byte is authenticated. A reader that has missed 32,768
 datagrams can no longer tell the counter from its low bits, so a session is renewed before that.
@@ -10,7 +10,7 @@ from hashlib import blake2s
 from math import inf
 
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 from wakemap.node.links.losses import LONGEST_GAP, Losses
 
@@ -58,7 +58,7 @@ class Session:
     )  # fmt: skip
 
     def __init__(self, craft: int, secret: bytes, client: bool, now: float) -> None:
-        first, second = AESGCM(secret[:32]), AESGCM(secret[32:64])
+        first, second = AESGCMSIV(secret[:32]), AESGCMSIV(secret[32:64])
         self._outward, self._inward = (first, second) if client else (second, first)
         self._sent, self._window = 0, Window()
         self.losses = self._window.losses

@@ -1,27 +1,36 @@
 """What surrounds every packet on a radio, in 18 bytes. No I/O.
 
-    craft (2)   counter (8)   AES-256-CCM text   tag (8)
+    craft (2)   counter (8)   tag (8)   AES-256-CTR text
 
-Craft and counter are the nonce, as address and packet number are in Wi-Fi's CCMP. Each boot draws
-where its counter starts, so no disk can repeat one. The craft and the counter's high half are the
-*boot's name*.
+Craft and counter are the *nonce*. Each boot draws where its counter starts, so no disk can repeat
+one. The craft and the counter's high half are the *boot's name*.
 
-The craft is masked by a keyed hash of the counter. So a packet of another fleet or release seems to
-come from a craft that does not exist, and nobody asks for its key.
+The cipher is SIV, after Rogaway and Shrimpton: the tag is a keyed hash of nonce and content, and
+the key stream follows from the tag. So a nonce that repeats, as after a snapshot of memory, shows
+only whether two packets are the same.
+
+The first 16 bytes are then masked, by all the rest. A packet that is damaged, or of another fleet
+or release, thus has a random name, and nobody asks for its key.
 """
 
-from contextlib import suppress
+import secrets
+from collections.abc import Callable
 from hashlib import blake2s
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
+from cryptography.hazmat.primitives.ciphers import Cipher
+from cryptography.hazmat.primitives.ciphers.algorithms import AES
+from cryptography.hazmat.primitives.ciphers.modes import CTR, ECB
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from wakemap.replication import VERSION
+from wakemap.roster import MOST_IDS
 
 NAME_BYTES, NONCE_BYTES, TAG_BYTES = 6, 10, 8
 ENVELOPE_BYTES = NONCE_BYTES + TAG_BYTES
+_BLOCK_BYTES = 16
+_FIRST_BYTES = MOST_IDS >> 8
+"""A packet begins with a lesser byte, masked or not. Release 0.6.0 takes some others for its own."""
 
 
 def _derive(secret: bytes, purpose: bytes) -> bytes:
@@ -33,35 +42,69 @@ def craft_of(nonce: bytes) -> int:
 
 
 class Key:
+    """A packet's `kind` is not sent, but it opens only as that kind."""
+
     def __init__(self, secret: bytes, purpose: bytes) -> None:
         self.secret = secret
-        self._cipher = AESCCM(_derive(secret, purpose), TAG_BYTES)
+        self._tag_key = _derive(secret, b"tags of " + purpose)
+        self._cipher = AES(_derive(secret, b"text of " + purpose))
 
-    def seal(self, nonce: bytes, content: bytes) -> bytes:
-        return self._cipher.encrypt(nonce, content, None)
+    def _tag(self, nonce: bytes, content: bytes, kind: bytes) -> bytes:
+        return blake2s(
+            nonce + content, key=self._tag_key, digest_size=TAG_BYTES, person=kind
+        ).digest()
 
-    def open(self, nonce: bytes, sealed: bytes) -> bytes | None:
-        with suppress(InvalidTag):
-            return self._cipher.decrypt(nonce, sealed, None)
-        return None
+    def _flip(self, nonce: bytes, tag: bytes, text: bytes) -> bytes:
+        start = blake2s(nonce + tag, digest_size=_BLOCK_BYTES).digest()
+        return Cipher(self._cipher, CTR(start)).encryptor().update(text)
+
+    def seal(self, nonce: bytes, content: bytes, kind: bytes = b"") -> bytes:
+        tag = self._tag(nonce, content, kind)
+        return tag + self._flip(nonce, tag, content)
+
+    def open(self, nonce: bytes, sealed: bytes, kind: bytes = b"") -> bytes | None:
+        content = self._flip(nonce, tag := sealed[:TAG_BYTES], sealed[TAG_BYTES:])
+        return content if secrets.compare_digest(tag, self._tag(nonce, content, kind)) else None
 
 
 class Nonces:
     def __init__(self, craft: int, start: int) -> None:
-        self._craft, self._counter = craft.to_bytes(2), start
+        self._craft, self._start, self.taken = craft.to_bytes(2), start, 0
         self.last = self._craft + start.to_bytes(8)
 
     def take(self) -> bytes:
-        self._counter = (self._counter + 1) % (1 << 64)
-        self.last = self._craft + self._counter.to_bytes(8)
+        self.taken += 1
+        self.last = self._craft + ((self._start + self.taken) % (1 << 64)).to_bytes(8)
         return self.last
+
+    def is_among_last(self, count: int, counter: int, modulus: int) -> bool:
+        return (self._start + self.taken - counter) % modulus < min(count, self.taken)
+
+
+def _walk(permute: Callable[[bytes], bytes], block: bytes) -> bytes:
+    """Cycle walking: a permutation of the blocks that may begin a packet."""
+    while (block := permute(block))[0] >= _FIRST_BYTES:
+        pass
+    return block
 
 
 class Mask:
     def __init__(self, secret: bytes) -> None:
-        self._key = _derive(secret, b"mask")
+        self._key, block = _derive(secret, b"mask"), Cipher(AES(_derive(secret, b"head")), ECB())
+        self._encrypt, self._decrypt = block.encryptor().update, block.decryptor().update
 
-    def flip(self, packet: bytes) -> bytes:
-        """Puts it on, or takes it off."""
-        mask = blake2s(packet[2:NONCE_BYTES], key=self._key, digest_size=2).digest()
-        return (craft_of(packet) ^ int.from_bytes(mask)).to_bytes(2) + packet[2:]
+    def _mixed(self, head: bytes, rest: bytes) -> bytes:
+        digest = blake2s(rest, key=self._key, digest_size=_BLOCK_BYTES).digest()
+        return (int.from_bytes(head) ^ int.from_bytes(digest) % (_FIRST_BYTES << 120)).to_bytes(
+            _BLOCK_BYTES
+        )
+
+    def put_on(self, packet: bytes) -> bytes:
+        head, rest = packet[:_BLOCK_BYTES], packet[_BLOCK_BYTES:]
+        return _walk(self._encrypt, self._mixed(head, rest)) + rest
+
+    def take_off(self, packet: bytes) -> bytes:
+        if len(packet) < ENVELOPE_BYTES or packet[0] >= _FIRST_BYTES:
+            raise ValueError("it is no craft of this release")
+        head, rest = packet[:_BLOCK_BYTES], packet[_BLOCK_BYTES:]
+        return self._mixed(_walk(self._decrypt, head), rest) + rest

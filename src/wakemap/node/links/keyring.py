@@ -3,6 +3,7 @@
 A key belongs to one set of retired craft, none of which ever gets it, and is used only while the
 roster retires exactly those. With none retired, it follows from the bundle. Otherwise any craft
 that finds no neighbour with a key draws one. Of rival keys, all are read and the greatest is used.
+A craft that has waited in vain draws a lesser one, so that the fleet need not change again.
 """
 
 import secrets
@@ -17,6 +18,7 @@ _RECORD = "radio key"
 _SECRET_BYTES = 32
 _MOST_KEYS = 6  # A frame that fits none is tried under each.
 _DRAW_WITHIN_S = 2.0  # So that craft which are told at once do not all draw.
+_AWAIT_S = 8.0  # Several tries at a neighbour that has a key.
 
 
 class Keyring:
@@ -32,6 +34,7 @@ class Keyring:
         self._stored = records.get(_RECORD, b"")
         self._retired: frozenset[int] = frozenset()
         self._changed_at = self._draw_at = 0.0
+        self._spread_s, self._has_waited = 0.0, False
         self.scope = b""
         """Names the retired craft: their number in two bytes, and a hash. Empty for none."""
         self.keys = [self._first]
@@ -53,7 +56,8 @@ class Keyring:
         self.dropped = [] if self._me in retired else [*self.keys, *self.dropped][:_MOST_KEYS]
         self.keys = []
         self._retired, self._changed_at = retired, now
-        self._draw_at = now + self._random.uniform(0, _DRAW_WITHIN_S)
+        self._spread_s, self._has_waited = self._random.uniform(0, _DRAW_WITHIN_S), False
+        self._draw_at = now + self._spread_s
         if self._stored[_SECRET_BYTES:] == self.scope:
             self.add(self._stored[:_SECRET_BYTES])
         return True
@@ -68,11 +72,18 @@ class Keyring:
             self._stored = record
             self._write(_RECORD, record)
 
-    def expect(self, within_s: float) -> None:
+    def expect(self) -> None:
         """A neighbour seems to have a key, so this craft puts off drawing a rival."""
-        self._draw_at = self._changed_at + within_s
+        self._draw_at = max(self._draw_at, self._changed_at + _AWAIT_S + self._spread_s)
+        self._has_waited = True
+
+    def await_turn(self, now: float, slowness: float) -> None:
+        """That neighbour is giving it to others, which takes longer on a slow radio."""
+        latest = self._changed_at + _AWAIT_S * (slowness - 1)
+        self._draw_at = min(now, latest) + _AWAIT_S + self._spread_s
+        self._has_waited = True
 
     def for_sending(self, now: float) -> Key | None:
         if not self.keys and now >= self._draw_at:
-            self.add(secrets.token_bytes(_SECRET_BYTES))
+            self.add(bytes([not self._has_waited]) + secrets.token_bytes(_SECRET_BYTES - 1))
         return self.keys[0] if self.keys else None

@@ -19,14 +19,13 @@ from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node.links import interfaces
 from wakemap.node.links.envelope import ENVELOPE_BYTES
-from wakemap.node.links.group import USUAL_KBIT, Core, Group
+from wakemap.node.links.group import HEADER_BYTES, Core, Group
 from wakemap.node.links.other_traffic import OtherTraffic
-from wakemap.node.links.port import IP_PKTINFO, Port, header_bytes
-from wakemap.replication import duty_slowness
+from wakemap.node.links.port import IP_PKTINFO, Port
+from wakemap.replication import ON_AIR, duty_slowness
 
 _EVERYONE = "255.255.255.255", RADIO_PORT
-_HEADER_BYTES = header_bytes("0.0.0.0")
-FRAME_OVERHEAD_BYTES = _HEADER_BYTES + ENVELOPE_BYTES
+FRAME_OVERHEAD_BYTES = HEADER_BYTES + ENVELOPE_BYTES
 _LONGEST_BYTES = 1 << 16  # A farewell is a whole roster.
 _MOST_AT_ONCE = 512
 _LOOK_EVERY_S = 1.0
@@ -44,7 +43,7 @@ class Radio(Port):
             raise WakemapError("--radio takes the name of a Linux network interface, such as wlan0")
         super().__init__()
         self.interface = interface.partition(":")[0]  # The rest is an address's label.
-        self._bundle, self._kbit = bundle, min(kbit, USUAL_KBIT) / duty_slowness(duty)
+        self._bundle, self._kbit, self._slowness = bundle, kbit, duty_slowness(duty)
         self._others = OtherTraffic() if duty else None
         self._sent_packets = 0
         self._routes: dict[str, bool] = {}
@@ -61,8 +60,13 @@ class Radio(Port):
         """When each host was last heard."""
 
     def join(self, core: Core, records: Mapping[str, bytes]) -> None:
-        self.group = Group(self._bundle, core, records, self._emit, self._kbit, Random())
+        self.group = Group(
+            self._bundle, core, records, self._emit, self._kbit, Random(), self._slowness
+        )
         self._charge = core.charge_air
+
+    def attest(self, address: str, checksum: bytes) -> bytes | None:
+        return self.group.attest(address.removeprefix(ON_AIR), checksum)
 
     def leads_to(self, host: str) -> bool:
         """Whether the route to that host does, as of the last second."""
@@ -140,7 +144,7 @@ class Radio(Port):
         if self._socket:
             try:
                 sent = self._socket.sendmsg([packet], self._source, 0, _EVERYONE)
-                self.sent_bytes += sent + _HEADER_BYTES
+                self.sent_bytes += sent + HEADER_BYTES
                 self._sent_packets += 1
                 self._fault = ""
             except OSError as error:  # A lost frame.
@@ -163,7 +167,7 @@ class Radio(Port):
             if host == own:
                 continue
             address, packet = f"{host}:{port}", bytes(self._buffer[:size])
-            self.received_bytes += size + _HEADER_BYTES
+            self.received_bytes += size + HEADER_BYTES
             self._heard[host] = self._heard_at = now
             try:
                 if opened := self.group.receive(packet, now):
@@ -196,7 +200,7 @@ class Radio(Port):
         elif self._troubles:
             return "{}: {}".format(*min(self._troubles.items()))
         elif now - self._understood_at > _QUIET_AFTER_S:
-            why = "craft are heard, but it has no key in common with them; do they hear it?"
+            why = "craft are heard, but none has answered it; do they hear it?"
         else:
             why = "too few craft are in range."
         return f"{why} Or {other}"

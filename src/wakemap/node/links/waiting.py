@@ -5,24 +5,33 @@ turn. So a sender may repeat itself at any rate, and neither loses its turn nor 
 """
 
 from collections.abc import Callable, Hashable
+from typing import NamedTuple
 
 from wakemap.node.links.pace import Pace
 
 _MOST_PLACES = 1024  # Only a bound on memory: a longest roster, and two for each craft in range.
 
 
+class Packet(NamedTuple):
+    data: bytes
+    pace: Pace | None = None
+    """In bytes. Others may overtake it while it awaits that."""
+    stamp: int | None = None
+    """That its reader will echo."""
+    is_urgent: bool = True
+
+
 class Waiting:
-    def __init__(self, try_to_send: Callable[[bytes], bool]) -> None:
+    def __init__(self, try_to_send: Callable[[Packet], bool]) -> None:
         self._try_to_send = try_to_send
-        self._packets: dict[Hashable, tuple[bytes, Pace | None]] = {}
+        self._packets: dict[Hashable, Packet] = {}
 
     def __contains__(self, place: Hashable) -> bool:
         return place in self._packets
 
-    def put(self, place: Hashable, packet: bytes, now: float, pace: Pace | None = None) -> None:
-        """Others may overtake it while it awaits its `pace`, which is in bytes."""
+    def put(self, place: Hashable, packet: Packet, now: float) -> None:
         if place in self._packets or len(self._packets) < _MOST_PLACES:
-            self._packets[place] = packet, pace
+            self._packets[place] = packet
         self.send(now)
 
     def withdraw(self, place: Hashable) -> None:
@@ -32,11 +41,11 @@ class Waiting:
         self._packets.clear()
 
     def send(self, now: float) -> None:
-        for place, (packet, pace) in [*self._packets.items()]:
-            if pace and not pace.allows(now):
+        for place, packet in [*self._packets.items()]:
+            if (pace := packet.pace) and not pace.allows(now):
                 continue
             if not self._try_to_send(packet):
                 return
             del self._packets[place]
             if pace:
-                pace.take(now, len(packet))
+                pace.take(now, len(packet.data))

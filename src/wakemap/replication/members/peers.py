@@ -5,6 +5,7 @@ pinged, since a neighbour's frames say whether it hears this craft. No rule of s
 these judgements: a wrong one costs time.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
@@ -76,6 +77,8 @@ class Peers:
         """What that lets it send."""
         self.air_load = 0.0
         """The share of the time for which the busiest channel in its range is in use."""
+        self.attest: Callable[[str, bytes], bytes | None] = lambda address, checksum: checksum
+        """A radio puts it under the secret of this craft and that neighbour, once it has that."""
         self._long_rtt_s = 0.0
         self._sampled = False
         self.paths = Paths(self._times)

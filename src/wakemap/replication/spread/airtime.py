@@ -133,17 +133,33 @@ class Airtime:
         """For what goes ahead of the next frame."""
         return now >= self._duty_until - _HEAD_START_S
 
-    def take(self, now: float, packet_bytes: int) -> bool:
-        """For a packet beside the frames. After one, a frame that waits has the head start."""
+    def take(
+        self, now: float, packet_bytes: int, is_urgent: bool = False, stamp: int | None = None
+    ) -> bool:
+        """For a packet beside the frames. After one, a frame that waits has the head start.
+
+        No frame is understood until an urgent one has gone. A `stamp` will be echoed.
+        """
         late_s = -_HEAD_START_S if self._was_a_frame else _HEAD_START_S
-        if may_go := now >= max(self._duty_until + late_s, self._peak_until - _HEAD_START_S):
+        duty, bursts, until = self._duty, self.bursts, self._duty_until
+        is_excused = False
+        if is_urgent and duty and bursts and bursts.may_excuse(now):
+            is_excused, until = True, duty.free_at
+        if may_go := now >= max(until + late_s, self._peak_until - _HEAD_START_S):
+            if bursts:
+                bursts.describe_next(is_excused, stamp)
             self.on_sent(now, packet_bytes)
             self._was_a_frame = False
         return may_go
 
+    def on_echo(self, now: float, stamp: int) -> None:
+        if self.bursts:
+            self.bursts.on_echo(now, stamp)
+
     def charge(self, packets: int, size_bytes: int) -> None:
         """For what has left through the radio unasked. The size is of all, with IP headers."""
-        span_s = packets * self.radio.span_s(size_bytes // packets - self.radio.overhead_bytes)
+        span_s = packets * self.radio.span_s(-self.radio.overhead_bytes)
+        span_s += size_bytes * 8e-3 / self.radio.kbit
         self.on_air_s += span_s
         if self._duty:
             self._duty.spend(span_s)

@@ -13,6 +13,7 @@ from math import inf
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import OnExchanged, frames, records
+from wakemap.replication.spread.acks import Acks
 from wakemap.replication.spread.airtime import SHORTEST_BEAT_S, Airtime
 from wakemap.replication.spread.backlog import NOWHERE, Backlog
 from wakemap.replication.spread.letters import Letters
@@ -57,7 +58,8 @@ class Broadcasting(Part):
         self._deliver, self._able = deliver, able
         self._neighbours, self._airtime = Neighbours(), airtime
         self._outbox, self._inbox = Outbox(), Inbox(me, shared.replica.lacks)
-        self._letters = Letters(me, shared.replica, self._outbox, self._neighbours)
+        acks = Acks(me, lambda address, checksum: shared.peers.attest(address, checksum))
+        self._letters = Letters(me, shared.replica, self._outbox, self._neighbours, acks)
         self._backlog = backlog = Backlog(shared, self._neighbours, airtime, self._outbox)
         self._relay = relay = Relay(shared, self._neighbours, backlog)
         radio = Parts(self._neighbours, airtime, relay, backlog, self._outbox, self._inbox)
@@ -95,7 +97,7 @@ class Broadcasting(Part):
         if not (neighbour := self._neighbours.by_address.get(address)):
             return
         now, letters = self._io.now, self._letters
-        letters.post(neighbour.craft, message, now)
+        letters.post(neighbour, message, now)
         if isinstance(message, wire.Append):
             if owner(message.stream) != self._members.me or not letters.is_first(message):
                 return
@@ -246,11 +248,11 @@ class Broadcasting(Part):
         match part:
             case frames.Brief() | frames.Named():
                 self._on_records(sender, part)
-            case frames.Save() | frames.Acks() | frames.Letter():
+            case frames.Save() | frames.Acks() | frames.NamedAck() | frames.Letter():
                 self._served = 0
                 if isinstance(part, frames.Acks):
                     self._airtime.save_heard_at = self._io.now
-                for message in self._letters.open(sender.craft, part):
+                for message in self._letters.open(sender, part):
                     self._deliver(sender.craft, sender.address, message)
             case frames.Hears():
                 self._neighbours.on_list(sender, records.unpack_crafts(part.crafts))

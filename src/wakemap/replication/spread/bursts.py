@@ -11,6 +11,8 @@ the greatest such lead, and never has much that is unproved. A late echo shows a
 That would be slow to learn for each craft in each sortie. So once a radio has let a long burst
 through, its craft *trusts* it with any lead, and says so. Craft that hear that do the same, unless
 their own radio has shown a queue.
+
+While craft change their key, none can echo. So a few packets for that are *excused* from the lead.
 """
 
 from math import inf
@@ -28,6 +30,8 @@ _LEAST_APART = 0.3  # Frames. Echoes cost the neighbours' duties.
 _PROMPT_S = 0.5  # Beside the frame's own time. Each end may take a tick to read.
 _SHY_FOR_S = 60.0
 _MOST_PROBES = 32
+_MOST_EXCUSED, _EXCUSED_SHARE = 4.0, 0.1
+"""In full frames, which hold a roster and several keys; and of the even pace."""
 
 
 class _Probe(NamedTuple):
@@ -48,6 +52,7 @@ class Bursts:
         self.trusts = False
         self._probes: dict[int, _Probe] = {}
         self._stamp: int | None = None
+        self._excused_until, self._is_excused = -inf, False
 
     @property
     def _most_lead_s(self) -> float:
@@ -80,8 +85,20 @@ class Bursts:
             self._stamp, self._probed_s = random.getrandbits(32), self._sent_s
         return self._stamp
 
+    def may_excuse(self, now: float) -> bool:
+        has_room = _EXCUSED_SHARE * (self._excused_until - now) < _MOST_EXCUSED * self._frame_s
+        return has_room and now >= self._shy_until
+
+    def describe_next(self, is_excused: bool, stamp: int | None) -> None:
+        self._is_excused, self._stamp = is_excused, stamp
+
     def spend(self, now: float, on_air_s: float) -> None:
-        self._sent_s += (size_s := on_air_s / self._rate)
+        size_s = on_air_s / self._rate
+        if self._is_excused:
+            self._excused_until = max(self._excused_until, now) + size_s / _EXCUSED_SHARE
+            self._is_excused = False
+            return
+        self._sent_s += size_s
         self._even_at = max(self._even_at, now) + size_s
         self._clear_at = max(self._clear_at, now) + size_s
         self._brisk_at = max(self._brisk_at, now) + size_s / _BRISK

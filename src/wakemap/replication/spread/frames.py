@@ -13,7 +13,7 @@ from msgspec import Meta, Raw, Struct, msgpack
 
 from wakemap.replication import wire
 from wakemap.replication.state.registers import Epoch, Key, Serial, Whole
-from wakemap.replication.state.streams import Count
+from wakemap.replication.state.streams import Count, Stream
 from wakemap.roster import CraftId
 
 ROOM_BYTES = 1190
@@ -147,9 +147,16 @@ class Save(_Part, tag=10):
 
 
 class Acks(_Part, tag=11):
-    """For each `Kept`, the checksum of its version."""
+    """For each `Kept`, its mark: see `acks`."""
 
-    checks: bytes
+    marks: bytes
+
+
+class NamedAck(_Part, tag=23):
+    stream: Stream
+    epoch: Epoch
+    n: Count
+    mark: bytes
 
 
 class Piece(_Part, tag=12):
@@ -186,7 +193,7 @@ class Echo(_Part, tag=22):
 
 Part = (
     Hears | Hail | Brief | Named | Listing | Offer | Wants | Leap | Entire | Wholes
-    | Letter | Save | Acks | Piece | Missing | Probe | Echo
+    | Letter | Save | Acks | NamedAck | Piece | Missing | Probe | Echo
 )  # fmt: skip
 
 encode_part = msgpack.Encoder().encode

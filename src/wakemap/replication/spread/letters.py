@@ -1,7 +1,7 @@
 """Messages to single neighbours, which ride in the frames that all of them hear.
 
-A message to several, such as a save to its keepers, is sent once. The usual save and its
-acknowledgement name their version by a checksum. Saves are repeated by `appends`, and any other
+A message to several, such as a save to its keepers, is sent once. The usual save names its version
+by a checksum, and only `acks` say that one is kept. Saves are repeated by `appends`, and any other
 letter by its sender, as on a direct link.
 """
 
@@ -13,44 +13,41 @@ from msgspec import Raw
 from wakemap.replication import wire
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
+from wakemap.replication.spread.acks import Acks, Name
 from wakemap.replication.spread.appends import Appends
 from wakemap.replication.spread.frames import Draft
-from wakemap.replication.spread.neighbours import Neighbours
+from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pieces import Outbox
-from wakemap.replication.spread.records import CHECK_BYTES, check, pack_crafts, unpack_crafts
+from wakemap.replication.spread.records import check, pack_crafts, unpack_crafts
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import home, owner
 
 _LONG_EVERY_TRIES = 3  # A keeper that has not heard of this boot cannot read a short save.
 _LOWS = 128
-_ACK_COPIES = 2  # The second costs six bytes, and spares a fifth of all repeats of a save.
 _EARLY_BEATS = 6
 _HURRIED_S = 0.15  # A save that follows so soon on the last was waiting for it.
-_MOST_ACKS = 32
 _SLOWEST_BYTES_S = 300  # A craft's share of a full channel.
 _SENT = 64  # A hub relays the saves of all its leaves.
-_Name = tuple[int, int, int]
-"""A stream, an epoch and a count."""
 
 
-def _name(about: wire.Append | wire.Kept | wire.Published) -> _Name:
+def _name(about: wire.Append | wire.Kept | wire.Published) -> Name:
     return about.stream, about.epoch, about.n
 
 
 class Letters:
-    def __init__(self, me: int, replica: Replica, outbox: Outbox, near: Neighbours) -> None:
-        self._me, self._replica, self._outbox = me, replica, outbox
+    def __init__(
+        self, me: int, replica: Replica, outbox: Outbox, near: Neighbours, acks: Acks
+    ) -> None:
+        self._me, self._replica, self._outbox, self._acks = me, replica, outbox, acks
         self._waiting: dict[bytes, list[int]] = {}
         self._appends = Appends(near)
-        self._acks: dict[bytes, int] = {}
-        """How often each is yet to go."""
-        self._sent: dict[bytes, tuple[_Name, int]] = {}
+        self._sent: dict[bytes, tuple[Name, int]] = {}
         """By checksum, with its tries."""
         self._long: dict[int, tuple[int, float]] = {}
         """By reader: its letter that goes in pieces, and by when. An answer ends that."""
         self._early: dict[int, tuple[wire.Append, int]] = {}
         """By sender, with the beats for which each may still wait."""
-        self._saved_at, self._hurried = -inf, dict[_Name, None]()
+        self._saved_at, self._hurried = -inf, dict[Name, None]()
 
     def is_first(self, append: wire.Append) -> bool:
         return check(_name(append)) not in self._sent
@@ -62,15 +59,16 @@ class Letters:
     def is_hurried(self, about: wire.Append | wire.Kept) -> bool:
         return _name(about) in self._hurried
 
-    def post(self, craft: int, message: wire.Message, now: float) -> None:
+    def post(self, reader: Neighbour, message: wire.Message, now: float) -> None:
+        craft = reader.craft
         if isinstance(message, wire.Published):  # The step itself tells the keepers.
             self._appends.on_published(craft, message)
             if self._sent.get(check(name := _name(message))) == (name, 1):
                 self._saved_at = now
         elif isinstance(message, wire.Append):
             self._appends.post(craft, message)
-        elif isinstance(message, wire.Kept) and (its := check(_name(message))) in self._acks:
-            self._acks[its] = _ACK_COPIES
+        elif isinstance(message, wire.Kept):
+            self._acks.owe(reader, _name(message))
         else:
             self._wait(craft, wire.encode(message))
 
@@ -79,15 +77,15 @@ class Letters:
             to.append(craft)
 
     def open(
-        self, craft: int, part: frames.Letter | frames.Save | frames.Acks
+        self, sender: Neighbour, part: frames.Letter | frames.Save | frames.Acks | frames.NamedAck
     ) -> list[wire.Message]:
-        messages: list[wire.Message] = []
-        if isinstance(part, frames.Acks):
-            starts = range(0, len(part.checks), CHECK_BYTES)
-            known = (self._sent.get(part.checks[at : at + CHECK_BYTES]) for at in starts)
-            messages = [wire.Kept(*sent[0]) for sent in known if sent]
+        craft, messages = sender.craft, list[wire.Message]()
+        if isinstance(part, frames.Acks | frames.NamedAck):
+            messages = [*self._acks.open(sender, part)]
         elif isinstance(part, frames.Letter):
             messages = [wire.decode(part.message)] if self._me in part.to or not part.to else []
+            if any(isinstance(message, wire.Kept | wire.Published) for message in messages):
+                raise ValueError("it acknowledges a save without a mark")
         elif self._me in unpack_crafts(part.to):
             messages = [*filter(None, [self._in_full(craft, part)])]
         for message in messages:
@@ -96,8 +94,7 @@ class Letters:
                     _, beats = self._early.get(craft, (None, _EARLY_BEATS))
                     remember(self._early, craft, (message, beats), _SENT)
                     return []
-                its = check(_name(message))
-                remember(self._acks, its, self._acks.get(its, 0), _SENT)
+                self._acks.on_append(craft, _name(message))
             elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes):
                 self._long.pop(craft, None)
                 if not isinstance(message, wire.Notes):
@@ -129,9 +126,7 @@ class Letters:
     def fill(
         self, draft: Draft, now: float, leaves_at: float, patience_s: float, leaving: int
     ) -> None:
-        if acks := [its for its, copies in self._acks.items() if copies][:_MOST_ACKS]:
-            draft.add(frames.Acks(b"".join(acks)))
-            self._acks |= {its: self._acks[its] - 1 for its in acks}
+        self._acks.fill(draft)
         self._appends.send(now, leaves_at, partial(self._add_save, draft, leaving))
         waiting, self._waiting = self._waiting, {}
         for message, to in waiting.items():
@@ -161,4 +156,5 @@ class Letters:
         elif not draft.add(part, leaving):
             return False
         remember(self._sent, its, (name, tries), _SENT)
+        self._acks.expect(name, to)
         return True

@@ -1,0 +1,82 @@
+"""On a radio, a recording is not taken for a craft, and no member can make another's mark."""
+
+import msgspec
+import pytest
+from node.test_group import BEAT_S, Air, End, seed_secrets
+
+
+@pytest.fixture(autouse=True)
+def _seeded(monkeypatch):
+    seed_secrets(monkeypatch)
+
+
+@pytest.fixture
+def air(tmp_path):
+    return Air(tmp_path, 3)
+
+
+def name(end):
+    return end.group._frames.last[:6].hex()
+
+
+def mark(end, other):
+    return end.group.attest(name(other), b"a save")
+
+
+@pytest.mark.parametrize("booted", [[1], [0, 1], [0, 1, 2]])
+def test_a_craft_that_has_booted_takes_no_frame_from_before(air, booted):
+    for end in air.ends:
+        end.boot()
+    air.run(14)
+    recorded = [sent for sent in air.sent if sent[0] is air.ends[0]]
+    for craft in booted:
+        air.ends[craft].boot()
+    for _ in range(3):
+        assert air.replay(recorded) == ([], [])
+        air.run(3)
+    assert air.shout(air.ends[0]) == [1, 2]
+
+
+def test_frames_that_a_craft_missed_long_ago_do_not_bring_their_sender_back(air):
+    air.in_range = lambda sender, _: sender is not air.ends[0]
+    air.run(14)
+    air.now += 600
+    assert air.replay(air.sent) == ([], [])
+    air.in_range = lambda *_: True
+    air.meet()
+    assert air.shout(air.ends[0]) == [1, 2]
+
+
+def test_only_two_craft_can_make_their_mark(air):
+    keeper, origin, member = air.ends
+    assert mark(keeper, origin) == mark(origin, keeper) is not None
+    assert mark(origin, keeper) not in (mark(member, origin), mark(member, keeper))
+
+
+@pytest.mark.parametrize("shown", [0, 2])
+def test_a_member_under_another_crafts_name_cannot_make_its_mark(air, shown):
+    _, origin, member = air.ends
+    certificate = air.bundle(shown).certificate
+    false = End(air, msgspec.structs.replace(member.bundle, craft=0, certificate=certificate))
+    air.ends = [origin, false]
+    air.meet()
+    assert mark(false, origin) not in (mark(origin, false), None)
+
+
+def test_craft_whose_frames_are_full_meet_in_packets_that_fit_any_path(air):
+    for end in air.ends:
+        end.boot()
+    for end in air.ends * 9:
+        air.shout(end, bytes(1196))
+    assert mark(*air.ends[:2]) == mark(*air.ends[1::-1]) is not None
+    assert max(len(packet) + 28 for _, packet in air.sent) <= 1280
+
+
+def test_a_lossy_crowd_that_starts_at_once_meets_in_a_second_of_a_narrow_channel(tmp_path):
+    air = Air(tmp_path, 26)
+    air.loss = 0.2
+    for end in air.ends:
+        end.boot()
+    air.run(28 * BEAT_S)
+    assert all(mark(end, other) for end in air.ends for other in air.ends if end is not other)
+    assert sum(len(packet) - 25 for _, packet in air.sent) * 8 < 300_000
