@@ -124,6 +124,15 @@ def test_a_udp_port_is_left_to_the_program_that_listens_there():
                 asyncio.run(listen(f"udp://{host}:{station.getsockname()[1]}"))
 
 
+def test_an_ipv6_sender_is_not_awaited_on_ipv4():
+    async def listen():
+        async with LiveSource("udp://:10178", FileOptions(), ["fd07::1"], False).receiving([]):
+            pass
+
+    with pytest.raises(SourceError, match="is IPv4"):
+        asyncio.run(listen())
+
+
 def test_a_named_sender_is_followed_to_its_new_address(monkeypatch):
     hosts, networks = {"mast": "10.7.0.1"}, live._networks
     monkeypatch.setattr(live, "_networks", lambda name: networks(hosts[name]))

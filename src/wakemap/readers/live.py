@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 import psutil
 
-from wakemap.readers import _locks, nmea, ports
+from wakemap.readers import _locks, broadcasts, nmea, ports
 from wakemap.readers.live_table import LiveTable
 from wakemap.readers.options import FileOptions
 from wakemap.readers.own import Position
@@ -29,6 +29,10 @@ _SILENCE_S = 120.0
 """A TCP source that says nothing for this long is dialled again."""
 _QUIET_S, _RUNS_S = 50.0, 10.0
 _TWICE = "sends that to the same craft, and its rows would count twice"
+_SHARED = (
+    "Another program listens on port {}, so only broadcasts are read. If the sensor sends to this "
+    "machine alone, have it send to another port too."
+)
 _TAKEN = (
     "another program listens there, and only one would get the datagrams. Have the sensor send to "
     "another port too, or name the broadcast address or group that it sends to"
@@ -170,6 +174,9 @@ class LiveSource(asyncio.DatagramProtocol):
                 udp = self._listen(stack)
                 transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
                 stack.callback(transport.close)
+                if _locks.ANY in self._addresses and udp.getsockname()[0] == broadcasts.EVERYONE:
+                    await (subnets := broadcasts.Subnets(self._port, self, stack)).listen()
+                    self._start(subnets.follow(), stack)
             elif _is_url(self.url):
                 self._claim(self._resolve(self._host))
                 self._start(self._dial(), stack)
@@ -221,11 +228,20 @@ class LiveSource(asyncio.DatagramProtocol):
             if self._is_own(str(host)) and not self._alone("unicast"):  # The last to bind gets it.
                 harm = "listens there, and would lose its rows"
                 raise SourceError(f"{self.url}: another `wakemap feed` {harm}; stop it first")
+            for name, networks in self._named.items():
+                if host.version == 4 and all(network.version == 6 for network in networks):
+                    raise SourceError(
+                        f"{self.url} is IPv4; for {name}, use udp://[::]:{self._port}"
+                    )
             self._claim(self._addresses)
             udp = stack.enter_context(socket.socket(family, socket.SOCK_DGRAM))
             # Only a group's or a broadcast's datagrams go to all who listen.
-            udp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, not self._is_own(str(host)))
-            udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+            is_shared = not self._is_own(str(host))
+            if address[0] == "0.0.0.0" and broadcasts.are_heard(self._port):
+                is_shared, address = True, (broadcasts.EVERYONE, self._port)
+                self.skipped.notes["shared"] = _SHARED.format(self._port)
+            udp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, is_shared)
+            udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, broadcasts.BUFFER_BYTES)
             udp.bind(address)
             if host.is_multicast:
                 self._start(self._stay_in(host, family), stack)
