@@ -242,7 +242,7 @@ def der(pem):
     return x509.load_pem_x509_certificate(pem.read_bytes()).public_bytes(Encoding.DER)
 
 
-async def stand_in(stack, pem, news=bytes, shows=b""):
+async def stand_in(stack, pem, news=bytes, shows=b"", host=None):
     async def answer(request):
         if request.path == "/ca.pem":
             return web.Response(body=news(), headers={CRAFT_HEADER: b64encode(shows).decode()})
@@ -255,8 +255,8 @@ async def stand_in(stack, pem, news=bytes, shows=b""):
 
     await (runner := web.ServerRunner(web.Server(answer), shutdown_timeout=0.1)).setup()
     stack.push_async_callback(runner.cleanup)
-    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=serving(pem)).start()
-    return f"https://localhost:{runner.addresses[0][1]}"
+    await web.TCPSite(runner, host or "127.0.0.1", 0, ssl_context=serving(pem)).start()
+    return f"https://{host or 'localhost'}:{runner.addresses[0][1]}"
 
 
 @pytest.mark.parametrize("retired", ["localhost", "tender"])
@@ -332,25 +332,34 @@ def test_java_is_given_a_certificate_that_only_its_craft_still_has(fleet, tmp_pa
     assert in_java_store(tmp_path) == set(map(der, fleet.folder.glob("bundles/*/api.pem")))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no key to check the news by")
-def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch):
-    fleet, key = Authority.create(tmp_path, 4, Area(), ["localhost"] * 4), certificates.new_key()
-    own, others = (der(fleet.bundle_folder(craft) / "api.pem") for craft in (3, 0))
+@pytest.mark.parametrize("shows", ["its own", "none", "a false fleet's"])
+def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch, shows):
+    monkeypatch.setattr(_trust, "_FIRST_WAIT_S", 30)
+    hosts = [f"127.0.0.{number}" for number in (2, 3, 4, 5)]
+    fleet, false = (Authority.create(tmp_path / name, 4, Area(), hosts) for name in "ab")
     fleet.retire(3)
+    false.retire(0)
+    shown = [der(fleet.bundle_folder(craft) / "api.pem") for craft in range(4)]
+    thief = {
+        "its own": (bytes, shown[3]),
+        "none": (bytes, b""),
+        "a false fleet's": (false.roster().ca.encode, der(false.bundle_folder(3) / "api.pem")),
+    }
     monkeypatch.setattr(certificates, "AUTHORITY_TITLE", "harbour ")
-    (pem := tmp_path / "own.pem").write_bytes(certificates.for_craft("IT", key, "localhost", None))
-    public = certificates.for_programs("IT", key, {}, ["localhost"]).decode()
+    key, pems = certificates.new_key(), [tmp_path / host for host in hosts]
+    for pem in pems:
+        pem.write_bytes(certificates.for_craft("IT", key, pem.name, None))
+    public = certificates.for_programs("IT", key, {}, hosts).decode()
     system = ssl.create_default_context(cadata=public)
     monkeypatch.setattr("aiohttp.connector._SSL_CONTEXT_VERIFIED", system)
+    said = {craft: (fleet.roster().ca.encode, shown[craft]) for craft in (0, 1)} | {3: thief[shows]}
 
     async def scenario():
         async with AsyncExitStack() as stack, session() as http:
-            knowing = await stand_in(stack, pem, fleet.roster().ca.encode, others)
-            apis = knowing, await stand_in(stack, pem, shows=own)
-            both = [Endpoint(http, api, "key") for api in apis]
-            return [(await its.call("GET", "/v1/status", 30)).status for its in both]
+            apis = [await stand_in(stack, pems[c], *said[c], hosts[c]) for c in said]
+            every = [Endpoint(http, api, "key") for api in apis]
+            return [await its.call("GET", "/v1/status", 30) for its in every]
 
-    serving, retired = asyncio.run(scenario())
-    if serving != 200:
-        pytest.fail("the system's authority is not trusted")
-    assert retired != 200
+    *serving, retired = asyncio.run(scenario())
+    assert [its.status for its in serving] == [200, 200]
+    assert "retired" in retired.error

@@ -69,7 +69,7 @@ class Attempt:
 def session(ca: str | PathLike[str] | None = None) -> aiohttp.ClientSession:
     """A connection pool for any number of clients. `ca` is the fleet's certificate, for https."""
     try:
-        connector = Connector(Path(ca)) if ca else aiohttp.TCPConnector(limit=0)
+        connector = Connector(Path(ca) if ca else None)
     except (OSError, ValueError) as error:
         raise ClientError(f"{ca} is not a readable PEM certificate: {error}") from error
     return aiohttp.ClientSession(connector=connector)
