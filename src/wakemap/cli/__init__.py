@@ -7,12 +7,15 @@ Modules load on demand, so a craft pays for none of the other commands' imports.
 import importlib
 import os
 import pkgutil
+import sys
+from itertools import takewhile
 from typing import Any
 
 import click
 
 from wakemap.errors import WakemapError
 
+GIVEN_KEY = "_WAKEMAP_KEY"
 _ADMIN = "add", "discard", "keys", "move", "name", "retire"
 _LAB = "bench", "chaos", "demo", "score", "sim"
 
@@ -48,6 +51,18 @@ def use_one_blas_thread() -> None:
         os.environ.setdefault(variable, "1")
 
 
+def _hide_key() -> None:
+    """All users can see a process's arguments. So it starts again, with the key elsewhere."""
+    words = sys.orig_argv
+    for at, word in enumerate(takewhile("--".__ne__, words)):
+        name, joined, key = word.partition("=")
+        if name == "--key" and (joined or words[at + 1 :]) and os.name == "posix":
+            key, *rest = [key] * bool(joined) + words[at + 1 :]
+            os.environ[GIVEN_KEY] = key
+            os.execv(sys.executable, [sys.executable, *words[1:at], *rest])
+
+
 def main() -> None:
+    _hide_key()
     use_one_blas_thread()
     _wakemap(prog_name="wakemap")

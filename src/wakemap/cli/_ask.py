@@ -15,6 +15,7 @@ from dateutil import parser
 
 from wakemap import client
 from wakemap.batch import LATEST_T
+from wakemap.cli import GIVEN_KEY
 from wakemap.cli._options import FILE, FOLDER, Command, Decorator
 from wakemap.client import Operator, Role
 
@@ -51,7 +52,8 @@ def options(role: Role, required: bool = True) -> Decorator:
         click.option("--key-file", type=FILE, help=f"A file with the {role} key."),
         click.option(
             "--key",
-            help=f"The {role} key itself; other users of this machine can see it. "
+            envvar=GIVEN_KEY,
+            help=f"The {role} key itself; other users can see it while the command starts. "
             f"[env: {variable}]",
         ),
         click.option(

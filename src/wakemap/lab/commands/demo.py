@@ -1,12 +1,14 @@
 """`wakemap demo`: the whole system on one machine, in about a minute."""
 
 import os
+import secrets
 import signal
 import sys
 import tempfile
 import threading
 import time
 import webbrowser
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import click
@@ -59,7 +61,7 @@ def command(
             click.echo(f"  From the east:  {east}")
             click.echo(f"  In a terminal:  wakemap patterns --fleet {demo.folder}\n")
             if open_map and _has_screen():
-                threading.Thread(target=webbrowser.open, args=(west,), daemon=True).start()
+                threading.Thread(target=_show, args=(west,), daemon=True).start()
             _report(demo.play(speed))
             if stay:
                 demo.sail_on()
@@ -67,6 +69,30 @@ def command(
                 click.echo("Stopping the fleet. With --stay, the map stays live.")
     except KeyboardInterrupt:
         click.echo("\nThe fleet has stopped.")
+
+
+def _show(url: str) -> None:
+    """All users can see a browser's arguments. So they hold no key, but a link that works once."""
+    ticket, is_used = f"/{secrets.token_urlsafe()}", threading.Event()
+
+    class Redirect(BaseHTTPRequestHandler):
+        timeout = 5  # A browser may open a connection to spare.
+
+        def do_GET(self) -> None:
+            self.send_response_only(302 if self.path == ticket else 404)
+            if self.path == ticket:
+                is_used.set()
+                self.send_header("Location", url)
+            self.end_headers()
+
+        def log_message(self, *_: object) -> None:
+            pass
+
+    with HTTPServer(("127.0.0.1", 0), Redirect) as server:
+        link = f"http://127.0.0.1:{server.server_port}{ticket}"
+        threading.Thread(target=webbrowser.open, args=(link,), daemon=True).start()
+        while not is_used.is_set():
+            server.handle_request()
 
 
 def _has_screen() -> bool:
