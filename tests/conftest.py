@@ -1,6 +1,7 @@
 import os
 from collections import Counter
 from contextlib import ExitStack
+from tempfile import TemporaryDirectory
 
 import pytest
 from sizes import FULL
@@ -15,7 +16,9 @@ from wakemap.lab.network import PrivateNetwork  # noqa: E402
 CASES_IN_A_GROUP = 20
 
 
-def pytest_configure():
+def pytest_configure(config):
+    os.environ["XDG_STATE_HOME"] = (state := TemporaryDirectory(prefix="wakemap-state-")).name
+    config.add_cleanup(state.cleanup)
     # Two runs' copies of a released fleet would find each other at their old addresses, and merge.
     if os.geteuid() == 0:
         PrivateNetwork.enter()

@@ -74,7 +74,10 @@ class Bundle(msgspec.Struct, frozen=True):
         return read_json(folder / BUNDLE_FILE, Bundle, "a bundle made by `wakemap init`")
 
     def open_roster(self, signed: bytes) -> Roster:
-        return rivals.opened([signed], partial(open_roster, self.authority)).roster
+        return self.join_rosters(signed).roster
+
+    def join_rosters(self, *signed: bytes) -> rivals.Joined:
+        return rivals.opened(signed, partial(open_roster, self.authority))
 
     @property
     def checksum(self) -> int:
@@ -149,6 +152,10 @@ def checksum(fleet: str, area: Area, token_secret: bytes) -> int:
 
 def key_hash(key: str) -> str:
     return hashlib.sha256(key.encode(errors="replace")).hexdigest()
+
+
+def state_folder() -> Path:
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "wakemap"
 
 
 def write_private(path: Path, content: bytes, mode: int = 0o600) -> None:

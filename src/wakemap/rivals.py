@@ -16,6 +16,8 @@ from msgspec.structs import replace
 from wakemap.roster import Making, Roster
 
 _SEVERAL = b"wakemap rosters\0"
+_REVOKING = b"wakemap revocations\0"
+"""Before a signed roster of which only the revocations count."""
 _MOST = 16  # Each is a copy of the folder that is in use.
 _decode = msgpack.Decoder(Annotated[list[bytes], Meta(min_length=1, max_length=_MOST)]).decode
 
@@ -71,6 +73,8 @@ def join(newer: Roster, other: Roster) -> Roster:
         added_hosts=(newer.added_hosts or {}) | hosts or UNSET,
         nonces=(newer.nonces or {}) | nonces or UNSET,
         retired=retired,
+        stolen=newer.stolen | other.stolen,
+        ca=(other.retired > newer.retired and other.ca) or newer.ca,
         retired_hosts=(other.retired_hosts or {}) | (newer.retired_hosts or {}) or UNSET,
         handing_over=retired - shut_out,
         discards=generations or UNSET,
@@ -90,9 +94,18 @@ def parts(signed: bytes) -> list[bytes]:
     return _decode(signed.removeprefix(_SEVERAL)) if signed.startswith(_SEVERAL) else [signed]
 
 
+def revoking(signed: bytes) -> list[bytes]:
+    return [_REVOKING + part.removeprefix(_REVOKING) for part in parts(signed)]
+
+
+def open_part(part: bytes, open_one: Callable[[bytes], Roster]) -> Roster:
+    roster = open_one(part.removeprefix(_REVOKING))
+    return roster.revocations() if part.startswith(_REVOKING) else roster
+
+
 def opened(signed: Iterable[bytes], open_one: Callable[[bytes], Roster]) -> Joined:
     """It leaves out those that add nothing to the newest. Raises ValueError for a false one."""
-    rosters = {part: open_one(part) for each in signed for part in parts(each)}
+    rosters = {part: open_part(part, open_one) for each in signed for part in parts(each)}
     first, *rest = sorted(rosters, key=lambda p: (rosters[p].version, zlib.crc32(p)), reverse=True)
     newest = rosters[first]
     rest = [part for part in rest if join(newest, rosters[part]) != join(newest, newest)]

@@ -89,6 +89,33 @@ class Roster(msgspec.Struct, frozen=True):
     """By kind of key. It also revokes the older keys that a restored folder did not know of."""
     checksum: int | msgspec.UnsetType = msgspec.UNSET
     """Of the area, and all else that every bundle shares. Releases before 0.8.0 gave none."""
+    stolen: frozenset[int] = frozenset()
+    """The retired craft that were shut out before they had handed over, since release 0.8.0."""
+
+    def revocations(self) -> "Roster":
+        """One that adds to any other only its stolen craft, and its keys. See `rivals`."""
+        keys = Roster(
+            0,
+            (),
+            sensor_key_hashes=self.sensor_key_hashes,
+            operator_key_hashes=self.operator_key_hashes,
+            new_keys=self.new_keys,
+            dropped_keys=self.dropped_keys,
+            makings=self.makings,
+            revoked_before_ms=self.revoked_before_ms,
+        )
+        if not self.stolen:
+            return keys
+        return msgspec.structs.replace(
+            keys,
+            retired=self.stolen,
+            stolen=self.stolen,
+            ca=self.ca if self.stolen == self.retired else msgspec.UNSET,
+            names=self.names,  # An id means nothing without them.
+            founders=self.founders,
+            added_hosts=self.added_hosts,
+            nonces=self.nonces,
+        )
 
     def disputes(self, other: "Roster", craft: int) -> bool:
         """Whether the two have given this id to different craft."""

@@ -57,8 +57,11 @@ def main(unit, root):
     environment = dict(line.split("=", 1) for line in assigned)
     _, *words = shlex.split(Template(take("ExecStart")).substitute(environment))
     arguments = [f"{root}{word}" if word.startswith(("/etc/", "/var/")) else word for word in words]
-    state = root / "var/lib" / take("StateDirectory")
-    state.mkdir(parents=True, exist_ok=True)
+    states = [root / "var/lib" / name for name in take("StateDirectory").split()]
+    for state in states:
+        state.mkdir(parents=True, exist_ok=True)
+    if "XDG_STATE_HOME" in environment:
+        environment["XDG_STATE_HOME"] = f"{root}{environment['XDG_STATE_HOME']}"
     subprocess.run(["chown", "-R", str(user.pw_uid), root], check=True)
     filters = take("SystemCallFilter"), take("RestrictAddressFamilies")
 
@@ -69,9 +72,9 @@ def main(unit, root):
         assert (take("DevicePolicy"), take("DeviceAllow")) == ("closed", "char-tty* r")
         devices.append("/dev/pts")
     groups = [grp.getgrnam(name).gr_gid for name in take("SupplementaryGroups", "").split()]
-    hide(["/tmp", "/var/tmp", "/home", "/root", "/dev"], {*program, *devices, root, state})
+    hide(["/tmp", "/var/tmp", "/home", "/root", "/dev"], {*program, *devices, root, *states})
     assert take("ProtectSystem") == "strict"
-    protect_system({"/tmp", "/var/tmp", str(state)})
+    protect_system({"/tmp", "/var/tmp", *map(str, states)})
     os.umask(int(take("UMask"), 8))
     resource.setrlimit(resource.RLIMIT_CORE, [int(take("LimitCORE"))] * 2)
     assert take("User") != "root" and not take("CapabilityBoundingSet")

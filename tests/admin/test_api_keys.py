@@ -3,11 +3,14 @@
 import json
 import shutil
 import time
+from base64 import b64encode
 
 import pytest
 
 from wakemap import rivals
+from wakemap.admin import publish
 from wakemap.admin.authority import Authority
+from wakemap.admin.calls import Reply
 from wakemap.area import Area
 from wakemap.credentials import Bundle, key_hash
 from wakemap.errors import WakemapError
@@ -105,8 +108,18 @@ def test_a_folder_whose_slow_clock_lost_its_key_does_not_settle_for_the_leaked_o
     assert met(lost, restored).roster.sensor_key_hashes == (key_hash(newest),)
 
 
+@pytest.mark.parametrize(("hours", "craft"), [((30, 7), 1), ((900, 31), 3)])
+def test_the_crafts_clocks_date_a_key_if_the_administrators_is_wrong(copies, make, hours, craft):
+    for folder, hour, true_hour in zip(copies, hours, (30, 31), strict=False):
+        roster = b64encode(folder.signed_roster()).decode()
+        reply = Reply(roster, t=time.time() + 3600 * (true_hour - hour))
+        publish._catch_up(folder, [reply] * craft)
+        last = make(folder, hour, drop=True)
+    assert met(*copies).roster.sensor_key_hashes == (key_hash(last),)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only clocks order the two copies")
-def test_a_key_from_a_slow_clock_outlasts_an_earlier_revocation(copies, make):
+def test_a_key_outlasts_an_earlier_revocation_though_all_clocks_in_reach_are_slow(copies, make):
     lost, restored, _ = copies
     make(lost, 30, drop=True)
     assert key_hash(make(restored, 7, drop=True)) in met(lost, restored).roster.sensor_key_hashes

@@ -5,6 +5,7 @@ import hmac
 import secrets
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from statistics import median_high
 
 from wakemap.roster import Making
 
@@ -22,10 +23,16 @@ def candidates(
         yield derived(signing_key, kind, salt)
 
 
-def making(working: Sequence[Making], revoked_before_ms: int) -> Making:
-    """Of a key that is newer than all that this folder knows of, whatever its clock says."""
+def making(
+    working: Sequence[Making], revoked_before_ms: int, clocks_ahead_s: Sequence[float]
+) -> Making:
+    """Of a key that is newer than all that this folder knows of, whatever any clock says.
+
+    Against the keys of other copies only its date counts, so the craft's clocks vote on that.
+    Of two, the later wins: a clock that has lost its time is behind.
+    """
     known_ms = max([revoked_before_ms, *(its.ms for its in working)])
-    ms = max(int(1000 * time.time()), known_ms + 1)
+    ms = max(int(1000 * (time.time() + median_high([0, *clocks_ahead_s]))), known_ms + 1)
     return Making(ms, secrets.token_hex(8), tuple(its.salt for its in unsurpassed(working)))
 
 

@@ -95,6 +95,7 @@ class _Secrets(msgspec.Struct):
     """By kind, the salt of the last key that this copy of the folder made."""
     handed_over: frozenset[int] = frozenset()
     """The retired craft that were shut out only because they had."""
+    stolen: frozenset[int] = frozenset()
     checksum: int | msgspec.UnsetType = msgspec.UNSET
     retired_hosts: dict[str, str] = {}
     seen_certificates: dict[str, bytes] = {}
@@ -150,6 +151,8 @@ class Authority:
         """The craft of which those that the command reached had no news."""
         self.handed_over: Set[int] = frozenset()
         """The retired craft that the command has seen do so."""
+        self.clocks_ahead_s: list[float] = []
+        """Of the craft that the command reached, beside this machine's."""
         self.has_public_certificates = False
         self.undone: list[str] = []
         """The craft whose discards, as the command has found, a restore undid."""
@@ -317,6 +320,7 @@ class Authority:
             dict(held.makings) or msgspec.UNSET,
             dict(held.revoked_before_ms) or msgspec.UNSET,
             held.checksum,
+            held.stolen,
         )
 
     def signed_roster(self) -> bytes:
@@ -385,12 +389,13 @@ class Authority:
         authority, before = credentials.public_key(self._held.signing_key), self.roster()
         try:
             parts = {part for signed in set(signed_rosters) for part in rivals.parts(signed)}
-            opened = {part: credentials.open_roster(authority, part) for part in sorted(parts)}
+            open_one = partial(credentials.open_roster, authority)
+            opened = {part: rivals.open_part(part, open_one) for part in sorted(parts)}
         except ValueError as error:
             raise WakemapError(f"{self.folder} cannot catch up: {error}") from None
         rosters = list(opened.values())
         if rosters:
-            self._refuse_dispute(followed := rivals.opened(parts, opened.__getitem__).roster)
+            self._refuse_dispute(followed := rivals.opened(parts, open_one).roster)
             self._take_in_craft(followed)
         for theirs in sorted(rosters, key=lambda roster: roster.version, reverse=True):
             self._merge(theirs)
@@ -433,6 +438,7 @@ class Authority:
         held.founders = held.founders or theirs.founders
         held.retired, held.handing_over = sorted(both.retired), both.handing_over
         held.retired_hosts, held.checksum = both.retired_hosts or {}, both.checksum
+        held.stolen = both.stolen
         self._check()
         for name, _ in (both.discards or {}).items() - held.discards.items():
             held.discarded_boots.pop(name, None)  # They were of an earlier discard.
@@ -524,7 +530,9 @@ class Authority:
         """No craft takes anything more from these retired ones."""
         known = self._held.handed_over
         self._held.handed_over = known | crafts if have_handed_over else known - crafts
-        if self._held.handing_over & crafts:
+        stolen = self._held.stolen.union(() if have_handed_over else crafts)
+        if self._held.handing_over & crafts or stolen != self._held.stolen:
+            self._held.stolen = stolen
             self._held.handing_over -= crafts
             self._changed()
 
@@ -618,7 +626,8 @@ class Authority:
     def add_key(self, kind: str) -> None:
         self._changed()
         held = self._held
-        making = api_keys.making(self._makings(kind), held.revoked_before_ms.get(kind, 0))
+        revoked_before_ms = held.revoked_before_ms.get(kind, 0)
+        making = api_keys.making(self._makings(kind), revoked_before_ms, self.clocks_ahead_s)
         held.keys[kind].append(key := api_keys.derived(held.signing_key, kind, making.salt))
         held.new_keys |= {hashed := credentials.key_hash(key)}
         held.makings[hashed], held.made_here[kind] = making, making.salt

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import shutil
+import time
 from base64 import b64decode
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -79,6 +80,7 @@ def _listed(authority: Authority) -> list[str]:
 
 def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
     apis = dict(pair for reply in reached for pair in reply.apis)
+    authority.clocks_ahead_s = [its.t - time.time() for its in reached if its.t is not None]
     authority.catch_up((b64decode(reply.roster) for reply in reached), apis)
     if reached:
         authority.note_silent(frozenset.intersection(*(reply.silent for reply in reached)))

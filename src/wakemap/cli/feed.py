@@ -17,10 +17,10 @@ from wakemap.area import MARGIN_M
 from wakemap.cli import _ask, _reading
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
 from wakemap.cli._options import FOLDER, POSITIVE, duration
+from wakemap.credentials import state_folder
 from wakemap.feeder.courier import Tally
 from wakemap.feeder.delivery import FileDelivery
 from wakemap.feeder.fleet import Fleet
-from wakemap.feeder.ledger import default_folder
 from wakemap.feeder.relay import Relay, Stop
 from wakemap.readers import FileOptions, Reading, nmea, ports, read_file
 from wakemap.readers.live import LiveSource, is_live
@@ -70,7 +70,7 @@ def _finite(_ctx: Any, _param: Any, number: float | None) -> float | None:
 @click.option(
     "--state-dir",
     type=FOLDER,
-    default=default_folder,
+    default=state_folder,
     show_default="~/.local/state/wakemap",
     help="Where the record of what was sent is kept.",
 )

@@ -9,7 +9,6 @@ A saved batch keeps its body and its token. One that the fleet has lost is in do
 call is repeated whole, however few of its rows the file still has.
 """
 
-import os
 import secrets
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -110,10 +109,6 @@ class History:
     @property
     def fresh(self) -> Mask:
         return ~(self.proved | self.rows_in(self.calls))
-
-
-def default_folder() -> Path:
-    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "wakemap"
 
 
 def stated_by(calls: Sequence[Call]) -> Stated:

@@ -103,6 +103,7 @@ class Driver:
         self.on_advanced: Callable[[set[int]], None] = lambda keys: None
         """Also called, with none, for a new roster."""
         self.on_tick: Callable[[Craft], None] = lambda _: None
+        self.on_roster: Callable[[], None] = lambda: None
         self.on_kept: Callable[[], None] = lambda: None
         self._told_of = self.craft.roster, self.kept
         self._checkpoint_needed = asyncio.Event()
@@ -134,6 +135,8 @@ class Driver:
             fold.done(self.fold(fold))
         self._send()
         (roster, kept), self._told_of = self._told_of, (self.craft.roster, self.kept)
+        if roster is not self.craft.roster:
+            self.on_roster()
         if (advanced := self._core.take_advanced()) or roster is not self.craft.roster:
             self.on_advanced(advanced)
         if kept != self.kept:

@@ -42,6 +42,7 @@ from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Views
 from wakemap.node.reading.water import Listeners
+from wakemap.node.revocations import Revocations
 from wakemap.node.storage.place import PlacedStore
 from wakemap.node.writing.adoption import Adoption
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
@@ -205,11 +206,12 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     # Each radio has one craft, and cards that were cloned have one host name.
     machine = options.machine or socket.gethostname() + f"/{bundle.craft}" * bool(radio)
     confined = not (options.machine or radio) and addresses.is_loopback(addresses.split(address)[0])
+    revocations = Revocations(bundle)
     settings = Settings(
         bundle.craft,
         address,
         zlib.crc32(machine.encode()),
-        bundle.roster,
+        revocations.with_bundle(),
         seeds,
         bool(radio),
         bool(link),
@@ -222,6 +224,8 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)
+    driver.on_roster = lambda: revocations.keep(driver.craft.signed_roster)
+    driver.on_roster()
 
     def troubles() -> list[str]:
         of_link = link.names.troubles(link.port.trouble) if link else []

@@ -30,7 +30,7 @@ NAME_BYTES, NONCE_BYTES, TAG_BYTES = 6, 10, 8
 ENVELOPE_BYTES = NONCE_BYTES + TAG_BYTES
 _BLOCK_BYTES = 16
 _FIRST_BYTES = MOST_IDS >> 8
-"""A packet begins with a lesser byte, masked or not. Release 0.6.0 takes some others for its own."""
+"""A packet begins with a lesser byte, masked or not. Frames of 0.6.0 begin with a greater."""
 
 
 def _derive(secret: bytes, purpose: bytes) -> bytes:

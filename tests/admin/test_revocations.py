@@ -1,0 +1,88 @@
+"""A restore of a craft's data and bundle lets no stolen craft or dropped key back in."""
+
+import shutil
+from base64 import b64decode
+
+import pytest
+from admin.test_fleet_life import run
+from calls import Caller, eventually
+
+from wakemap.admin.authority import Authority
+from wakemap.area import Area
+from wakemap.credentials import Bundle, key_hash
+from wakemap.node.bodies import codec_of
+from wakemap.node.revocations import Revocations
+
+
+@pytest.fixture(autouse=True)
+def state(tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(folder := tmp_path_factory.mktemp("state")))
+    return folder
+
+
+@pytest.fixture
+def changed(tmp_path):
+    """A fleet, and an old bundle of a craft that has heard of its changes."""
+    fleet = Authority.create(tmp_path, 4, Area())
+    old = Bundle.load(fleet.bundle_folder(0))
+    fleet.retire(added := fleet.add(None, None))
+    fleet.shut_out({added})
+    fleet.retire(3)
+    fleet.shut_out({3}, have_handed_over=True)
+    fleet.discard({0})
+    fleet.add_key("sensor")
+    fleet.drop_old_keys("sensor")
+    Revocations(old).keep(codec_of(old.open_roster).read_roster(fleet.signed_roster()))
+    return fleet, old
+
+
+def test_only_stolen_craft_and_keys_outlast_any_number_of_restores(changed):
+    fleet, old = changed
+    for _ in range(3):
+        held = codec_of(old.open_roster).read_roster(Revocations(old).with_bundle())
+        Revocations(old).keep(held)
+        assert held.roster.retired == {4} and held.roster.shuts_out(4)
+        assert held.roster.sensor_key_hashes == (key_hash(fleet.key("sensor")),)
+        assert not held.roster.discards
+    assert old.join_rosters(held.signed, fleet.signed_roster()).signed == fleet.signed_roster()
+
+
+def test_a_folder_that_was_restored_too_learns_them_from_the_craft(changed):
+    fleet, old = changed
+    (restored := Authority(fleet.folder)).catch_up([held := Revocations(old).with_bundle()])
+    assert restored.key("sensor") == fleet.key("sensor")
+    assert restored.roster().stolen == {4}
+    assert old.join_rosters(held, restored.signed_roster()).roster == restored.roster()
+    assert restored.add(None, None) == 5
+
+
+def test_a_copy_that_is_damaged_or_cannot_be_written_stops_no_craft(changed, state, caplog):
+    fleet, old = changed
+    (copy,) = state.glob("wakemap/revoked/*")
+    copy.write_bytes(copy.read_bytes()[:-1])
+    assert Revocations(old).with_bundle() == old.roster
+    shutil.rmtree(state)
+    state.touch()
+    Revocations(old).keep(codec_of(old.open_roster).read_roster(fleet.signed_roster()))
+    assert str(copy) in caplog.text and "XDG_STATE_HOME" in caplog.text
+
+
+@pytest.mark.long
+def test_restored_craft_remember_a_retirement(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    assert run("add", fleet.folder).exit_code == 0
+    for each in range(3):
+        fleet.kill(each)
+    for part in "data", "bundles":
+        shutil.copytree(fleet.folder / part, tmp_path / part)
+    fleet.start(0)
+    craft = Caller(fleet.running, 0)
+    eventually(lambda: craft.get("/v1/roster")[0] == 200)
+    assert run("retire", fleet.folder, "craft-003", "--stolen").exit_code == 0
+    fleet.kill(0)
+    for part in "data", "bundles":
+        shutil.rmtree(fleet.folder / part)
+        shutil.copytree(tmp_path / part, fleet.folder / part)
+    fleet.start(0)
+    signed = b64decode(eventually(lambda: craft.get("/v1/roster")[1].get("roster")))
+    assert Authority(fleet.folder).open_roster(signed).shuts_out(3)
