@@ -1,6 +1,6 @@
 # Keys without handshakes
 
-[The page of details](details/security.md#radios) describes what was built.
+[The page of details](details/security.md#radios) describes what there is today. [Meeting on a radio](meeting-on-a-radio.md) later took back two of the things that are given up here.
 
 ## The problem
 

@@ -4,8 +4,9 @@ Found by an independent model that tested the fixes to the administrator's comma
 
 **Cause.** A revocation covers all keys made before a date, so the earlier one took the later key.
 
-**Fix.** `--drop-old` refuses if the folder's last key was revoked by a copy that never saw it, and asks for a new key. That one outranks both.
+**Fix.** A key is dated by the median clock of the administrator's machine and the craft that it reaches, and by the later of two. And `--drop-old` refuses if the folder's last key was revoked by a copy that never saw it.
+Counting restores in place of time was rejected: a second restore from one backup would lose to the first, even with right clocks.
 
-**Open.** Until then the leaked key works, and its replacement does not. Nothing but clocks orders the two copies' keys. Letting each revocation take the other's key would be safe, but would stop every sensor.
+**Open.** If most of those clocks are wrong, [nothing orders the two keys](../what-no-key-can-do.md).
 
-**Tests.** `test_a_folder_whose_slow_clock_lost_its_key_does_not_settle_for_the_leaked_one`, and the expected failure `test_a_key_from_a_slow_clock_outlasts_an_earlier_revocation`.
+**Tests.** `test_the_crafts_clocks_date_a_key_if_the_administrators_is_wrong`, and the expected failure `test_a_key_outlasts_an_earlier_revocation_though_all_clocks_in_reach_are_slow`.

@@ -5,10 +5,10 @@
 ## Who is trusted
 
 - **Members are trusted.** Summaries and cards are not signed, so a stolen craft can gossip false statistics for any stream.
-  On a radio it can also speak under any craft's name, and so fake the acknowledgements of a save. Retire it at once, with `--stolen`.
+  A save that it gossips back to its origin counts as saved. On a radio it can speak under any craft's name, but not acknowledge a save for one. Retire it at once, with `--stolen`.
 - A retirement holds at each craft from the moment that it has the roster. That craft then tells the retired one nothing but
-  the roster, and the receipts and addresses for its [hand-over](../../docs/operations.md#retiring). A craft whose disk and bundle are both
-  from before the retirement has forgotten it, until it meets one that knows.
+  the roster, and the receipts and addresses for its [hand-over](../../docs/operations.md#retiring). A craft keeps stolen craft and dropped keys
+  [apart from its data](../bugs/restore-forgets-a-retirement.md). One whose whole machine is from before has forgotten them, until it meets one that knows.
 - Clients refuse a retired craft, by `ca.pem`. They also fetch the newest, signed `/ca.pem` from the
   other craft that they know. One with an old file and only the stolen craft's address cannot tell.
   A craft with `--tls` is known by [its bundle's certificate and its host](../bugs/clients-trust-stolen-craft-with-tls.md).
@@ -19,28 +19,30 @@
 ## Direct links
 
 Each pair of craft agrees on keys by TLS 1.3 (P-256, Ed25519), and each end checks the authority's signature on the other's key.
-TLS starts only after a cookie's round trip, so strangers and replays cost no state. Datagrams are sealed by AES-256-GCM, which
+TLS starts only after a cookie's round trip, so strangers and replays cost no state. Datagrams are sealed by AES-256-GCM-SIV, which
 adds 19 bytes. Keys are renewed hourly, or after 30,000 datagrams. Replayed, malformed and oversized datagrams are dropped.
 
 ## Radios
 
-All craft seal their frames under one *fleet key*, so a craft is understood from its first frame. Every packet is a broadcast.
+All craft seal their frames under one *fleet key*. Every packet is a broadcast.
 
 | Field | Bytes | Meaning |
 |---|---|---|
-| Craft | 2 | The sender, masked by a keyed hash of the counter. Packets of another fleet or release thus name no craft, and are ignored |
+| Craft | 2 | The sender. The first 16 bytes are masked by all the rest, so a damaged or foreign packet has a random name, and is ignored |
 | Counter | 8 | Each boot starts it at random, and no disk holds it. With the craft, it is the nonce |
-| Text and tag | The frame's, and 8 | AES-256-CCM, under a key from HKDF-SHA-256. Every eighth frame has 3 bytes more, which report a lossy link |
+| Text and tag | The frame's, and 8 | SIV of keyed BLAKE2s and AES-256-CTR, under keys from HKDF-SHA-256. Every eighth frame has 3 bytes more, which report a lossy link |
 
-The chance that any of 300 craft repeats a nonce in ten years, with 15 boots a day and 1.4 frames a second each, is 1 in 2,500. A repeat would expose the
-frames of those two boots, and not the key. A snapshot of a running craft's memory repeats them too, so never resume one twice.
+A nonce that repeats shows only whether two packets are the same.
+
+A boot's frames count once it has echoed one of the reader's last 1,024 frames, and until it has been silent for ten minutes. It shows its certificate then too.
+An acknowledgement of a save is six bytes of a keyed hash, under a secret of the two certificates. See [Meeting on a radio](../meeting-on-a-radio.md).
 
 ### The fleet key
 
 A key belongs to one set of retired craft, and is used only while the roster retires exactly those. With none retired, it follows
 from a secret in every bundle. A retirement replaces it:
 
-1. A craft that gets the roster drops its key. It draws a new one within two seconds, or waits up to eight if a neighbour seems to have one.
+1. A craft that gets the roster drops its key. It draws a new one within two seconds, or waits eight more if a neighbour seems to have one, and longer while that is heard giving it to others.
 2. A craft that cannot open a frame sends its sender a *hello*: its certificate, an X25519 key of this boot, and a hash of the retired set, all signed.
    After twelve in quick succession, it also asks all in range, so that false frames cannot lead it astray.
 3. If the sets differ, the craft with more retirements broadcasts its roster, for all in range. Rival rosters are joined.
@@ -54,8 +56,8 @@ under the pair's secret, in at most a twelfth of the channel.
 
 | Who | Can | Cannot |
 |---|---|---|
-| An outsider | See the sizes of packets, and which are from one boot. Jam, and so delay any news. Provoke a hello from each craft in range every 5 s, which is 12 kbit/s among 25 | Read or forge |
-| One who replays | Have each frame taken once in each boot of a craft, unless that has heard one 128 frames later from the same boot. Frames hold only what was true, but may suggest a neighbour that has gone. Crowd out hellos, as a jammer would | Have a batch counted twice, or a craft believe that it has caught up |
+| An outsider | See the sizes of packets. Jam, and so delay any news | Read or forge |
+| One who replays | Deliver late the frames that a craft has missed, from a boot that it has met. With a recording from between two retirements, provoke a hello every 5 s from each craft that has booted since | Have a batch counted twice, or a craft believe that it has caught up |
 | A retired craft | Read the roster, and talk to craft that have not heard of its retirement. **Open recordings from before its retirement** | Read, write or get a key at any craft that has heard |
 
 Radios thus have no forward secrecy between retirements, and any bundle opens what was recorded before the first. A recording adds

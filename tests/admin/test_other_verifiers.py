@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
 
 import pytest
+from open_bugs import known, require
 
 from wakemap.admin import certificates
 from wakemap.admin.authority import Authority
@@ -86,6 +87,19 @@ def test_java_trusts_the_craft_that_serve_and_nothing_else(served, tmp_path):
     store = f"-Djavax.net.ssl.trustStore={folder / 'java.p12'}"
     said = subprocess.check_output(["java", store, tmp_path / "Ask.java", *urls], text=True).split()
     assert dict(zip(RIGHT, (word == "yes" for word in said), strict=True)) == RIGHT
+
+
+@pytest.mark.skipif(not all(map(shutil.which, ["java", "javac"])), reason="needs a JDK")
+@known("Java ignores the limits of what it trusts")
+def test_java_that_is_given_ca_pem_refuses_a_retired_craft(served, tmp_path):
+    folder, urls = served
+    (tmp_path / "Ask.java").write_text(JAVA)
+    ca = (folder / "ca.pem").read_bytes()
+    (own := tmp_path / "own.p12").write_bytes(certificates.for_java({}, own, ca, {}))
+    store = f"-Djavax.net.ssl.trustStore={own}"
+    said = subprocess.check_output(["java", store, tmp_path / "Ask.java", *urls], text=True).split()
+    require(said[:3] == ["yes"] * 3)
+    assert said[3:] == ["no"] * 2
 
 
 ONLY_A_SUBJECT = pytest.mark.xfail(strict=True, reason="only its subject tells it from its heir")

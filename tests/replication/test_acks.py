@@ -4,8 +4,10 @@ from contextlib import suppress
 
 import pytest
 from msgspec import Raw
+from open_bugs import known
 from replication.test_broadcast import chain
 
+from wakemap.lab.dst import toy
 from wakemap.replication import wire
 from wakemap.replication.spread import frames
 from wakemap.replication.spread.records import check
@@ -25,6 +27,18 @@ def mark(one, other, checksum):
     return check((sorted((one, other)), checksum))
 
 
+def a_save_without_keepers():
+    fleet = with_secrets(chain(4))
+    origin, *others = fleet.hosts
+    fleet.save(origin)
+    for host in others:
+        host.crash()
+    fleet.sensors[0].submit()
+    fleet.clock.run(0.5)
+    (tail,) = origin.craft._saves.tails.values()
+    return fleet, origin.craft, tail.held.head
+
+
 FORMS = {
     "short": lambda name, its: frames.Acks(its),
     "named": lambda name, its: frames.NamedAck(*name, its),
@@ -37,18 +51,19 @@ FORMS = {
     ("form", "is_genuine"), [*((form, False) for form in FORMS), ("short", True), ("named", True)]
 )
 def test_a_member_cannot_acknowledge_for_the_keepers(form, is_genuine):
-    fleet = with_secrets(chain(4))
-    origin, *others = fleet.hosts
-    fleet.save(origin)
-    for host in others:
-        host.crash()
-    fleet.sensors[0].submit()
-    fleet.clock.run(0.5)
-    (tail,) = origin.craft._saves.tails.values()
-    name = tail.held.head.name
+    fleet, craft, head = a_save_without_keepers()
+    name = head.name
     for keeper in 1, 2:
         its = mark(keeper if is_genuine else 3, 0, check((keeper, 0, name)))
         frame = frames.encode(HEAD, [frames.encode_part(FORMS[form](name, its))])
         with suppress(ValueError):
-            origin.craft.receive_frame(keeper, fleet.hosts[keeper].address, frame)
-    assert origin.craft.replica.knows(tail.held.head) == is_genuine
+            craft.receive_frame(keeper, fleet.hosts[keeper].address, frame)
+    assert craft.replica.knows(head) == is_genuine
+
+
+@known("summaries are not signed, and one that is gossiped counts as saved")
+def test_a_member_cannot_gossip_a_save_back_to_its_origin():
+    fleet, craft, head = a_save_without_keepers()
+    part = frames.encode_part(frames.Entire(toy.CODEC.whole(head)))
+    craft.receive_frame(3, fleet.hosts[3].address, frames.encode(HEAD, [part]))
+    assert not craft.replica.knows(head)
