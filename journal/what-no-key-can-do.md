@@ -9,7 +9,7 @@ Most have one form: two histories give a craft the same inputs, and the promises
 The keepers have heard of neither, and have no clock that anybody trusts. A saved batch is never lost, so after the heal the fleet must count it in the first, and so does in the second. No signature helps, since the thief has the key. `discard` takes such rows off the map.
 
 *Another craft's.* This part is not impossible, and was not built. Origins could sign their steps. At 300 batches a second, 64 bytes each are 154 kbit/s on every channel, before any is relayed or repeated, and craft may use only three tenths of 300.
-Mends and a retired craft's calls are written by other craft, which would need the right to sign for it. The same gap lets a member gossip an overheard save back to its origin, which then calls it saved.
+Mends and a retired craft's calls are written by other craft, which would need the right to sign for it. The same gap lets a member gossip an overheard save back to its origin, which then calls it saved. By its code, 0.6.0 did so too.
 Closing that takes the keepers' signatures on each step, or an origin that waits for its own two marks wherever it needs no relay. The second is the cheaper lead.
 Frames under a false name add nothing to these powers.
 
