@@ -101,24 +101,3 @@ def test_a_full_backlog_holds_a_pipe_back(pipe, tmp_path, monkeypatch):
     with closing(Backlog.new(tmp_path / "wakemap", Label(url, frozenset()))) as backlog:
         asyncio.run(record(backlog))
     assert spooled(tmp_path) == 9
-
-
-@pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow pipe's rows count again")
-@pytest.mark.parametrize("ways", ["pipe pipe file", "file pipe pipe"])
-def test_a_growing_recording_counts_once_by_slow_pipes_and_as_a_file(feed, tmp_path, ways):
-    with serving(ScriptedCraft()) as craft:
-        for turn, way in enumerate(ways.split(), 1):
-            path, text = tmp_path / way, HEADER + ais_rows(range(0, 1000 * turn, 10))
-            path.unlink(missing_ok=True)
-            os.mkfifo(path) if way == "pipe" else path.touch()
-            with open(path, "r+b", buffering=0) as writer:
-                writer.write(text.encode()[:60_000])
-                craft.news, process = {}, feed(path, craft)
-                writer.write(text.encode()[60_000:])
-                until(lambda way=way: way == "file" or craft.news)
-            summary = finish(process)
-            assert (summary["saved"], summary["saved_earlier"]) == (500, 500 * (turn - 1))
-    assert craft.rows() == sorted([*range(T, T + 3000, 10)] * 5)
-    watched_s = sum(batch["watch"]["seconds"] for batch in craft.folded)
-    assert watched_s == pytest.approx(3000, abs=20)

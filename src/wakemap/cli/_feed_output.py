@@ -65,7 +65,7 @@ class Summary:
             problems.append(f"{cause}. Run it again for the rest; no row will count twice.")
         if self.live and self.is_pipe and tally.waiting:
             cause = f"{tally.waiting:,} rows are not saved. {tally.trouble}".rstrip(". ")
-            problems.append(f"{cause}. The next live feed sends them, so do not pipe them again.")
+            problems.append(f"{cause}. They are on disk, and the next live feed sends them.")
         return "\n".join(problems)
 
     def _fields(self) -> dict[str, object]:

@@ -32,6 +32,7 @@ from wakemap.feeder.ages import BOOT, Stamp, age_s, stamp, uptime_s
 from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.ownership import Span
 from wakemap.feeder.parcel import Parcel, packed, unpacked
+from wakemap.feeder.receipts import Receipts, Sent
 
 _UNNAMED = re.compile(r"-$|/dev/(stdin|fd/)|/proc/self/")
 """Sources that are another pipe for each process."""
@@ -66,6 +67,9 @@ class Label(msgspec.Struct, frozen=True):
     range_m: float | None = None
     met: str = ""
     """The fleet that the same command last met, if any."""
+    is_pipe: bool = False
+    again: bool = False
+    """Whether a pipe's rows are to count though they were saved before."""
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:
@@ -94,6 +98,9 @@ class Backlog(Outbox):
             self._held = self._held.pop_all()
         self.given_up = 0
         """Rows that may have been saved, of which damage has taken the record."""
+        self.trouble = ""
+        """Why a pipe's receipts are not kept."""
+        self._saved, self._receipting = list[Sent](), asyncio.Lock()
         self._read = self._planned = 0
         """The last entry that was read, and the last that is in a batch or a span."""
         self.on_trial: dict[int, Entry] = {}
@@ -119,9 +126,17 @@ class Backlog(Outbox):
             if (path := folder / f"feed-{name}.sqlite").exists():
                 with _noted(path, notes), closing(Outbox(path)) as ledger:
                     migrate.move_backlog(ledger.db, path, own, heir.fleet)
+        yield from cls.ended(folder, heir, notes)
+
+    @classmethod
+    def ended(
+        cls, folder: Path, heir: Label, notes: dict[str, str], only_pipes: bool = False
+    ) -> Iterator[Self]:
         for path in sorted(folder.glob("live-*.sqlite")):
             with _noted(path, notes), ExitStack() as held:
                 backlog = held.enter_context(closing(cls(path)))
+                if only_pipes and not (backlog.label and backlog.label.is_pipe):
+                    continue
                 if not backlog.label or heir.inherits(backlog.label):
                     backlog._mend(notes)
                 if backlog.label and heir.inherits(backlog.label):
@@ -162,6 +177,19 @@ class Backlog(Outbox):
         with explained(self.path):
             await asyncio.to_thread(os.fsync, self._log)
             await self.in_thread(os.pwrite, self._mark, mark, 0)
+
+    async def on_saved(self, parcel: Parcel) -> None:
+        """Receipts that wait together share one commit."""
+        if not (self.label and self.label.is_pipe):
+            return
+        self._saved.append(Sent.of(self.path.name, parcel))
+        async with self._receipting:
+            saved, self._saved = self._saved, []
+            try:
+                if saved:
+                    await asyncio.to_thread(Receipts(self.path.parent, self.label.fleet).add, saved)
+            except WakemapError as error:
+                self.trouble = f"Rows that are fed again may count twice: {error}"
 
     def relabel(self, label: Label) -> None:
         self.label, data = label, msgspec.json.encode(label)

@@ -16,6 +16,7 @@ from wakemap.errors import WakemapError
 from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.parcel import unpacked
+from wakemap.feeder.receipts import Sent
 
 _SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL = 1000, 8, 2000
 _NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
@@ -60,6 +61,30 @@ async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call
     return found
 
 
+async def counted(fleet: Fleet, tokens: set[str]) -> set[str]:
+    """Those whose batches any craft counts, since one may lag."""
+    found, every = set[str](), sorted(tokens)
+    for start in range(0, len(every), _WATCHES_A_CALL):
+        some = every[start : start + _WATCHES_A_CALL]
+        for reply in await _ask(fleet, {"tokens": some}, "/v1/counted"):
+            found |= set(some).difference(reply["lacking"])
+    return found
+
+
+async def unwatched(fleet: Fleet, batches: list[Sent]) -> set[Sent]:
+    """Those whose craft was discarded, and no longer shows their hours."""
+    found = set[Sent]()
+    for start in range(0, len(batches), _SAMPLED):
+        some = batches[start : start + _SAMPLED]
+        asked = {
+            "sources": sorted({its.sensor[1] for its in some}),
+            "watches": [(its.token, max(its.first_t, 0), its.last_t, -1) for its in some],
+        }
+        for reply in await _ask(fleet, _NO_ROWS | asked):
+            found |= {some[index] for index in reply.get("discarded", ())}
+    return found
+
+
 def _sample(rows: Batch) -> Batch:
     """Rows that are evenly spread in number and in time, and those at both ends."""
     evenly = np.linspace(0, len(rows) - 1, _SAMPLED).astype(int)
@@ -87,9 +112,11 @@ async def _refuse(fleet: Fleet, ledger: Ledger, rows: Batch, past: History, own_
         )
 
 
-async def _ask(fleet: Fleet, body: dict[str, Any]) -> list[dict[str, Any]]:
+async def _ask(
+    fleet: Fleet, body: dict[str, Any], path: str = "/v1/covered"
+) -> list[dict[str, Any]]:
     for craft in fleet.reached[:: len(fleet.reached) // _ASKED_CRAFT + 1], fleet.target.craft:
-        polled = list((await fleet.poll(craft, "/v1/covered", body)).values())
+        polled = list((await fleet.poll(craft, path, body)).values())
         if replies := [attempt.reply for attempt in polled if attempt.status == 200]:
             return replies
     failure = ClientError if all(a.status in (403, 404) for a in polled) else Unavailable

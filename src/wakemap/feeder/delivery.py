@@ -5,13 +5,15 @@
    file or has stated their hours.
 3. Rows in the hours and the water of another ledger's file refuse the file (see `coverage`).
 4. A batch that was discarded stays off the map, and its watch stands for no fresh row.
+5. Rows that a live pipe has saved are not sent (see `repeats`). It finishes the batches that an
+   ended pipe has left, if they hold any of its rows.
 """
 
 import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
@@ -23,13 +25,16 @@ import numpy as np
 
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.client import Target, Unavailable, body_of, repeat
-from wakemap.feeder import coverage, watches
+from wakemap.feeder import coverage, repeats, watches
+from wakemap.feeder.backlog import Backlog, Label
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import TIMEOUT_S, Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
-from wakemap.feeder.outbox import explained
+from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.parcel import Parcel
+from wakemap.feeder.receipts import Sent, names_of
 from wakemap.readers.files import Reading
+from wakemap.readers.reports import Mask
 from wakemap.readers.sectors import Sectors
 
 _T = TypeVar("_T")
@@ -56,15 +61,17 @@ class FileDelivery:
         rows, tally = reading.with_own_targets().in_area(fleet.area), self.tally
         tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
         open_ledger = partial(asyncio.to_thread, Ledger, self.state_dir, fleet.id)
-        with closing(await self._patiently(open_ledger)) as ledger:
+        with closing(await self._patiently(open_ledger)) as ledger, ExitStack() as held:
             with explained(ledger.path):
                 past = ledger.history(
                     reading, rows, Path(self.source).name, self.again, self.as_new
                 )
             unsent = {c for c in past.during if c.state == "planned" and c not in past.calls}
             past = past.without(unsent)
+            piped, left = await self._piped(fleet, reading, rows, held)
+            past.proved = past.proved | piped.known
             relied_on = [c for c in past.relied_on(rows.t) if c.watch or c in past.calls]
-            doubted = await self._in_doubt(fleet, ledger, past, relied_on)
+            doubted = await self._in_doubt(fleet, ledger, past, relied_on, piped.known)
             if not (self.again or self.as_new):
                 await self._patiently(
                     partial(coverage.refuse_if_covered, fleet, ledger, rows, past, doubted)
@@ -73,35 +80,74 @@ class FileDelivery:
             gone = await self._patiently(partial(coverage.discarded, fleet, ledger, asked))
             parcels, mapped = [], past.without(gone)
             for call in doubted:
-                held = past.calls.get(call, np.zeros(0, int))
-                parcel = ledger.to_repeat(call, rows, held, self.as_new)
+                its = past.calls.get(call, np.zeros(0, int))
+                parcel = ledger.to_repeat(call, rows, its, self.as_new)
                 parcels.append(parcel.only_counted() if call in gone else parcel)
-            parcels += self._new(fleet, ledger, reading, rows, mapped)
-            tally.total = tally.earlier + tally.outcomes["unknown"] + sum(map(len, parcels))
+            parcels += self._new(fleet, ledger, reading, rows, mapped, piped.kin)
+            loads = left | {ledger: parcels}
+            to_send = sum(len(parcel) for some in loads.values() for parcel in some)
+            tally.total = tally.earlier + tally.outcomes["unknown"] + to_send
             ledger.begin(reading, self.again)
-            if await self._send(fleet, ledger, parcels):
+            if await self._send(fleet, loads):
                 await ledger.flush()
                 is_whole = not (tally.outcomes["unknown"] or tally.outcomes["invalid"])
-                ledger.finish(reading, self.again, is_whole)
-        if parcels:
+                # A restore may yet take a pipe's rows, so the ledger does not vouch for them.
+                ledger.finish(reading, self.again, is_whole and not piped.known.any())
+        if parcels or left:
             working = sorted(fleet.reached, key=lambda craft: craft not in tally.craft)
             await fleet.target.renewed().order_settling(fleet.http, working)
 
+    async def _piped(
+        self, fleet: Fleet, reading: Reading, rows: Batch, held: ExitStack
+    ) -> tuple[repeats.Found, dict[Outbox, list[Parcel]]]:
+        """With the batches that it is to finish, by their backlogs, which it has `held`."""
+        if self.again:
+            return repeats.Found(np.zeros(len(rows), bool), []), {}
+        names = names_of(rows.columns(), np.asarray(reading.reports.ais))
+        left, carried, notes = dict[Outbox, list[Parcel]](), list[Sent](), reading.skipped.notes
+        heir = Label(self.source, frozenset(fleet.target.apis), fleet.id)
+        for backlog in Backlog.ended(self.state_dir, heir, notes, only_pipes=True):
+            with ExitStack() as its:
+                its.callback(backlog.close)
+                for parcel in backlog.resume()[1]:
+                    if np.isin((sent := Sent.of(backlog.path.name, parcel)).names, names).any():
+                        left.setdefault(backlog, []).append(parcel)
+                        carried.append(sent)
+                if backlog in left:
+                    held.push(its.pop_all())
+        finder = repeats.Repeats(fleet, self.state_dir, notes)
+        saved = await finder.piped(rows.t[0], rows.t[-1])
+        every = np.ones(len(rows), bool)
+        found = await self._patiently(partial(finder.find, names, every, saved, carried))
+        if carried:  # This run saves them.
+            self.tally.earlier -= int(np.isin(names, np.hstack([it.names for it in carried])).sum())
+        return found, left
+
     async def _in_doubt(
-        self, fleet: Fleet, ledger: Ledger, past: History, relied_on: list[Call]
+        self, fleet: Fleet, ledger: Ledger, past: History, relied_on: list[Call], piped: Mask
     ) -> list[Call]:
         """The batches of earlier runs that are to be repeated. It tallies the rest."""
         lost = await _lost(fleet, ledger, calls := list(dict.fromkeys([*past.calls, *relied_on])))
         doubted = [call for call in calls if call.state in ("planned", "sent") or call.id in lost]
+        taken = {c for c, its in past.calls.items() if len(its) and (piped[its] & (its >= 0)).all()}
+        doubted = [call for call in doubted if call not in taken]
         settled = ~past.fresh & ~past.rows_in(call for call in doubted if call in past.calls)
         unknown = settled & past.rows_in(call for call in past.calls if call.state == "unknown")
         self.tally.outcomes["unknown"] = int(unknown.sum())
-        self.tally.earlier = int((settled & ~unknown).sum())
+        self.tally.earlier += int((settled & ~unknown).sum())
         return doubted
 
     def _new(
-        self, fleet: Fleet, ledger: Ledger, reading: Reading, rows: Batch, past: History
+        self,
+        fleet: Fleet,
+        ledger: Ledger,
+        reading: Reading,
+        rows: Batch,
+        past: History,
+        kin: list[Sent],
     ) -> Iterator[Parcel]:
+        if kin and not past.fresh.any():
+            return
         # Cut on all the rows, so that a second run gives each craft the same water.
         craft, sectors = list(fleet.target.craft), Sectors.balanced(rows, len(fleet.target.craft))
         t, lon, lat = reading.positions.T
@@ -114,7 +160,8 @@ class FileDelivery:
             fresh_t = its.t[past.fresh[among]].min(initial=np.inf)
             watched = watches.stretches(its, fixes, range_m, fleet.area, near, before, fresh_t)
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
-            stated = stated_by(own + [call for call in past.during if call.source == source])
+            own += [call for call in past.during if call.source == source]
+            stated = stated_by(own, repeats.stretches(kin, is_ais))
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
             its = Batch.joined([part.columns() for part in (its, *ledger.other_rows(source, past))])
             fresh = np.pad(past.fresh[among], (0, len(its) - len(among)))
@@ -131,9 +178,10 @@ class FileDelivery:
         taken = {call.source for call in past.during if is_apart and call not in past.calls}
         return next(name for layer in count() if (name := f"{kind} {layer}") not in taken)
 
-    async def _send(self, fleet: Fleet, ledger: Ledger, parcels: list[Parcel]) -> bool:
+    async def _send(self, fleet: Fleet, loads: dict[Outbox, list[Parcel]]) -> bool:
         async with Courier(fleet, self.tally) as courier:
-            courier.send(ledger, parcels)
+            for outbox, parcels in loads.items():
+                courier.send(outbox, parcels)
             waiting, moved_s = courier.batches, time.monotonic()
             while waiting and time.monotonic() - moved_s < self.patience_s:
                 await asyncio.sleep(0.05)

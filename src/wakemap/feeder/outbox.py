@@ -123,6 +123,9 @@ class Outbox:
         is_kept = state in ("planned", "sent") or (state != "invalid" and not is_live)
         self.queue(self._store(parcel, state) if is_kept else _drop(parcel))
 
+    async def on_saved(self, parcel: Parcel) -> None:
+        """Awaited before a saved batch is noted as such."""
+
     def divide(self, parcel: Parcel, most_rows: int) -> list[Parcel]:
         parts = parcel.cut(most_rows)
         self.queue(_drop(parcel), *(self._store(part, "planned") for part in parts))

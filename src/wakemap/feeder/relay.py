@@ -25,7 +25,10 @@ from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.owners import Owners
+from wakemap.feeder.parcel import Parcel
+from wakemap.feeder.receipts import Sent
 from wakemap.feeder.recorder import Recorder
+from wakemap.feeder.repeats import Repeats
 from wakemap.readers import ports
 from wakemap.readers.live import LiveSource
 from wakemap.readers.reports import track_number
@@ -59,16 +62,21 @@ class Relay:
         tally: Tally,
         folder: Path,
         range_m: float | None,
+        again: bool = False,
     ) -> None:
         self._http, self._target, self._source, self._tally = http, target, source, tally
         self._folder = folder
-        self._label = Label(source.url, frozenset(target.apis), range_m=range_m)
+        apis = frozenset(target.apis)
+        self._label = Label(source.url, apis, range_m=range_m, is_pipe=source.is_pipe, again=again)
         self._met = folder / f"{self._name(self._label)}.fleet"
         """Has the id of the fleet that it last met, by which two feeds of one radar know it."""
         with suppress(OSError, UnicodeError):
             source.fleet = self._met.read_text()
             self._label = structs.replace(self._label, met=source.fleet)
         self._lookouts: dict[Backlog, Lookout] = {}
+        self._repeats: dict[Backlog, Repeats] = {}
+        self._carried: dict[Parcel, Sent] = {}
+        """The batches of pipes that are on their way."""
         self._ask_now = asyncio.Event()
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
@@ -87,6 +95,7 @@ class Relay:
                 self._source.skipped.notes[self._label.fleet] = f"{error}, {left}."
                 self._tally.total -= self._tally.waiting
                 self._label, self._lookouts = structs.replace(self._label, fleet=""), {}
+                self._repeats, self._carried = {}, {}
 
     async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
@@ -147,7 +156,7 @@ class Relay:
                     is_ending = True
                 if is_ending:
                     self._own.on_trial.clear()
-                await self._turn(courier, owners, is_ending)
+                await self._turn(fleet, courier, owners, stop, is_ending)
                 courier.check()
                 unread = sum(backlog.unread for backlog in self._lookouts)
                 if is_ending and not (unread or courier.batches):
@@ -180,6 +189,7 @@ class Relay:
         for drained in self._lookouts.keys() - {self._own}:
             if await drained.in_thread(drained.is_empty):
                 del self._lookouts[drained]
+                self._repeats.pop(drained, None)
                 await asyncio.to_thread(drained.close)
         found = Backlog.left_to(self._folder, self._label, self._source.skipped.notes)
         while backlog := await asyncio.to_thread(next, found, None):
@@ -190,9 +200,49 @@ class Relay:
                 self._tally.total += backlog.given_up
                 self._tally.outcomes["unknown"] += backlog.given_up
                 self._tally.errors["unknown"] = "Damage has taken the record of what was sent."
-            courier.send(backlog, parcels)
+            self._send(courier, backlog, parcels)
 
-    async def _turn(self, courier: Courier, owners: Owners, is_ending: bool) -> None:
+    def _send(self, courier: Courier, backlog: Backlog, parcels: list[Parcel]) -> None:
+        self._carried = {its: sent for its, sent in self._carried.items() if its.token is None}
+        if backlog.label and backlog.label.is_pipe:
+            self._carried |= {its: Sent.of(backlog.path.name, its) for its in parcels}
+        if backlog.trouble:
+            self._source.skipped.notes["receipts"] = backlog.trouble
+        courier.send(backlog, parcels)
+
+    async def _without_repeats(
+        self, fleet: Fleet, backlog: Backlog, parcels: list[Parcel], stop: Stop
+    ) -> list[Parcel] | None:
+        """None if it had to stop before any craft could tell."""
+        run, held = backlog.path.name, {its.path.name for its in self._lookouts}
+        fresh = Repeats(fleet, self._folder, self._source.skipped.notes, run)
+        repeats = self._repeats.setdefault(backlog, fresh)
+        carried = [sent for sent in self._carried.values() if sent.run != run]
+
+        def is_running(name: str) -> bool:
+            return name not in held and (self._folder / name).exists()
+
+        async def sift() -> list[Parcel]:
+            while True:
+                try:
+                    return await repeats.sift(parcels, carried, is_running)
+                except ClientError as error:
+                    self._tally.trouble = str(error)
+                    await asyncio.sleep(0.5)
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(fleet.confirm(fleet.reached[0]), _LAST_WORD_S)
+
+        sifting = asyncio.create_task(sift())
+        try:
+            while not sifting.done() and time.monotonic() < stop.last_s:
+                await asyncio.wait([sifting], timeout=0.25)
+            return sifting.result() if sifting.done() else None
+        finally:
+            sifting.cancel()
+
+    async def _turn(
+        self, fleet: Fleet, courier: Courier, owners: Owners, stop: Stop, is_ending: bool
+    ) -> None:
         """Its own reports wait for those that it has inherited."""
         for backlog in sorted(self._lookouts, key=lambda backlog: backlog is self._own):
             if courier.on_their_way >= _FEW_BATCHES:
@@ -202,8 +252,13 @@ class Relay:
             lookout.ownership.join(owners.name, owners.craft)
             others = owners.besides(f"ais {self._name(label)}")
             parcels = lookout.take(entries, others, is_ending and not backlog.unread)
+            if parcels and label.is_pipe and not label.again:
+                if (fresh := await self._without_repeats(fleet, backlog, parcels, stop)) is None:
+                    return
+                self._tally.earlier += sum(map(len, parcels)) - sum(map(len, fresh))
+                parcels = fresh
             backlog.plan(parcels, lookout.ownership.kept)
-            courier.send(backlog, parcels)
+            self._send(courier, backlog, parcels)
             self._tally.total -= lookout.rejected
             if left := lookout.ownership.left:
                 self._tally.outcomes["left"] += left
@@ -216,7 +271,7 @@ class Relay:
         """Mostly for the craft's metrics."""
         tally, now_s, reported_s = self._tally, time.monotonic(), self._recorder.reported_s
         backlog = max(tally.waiting - sum(its.kept_rows for its in self._lookouts.values()), 0)
-        if (settled := tally.outcomes.total()) != self._settled or not backlog:
+        if (settled := tally.outcomes.total() + tally.earlier) != self._settled or not backlog:
             self._moved_s, self._settled = now_s, settled
         return {
             "inherited": [*{f"ais {self._name(its.label)}" for its in self._lookouts if its.label}],

@@ -1,0 +1,198 @@
+"""Finds the rows that a pipe has saved before, or that a pipe gives after a file has saved them.
+
+A download may be slow, and `tail -n +1 -f` begins anew at each start.
+
+1. A row is *known* only if the fleet says now that it counts a batch that holds it, or this feeder
+   is itself carrying such a batch. In any doubt it is sent.
+2. A sensor that has saved any of a run's rows is its *kin*. The hours and water that it stated are
+   not stated again, unless they were discarded.
+3. Live feeds that run together share their water out instead (see `ownership`).
+"""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import closing
+from dataclasses import dataclass, field, replace
+from functools import cache
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+import shapely
+
+from wakemap.area import KNOT_M_S
+from wakemap.batch import SQUARE_M, Batch, Watch
+from wakemap.client import body_of, repeat
+from wakemap.errors import WakemapError
+from wakemap.feeder import coverage, shapes
+from wakemap.feeder.fleet import TIMEOUT_S, Fleet
+from wakemap.feeder.outbox import explained
+from wakemap.feeder.parcel import Parcel, encoded, unpacked
+from wakemap.feeder.receipts import Receipts, Sent
+from wakemap.feeder.watches import Stated, Stretch
+from wakemap.readers._mixing import Keys
+from wakemap.readers.reports import Mask
+
+_JITTER_S = 10.0
+"""Between the ends of a live sensor's watches, by its source's clock."""
+_WATER = "polygon", "squares", "x", "y", "range_m"
+
+
+class Found(NamedTuple):
+    known: Mask
+    kin: list[Sent]
+    """The batches whose watches stand."""
+
+
+@dataclass(slots=True)
+class Repeats:
+    fleet: Fleet
+    folder: Path
+    notes: dict[str, str]
+    run: str = ""
+    """The name of a pipe's backlog. A file has none."""
+    _kin: set[tuple[str, str]] = field(default_factory=set)
+
+    async def piped(self, first_t: float, last_t: float) -> list[Sent]:
+        receipts = Receipts(self.folder, self.fleet.id)
+        return await self._read(lambda: receipts.during(first_t - 1, last_t + 1, self.run))
+
+    async def find(
+        self, names: Keys, telling: Mask, saved: list[Sent], carried: Sequence[Sent]
+    ) -> Found:
+        """Only the `telling` rows show kin. Raises `Unavailable` if no craft can tell now."""
+        ordered = np.sort(names[telling])
+        holders = {its for its in (*saved, *carried) if _has_any(ordered, its.names)}
+        likely = self._kin | {its.sensor for its in holders}
+        saved = [its for its in saved if its.sensor in likely and its.token]
+        counted = await coverage.counted(self.fleet, {its.token or "" for its in saved})
+        saved = [its for its in saved if its.token in counted]
+        self._kin |= {its.sensor for its in holders.intersection([*saved, *carried])}
+        kin = [its for its in (*saved, *carried) if its.sensor in self._kin]
+        known = np.isin(names, np.concatenate([names[:0], *(its.names for its in kin)]))
+        gone = set() if known.all() and len(known) else await coverage.unwatched(self.fleet, saved)
+        return Found(known, [its for its in kin if its not in gone])
+
+    async def sift(
+        self, parcels: list[Parcel], carried: Sequence[Sent], is_running: Callable[[str], bool]
+    ) -> list[Parcel]:
+        """What is left to send of a pipe's next batches."""
+        if not (own := [Sent.of(self.run, parcel) for parcel in parcels]):
+            return []
+        hours = min(its.first_t for its in own), max(its.last_t for its in own)
+        saved = await self.piped(*hours)
+        if all("age_s" in its.watch for its in own):
+            running = set(filter(is_running, {its.run for its in saved}))
+            saved = [its for its in saved if its.run not in running]
+        names = np.concatenate([its.names for its in own])
+        saved += await self._filed(*hours, np.sort(names))
+        known, kin = await self.find(
+            names, np.concatenate(list(map(_telling, parcels))), saved, carried
+        )
+        stated, left = cache(lambda is_ais: Stated(stretches(kin, is_ais))), list[Parcel]()
+        for parcel, its in zip(parcels, own, strict=True):
+            fresh, known = ~known[: len(parcel)], known[len(parcel) :]
+            if fresh.all() and not any(_overlap(its, other) for other in kin):
+                left.append(parcel)
+            elif fresh.any():
+                left += _rest(parcel, fresh, stated(its.watch["ais"]))
+        return left
+
+    async def _filed(self, first_t: float, last_t: float, ordered: Keys) -> list[Sent]:
+        """A call that a killed feeder left in doubt is asked about. Its number may meanwhile have
+        gone to another batch, but the ledger says so first."""
+
+        def read() -> list[tuple[Any, ...]]:
+            query = """SELECT id, craft, api, feed, number, token, columns FROM batches
+                WHERE last_t >= ? - 1 AND first_t <= ? + 1 AND state IN ('sent', 'saved')
+                AND watch IS NOT NULL AND columns IS NOT NULL"""
+            if not (path := self.folder / f"feed-{self.fleet.id}.sqlite").exists():
+                return []
+            with explained(path), closing(sqlite3.connect(path, 10)) as db:
+                has_bodies = db.execute("PRAGMA user_version").fetchone()[0] >= 3
+                return db.execute(query, (first_t, last_t)).fetchall() if has_bodies else []
+
+        async def ask(craft: str, api: str, feed: str, number: int) -> str | None:
+            said = await repeat(self.fleet.endpoint(craft, api), {}, feed, number, TIMEOUT_S)
+            return said.token if said.state == "saved" else None
+
+        found = {
+            call[:5]: Sent.of("", Parcel("", unpacked(call[6]), token=call[5]))
+            for call in await self._read(read)
+        }
+        if doubted := [
+            c for c, it in found.items() if not it.token and _has_any(ordered, it.names)
+        ]:
+            tokens = await asyncio.gather(*(ask(*call[1:]) for call in doubted))
+            still = {call[:5] for call in await self._read(read)}
+            for call, token in zip(doubted, tokens, strict=True):
+                found[call].token = token if call in still else None
+        return list(found.values())
+
+    async def _read(self, records: Callable[[], list[Any]]) -> list[Any]:
+        """A record that cannot be read refuses a file, but stops no live source."""
+        try:
+            return await asyncio.to_thread(records)
+        except WakemapError as error:
+            if not self.run:
+                raise
+            self.notes["repeats"] = f"Rows that were fed before may count twice: {error}"
+            return []
+
+
+def stretches(batches: Iterable[Sent], is_ais: bool) -> list[Stretch]:
+    """What those of one kind of sensor have stated."""
+    found: list[Stretch] = []
+    watches = (its.watch for its in batches if its.watch.get("ais") == is_ais)
+    water_of = cache(_water)
+    for watch in sorted(watches, key=lambda watch: watch["t"]):
+        if not watch["seconds"]:
+            continue
+        water = water_of(encoded({name: watch[name] for name in _WATER if name in watch}))
+        from_t = watch["t"] - watch["seconds"]
+        if found and "age_s" in watch and 0 < from_t - found[-1].until_t < _JITTER_S:
+            from_t = found[-1].until_t
+        found.append(Stretch(from_t, watch["t"], water))
+    return found
+
+
+def _water(said: bytes) -> shapely.Geometry:
+    water = msgspec.msgpack.decode(said)
+    if corners := water.get("polygon"):
+        return shapely.Polygon(zip(corners["x"], corners["y"], strict=True))
+    if squares := water.get("squares"):
+        x, y = SQUARE_M * np.array([squares["column"], squares["row"]])
+        return shapely.union_all(shapely.box(x, y, x + SQUARE_M, y + SQUARE_M)).simplify(0)
+    return shapely.Point(water["x"], water["y"]).buffer(water["range_m"], quad_segs=6)
+
+
+def _has_any(ordered: Keys, names: Keys) -> bool:
+    return bool(
+        len(ordered) and (ordered[ordered.searchsorted(names) % len(ordered)] == names).any()
+    )
+
+
+def _overlap(one: Sent, other: Sent) -> bool:
+    is_alike = one.watch["ais"] == other.watch.get("ais")
+    return is_alike and min(one.last_t, other.last_t) - max(one.first_t, other.first_t) > 0.01
+
+
+def _telling(parcel: Parcel) -> Mask:
+    """A live source's clock may begin anew at each boot, and a moored vessel's rows with it."""
+    moves = np.hypot(parcel.body["vx"], parcel.body["vy"]) >= KNOT_M_S
+    return np.logical_or(moves, "age_s" not in parcel.body["watch"])
+
+
+def _rest(parcel: Parcel, fresh: Mask, stated: Stated) -> Iterator[Parcel]:
+    """Its fresh rows, and apart from them the hours and water that are new."""
+    body, watch = parcel.body, parcel.body["watch"]
+    rows = {name: its[fresh] for name, its in body.items() if isinstance(its, np.ndarray)}
+    yield replace(parcel, body=body | rows | {"watch": watch | {"seconds": 0}})
+    for whole in stretches([Sent.of("", parcel)], watch["ais"]):
+        for from_t, until_t, new, *_ in stated.unstated(whole):
+            age_s = watch["age_s"] + watch["t"] - until_t if "age_s" in watch else None
+            for part in shapes.polygons(new):
+                said = Watch(until_t, until_t - from_t, part, watch["source"], watch["ais"], age_s)
+                yield Parcel("", body_of(Batch.empty(said)) | {"heard": body["heard"]})

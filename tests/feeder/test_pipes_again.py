@@ -1,0 +1,143 @@
+"""Rows that come down a slow pipe count once, and none is skipped that the fleet lacks."""
+
+import os
+from collections import Counter
+from contextlib import contextmanager
+from itertools import count
+
+import numpy as np
+import pytest
+import shapely
+from client.scripted import ScriptedCraft, serving
+from feeder.feeding import HEADER, ais_rows, finish
+from readers.eight_rows import until
+from readers.sentences import T
+
+from wakemap.feeder import receipts
+
+TEXT, TIMES = HEADER + ais_rows(range(0, 1000, 10)), sorted([*range(T, T + 1000, 10)] * 5)
+
+
+@pytest.fixture
+def craft():
+    with serving(ScriptedCraft()) as scripted:
+        yield scripted
+
+
+@pytest.fixture
+def feeding(feed, craft, tmp_path):
+    """A pipe ends with the block, which begins once its feeder has taken it for live."""
+    numbers = count()
+
+    @contextmanager
+    def start(way, text=TEXT, *options):
+        path = tmp_path / f"{way}{next(numbers)}"
+        os.mkfifo(path) if way == "pipe" else path.write_text(text)
+        craft.news, process = {}, feed(path, craft, *options)
+        if way == "file":
+            yield process
+            return
+        with open(path, "wb", buffering=0) as writer:
+            writer.write(text.encode())
+            until(lambda: craft.news)
+            yield process
+
+    return start
+
+
+@pytest.fixture
+def fed(feeding):
+    def run(*how):
+        with feeding(*how) as process:
+            pass
+        return finish(process)
+
+    return run
+
+
+def watches_over_rows(craft):
+    """How many rows lie in no watch, in one, and in more."""
+    t, x, y = (np.concatenate([batch[name] for batch in craft.folded]) for name in "txy")
+    covers = np.zeros(len(t), int)
+    for watch in (batch["watch"] for batch in craft.folded):
+        if squares := watch.get("squares"):
+            listed = np.array(squares["column"]) + 1j * np.array(squares["row"])
+            there = np.isin(x // 1024 + 1j * (y // 1024), listed)
+        else:
+            there = shapely.contains_xy(
+                shapely.Polygon(np.transpose([*watch["polygon"].values()])), x, y
+            )
+        covers += there & (watch["t"] - watch["seconds"] < t - 0.5) & (t - 0.5 <= watch["t"])
+    return Counter(covers.tolist())
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("ways", ["pipe pipe file", "file pipe pipe"])
+def test_a_growing_recording_counts_once_by_slow_pipes_and_as_a_file(fed, craft, ways):
+    for turn, way in enumerate(ways.split(), 1):
+        summary = fed(way, HEADER + ais_rows(range(0, 1000 * turn, 10)))
+        assert (summary["saved"], summary["saved_earlier"]) == (500, 500 * (turn - 1))
+    assert craft.rows() == sorted([*range(T, T + 3000, 10)] * 5)
+    assert watches_over_rows(craft) == {1: 1500}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("ways", ["pipe file", "file pipe", "pipe pipe"])
+def test_more_vessels_of_the_same_hours_lie_in_water_that_is_stated_once(fed, craft, ways):
+    first, second = ways.split()
+    far = ais_rows(range(0, 1000, 10), 1).replace(",-4.0,", ",-3.9,").replace(",367", ",368")
+    fed(first)
+    lines = (ais_rows(range(0, 1000, 10), 7) + far).splitlines(keepends=True)
+    assert fed(second, HEADER + "".join(sorted(lines)))["saved"] == 300
+    assert watches_over_rows(craft) == {1: 800}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("ways", ["pipe file pipe", "file pipe file"])
+def test_rows_that_a_restore_took_are_sent_once_more_and_no_oftener(fed, craft, ways):
+    first, second, third = ways.split()
+    fed(first)
+    assert fed(second)["saved"] == 0
+    lost = len(craft.folded)
+    craft.lacks = lambda token: int(token[2:]) <= lost
+    assert [fed(second)["saved"], fed(third)["saved"]] == [500, 0]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("fate", ["stall", "stall-lost"])
+@pytest.mark.parametrize("ways", ["pipe file pipe", "pipe pipe file", "file pipe file"])
+def test_a_call_that_a_killed_feeder_left_in_doubt_counts_once(feeding, fed, craft, ways, fate):
+    first, *later = ways.split()
+    craft.script.extend(["saved", fate])
+    craft.chance = lambda: "refused"
+    with feeding(first) as process:
+        until(lambda: craft.stalled)
+        process.kill()
+        process.wait()
+    craft.release()
+    craft.chance = lambda: "saved"
+    for way in later:
+        fed(way)
+        assert craft.rows() == TIMES
+
+
+@pytest.mark.long
+def test_a_pipe_that_is_fed_again_on_purpose_counts_again(fed):
+    assert [fed("pipe")["saved"], fed("pipe", TEXT, "--again")["saved"]] == [500, 500]
+
+
+@pytest.mark.long
+def test_damaged_receipts_stop_no_pipe(fed, craft, tmp_path):
+    (tmp_path / "wakemap").mkdir()
+    (tmp_path / "wakemap/piped-scripted.sqlite").write_bytes(b"noise" * 1000)
+    assert "may count twice" in fed("pipe")["warnings"][-1]
+    assert craft.rows() == TIMES
+
+
+def test_the_oldest_receipts_make_room(tmp_path, monkeypatch):
+    monkeypatch.setattr(receipts, "_MOST_PAGES", 50)
+    kept, rng = receipts.Receipts(tmp_path, "ours"), np.random.default_rng(0)
+    names = rng.integers(0, 1 << 63, (100, 200), np.uint64)
+    kept.add([receipts.Sent("run", t, t, "token", {}, names[t]) for t in range(100)])
+    left = [its.last_t for its in kept.during(0, 100, "")]
+    assert 10 < len(left) < 40 and left == list(range(100 - len(left), 100))
