@@ -98,6 +98,37 @@ def test_damage_anywhere_in_a_killed_feeds_log_brings_no_sent_row_back(tmp_path)
         assert rows == [] and "damaged" in said
 
 
+@pytest.mark.parametrize("fault", ["sector", "bit"])
+def test_damage_in_a_killed_feeds_log_costs_only_the_rows_near_it(tmp_path, fault):
+    """Ten rows are saved, ten are in batches, and eighty are only heard."""
+
+    async def hear(backlog):
+        for number in range(100):
+            backlog.spool(Entry(stamp(), [row(number)]))
+            if number < 20:
+                await backlog.read()
+                backlog.plan([parcel := Parcel("", {"t": [T + number]})], [])
+                for state in ("sent", "saved")[: 2 * (number < 10)]:
+                    await backlog.flush()
+                    backlog.note(parcel, state)
+            await backlog.flush()
+
+    with closing(Backlog.new(tmp_path / "running", LABEL)) as backlog:
+        asyncio.run(hear(backlog))
+        killed = shutil.copytree(tmp_path / "running", tmp_path / "killed")
+    data = (killed / (log := f"{backlog.path.name}-wal")).read_bytes()
+    for at in range(0, len(data), 7919):
+        path = shutil.copytree(killed, tmp_path / str(at)) / log
+        if fault == "bit":
+            flip(path, at)
+        else:
+            path.write_bytes(data[:at] + bytes(512) + data[at + 512 :])
+        rows, said = inherited(path.parent)
+        assert len(set(rows)) == len(rows) >= 80  # One page holds all ten batches.
+        assert set(rows) <= set(map(row, range(10, 100)))
+        assert "damaged" in said
+
+
 @pytest.mark.long
 def test_a_killed_files_calls_are_in_its_ledger_and_in_no_log_beside_it(feed, tmp_path):
     table = write_table(tmp_path / "a.csv", 2000)

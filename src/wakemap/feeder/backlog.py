@@ -5,8 +5,8 @@ that are kept while another feed may own their water. Each run has a backlog to 
 other process can hold it up. It also drains those that ended runs of its fleet have left.
 
 Commits go to a write-ahead log, which another thread syncs, so a slow disk holds up nothing but the
-calls. Damage in that log undoes all behind it. So a *mark* beside it counts the syncs, and says how
-much of the spool may have gone out by then.
+calls. Damage in that log can bring back what was sent (see `wal`). So a *mark* beside it counts the
+syncs, and says what was still to be sent at the last.
 """
 
 import asyncio
@@ -19,7 +19,7 @@ import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -27,11 +27,11 @@ import numpy as np
 from wakemap.batch import Batch
 from wakemap.client import Unavailable
 from wakemap.errors import WakemapError
-from wakemap.feeder import migrate, salvage
+from wakemap.feeder import migrate, salvage, wal
 from wakemap.feeder.ages import BOOT, Stamp, age_s, stamp, uptime_s
-from wakemap.feeder.outbox import Outbox, explained
+from wakemap.feeder.outbox import Outbox, Statement, explained
 from wakemap.feeder.ownership import Span
-from wakemap.feeder.parcel import Parcel, packed, unpacked
+from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
 from wakemap.feeder.receipts import Receipts, Sent
 
 _UNNAMED = re.compile(r"-$|/dev/(stdin|fd/)|/proc/self/")
@@ -79,8 +79,18 @@ class Label(msgspec.Struct, frozen=True):
         return earlier.url == self.url and not _UNNAMED.match(self.url)
 
 
+class _Mark(NamedTuple):
+    syncs: int = 0
+    read: int = 0
+    """The last entry of the spool that may have gone out."""
+    last_id: int = 1 << 62
+    """No later batch has."""
+    unsettled: Sequence[int] = ()
+    label: bytes = b"null"
+
+
 class Backlog(Outbox):
-    _JOURNAL = """PRAGMA page_size = 512; PRAGMA journal_mode = WAL;
+    _JOURNAL = f"""PRAGMA page_size = {wal.PAGE_BYTES}; PRAGMA journal_mode = WAL;
         PRAGMA synchronous = NORMAL; PRAGMA wal_autocheckpoint = 16000"""
     """Each datagram is a commit, which writes a page. Larger ones would wear out a card."""
 
@@ -94,7 +104,8 @@ class Backlog(Outbox):
             self._held.callback(os.close, self._mark)
             [self._syncs] = self.db.execute("SELECT count FROM syncs").fetchone() or [0]
             label = self.db.execute("SELECT label FROM label").fetchone()
-            self.label = msgspec.json.decode(label[0], type=Label) if label else None
+            [said] = label or [self._marked.label]
+            self.label: Label | None = msgspec.json.decode(said, type=Label | None)
             self._held = self._held.pop_all()
         self.given_up = 0
         """Rows that may have been saved, of which damage has taken the record."""
@@ -150,33 +161,58 @@ class Backlog(Outbox):
             return super()._last_id()
         return (1 << 40) + secrets.randbits(40)
 
+    def _before_opening(self) -> None:
+        self._marked = _Mark()
+        with suppress(FileNotFoundError, zlib.error):
+            self._marked = _Mark(*unpacked(self.path.with_suffix(".mark").read_bytes()))
+        if self._marked.syncs and self.path.exists():
+            wal.replay(self.path, self._marked.syncs, self.path.with_suffix(".damaged"))
+
     def _mend(self, notes: dict[str, str]) -> None:
-        is_damaged, syncs, read = salvage.mend(self.db), 0, 0
-        with suppress(zlib.error):
-            syncs, read = unpacked(os.pread(self._mark, 100, 0))
-        if syncs > self._syncs:
-            rows = [len(entry.rows) for _, entry in self._entries(before=read + 1)]
-            rows += [
-                len(unpacked(it)[3]["t"]) for (it,) in self.db.execute("SELECT span FROM kept")
-            ]
-            bodies = self.db.execute("SELECT columns FROM batches")
-            self.given_up = sum(rows) + sum(len(unpacked(body)["t"]) for (body,) in bodies)
-            gone = [(f"DELETE FROM {table}", ()) for table in ("kept", "batches")]
-            spooled = "DELETE FROM spool WHERE id <= ?", (read,)
-            self._steps.append([*gone, spooled, ("UPDATE syncs SET count = ?", (syncs,))])
+        """After damage in the log, a page may be as it was before its rows were sent."""
+        mark, flag = self._marked, self.path.with_suffix(".damaged")
+        is_damaged = salvage.mend(self.db)
+        if mark.syncs > self._syncs or flag.exists():
+            self.given_up = sum(len(it.rows) for _, it in self._entries(before=mark.read + 1))
+            step: list[Statement] = [("DELETE FROM spool WHERE id <= ?", (mark.read,))]
+            for table, number, data, state in self._unsettled():
+                is_newer = table == "batches" and number > mark.last_id
+                if state not in mark.unsettled and not is_newer:
+                    step.append((f"DELETE FROM {table} WHERE id = ?", (number,)))
+                    rows = unpacked(data) if table == "batches" else unpacked(data)[3]
+                    self.given_up += len(rows["t"])
+            is_damaged, self._syncs = True, max(mark.syncs, self._syncs)
+            self._steps.append([*step, ("UPDATE syncs SET count = ?", (self._syncs,))])
             self.commit()
-            is_damaged, self._syncs = True, syncs
+            os.fsync(self._log)
+            flag.unlink(missing_ok=True)
         if is_damaged:
-            notes[self.path.name] = f"The backlog in {self.path} is damaged, and has lost reports."
+            notes[self.path.name] = f"The backlog in {self.path} is damaged, and may lack reports."
+
+    def _unsettled(self) -> Iterator[tuple[str, int, bytes, int]]:
+        """Each span's and batch's table, id and content, and a checksum of how it stands."""
+        for number, span in self.db.execute("SELECT id, span FROM kept").fetchall():
+            yield "kept", number, span, zlib.crc32(span)
+        for *call, body in self.db.execute(
+            "SELECT id, feed, number, columns FROM batches"
+        ).fetchall():
+            yield "batches", call[0], body, zlib.crc32(encoded(call))
 
     async def _sync(self) -> None:
         self._syncs += 1
         self._steps.append([("UPDATE syncs SET count = ?", (self._syncs,))])
-        mark = packed((self._syncs, self._planned), 0)
-        await super()._sync()
+        mark = _Mark(
+            self._syncs, self._planned, next(self._ids), (), msgspec.json.encode(self.label)
+        )
+
+        def commit() -> _Mark:
+            self.commit()
+            return mark._replace(unsettled=[state for *_, state in self._unsettled()])
+
         with explained(self.path):
+            marked = packed(await self.in_thread(commit), 0)
             await asyncio.to_thread(os.fsync, self._log)
-            await self.in_thread(os.pwrite, self._mark, mark, 0)
+            await self.in_thread(os.pwrite, self._mark, marked, 0)
 
     async def on_saved(self, parcel: Parcel) -> None:
         """Receipts that wait together share one commit."""

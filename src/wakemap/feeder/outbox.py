@@ -65,11 +65,15 @@ class Outbox:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             if not os.fstat(lock.fileno()).st_nlink:  # Its last owner has just deleted it.
                 raise BlockingIOError
+            self._before_opening()
             self.db = sqlite3.connect(path, 60, isolation_level=None, check_same_thread=False)
             held.enter_context(closing(self.db)).executescript(self._JOURNAL)
             migrate.upgrade(self.db, path)
             self.db.execute("PRAGMA wal_checkpoint")  # Syncs what a killed run has left.
             self._ids, self._held = count(self._last_id() + 1), held.pop_all()
+
+    def _before_opening(self) -> None:
+        """Called once it has the lock."""
 
     def _last_id(self) -> int:
         ids = self.db.execute("SELECT max(id) FROM batches UNION SELECT max(id) FROM spool")
