@@ -176,6 +176,15 @@ def test_another_ledgers_file_of_the_same_hours_and_water_is_refused(feed, make_
     until(lambda: Caller(fleet.running, 1).status()["measurements"] == 2050)
 
 
+def test_a_file_that_three_ledgers_feed_at_once_counts_once(feed, make_fleet, tmp_path):
+    fleet, table = make_fleet(3), write_table(tmp_path / "a.csv", 6000)
+    started = [feed(table, fleet.folder, "--state-dir", tmp_path / name) for name in "abc"]
+    said = [process.communicate(timeout=120)[1] for process in started]
+    assert sorted(process.returncode for process in started) == [0, 1, 1]
+    assert sum("--as-new" in text for text in said) == 2
+    until(lambda: Caller(fleet.running).status()["measurements"] == 6000)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_a_growing_file_that_is_fed_among_kills_counts_once(seed, feed, make_fleet, tmp_path):
     rng, fleet, path = random.Random(seed), make_fleet(4), tmp_path / "log"

@@ -17,9 +17,10 @@ from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.parcel import unpacked
 from wakemap.feeder.receipts import Sent
+from wakemap.readers.reports import track_number
 
 _SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL = 1000, 8, 2000
-_NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
+NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
 
 
 async def refuse_if_covered(
@@ -53,7 +54,7 @@ async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call
             "watches": watches,
             "generations": list(map(unpacked, places)),
         }
-        replies = await _ask(fleet, _NO_ROWS | asked)
+        replies = await _ask(fleet, NO_ROWS | asked)
         found |= {some[index] for reply in replies for index in reply.get("discarded", ())}
     ledger.note_generations(
         sorted({(*its,) for reply in replies for its in reply.get("generations", ())})
@@ -80,9 +81,14 @@ async def unwatched(fleet: Fleet, batches: list[Sent]) -> set[Sent]:
             "sources": sorted({its.sensor[1] for its in some}),
             "watches": [(its.token, max(its.first_t, 0), its.last_t, -1) for its in some],
         }
-        for reply in await _ask(fleet, _NO_ROWS | asked):
+        for reply in await _ask(fleet, NO_ROWS | asked):
             found |= {some[index] for index in reply.get("discarded", ())}
     return found
+
+
+def witnesses(fleet: Fleet) -> list[str]:
+    """The craft to ask. Feeders that reach nearly the same choose nearly the same."""
+    return sorted(fleet.reached, key=track_number)[:_ASKED_CRAFT]
 
 
 def _sample(rows: Batch) -> Batch:
@@ -115,7 +121,7 @@ async def _refuse(fleet: Fleet, ledger: Ledger, rows: Batch, past: History, own_
 async def _ask(
     fleet: Fleet, body: dict[str, Any], path: str = "/v1/covered"
 ) -> list[dict[str, Any]]:
-    for craft in fleet.reached[:: len(fleet.reached) // _ASKED_CRAFT + 1], fleet.target.craft:
+    for craft in witnesses(fleet), fleet.target.craft:
         polled = list((await fleet.poll(craft, path, body)).values())
         if replies := [attempt.reply for attempt in polled if attempt.status == 200]:
             return replies

@@ -4,6 +4,7 @@
 2. A batch that the fleet does not show is sent again, under its old call, if it holds rows of the
    file or has stated their hours.
 3. Rows in the hours and the water of another ledger's file refuse the file (see `coverage`).
+   Such files take turns (see `turn`).
 4. A batch that was discarded stays off the map, and its watch stands for no fresh row.
 5. Rows that a live pipe has saved are not sent (see `repeats`). It finishes the batches that an
    ended pipe has left, if they hold any of its rows.
@@ -33,6 +34,7 @@ from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.receipts import Sent, names_of
+from wakemap.feeder.turn import Turn
 from wakemap.readers.files import Reading
 from wakemap.readers.reports import Mask
 from wakemap.readers.sectors import Sectors
@@ -62,40 +64,55 @@ class FileDelivery:
         tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
         open_ledger = partial(asyncio.to_thread, Ledger, self.state_dir, fleet.id)
         with closing(await self._patiently(open_ledger)) as ledger, ExitStack() as held:
-            with explained(ledger.path):
-                past = ledger.history(
-                    reading, rows, Path(self.source).name, self.again, self.as_new
-                )
-            unsent = {c for c in past.during if c.state == "planned" and c not in past.calls}
-            past = past.without(unsent)
-            piped, left = await self._piped(fleet, reading, rows, held)
-            past.proved = past.proved | piped.known
-            relied_on = [c for c in past.relied_on(rows.t) if c.watch or c in past.calls]
-            doubted = await self._in_doubt(fleet, ledger, past, relied_on, piped.known)
-            if not (self.again or self.as_new):
-                await self._patiently(
-                    partial(coverage.refuse_if_covered, fleet, ledger, rows, past, doubted)
-                )
-            asked = list({*doubted, *relied_on})
-            gone = await self._patiently(partial(coverage.discarded, fleet, ledger, asked))
-            parcels, mapped = [], past.without(gone)
-            for call in doubted:
-                its = past.calls.get(call, np.zeros(0, int))
-                parcel = ledger.to_repeat(call, rows, its, self.as_new)
-                parcels.append(parcel.only_counted() if call in gone else parcel)
-            parcels += self._new(fleet, ledger, reading, rows, mapped, piped.kin)
-            loads = left | {ledger: parcels}
-            to_send = sum(len(parcel) for some in loads.values() for parcel in some)
-            tally.total = tally.earlier + tally.outcomes["unknown"] + to_send
-            ledger.begin(reading, self.again)
-            if await self._send(fleet, loads):
-                await ledger.flush()
-                is_whole = not (tally.outcomes["unknown"] or tally.outcomes["invalid"])
-                # A restore may yet take a pipe's rows, so the ledger does not vouch for them.
-                ledger.finish(reading, self.again, is_whole and not piped.known.any())
-        if parcels or left:
+            async with Turn(fleet, ledger, rows, tally) as turn:
+                await self._deliver(fleet, ledger, reading, rows, turn, held)
+        if tally.craft or tally.gave_up:
             working = sorted(fleet.reached, key=lambda craft: craft not in tally.craft)
             await fleet.target.renewed().order_settling(fleet.http, working)
+
+    async def _deliver(
+        self,
+        fleet: Fleet,
+        ledger: Ledger,
+        reading: Reading,
+        rows: Batch,
+        turn: Turn,
+        held: ExitStack,
+    ) -> None:
+        async def take_turn() -> None:
+            has_turn = await turn.take()
+            if not (self.again or self.as_new):
+                await coverage.refuse_if_covered(fleet, ledger, rows, past, doubted)
+                if not has_turn and (doubted or past.fresh.any()):
+                    raise Unavailable("another account or machine feeds a file of the same hours")
+
+        tally = self.tally
+        with explained(ledger.path):
+            past = ledger.history(reading, rows, Path(self.source).name, self.again, self.as_new)
+        unsent = {c for c in past.during if c.state == "planned" and c not in past.calls}
+        past = past.without(unsent)
+        piped, left = await self._piped(fleet, reading, rows, held)
+        past.proved = past.proved | piped.known
+        relied_on = [c for c in past.relied_on(rows.t) if c.watch or c in past.calls]
+        doubted = await self._in_doubt(fleet, ledger, past, relied_on, piped.known)
+        await self._patiently(take_turn)
+        asked = list({*doubted, *relied_on})
+        gone = await self._patiently(partial(coverage.discarded, fleet, ledger, asked))
+        parcels, mapped = [], past.without(gone)
+        for call in doubted:
+            its = past.calls.get(call, np.zeros(0, int))
+            parcel = ledger.to_repeat(call, rows, its, self.as_new)
+            parcels.append(parcel.only_counted() if call in gone else parcel)
+        parcels += self._new(fleet, ledger, reading, rows, mapped, piped.kin)
+        loads = left | {ledger: parcels}
+        to_send = sum(len(parcel) for some in loads.values() for parcel in some)
+        tally.total = tally.earlier + tally.outcomes["unknown"] + to_send
+        ledger.begin(reading, self.again)
+        if await self._send(fleet, loads):
+            await ledger.flush()
+            is_whole = not (tally.outcomes["unknown"] or tally.outcomes["invalid"])
+            # A restore may yet take a pipe's rows, so the ledger does not vouch for them.
+            ledger.finish(reading, self.again, is_whole and not piped.known.any())
 
     async def _piped(
         self, fleet: Fleet, reading: Reading, rows: Batch, held: ExitStack

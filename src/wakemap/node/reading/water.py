@@ -15,6 +15,7 @@ from msgspec import Meta, Struct, msgpack, structs
 from wakemap import model
 from wakemap.batch import Squares
 from wakemap.node.reading.tokens import Tokens
+from wakemap.node.reading.turns import Turn, Turns
 from wakemap.node.reading.views import Views
 from wakemap.node.refusal import Refusal
 from wakemap.replication import Face, owner, stream_name
@@ -74,7 +75,8 @@ class Sample(Struct):
     """Some rows of a file. The files of `sources` are the caller's own, and so, if `own_past`, may
     be those that were fed before batches named a source. `watches` are sent batches of
     those sources: each one's token or feed, its first and last time, and its place in
-    `generations`, which are those that earlier replies gave before it was sent."""
+    `generations`, which are those that earlier replies gave before it was sent. A call with a
+    `turn` asks only for that."""
 
     t: _Column
     x: _Column
@@ -83,6 +85,7 @@ class Sample(Struct):
     own_past: bool = False
     watches: Annotated[list[tuple[_Token, _Seconds, _Seconds, int]], Meta(max_length=2000)] = []
     generations: list[list[tuple[int, int]]] = []
+    turn: Turn | None = None
 
 
 class Stay(Struct):
@@ -101,12 +104,13 @@ class Stay(Struct):
 class Covered(Struct):
     """The rows that lie in the hours and the water of another's file; the caller's `own` watches
     that hold any; and which of its `watches` were `discarded`. `generations` has each craft that
-    was ever discarded, and how often."""
+    was ever discarded, and how often. It is `busy` if another feeder has the `turn`."""
 
     rows: list[int]
     own: list[Stay]
     discarded: list[int]
     generations: list[tuple[int, int]]
+    busy: bool = False
 
 
 class Listeners:
@@ -116,6 +120,7 @@ class Listeners:
         """When each last called, and how it fared."""
         self._owned: dict[int, tuple[bytes, dict[int, tuple[Squares, int, bool]]]] = {}
         """By stream, with the shape that it was read from."""
+        self._turns = Turns()
         self._heard_s: float | None = None
         self.reported_at = -math.inf
         """When a feed last heard a vessel's report, whoever sends it."""
@@ -163,6 +168,8 @@ class Listeners:
     async def covered(self, asked: Sample) -> Covered:
         if not len(asked.t) == len(asked.x) == len(asked.y):
             raise Refusal(422, "`t`, `x` and `y` must have one length")
+        if asked.turn:
+            return Covered([], [], [], [], busy=not self._turns.take(asked.turn))
         craft = self._craft
         # Craft that are off hold up its reads, but it knows as much as one side of a partition.
         if not craft.ready and (craft.retired or not craft.awaited()):
