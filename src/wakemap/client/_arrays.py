@@ -138,7 +138,7 @@ def _columns(data: Any, names: set[Any]) -> tuple[Columns, set[str]]:
             _refuse(np.ma.getmaskarray(data[name]), f"{name} is masked")
     columns = {name: _numbers(name, data[name]) for name in required}
     if "track" in names:
-        columns["track"] = _tracks(np.asarray(data["track"]))
+        columns["track"] = _tracks(data["track"])
     if len({column.shape for column in columns.values()}) > 1 or columns["t"].ndim != 1:
         shapes = ", ".join(f"{name} {column.shape}" for name, column in columns.items())
         raise ClientError(f"the columns must be flat and of one length: {shapes}")
@@ -178,7 +178,10 @@ def _numbers(name: str, values: Any) -> Floats:
         raise ClientError(f"column {name} must hold numbers ({error})") from error
 
 
-def _tracks(array: NDArray[Any]) -> NDArray[Any]:
+def _tracks(values: Any) -> NDArray[Any]:
+    array = np.asarray(values)
+    if array.dtype.kind == "f" and (abs(array) >= 1 << 53).any():
+        array = np.array(values, object)  # Or integers of both sides of 2**63 lose digits.
     if array.dtype.kind in "iuU":
         return array
     if array.dtype.kind == "f":
