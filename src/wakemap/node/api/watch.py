@@ -1,6 +1,7 @@
 """One caller's stream of server-sent events."""
 
 import asyncio
+from bisect import bisect_left
 from collections.abc import Mapping, Set
 from contextlib import suppress
 
@@ -12,7 +13,7 @@ from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Views, finished, name_of
 from wakemap.node.refusal import Refusal
-from wakemap.replication import Face, craft_name, owner, stream_named
+from wakemap.replication import Face, craft_name, owner, round_of, stream_named
 
 _KEEP_ALIVE_S = 10.0
 
@@ -38,6 +39,8 @@ class EventStream:
         self._announced: dict[int, Mapping[int, int]] = {}
         """By craft."""
         self._finished: dict[int, dict[str, int]] = {}
+        self._open = set(self._streams or ())
+        """The named streams whose last batch may not have been announced."""
         self._checked: object = None
         """The roster that last accepted the caller's key."""
         self._begun = False
@@ -91,23 +94,38 @@ class EventStream:
         return roster is self._checked and self._craft.ready
 
     def _take_event(self) -> bytes | None:
-        version, ended, wanted = {}, {}, self._streams
+        version, ended, wanted, untold = {}, {}, self._streams, set()
         for craft in self._pending & self._craft.readings.keys():
             reading, announced = self._craft.readings[craft], self._announced.get(craft, {})
             for stream, n in reading.version.items():
                 if n > announced.get(stream, 0) and (not wanted or stream in wanted):
                     version[stream] = n
+            for stream in [its for its in self._open if owner(its) == craft]:
+                if round_of(stream) >= reading.before:
+                    continue
+                if (last := self._last_batch(stream, reading.finished)) is None:
+                    untold.add(craft)
+                    continue
+                self._open.remove(stream)
+                if last > announced.get(stream, 0):
+                    version[stream] = last
             self._announced[craft], earlier = reading.version, finished(reading)
             if earlier and earlier != self._finished.get(craft):
                 self._finished[craft] = ended[craft_name(craft)] = earlier
         self._views.on_event(self._pending)
-        self._pending.clear()
+        self._pending = untold
         event: dict[str, object] = {"version": {name_of(s): n for s, n in version.items()}}
         if version and self._tokens:
             event["token"] = self._tokens.token(version)
         if ended:
             event["finished"] = ended
         return b"data: %b\n\n" % msgspec.json.encode(event) if version or ended else None
+
+    def _last_batch(self, stream: int, most: int) -> int | None:
+        """Of a stream that has left the version. None until the craft can tell."""
+        reflects = self._craft.reflects
+        last = bisect_left(range(1, most + 1), True, key=lambda n: not reflects({stream: n}))
+        return None if reflects({stream: last + 1}) is None else last
 
     def _write(self, event: bytes) -> None:
         transport = self._protocol.transport
