@@ -10,6 +10,9 @@ from msgspec import structs
 from readers.sentences import T
 
 from wakemap import model
+from wakemap.batch import Batch, Disc, Watch
+from wakemap.feeder import watches
+from wakemap.readers import Sectors
 
 SECONDS = 1800
 
@@ -42,3 +45,18 @@ def test_a_file_a_replay_and_a_live_source_give_the_same_vessels(seed):
     assert {sum(map(len, batches)) for batches in ways.values()} == {len(rows)}
     found = {way: mapped(batches) for way, batches in ways.items()}
     assert found == dict.fromkeys(ways, pytest.approx(len(rows) * every_s / SECONDS, rel=0.1))
+
+
+@pytest.mark.parametrize("every_s", [125, 180, 360])
+def test_vessels_that_report_seldom_keep_their_time_in_a_resumed_file_and_a_replay(every_s):
+    often, seldom = lanes(0, 7200), lanes(1, 7200, every_s=every_s)
+    _, vessel, reports = np.unique(seldom.track, return_inverse=True, return_counts=True)
+    seldom = seldom[reports[vessel] > 2]
+    rows = Batch.joined([often.columns(), replace(seldom, track=-seldom.track).columns()])
+    rows = rows[rows.t.argsort()]
+    none, fresh = watches.Stated([]), (rows.t > 100) | (rows.x > 10_000)
+    watched = watches.stretches(rows, np.zeros((0, 3)), None, AREA, none)
+    resumed = watches.batches(rows, fresh, watched, Sectors(1), none, Watch(0, 0, Disc(0, 0, 1)))
+    for found in [its for *_, its in resumed], [its for its, _ in watches.replayed(rows, rows[:0])]:
+        seconds = sum(its.seconds[its.track < 0].sum() for its in found if len(its))
+        assert seconds == pytest.approx(len(seldom) * every_s, rel=0.03)

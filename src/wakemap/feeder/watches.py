@@ -13,7 +13,8 @@
 5. A craft knows only its own rows, and lets each stand for two minutes at most. So where reports
    are thinned to more, or their hours have saved rows, each row says how long it stands for: the
    time since its vessel's last, or none if a saved row of any file stands for that time. The first
-   of a voyage stands for a usual interval, or for the time until the next if that is less.
+   of a voyage stands for a usual interval, its vessel's if that is longer, or for the time until
+   the next if that is less.
 6. A file that has no vessel twice takes its interval from the rows that were saved just before it,
    and goes on from them. Failing those it is one scan, which watched only its last second.
 """
@@ -43,6 +44,7 @@ _SOON_S, _ENOUGH_VESSELS, _BEYOND_M = 1e-3, 50, 1000.0
 _ROUNDED_M = 100.0
 _THINNED_S, _MOST_S, _LATE_INTERVALS, _MOST_INTERVALS = 90.0, 120.0, 1.2, 2.5
 """A late row begins a voyage. But a vessel that holds its velocity may have missed one report."""
+_SLOWEST_S = 600.0
 _LONE_S = 1.0
 """What a scan takes, where no vessel is reported twice."""
 
@@ -204,8 +206,20 @@ def _seconds(rows: Batch, usual_s: float) -> Floats:
         return gaps_s.clip(max=_LONE_S)
     velocity = rows.vx + 1j * rows.vy
     holds_on = abs(np.diff(velocity, prepend=0)) <= abs(velocity) / 3
-    longest_s = (usual_s * np.where(holds_on, _MOST_INTERVALS, _LATE_INTERVALS)).clip(_MOST_S)
-    return np.where(gaps_s < longest_s, gaps_s, np.roll(gaps_s, -1).clip(max=usual_s))
+    own_s = np.maximum(_own_intervals_s(rows, gaps_s), usual_s)
+    longest_s = (own_s * np.where(holds_on, _MOST_INTERVALS, _LATE_INTERVALS)).clip(_MOST_S)
+    return np.where(gaps_s < longest_s, gaps_s, np.roll(gaps_s, -1).clip(max=own_s))
+
+
+def _own_intervals_s(by_track: Batch, gaps_s: Floats) -> Floats:
+    """Of each row's vessel, or 0 if it is not known. Small craft report less often than ships."""
+    vessel = np.unique(np.asarray(by_track.track), return_inverse=True)[1]
+    tells = (np.hypot(by_track.vx, by_track.vy) >= KNOT_M_S) & (gaps_s > 0) & (gaps_s <= _SLOWEST_S)
+    counts = np.bincount(vessel[tells], minlength=len(vessel))
+    ordered_s = np.r_[gaps_s[tells][np.lexsort((gaps_s[tells], vessel[tells]))], 0]
+    return np.asarray(
+        ordered_s[np.where(counts > 1, counts.cumsum() - counts // 2 - 1, -1)][vessel]
+    )
 
 
 def _gaps_s(by_track: Batch) -> Floats:
