@@ -46,7 +46,7 @@ class ScriptedCraft:
         """Of the feeds that it makes."""
         self.foreign = "another craft's"
         """What it says of any other feed: 400, or else this state."""
-        self.max_rows, self.key = 200, "key"
+        self.max_rows, self.key, self.fleet = 200, "key", "scripted"
         self.owners, self.covered = lambda: [], []
         """What it says of other feeds' water, and of the rows that other files have covered."""
         self.news, self.more_routes = {}, []
@@ -103,7 +103,7 @@ class ScriptedCraft:
         return sorted(value for batch in self.folded for value in batch[name])
 
     async def _area(self, _):
-        return reply(200, fleet="scripted", area=msgspec.to_builtins(self.area))
+        return reply(200, fleet=self.fleet, area=msgspec.to_builtins(self.area))
 
     async def _water(self, request):
         self.news = msgspec.msgpack.decode(await request.read())

@@ -6,7 +6,7 @@ import socket
 import sqlite3
 import subprocess
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
 from itertools import count
 
 import msgspec
@@ -193,17 +193,51 @@ def test_a_radar_counts_once_though_its_two_feeds_have_other_keys_and_a_craft_is
     assert not other.rows()
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("away", [1, 2])
+@pytest.mark.parametrize("fleets", [1, 2])
+def test_a_radar_counts_once_in_each_fleet_though_its_feeds_had_not_met_theirs(
+    feed, tmp_path, fleets, away
+):
+    (key := tmp_path / "new.key").write_text("new")
+    with (
+        socket.create_server(("127.0.0.1", 0)) as radar,
+        serving(ScriptedCraft()) as one,
+        serving(ScriptedCraft()) as other,
+        ExitStack() as lines,
+    ):
+        url, other.key = "tcp://{}:{}".format(*radar.getsockname()), "new"
+        other.fleet, feeds = other.fleet * fleets, []
+        for craft in (one, other)[-away:]:
+            craft.run(craft.stop())
+        for craft, options in (one, []), (other, ["--key-file", key]):
+            feeds.append(feed(url, craft, "--radar-at", "-4,53.8", *options))
+            line = lines.enter_context(radar.accept()[0])
+            until(lambda: away == 2 or one.news)
+            line.sendall(target(1) + report(len(feeds)) + b"\n")
+            until(lambda: away == 2 or len(one.rows()) == 2)
+            until(lambda: spooled(tmp_path) + len(one.rows()) >= len(feeds) + 1)
+        for craft in (one, other)[-away:]:
+            craft.run(craft.start())
+            until(craft.rows)
+        for process in feeds:
+            process.terminate()
+        assert [finish(process)["saved"] for process in feeds] == [2, fleets]
+
+
 @pytest.mark.parametrize("key", ["key", "new"])
 def test_a_feed_skips_only_the_radars_that_another_sends(key):
     async def check():
         url = f"udp://239.192.0.{7 + (key == 'new')}:10177"
         one, other = (
-            live.LiveSource(url, FileOptions(radar_at=(-4, 53.8)), [], False) for _ in "ab"
+            live.LiveSource(url, FileOptions(radar_at=(-4, 53.8)), ["10.0.0.0/8"], False)
+            for _ in "ab"
         )
         async with (
             one.receiving(["http://127.0.0.1:1"], "key"),
             other.receiving(["http://127.0.0.1:2"], key),
         ):
+            one.fleet = other.fleet = "a" * (key == "new")
             for source, host in (one, "10.0.0.2"), (other, "10.0.0.3"), (other, "10.0.0.2"):
                 source.datagram_received(target(int(host[-1])), (host, 1))
             assert [len(source.take()) for source in (one, other)] == [1, 1]

@@ -1,14 +1,8 @@
 """What `feed` is known to get wrong. A result that is worse than today's raises `ValueError`."""
 
-import asyncio
-
 import numpy as np
 import pytest
-from feeder.test_no_row_lost import target
 from feeder.test_ownership import ROWS, everything, late, times, together
-
-from wakemap.readers import FileOptions
-from wakemap.readers.live import LiveSource
 
 
 def known(reason):
@@ -33,20 +27,3 @@ def test_a_report_that_only_a_neighbour_heard_is_sent():
     first, second = together([lambda rows: rng.random(len(rows)) < 0.9, everything], late(200))
     share = np.isin(ROWS.t[ROWS.t > 200], times(first) + times(second)).mean()
     assert within(share, 0.9, 1) == 1
-
-
-@known("A feed that has never met a craft is taken to be of any fleet.")
-def test_a_radar_serves_a_second_fleet_before_the_first_feed_has_met_its_own():
-    async def targets():
-        options = FileOptions(radar_at=(-4, 53.8))
-        one, other = (LiveSource("udp://239.192.0.9:10178", options, [], False) for _ in "ab")
-        other.fleet = "b"
-        async with (
-            one.receiving(["http://127.0.0.1:1"], "a"),
-            other.receiving(["http://127.0.0.1:2"], "b"),
-        ):
-            for source in one, other:
-                source.datagram_received(target(1), ("127.0.0.1", 1))
-            return len(one.take()) + len(other.take())
-
-    assert within(asyncio.run(targets()), 1, 2) == 2

@@ -12,6 +12,7 @@ from feeder.feeding import HEADER, ais_rows, finish, report, spooled
 from readers.eight_rows import until
 from readers.sentences import T
 
+from wakemap.cli._feed_output import Summary
 from wakemap.feeder import recorder
 from wakemap.feeder.backlog import Backlog, Label
 from wakemap.feeder.courier import Tally
@@ -82,6 +83,7 @@ def test_a_large_table_is_saved_from_a_pipe_that_stays_open(feed, pipe):
 
 def test_a_full_backlog_holds_a_pipe_back(pipe, tmp_path, monkeypatch):
     monkeypatch.setattr(recorder, "_MOST_WAITING_ROWS", 3)
+    monkeypatch.setattr(recorder, "_SPARE_BYTES", 1 << 62)
     pipe.write(lines(range(5)))
     url = str(pipe.name)
     assert is_live(url)
@@ -101,3 +103,18 @@ def test_a_full_backlog_holds_a_pipe_back(pipe, tmp_path, monkeypatch):
     with closing(Backlog.new(tmp_path / "wakemap", Label(url, frozenset()))) as backlog:
         asyncio.run(record(backlog))
     assert spooled(tmp_path) == 9
+
+
+@pytest.mark.parametrize(("spare_bytes", "kept"), [(0, 5), (1 << 62, 3)])
+def test_a_live_source_is_dropped_only_for_a_full_disk_and_then_fails(
+    tmp_path, monkeypatch, spare_bytes, kept
+):
+    monkeypatch.setattr(recorder, "_MOST_WAITING_ROWS", 3)
+    monkeypatch.setattr(recorder, "_SPARE_BYTES", spare_bytes)
+    source, tally = LiveSource("udp://:1", FileOptions(), (), False), Tally()
+    with closing(Backlog.new(tmp_path / "wakemap", Label("udp://:1", frozenset()))) as backlog:
+        recorder.Recorder(source, backlog, tally)
+        source.datagram_received(lines(range(5)), ("127.0.0.1", 1))
+    assert spooled(tmp_path) == kept
+    problem = Summary("", tally, live=True, skipped=source.skipped).problem()
+    assert ("2 reports are lost" in problem) == (kept < 5)

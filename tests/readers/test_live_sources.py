@@ -78,14 +78,14 @@ def send(net, machine, host, port, part=slice(None)):
     ("source", "machine", "to"),
     [
         ("udp://239.192.0.2:60002", "hub", "239.192.0.2"),
-        ("udp://239.192.0.2:60002", 0, "239.192.0.2"),
-        ("udp://10.7.0.255:60002", 0, "10.7.0.255"),
+        ("udp://239.192.0.2:60002 --sender 10.7.0.1", 0, "239.192.0.2"),
+        ("udp://10.7.0.255:60002 --sender 10.7.0.1", 0, "10.7.0.255"),
         ("udp://:60002", "hub", "10.7.0.254"),
         ("udp://:60002 --sender 10.7.0.1", 0, "10.7.0.254"),
         ("udp://:60002 --sender 10.7.0.0/24", 0, "10.7.0.255"),
     ],
 )
-def test_rows_come_from_this_machine_a_named_sender_or_a_named_group(net, source, machine, to):
+def test_rows_come_from_this_machine_or_a_named_sender(net, source, machine, to):
     with Feed(net, *source.split()) as feed:
         send(net, machine, to, 60002)
         assert_the_eight_rows(feed.rows(8))
@@ -106,6 +106,14 @@ def test_a_port_is_shared_with_another_program(net):
         assert [plotter.recv(200) for _ in range(8)] == lines("ais.nmea")
         send(net, "hub", "127.0.0.1", 10110)
         assert [plotter.recv(200) for _ in range(8)] == lines("ais.nmea")
+
+
+@pytest.mark.parametrize("group", ["239.192.0.2", "10.7.0.255"])
+def test_a_group_takes_no_rows_from_a_host_that_is_not_named(net, group):
+    with Feed(net, f"udp://{group}:60002") as feed:
+        send(net, 0, group, 60002)
+        assert "--sender 10.7.0.1" in feed.says("Ignoring")
+        assert feed.rows(0).count("\n") == 1
 
 
 def test_two_sockets_of_one_host_may_cut_their_lines(net):
@@ -178,7 +186,7 @@ def test_a_group_is_joined_again_wherever_its_route_goes(net):
     plug = """ip link add usb type veth peer name far netns {}; ip addr add 10.8.0.2/24 dev usb
         ip link set usb up; ip route add 239.0.0.0/8 dev usb"""
     far = "ip addr add 10.8.0.1/24 dev far; ip link set far up; ip route add 239.0.0.0/8 dev far"
-    with Feed(net, "udp://239.192.0.2:60002") as feed:
+    with Feed(net, "udp://239.192.0.2:60002", "--sender", "10.8.0.1") as feed:
         for half in slice(4), slice(4, 8):
             net.sh("hub", plug.format(net.holders[0]))
             net.sh(0, far)

@@ -13,6 +13,7 @@ from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 from wakemap.area import KNOT_M_S
 from wakemap.cli import _ask
 from wakemap.feeder.courier import Tally
+from wakemap.feeder.recorder import FULL
 from wakemap.readers import Reports, Skipped
 from wakemap.readers.live import LiveSource
 
@@ -66,6 +67,8 @@ class Summary:
         if self.live and self.is_pipe and tally.waiting:
             cause = f"{tally.waiting:,} rows are not saved. {tally.trouble}".rstrip(". ")
             problems.append(f"{cause}. They are on disk, and the next live feed sends them.")
+        if count := self.skipped.counts[FULL]:
+            problems.append(f"{count:,} reports are lost, since the backlog had no room for them.")
         return "\n".join(problems)
 
     def _fields(self) -> dict[str, object]:

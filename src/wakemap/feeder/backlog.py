@@ -55,6 +55,8 @@ class Entry(msgspec.Struct, array_like=True):
     """If several hosts have sent targets: the `position` and `silent_s` of each."""
     radar: int = 0
     """Which of them sent these rows."""
+    rivals: list[int] = []
+    """The other feeds that took these targets too, before this one knew its fleet."""
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -70,6 +72,8 @@ class Label(msgspec.Struct, frozen=True):
     is_pipe: bool = False
     again: bool = False
     """Whether a pipe's rows are to count though they were saved before."""
+    fellows: frozenset[int] = frozenset()
+    """The rivals that met the same fleet before it did."""
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:

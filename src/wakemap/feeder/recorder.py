@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import shutil
 import time
 
 from wakemap.feeder.ages import stamp
@@ -12,6 +13,9 @@ from wakemap.readers.live_motion import TRIAL_S
 from wakemap.readers.radar import Row
 
 _MOST_WAITING_ROWS = 1_000_000
+_SPARE_BYTES = 1 << 30
+"""More rows wait only while the disk has so much left, since a craft may share it."""
+FULL = "backlog full"
 _MOST_RADARS = 32
 _TICK_S, _FRESH_S = 0.5, 10.0
 
@@ -23,7 +27,13 @@ class Recorder:
         self.reported_s: float | None = None
         self._radars: dict[str, tuple[int, float]] = {}
         """Each host that has sent targets, with its number, and when it last sent anything."""
-        source.on_rows, source.has_room = self._on_rows, lambda: tally.waiting < _MOST_WAITING_ROWS
+        source.on_rows, source.has_room = self._on_rows, lambda: self._room(1) > 0
+
+    def _room(self, rows: int) -> int:
+        """How many of so many may wait."""
+        room = max(_MOST_WAITING_ROWS - self._tally.waiting, 0)
+        fits = rows <= room or shutil.disk_usage(self._backlog.path).free > _SPARE_BYTES
+        return rows if fits else room
 
     def tick(self) -> None:
         self._hear(self._source.take())
@@ -62,13 +72,14 @@ class Recorder:
             self._fixed_s, self._position = now_s, fixes[-1][1:]
         elif now_s - self._fixed_s > _FRESH_S:
             self._position = source.options.radar_at
-        room = len(rows) if source.is_pipe else max(_MOST_WAITING_ROWS - self._tally.waiting, 0)
+        room = len(rows) if source.is_pipe else self._room(len(rows))
         if len(rows) > room:
-            source.skipped.add("backlog full", count=len(rows) - room)
+            source.skipped.add(FULL, count=len(rows) - room)
         if rows := rows[:room]:
             self.reported_s = now_s
         silent_s = now_s - source.heard_s if source.has_heard else math.inf
         entry, gained = Entry(stamp(), rows, self._position, silent_s, source.radar_runs), len(rows)
+        entry.rivals = source.rivals
         if len(self._radars) > 1:
             self._tell_radars_apart(entry, now_s)
         backlog.on_trial[backlog.spool(entry)] = entry

@@ -19,7 +19,7 @@ from msgspec import structs
 from wakemap.batch import MAX_ROWS
 from wakemap.client import ClientError, Target
 from wakemap.feeder.ages import uptime_s
-from wakemap.feeder.backlog import Backlog, Label
+from wakemap.feeder.backlog import Backlog, Entry, Label
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
@@ -30,7 +30,7 @@ from wakemap.feeder.receipts import Sent
 from wakemap.feeder.recorder import Recorder
 from wakemap.feeder.repeats import Repeats
 from wakemap.readers import ports
-from wakemap.readers.live import LiveSource
+from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
 from wakemap.readers.reports import track_number
 
 _FEW_BATCHES = 2
@@ -134,7 +134,8 @@ class Relay:
                 return await self._deliver(fleet, stop)
 
     async def _deliver(self, fleet: Fleet, stop: Stop) -> None:
-        self._label, self._source.fleet = structs.replace(self._label, fleet=fleet.id), fleet.id
+        fellows = self._source.meet(fleet.id)
+        self._label = structs.replace(self._label, fleet=fleet.id, fellows=fellows)
         self._own.relabel(self._label)
         with explained(self._met):
             await asyncio.to_thread(self._met.write_text, fleet.id)
@@ -249,6 +250,7 @@ class Relay:
                 return
             entries, lookout = await backlog.read(), self._lookouts[backlog]
             label = backlog.label or self._label
+            self._leave_targets([entry for _, entry in entries], label)
             lookout.ownership.join(owners.name, owners.craft)
             others = owners.besides(f"ais {self._name(label)}")
             parcels = lookout.take(entries, others, is_ending and not backlog.unread)
@@ -266,6 +268,16 @@ class Relay:
             lookout.rejected = lookout.ownership.left = 0
             if backlog.unread:
                 return
+
+    def _leave_targets(self, entries: list[Entry], label: Label) -> None:
+        """Those that another feed of the same fleet has taken."""
+        fellows = {*label.fellows, track_number(label.fleet)}
+        for entry in (entry for entry in entries if fellows.intersection(entry.rivals)):
+            heard, entry.radar_runs = len(entry.rows), None
+            entry.rows = [row for row in entry.rows if row[6]]
+            if targets := heard - len(entry.rows):
+                self._tally.total -= targets
+                self._source.skipped.add(SENT_BY_ANOTHER, count=targets)
 
     def _news(self) -> dict[str, Any]:
         """Mostly for the craft's metrics."""

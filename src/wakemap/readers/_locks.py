@@ -11,14 +11,20 @@ ANY = "*"
 
 
 def take(subject: object, *scope: str) -> socket.socket | None:
-    """None if another holds it. A part of the `scope` that is `ANY` stands for every other."""
-    prefix, lock = f"wakemap-feed-{track_number(str(subject))}-", socket.socket(socket.AF_UNIX)
-    own = [part if part == ANY else str(track_number(part)) for part in scope]
-    alike = "-".join(r"[^-\s]+" if part == ANY else rf"(?:{part}|\*)" for part in own)
+    """None if another holds it for the same `scope`."""
+    lock = socket.socket(socket.AF_UNIX)
     with suppress(OSError):
-        lock.bind(f"\0{prefix}{'-'.join(own)}")
-        held = Path("/proc/net/unix").read_text(errors="replace")
-        if len(re.findall(f"@{prefix}{alike}$", held, re.MULTILINE)) <= 1:
-            return lock
+        lock.bind(f"\0{_prefix(subject)}{'-'.join(str(track_number(part)) for part in scope)}")
+        return lock
     lock.close()
     return None
+
+
+def scopes(subject: object) -> set[int]:
+    """Those of one part for which it is held, each by its `track_number`."""
+    held = Path("/proc/net/unix").read_text(errors="replace")
+    return set(map(int, re.findall(rf"@{_prefix(subject)}(\d+)$", held, re.MULTILINE)))
+
+
+def _prefix(subject: object) -> str:
+    return f"wakemap-feed-{track_number(str(subject))}-"

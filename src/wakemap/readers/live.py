@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import re
+import secrets
 import socket
 import time
 from collections import Counter
@@ -25,6 +26,7 @@ from wakemap.readers.reports import Skipped, SourceError, track_number
 from wakemap.readers.streams import MAX_SENDERS, Streams
 
 DEFAULT_PORT = 10110
+SENT_BY_ANOTHER = "radar target that another feed sends"
 _SILENCE_S = 120.0
 """A TCP source that says nothing for this long is dialled again."""
 _QUIET_S, _RUNS_S = 50.0, 10.0
@@ -99,10 +101,13 @@ class LiveSource(asyncio.DatagramProtocol):
         self._apis: list[str] = []
         self._key = self.fleet = ""
         """Both tell fleets apart. The key may be rotated, and the id not known yet."""
+        self._alias = secrets.token_hex()
+        """Stands for its fleet until that is known."""
+        self.rivals: list[int] = []
+        """Until then: the fleets or aliases of the other feeds that took the last targets."""
         self.options = options
         self._joined = joined
         self._named = {name: _networks(name) for name in senders}
-        self._admits_all = False
         self._own = _own_addresses()
         header_file = None
         if state_dir and self.is_pipe and (name := ports.name_of(url)):
@@ -202,22 +207,35 @@ class LiveSource(asyncio.DatagramProtocol):
 
     def _alone(self, purpose: object, *scope: str) -> bool:
         """Whether no other feed of this machine has this source for that purpose."""
-        for name in product([str((self._udp, self._port, purpose))], sorted(self._addresses)):
+        for name in self._names(purpose):
             if name in self._held and self._held[name][1] != scope:
                 self._held.pop(name)[0].close()
             if name not in self._held:
-                if not (lock := _locks.take(*name, *scope)):
+                if not (lock := _locks.take(name, *scope)):
                     return False
                 self._held[name] = self._unlock.enter_context(lock), scope
         return True
 
+    def _names(self, purpose: object) -> list[tuple[str, str]]:
+        return list(product([str((self._udp, self._port, purpose))], sorted(self._addresses)))
+
+    def meet(self, fleet: str) -> frozenset[int]:
+        """Returns the aliases of the feeds that met it first, and so send what both have taken."""
+        self.fleet, self.rivals, earlier = fleet, [], _locks.scopes(fleet)
+        if lock := _locks.take(fleet, self._alias):
+            self._unlock.enter_context(lock)
+        return frozenset(earlier)
+
     def _has_radar(self, sender: str) -> bool:
         """Whether no other feed of this machine sends that host's targets to this fleet. One that
-        has never met its fleet may be of any."""
+        has never met its fleet takes them, and notes who else does."""
         if sender not in self._radars and len(self._radars) < MAX_SENDERS:  # Each takes sockets.
             self._radars.add(sender)
         sender *= sender in self._radars
-        return self._alone((self._key, sender)) and self._alone([sender], self.fleet or _locks.ANY)
+        if not self.fleet:
+            holders = set[int]().union(*map(_locks.scopes, self._names([sender])))
+            self.rivals = sorted(holders - {track_number(self._alias)})
+        return self._alone((self._key, sender)) and self._alone([sender], self.fleet or self._alias)
 
     def _listen(self, stack: ExitStack) -> socket.socket:
         try:
@@ -248,8 +266,6 @@ class LiveSource(asyncio.DatagramProtocol):
         except (OSError, UnicodeError) as error:
             why = _TAKEN if getattr(error, "errno", 0) == errno.EADDRINUSE else error
             raise SourceError(f"cannot listen on {self.url}: {why}") from error
-        # What binds, and is not this machine's, is a multicast group or a broadcast address.
-        self._admits_all = not (self._named or self._is_own(str(host)))
         self._start(self._follow_senders(), stack)
         return udp
 
@@ -294,10 +310,8 @@ class LiveSource(asyncio.DatagramProtocol):
 
     def datagram_received(self, data: bytes, addr: tuple[Any, ...]) -> None:
         host = addr[0].removeprefix("::ffff:")
-        if (
-            self._admits_all
-            or self._is_own(host)
-            or any(ip_address(host) in n for its in self._named.values() for n in its)
+        if self._is_own(host) or any(
+            ip_address(host) in n for its in self._named.values() for n in its
         ):
             self._receive(data, host, addr)
         else:
@@ -380,7 +394,7 @@ class LiveSource(asyncio.DatagramProtocol):
         if (targets := sum(not row[6] for row in rows)) and self._key:
             self._leaves_radar = not self._has_radar(sender)
         if targets and self._leaves_radar:
-            self.skipped.add("radar target that another feed sends", count=targets)
+            self.skipped.add(SENT_BY_ANOTHER, count=targets)
             self.skipped.notes["radar twice"] = "Another `wakemap feed` sends this radar's targets."
             rows = [row for row in rows if row[6]]
         if rows:
