@@ -187,7 +187,7 @@ def test_the_jitter_of_a_vessel_at_rest_does_not_make_seconds_minutes(tmp_path):
 
 @pytest.mark.parametrize("kind", ["table", "log", "log with GPS", "table with offsets"])
 @pytest.mark.parametrize("hours", [(1, 2), (2, 1)], ids=["spring", "autumn"])
-def test_daylight_saving_is_overruled_by_a_better_clock_or_else_named(tmp_path, hours, kind):
+def test_daylight_saving_is_overruled_by_a_better_clock_or_else_refused(tmp_path, hours, kind):
     times, lines = range(T, T + 9000, 10), ["mmsi,time,lat,lon,sog,cog\n"] * ("table" in kind)
     rmc = written("GPRMC,%H%M%S.00,A,5348.0,N,00400.0,W,0,0,%d%m%y,,,A")
     for t in times:
@@ -199,9 +199,12 @@ def test_daylight_saving_is_overruled_by_a_better_clock_or_else_named(tmp_path, 
             vdm(lon=lon, speed=3, second=t % 60),
         )
         lines.append(f"{row}\n" if "table" in kind else f"{local} {sentence}\n")
-    is_right = read(tmp_path, lines) == list(times)
-    is_named = "summer" in read_file(tmp_path / "a.csv").skipped.notes
-    assert (is_right, is_named) == ("with" in kind, "with" not in kind)
+    if "with" in kind:
+        assert read(tmp_path, lines) == list(times)
+        assert "summer" not in read_file(tmp_path / "a.csv").skipped.notes
+    else:
+        with pytest.raises(SourceError, match="daylight saving"):
+            read(tmp_path, lines)
 
 
 @pytest.mark.parametrize("kind", ["table", "log"])

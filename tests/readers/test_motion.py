@@ -90,15 +90,6 @@ def test_a_target_that_stirs_now_and_then_holds_no_row_for_long(monkeypatch, bli
         assert now_s - min(backlog.on_trial, default=now_s) < longest_s
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is sent until it shows")
-def test_a_live_fault_that_begins_later_sends_no_row():
-    frame = sailing(for_s=600).assign(cog=lambda it: it.cog.mask(it.time >= T + 300, 0))
-    last_t = as_pipe(lines_of(frame), at_once=6).t.max()
-    assert last_t <= T + 360
-    if last_t >= T + 300:
-        pytest.fail(f"wrong rows were sent for {last_t - T - 300} s")
-
-
 def test_times_that_are_cut_to_the_minute_condemn_no_part_of_a_file(tmp_path):
     north = sailing([0] * 6, every_s=72, for_s=1500, first_id=367000001)
     true = pd.concat([north, sailing([90] * 12, every_s=60, for_s=3000, first_id=368000001)])

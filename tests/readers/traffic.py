@@ -38,6 +38,6 @@ def lines_of(frame):
 def as_pipe(lines, skipped=None, at_once=1, header_file=None, **options):
     live, rows = LiveTable(TableOptions(**options), skipped or Skipped(), header_file), []
     for at in range(0, len(lines), at_once):
-        if live.claims(some := lines[at : at + at_once]):
+        if some := list(filter(live.claims, lines[at : at + at_once])):
             rows += live.rows(some)
     return nmea.to_reports(rows)

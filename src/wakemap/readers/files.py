@@ -10,7 +10,18 @@ from pathlib import Path
 import numpy as np
 
 from wakemap.area import Area, Floats
-from wakemap.readers import _header, _rows, _times, forms, mavlink, nmea, ports, velocities
+from wakemap.readers import (
+    _header,
+    _rows,
+    _times,
+    forms,
+    mavlink,
+    nmea,
+    ports,
+    stopped,
+    strays,
+    velocities,
+)
 from wakemap.readers._clock import Clock, Findings, Rank
 from wakemap.readers._lines import Lines
 from wakemap.readers._mixing import Keys
@@ -171,6 +182,8 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         motion = Motion(table.speed_unit, table.doubt, is_table=True)
         reading = _gather(str(table), table.read, area, motion, text)
         reading.names = table.names
+        if table.positions_only and not options.table.time_format:
+            velocities.check_seconds(reading.parts())
         return reading
 
     form, found, own = options.table.time_format, Findings(), set[int]()
@@ -241,12 +254,13 @@ def _gather(
     motion.check(skipped)
     if not reports:
         raise SourceError(_why_nothing(skipped, places, area))
+    dated = stopped.without(reports, skipped)
     if any(np.isnan(some.vx).any() for some in places):
-        parts = velocities.of_parts(reports, skipped)
+        parts = velocities.of_parts(dated, skipped)
     else:
         stale, is_log = Stale(), form.endswith(" log")
-        fresh = (part if is_log else stale.without(part, skipped) for part in reports)
-        parts = ((part, part) for part in fresh)
+        fresh = (part if is_log else stale.without(part, skipped) for part in dated)
+        parts = ((part, part) for part in strays.mended(fresh, motion.strays, skipped))
     if (reading := Reading(form, skipped, parts, text)).is_empty:
         raise SourceError(_why_nothing(skipped, places, area))
     return reading

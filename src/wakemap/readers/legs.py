@@ -77,3 +77,8 @@ def rounding_m(r: Reports, goes_on: Any) -> float:
             if steps.round().any() and np.allclose(steps, steps.round(), rtol=0, atol=1e-6):
                 return unit * DEGREE_M
     return 0.0
+
+
+def misses(its: Legs) -> Any:
+    """How far each velocity is from that made good, as a share of it."""
+    return abs(its["said"] - its["made"]) / abs(its["made"]).clip(min=1e-9)

@@ -2,18 +2,21 @@
 
 import math
 import time
+from collections import deque
+from statistics import median
 
 import numpy as np
 
 from wakemap.readers.legs import UNDER_WAY_M_S
 from wakemap.readers.motion import Motion
 from wakemap.readers.radar import Row
-from wakemap.readers.reports import Reports, Skipped, SourceError
+from wakemap.readers.reports import NAMED_TRACKS, Reports, Skipped, SourceError
 
 TRIAL_S = 45.0
 _WINDOW_S, _SPARSE_WINDOW_S, _EVERY_S = 120.0, 600.0, 10.0
 _QUIET_S, _SWEEP_S = 12.0, 3.0
 _MAX_ROWS = 100_000
+_JOLT, _JOLT_IN_USUAL, _WITNESSES = 0.12, 4.0, 3
 _CONTRADICTED = "velocity that the positions contradict"
 
 
@@ -36,16 +39,49 @@ class LiveMotion:
 
     def upheld(self, rows: list[Row]) -> list[Row]:
         """The others are counted as skipped."""
-        kept = [row for row in rows if not (self._reports if row[6] else self.targets).is_wrong]
+        kept = [row for row in rows if (self._reports if row[6] else self.targets).upholds(row[5])]
         if len(kept) < len(rows):
             self._skipped.add(_CONTRADICTED, count=len(rows) - len(kept))
         return kept
 
 
+class _Jolts:
+    """A fault that begins later, as when a setting is changed, jolts every vessel's velocity."""
+
+    def __init__(self) -> None:
+        self._last: dict[int, tuple[float, complex]] = {}
+        self._changes = deque([0.0], maxlen=50)
+        self.since_t = math.inf
+        """Of the rows of vessels under way, those from then on were all jolted."""
+        self._jolted = set[int]()
+
+    def follow(self, t: float, vessel: int, velocity: complex) -> bool:
+        """Whether three vessels in a row, or all that are under way, have now been jolted."""
+        last_t, last = self._last.pop(vessel, (-math.inf, 0j))
+        if abs(velocity) > UNDER_WAY_M_S[0]:
+            self._last[vessel] = t, velocity
+        while self._last and abs(t - self._last[oldest := next(iter(self._last))][0]) > _QUIET_S:
+            del self._last[oldest]
+        if abs(t - last_t) > _QUIET_S:
+            return False
+        change = abs(velocity - last)
+        if change > _JOLT * abs(last) and change > _JOLT_IN_USUAL * median(self._changes):
+            self.since_t = min(self.since_t, t)
+            self._jolted.add(vessel)
+        else:
+            self.forget()
+        self._changes.append(change)
+        return len(self._jolted) >= min(_WITNESSES, len(self._last) + (vessel not in self._last))
+
+    def forget(self) -> None:
+        self.since_t, self._jolted = math.inf, set()
+
+
 class _Verdict:
     """Until positions have borne its velocities out, a source is *on trial* whenever vessels
     appear, or vessels under way, and for as long as those stay. It is wrong until they do, or until
-    the rows that showed it wrong are too old. It is then tried anew."""
+    the rows that showed it wrong are too old. It is then tried anew, as it is after a jolt, or a
+    silence of two minutes."""
 
     def __init__(self, skipped: Skipped) -> None:
         self._skipped = skipped
@@ -53,11 +89,14 @@ class _Verdict:
         self._recent: list[Reports] = []
         self._checked_t = self._wrong_t = 0.0
         self._opened_s = self._heard_s = self._under_way_s = -math.inf
+        self._jolts, self._strays = _Jolts(), set[int]()
         self._pause_s = 1.0
         """The longest between two rows of a trial."""
 
     @property
     def is_on_trial(self) -> bool:
+        if self._jolts.since_t < math.inf and time.monotonic() < self._heard_s + _SWEEP_S:
+            return True
         has_swept = self._heard_s - self._opened_s > _SWEEP_S
         quiet_s = min(2.5 * self._pause_s, _QUIET_S) if has_swept else _QUIET_S
         until_s = min(self._opened_s + TRIAL_S, self._heard_s + quiet_s)
@@ -65,11 +104,24 @@ class _Verdict:
             until_s = min(until_s, self._under_way_s + _QUIET_S)
         return not (self._is_proved or self.is_wrong) and time.monotonic() < until_s
 
+    def upholds(self, vessel: int) -> bool:
+        return not (self.is_wrong or vessel in self._strays)
+
     def condemn(self) -> None:
         self.is_wrong, self._is_proved, self._wrong_t = True, False, self._checked_t
 
     def judge(self, reports: Reports, unit: str | None, is_table: bool) -> None:
         self._recent.append(reports)
+        if self._is_proved and time.monotonic() - self._heard_s > _WINDOW_S:
+            self._try_anew(reports.t[0])
+        columns = reports.t, np.asarray(reports.track), reports.vx + 1j * reports.vy
+        for row in zip(*(column.tolist() for column in columns), strict=True):
+            if self._jolts.follow(*row):
+                if self._is_proved or not (
+                    self.is_wrong or time.monotonic() < self._opened_s + TRIAL_S
+                ):
+                    self._try_anew(self._jolts.since_t)
+                self._jolts.forget()
         if abs((t := reports.t[-1]) - self._checked_t) >= _EVERY_S or len(self._recent) > 9999:
             self._check(t, unit, is_table)
         now_s, moves = time.monotonic(), np.hypot(reports.vx, reports.vy).max() > UNDER_WAY_M_S[0]
@@ -79,11 +131,16 @@ class _Verdict:
             self._pause_s = max(self._pause_s, now_s - self._heard_s)
         self._heard_s, self._under_way_s = now_s, now_s if moves else self._under_way_s
 
+    def _try_anew(self, since_t: float) -> None:
+        recent = Reports.join(self._recent)
+        self._recent, self._is_proved = [recent[recent.t >= since_t]], False
+        self._opened_s, self._is_of_movers = time.monotonic(), False
+
     def _check(self, t: float, unit: str | None, is_table: bool) -> None:
         recent = Reports.join(self._recent)[-_MAX_ROWS:]
         self._recent, self._checked_t = [recent[abs(t - recent.t) <= _SPARSE_WINDOW_S]], t
         for window_s in _WINDOW_S, _SPARSE_WINDOW_S:
-            motion = Motion(unit, is_table=is_table, stretch_s=2 * _EVERY_S)
+            motion = Motion(unit, is_table=is_table, stretch_s=2 * _EVERY_S, stray_legs=3)
             motion.add(rows := recent[abs(t - recent.t) <= window_s])
             if len(rows) > 5 * len(np.unique(np.asarray(rows.track))):
                 break
@@ -93,6 +150,9 @@ class _Verdict:
             self.condemn()
             self._skipped.notes.setdefault(_CONTRADICTED, f"Rows are skipped: {error}")
             return
-        self._is_proved |= motion.is_borne_out and not motion.has_legs_at_rest
+        self._strays = {
+            its % (2 * NAMED_TRACKS) for its, _, until_t in motion.strays if until_t > t
+        }
+        self._is_proved |= motion.is_borne_out and not motion.has_suspects
         if self.is_wrong and (motion.is_borne_out or abs(t - self._wrong_t) > _WINDOW_S):
             self.is_wrong, self._under_way_s = False, -math.inf

@@ -19,6 +19,7 @@ from wakemap.readers.table import Table, Unsettled
 
 _HEAD_LINES = 100
 _ROW = re.compile(r"([,;\t|][ \"]*-?\d[^,;\t|]*){3}")
+_BARE_SENTENCE = re.compile(rf"(\\.*\\)?{nmea.SENTENCE.pattern}\s*")
 _MOST_HEADLESS = 20
 
 
@@ -36,7 +37,7 @@ class LiveTable:
         self._recent, self._stale = velocities.Recent(), Stale()
         self._seen: OrderedDict[int, None] = OrderedDict()
         self.motion = LiveMotion(skipped)
-        self._is_table: bool | None = None
+        self.has_header = self._has_sentences = False
         self.is_ais = True
         """Whether every row so far was."""
         self._last_header: list[str] = []
@@ -44,27 +45,39 @@ class LiveTable:
         with suppress(OSError, UnicodeError):
             self._last_header = header_file.read_text("utf-8").split("\n") if header_file else []
 
-    def claims(self, lines: list[str]) -> bool:
-        """Whether the pipe holds a table: a header comes before any sentence or frame."""
-        for line in lines:
-            if self._is_table is not None:
-                break
-            if nmea.SENTENCE.search(line) or mavlink.is_line(line):
-                self._is_table = False
-            elif advice := forms.advice(line):
-                raise SourceError(advice)
-            elif _header.names_fields(line, self._options.columns):
-                self._is_table = True
-        if self._is_table is None and any(map(self._goes_on, lines[:_HEAD_LINES])):
-            self._is_table, self._block = True, (1, self._last_header)
-        if self._is_table is None:
-            self._headless += sum(bool(_ROW.search(it)) and not {*"!${"} & {*it} for it in lines)
+    def claims(self, line: str) -> bool:
+        """Whether it is a table's. A sentence or a frame by itself is none. Any other line is,
+        from a header on, or from a sound row under the last feeder's header."""
+        if _BARE_SENTENCE.fullmatch(line) or mavlink.is_line(line):
+            self._has_sentences = True
+            return False
+        if self.has_header:
+            return True
+        if nmea.SENTENCE.search(line):
+            self._has_sentences = True
+        elif not self._has_sentences and (advice := forms.advice(line)):
+            raise SourceError(advice)
+        elif self._is_header(line):
+            self.has_header = True
+        elif self._last_header and self._goes_on(line):
+            self.has_header, self._block = True, (1, self._last_header)
+        elif not self._has_sentences and _ROW.search(line) and not {*"!${"} & {*line}:
+            self._headless += 1
             if self._headless > _MOST_HEADLESS:
                 raise SourceError(
                     "the pipe gives a table's rows, but no header that names their columns: start "
                     "its writer again, or name them with --column"
                 )
-        return bool(self._is_table)
+        return self.has_header
+
+    def _is_header(self, line: str) -> bool:
+        """Among sentences it must be complete, since an error would end the feed."""
+        if not _header.names_fields(line, self._options.columns):
+            return False
+        try:
+            return bool(_header.find([line], self._options.columns, self._options.positions_only))
+        except SourceError:
+            return not self._has_sentences
 
     def _goes_on(self, line: str) -> bool:
         """Whether it is a sound row under the last header."""

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from wakemap.area import KNOT_M_S
-from wakemap.readers import legs, untracked
+from wakemap.readers import legs, strays, untracked
 from wakemap.readers.legs import LEG_M, LEG_S, Legs
 from wakemap.readers.reports import Reports, Skipped, SourceError
 from wakemap.readers.tracks import Fix
@@ -27,7 +27,8 @@ _MANY_LEGS = 20
 _WITNESSES = {False: 3, True: 5}
 """The vessels that must show a fault of only a part of a source. In AIS each has its own sensor."""
 _LEAPS_TO_REFUSE = 3
-"""At one moment. Fewer may be ferries that are heard again on their next round."""
+"""At one moment. Fewer may be ferries that are heard again on their next round, unless they
+are seamless, and the source's only ones."""
 _SUMMER = (
     "clock leaps by an hour while the vessels sail on, as local time does for daylight saving."
 )
@@ -55,6 +56,7 @@ class Motion:
         doubt: str = "",
         is_table: bool = False,
         stretch_s: float = 600,
+        stray_legs: int = 5,
     ) -> None:
         self._unit, self._doubt, self._stretch_s = unit, doubt, stretch_s
         self._way_out = " Give --positions-only to go by the positions." * is_table
@@ -63,22 +65,31 @@ class Motion:
         self._legs = np.zeros(0, legs.LEG)
         """The first of AIS, and of other sensors."""
         self._partial_fault = ""
+        self.strays, self._stray_legs = strays.Strays(), stray_legs
         self._moves = self._timeless_moves = 0
         self._hours, self._leaps = Counter[float](), Counter[float]()
         """Legs of about an hour; and those that took an hour more or less than they say. By the
         full hour that is nearest to their start."""
+        self._seamless = Counter[float]()
+        """The leaps without which a vessel reports as often as just before and after."""
+        self._crossing = Counter[float]()
+        """The vessels that report on through such a leap, as they would not on the same clock."""
 
     @property
-    def has_legs_at_rest(self) -> bool:
-        return bool((self._legs["said"] == 0).any())
+    def has_suspects(self) -> bool:
+        others = self._legs[~np.isin(self._legs["vessel"], [vessel for vessel, *_ in self.strays])]
+        return bool((others["said"] == 0).any()) or strays.has_suspect(others)
 
     @property
     def is_borne_out(self) -> bool:
-        return bool(2 * np.sum(_misses(self._legs) < 0.3) > max(len(self._legs), 4))
+        return bool(2 * np.sum(legs.misses(self._legs) < 0.3) > max(len(self._legs), 4))
 
     def add(self, reports: Reports) -> None:
         if reports.track is None and (mistake := untracked.mistake(reports, _MISTAKES)):
             self._partial_fault = f"the courses do not lead to the later positions. {mistake}"
+        elif reports.track is None and (ratio := untracked.speed_ratio(reports)):
+            wrong = f"speeds are {ratio:.2g} times what the later positions show"
+            self._partial_fault = self._other_unit(ratio, wrong) or f"the {wrong}"
         if reports.track is None or len(reports) < 2:
             return
         self._add_hours(reports)
@@ -96,6 +107,7 @@ class Motion:
         made, self._fixes = legs.of(Reports.join(self._fixes)), []
         for by_ais in False, True:
             its = made[made["ais"] == by_ais]
+            self.strays += strays.among(its, self._stray_legs)
             if np.sum(self._legs["ais"] == by_ais) < _MAX_LEGS:
                 self._legs = np.concatenate([self._legs, its])
             for where, part in self._odd_parts(its[its["sailed"]], _WITNESSES[by_ais]):
@@ -108,7 +120,7 @@ class Motion:
         """The stretches of time, and the directions, in which most vessels miss their positions."""
         # Times that are cut to the minute can put a true leg out by half.
         most_miss = 0.14 if (sailed["t"] % 60).any() else 0.5
-        is_off, made = _misses(sailed) > most_miss, sailed["made"]
+        is_off, made = legs.misses(sailed) > most_miss, sailed["made"]
         stretch = sailed["t"] // self._stretch_s
         _, first, passage = np.unique(stretch + 1j * sailed["vessel"], True, True)
         wrong = 2 * np.bincount(passage, is_off) > np.bincount(passage)
@@ -133,12 +145,24 @@ class Motion:
         miss_m = abs(np.dot([1, 1j], b.moved_m(a)) - said * true_s)
         under_way, hour = abs(said) > 1, np.rint(a.t / _HOUR_S)
         self._hours.update(hour[under_way].tolist())
-        self._leaps.update(hour[under_way & (miss_m < LEG_M + 0.3 * abs(said * true_s))].tolist())
+        leaps = under_way & (miss_m < LEG_M + 0.3 * abs(said * true_s))
+        self._leaps.update(hour[leaps].tolist())
+        steps_s = np.pad(np.where(np.diff(track[order]), np.nan, dt), 1, constant_values=np.nan)
+        for step_s in steps_s[at], steps_s[at + 2]:
+            leaps &= (abs(step_s) < LEG_S[1]) & (abs(true_s - step_s) <= abs(step_s))
+        self._seamless.update(hour[leaps].tolist())
+        others = reports[~np.isin(track, track[order[at]])] if leaps.any() else reports[:0]
+        for t in a.t[leaps][:_MANY_LEGS].tolist():
+            before, after = (abs(others.t - t - by_s) < 300 for by_s in (-300, 600))
+            both = np.intersect1d(*(np.asarray(others.track)[its] for its in (before, after)))
+            self._crossing[float(np.rint(t / _HOUR_S))] += len(both)
 
     def _check_hours(self, skipped: Skipped) -> None:
         has_short_legs = len(self._legs) > self._leaps.total()
         for hour, leaps in self._leaps.items():
-            if has_short_legs and leaps >= _LEAPS_TO_REFUSE and 2 * leaps > self._hours[hour]:
+            is_lone = self._seamless[hour] == self._leaps.total() and not self._crossing[hour]
+            is_shown = has_short_legs and (leaps >= _LEAPS_TO_REFUSE or is_lone)
+            if is_shown and 2 * leaps > self._hours[hour]:
                 when = np.datetime64(int(hour), "h").astype("datetime64[m]")
                 raise SourceError(f"at {when} the {_SUMMER} Write each time with its offset")
         if 2 * self._leaps.total() > self._hours.total():
@@ -178,11 +202,8 @@ class Motion:
         times = "ten" if 9.5 < ratio < 10.5 else f"{float(f'{ratio:.2g}'):g}"
         wrong, steady = f"speeds are {times} times what the positions show", high < 1.3 * low
         is_off, is_gross = steady and not low - 0.08 < 1 < high + 0.08, high < 0.75 or low > 1.33
-        if self._unit and (is_off or (is_sure and is_gross)):
-            true_m_s = SPEED_UNITS_M_S[self._unit] / ratio
-            miss, name = min((abs(m_s / true_m_s - 1), it) for it, m_s in SPEED_UNITS_M_S.items())
-            if miss < 0.06:
-                raise SourceError(f"read as {self._unit}, the {wrong}: give --speed-unit {name}")
+        if (is_off or (is_sure and is_gross)) and (cure := self._other_unit(ratio, wrong)):
+            raise SourceError(cure)
         wrong += ". Check the units of speed and of time."
         is_shown = its["sailed"].sum() >= 3 or (low > 1 and len(its) >= _MANY_LEGS)
         if (is_off and is_shown) or (is_gross and is_sure):
@@ -190,6 +211,13 @@ class Motion:
         if is_gross:
             skipped.notes["speed"] = f"The {wrong}"
         self._check_courses(its, skipped, is_sure or (steady and not is_gross))
+
+    def _other_unit(self, ratio: float, wrong: str) -> str:
+        if not self._unit:
+            return ""
+        true_m_s = SPEED_UNITS_M_S[self._unit] / ratio
+        miss, name = min((abs(m_s / true_m_s - 1), it) for it, m_s in SPEED_UNITS_M_S.items())
+        return f"read as {self._unit}, the {wrong}: give --speed-unit {name}" * bool(miss < 0.06)
 
     def _check_courses(self, its: Legs, skipped: Skipped, can_tell: bool) -> None:
         """A vessel that turns cuts corners, so only gross errors are judged by all legs."""
@@ -210,8 +238,3 @@ class Motion:
             raise SourceError(f"the {cause}. {cure}{self._way_out}")
         if typical_deg > 45 or one_way_deg > _OFF_DEG:
             skipped.notes["course"] = f"The {cause}. {cure}"
-
-
-def _misses(its: Legs) -> Any:
-    """How far each velocity is from that made good, as a share of it."""
-    return abs(its["said"] - its["made"]) / abs(its["made"]).clip(min=1e-9)

@@ -3,7 +3,7 @@
 import math
 import re
 import time
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Hashable, Sequence
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
@@ -29,6 +29,7 @@ from wakemap.readers.reports import (
     Reports,
     Skip,
     Skipped,
+    SourceError,
     velocity,
 )
 
@@ -55,6 +56,7 @@ _CUT_SHORT = re.compile(r"[!$][A-Z]{2}")
 _ARMOURED = re.compile(rb"[0-W`-w]+")
 _MAX_UNFINISHED = 64
 _PARTS_WITHIN_S = 10.0
+_STATIONS_AGREE_S, _DISPUTES_TO_REFUSE = 300.0, 10
 
 
 def logged_time(line: str) -> str:
@@ -70,6 +72,8 @@ class Heard:
         self.echoes, self.since_s = Echoes(), time.monotonic()
         self.own = set() if own is None else own
         """The MMSIs in `VDO`. A second receiver hears them as it does any other."""
+        self.disputes = Counter[tuple[object, ...]]()
+        """The reports of a log that two stations date apart, by both and about how far."""
         self._seen: OrderedDict[int, tuple[float, str, object, float]] = OrderedDict()
 
     def check(
@@ -86,6 +90,9 @@ class Heard:
             raise Skip(REPEATED)
         if dated and by != station:
             gap = timedelta(seconds=round(abs(t - last_t)))
+            if abs(t - last_t) > _STATIONS_AGREE_S and not clock.is_live:
+                pair, ahead_s = sorted([by, station]), (t - last_t) * (1 if by < station else -1)
+                self.disputes[*pair, round(ahead_s / _STATIONS_AGREE_S)] += 1
             note = f"The clocks disagree: stations {by} and {station} date one report {gap} apart."
             raise Skip(REPEATED, note + " Rows that only the wrong one heard are misdated.")
         self._seen[key] = t, station, clock, now_s
@@ -147,6 +154,12 @@ class Decoder:
     def finish(self) -> None:
         for key in list(self._unfinished):
             self._abandon(key)
+        for (one, other, _), count in self._heard.disputes.most_common(1):
+            if count >= _DISPUTES_TO_REFUSE:
+                raise SourceError(
+                    f"the clocks disagree: stations {one} and {other} date {count:,} reports over "
+                    "five minutes apart. Mend the wrong one's times, or take its lines out"
+                )
 
     def _skip(self, reason: str, line: str = "") -> None:
         self.lacks_position |= reason == NO_OWN + "position"

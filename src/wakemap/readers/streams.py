@@ -6,6 +6,7 @@ Each host has its own time and place, and each of its sockets its unfinished lin
 import math
 import re
 import time
+from itertools import compress
 from typing import Any
 
 from wakemap.readers import mavlink, nmea
@@ -13,13 +14,14 @@ from wakemap.readers._clock import Clock
 from wakemap.readers.live_motion import LiveMotion
 from wakemap.readers.live_table import LiveTable
 from wakemap.readers.options import FileOptions
-from wakemap.readers.own import CONTRADICTED, Position
+from wakemap.readers.own import CONTRADICTED, GEOD, Position
 from wakemap.readers.radar import Radar, Row
 from wakemap.readers.reports import Skipped
 
 MAX_SENDERS = 256
 _GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
-_NAVIGATOR_GONE_S, _FRAMED_S = 50.0, 10.0
+_GONE_S, _IDLE_S, _FRAMED_S = 50.0, 3600.0, 10.0
+_AGREE_M, _FASTEST_M_S = 200.0, 30.0
 _LONGEST_ROW = 1 << 16
 
 
@@ -40,8 +42,8 @@ class Streams:
         self._tails: dict[Any, bytes] = {}
         self._frames: dict[Any, tuple[mavlink.Frames, float]] = {}
         """With when each last had a header."""
-        self._navigator, self._located_s = "", -math.inf
-        """The host whose positions are the craft's, and when it last gave any."""
+        self._gave_s: tuple[dict[str, float], ...] = {}, {}
+        """When each host last gave a target, and an AIS report."""
         self.fixes: dict[str, tuple[float, Position]] = {}
         """Each host's last position that was taken, and when."""
 
@@ -49,17 +51,21 @@ class Streams:
         lines = self._lines(origin, data, is_datagram)
         decoder = self._decoders.pop(host, None) or self._decoder(host)
         self._decoders[host] = decoder
-        for recent in self._decoders, self._tails, self._frames, self.fixes:
+        kept: list[dict[Any, Any]] = [self._decoders, self._tails, self._frames, self.fixes]
+        for recent in *kept, *self._gave_s:
             if len(recent) > MAX_SENDERS:
                 del recent[next(iter(recent))]
         if not lines:
             return []
         self.heard_s = time.monotonic()
-        if self._table and self._table.claims(lines):
-            rows = self._table.rows(lines)
+        rows: list[Row] = []
+        if self._table and any(claimed := list(map(self._table.claims, lines))):
+            rows = self._table.rows(list(compress(lines, claimed)))
+            lines = [
+                line for line, is_claimed in zip(lines, claimed, strict=True) if not is_claimed
+            ]
             if not self._table.is_ais:
                 self.radar_s = self.heard_s
-            return rows
         contradicted, radar = self._skipped.counts[CONTRADICTED], self.motion.targets
         decoded = [(it, row) for it in lines if not _GPSD.match(it) for row in decoder.decode(it)]
         if decoder.radar_lines:
@@ -70,20 +76,33 @@ class Streams:
         if doubted := [row for line, row in decoded if not row[6] or mavlink.is_line(line)]:
             unit = mavlink.speed_unit(self._options) if doubted[0][6] else None
             self.motion.judge(nmea.to_reports(doubted), unit)
-        return self.motion.upheld([row for _, row in decoded])
+        for _, row in decoded:
+            self._gave_s[row[6]][host] = self.heard_s
+        return rows + self.motion.upheld([row for _, row in decoded])
 
     def take_positions(self) -> list[Position]:
-        """Of several hosts, the first to give any is followed until it falls silent."""
-        crafts = {host: its.craft for host, its in self._decoders.items() if its.craft.positions}
-        now_s, positions = time.monotonic(), []
-        if self._navigator not in crafts and now_s - self._located_s > _NAVIGATOR_GONE_S:
-            self._navigator = next(iter(crafts), "")
-        if self._navigator in crafts:
-            positions, self._located_s = list(crafts[self._navigator].positions), now_s
-        for host, craft in crafts.items():
-            self.fixes[host] = now_s, craft.positions[-1]
-            craft.positions.clear()
-        return positions
+        """Those of the hosts that give targets, or else AIS, or else of any. Nothing shows which is
+        the craft if these lie apart."""
+        now_s, taken = time.monotonic(), dict[str, list[Position]]()
+        for host, decoder in self._decoders.items():
+            if positions := decoder.craft.positions:
+                taken[host], self.fixes[host] = list(positions), (now_s, positions[-1])
+                positions.clear()
+        located = {host: fix for host, (s, fix) in self.fixes.items() if now_s - s < _GONE_S}
+        sensors = (
+            [h for h in located if now_s - of.get(h, -math.inf) < _IDLE_S] for of in self._gave_s
+        )
+        if not (hosts := next(filter(None, sensors), list(located))):
+            return []
+        for host in hosts[1:]:
+            may_be_m = _AGREE_M + _FASTEST_M_S * abs(self.fixes[host][0] - self.fixes[hosts[0]][0])
+            if GEOD.inv(*located[host][1:], *located[hosts[0]][1:])[2] > may_be_m:
+                self._skipped.notes["navigators"] = (
+                    f"{hosts[0]} and {host} give positions that lie apart, so neither is taken for "
+                    "the craft's. Give each a feed of its own, with --sender."
+                )
+                return []
+        return next((taken[host] for host in hosts if host in taken), [])
 
     def warn_of_senders(self) -> None:
         located = [host for host, its in self._decoders.items() if its.craft.located]
@@ -106,7 +125,7 @@ class Streams:
         if frames.has_header:
             self.heard_s = self.framed_s = framed_s = time.monotonic()
         self._frames[origin] = frames, framed_s
-        if time.monotonic() - framed_s < _FRAMED_S and not (self._table and self._table.claims([])):
+        if time.monotonic() - framed_s < _FRAMED_S and not (self._table and self._table.has_header):
             text = list(filter(nmea.SENTENCE.search, text))  # Frames are no damaged lines.
         return found + text
 

@@ -12,6 +12,7 @@ from itertools import chain
 import numpy as np
 
 from wakemap.area import Floats
+from wakemap.readers._times import SET_AFTER_T
 from wakemap.readers.legs import by_vessel, rounding_m
 from wakemap.readers.reports import Ids, Mask, Reports, Skipped, SourceError
 from wakemap.readers.tracks import Fix
@@ -22,7 +23,7 @@ SHARED = "track that leaps to and fro, as if several vessels share its id"
 _WINDOW_S = 10.0
 _LEAST_S = 2.0
 """Between the two mean positions. Over less, the error of a fix outweighs the way made."""
-_GAP_S = 600.0
+_GAP_S, _CREEPS_M_S = 600.0, 0.05
 _JUMP_M, _FASTEST_M_S = 50.0, 30.0
 _LEAP_M, _LEAP_M_S = 150.0, 7.0
 _MAX_BRANCHES, _KEPT_STEPS = 8, 5
@@ -164,6 +165,23 @@ def of_parts(parts: Iterable[Reports], skipped: Skipped) -> Iterator[tuple[Repor
         )
     if skipped.counts[TOO_SPARSE] > count:
         raise SourceError(f"{TOO_SPARSE}, so this table needs speeds and courses of its own")
+
+
+def check_seconds(parts: Iterable[Reports]) -> None:
+    """Times without a date may be in a smaller unit. Vessels then go far, and none is under way."""
+    has_sailed = False
+    for part in parts:
+        if part.t[-1] > SET_AFTER_T or np.hypot(part.vx, part.vy).max() > _CREEPS_M_S:
+            return
+        r = by_vessel(part)
+        goes_on = np.diff(np.asarray(r.track)) == 0
+        first = np.flatnonzero(np.r_[True, ~goes_on])
+        has_sailed |= abs(np.add.reduceat(np.r_[_steps(r)[0] * goes_on, 0], first)).max() > _JUMP_M
+    if has_sailed:
+        raise SourceError(
+            "read as seconds, the times make every vessel creep: give --time-format unix-ms, or "
+            "unix if they are seconds"
+        )
 
 
 class Recent:

@@ -1,0 +1,147 @@
+"""Faults of one vessel, of some hours, or that only the rows' places can show."""
+
+import time
+from types import SimpleNamespace
+
+import numpy as np
+import pandas as pd
+import pytest
+from readers.sentences import T, framed, vdm
+from readers.test_coarse_tracks import bare, misses
+from readers.traffic import as_file, as_pipe, lines_of, sailing
+
+from wakemap.feeder import ages
+from wakemap.feeder.courier import Tally
+from wakemap.feeder.recorder import Recorder
+from wakemap.readers import FileOptions, SourceError, nmea, read_file
+from wakemap.readers.live import LiveSource
+from wakemap.readers.stopped import STOPPED
+
+
+@pytest.mark.parametrize("since_s", [0, 300])
+@pytest.mark.parametrize(("column", "value"), [("cog", 270), ("cog", 130), ("sog", 0), ("sog", 19)])
+def test_one_wrong_vessel_goes_by_its_positions(tmp_path, column, value, since_s):
+    frame = sailing([90] * 12, for_s=600)
+    frame.loc[(frame.track == 1) & (frame.time >= T + since_s), column] = value
+    reports = as_file(tmp_path, frame).reports
+    assert len(reports) == len(frame) and misses(reports, 90).max() < 0.1
+
+
+@pytest.mark.parametrize(("knots", "unit"), [(18.52, "km/h"), (5.14, "m/s"), (100, "kn/10")])
+def test_speeds_in_another_unit_are_refused_without_tracks(tmp_path, knots, unit):
+    frame = sailing(range(0, 360, 50)).drop(columns="track").assign(sog=knots)
+    with pytest.raises(SourceError, match=f"--speed-unit {unit}"):
+        as_file(tmp_path, frame)
+    assert len(as_file(tmp_path, frame, speed_unit=unit).reports) == len(frame)
+
+
+def test_two_vessels_leap_to_summer_time_is_refused_unless_others_sail_on(tmp_path):
+    frame = sailing([90] * 2, for_s=600)
+    frame.loc[frame.time >= T + 300, "time"] += 3600
+    with pytest.raises(SourceError, match="daylight saving"):
+        as_file(tmp_path, frame)
+    frame = pd.concat([frame, sailing(for_s=4200, first_id=9)]).sort_values("time")
+    assert len(as_file(tmp_path, frame).reports) == len(frame)
+
+
+@pytest.mark.parametrize("form", [lambda it: it, bare])
+@pytest.mark.parametrize("until_s", [450, 600])
+def test_rows_of_a_stopped_clock_are_skipped(tmp_path, form, until_s):
+    true = sailing(for_s=600)
+    late = true.time.between(T + 301, T + until_s)
+    reading = as_file(tmp_path, form(true.assign(time=true.time.mask(late, T + 300))))
+    assert reading.reports.t.tolist() == true.time[~late].tolist()
+    assert reading.reports.east == pytest.approx(true.lon[~late].to_numpy(), abs=1e-7)
+    assert reading.skipped.counts == {STOPPED: late.sum()}
+
+
+def test_a_coarse_clock_has_not_stopped(tmp_path):
+    frame = sailing(every_s=2, for_s=900).eval("time = time // 60 * 60")
+    assert len(as_file(tmp_path, frame).reports) == len(frame)
+
+
+def test_milliseconds_from_zero_are_not_taken_for_seconds(tmp_path):
+    frame = bare(sailing([90], every_s=0.5, for_s=100))
+    frame = frame.assign(t=1000 * (frame.time - T)).drop(columns="time")
+    with pytest.raises(SourceError, match="unix-ms"):
+        as_file(tmp_path, frame)
+    assert misses(as_file(tmp_path, frame, time_format="unix-ms").reports, 90).max() < 0.1
+
+
+def test_a_log_whose_stations_steadily_disagree_is_refused(tmp_path):
+    lines = [
+        "\\{}\\{}\n".format(
+            framed(f"s:{station},c:{T + s + ahead_s}", ""), vdm(lon=-4 + s * 7.8e-5, second=s % 60)
+        )
+        for s in range(0, 300, 10)
+        for station, ahead_s in (("mast", 0), ("pier", 7200))
+    ]
+    (path := tmp_path / "log").write_text("".join(lines))
+    with pytest.raises(SourceError, match="stations mast and pier"):
+        read_file(path)
+
+
+def test_a_pipe_may_give_sentences_and_a_table_in_any_order():
+    lines, source = lines_of(sailing()), LiveSource("-", FileOptions(), (), False)
+    source._receive("\n".join([vdm(), *lines, vdm(mmsi=367000002), ""]).encode())
+    assert len(source.take()) == len(as_pipe(lines)) + 2 == len(lines) + 1
+
+
+def test_the_crafts_position_is_that_of_the_host_with_the_sensor_whoever_spoke_first():
+    source = LiveSource("udp://:1", FileOptions(), (), False)
+
+    def latitudes(*more):
+        for host, degrees, lines in ("127.0.0.2", 54, ()), ("127.0.0.3", 53, more):
+            for line in framed(f"GPGLL,{degrees}00.0,N,00400.0,W,,A"), *lines:
+                source.datagram_received(line.encode(), (host, 1))
+        return {lat for *_, lat in source.take_positions()}
+
+    assert latitudes(framed("RATTM,01,1.0,10.0,T,10.0,90.0,T,,,N,,T,,,A")) == {53}
+    source = LiveSource("udp://:1", FileOptions(), (), False)
+    assert latitudes() == set()
+
+
+@pytest.fixture
+def recorded(monkeypatch):
+    """The rows that a tracker's feeder releases in real time, and how long each one waited."""
+
+    def record(frame):
+        source, spool, released_s = LiveSource("-", FileOptions(), (), False), {}, {}
+
+        def keep(entry, instead_of=0):
+            spool[number := instead_of or len(spool) + 1] = entry
+            return number
+
+        Recorder(source, backlog := SimpleNamespace(on_trial={}, unread=0, spool=keep), Tally())
+        monkeypatch.setattr(time, "monotonic", lambda: now_s)
+        monkeypatch.setattr(ages, "uptime_s", lambda: now_s)
+        for now_s, scan in frame.groupby("time"):
+            source._receive(scan.to_csv(index=False, header=now_s == T).encode())
+            released_s = dict.fromkeys(spool.keys() - backlog.on_trial, now_s) | released_s
+        rows = [(row, at_s - row[0]) for key, at_s in released_s.items() for row in spool[key].rows]
+        return nmea.to_reports([row for row, _ in rows]), np.array([s for _, s in rows])
+
+    return record
+
+
+@pytest.mark.parametrize(("column", "value"), [("cog", 0), ("cog", 110), ("sog", 18.52)])
+def test_a_live_fault_that_begins_later_sends_no_row(recorded, column, value):
+    frame = sailing(for_s=400)
+    frame.loc[frame.time >= T + 200, column] = value
+    reports, _ = recorded(frame)
+    assert sorted(reports.t) == frame.time[frame.time < T + 200].tolist()
+
+
+def test_vessels_that_turn_together_lose_no_row_and_wait_only_then(recorded):
+    east = sailing(for_s=205)
+    north = sailing([0] * 6, for_s=200, lon=east.lon.max()).eval("time = time + 200")
+    reports, waits_s = recorded(frame := pd.concat([east[:-6], north]))
+    assert len(reports) == len(frame) and waits_s.max() <= 45
+    assert not waits_s[(reports.t - T) % 200 > 50].any()
+
+
+def test_one_wrong_target_of_a_live_source_is_skipped(recorded):
+    frame = sailing([90] * 12)
+    frame.loc[frame.track == 1, "cog"] = 270
+    reports, _ = recorded(frame)
+    assert len(reports) == (frame.track > 1).sum() and misses(reports, 90).max() < 0.1
