@@ -34,7 +34,8 @@ Waiting for all mends instead would wait for ever on a sunk craft. A mend by ano
 | The craft has obeyed this very command, which a rival folder's has since renumbered | Nothing |
 
 The second errs towards learning: a late discard spares what a craft saved after a later restore, even if it had never heard. A second discard mends that.
-A craft's first disk is a copy too, and does not count. My first rule wanted a date, and so took the good rows after a discard of 0.7.0, which a tester's script showed.
+A craft's first disk is a copy too, and counts only against a discard that the craft has confirmed. A disk notes at once that it has run: a backup from its first second had passed for a first disk.
+My first rule wanted a date, and so took the good rows after a discard of 0.7.0, which a tester's script showed.
 
 ## Calls that come again
 

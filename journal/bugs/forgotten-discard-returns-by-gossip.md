@@ -2,6 +2,7 @@
 
 Found by the model that first mended `keys`, as the rest of that bug. A spare's disk or a fresh bundle spread the discard, and all that its restored craft had saved went to `other`.
 So did the rows after a repeated discard, if a restore had undone two.
+An independent model that tested the core showed it with one lost disk, beside two craft that had missed the discard: 800 good rows.
 
 **Cause.** Rows from both sides of the discard were in one sum.
 

@@ -1,6 +1,8 @@
 """A discard takes the same rows, whatever was restored and however it comes back."""
 
 import asyncio
+import shutil
+from itertools import product
 from types import SimpleNamespace
 
 import pytest
@@ -128,3 +130,31 @@ def test_two_forgotten_discards_take_nothing_from_after_a_third(make_fleet, tmp_
     asyncio.run(Calls(Authority(fleet.folder)).attempts([craft.api], roster=spares))
     assert generation_at(fleet, 0, 0) == 2
     eventually(lambda: lanes(craft, 3000, 9000) == [False, True], 30)
+
+
+@pytest.mark.long
+def test_a_spare_brings_the_discard_with_rows_that_followed_it_and_all_later_ones_stay(
+    make_fleet, tmp_path
+):
+    fleet = make_fleet(4)
+    craft, spare = Caller(fleet.running, 0), Caller(fleet.running, 3)
+    save_lane(craft, 3000.0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    fleet.kill(2)  # So the spare is a keeper.
+    save_lane(craft, 9000.0)
+    for each in 0, 1, 3:
+        fleet.kill(each)
+    for part, each in product(("data", "bundles"), range(3)):
+        shutil.rmtree(folder := fleet.folder / part / f"craft-{each:03}")
+        shutil.copytree(tmp_path / part / folder.name, folder)
+    for each in 1, 2:
+        fleet.start(each)
+    for y in 15000.0, 21000.0:
+        fleet.start(0)
+        save_lane(craft, y)
+        fleet.kill(0)
+    for each in 0, 3:
+        fleet.start(each)
+    eventually(lambda: lanes(spare, 3000, 9000, 15000, 21000) == [False, True, True, True], 60)
+    assert spare.status()["measurements"] == 4000

@@ -7,7 +7,8 @@ from node.test_last_discard import Machine
 
 from wakemap import model, rivals
 from wakemap.node import bodies
-from wakemap.replication import Fold, joined
+from wakemap.node.writing.last_discard import LastDiscard
+from wakemap.replication import Fold, joined, provisioned
 from wakemap.roster import Moment, Roster
 
 BOOT = joined(0, 7, 1)
@@ -74,3 +75,17 @@ def test_a_late_discard_takes_nothing_more_when_a_rival_gives_it_a_new_number(ma
 def test_a_discard_of_release_0_7_0_came_before_any_restore_that_is_noted(machine):
     machine.start(copied=True)
     assert is_spared(machine, Moment("id", None, 0))
+
+
+@pytest.mark.parametrize("confirmed", [True, False])
+def test_a_first_disk_was_put_back_only_if_its_craft_has_confirmed_a_discard(machine, confirmed):
+    machine.disk = provisioned()
+    machine.start(copied=True)
+    assert is_spared(machine, Moment("id", machine.t - 60, 0, confirmed)) == confirmed
+
+
+def test_a_disk_that_was_copied_before_its_craft_was_ready_is_no_first_one(machine):
+    machine.disk = provisioned()
+    LastDiscard(machine.craft, provisioned(), machine.disk.__setitem__)
+    machine.start(copied=True)
+    assert is_spared(machine, Moment("id", machine.t - 60, 0))

@@ -66,9 +66,8 @@ class LastDiscard:
         self.sparing = Sparing(records, write, sums, clocks)
         is_lost = records.keys().isdisjoint(provisioned())
         self.is_restored = copied or is_lost
-        has_run = record or self.sparing.has_record  # A first disk is copied too.
-        if is_lost or (copied and has_run):
-            self.sparing.on_restored()
+        if self.is_restored:
+            self.sparing.on_restored(has_run=is_lost or bool(record))
         if not self._heard:  # An old one must not pass for current at the next boot.
             write(_RECORD, b"")
 

@@ -55,6 +55,8 @@ class _Disk(Struct, array_like=True):
     """The machine's boot, uptime and time when it was put back, or found empty."""
     boots: dict[int, _Boot] = {}
     """By stream, those that have folded on it since."""
+    may_be_first: bool = False
+    """It was a copy of the disk that a craft gets before its first start."""
 
 
 class Sparing:
@@ -64,12 +66,16 @@ class Sparing:
         self._write, self._sums, self._clocks = write, sums, clocks
         record = records.get(_RECORD)
         self._disk = msgpack.decode(record, type=_Disk) if record else _Disk()
-        self.has_record = bool(record)
+        self._has_run = bool(record)
         self._asked: set[int] = set()
+        if not record:
+            self._store()
 
-    def on_restored(self) -> None:
+    def on_restored(self, has_run: bool) -> None:
+        """`has_run` if the disk has other signs that this is not the craft's first start."""
         clocks = self._clocks
         self._disk = _Disk(restored=(clocks.boot(), clocks.uptime_s(), clocks.t()))
+        self._disk.may_be_first = not (has_run or self._has_run)
         self._store()
 
     def _store(self) -> None:
@@ -89,10 +95,12 @@ class Sparing:
     def was_restored_after(self, moment: Moment | None) -> bool:
         """By this craft's clock as it is now, if the machine has run since. A discard without a
         date is an earlier release's, which noted no restores."""
+        if moment is None or (self._disk.may_be_first and not moment.confirmed):
+            return False
         boot, uptime_s, t = self._disk.restored
         if boot == self._clocks.boot():
             t = self._clocks.t() - (self._clocks.uptime_s() - uptime_s)
-        return moment is not None and moment.fleet_t < t <= self._clocks.t()
+        return moment.fleet_t < t <= self._clocks.t()
 
     def note(self, generation: int, moment: Moment | None, by_command: bool) -> None:
         """Decides, once for each discard, which boots came after it."""
