@@ -477,13 +477,14 @@ class _Judge:
         least = most = 0
         times = sorted({t for entry in self.of["heard"] for _, t in entry["reports"]})
         gaps_s = {later: later - earlier for earlier, later in pairwise(times)}
-        for batch in map(self.by_id.get, self.saved | self.in_doubt):
+        told = self.saved | self.unplaced
+        for batch in map(self.by_id.get, told | self.in_doubt):
             if "reports" in batch:
                 # A second more, as another craft's turn is a gap in each vessel's track.
                 most += sum(gaps_s.get(t, 1) + 1 for _, t in batch["reports"])
             else:
                 most += batch["rows"]
-                least += batch["rows"] * (batch["id"] in self.saved)
+                least += batch["rows"] * (batch["id"] in told)
         weight = totals["cells"][0]
         self.figures["weight, and its bounds"] = round(weight), least, most
         if not least * (1 - _ROUNDING) <= weight <= most * (1 + _ROUNDING):

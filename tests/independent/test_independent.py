@@ -144,6 +144,12 @@ class Doctor:
     def a_fortieth_of_the_weight_missing(self):
         self.statuses[-1]["reply"]["totals"]["cells"][0] *= 0.975
 
+    def weight_missing_beside_batches_saved_without_a_place(self):
+        for put in self.saves[: len(self.saves) // 2]:
+            put["reply"]["n"] = None
+            self._add(put, status=0, reply={})
+        self.a_fortieth_of_the_weight_missing()
+
     def a_wrong_lane(self):
         read = next(entry for entry in self.record if "speeds" in entry)
         for candidate in read["reply"]["points"][0]:
@@ -209,6 +215,7 @@ CAUGHT_BY = {
     "another_digest_after_31_s": "agreement",
     "a_stream_held_back_after_settle": "settling",
     "a_fortieth_of_the_weight_missing": "statistics",
+    "weight_missing_beside_batches_saved_without_a_place": "statistics",
     "a_wrong_lane": "velocities",
     "a_discard_that_took_nothing": "discard",
     "a_discard_that_took_later_rows_too": "discard",
