@@ -2,12 +2,15 @@ import asyncio
 import gzip
 import socket
 import ssl
+import time
 from contextlib import ExitStack
 
 import pytest
 import uvloop
 from aiohttp import web
 
+from wakemap.admin.authority import Authority
+from wakemap.area import Area
 from wakemap.node.api import http, server
 
 REQUEST = b"GET / HTTP/1.1\r\nHost: craft\r\n\r\n"
@@ -212,3 +215,41 @@ def test_a_call_ends_with_its_caller(monkeypatch, caller):
         writer.close()
 
     against(endless, scenario)
+
+
+@pytest.mark.long
+def test_a_slow_caller_that_asks_to_close_gets_the_whole_answer_over_tls(tmp_path):
+    authority = Authority.create(tmp_path, 3, Area())
+    tls, body = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), bytes(20_000_000)
+    tls.load_cert_chain(authority.bundle_folder(0) / "api.pem")
+
+    async def answer(request):
+        return web.Response(body=body)
+
+    def ask(address):
+        trusting = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
+        with trusting.wrap_socket(socket.create_connection(address)) as caller:
+            caller.sendall(REQUEST[:-2] + b"Connection: close\r\n\r\n")
+            time.sleep(33)
+            return caller.makefile("rb").read()
+
+    async def main():
+        app, listener = web.Application(), server.listen("127.0.0.1", 0)
+        app.router.add_get("/", answer)
+        async with server.serving(app, listener, tls):
+            return await asyncio.to_thread(ask, listener.getsockname())
+
+    assert len(uvloop.run(main()).partition(b"\r\n\r\n")[2]) == len(body)
+
+
+def test_a_fault_in_accepting_callers_ends_the_serving(monkeypatch):
+    monkeypatch.setattr(server, "_Connection", lambda *_: {}["a planted fault"])
+
+    async def scenario(connect):
+        await connect()
+        await asyncio.sleep(60)
+
+    with pytest.raises(ExceptionGroup) as raised:
+        against(sensor_or_stranger, scenario)
+    assert raised.group_contains(KeyError)

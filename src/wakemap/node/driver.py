@@ -98,7 +98,7 @@ class Driver:
         self._stopping = Event()
         self._timer: asyncio.Handle | None = None
         self._timer_at = inf
-        self._running = False
+        self._running = self._has_failed = False
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.on_advanced: Callable[[set[int]], None] = lambda keys: None
         """Also called, with none, for a new roster."""
@@ -131,6 +131,11 @@ class Driver:
         return self._core
 
     def __exit__(self, *_: object) -> None:
+        """A fault may have left the core half changed, so after one nothing is sent or written."""
+        if not self._has_failed:
+            self._guard(self._drain)
+
+    def _drain(self) -> None:
         while fold := self._core.take_fold():
             fold.done(self.fold(fold))
         self._send()
@@ -193,7 +198,7 @@ class Driver:
             self._cancel_timer()
             self._timer_at = at
             in_s = (at - self.clock.now()) * self.clock.slowness
-            self._timer = self._loop.call_later(in_s + _TIMER_SLACK_S, self._tick)
+            self._timer = self._loop.call_later(in_s + _TIMER_SLACK_S, self._guard, self._tick)
 
     def _cancel_timer(self) -> None:
         if self._timer:
@@ -204,7 +209,7 @@ class Driver:
         disk = Thread(target=self._commit_forever, name="ledger")
         disk.start()
         if direct := self._direct:
-            self._loop.add_reader(direct.socket, self._on_datagrams, direct)
+            self._loop.add_reader(direct.socket, self._guard, partial(self._on_datagrams, direct))
         self._running = True
         self._advance(self._tend_and_tick)
         try:
@@ -221,15 +226,19 @@ class Driver:
             disk.join()
 
     def _fail(self, error: Exception) -> None:
+        self._has_failed = True
         if not self._failure.done():
             self._failure.set_exception(error)
 
-    def _advance(self, call: Callable[[], None]) -> None:
+    def _guard(self, call: Callable[[], None]) -> None:
         try:
-            with self:
-                call()
+            call()
         except Exception as error:
             self._fail(error)
+
+    def _advance(self, call: Callable[[], None]) -> None:
+        with self:
+            self._guard(call)
 
     def _on_datagrams(self, direct: Direct) -> None:
         craft, now = self._core, time.monotonic()
@@ -241,7 +250,7 @@ class Driver:
                 self._send()  # Only what answers this message may go to a retired craft.
             try:
                 craft.receive(sender, address, message)
-            except Exception as error:
+            except ValueError as error:
                 direct.reject(address, error, now)
             if retired:
                 self._send(farewell=True)
@@ -253,7 +262,7 @@ class Driver:
         for sender, source, frame in radio.receive(now):
             try:
                 craft.receive_frame(sender, source, frame)
-            except Exception as error:
+            except ValueError as error:
                 radio.reject(source, error, now)
 
     def _after_receiving(self) -> None:

@@ -28,6 +28,8 @@ _BACKLOG = 512
 _CROWD = 100
 """Each TLS connection leaves a quarter of a megabyte, which the allocator would keep."""
 _ACCEPT_AGAIN_S = 0.01
+_CLOSING_S = 86_400.0
+"""Then TLS drops what it has yet to send. A caller that stops reading is ended by TCP before."""
 _SEGMENT_BYTES = 1220  # Both ends then keep to IP packets of 1,280 bytes, which any path carries.
 # Connections inherit these. Without them a caller that went out of range is held for two hours,
 # and one that has stopped reading for ever. Not every system has them all.
@@ -165,7 +167,9 @@ class _Connection(web.RequestHandler):
         self.abort = cast(asyncio.Task[None], asyncio.current_task()).cancel
         self._all.add(self)
         try:
-            await asyncio.get_running_loop().connect_accepted_socket(lambda: self, caller, ssl=tls)
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: self, caller, ssl=tls, ssl_shutdown_timeout=_CLOSING_S if tls else None
+            )
         except OSError:
             self._all.remove(self)
 
@@ -241,12 +245,13 @@ async def serving(
             except OSError:  # The caller has gone, or the files have run out.
                 await asyncio.sleep(_ACCEPT_AGAIN_S)
 
-    accepting = asyncio.create_task(accept())
     try:
-        yield
+        async with asyncio.TaskGroup() as group:
+            accepting = group.create_task(accept())
+            yield
+            accepting.cancel()
     finally:
-        for task in (accepting, *opening):
+        for task in opening:
             task.cancel()
-        await asyncio.wait([accepting])
         listener.close()
         await runner.cleanup()
