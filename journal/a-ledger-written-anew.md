@@ -9,11 +9,11 @@ On shared storage they hit all three copies at once.
 1. **The page cache is not believed.** A boot syncs each file, drops it from the cache, and only then reads it.
 2. **A failed read is no damage until it lasts.** Each page is tried for 4 s. Then a fresh file is written and read back, and the page is tried once more.
    If that probe fails, the boot ends with an error and has changed nothing.
-3. **A damaged journal is an old copy.** The craft keeps the database and every commit before the damage. The core already handles old copies, and the storms have them, so no rule of replication changed.
+3. **A boot mends what it can** ([how](mending-a-ledger.md)). **A journal that stays damaged is an old copy.** The craft keeps the database and every commit before the damage. The core already handles old copies, and the storms have them, so no rule of replication changed.
    The seal now has a checksum for each earlier lap, so a damaged lap costs only its own records, which are steps heard from others.
 4. **A running craft has every record in memory, and never reads its files to go on.** Before and after each commit it checks their names, sizes and times. When idle it does so every 2 s,
    and once a day it reads them as a boot would. If they are gone or damaged, or four writes in a row have failed, it writes a whole new database.
-   If they were moved, or another ledger has their place, it writes nothing more and says why.
+   If they were moved, or another ledger has their place, it writes nothing more and says why. If they [may have gone to another disk](bugs/moved-to-another-disk.md), it does both.
 5. **There is one way to replace the files.** The new database is synced under the name `ledger.next`. Whoever opens the folder and finds that name sets the old files aside, and renames it.
    A renewal, a boot after damage and a boot after a crash in either are all that code.
 6. **A write that has not returned after 5 s has failed,** for the log, the metrics and `/healthz`.
@@ -60,7 +60,5 @@ The daily reading holds up commits while it reads at most 64 MiB and the databas
 
 ## Left
 
-- Damage in `ledger.db` that only a boot finds is still a lost disk, and commits behind a damaged one are dropped. Keeping every record that checks out needs a checksum for each, and a core that takes
-  a ledger with holes. That belongs in the simulation first.
-- `ledger.damaged*` is never read again. So reads that fail for over 4 s on one file, while a new file on the same disk works, still cost its later commits.
-- Heirs and relays do not yet use the driver's judgement of a disk, and an exception of the core is still taken for a bad packet.
+- `ledger.damaged*` is never read again. So a database of which over 32 pages fail for 4 s, while a new file on the same disk works, is a lost disk even if it can be read later.
+- Heirs and relays do not yet use the driver's judgement of a disk.

@@ -99,7 +99,7 @@ bundle, and a peer of another release.
 
 | Where | What |
 |---|---|
-| `DATA/ledger.db` | SQLite with full sync: the craft's own head, its learner's checkpoint with at most 512 batches since, the heads that it keeps for others, pieces, pages, and the roster. Damaged files are moved to `ledger.damaged*`. A running craft then writes its ledger anew from memory, as it does if the files are removed. At a boot, a damaged journal counts as an old copy, and a damaged database as a lost disk |
+| `DATA/ledger.db` | SQLite with full sync: the craft's own head, its learner's checkpoint with at most 512 batches since, the heads that it keeps for others, pieces, pages, and the roster. `ledger.parity` and the journals' twins [mend small damage](../mending-a-ledger.md). Damaged files are moved to `ledger.damaged*`. A running craft then writes its ledger anew from memory, as it does if the files are removed. At a boot, a damaged journal counts as an old copy, and a damaged database as a lost disk |
 | `DATA/ledger.recent*` | Four files of up to 16 MiB: short-lived records, and commits that the database lacks |
 | `DATA/ledger.canary-*`, `ledger.placed` | Empty files, by which a craft tells its folder from a copy |
 | `DATA/checkpoint` | The whole replica, rewritten at 2 kB/s, or 10 on radios, where the ledger has the steps since. It has what the craft has answered: without it, the craft catches up as after a lost disk |

@@ -167,6 +167,7 @@ class Bed:
             with open(data / "ledger.db", "r+b") as ledger:
                 ledger.seek(4096)
                 ledger.write(b"\xa5" * 16384)
+            (data / "ledger.parity").unlink(missing_ok=True)  # Or the craft would mend it.
         else:
             shutil.rmtree(data)
             data.mkdir() if how == "lost" else shutil.copytree(self._backup(craft), data)

@@ -95,9 +95,24 @@ def test_a_disk_that_gives_no_read_at_all_ends_the_boot_and_keeps_all(store, fol
     assert boot(folder) == (joined(*COMMITS), False)
 
 
-@pytest.mark.parametrize("page", [0, 3, 5, 6])
-def test_an_unreadable_sector_leaves_an_old_copy_and_is_set_aside(store, folder, monkeypatch, page):
+@pytest.mark.parametrize("page", [0, 1, 2])
+@pytest.mark.parametrize("name", ["ledger.db", "ledger.recent"])
+def test_an_unreadable_sector_costs_nothing_and_is_set_aside(
+    store, folder, monkeypatch, name, page
+):
     store._close()
+    with open(folder / name, "r+b") as file:  # SQLite does not read through Python.
+        os.pwrite(file.fileno(), bytes(PAGE), page * PAGE)
+    inode = (folder / name).stat().st_ino
+    spoil(monkeypatch, "pread", folder / name, page)
+    assert boot(folder) == boot(folder) == (joined(*COMMITS), False)
+    assert inode in [path.stat().st_ino for path in folder.glob("ledger.damaged*")]
+
+
+@pytest.mark.parametrize("page", [0, 3, 5, 6])
+def test_without_the_twin_it_leaves_an_old_copy(store, folder, monkeypatch, page):
+    store._close()
+    (folder / "ledger.recent-twin").unlink()
     os.truncate(journal := folder / "ledger.recent", 10 * PAGE)
     inode = journal.stat().st_ino
     spoil(monkeypatch, "pread", journal, page)
@@ -125,13 +140,11 @@ def test_a_sector_that_takes_no_write_costs_a_few_tries(store, folder, monkeypat
     assert boot(folder) == (joined(*COMMITS, LATER), False)
 
 
-@pytest.mark.parametrize("pattern", ["ledger.db", "ledger.recent", "*", None])
+@pytest.mark.parametrize("pattern", ["ledger.db", "ledger.recent", "*"])
 @pytest.mark.parametrize("then", ["commit", "check", "stop"])
 def test_files_that_are_removed_under_it_are_written_anew(store, folder, pattern, then):
-    for path in folder.glob(pattern or "*"):
+    for path in folder.glob(pattern):
         path.unlink()
-    if not pattern:
-        folder.rmdir()
     if then == "stop":
         store.__exit__()
     else:
@@ -223,12 +236,29 @@ def test_old_files_take_nothing_once_a_new_database_may_have_its_name(store, fol
     assert boot(folder) == (joined(*COMMITS, LATER), False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a removal")
-def test_all_that_is_confirmed_is_in_a_folder_that_was_moved_to_another_disk(store, folder):
-    moved, confirmed = shutil.copytree(folder, folder.with_name("moved")), joined(*COMMITS)
+@pytest.mark.parametrize("folder_too", [False, True])
+def test_nothing_is_confirmed_after_a_move_to_another_disk(store, folder, folder_too):
+    moved = shutil.copytree(folder, folder.with_name("moved"))
+    for path in folder.iterdir():
+        was = path.stat()  # Whether or not this disk dates a read.
+        os.utime(path, ns=(was.st_atime_ns + folder_too * 10**9, was.st_mtime_ns))
+        path.unlink()
+    if folder_too:
+        folder.rmdir()
+    for _ in range(9):
+        with pytest.raises(OSError, match="moved to another disk"):
+            store.commit(LATER)
+    store.__exit__()
+    assert boot(moved) == (joined(*COMMITS), True)
+
+
+@pytest.mark.parametrize("then", ["commit", "stop"])
+def test_a_folder_that_is_removed_is_written_anew_and_takes_no_more(store, folder, then):
     shutil.rmtree(folder)
-    with suppress(OSError):
-        store.commit(LATER)
-        confirmed |= LATER
-    store._close()
-    assert boot(moved)[0] == confirmed
+    if then == "stop":
+        store.__exit__()
+    else:
+        with pytest.raises(OSError, match="start this craft again"):
+            store.commit(LATER)
+        store._close()
+    assert boot(folder)[0] == joined(*COMMITS)

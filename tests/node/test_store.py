@@ -31,7 +31,12 @@ def test_it_returns_what_was_committed(folder):
         assert store.read_checkpoint() == [Whole(1, 2, 3, b"data")]
 
 
-def test_damage_gives_everything_or_a_lost_disk_and_never_a_wrong_record(folder, tmp_path):
+@pytest.mark.parametrize("has_parity", [False, True])
+def test_damage_is_mended_or_gives_a_lost_disk_and_never_a_wrong_record(
+    folder, tmp_path, has_parity
+):
+    if not has_parity:
+        (folder / "ledger.parity").unlink()
     random, lost = Random(1), 0
     for trial in range(300):
         copy = shutil.copytree(folder, tmp_path / str(trial))
@@ -47,7 +52,19 @@ def test_damage_gives_everything_or_a_lost_disk_and_never_a_wrong_record(folder,
             assert store.records in (RECORDS, {})
             lost += not store.records
             store.commit({"state": b"goes on"})
-    assert lost > 50
+    assert lost == 0 if has_parity else lost > 50
+
+
+@pytest.mark.parametrize("pages", [[0], [3, 40, 77], range(50, 82), [5, 37]])
+def test_a_large_database_is_mended_unless_a_stripe_has_lost_two_pages(folder, pages):
+    with Store(folder, "me") as store:
+        store.commit(more := {"large": Random(1).randbytes(400_000)})
+    with open(folder / "ledger.db", "r+b") as file:
+        for page in pages:
+            os.pwrite(file.fileno(), b"?" * 4096, page * 4096)
+    for _ in range(2):
+        with Store(folder, "me") as store:
+            assert store.records == ({} if pages == [5, 37] else RECORDS | more)
 
 
 def test_a_damaged_checkpoint_is_ignored(folder):
@@ -122,6 +139,7 @@ def test_a_torn_last_commit_is_dropped_but_an_earlier_one_leaves_an_old_copy(
 ):
     first, last = {"own/1": b"1" * 5000}, {"own/2": b"2" * 5000, "kept/0": b""}
     whole = crashed(folder, tmp_path / "whole", first, last)
+    (whole / "ledger.recent-twin").unlink()
     for start, left in (8192, RECORDS | first), (0, RECORDS):
         copy = shutil.copytree(whole, tmp_path / str(start))
         data = bytearray((copy / "ledger.recent").read_bytes())
@@ -130,6 +148,28 @@ def test_a_torn_last_commit_is_dropped_but_an_earlier_one_leaves_an_old_copy(
         with Store(crashed(copy, tmp_path / f"{start}.on", {"state": b"on"}), "me") as store:
             assert store.records == left | {"state": b"on"}
         assert (copy / "restored").exists() == (start == 0)
+
+
+def test_a_journal_and_its_twin_make_up_for_each_other(folder, tmp_path):
+    random, expected = Random(3), dict(RECORDS)
+    for life in range(40):
+        commits = [{f"{life}/{i}": random.randbytes(random.randrange(1, 12_000))} for i in range(4)]
+        folder = crashed(folder, tmp_path / str(life), *commits)
+        expected |= {key: value for records in commits for key, value in records.items()}
+        path = folder / random.choice(["ledger.recent", "ledger.recent-twin"])
+        at = random.randrange(len(data := path.read_bytes()))
+        path.write_bytes(data[:at] + random.choice([b"", bytes(9000) + data[at + 9000 :]]))
+    with Store(folder, "me") as store:
+        assert store.records == expected and not (folder / "restored").exists()
+
+
+def test_the_twin_of_another_history_adds_nothing(folder, tmp_path):
+    other = shutil.copytree(folder, tmp_path / "other")
+    ours = crashed(folder, tmp_path / "ours", {"own/1": b"a"})
+    theirs = crashed(other, tmp_path / "theirs", {"own/1": b"b"}, {"own/2": b"b"})
+    shutil.copy(theirs / "ledger.recent-twin", ours)
+    with Store(crashed(ours, tmp_path / "again"), "me") as store:
+        assert store.records == RECORDS | {"own/1": b"a"}
 
 
 def test_a_commit_whose_fsync_failed_is_written_again(folder, tmp_path, monkeypatch):
@@ -200,6 +240,7 @@ def test_an_earlier_lap_that_has_lost_a_record_costs_only_its_own(folder, tmp_pa
     commits = {"heard/0": b"outdated"}, {"heard/0": b"rows"}, LARGE, {"heard/1": b"later"}
     copy = crashed(folder, tmp_path / "copy", *commits)
     os.truncate(copy / "ledger.recent", pages_left * 4096)
+    (copy / "ledger.recent-twin").unlink()
     with Store(copy, "me") as store:
         assert store.records == RECORDS | LARGE | commits[-1]
     assert (copy / "restored").exists()

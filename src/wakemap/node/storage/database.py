@@ -2,7 +2,7 @@
 transaction.
 
 SQLite does not notice every kind of damage, so each transaction also seals the database with a
-checksum over all its records.
+checksum over all its records. Its `parity` is then written beside it, by which a boot mends it.
 
 Records that are deleted within minutes would be written twice for nothing. So a transaction leaves
 them in the journal's last few laps, each in a file of its own, and the seal says which are where.
@@ -12,19 +12,21 @@ import os
 import sqlite3
 import zlib
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
-from msgspec import Struct, convert, msgpack
+from msgspec import DecodeError, Struct, convert, msgpack
 
-from wakemap.credentials import sync
+from wakemap.credentials import sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.node.storage import sectors
 from wakemap.node.storage.journal import Journal
+from wakemap.node.storage.parity import Parity
 from wakemap.node.storage.stamps import Fate, Stamp
 
 NAME = "ledger.db"
 JOURNALS = "ledger.recent"
+_PARITY = "ledger.parity"
 _TABLE = "CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
 _PUT = "INSERT INTO records VALUES (?, ?) ON CONFLICT (key) DO UPDATE SET value = excluded.value"
 _SEAL = "seal"
@@ -93,6 +95,22 @@ def write_whole(path: Path, format_: int, holder: str, records: Mapping[str, byt
             db.executemany(_PUT, [*records.items(), (_SEAL, seal)])
 
 
+def mend(folder: Path) -> None:
+    """Puts the database back as its parity has it, or raises `Damaged`."""
+    try:
+        parity = msgpack.decode(unchecked((folder / _PARITY).read_bytes()), type=Parity)
+    except (OSError, DecodeError) as error:
+        raise Damaged("it has no parity") from error
+    with open(path := folder / NAME, "rb") as file:
+        data = sectors.read(file.fileno(), folder).data
+    if not (mended := parity.mended(data)):
+        raise Damaged("too many of its pages are")
+    with suppress(OSError):  # A bad sector must not be handed out again. FAT has no links.
+        (worn := folder / "ledger.damaged.pages").unlink(missing_ok=True)
+        worn.hardlink_to(path)
+    write_private(path, mended)
+
+
 class Database:
     """Holds a lock on the folder until it is closed. It reads its files only as it opens them."""
 
@@ -101,6 +119,8 @@ class Database:
         self.format = newest_format
         self.is_whole = True
         """If not, the journal is damaged, and `records` are as an old copy would have them."""
+        self.is_mended = False
+        """The journal is damaged, but its twin has made up for that."""
         with ExitStack() as opened, _noticing_damage():
             # It stays open: closing any descriptor of the file would drop SQLite's lock.
             descriptor = os.open(path := folder / NAME, os.O_RDWR | os.O_CREAT, 0o600)
@@ -116,7 +136,8 @@ class Database:
             paths = [folder / f"{JOURNALS}{file or ''}" for file in range(_EARLIER_LAPS + 1)]
             self._journals = [opened.enter_context(closing(Journal(its))) for its in paths]
             self._read()
-            self._stamp = Stamp(path, descriptor)
+            self._descriptor, self._stamp = descriptor, Stamp(path, descriptor)
+            self._write_parity()
             sync(folder)
             self.close = opened.pop_all().close
 
@@ -151,6 +172,15 @@ class Database:
         commits = self._journal.read(self._laps[-1].name)
         self._note(commits.records, journaled=True)
         self.is_whole &= commits.are_all
+        self.is_mended |= commits.are_mended
+
+    def _write_parity(self) -> None:
+        """Nothing waits for it. An outdated one gives at worst an old copy, which `place` tells."""
+        with suppress(OSError):
+            data = os.pread(self._descriptor, os.fstat(self._descriptor).st_size, 0)
+            (path := self._folder / _PARITY).touch(0o600)
+            path.write_bytes(checked(Parity.of(data)))
+        self._stamp.note_own_read()
 
     def _unseal(self, seal: bytes) -> tuple[int, list[_Lap]]:
         """The current lap comes last. An older release gave only its name, or nothing."""
@@ -164,7 +194,8 @@ class Database:
         return checksum, convert(named, list[_Lap])
 
     def _left_in(self, lap: _Lap) -> dict[str, bytes] | None:
-        found = self._journals[lap.file].read(lap.name).records
+        found, _, are_mended = self._journals[lap.file].read(lap.name)
+        self.is_mended |= are_mended
         left = {key: found[key] for key in lap.left & found.keys()}
         is_sealed = lap.checksum in (None, sum(_checksum(*record) for record in left.items()))
         return left if is_sealed and left.keys() == lap.left else None
@@ -238,3 +269,4 @@ class Database:
             self._db.executemany("DELETE FROM records WHERE key = ?", zip(deleted))
         self._checksums, self._recent, self._laps = checksums, {}, laps
         self._journal.begin(laps[-1].name)
+        self._write_parity()

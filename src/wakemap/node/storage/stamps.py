@@ -9,6 +9,7 @@ class Fate(Enum):
     UNTOUCHED = "is as it was"
     CHANGED = "has been written by another program"
     REMOVED = "has been removed"
+    CARRIED_OFF = "has been removed, and may have been moved to another disk"
     MOVED = "has been moved, or its volume unmounted"
     REPLACED = "has been replaced, or a volume mounted over it"
 
@@ -17,6 +18,10 @@ class Stamp:
     def __init__(self, path: Path, descriptor: int) -> None:
         self.path, self._descriptor = path, descriptor
         self.renew()
+        self.note_own_read()
+
+    def note_own_read(self) -> None:
+        self._read_ns = os.fstat(self._descriptor).st_atime_ns
 
     def renew(self) -> None:
         """After this craft's own write."""
@@ -26,8 +31,15 @@ class Stamp:
         try:
             now, was = self.path.stat(), self._was
         except FileNotFoundError:
-            return Fate.MOVED if os.fstat(self._descriptor).st_nlink else Fate.REMOVED
+            return self._fate_without_its_name()
         if not os.path.samestat(now, was):
             return Fate.REPLACED
         is_same = (now.st_size, now.st_mtime_ns) == (was.st_size, was.st_mtime_ns)
         return Fate.UNTOUCHED if is_same else Fate.CHANGED
+
+    def _fate_without_its_name(self) -> Fate:
+        """A move to another disk reads a file, and removes it. Not every disk dates a read."""
+        if (now := os.fstat(self._descriptor)).st_nlink:
+            return Fate.MOVED
+        is_only_emptied = now.st_atime_ns == self._read_ns and self.path.parent.exists()
+        return Fate.REMOVED if is_only_emptied else Fate.CARRIED_OFF

@@ -5,10 +5,10 @@ whole new database is written beside them, and once it is on the disk they are s
 
 - A running craft has every record in memory. So it loses nothing if its files are removed, are
   damaged, or have a sector that takes no write.
-- But it displaces no other ledger, and makes no second one. If its files are replaced or moved,
-  nobody can tell which the next boot will find. So it writes nothing more.
-- A boot has what the disk gives. With a damaged journal that is an old copy, and with a damaged
-  database a lost disk.
+- But it displaces no other ledger, and goes on in no second one. If its files are replaced, or may
+  have been moved, nobody can tell which the next boot will find. So it confirms nothing more.
+- A boot has what the disk gives, and mends that by the journal's twin and the database's parity.
+  Beyond that, a damaged journal is an old copy, and a damaged database a lost disk.
 """
 
 import errno
@@ -47,6 +47,10 @@ def _is_io_error(error: OSError | sqlite3.Error) -> bool:
     return error.sqlite_errorcode != sqlite3.SQLITE_FULL
 
 
+def _start_again(name: str, fate: Fate) -> str:
+    return f"{name} {fate.value}; start this craft again on the right folder"
+
+
 class Store:
     """Holds a lock on the folder until it is closed. The ledger is for one thread at a time."""
 
@@ -56,10 +60,12 @@ class Store:
         self.lost_checkpoint = False
         """It could not be read, so the craft may know less than it has answered."""
         self.renewals = 0
-        """How often the ledger was written anew from memory."""
+        """How often the ledger was mended, or written anew from memory."""
         self._is_sound, self._failures = True, 0
         self._displaced = ""
         """Why the folder is not this craft's to write in."""
+        self._carried_off = ""
+        """The same, though the ledger is still written anew here, in case it was only removed."""
         try:
             make_private_folder(folder)
             self._recover()
@@ -74,7 +80,7 @@ class Store:
 
     def _recover(self) -> None:
         try:
-            self._database = self._open()
+            self._database = self._open_or_mend()
         except Damaged as damage:
             log.error("the ledger is damaged (%s); catching up from the fleet", damage)
             self._write_next(FORMAT, {})
@@ -83,6 +89,19 @@ class Store:
             log.error("the ledger's journal is damaged; going on from what came before the damage")
             write_private(self._folder / RESTORED, b"")
             self._renew(self._database.format, self._database.records)
+        elif self._database.is_mended:
+            log.error("the ledger's journal is damaged; mending it from its twin")
+            self._renew(self._database.format, self._database.records)
+            self.renewals += 1
+
+    def _open_or_mend(self) -> Database:
+        try:
+            return self._open()
+        except Damaged as damage:
+            log.error("the ledger is damaged (%s); trying to mend it from its parity", damage)
+        database.mend(self._folder)
+        self.renewals += 1
+        return self._open()
 
     def _migrate(self) -> None:
         """In one step, which also takes in an old checkpoint and seals today's format."""
@@ -174,14 +193,18 @@ class Store:
         self._require_the_folder()
         if not self._is_sound:
             self._rewrite({})
+        if self._carried_off:
+            raise OSError(self._carried_off)
 
     def _inspect(self, thoroughly: bool) -> None:
         fates = self._database.fates()
         if fate := next((its for its in (Fate.REPLACED, Fate.MOVED) if its in fates), None):
             return self._give_way(fates[fate], fate)
         self._displaced = ""
-        if Fate.REMOVED in fates:
-            raise Damaged(f"{fates[Fate.REMOVED]} {Fate.REMOVED.value}")
+        if name := fates.get(Fate.CARRIED_OFF):
+            self._carried_off = _start_again(name, Fate.CARRIED_OFF)
+        if name := name or fates.get(Fate.REMOVED):
+            raise Damaged(f"{name} {Fate.REMOVED.value}")
         if fates or thoroughly:
             self._reread()
 
@@ -189,7 +212,7 @@ class Store:
         own, self._is_sound = self._database, False
         own.close()
         found = Database(self._folder, self._holder, FORMAT)
-        if found.is_whole and found.records == own.records:
+        if found.is_whole and not found.is_mended and found.records == own.records:
             self._database, self._is_sound = found, True
             return
         found.close()
@@ -201,7 +224,7 @@ class Store:
         if fate == Fate.REPLACED and not (self._folder / RESTORED).exists():
             with suppress(OSError):
                 write_private(self._folder / RESTORED, b"")  # It lacks what this boot has saved.
-        self._displaced = f"{name} {fate.value}; start this craft again on the right folder"
+        self._displaced = _start_again(name, fate)
 
     def _require_the_folder(self) -> None:
         if self._displaced:
