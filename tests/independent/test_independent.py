@@ -109,7 +109,8 @@ class Doctor:
         self.statuses[0]["after"] = [self.saves[-1]["id"]]
 
     def an_old_token_refused(self):
-        self._all("read", last=True)[0].update(status=503, retry_after=True, reply={"error": "no"})
+        read = self._all("read", last=True)[0]
+        self._add(read, status=503, retry_after=True, reply={"error": "no"})
 
     def a_read_without_its_own_batches(self):
         self._stale(self.saves[-1]["craft"])
@@ -229,8 +230,16 @@ CAUGHT_BY = {
 }
 
 
+@pytest.fixture(scope="module")
+def kept():
+    """One run of `brief`. Each run differs, and a doctoring must break the same promise always."""
+    record = load(Path(__file__).with_name("brief.jsonl.gz"))
+    assert not check(record).broken
+    return record
+
+
 @pytest.mark.parametrize("doctoring", CAUGHT_BY)
-def test_a_doctored_record_is_caught(honest, doctoring):
-    record = deepcopy(honest)
+def test_a_doctored_record_is_caught(kept, doctoring):
+    record = deepcopy(kept)
     getattr(Doctor(record), doctoring)()
     assert CAUGHT_BY[doctoring] in check(record).broken
