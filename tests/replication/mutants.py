@@ -46,6 +46,7 @@ from wakemap.replication.saving.mending import Mending
 from wakemap.replication.saving.pages import Pages
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
+from wakemap.replication.saving.retention import Retention
 from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
@@ -475,21 +476,41 @@ MUTANTS = {
         lambda trim: lambda self, latest: trim(self, ()),
         with_patches(links.test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves),
     ),
+    "a piece is awaited until all craft are heard": Swap(
+        Members,
+        "was_joined",
+        always(True),
+        with_patches(pieces.test_after_a_rollback_that_leaves_no_trace_every_guest_stays_single),
+    ),
+    "a fine body that has gone on is not lacked": Swap(
+        Fetching,
+        "_went_on",
+        always(False),
+        giving_up.test_a_keeper_does_not_lack_a_fine_body_that_has_gone_on_into_a_later_head,
+    ),
+    "a mend's pages go ahead of it": Swap(
+        Saves,
+        "_ahead",
+        always(()),
+        with_patches(
+            partial(pieces.test_a_mend_is_saved_although_its_pages_exceed_the_longest_message, None)
+        ),
+    ),
     "all pieces stay during a roll call": Mutant(
-        Keeper._trim,
+        Retention._unsure,
         "*calling, ",
         "",
         with_patches(partial(pieces.test_any_number_of_repeats_leave_no_row_off_the_map, "lost")),
     ),
     "and until all are heard after a retirement": Mutant(
-        Keeper._trim,
-        ", *retired)",
-        ")",
+        Retention._unsure,
+        "*retired, ",
+        "",
         with_patches(partial(pieces.test_any_number_of_repeats_leave_no_row_off_the_map, "stolen")),
     ),
     "and beside a fork": Mutant(
-        Keeper._trim,
-        "*forked, *replica.missing, *calling, *retired",
+        Retention._unsure,
+        "*forked, *replica.missing, *calling, ",
         "",
         with_patches(links.test_a_disk_keeps_more_pieces_while_it_knows_of_a_fork),
     ),
@@ -643,6 +664,7 @@ MUTANTS = {
         partial(
             hand_over.test_a_second_bequest_of_a_craft_is_confirmed_only_by_the_heir_s_disk_too,
             in_range=all_in_range,
+            is_written=True,
         ),
     ),
     "inherited pieces stay, also through a boot": Swap(
@@ -803,9 +825,9 @@ MUTANTS = {
         ),
     ),
     "a keeper is known to three older craft": Mutant(
-        Members._first_unadmitted,
-        "roster.founders or len(roster.names)",
-        "len(roster.names)",
+        Members.admitted,
+        "self.roster.founders or ",
+        "",
         partial(admission.test_no_batch_is_kept_by_craft_that_a_lost_disk_would_not_await, 0),
     ),
     "two sponsors are too few": Mutant(

@@ -169,3 +169,17 @@ def test_clones_with_one_host_name_save_while_a_craft_has_never_started(kernels,
         fleet.boot(host)
     batch = fleet.sensors[0].submit()
     assert fleet.clock.run_until(lambda: batch in fleet.sensors[0].saved_at, 15) == saves
+
+
+def test_an_added_craft_saves_with_all_that_its_bundle_lists_and_awaits_them_after_a_lost_disk():
+    s = Script(3)
+    s.stop(*(founders := s.hosts[:]))
+    *keepers, last = [s.add() for _ in range(3)]
+    s.seeds = 6
+    s.restart(last)
+    s.save(last, within_s=15)
+    s.partition(keepers)
+    s.lose_disks(last)
+    s.start(*founders)
+    assert not s.ready(last, 20)
+    s.end(batches=2)

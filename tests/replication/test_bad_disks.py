@@ -3,6 +3,8 @@
 import pytest
 from replication.script import Script
 
+from wakemap.replication import round_of
+
 
 def saves_within(s, host, span_s):
     sensor = s.sensors[host.me]
@@ -130,3 +132,27 @@ def test_an_old_disk_calls_a_batch_saved_only_once_it_holds_it():
     s.origin.disk_full = False
     assert s.decide(s.feed, 2) == "saved"
     s.end(batches=2)
+
+
+def lost_beside_laid_up_craft(first_fault):
+    """They have missed a skip. Returns the rounds that the rest call finished, and the new one."""
+    s = Script(6)
+    s.stop(*(laid_up := s.hosts[4:]))
+    first_fault(s, s.origin)
+    feed = s.open()
+    s.start(*laid_up)
+    s.settle(finely=True)
+    s.partition(laid_up)
+    assert s.decide(feed, 1) == "saved"
+    s.fly(3, 1)
+    s.partition([s.origin, *laid_up])
+    s.lose_disks(s.origin)
+    feed, before = s.fresh(), s.hosts[1].craft.face.readings[0].before
+    assert before > 1000
+    s.end(batches=6)
+    return before, round_of(feed.stream)
+
+
+def test_a_lost_disk_saves_in_no_finished_round_beside_craft_that_were_laid_up():
+    before, round_ = lost_beside_laid_up_craft(Script.move_folders)
+    assert before <= round_

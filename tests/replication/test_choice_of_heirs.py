@@ -3,10 +3,10 @@
 from functools import partial
 
 from replication.script import LINKS, Script, all_in_range
+from replication.test_links import keep_only
 
 from wakemap.replication import wire
 from wakemap.replication.saving.bequest import LAST
-from wakemap.replication.state import cold
 from wakemap.replication.state.cold import Cold, head_name
 from wakemap.replication.state.links import Tip
 
@@ -55,7 +55,7 @@ def test_an_heir_that_has_booted_is_not_sent_its_pieces_again(monkeypatch):
     assert sum(map(len, sent)) > 32 * 4000
     s.wait(1)
     sent.clear()
-    monkeypatch.setattr(cold, "MOST_PIECES", 0)
+    keep_only(monkeypatch, 0)
     s.restart(heir)
     s.wait(10)
     lost.clear()

@@ -9,7 +9,8 @@ from wakemap.lab.dst.answers import answer, pieces_in
 from wakemap.lab.dst.hosts import Disk
 from wakemap.replication import round_of, wire
 from wakemap.replication.saving import fetching, saves, writer
-from wakemap.replication.state.registers import Found, HandedOver, Lacked
+from wakemap.replication.state.cold import fine_name
+from wakemap.replication.state.registers import Found, HandedOver, Lacked, Wanted
 
 
 @pytest.mark.parametrize("disk", ["lost", "image"])
@@ -263,3 +264,19 @@ def test_a_page_that_comes_to_a_silent_craft_after_all_have_lacked_it_doubles_an
     s.wait(10)
     assert s.decide(s.feed, 1) == s.decide(s.feed, 2) == "saved"
     s.end(batches=8)
+
+
+def test_a_keeper_does_not_lack_a_fine_body_that_has_gone_on_into_a_later_head():
+    """That head's keepers may have said that they lack it, and have been out of reach since."""
+    s = Script(7)
+    keeper, first = s.keepers[0], s.origin.craft.face.readings[0].heads[0]
+    s.on_island(s.others[:2])
+    s.mend()
+    s.wait(40)  # Until it has let the first go.
+    wanted = Wanted((fine_name(first.tips[-1]),))
+    s.others[2].step(lambda craft: craft.members.pin(wanted, [wanted]))
+    feed = s.open()
+    for number in range(1, 16):  # So that the later head does not settle.
+        assert s.put(feed, number) == "saved"
+        s.wait(1)
+        assert not any(Lacked in notes_of(keeper, host) for host in s.hosts)

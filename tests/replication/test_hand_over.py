@@ -5,13 +5,12 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 from replication.script import LINKS, Script
-from replication.test_links import forget
+from replication.test_links import forget, keep_only
 from replication.test_tails import MOMENTS, interrupted
 
 from wakemap.lab.dst.answers import pieces_in
 from wakemap.lab.dst.world import Weather
 from wakemap.replication.saving.bequest import LAST
-from wakemap.replication.state import cold
 
 
 def power_cut(s):
@@ -379,7 +378,8 @@ def test_an_heir_stores_no_piece_of_a_head_that_it_has_only_heard_of():
 
 
 @LINKS
-def test_a_second_bequest_of_a_craft_is_confirmed_only_by_the_heir_s_disk_too(in_range):
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_second_bequest_of_a_craft_is_confirmed_only_by_the_heir_s_disk_too(in_range, is_written):
     """The craft first hands over from an old copy. Then its own disk turns up."""
     s = Script(8, in_range)
     copy = s.backup(s.origin)
@@ -390,8 +390,9 @@ def test_a_second_bequest_of_a_craft_is_confirmed_only_by_the_heir_s_disk_too(in
     s.cut((s.origin, host) for host in s.hosts if host is not heir)
     s.retire_all([s.origin], told=heir)
     assert s.clock.run_until(lambda: s.origin.craft.bequeathing.heirs, 20)
-    s.wait(3)
-    heir.write_checkpoint()  # So that only the last word needs its disk.
+    if is_written:  # Only the last word then needs its disk.
+        s.wait(3)
+        heir.write_checkpoint()
     heir.disk_full = True
     s.put_back({s.origin: own})
     assert not s.clock.run_until(lambda: s.origin.craft.bequeathing.heirs, 30)
@@ -415,7 +416,7 @@ def test_heirs_have_room_for_the_pieces_of_a_bequest_beside_their_own(monkeypatc
     s.retire_all(first)
     for host in first:
         s.announce_roster(host)
-    monkeypatch.setattr(cold, "MOST_PIECES", 0)
+    keep_only(monkeypatch, 0)
     s.partition(second)
     hand_over(s, first)
     power_cut(s)

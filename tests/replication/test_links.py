@@ -141,6 +141,13 @@ def test_a_reboot_leaves_nothing_to_mend():
     assert [toy.size(head.body) for head in s.origin.craft.face.readings[0].heads] == [2]
 
 
+def keep_only(monkeypatch, pieces):
+    """With none awaited, as when a craft has been gone for months."""
+    monkeypatch.setattr(cold_module, "MOST_PIECES", pieces)
+    clear = Cold.clear
+    monkeypatch.setattr(Cold, "clear", lambda cold, _: clear(cold, cold.serial))
+
+
 def with_short_window(size, in_range=None):
     """A head then carries three boots, and a page has two."""
     return Script(size, in_range, codec=replace(toy.CODEC, window=27))
@@ -415,7 +422,7 @@ def test_a_repeat_that_waits_for_a_lost_disk_to_catch_up_is_looked_for_in_the_pa
 
 @pytest.mark.parametrize("mender", ["origin", "another"])
 def test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended(mender, monkeypatch):
-    monkeypatch.setattr(cold_module, "MOST_PIECES", 80)
+    keep_only(monkeypatch, 80)
     s = Script(9)
     image, first, second = s.backup(s.origin), s.hosts[2:5], s.hosts[5:8]
     for island, apart, numbers in (first, second, range(2, 300)), (second, first, range(295, 600)):
@@ -578,7 +585,7 @@ def test_a_call_that_only_a_head_beyond_comparing_holds_does_not_stay_pending():
 
 
 def test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves(monkeypatch):
-    monkeypatch.setattr(cold_module, "MOST_PIECES", 0)
+    keep_only(monkeypatch, 0)
     s = Script(7)
     image, island = s.backup(s.origin), s.hosts[1:4]
     s.partition([s.origin, *island])
@@ -656,7 +663,7 @@ def test_a_page_that_is_sealed_among_strangers_outlives_its_craft_s_disk(flights
 
 def test_a_disk_keeps_more_pieces_while_it_knows_of_a_fork(monkeypatch):
     """Two copies take calls of an old feed, too fast for a mend and too scattered for blocks."""
-    monkeypatch.setattr(cold_module, "MOST_PIECES", 24)
+    keep_only(monkeypatch, 24)
     s = Script(5)
     s.origin.write_checkpoint()
     twin = s.clone(s.origin, s.backup(s.origin))

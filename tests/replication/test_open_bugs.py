@@ -1,16 +1,13 @@
 """What saving still gets wrong. Each test first checks how wrong, and then fails as expected."""
 
 import pytest
-from replication.script import Script, all_in_range
+from replication.script import Script
+from replication.test_bad_disks import lost_beside_laid_up_craft
 from replication.test_links import forget, forked_for_good, with_short_window
 from replication.test_pages import beside_a_newcomer, with_few_copies
-from replication.test_pieces import after_a_hidden_history, save
 
 from wakemap.lab.dst.answers import pages_in
-from wakemap.replication import round_of
-from wakemap.replication.saving import origin, pages
-from wakemap.replication.saving.keeper import Keeper
-from wakemap.replication.state import cold
+from wakemap.replication.saving import pages
 
 
 class StillOpen(Exception):
@@ -26,17 +23,10 @@ def expect(holds):
         raise StillOpen
 
 
-@known("a lost disk can only guess how many rounds its craft has finished out of reach")
-def test_a_lost_disk_saves_in_no_finished_round_beside_craft_that_were_laid_up(monkeypatch):
-    monkeypatch.setattr(origin, "_UNHEARD_ROUNDS", 2)
-    s = Script(6)
-    s.partition(laid_up := s.hosts[4:])
-    s.fly(6, 1)
-    s.partition([s.origin, *laid_up])
-    s.lose_disks(s.origin)
-    feed, before = s.fresh(), s.hosts[1].craft.face.readings[0].before
-    s.end(batches=8)
-    expect(before <= round_of(feed.stream))
+@known("two empty disks of one craft that hear the same news skip to the same round")
+def test_a_disk_that_is_lost_twice_saves_in_no_finished_round_beside_craft_that_were_laid_up():
+    before, round_ = lost_beside_laid_up_craft(Script.lose_disks)
+    expect(before <= round_)
 
 
 @known("a page may be needed by a disk that is off, so its last copies are never deleted")
@@ -79,27 +69,3 @@ def test_a_history_is_counted_although_many_bad_disks_have_taken_a_page():
 def test_all_rows_reach_the_map_although_many_bad_disks_have_taken_their_pieces():
     forked_for_good(s := Script(5))
     expect(not s.origin.craft.face.readings[0].unmapped_rows)
-
-
-@known("nothing tells the disks to keep every single piece after a rollback without a trace")
-def test_all_rows_reach_the_map_when_an_image_takes_more_repeats_than_stay_single(monkeypatch):
-    monkeypatch.setattr(cold, "MOST_PIECES", 8)
-    s = after_a_hidden_history("image")
-    save(s, range(10, 100))
-    s.wait(5)
-    s.mend()
-    s.wait(30)
-    assert s.counted(s.origin) == 99
-    expect(not s.origin.craft.face.readings[0].unmapped_rows)
-
-
-@known("one letter carries the pieces of all guests that wait, and fresh batches wait behind it")
-def test_on_radios_a_save_carries_the_pieces_of_only_a_few_guests(monkeypatch):
-    s, counts, take = Script(4, all_in_range), [], Keeper.take
-    monkeypatch.setattr(Keeper, "take", lambda *args: (counts.append(len(args[2])), take(*args)))
-    s.restart(s.origin)
-    s.wait(5)
-    for number in range(2, 34):
-        s.send(s.feed, number)
-    s.end(batches=33)
-    expect(max(counts) <= 8)

@@ -4,11 +4,13 @@ from itertools import chain
 from random import Random
 
 import pytest
-from replication.script import Script
+from replication.script import LINKS, Script, all_in_range
+from replication.test_links import keep_only, with_short_window
 
-from wakemap.lab.dst.answers import pieces_in
+from wakemap.lab.dst.answers import has_lost_a_page, pieces_in
 from wakemap.replication import Effects, joined
-from wakemap.replication.saving import calls, guests
+from wakemap.replication.saving import calls, guests, retention, saves
+from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.state import cold
 from wakemap.replication.state.links import Call
 
@@ -40,7 +42,7 @@ def after_a_hidden_history(fault, last=75):
 @pytest.mark.long
 @pytest.mark.parametrize("fault", ["lost", "retired", "stolen"])
 def test_any_number_of_repeats_leave_no_row_off_the_map(fault, monkeypatch):
-    monkeypatch.setattr(cold, "MOST_PIECES", 8)
+    keep_only(monkeypatch, 8)
     s = after_a_hidden_history(fault)
     save(s, range(10, 130), s.taker)
     s.wait(70)
@@ -51,12 +53,27 @@ def test_any_number_of_repeats_leave_no_row_off_the_map(fault, monkeypatch):
     assert fault == "retired" or len(pieces_in(s.taker.disk.records)) <= most
 
 
-def test_after_a_rollback_that_leaves_no_trace_a_feed_s_first_guests_stay_single(monkeypatch):
-    monkeypatch.setattr(cold, "MOST_PIECES", 64)
+def test_after_a_rollback_that_leaves_no_trace_every_guest_stays_single(monkeypatch):
+    monkeypatch.setattr(cold, "MOST_PIECES", 8)
     s = after_a_hidden_history("image")
     save(s, range(10, 300))
     s.wait(5)
     s.end(batches=299)
+
+
+def test_a_sweep_outlasts_boots_so_it_ends_though_no_boot_hears_all_craft(monkeypatch):
+    monkeypatch.setattr(cold, "MOST_PIECES", 8)
+    monkeypatch.setattr(retention, "_UNWRITTEN_PIECES", 8)
+    monkeypatch.setattr(retention, "_WRITE_EVERY_S", 5)
+    s = Script(5)
+    s.restart(s.origin)
+    save(s, range(2, 60))
+    assert len(pieces_in(s.origin.disk.records)) > 24
+    for off in s.hosts[3:] * 2:
+        s.stop(s.origin, off)
+        s.start(*(host for host in s.hosts if host is not off))
+        s.wait(45)
+    assert len(pieces_in(s.origin.disk.records)) <= 24
 
 
 def test_single_guests_of_any_number_of_feeds_stay_while_there_is_room():
@@ -65,22 +82,27 @@ def test_single_guests_of_any_number_of_feeds_stay_while_there_is_room():
     for call in chain(*guests_of):
         disk.put(cold.guest_name(call), b"single")
         disk.put(cold.guest_name(call, 1), b"block")
+    disk.clear(disk.serial)
     disk.trim(())
     kept = [sum(cold.guest_name(call) in disk for call in feed) for feed in guests_of]
     assert kept == [0] * 4 + [24] + [40] * 25
 
 
-def test_nor_do_any_number_of_boots_while_a_lost_disk_s_keepers_are_off(monkeypatch):
+@pytest.mark.parametrize(("fault", "most_awaited"), [("lost", 2), ("image", cold.MOST_AWAITED)])
+def test_nor_do_many_boots_while_a_bad_disk_s_keepers_are_off(fault, most_awaited, monkeypatch):
     monkeypatch.setattr(cold, "MOST_PIECES", 4)
-    s = after_a_hidden_history("lost", last=3)
+    monkeypatch.setattr(cold, "MOST_AWAITED", most_awaited)
+    s = after_a_hidden_history(fault, last=3)
     save(s, [3])
     s.fly(20, 1)
     s.end(batches=23)
 
 
-def test_an_old_feed_is_refused_while_its_pieces_could_fill_the_disk(monkeypatch):
-    monkeypatch.setattr(guests, "_MOST_UNSURE", 5)
-    s = after_a_hidden_history("lost", last=3)
+@pytest.mark.parametrize("fault", ["lost", "image"])
+def test_an_old_feed_is_refused_while_its_pieces_could_fill_the_disk(fault, monkeypatch):
+    monkeypatch.setattr(guests, "_IN_DOUBT", 2)
+    monkeypatch.setattr(guests, "_MOST_GUESTS", 5)
+    s = after_a_hidden_history(fault, last=3)
     s.wait(5)
     save(s, range(2, 7))
     assert s.send(s.feed, 7).outcome == calls.NO_ROOM
@@ -89,3 +111,45 @@ def test_an_old_feed_is_refused_while_its_pieces_could_fill_the_disk(monkeypatch
     s.fresh()
     s.end(batches=8)
     assert s.decide(s.feed, 8, within_s=70) == "saved"
+
+
+def test_a_roll_call_that_never_ends_stops_a_craft_s_saves_before_its_disk_is_full(monkeypatch):
+    monkeypatch.setattr(guests, "_MOST_REPEATS", 4)
+    monkeypatch.setattr(guests, "_MOST_STAYING", 8)
+    s = after_a_hidden_history("lost", last=3)
+    save(s, range(2, 6))
+    assert s.send(s.feed, 6, skips=True).outcome.state == "refused"
+    s.fly(3, 1)
+    s.wait(10)
+    outcome = s.send(feed := s.open(), 1).outcome
+    assert outcome.state == "refused"
+    assert "craft-001" in outcome.why
+    s.end(batches=8)
+    assert s.decide(feed, 1, within_s=70) == s.decide(s.feed, 6) == "saved"
+
+
+def test_on_radios_a_save_carries_the_pieces_of_only_a_few_guests(monkeypatch):
+    s, counts, take = Script(4, all_in_range), [], Keeper.take
+    monkeypatch.setattr(Keeper, "take", lambda *args: (counts.append(len(args[2])), take(*args)))
+    s.restart(s.origin)
+    s.wait(5)
+    for number in range(2, 34):
+        s.send(s.feed, number)
+    s.end(batches=33)
+    assert max(counts) <= 8
+
+
+@LINKS
+def test_a_mend_is_saved_although_its_pages_exceed_the_longest_message(in_range, monkeypatch):
+    """Here that is one of five pages."""
+    monkeypatch.setattr(saves, "_PAGES_BYTES", (100, 100), raising=False)
+    s, on_save = with_short_window(6, in_range), Keeper.on_save
+    monkeypatch.setattr(Keeper, "on_save", lambda *its: len(its[3].pieces) > 5 or on_save(*its))
+    s.settle(finely=True)
+    s.partition(s.hosts[:3])
+    s.fly(2, 1)
+    s.partition(s.hosts[1:3])
+    s.lose_disks(s.origin)
+    s.fly(18, 1)
+    s.end(batches=21)
+    assert not has_lost_a_page(s.hosts[1].craft, 0, [host.craft for host in s.hosts[1:]])

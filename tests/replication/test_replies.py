@@ -36,12 +36,44 @@ def test_nor_does_a_craft_that_answers_for_a_retired_one():
     s.retire_all([s.origin], told=heir)
     assert put_invalid(s, hidden, 1, heir) == "pending"
     s.end(batches=2)
+    s.start(s.origin)
+    assert s.clock.run_until(lambda: s.heirs(s.origin), 30)
+    s.wait(2)
     assert [put_invalid(s, hidden, n, heir) for n in (1, 2)] == ["saved", "invalid"]
     s.wait(3)
     s.stop(s.hosts[5])
     s.restart(heir)
     assert s.ready(heir, 10)
     assert put_invalid(s, hidden, 2, heir) == "invalid"
+
+
+def test_nor_one_that_only_the_retired_craft_s_own_disk_has():
+    s = Script(5)
+    s.partition([s.origin])
+    assert s.put(s.feed, 2) == "pending"
+    s.retire_all([s.origin])
+    s.wait(20)
+    assert put_invalid(s, s.feed, 2, s.hosts[1]) == "pending"
+    s.mend()
+    assert s.clock.run_to(lambda: s.heirs(s.origin), 30)
+    assert "invalid" not in {put_invalid(s, s.feed, 2, host) for host in s.serving}
+    s.end(batches=2)
+
+
+def test_nor_does_a_newcomer_that_has_only_old_cards_of_the_keepers():
+    s = Script(6)
+    s.wait(8)
+    hidden = s.on_island(keepers := s.hosts[1:3])
+    s.sink(s.origin)
+    s.retire_all([s.origin], stolen=True)
+    added = s.add()
+    s.partition(keepers)
+    s.wait(15)
+    assert added.craft.ready
+    assert put_invalid(s, hidden, 1, added) == "pending"
+    s.end(batches=2)
+    s.wait(8)
+    assert [put_invalid(s, hidden, n, added) for n in (1, 2)] == ["saved", "invalid"]
 
 
 def test_a_craft_that_has_saved_a_retired_one_s_call_counts_it_after_a_crash():

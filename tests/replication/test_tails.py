@@ -155,7 +155,6 @@ def test_no_other_craft_calls_a_batch_saved_that_its_own_crafts_reads_lack():
     assert keeper.verdict(s.feed, 2) is None
     s.mend()
     s.fly(flights=1)
-    assert s.clock.run_until(lambda: keeper.verdict(s.feed, 2), 1)  # Once its disk has that head.
     assert keeper.verdict(s.feed, 2).state == "saved"
 
 

@@ -17,6 +17,7 @@ SMALL_WINDOW = CODEC.window // 16
 def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
     """With limits that a day reaches. Only the lists of boots grow, by a few bytes a boot."""
     monkeypatch.setattr(cold, "MOST_PIECES", 32)
+    monkeypatch.setattr(cold, "MOST_AWAITED", 32)
     monkeypatch.setattr(pages, "_SPARE_PAGES", 28)
     life = Year(6, seed=1, window=SMALL_WINDOW)
     for _ in range(2):

@@ -120,7 +120,7 @@ class Craft:
         self._fetching = fetching = Fetching(shared, heard)
         self._origin = Origin(shared, placement, saves, fetching, heard)
         self._settling = Settling(shared, fetching)
-        self.estate = Estate(shared, keeper, heard)
+        self.estate = Estate(shared, keeper, saves, heard)
         self.bequeathing = Bequeathing(shared, settings.seeds)
         self._roll = roll = Roll(shared)
         presence = Presence(settings.address if settings.direct else "", settings.machine)
@@ -372,6 +372,13 @@ class Craft:
                     self._keeper.pass_on(craft, address, message)
             case wire.Append() | wire.Keep():
                 self._keeper.on_save(craft, address, message)
+            case wire.Ahead() if self._able():
+                self._keeper.on_ahead(address, message)
+            case wire.Ahead():
+                reply(address, wire.Pong(None, False))
+            case wire.Taken():
+                self.peers.answered(craft)
+                self._saves.on_taken(craft, message)
             case wire.Published():
                 self._saves.on_published(craft, message)
             case wire.Ping():

@@ -42,6 +42,7 @@ FETCH_TURNS = 127  # Each takes one byte.
 LANES = 3
 ALL_LANES = (1 << LANES) - 1
 MAX_ADVANCES = 8  # A keeper that missed more saves starts afresh.
+_MAX_ITEM_BYTES = 64 << 20  # A tail with the pages of a year on an old feed.
 
 Stamp = Annotated[int, Meta(ge=0, lt=1 << 16)]
 Slot = Annotated[int, Meta(ge=1, lt=MAX_REGISTERS)]
@@ -143,6 +144,7 @@ class Advance(Struct, frozen=True, array_like=True, omit_defaults=True):
 
 
 Pieces = tuple[tuple[Name, bytes], ...]
+"""Two pages without their bytes are the first and the last of those that went `Ahead`."""
 
 
 class _AboutVersion(_Message, omit_defaults=True):
@@ -196,6 +198,18 @@ class Published(_AboutVersion, tag=10):
     pass
 
 
+class Ahead(_AboutVersion, tag=13):
+    """Some of the pages of a save that has too many for one message. They end before that place."""
+
+    end: Count
+    pages: Pieces
+
+
+class Taken(_AboutVersion, tag=14):
+    end: Count
+    """0 in reply to a save whose pages it no longer has."""
+
+
 class Notes(_Message, tag=11):
     """What a card could carry, for a craft in reach."""
 
@@ -227,7 +241,7 @@ class Bequest(_Message, tag=30):
     checksum: Serial
     """Of all its items."""
     item: Count
-    size: Annotated[int, Meta(ge=0, le=MAX_FRAGMENTS * FRAGMENT_BYTES)]
+    size: Annotated[int, Meta(ge=0, le=_MAX_ITEM_BYTES)]
     offset: Count
     data: bytes
     tips: tuple[Tip, ...] | None = None
@@ -247,7 +261,7 @@ class Receipt(_Message, tag=31):
 Message = (
     Ping | Pong | Pull | News | Forgotten | Push
     | Append | Keep | Kept | NeedWhole | Published | Notes | Fragment | Fetch
-    | StillNeedWhole | Bequest | Receipt
+    | StillNeedWhole | Ahead | Taken | Bequest | Receipt
 )  # fmt: skip
 
 encode = msgpack.Encoder().encode

@@ -56,6 +56,16 @@ def has_lost_a_page(craft: Craft, origin: int, fleet: Collection[Craft]) -> bool
     return False
 
 
+def held_up(crafts: Collection[Craft]) -> set[int]:
+    """The origins for which some of these stand or refuse, with a page that none of them has."""
+    return {
+        origin
+        for craft in crafts
+        for origin in (craft.replica.standing | craft.replica.withheld) & craft.replica.aside.keys()
+        if has_lost_a_page(craft, origin, crafts)
+    }
+
+
 def pieces_in(records: Mapping[str, bytes]) -> dict[str, bytes]:
     """Those that a disk may drop, once it has too many."""
     return {key: data for key, data in records.items() if key.startswith("cold/")}

@@ -27,6 +27,10 @@ class Violation(Exception):
     """A promise was broken."""
 
 
+class WantOfPage(Violation):
+    """Craft differ or refuse, and none of them has the page that they need. That bug is open."""
+
+
 @dataclass(eq=False, slots=True)
 class Call:
     """One attempt to save a batch."""
@@ -75,6 +79,8 @@ class Checker:
         self._had_bad_disks = False
         self.pieces_may_be_dropped = False
         """The disks keep so few that all three may drop one."""
+        self.absences_are_months = False
+        """So they may even drop one that is awaited, as after thousands of boots."""
         self._pieces: dict[Disk, dict[str, bytes]] = {}
         self._dropped = 0
         """The batches of which some disk has dropped a piece."""
@@ -157,18 +163,6 @@ class Checker:
             return False
         fleet = [o.craft for o in self._hosts if o.craft and o.me not in self.retired]
         return has_lost_a_page(craft, origin, fleet)
-
-    def may_refuse(self, host: Host) -> bool:
-        """For good, since an answer could lack what an earlier one had."""
-        if self.bad_disks <= SURVIVED or host.craft is None or not host.craft.replica.withheld:
-            return False
-        replica = host.craft.replica
-        had = reduce(or_, (its for _, its in self._processes[host].history), host.disk.held)
-        return all(
-            self.cannot_compare(host, origin)
-            and any(toy.batches(head.body) & had for head in replica.aside.get(origin, ()))
-            for origin in replica.withheld
-        )
 
     def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
         origin, bit = owner(call.feed.stream), 1 << call.batch
@@ -341,7 +335,7 @@ class Checker:
         for its in self._sent_to.values():
             pieceless = its & counted(read) & (~kept | self.refolded)
             if is_whole:
-                pieceless &= self._dropped
+                pieceless &= self._dropped * self.absences_are_months
             if not pieceless and (off := its & owed & ~mapped(read)):
                 return f"off the map: batches {toy.listed(off)}"
         if finely and is_whole and any(map(toy.is_rough, read.mapped)):

@@ -11,7 +11,7 @@ from wakemap.lab.dst.checker import SURVIVED, Call, Checker, counted
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import Clock
 from wakemap.replication import OUT_OF_TURN, Craft, FeedId, Outcome, State
-from wakemap.replication.saving.calls import UNLISTED
+from wakemap.replication.saving.calls import NO_ROOM, UNLISTED
 
 _TIMEOUT_S = 2.5
 _RETRY_S = 0.25
@@ -44,6 +44,7 @@ class _Feed:
     """Those that are not decided."""
     skips: bool = False
     """The first of those waits for no earlier call."""
+    all_skip: bool = False
 
     @property
     def next_number(self) -> int:
@@ -166,7 +167,7 @@ class Sensor:
             self._request(feed, number, _RETRY_S)
             return
         self._clock.after(_TIMEOUT_S, partial(on, None))
-        skips = feed.skips and number == min(feed.waiting)
+        skips = feed.all_skip or (feed.skips and number == min(feed.waiting))
         self._sent.append(call := Call(batch, feed.id, number, skips))
         put(host, self._checker, call, lambda outcome: self._reply(partial(on, outcome)))
         if self._random.random() < self.mishaps:
@@ -183,7 +184,9 @@ class Sensor:
         state, leaves = outcome.state if outcome else State.PENDING, False
         (self.unlisted.add if outcome == UNLISTED else self.unlisted.discard)(feed.waiting[number])
         if state in (State.PENDING, State.REFUSED):
-            leaves = outcome == UNLISTED or (state == State.PENDING and not self.is_loyal)
+            is_sent_away = outcome in (UNLISTED, NO_ROOM)
+            leaves = is_sent_away or (state == State.PENDING and not self.is_loyal)
+            feed.all_skip |= outcome == NO_ROOM
             is_stuck = outcome == OUT_OF_TURN and number == min(feed.waiting)
             feed.skips |= is_stuck and self._checker.bad_disks > SURVIVED
             feed.skips |= state == State.PENDING and self.skips

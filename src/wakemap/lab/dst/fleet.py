@@ -18,16 +18,6 @@ from wakemap.roster import Roster, default_name
 CONVERGE_S = 30.0
 
 
-def _differ(craft: Craft, other: Craft) -> bool:
-    """In the heads of any craft for which neither withholds its reads."""
-    origins = {*craft.face.readings, *other.face.readings}
-    return any(
-        [head.rank for head in craft.replica.heads(origin)]
-        != [head.rank for head in other.replica.heads(origin)]
-        for origin in origins - craft.replica.withheld - other.replica.withheld
-    )
-
-
 class Fleet:
     def __init__(
         self,
@@ -234,10 +224,7 @@ class Fleet:
         heard = [host for host in self.hosts if host.craft and not self.roster.shuts_out(host.me)]
         faults = self.disagreements([host for host, _ in running])
         for host, craft in running:
-            if self.checker.may_refuse(host):
-                if any(_differ(craft, other) for _, other in running):
-                    faults.append(f"{host} refuses reads, and differs in other craft's heads too")
-            elif not craft.ready:
+            if not craft.ready:
                 faults.append(f"{host} waits for {craft.face.waiting_for()}")
             elif not faults and (lack := self.checker.shortfall(answer(craft), heard, finely)):
                 faults.append(f"{lack}, at {host}")

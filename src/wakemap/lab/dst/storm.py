@@ -13,8 +13,8 @@ from random import Random
 from unittest.mock import patch
 
 from wakemap.lab.dst import caps, toy
-from wakemap.lab.dst.answers import answer, has_lost_a_page
-from wakemap.lab.dst.checker import SURVIVED, Violation, counted, mapped
+from wakemap.lab.dst.answers import answer, has_lost_a_page, held_up
+from wakemap.lab.dst.checker import SURVIVED, Violation, WantOfPage, counted, mapped
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.faults import RECHARGE_S, Faults
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
@@ -28,7 +28,7 @@ _FRESH_SAVE_S = 5.0
 _ANSWER_S, _ANSWER_ON_AIR_S = 2.5, 10.0
 _BASE_BYTES = 400_000
 _BYTES_PER_CRAFT = 120_000
-_BYTES_PER_NAME = 8_000
+_BYTES_PER_NAME = 1_000
 """Where links are light, a stream of a few batches leaves a head or its pieces, and a link."""
 _FLEETS: list[tuple[int, InRange | None]] = [
     *((size, None) for size in (3, 4, 4, 5, 5, 6, 7, 4, 9, 6, 12)),
@@ -42,7 +42,7 @@ _WINDOWS = toy.CODEC.window, toy.CODEC.window // 6, toy.CODEC.window // 16
 """With a small one, a few boots stand for those of days."""
 _AGED_EVERY = 7
 """Those storms have every cap small, and craft that lose their disks after long lives."""
-_MOST_PIECES = *[cold.MOST_PIECES] * 5, 8
+_MOST_PIECES = *[(cold.MOST_PIECES, cold.MOST_AWAITED)] * 3, *[(8, cold.MOST_AWAITED)] * 2, (8, 4)
 
 
 class Storm:
@@ -60,9 +60,10 @@ class Storm:
 
     def run(self) -> None:
         """Raises Violation, or whatever the core raised."""
-        most_pieces = self._random.choice(_MOST_PIECES)
+        most_pieces, most_awaited = self._random.choice(_MOST_PIECES)
+        self.fleet.checker.absences_are_months = most_awaited < cold.MOST_AWAITED
         self.fleet.checker.pieces_may_be_dropped = most_pieces < cold.MOST_PIECES
-        with patch.object(cold, "MOST_PIECES", most_pieces), self._caps:
+        with patch.multiple(cold, MOST_PIECES=most_pieces, MOST_AWAITED=most_awaited), self._caps:
             for _ in range(self._random.choice((1, 1, 2))):
                 self._rage(self._random.uniform(8, 25))
                 if self._random.random() < 0.5:
@@ -130,7 +131,29 @@ class Storm:
 
         if not self._clock.run_until(lambda: not faults(), CONVERGE_S):
             crafts = [[host.me for host in group] for group in groups]
-            raise Violation(f"no progress in a lull of {crafts}: " + "; ".join(faults()))
+            failing = (
+                g for g in groups if fleet.disagreements(g, self._unlisted(g)) + _accusals(g)
+            )
+            kind = WantOfPage if all(map(self._wants_only_a_page, failing)) else Violation
+            raise kind(f"no progress in a lull of {crafts}: " + "; ".join(faults()))
+
+    def _wants_only_a_page(self, group: list[Host]) -> bool:
+        """So they have decided every call, and agree on all other craft."""
+        crafts = [host.craft for host in group if host.craft]
+        undecided = {batch for host in group for batch in self.fleet.sensors[host.me].undecided}
+        origins = held_up(crafts)
+        digests = (answer(craft).digest for craft in crafts)
+        rest = {tuple(its for its in digest if owner(its[0]) not in origins) for digest in digests}
+        return bool(origins) and len(rest) == 1 and undecided <= self._unlisted(group)
+
+    def _settle(self, finely: bool = False) -> None:
+        try:
+            self.fleet.settle(finely=finely)
+        except Violation as error:
+            is_beyond = self.fleet.checker.bad_disks > SURVIVED and "no progress" in str(error)
+            if is_beyond and self._wants_only_a_page(self.fleet.serving):
+                raise WantOfPage(error) from None
+            raise
 
     def _unlisted(self, group: list[Host]) -> set[int]:
         """The calls that were told to wait for a page, if indeed none of these craft has it."""
@@ -167,12 +190,12 @@ class Storm:
                 host.crash()
             fleet.boot(host)
         fleet.announce_roster(random.choice(fleet.serving))
-        fleet.settle()
+        self._settle()
         for host in fleet.serving:
             if fleet.checker.cannot_compare(host, host.me):  # Its old feeds may get `unknown`.
                 fleet.sensors[host.me].leave_feeds()
         fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
-        fleet.settle(finely=True)
+        self._settle(finely=True)
         self._check_tokens()
         names_bytes = _BYTES_PER_NAME * fleet.checker.streams_named * caps.are_links_light()
         answer_s = _ANSWER_ON_AIR_S if fleet.network.in_range else _ANSWER_S
@@ -194,7 +217,7 @@ class Storm:
                 continue
             lacking = host.craft.lacks(reader.token) if host.craft else {}
             is_unlisted = lacking and all(checker.cannot_compare(host, owner(s)) for s in lacking)
-            if not (may_be_lost or is_unlisted or checker.may_refuse(host)):
+            if not (may_be_lost or is_unlisted):
                 raise Violation(f"no progress: {host} does not answer an earlier token")
             reader.token, reader.due = {}, 0
 

@@ -3,7 +3,8 @@
 A craft that lost its disk can call the roll only of craft that it hears of. So an added craft is
 *admitted* as a keeper only once three admitted craft, its *sponsors*, have a roster on disk that
 lists it: with two bad disks, one of them still tells the caller. A sponsor that is retired since
-still counts, as only a later roster lets a caller pass over it.
+still counts, as only a later roster lets a caller pass over it. A craft needs no sponsors for
+those that are older than itself, since every bundle of its own lists them.
 """
 
 from collections.abc import Iterable
@@ -68,7 +69,7 @@ class Members:
         self._back_at: dict[int, float] = {}
         """For each craft that is not silent, when its silence was seen to end."""
         self._looked_at = self._listening_since = io.now
-        self._admitted: frozenset[int] | None = None
+        self._admitted: dict[int, frozenset[int]] = {}
         self.cards: dict[int, Card] = {}
         """As of each one's last change other than a heartbeat, but for this craft's own."""
         self._noted: dict[type, list[tuple[int, Any]]] = {}
@@ -76,6 +77,8 @@ class Members:
         """Every other craft that is not retired."""
         self._retired_at: dict[int, float] = {}
         """When this boot learned that of each."""
+        self._alive_at: dict[int, float] = {}
+        """When news of each last came that was fresh. A newcomer also gets cards of any age."""
         self.accounted = frozenset[int]()
         """The retired craft that earlier boots have found not to be `is_unaccounted`."""
         self.roster = roster.roster
@@ -87,7 +90,7 @@ class Members:
 
     def on_roster(self, signed: SignedRoster) -> None:
         """Called after the ledger has been told of it."""
-        self.roster, self._admitted = signed.roster, None
+        self.roster, self._admitted = signed.roster, {}
         self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))
         self._list_others()
         self._elsewhere -= self.roster.retired
@@ -103,7 +106,7 @@ class Members:
         for note in (*card.presence.notes, *(before.presence.notes if before else ())):
             self._noted.pop(type(note), None)
         if before is None or before.presence.listed != card.presence.listed:
-            self._admitted = None
+            self._admitted = {}
         if craft == self.me or craft in self.roster.retired:
             return
         here = self._confined or card.presence.machine == self.my_machine
@@ -129,18 +132,19 @@ class Members:
             self._rings[ring] = order[mine + 1 :] + order[:mine]
         return self._rings[ring]
 
-    @property
-    def admitted(self) -> frozenset[int]:
-        """The other craft that may become keepers."""
-        if self._admitted is None:
-            self._admitted = self.others.intersection(range(self._first_unadmitted()))
-        return self._admitted
+    def admitted(self, origin: int) -> frozenset[int]:
+        """The other craft that may become that one's keepers."""
+        first = max(self.roster.founders or len(self.roster.names), origin + 1)
+        if first not in self._admitted:
+            self._admitted[first] = self.others.intersection(range(self._first_unadmitted(first)))
+        return self._admitted[first]
 
-    def _first_unadmitted(self) -> int:
+    def _first_unadmitted(self, first: int) -> int:
+        """For a craft whose first bundle lists so many."""
         roster, cards = self.roster, self.cards
         serving = self.serving(range(len(roster.names)))
         # A roster that lacks one of the three oldest relies on a craft that has since been retired.
-        known = max([roster.founders or len(roster.names), *(c + 1 for c in serving[:_SPONSORS])])
+        known = max([first, *(c + 1 for c in serving[:_SPONSORS])])
         while True:
             listed = [cards[c].presence.listed for c in cards if c < known]
             vouched = sorted([0] * _SPONSORS + listed)[-_SPONSORS]
@@ -160,14 +164,14 @@ class Members:
         """Whether it is retired, and some craft that may have kept for it is unheard since."""
         if craft in self.accounted:
             return False
-        since_s = self._io.now - self._retired_at.get(craft, -inf)
-        return any(self.silent_s(other) > since_s for other in self.others)
+        since = self._retired_at.get(craft, -inf)
+        return any(self._alive_at.get(other, -inf) < since for other in self.others)
 
     def awaited_sponsors(self) -> list[int]:
         """Those that must hear of an added craft in reach, before that can be a keeper."""
-        added = self.others.intersection(self._peers.up) - self.admitted
+        added = self.others.intersection(self._peers.up) - (admitted := self.admitted(self.me))
         listed = {craft: card.presence.listed for craft, card in self.cards.items()}
-        return sorted(c for c in self.admitted if listed.get(c, 0) <= min(added, default=-1))
+        return sorted(c for c in admitted if listed.get(c, 0) <= min(added, default=-1))
 
     def may_not_know_me(self, craft: int) -> bool:
         card = self.cards.get(craft)
@@ -235,12 +239,20 @@ class Members:
         back_at = self._listening_since if craft == self.me else self._back_at.get(craft, inf)
         return came_at > back_at + _BACKLOG_S * self._stretch
 
+    def was_joined(self, craft: int, span_s: float, after: float) -> bool:
+        """Whether its news has come without a break for so long, up to some time after that."""
+        least = max(self._back_at.get(craft, inf) + span_s * self._stretch, after)
+        return self._io.now - self.silent_s(craft) > least and self.sure_of(craft, silent=False)
+
     def _note_returns(self, now: float) -> None:
         before = self._back_at
         if now - self._looked_at > _PAUSE_S:
             before, self._listening_since = {}, now
         self._back_at = {c: before.get(c, now) for c in self.others.difference(self.silent())}
         self._looked_at = now
+        if self._retired_at.keys() - self.accounted:
+            news = ((craft, self._replica.heard_at[craft]) for craft in self._back_at)
+            self._alive_at |= {craft: at for craft, at in news if self.is_fresh(craft, at)}
 
     def show(self, epoch: int, presence: Presence) -> Card | None:
         """Publishes this craft's card, unless another copy of the craft has gone past it."""

@@ -68,6 +68,14 @@ OUT_OF_TURN = Outcome(State.REFUSED, "the batch before this one has not come; se
 NOT_FOLDED = Outcome(State.REFUSED, "the model failed on this batch; see the craft's log")
 
 
+def full(awaited: list[str]) -> Outcome:
+    return Outcome(
+        State.REFUSED,
+        f"there is no room for more of the sums that are kept for {', '.join(awaited)};"
+        " bring those craft in reach or retire them with --stolen, and retry this call",
+    )
+
+
 @dataclass(slots=True, eq=False)
 class Submission:
     call: Call

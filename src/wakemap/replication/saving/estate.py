@@ -16,6 +16,7 @@ from wakemap.replication.recent import remember
 from wakemap.replication.saving.bequest import LAST, Item
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Held, unpacked
+from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver
 
@@ -25,9 +26,9 @@ _MOST_AT_ONCE = 64  # Only a bound on memory: a bequest that is forgotten starts
 
 
 class Estate(Part):
-    def __init__(self, shared: Shared, keeper: Keeper, heard: Heard) -> None:
+    def __init__(self, shared: Shared, keeper: Keeper, saves: Saves, heard: Heard) -> None:
         super().__init__(shared)
-        self._keeper, self._heard = keeper, heard
+        self._keeper, self._saves, self._heard = keeper, saves, heard
         self._known = -1
         """The replica's changes when it last spared a retired craft the sending of a head."""
         self._coming: dict[tuple[int, int], tuple[int, bytes]] = {}
@@ -55,6 +56,8 @@ class Estate(Part):
             if item.holders is None:
                 self._ledger.put_published(head.public())
                 self._replica.offer(head)
+            else:
+                self._saves.hurry(head.stream)
         else:
             for name, data in item.pieces:
                 cold.put(name, data)

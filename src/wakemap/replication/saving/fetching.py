@@ -22,6 +22,7 @@ from wakemap.replication.saving.pages import Pages
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import (
     craft_of,
+    fine_name,
     is_fine,
     is_link,
     is_page,
@@ -140,8 +141,14 @@ class Fetching(Part):
 
     def _lacks(self, name: bytes) -> bool:
         """No piece is given up. Nor is a fine body, while a craft has yet to hand over."""
-        may_be_lost = is_fine(name) and not self._members.yet_to_hand_over
+        may_be_lost = is_fine(name) and not (self._members.yet_to_hand_over or self._went_on(name))
         return (may_be_lost or is_page(name) or is_tip(name)) and not self._has(name)
+
+    def _went_on(self, name: bytes) -> bool:
+        """Into a later head, whose keepers may have got it after they said that they lacked it."""
+        tip, found = tip_of(name), self._replica.heads(craft_of(name))
+        later = (head for head in found if fine_name(head.tips[-1]) != name)
+        return heads.any_reflects(self._ledger.cold, later, tip)
 
     def is_lost(self, name: bytes) -> bool:
         lacking = {craft for craft, note in self._members.noted(Lacked) if name in note.names}

@@ -4,21 +4,25 @@ Each has one of its own, since another history may hold any of them. But a senso
 old feed would soon push all others off the disks. So those that follow each other are also added up
 in blocks, which outlast them. A feed's first few are in none: they may have been in doubt.
 
-No block can be split. So while another history is awaited, every single piece stays, and a feed
-takes only so many guests, but for repeats that say so by skipping.
+No block can be split, so every single piece stays while another history may be out of reach: see
+`retention`. As a craft's pieces mount, it first refuses the guests that need not be, then those
+that were in doubt or say that they are repeats, and last all batches.
 """
 
 from collections.abc import Callable, Iterator, Set
 
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
-from wakemap.replication.saving.calls import MOST_IN_FLIGHT
+from wakemap.replication.saving.calls import MOST_IN_FLIGHT, NO_ROOM, Outcome, Submission, full
 from wakemap.replication.state.cold import BLOCK, LEVELS, guest_name
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.streams import owner
 
 _MOST_FEEDS = 256  # One that is forgotten has a few more single pieces.
-_MOST_UNSURE = 4096  # Of one feed: over an hour of a sensor, and some 20 MB.
+_IN_DOUBT = 8 * MOST_IN_FLIGHT  # A boot's first guests may be calls that the last one left so.
+_MOST_GUESTS = 4096  # An hour of a sensor, and up to 20 MB.
+_MOST_REPEATS = 1 << 15
+_MOST_STAYING = _MOST_REPEATS + 4096  # Or three years of boots.
 
 
 class GuestPieces(Part):
@@ -26,19 +30,26 @@ class GuestPieces(Part):
         super().__init__(shared)
         self._first: dict[tuple[int, int], int] = {}
         """By feed, the number of its first guest in this boot."""
-        self._unsure: dict[tuple[int, int], int] = {}
-        """By feed, the guests since its craft's pieces could last be dropped."""
+        self._taken = 0
 
-    def has_room(self, call: Call) -> bool:
-        is_unsure = owner(call.stream) in self._ledger.cold.unsure
-        return not is_unsure or self._unsure.get(call[:2], 0) < _MOST_UNSURE
+    def refusal(self, batch: Submission, is_guest: bool) -> Outcome | None:
+        cold, craft = self._ledger.cold, owner(batch.call.stream)
+        is_needless = is_guest and not batch.skips and self._taken >= _IN_DOUBT
+        if cold.staying[craft] >= (_MOST_REPEATS if is_guest else _MOST_STAYING):
+            return full(self._awaited(craft))
+        return NO_ROOM if is_needless and cold.staying_guests[craft] >= _MOST_GUESTS else None
+
+    def _awaited(self, craft: int) -> list[str]:
+        """Those that have been gone longest. If none is, that craft's heads cannot be mended."""
+        members = self._members
+        absent = sorted(members.yet_to_hand_over.union(members.silent()), key=members.silent_s)
+        return [*map(members.roster.name, absent[:-4:-1] or [craft])]
 
     def keep(self, call: Call, piece: bytes) -> list[bytes]:
         """Returns the names of the new pieces."""
         cold, codec, names = self._ledger.cold, self._codec, [guest_name(call)]
         cold.put(names[0], codec.diff(b"", piece))
-        count = self._unsure.get(call[:2], 0) + 1 if owner(call.stream) in cold.unsure else 0
-        remember(self._unsure, call[:2], count, _MOST_FEEDS)
+        self._taken += 1
         remember(
             self._first, call[:2], first := self._first.get(call[:2], call.number), _MOST_FEEDS
         )

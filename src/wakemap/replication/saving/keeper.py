@@ -3,32 +3,32 @@
 1. It takes any head of any craft, and says so once its disk has that and its pieces.
 2. What stays unpublished it finishes itself: see `saves`.
 3. It lets a head go only once its disk has a published one that goes beyond it. It keeps the piece,
-   and the head as another, unless that boot has gone on.
-4. It drops no piece of a craft that has two heads, that calls the roll, or that is retired and may
-   have left batches out of reach.
+   and the head as another, unless that boot has gone on. `retention` says for how long.
 """
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from itertools import islice
 
 from msgspec import structs
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.ledger import Held, piece_of
+from wakemap.replication.saving.retention import Retention
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Missing
+from wakemap.replication.state.cold import Missing, is_page
 from wakemap.replication.state.heard import Heard
-from wakemap.replication.state.registers import RollCall, Summary
+from wakemap.replication.state.links import depth_in
+from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import owner
 
 _REVIEW_EVERY_S = 2.0
 _BEHIND_S = 30.0
 """On radios it keeps a head for so long after missing a save, which the next ones bring along."""
-_UNSURE_S = 60.0  # By then all have heard of a second head that a roll call has brought to light.
 
 
 class Keeper(Part):
@@ -38,7 +38,7 @@ class Keeper(Part):
         self.on_own_head: Callable[[Summary], None] = lambda head: None
         """Told before another craft's word puts one on this disk."""
         self._review_at = self._release_at = shared.io.now
-        self._unsure_at: dict[int, float] = {}
+        self._retention = Retention(shared)
         self._passed: tuple[int, list[tuple[Held, Summary]]] = 0, []
         """The heads that others had gone beyond, after so many changes of the replica."""
 
@@ -55,7 +55,10 @@ class Keeper(Part):
     def on_save(self, craft: int, address: str, save: wire.Append | wire.Keep) -> None:
         name, new = self._read(craft, save)
         if new:
-            self.take(new, save.pieces)
+            if (pieces := self._in_full(save.pieces)) is None:
+                self._peers.parcels.send(address, wire.Taken(*name, 0))
+                return
+            self.take(new, pieces)
         is_held = bool(new) or self._holds(name)
         if is_held and save.relay:
             self._saves.hurry(name[0])
@@ -64,13 +67,29 @@ class Keeper(Part):
         if is_held and not new and self._saves.is_published(name[0]):
             self._peers.parcels.send(address, wire.Published(*name))
 
+    def _in_full(self, pieces: wire.Pieces) -> wire.Pieces | None:
+        """With the pages that came ahead, or None if this disk lacks one."""
+        if not (ends := [name for name, data in pieces if is_page(name) and not data]):
+            return pieces
+        cold, count = self._ledger.cold, abs(depth_in(ends[-1]) - depth_in(ends[0]))
+        pages = cold.named([ends[-1], *islice(cold.earlier(ends[-1]), count)])
+        return (*pages[::-1], *pieces[len(ends) :]) if len(pages) > count else None
+
+    def on_ahead(self, address: str, ahead: wire.Ahead) -> None:
+        for name, data in ahead.pages:
+            if not is_page(name):
+                raise ValueError("a piece without its head")
+            self._ledger.cold.put(name, data)
+        taken = wire.Taken(ahead.stream, ahead.epoch, ahead.n, ahead.end)
+        self._io.when_durable(partial(self._peers.parcels.send, address, taken))
+
     def pass_on(self, craft: int, address: str, save: wire.Append | wire.Keep) -> None:
         """Relays a save that this disk cannot take."""
         name, new = self._read(craft, save)
         if self._holds(name):
             self._saves.hurry(name[0])
-        elif new:
-            self._saves.pass_on(new, save.pieces)
+        elif new and (pieces := self._in_full(save.pieces)) is not None:
+            self._saves.pass_on(new, pieces)
         else:
             self._peers.parcels.send(address, self._refusal(save)(*name))
 
@@ -104,6 +123,14 @@ class Keeper(Part):
                 self.on_own_head(new.head)
             self._ledger.hold(new := replace(new, pieces=tuple(dict(pieces))))
             self._saves.start(new, self._wait_s)
+            self._note_base(new)
+
+    def _note_base(self, new: Held) -> None:
+        """A boot's first save shows the last boot's head to be published."""
+        if (base := new.base) and base.stream != new.head.stream:
+            held = self._ledger.held.get(base.stream)
+            if held and held.head.name == base.name and self._replica.knows(base):
+                self._ledger.put_published(held.head.public())
 
     def _rebuilt(self, append: wire.Append) -> Iterator[Held]:
         """From each copy here that some of its advances lead from."""
@@ -151,7 +178,9 @@ class Keeper(Part):
             self._members.me,
         )
         changes, passed = self._passed
-        if (self._heard.kept >= changes and self._io.now >= self._release_at) or not passed:
+        are_many = len(self._ledger.held) > 3 * len({*map(owner, self._ledger.held)})
+        is_due = are_many or self._io.now >= self._release_at
+        if (self._heard.kept >= changes and is_due) or not passed:
             self._release_at = self._io.now + _BEHIND_S * self._reach.short_range
             for held, head in passed:
                 self._release(held, head)
@@ -163,21 +192,7 @@ class Keeper(Part):
                 and replica.contains(head, held.head)
             ]  # fmt: skip
             self._passed = replica.changes, passed
-        self._trim()
-
-    def _trim(self) -> None:
-        now, members, replica = self._io.now, self._members, self._replica
-        forked = (craft for craft, keys in replica.head_keys.items() if len(keys) > 1)
-        calling = members.serving(dict(members.noted(RollCall)))
-        calling += [members.me] * (self._ledger.state.call is not None)
-        retired = [*filter(members.is_unaccounted, members.roster.retired)]
-        if (accounted := members.roster.retired.difference(retired)) - self._ledger.state.accounted:
-            self._ledger.put_state(structs.replace(self._ledger.state, accounted=accounted))
-        self._unsure_at |= dict.fromkeys((*forked, *replica.missing, *calling, *retired), now)
-        self._unsure_at |= dict.fromkeys(members.yet_to_hand_over, now)
-        self._unsure_at = {c: at for c, at in self._unsure_at.items() if now - at < _UNSURE_S}
-        self._ledger.cold.unsure = {*self._unsure_at}
-        self._ledger.cold.trim(name for held in self._ledger.held.values() for name in held.pieces)
+        self._retention.tick()
 
     def _release(self, held: Held, beyond: Summary) -> None:
         stream, last = held.head.stream, held.head.counts.links[-1]

@@ -34,6 +34,15 @@ _MOST_ADVANCES = 32
 """Between two whole heads on disk. A whole is 30 times the bytes, and 3 times the work."""
 
 
+class Sweep(NamedTuple):
+    """See `retention`. These are serials of `cold`."""
+
+    cleared: int = 0
+    until: int = 0
+    heard: frozenset[int] = frozenset()
+    """Since that one."""
+
+
 class Standing(Struct, frozen=True):
     card_epoch: int = 0
     call: int | None = None
@@ -50,6 +59,7 @@ class Standing(Struct, frozen=True):
     """It was lost, and no roll call has ended since. So it has answered no read."""
     accounted: frozenset[int] = frozenset()
     """The craft since whose retirement it has heard all others."""
+    sweep: Sweep = Sweep()
 
 
 @dataclass(frozen=True, slots=True)
@@ -170,6 +180,8 @@ class Ledger:
                     head = self.held[int(stream)].head
                     if head.version == msgpack.decode(value, type=Version):
                         self.published[head.stream] = head.public()
+        self.cold.serial = max(self.cold.serial, self.state.sweep.until)
+        self.cold.clear(self.state.sweep.cleared)
         self.floors = dict(self.published)
         """The same, once it is durable."""
 

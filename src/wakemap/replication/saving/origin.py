@@ -25,14 +25,16 @@ from wakemap.replication.saving.writer import Writer, saved
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing
 from wakemap.replication.state.heard import Heard
-from wakemap.replication.state.links import FIRST_OLD_SERIAL, Call, FeedId
+from wakemap.replication.state.links import FIRST_OLD_SERIAL, Call, FeedId, Link
 from wakemap.replication.state.streams import new_stream, owner, round_of
 
 _MOMENT_S = 1.0
 _UNHEARD_ROUNDS = 1 << 10
 """A craft makes so many in months."""
+_LOST_ROUNDS = 1 << 15
+"""A lost disk may hear only of a head that is years old, or from before many such skips."""
 _LAST_SKIP = 3 << 20
-"""That takes 3,000 lost or moved disks, and leaves the rounds of a million boots."""
+"""That takes 60 lost disks and 1,000 more that are lost or moved, and leaves a million boots."""
 _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
 
 
@@ -70,7 +72,8 @@ class Origin(Part):
         is_doubted = is_own and state.call is not None
         skips = (is_doubted and not state.has_skipped) or craft in self._members.roster.retired
         if skips and above < _LAST_SKIP:
-            above += _UNHEARD_ROUNDS
+            is_lost = is_own and state.is_blank and above < _LAST_SKIP * 2 // 3
+            above += _LOST_ROUNDS if is_lost else _UNHEARD_ROUNDS
         self._rounds[craft] = above + 1
         if is_own:
             last_round = max(state.last_round, above + 1)
@@ -130,8 +133,13 @@ class Origin(Part):
                 link = heads.find(self._ledger.cold, head, call)
                 if link and link.stream not in {tip.stream for tip in head.tips}:
                     is_sure = self._ledger.is_for_good(link, call)
-                    return saved(link, call) if is_sure and self._heard.vouches(call) else None
+                    is_sure = is_sure and self._heard.vouches(call, self._is_in_ledger(link))
+                    return saved(link, call) if is_sure else None
         return None
+
+    def _is_in_ledger(self, link: Link) -> bool:
+        floor = self._ledger.floors.get(link.stream)
+        return floor is not None and link.tip in floor.tips
 
     def has_opened(self, feed: FeedId) -> bool:
         """In this process, which therefore knows all its calls."""

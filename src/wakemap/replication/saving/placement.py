@@ -27,7 +27,7 @@ class Placement(Part):
         self._keepers: tuple[int, ...] = ()
         self._chosen_at = -inf
 
-    def keepers(self) -> tuple[int, ...]:
+    def keepers(self, origin: int) -> tuple[int, ...]:
         """Up to three. Asking keeps the judgement of them current."""
         keepers, members = self._keepers, self._members
         are_well = all(self._peers.can_keep(craft) for craft in keepers)
@@ -39,15 +39,15 @@ class Placement(Part):
             self._keepers, self._chosen_at = self._choose(), self._io.now
         for craft in self._keepers:
             self._reach.watch(craft)
-        return self._keepers
+        return tuple(filter(members.admitted(origin).__contains__, self._keepers))
 
     def _choose(self) -> tuple[int, ...]:
         peers, members, reach = self._peers, self._members, self._reach
-        eligible = members.admitted
+        eligible, for_all = members.admitted(members.me), members.admitted(0)
         former = sorted(self._ledger.state.keepers) if reach.short_range else ()
         preferred = dict.fromkeys([*self._keepers, *former, *reach.nearest(), *members.ring(_RING)])
         order = [craft for craft in preferred if craft in eligible]
-        order.sort(key=reach.is_slow)
+        order.sort(key=lambda craft: (craft not in for_all, reach.is_slow(craft)))
         for is_likely in (reach.reaches, peers.up.__contains__, lambda c: not members.is_silent(c)):
             for craft in self._spread(filter(is_likely, order)):
                 reach.watch(craft)
@@ -70,21 +70,21 @@ class Placement(Part):
     def are_apart(self, holders: Iterable[int]) -> bool:
         return len({*map(self._machine, holders)}) > 1
 
-    def relays(self) -> list[int]:
+    def relays(self, origin: int) -> list[int]:
         """Craft in reach whose disks fail, if there are others that only they may reach."""
         peers, members = self._peers, self._members
         unable = sorted(filter(peers.cannot_keep, peers.up))[:KEEPERS]
-        beyond = (craft for craft in members.admitted if craft not in peers.up)
+        beyond = (craft for craft in members.admitted(origin) if craft not in peers.up)
         return unable if unable and not all(map(members.is_silent, beyond)) else []
 
     def can_save(self, origin: int) -> bool:
         """With its keepers, or through them."""
-        members, keepers = self._members, self.keepers()
+        members, keepers = self._members, self.keepers(origin)
         if self.are_enough({members.me, *keepers}, origin):
             return True
-        heard = filterfalse(members.is_silent, members.admitted)
+        heard = filterfalse(members.is_silent, members.admitted(origin))
         if not keepers:
-            relays = self.relays()
+            relays = self.relays(origin)
             return bool(relays) and self.are_enough({members.me, *heard} - {*relays}, origin)
         return self.are_enough({members.me, *keepers, *heard}, origin)
 

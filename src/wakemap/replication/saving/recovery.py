@@ -74,10 +74,10 @@ class Recovery(Part):
         return self._inquired and not waits
 
     def may_lack_calls_of(self, craft: int) -> bool:
-        """That were saved out of reach."""
-        return (
-            not self.ready or self._members.is_unaccounted(craft) or craft in self._replica.missing
-        )
+        """That were saved out of reach, or that only its own disk has."""
+        members = self._members
+        is_retiring = members.is_unaccounted(craft) or craft in members.yet_to_hand_over
+        return not self.ready or is_retiring or craft in self._replica.missing
 
     def on_pulled(self, extent: wire.Extent, asked_at: float) -> None:
         if self._pulled_at < inf or extent == wire.Extent.NEARLY_ALL:

@@ -3,15 +3,18 @@
 A *tail* is a head on this disk that is not known to be published. Whoever holds one finishes it:
 the craft that made it at once, and a keeper when it is asked to relay, or has waited in vain. It is
 sent unchanged, to any keepers in reach. A try that fails is repeated later, and never sooner.
+A mend can have more new pages than a message takes. Those go ahead of it, a share at a time.
 
 A keeper whose disk fails still passes a tail on, and does not count itself. Where the fleet has
 several machines, each keeper's disk names holders on two, so that it can finish the save anywhere.
 """
 
 import dataclasses
+from bisect import bisect
 from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import accumulate
 from math import inf
 
 from msgspec.structs import replace
@@ -21,6 +24,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.ledger import Held, packed
 from wakemap.replication.saving.placement import Placement
+from wakemap.replication.state.cold import is_page
 from wakemap.replication.state.registers import RollCall, Summary
 from wakemap.replication.state.replica import LOGGED_STEPS
 from wakemap.replication.state.streams import owner
@@ -34,6 +38,8 @@ _TRIES_WITH_ONE = 2, 5  # The second on radios, where another keeper needs a lon
 _TRIES_WITHOUT_SPARES = 5
 _SPARE_S = 30.0  # Between long messages to a keeper that keeps falling behind.
 _GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
+
+_PAGES_BYTES = 256_000, 4_000  # Of one message. The second on radios.
 
 
 @dataclass(slots=True)
@@ -51,6 +57,8 @@ class _Tail:
     tries: int = 0
     asked: dict[int, str | None] = field(default_factory=dict)
     """Each keeper, and at which address."""
+    taken: Counter[int] = field(default_factory=Counter)
+    """By keeper: so many of the pages are on its disk."""
     is_published: bool = False
     """It is known to be, and only waits for gossip."""
 
@@ -132,7 +140,7 @@ class Saves(Part):
             return
         if not tail.tries and now < tail.heeds_until and self._is_delayed(origin):
             return
-        keepers = {*self._placement.keepers()}
+        keepers = {*self._placement.keepers(origin)}
         if not (tail.tries and self._needs_relay(tail)):  # Else one may have lost it since.
             keepers -= tail.holders
         if tail.held.holders and tail.tries < _TRIES_WITH_ONE[self._reach.short_range]:
@@ -142,7 +150,7 @@ class Saves(Part):
                 k for k in keepers if self._placement.are_apart({*tail.holders, k})
             } or keepers
         if self._needs_relay(tail):
-            keepers.update(self._placement.relays())
+            keepers.update(self._placement.relays(origin))
         if now < tail.due_at:
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
@@ -181,8 +189,8 @@ class Saves(Part):
         return {*ranked[:1]} or keepers
 
     def _needs_relay(self, tail: _Tail) -> bool:
-        in_reach = {*tail.holders, *self._placement.keepers()}
-        return not self._placement.are_enough(in_reach, owner(tail.held.head.key))
+        in_reach = {*tail.holders, *self._placement.keepers(origin := owner(tail.held.head.key))}
+        return not self._placement.are_enough(in_reach, origin)
 
     def _ask(self, tail: _Tail, keeper: int) -> None:
         """One long message at a time. Else a keeper that is behind would get one with each save.
@@ -221,7 +229,7 @@ class Saves(Part):
             acknowledged = self._acknowledged.get((stream, craft))
             return not self._misfits[stream, craft] and bool(self._missed(held, acknowledged))
 
-        following = {*tail.holders, *filter(follows, self._placement.keepers())}
+        following = {*tail.holders, *filter(follows, self._placement.keepers(owner(stream)))}
         return keeper not in following and self._placement.are_enough(following, owner(stream))
 
     def _on_answered(self, keeper: int, stream: int) -> None:
@@ -232,6 +240,12 @@ class Saves(Part):
         held, codec = tail.held, self._codec
         head, key = held.head, (held.head.stream, keeper)
         pieces, me = tail.pieces or self._ledger.cold.named(held.pieces), self._members.me
+        pages = [piece for piece in pieces if is_page(piece[0])]
+        if ahead := self._ahead(pages[tail.taken[keeper] :], keeper):
+            return wire.Ahead(*head.name, tail.taken[keeper] + len(ahead), ahead)
+        if taken := dict(pages[: tail.taken[keeper]]):
+            others = (piece for piece in pieces if piece[0] not in taken)
+            pieces = (min(taken), b""), (max(taken), b""), *others
         holders = held.holders if self._placement.are_apart((me, keeper)) else tail.holders
         rest = tuple(sorted(holders - {me})), self._needs_relay(tail), me in tail.holders
         missed, misfits = self._missed(held, self._acknowledged.get(key)), self._misfits[key]
@@ -246,6 +260,18 @@ class Saves(Part):
             afresh = replace(held.advances[-1], fine=fine, piece=piece, afresh=True)
             return wire.Append(*head.name, [afresh], pieces, *rest)
         return wire.Keep(codec.whole(head), piece, pieces, *rest)
+
+    def _ahead(self, pages: list[tuple[bytes, bytes]], keeper: int) -> wire.Pieces:
+        """The first share of these, unless they all fit the save itself."""
+        most = _PAGES_BYTES[not self._peers.is_linked(keeper)]
+        count = 1 + bisect([*accumulate(len(data) for _, data in pages)], most)
+        return tuple(pages[:count]) if count < len(pages) else ()
+
+    def on_taken(self, craft: int, taken: wire.Taken) -> None:
+        if (tail := self._current(taken)) and not 0 < taken.end <= tail.taken[craft]:
+            tail.taken[craft] = taken.end
+            self._on_answered(craft, taken.stream)
+            self._ask(tail, craft)
 
     def _missed(self, held: Held, acknowledged: int | None) -> list[wire.Advance]:
         """Nothing if they do not reach back so far. A new keeper may well have all but the last."""
@@ -296,7 +322,9 @@ class Saves(Part):
         else:
             self._offer(held)
 
-    def _current(self, reply: wire.Kept | wire.NeedWhole | wire.Published) -> _Tail | None:
+    def _current(
+        self, reply: wire.Kept | wire.NeedWhole | wire.Published | wire.Taken
+    ) -> _Tail | None:
         tail = self.tails.get(reply.stream)
         return tail if tail and tail.held.head.version == (reply.epoch, reply.n) else None
 

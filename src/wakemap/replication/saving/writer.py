@@ -17,6 +17,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import filterfalse
+from math import inf
 
 from msgspec.structs import replace
 
@@ -44,6 +45,7 @@ _TURN_S = 2.0  # For which a call waits for the one before it.
 _GUESTS_TURN_S = 0.5  # That one may be in a history that is out of reach.
 _MOST_UNFINISHED = 512  # A month of boots, and 7 kB of a head.
 _HEAVIEST_LINK = 288  # Some 280 feeds, or a thousand guests in a row.
+_MOST_PIECES_ON_AIR = 8
 _DOUBTS = calls.UNLISTED, calls.PENDING, calls.UNKNOWN, calls.ENDED
 """Of what several heads say about a call, the first holds."""
 
@@ -87,6 +89,8 @@ class Writer(Part):
         """The last save under the name `_stream`."""
         self._round: _Round | None = None
         self._guests = GuestPieces(shared)
+        self._room_on_air, self._began_at = 1, -inf
+        """For the pieces of one save. It doubles for as long as saves follow each other briskly."""
         self._queue: list[Submission] = []
         self._awaiting: list[Submission] = []
         """Those that some head here has."""
@@ -117,8 +121,8 @@ class Writer(Part):
             batch.done(self._move_on)  # Not folded: an earlier release may yet call it absent.
         elif self._has_outstayed(batch):
             batch.done(calls.OUTSTAYED)
-        elif not (batch.skips or self._guests.has_room(batch.call)):
-            batch.done(calls.NO_ROOM)
+        elif refusal := self._guests.refusal(batch, batch.call.stream != self._stream):
+            batch.done(refusal)
         elif self._io.disk_is_slow:
             batch.done(calls.SLOW_DISK)
         else:
@@ -269,6 +273,8 @@ class Writer(Part):
         self._mend(self._craft)
         if self._saves.is_busy(self._craft) or not self._placement.can_save(self._craft):
             return False
+        is_brisk = self._io.now - self._began_at < self._reach.patience_s / 2
+        self._room_on_air = min(2 * self._room_on_air, _MOST_PIECES_ON_AIR) if is_brisk else 1
         base = self._base()
         piece = base.piece if base.head.stream == self._stream else b""
         self._round = _Round(base, base.head, piece or b"")
@@ -285,9 +291,14 @@ class Writer(Part):
             stream, serial, number = batch.call
             is_late = stream not in self.opened and self._io.now - batch.since > _GUESTS_TURN_S
             is_first = number == 1 or batch.skips
-            if is_late or is_first or self._is_held(Call(stream, serial, number - 1)):
+            is_in_turn = is_late or is_first or self._is_held(Call(stream, serial, number - 1))
+            if is_in_turn and (stream == self._stream or self._takes_guests(round_)):
                 return batch
         return None
+
+    def _takes_guests(self, round_: _Round) -> bool:
+        """On a radio their pieces are most of a save, and all fresh batches wait behind that."""
+        return not self._reach.short_range or len(round_.pieces) < self._room_on_air
 
     def _sharer(self, head: Summary, call: Call) -> Call | None:
         """On radios, a feed's waiting calls share one step, which ends at the next landmark."""
@@ -369,6 +380,7 @@ class Writer(Part):
         )
         self._ledger.hold(held)
         self._saves.start(held)
+        self._began_at = self._io.now
 
     def answer(self) -> None:
         """Those whose save is over."""

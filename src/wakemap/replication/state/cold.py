@@ -6,14 +6,16 @@
     tip     any head that has some tip. It comes by gossip, and is not stored here
     fine    the fine body of such a head, which comes by settling
 
-A craft keeps the pages that `saving.pages` says, and the newest pieces that it has made or been
-given. `saving.fetching` finds the rest.
+A craft keeps the pages that `saving.pages` says, the pieces that `saving.retention` says, and the
+newest others that it has made or been given. `saving.fetching` finds the rest.
 """
 
 from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import lru_cache
+from itertools import filterfalse
+from math import inf
 
 from msgspec import msgpack
 
@@ -33,6 +35,8 @@ from wakemap.replication.state.links import (
 from wakemap.replication.state.streams import owner, round_of
 
 MOST_PIECES = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
+MOST_AWAITED = 4096
+"""Of the pieces of boots: a month. That takes a craft that is gone, and not retired."""
 _MOST_SHARES = 16  # Of the room for single guests. With more feeds, the oldest get none.
 BLOCK, LEVELS = 8, 6
 """So many blocks of guests make the next, up to three days of them."""
@@ -100,6 +104,10 @@ def is_page(name: bytes) -> bool:
     return name.startswith(b"p")
 
 
+def _is_guest(name: bytes) -> bool:
+    return name.startswith(b"g")
+
+
 class Missing(Exception):
     """A page is not at hand."""
 
@@ -128,7 +136,13 @@ class Cold:
         """The pieces that retired craft have handed over. They take no room from the others."""
         self.unsure: set[int] = set()
         """The craft that are known to have another history, or may well have one out of reach."""
-        self._trimmed = 0, set[int]()
+        self._awaited = {name: serial for serial, name, _ in found if not is_page(name)}
+        """The oldest first."""
+        self.staying = Counter[int]()
+        self.staying_guests = Counter[int]()
+        """By craft, how many pieces are awaited or unsure; and how many of those are guests'."""
+        self._count_staying()
+        self._trimmed: object = None
 
     def __contains__(self, name: bytes) -> bool:
         return name in self.items or name in self.links
@@ -147,6 +161,24 @@ class Cold:
         serial = 0 if is_spare and is_page(name) else self.serial
         (self.spare.discard if serial else self.spare.add)(name)
         self._io.write(_RECORD + name.hex(), serial.to_bytes(6) + data)
+        if not is_page(name):
+            self._awaited[name] = serial
+            self.staying[craft_of(name)] += 1
+            self.staying_guests[craft_of(name)] += _is_guest(name)
+
+    def clear(self, serial: int) -> None:
+        """The pieces up to that one are awaited no longer."""
+        if next(iter(self._awaited.values()), inf) <= serial:
+            self._awaited = {name: its for name, its in self._awaited.items() if its > serial}
+            self._count_staying()
+
+    def _stays(self, name: bytes) -> bool:
+        return name in self._awaited or craft_of(name) in self.unsure
+
+    def _count_staying(self) -> None:
+        names = [name for name in self.items if not is_page(name) and self._stays(name)]
+        self.staying = Counter(map(craft_of, names))
+        self.staying_guests = Counter(map(craft_of, filter(_is_guest, names)))
 
     def keep(self, names: Iterable[bytes]) -> None:
         """They are spare no longer."""
@@ -198,12 +230,15 @@ class Cold:
 
         Of the rest, the oldest of the craft that has most go, so that it pushes out no other's.
         """
-        if self._trimmed == (self.serial, self.unsure):
+        if self._trimmed == (self.serial, len(self._awaited), self.unsure):
             return
+        own = (name for name in self._awaited if not (_is_guest(name) or name in self.inherited))
+        if len(of_boots := [*own]) > MOST_AWAITED:
+            self.clear(self._awaited[of_boots[-MOST_AWAITED - 1]])
         staying = self.inherited.union(latest)
         loose = (name for name in self.items if not (is_page(name) or name in staying))
         pieces, in_blocks = list[bytes](), defaultdict[bytes, list[bytes]](list)
-        for name in (name for name in loose if craft_of(name) not in self.unsure):
+        for name in filterfalse(self._stays, loose):
             has_block = any(map(self.items.__contains__, _blocks_around(name)))
             (in_blocks[name[8:]] if has_block else pieces).append(name)
         self._trim_guests([*in_blocks.values()])
@@ -212,7 +247,8 @@ class Cold:
             counts[craft := counts.most_common(1)[0][0]] -= 1
             oldest = next(place for place, name in enumerate(pieces) if craft_of(name) == craft)
             self.drop(pieces.pop(oldest))
-        self._trimmed = self.serial, {*self.unsure}
+        self._count_staying()
+        self._trimmed = self.serial, len(self._awaited), {*self.unsure}
 
     def _trim_guests(self, feeds: list[list[bytes]]) -> None:
         """Those that a block has. A feed's first ones stay, since repeats come first, and so do

@@ -88,12 +88,12 @@ class Heard:
         self._flush_if_needed()
         return self.kept >= changes
 
-    def vouches(self, call: Call) -> bool:
+    def vouches(self, call: Call, is_in_ledger: bool = False) -> bool:
         """Whether a boot from this disk would count a call that reads now count."""
         changes = self._vouched.get(call, self._replica.changes)
         remember(self._vouched, call, changes, _MOST_VOUCHED)
         self.vouched = max(self.vouched, changes)
-        return self.keep(changes)
+        return is_in_ledger or self.keep(changes)
 
     @property
     def needs_checkpoint(self) -> bool:

@@ -224,15 +224,21 @@ class Replica:
         return found or (None if craft in self.missing else found)
 
     def _reflects(self, among: Iterable[Summary], tip: Tip) -> bool | None:
+        if (lacked := self._pages_for(among, tip)) is None:
+            return True
+        self.cold.looked_for |= dict.fromkeys(lacked, self._io.now)
+        return False if self.lost.issuperset(lacked) else None
+
+    def _pages_for(self, among: Iterable[Summary], tip: Tip) -> list[bytes] | None:
+        """Those that might show one of these heads to reflect it. None if one is known to."""
         lacked = []
         for head in among:
             try:
                 if heads.reflects(self.cold, head, tip):
-                    return True
+                    return None
             except Missing as missing:
                 lacked.append(missing.name)
-        self.cold.looked_for |= dict.fromkeys(lacked, self._io.now)
-        return False if self.lost.issuperset(lacked) else None
+        return lacked
 
     def offer(self, register: Register) -> None:
         """Takes a published register if it has anything new."""
@@ -380,10 +386,10 @@ class Replica:
     def _await_beside(self, craft: int, result: Sorted) -> None:
         found = result.placed if result.missing else result.placed + result.aside
         tips = (tip for head in result.placed for tip in head.chain.beside)
-        absent = {tip_name(tip) for tip in tips if not heads.any_reflects(self.cold, found, tip)}
-        if absent := absent - self.lost:
-            self.missing[craft] = result.missing | absent
-            self.withheld.add(craft)
+        for tip in (tip for tip in tips if tip_name(tip) not in self.lost):
+            if (pages := self._pages_for(found, tip)) is not None:
+                self.missing.setdefault(craft, set()).update({tip_name(tip), *pages} - self.lost)
+                self.withheld.add(craft)
 
     def _note_dropped(self, head: Summary) -> None:
         version = max((head.epoch, head.mark), self._dropped.get(head.key, _NO_VERSION))
