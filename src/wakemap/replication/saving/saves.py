@@ -39,7 +39,7 @@ _TRIES_WITHOUT_SPARES = 5
 _SPARE_S = 30.0  # Between long messages to a keeper that keeps falling behind.
 _GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
 
-_PAGES_BYTES = 256_000, 4_000  # Of one message. The second on radios.
+_PAGES_BYTES = 16_000, 256_000  # Of the first share, and of any.
 
 
 @dataclass(slots=True)
@@ -241,7 +241,7 @@ class Saves(Part):
         head, key = held.head, (held.head.stream, keeper)
         pieces, me = tail.pieces or self._ledger.cold.named(held.pieces), self._members.me
         pages = [piece for piece in pieces if is_page(piece[0])]
-        if ahead := self._ahead(pages[tail.taken[keeper] :], keeper):
+        if ahead := self._ahead(pages, min(tail.taken[keeper], len(pages))):
             return wire.Ahead(*head.name, tail.taken[keeper] + len(ahead), ahead)
         if taken := dict(pages[: tail.taken[keeper]]):
             others = (piece for piece in pieces if piece[0] not in taken)
@@ -261,11 +261,12 @@ class Saves(Part):
             return wire.Append(*head.name, [afresh], pieces, *rest)
         return wire.Keep(codec.whole(head), piece, pieces, *rest)
 
-    def _ahead(self, pages: list[tuple[bytes, bytes]], keeper: int) -> wire.Pieces:
-        """The first share of these, unless they all fit the save itself."""
-        most = _PAGES_BYTES[not self._peers.is_linked(keeper)]
-        count = 1 + bisect([*accumulate(len(data) for _, data in pages)], most)
-        return tuple(pages[:count]) if count < len(pages) else ()
+    def _ahead(self, pages: list[tuple[bytes, bytes]], taken: int) -> wire.Pieces:
+        """The next share, unless the rest fit the save. Shares grow, since batches wait."""
+        ends = [0, *accumulate(len(data) for _, data in pages)]
+        share = min(max(3 * ends[taken], _PAGES_BYTES[0]), _PAGES_BYTES[1])
+        end = bisect(ends, ends[taken] + share)
+        return tuple(pages[taken:end]) if end < len(pages) else ()
 
     def on_taken(self, craft: int, taken: wire.Taken) -> None:
         if (tail := self._current(taken)) and not 0 < taken.end <= tail.taken[craft]:
