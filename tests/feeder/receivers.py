@@ -97,7 +97,7 @@ class Totals:
         self.seconds, self.watched_s, self.rows = Counter(), Counter(), 0
 
     def add(self, span):
-        self.watched_s.update(dict.fromkeys(span.squares, span.until_s - span.from_s))
+        self.watched_s.update(dict.fromkeys(span.squares, span.seconds))
         self.rows += len(span.rows)
         moving = span.rows[np.hypot(span.rows.vx, span.rows.vy) > 0.52]
         for square, seconds in zip(squares_of(moving).tolist(), moving.seconds, strict=True):

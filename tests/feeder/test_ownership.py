@@ -108,6 +108,22 @@ def test_the_reports_of_a_lane_that_its_owner_no_longer_hears_are_sent(lane, way
     assert len(missing) < 0.05 * len(lost) and missing.max(initial=0) < 460
 
 
+@pytest.mark.parametrize("neighbours", [1, pytest.param(8, marks=pytest.mark.long)])
+def test_a_lane_keeps_its_vessels_while_its_owner_goes_deaf_to_it(neighbours):
+    lane = squares_of(ROWS[ROWS.track // 10_000 % 10 == 0])
+
+    def half_deaf(rows):
+        return ~(np.isin(squares_of(rows), lane) & (rows.t > 400))
+
+    totals = Totals()
+    for spans in together([half_deaf] + [everything] * neighbours, lambda k, s: k and s < 200):
+        for span in (span for span in spans if 380 < span.until_s <= 525):
+            totals.add(span)
+    reports = np.isin(squares_of(ROWS), lane) & (ROWS.t >= 380) & (ROWS.t < 525)
+    found = sum(count for square, count in totals.vessels().items() if square in lane)
+    assert found == pytest.approx(reports.sum() * 10 / 145, rel=0.05)
+
+
 def test_a_partition_doubles_the_rows_and_not_the_vessels():
     sent = together([everything] * 2, apart=True)
     assert sum(len(times(spans)) for spans in sent) == 2 * len(ROWS)

@@ -14,10 +14,12 @@ feed follows these rules by what it knows of the others, and a partition needs n
 4. On taking a square, it sends what it has kept of it. It takes one for which nobody vouches.
 5. An owner that it relieves may still vouch for the time before. Squares are taken when they have
    vessels, so to send that time again would give busy times too much weight.
+6. If that one only assumed the square, it has stated the time without its reports. So these go with
+   no time, and only once any rival for the square has shown itself, since two would double them.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from hashlib import blake2b
 from typing import NamedTuple
@@ -100,12 +102,15 @@ class Ownership:
             self._leave_to(owner, owner.stated_s - VOUCHES_S)
         due_s, sent = now_s - VOUCHES_S - SILENT_S - _NEWS_S - self._wait_s, []
         for span in sorted(self.kept, key=lambda span: span.until_s):
+            unheard = self._unheard(span, living)
+            if settled := {its for its in unheard if self._relieved[its][2] + _HELD_S <= now_s}:
+                sent.append(replace(span.split_off(settled), seconds=0))
             mine = (span.squares & self.owned.keys()) - self._before_relief(span, living)
             if span.until_s < due_s:
                 for square in span.squares & grades.keys():
                     self.owned[square], self._held_s[square] = grades[square], now_s + _HELD_S
                 mine = span.squares
-            if mine:
+            if mine := mine - unheard:
                 sent.append(span.split_off(mine))
         self.kept = [span for span in self.kept if span.squares]
         return sent
@@ -152,15 +157,24 @@ class Ownership:
                 self.owned[square] = grades[square]
                 self._relieved[square] = *max(had, default=(0, "")), now_s
 
-    def _before_relief(self, span: Span, owners: Sequence[Owner]) -> set[int]:
-        """Never of the newest span, since its batch tells the others what is owned."""
+    def _former(self, span: Span, owners: Sequence[Owner]) -> Iterator[tuple[int, bool]]:
+        """The squares that one of these then owned, and this feed has since taken; and whether that
+        one was deaf to its reports. Never of the newest span, since its batch tells the others what
+        is owned."""
         names = {it.name for it in owners if it.from_s <= span.from_s and span is not self.kept[-1]}
-        busy, found = set(squares_of(span.rows).tolist()), set()
+        busy = set(squares_of(span.rows).tolist())
         for square in span.squares & self._relieved.keys():
             grade, name, at_s = self._relieved[square]
-            if name in names and span.until_s < at_s and (grade >= HEARD or square not in busy):
-                found.add(square)
-        return found
+            if name in names and span.until_s < at_s:
+                yield square, grade < HEARD and square in busy
+
+    def _before_relief(self, span: Span, owners: Sequence[Owner]) -> set[int]:
+        return {square for square, was_deaf in self._former(span, owners) if not was_deaf}
+
+    def _unheard(self, span: Span, owners: Sequence[Owner]) -> set[int]:
+        return {
+            its for its, was_deaf in self._former(span, owners) if was_deaf and its in self.owned
+        }
 
     def _leave_to(self, owner: Owner, until_s: float) -> None:
         for span in self.kept:
