@@ -11,20 +11,23 @@ ANY = "*"
 
 
 def take(subject: object, *scope: str) -> socket.socket | None:
-    """None if another holds it for the same `scope`."""
+    """None if another holds it. A part of the `scope` that is `ANY` stands for every other."""
     lock = socket.socket(socket.AF_UNIX)
     with suppress(OSError):
-        lock.bind(f"\0{_prefix(subject)}{'-'.join(str(track_number(part)) for part in scope)}")
-        return lock
+        lock.bind("\0" + "-".join(_parts(subject, *scope)))
+        if len(holders(subject, *scope)) <= 1:
+            return lock
     lock.close()
     return None
 
 
-def scopes(subject: object) -> set[int]:
-    """Those of one part for which it is held, each by its `track_number`."""
+def holders(subject: object, *scope: str) -> list[str]:
+    """The last part of each one's scope, as its `track_number` or as `ANY`."""
+    parts = (r"([^-\s]+)" if it == ANY else rf"({it}|\*)" for it in _parts(subject, *scope))
     held = Path("/proc/net/unix").read_text(errors="replace")
-    return set(map(int, re.findall(rf"@{_prefix(subject)}(\d+)$", held, re.MULTILINE)))
+    return [found[-1] for found in re.findall(f"@{'-'.join(parts)}$", held, re.MULTILINE)]
 
 
-def _prefix(subject: object) -> str:
-    return f"wakemap-feed-{track_number(str(subject))}-"
+def _parts(subject: object, *scope: str) -> list[str]:
+    numbers = (part if part == ANY else str(track_number(part)) for part in (str(subject), *scope))
+    return ["wakemap-feed", *numbers]

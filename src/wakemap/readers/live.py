@@ -211,7 +211,7 @@ class LiveSource(asyncio.DatagramProtocol):
             if name in self._held and self._held[name][1] != scope:
                 self._held.pop(name)[0].close()
             if name not in self._held:
-                if not (lock := _locks.take(name, *scope)):
+                if not (lock := _locks.take(*name, *scope)):
                     return False
                 self._held[name] = self._unlock.enter_context(lock), scope
         return True
@@ -221,10 +221,10 @@ class LiveSource(asyncio.DatagramProtocol):
 
     def meet(self, fleet: str) -> frozenset[int]:
         """Returns the aliases of the feeds that met it first, and so send what both have taken."""
-        self.fleet, self.rivals, earlier = fleet, [], _locks.scopes(fleet)
+        self.fleet, self.rivals, earlier = fleet, [], _locks.holders(fleet, _locks.ANY)
         if lock := _locks.take(fleet, self._alias):
             self._unlock.enter_context(lock)
-        return frozenset(earlier)
+        return frozenset(map(int, earlier))
 
     def _has_radar(self, sender: str) -> bool:
         """Whether no other feed of this machine sends that host's targets to this fleet. One that
@@ -233,7 +233,8 @@ class LiveSource(asyncio.DatagramProtocol):
             self._radars.add(sender)
         sender *= sender in self._radars
         if not self.fleet:
-            holders = set[int]().union(*map(_locks.scopes, self._names([sender])))
+            held = (_locks.holders(*name, _locks.ANY) for name in self._names([sender]))
+            holders = {int(scope) for scopes in held for scope in scopes if scope != _locks.ANY}
             self.rivals = sorted(holders - {track_number(self._alias)})
         return self._alone((self._key, sender)) and self._alone([sender], self.fleet or self._alias)
 
