@@ -9,24 +9,33 @@ import pytest
 from admin.test_discarding import copy_while_off, generation_at, lanes
 from admin.test_fleet_life import run, save_lane
 from calls import Caller, eventually, rows
+from open_bugs import known, require
 
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls
 
 
-@pytest.mark.long
-def test_a_restored_craft_keeps_new_rows_when_a_spare_brings_its_discard(make_fleet, tmp_path):
+def restored_from_before_a_discard(make_fleet, copy):
     fleet = make_fleet(3)
-    craft = Caller(fleet.running, 0)
-    copy_while_off(fleet, fleet.folder, tmp_path)
-    assert run("discard", fleet.folder, "craft-000").exit_code == 0
-    copy_while_off(fleet, tmp_path, fleet.folder)
-    save_lane(craft, 9000.0)
+    copy_while_off(fleet, fleet.folder, copy)
+    require(run("discard", fleet.folder, "craft-000").exit_code == 0)
+    copy_while_off(fleet, copy, fleet.folder)
+    return fleet, Caller(fleet.running, 0)
+
+
+def other_once_it_returns(fleet, craft):
     authority = Authority(fleet.folder)
     Calls(authority).ask([craft.api], roster=authority.signed_roster())  # As gossip would.
     found = craft.get("/v1/patterns?period=all", craft.save(rows(5))["token"])[1]
-    assert found["measurements"] == 1005
-    assert found["other"] < 100
+    require(found["measurements"] == 1005)
+    return found["other"]
+
+
+@pytest.mark.long
+def test_a_restored_craft_keeps_new_rows_when_a_spare_brings_its_discard(make_fleet, tmp_path):
+    fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
+    save_lane(craft, 9000.0)
+    assert other_once_it_returns(fleet, craft) < 100
 
 
 @pytest.mark.long
@@ -158,3 +167,23 @@ def test_a_spare_brings_the_discard_with_rows_that_followed_it_and_all_later_one
         fleet.start(each)
     eventually(lambda: lanes(spare, 3000, 9000, 15000, 21000) == [False, True, True, True], 60)
     assert spare.status()["measurements"] == 4000
+
+
+@pytest.mark.long
+@known("only the disk that saved them knows that they are later")
+def test_later_rows_stay_though_their_disk_is_lost_before_gossip_brings_it(make_fleet, tmp_path):
+    fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
+    save_lane(craft, 9000.0)
+    fleet.kill(0)
+    shutil.rmtree(fleet.running.craft[0].data)
+    fleet.start(0)
+    craft.status()
+    assert other_once_it_returns(fleet, craft) < 100
+
+
+@pytest.mark.long
+@known("they are in one piece with the later rows")
+def test_an_old_backlog_goes_though_it_was_saved_before_the_discard_returned(make_fleet, tmp_path):
+    fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
+    save_lane(craft, 3000.0, age_s=[3600] * 200)
+    assert other_once_it_returns(fleet, craft) >= 1000
