@@ -8,15 +8,15 @@ groups:
         for: 30m
         annotations: {summary: "{{ $labels.instance }} does not answer. Start it, or retire it and drop it from the targets."}
       - alert: CraftAnswersNoReads
-        expr: wakemap_ready == 0
+        expr: wakemap_ready == 0 unless on (instance) wakemap_retired == 1
         for: 5m
         annotations: {summary: "`wakemap status` says what {{ $labels.instance }} waits for."}
       - alert: CraftBehind
-        expr: wakemap_batches < scalar(max(wakemap_batches offset 2m))
+        expr: wakemap_batches < scalar(max(wakemap_batches offset 2m)) unless on (instance) wakemap_retired == 1
         for: 2m
         annotations: {summary: "{{ $labels.instance }} is cut off, or its radio is full."}
       - alert: CraftOutOfReach
-        expr: max(wakemap_unreachable_craft) > 0
+        expr: max(wakemap_unreachable_craft unless on (instance) wakemap_retired == 1) > 0
         for: 5m
         annotations: {summary: "The fleet is split, or a craft is off. `wakemap status` names them."}
       - alert: LinkLossy
@@ -24,10 +24,10 @@ groups:
         for: 5m
         annotations: {summary: "{{ $labels.instance }} loses most packets. Check its antenna."}
       - alert: SensorSilent
-        expr: wakemap_sensor_silent_seconds > 900
+        expr: wakemap_sensor_silent_seconds > 900 unless on (instance) (wakemap_sensor_state{state="none"} == 1 or wakemap_retired == 1)
         annotations: {summary: "{{ $labels.instance }} hears no vessel. Unless SensorDead fires too, its water is empty or its antenna broken."}
       - alert: SensorDead
-        expr: wakemap_sensor_state{state="silent"} == 1
+        expr: wakemap_sensor_state{state="silent"} == 1 unless on (instance) wakemap_retired == 1
         for: 5m
         annotations: {summary: "{{ $labels.instance }} gets nothing from its sensors, so it watches no water."}
       - alert: FeedBacklog
@@ -45,6 +45,6 @@ groups:
         for: 15m
         annotations: {summary: "The log of {{ $labels.instance }} says who sends them, and why."}
       - alert: MixedReleases
-        expr: count(count by (version) (wakemap_release_info)) > 1
+        expr: count(count by (version) (wakemap_release_info unless on (instance) wakemap_retired == 1)) > 1
         for: 1h
         annotations: {summary: "An upgrade is unfinished. The releases may not talk to each other."}

@@ -105,7 +105,6 @@ def test_every_alert_has_a_case():
 
 @pytest.mark.parametrize(("series", "firing"), CASES.values(), ids=CASES)
 def test_which_alerts_fire_within_an_hour(tmp_path, series, firing):
-    need("promtool")
     sound = {
         "wakemap_batches": "1000+180x60",
         "up": "1+0x60",
@@ -119,12 +118,18 @@ def test_which_alerts_fire_within_an_hour(tmp_path, series, firing):
             labels = f'job="wakemap",instance="{half}"' + f',version="{half}"' * ("info" in name)
             labels += ',state="silent"' * name.endswith("_state")
             inputs.append({"series": f"{name}{{{labels}}}", "values": its})
+    assert_firing(tmp_path, inputs, firing)
+
+
+def assert_firing(tmp_path, inputs, firing, unjudged=()):
+    need("promtool")
+    alerts = 'ALERTS{{alertstate="firing",alertname!~"{}"}}'.format("|".join(unjudged))
     fired = {
-        "expr": 'group by (alertname) (count_over_time(ALERTS{alertstate="firing"}[1h]))',
+        "expr": f"group by (alertname) (count_over_time({alerts}[1h]))",
         "eval_time": "1h",
         "exp_samples": [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in firing],
     }
-    case = {"interval": "1m", "input_series": inputs, "promql_expr_test": [fired]}
+    case = {"interval": "1m", "input_series": [*inputs], "promql_expr_test": [fired]}
     path = tmp_path / "case.yml"
     path.write_text(json.dumps({"rule_files": [str(DEPLOY / "alerts.yml")], "tests": [case]}))
     subprocess.run(["promtool", "test", "rules", path], check=True)

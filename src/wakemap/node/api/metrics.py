@@ -142,6 +142,7 @@ class Metrics(Collector):
         disk_lags = driver.disk_fails and driver.kept < craft.changes
         for name, meaning, value in (
             ("ready", "1 while the craft answers reads", craft.ready and not disk_lags),
+            ("retired", "1 once the craft knows that it is retired", craft.retired),
             (
                 "sensor_silent_seconds",
                 "Since it heard a vessel, saved a row or started",
