@@ -14,6 +14,8 @@ from wakemap.lab.launcher import LocalFleet  # noqa: E402
 from wakemap.lab.network import PrivateNetwork  # noqa: E402
 
 CASES_IN_A_GROUP = 20
+MAY_SKIP_IN_CI = "are not here", "set WAKEMAP_STARVED"
+"""For lack of data from outside the project, and the one test that needs the machine to itself."""
 
 
 def pytest_configure(config):
@@ -43,6 +45,17 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.xdist_group(f"{file}.{part}"))
         elif not FULL:
             item.add_marker(pytest.mark.skip(reason="long; set CI=true"))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    """With CI=true, a test that lacks a tool or a right fails."""
+    report = yield
+    if FULL and report.skipped and not hasattr(report, "wasxfail"):
+        reason = report.longrepr[2]
+        if not reason.endswith(MAY_SKIP_IN_CI):
+            report.outcome, report.longrepr = "failed", reason
+    return report
 
 
 @pytest.hookimpl(wrapper=True)

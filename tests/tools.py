@@ -4,11 +4,10 @@ import os
 import shutil
 
 import pytest
-from sizes import FULL
 
 
 def lack(what):
-    (pytest.fail if FULL else pytest.skip)(f"needs {what}")
+    pytest.skip(f"needs {what}")
 
 
 def need(*programs):
