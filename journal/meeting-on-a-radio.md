@@ -21,7 +21,17 @@ and keys dealt out by the authority would need new bundles. Marks need no forwar
 ## Recordings
 
 Without clocks, only an answer shows that a sender runs. So a boot counts once it has echoed the counter of a recent frame (`links/meetings.py`). Echoes and the certificate ride in frames that go anyway,
-so a crowd sends no more packets, and the first frame or two of a stranger are dropped. A craft pays 6 bytes for each neighbour and 98 for all, for each try.
+so a crowd sends no more packets, and the first frame or two of a stranger are dropped.
+
+At first each pair echoed each other, and exchanged certificates at once. On paper that cost half a beat. Real cores on the colliding channel, with 10% more loss, showed far more.
+Now an echo of *any* frame that has counted is proof, so one echo serves all in range, and certificates go only with a pair's first save and its acknowledgement.
+These are the seconds until all craft of a new fleet are ready, for three seeds, and the bytes that each has sent when all have all cards. Nobody saves in these runs.
+
+| | 36 in one range, 64 kbit/s | 36 on a grid, 64 kbit/s | 100 on a grid, 300 kbit/s |
+|---|---|---|---|
+| No meetings | 26 to 29 s, 2.7 kB | 31 to 42 s, 2.6 kB | 11 to 12 s, 3.4 kB |
+| Each pair | 33 to 40 s, 4.2 kB | 40 to 49 s, 4.4 kB | 15 to 18 s, 6.0 kB |
+| **Any echo, and certificates on demand** | 28 to 36 s, 3.0 kB | 31 to 42 s, 3.0 kB | 12 to 13 s, 3.9 kB |
 
 The other design passed a stranger's steps on, and withheld only its presence, since steps stay true. It would have kept links that have only ever worked one way. But it needed a second path through the core,
 and such a link can repair nothing, and already counted as down. A link that stops working in one direction goes on as before.
@@ -48,10 +58,11 @@ Real craft, in the tester's scripts, one run each on a busy machine:
 | A young line of six, at 1% | 3 s | 43 to 61 s | 15 s | Four frames' worth of keys and rosters may run ahead of the even pace, though never of the account |
 | A hand-over of 55 kB, at 2.8% | 14 to 18 s | 51 to 55 s | 9 s | A receipt echoes its letter, which proves the radio's lead as a frame's echo does |
 
+Five craft at `--duty 0.1` agreed 8, 9, 11, 16 and 17 s after a retirement, where they had taken 21 to 57 s, and once over 70.
 Release 0.7.0 took 3 s on the young line because it sent empty frames far beyond the duty's pace. Once its account was spent, it did not finish at all.
 
 Running ahead is dangerous behind a radio that holds packets back: each question would put another roster into its queue. So a question names the frame that drew it, and what was sent after that frame does not go again.
 
 ## Not run
 
-No fleet of 300 has run with these rules. The simulation has the marks, but not the greetings, so it does not show the half beat that they add to a power cut.
+No fleet of 300 has run with these rules. The simulation has the marks, but not the greetings, so it does not show what they add to a power cut.

@@ -34,7 +34,7 @@ All craft seal their frames under one *fleet key*. Every packet is a broadcast.
 
 A nonce that repeats shows only whether two packets are the same.
 
-A boot's frames count once it has echoed one of the reader's last 1,024 frames, and until it has been silent for ten minutes. It shows its certificate then too.
+A boot's frames count once it has echoed one of the reader's last 1,024 frames, or one that has just counted there, and until it has been silent for ten minutes. Certificates go with a pair's first save.
 An acknowledgement of a save is six bytes of a keyed hash, under a secret of the two certificates. See [Meeting on a radio](../meeting-on-a-radio.md).
 
 ### The fleet key

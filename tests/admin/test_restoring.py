@@ -57,7 +57,7 @@ def test_a_folder_from_before_every_kind_of_change_catches_up_from_the_fleet(
     for name in ("operator.key", "sensor.key", "ca.pem", "browser.pem"):
         assert (backup / name).read_bytes() == (fleet.folder / name).read_bytes()
     assert Running.load(backup).craft[-1].api == "https://127.9.9.9:7400"
-    assert not (backup / "data/tender").exists()
+    assert not any((backup / "data/tender").iterdir())
 
     run("add", backup, "--name", "launch")
     run("retire", backup, "tender")

@@ -320,6 +320,7 @@ def test_a_folder_restored_elsewhere_has_its_own_ca_and_vouches_for_craft_added_
     assert Running.load(restored.folder).ca == str(restored.ca)
     first.provision(added := first.add(None, "d"))
     restored.catch_up([first.signed_roster()])
+    assert os.listdir(restored.data_folder(added)) == []  # The guide's steps pack it.
     assert der(first.bundle_folder(added) / "api.pem") in in_java_store(restored.folder)
 
 

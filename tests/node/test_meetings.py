@@ -20,6 +20,8 @@ def name(end):
 
 
 def mark(end, other):
+    end.group.attest(name(other), b"")
+    end.air.meet()
     return end.group.attest(name(other), b"a save")
 
 
@@ -60,23 +62,36 @@ def test_a_member_under_another_crafts_name_cannot_make_its_mark(air, shown):
     false = End(air, msgspec.structs.replace(member.bundle, craft=0, certificate=certificate))
     air.ends = [origin, false]
     air.meet()
+    mark(origin, false)  # So the member has the origin's certificate.
     assert mark(false, origin) not in (mark(origin, false), None)
 
 
 def test_craft_whose_frames_are_full_meet_in_packets_that_fit_any_path(air):
+    keeper, origin, _ = air.ends
     for end in air.ends:
         end.boot()
     for end in air.ends * 9:
+        made = origin.group.attest(name(keeper), b"a save")
         air.shout(end, bytes(1196))
-    assert mark(*air.ends[:2]) == mark(*air.ends[1::-1]) is not None
+    assert made == keeper.group.attest(name(origin), b"a save") is not None
     assert max(len(packet) + 28 for _, packet in air.sent) <= 1280
 
 
-def test_a_lossy_crowd_that_starts_at_once_meets_in_a_second_of_a_narrow_channel(tmp_path):
+def test_a_lossy_crowd_that_starts_at_once_meets_for_200_bytes_each(tmp_path):
     air = Air(tmp_path, 26)
     air.loss = 0.2
     for end in air.ends:
         end.boot()
-    air.run(28 * BEAT_S)
-    assert all(mark(end, other) for end in air.ends for other in air.ends if end is not other)
-    assert sum(len(packet) - 25 for _, packet in air.sent) * 8 < 300_000
+    air.run(10 * BEAT_S)
+    assert sum(len(packet) - 25 for _, packet in air.sent) < 26 * 200
+    air.loss = 0
+    assert all(len(air.shout(end)) == 25 for end in air.ends)
+
+
+def test_the_first_save_with_a_keeper_takes_no_more_frames(air):
+    keeper, origin, _ = air.ends
+    assert origin.group.attest(name(keeper), b"") is None
+    air.shout(origin)
+    made = keeper.group.attest(name(origin), b"a save")
+    air.shout(keeper)
+    assert made == origin.group.attest(name(keeper), b"a save") is not None

@@ -410,7 +410,9 @@ class Authority:
                 self._changed()
             for craft in self.serving():
                 if craft >= len(before.names) and not self.bundle_folder(craft).exists():
-                    self.write_bundle(craft)  # But no first disk: it may have saved batches.
+                    self.write_bundle(craft)
+                    # But no first disk: it may have saved batches.
+                    credentials.make_private_folder(self.data_folder(craft))
             self.save()
             log.warning("%s was out of date, and has caught up with the fleet.", self.folder)
 

@@ -157,7 +157,7 @@ class Group:
         self._waiting.send(now)
 
     def attest(self, boot: str, checksum: bytes) -> bytes | None:
-        """A mark that only this craft and that one can make. None until they have met."""
+        """A mark that only this craft and that one can make. None at first."""
         return self._met.attest(bytes.fromhex(boot), checksum)
 
     def broadcast(self, frame: bytes, now: float) -> None:

@@ -1,31 +1,33 @@
 """Which boots on a radio have shown that they run now, and whose they are. No I/O.
 
 A frame under the fleet key may be a recording, or any member's. So a boot's frames count only once
-it has *echoed* the counter of a recent frame of this one. And what must be its own word bears a
-mark, under a secret that follows from the two craft's certificates.
+it has *echoed* the counter of a recent frame: this craft's, or any that has counted here. And what
+must be its own word bears a mark, under a secret that follows from the two craft's certificates.
 
-Both ride in a *greeting*, which begins a frame while either end lacks them:
+Both ride in a *greeting*, which begins a frame when either end needs one:
 
     count, and whether a certificate follows (1)   echoes (6 each)   certificate (98)
 
-An echo's last bit asks for an echo and the certificate in return.
+An echo's last two bits ask that frame's sender for an echo, and for its certificate.
 """
 
 from dataclasses import dataclass
 from hashlib import sha256, sha512
+from math import inf
 from random import Random
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from wakemap.credentials import Bundle
 from wakemap.node.links.ciphers import Window, tag
-from wakemap.node.links.envelope import NAME_BYTES, Nonces, craft_of
+from wakemap.node.links.envelope import NAME_BYTES, NONCE_BYTES, Nonces, craft_of
 from wakemap.replication import remember
 
 MOST_BOOTS = 16_384  # Three days of a fleet in which a craft lands every 15 s.
 MOST_IN_RANGE = 256
 _ECHO_BYTES, _MOST_ECHOES = 6, 24
-_ECHOED = 1 << 8 * _ECHO_BYTES - 1
+_ECHOED = 1 << 8 * _ECHO_BYTES - 2
+_FOR_ECHO, _FOR_CERTIFICATE = 1, 2
 _RECENT_FRAMES = 1024  # A backlog has so many within the beat of the tightest duty.
 _FORGET_AFTER_S = 600.0
 _IN_RANGE_S = 60.0
@@ -37,6 +39,9 @@ class _Boot:
     heard_at: float
     window: Window | None = None
     secret: bytes | None = None
+    was_shown: bool = False
+    needs_marks: bool = False
+    """Until the next greeting, which then shows this craft's certificate."""
 
 
 def _shared_secret(private_key: bytes, public_key: bytes) -> bytes:
@@ -55,6 +60,8 @@ class Meetings:
         """By name, the last heard last."""
         self._to_echo: dict[bytes, bytes] = {}
         """By name, a nonce."""
+        self._counted: dict[int, float] = {}
+        """The counters of the last frames, with their times."""
 
     def __contains__(self, name: bytes) -> bool:
         return name in self._boots
@@ -68,8 +75,13 @@ class Meetings:
             boot.window = None
 
     def attest(self, name: bytes, content: bytes) -> bytes | None:
-        boot = self._boots.get(name)
-        return tag(boot.secret, content) if boot and boot.secret else None
+        """The first call, and any that finds no secret, has the two exchange certificates."""
+        if not (boot := self._boots.get(name)):
+            return None
+        if boot.window and not (boot.secret and boot.was_shown):
+            boot.needs_marks = True
+            self._echo(name + boot.window.newest.to_bytes(NONCE_BYTES - NAME_BYTES))
+        return tag(boot.secret, content) if boot.secret else None
 
     def _live(self, name: bytes, now: float) -> _Boot | None:
         boot = self._boots.get(name)
@@ -77,17 +89,21 @@ class Meetings:
 
     def greeting(self, now: float) -> bytes:
         """For the next frame, and empty as a rule. Recordings must not crowd out the same boots."""
-        if not (nonces := [*self._to_echo.values()]):
+        if not self._to_echo:
             return b""
-        echoes, is_asked = [], False
-        for nonce in self._random.sample(nonces, min(len(nonces), _MOST_ECHOES)):
-            del self._to_echo[name := nonce[:NAME_BYTES]]
-            boot = self._live(name, now)
-            is_asked |= bool(boot)
-            asks = not (boot and boot.secret)
-            echoes.append((int.from_bytes(nonce) % _ECHOED << 1 | asks).to_bytes(_ECHO_BYTES))
-        head = bytes([len(echoes) << 1 | is_asked])
-        return head + b"".join(echoes) + self._bundle.certificate * is_asked
+        names = self._random.sample([*self._to_echo], len(self._to_echo))
+        names.sort(key=lambda name: not (name in self._boots and self._boots[name].needs_marks))
+        echoes, shows = [], False
+        for name in names[:_MOST_ECHOES]:
+            nonce, boot = self._to_echo.pop(name), self._live(name, now)
+            asks = 0 if boot else _FOR_ECHO
+            if boot and boot.needs_marks:
+                asks = 0 if boot.secret else _FOR_CERTIFICATE
+                shows, boot.was_shown, boot.needs_marks = True, True, False
+            echoes.append((int.from_bytes(nonce) % _ECHOED << 2 | asks).to_bytes(_ECHO_BYTES))
+        self._to_echo.clear()
+        head = bytes([len(echoes) << 1 | shows])
+        return head + b"".join(echoes) + self._bundle.certificate * shows
 
     def admit(
         self, nonce: bytes, text: bytes, greets: bool, now: float
@@ -95,8 +111,9 @@ class Meetings:
         """If the frame is new and its boot runs: what follows any greeting, and its window."""
         name, number = nonce[:NAME_BYTES], int.from_bytes(nonce[NAME_BYTES:])
         echoes, certificate, rest = self._read(text) if greets else ([], b"", text)
-        mine = [e for e in echoes if self._frames.is_among_last(_RECENT_FRAMES, e >> 1, _ECHOED)]
-        if not (mine or self._live(name, now)):
+        mine = [e for e in echoes if self._frames.is_among_last(_RECENT_FRAMES, e >> 2, _ECHOED)]
+        is_recent = any(now - self._counted.get(e >> 2, -inf) < _IN_RANGE_S for e in echoes)
+        if not (mine or is_recent or self._live(name, now)):
             self._echo(nonce)
             return None
         remember(self._boots, name, boot := self._boots.get(name) or _Boot(now), MOST_BOOTS)
@@ -104,12 +121,14 @@ class Meetings:
         if not boot.window.take(number):
             return None
         boot.heard_at = now
+        remember(self._counted, int.from_bytes(nonce) % _ECHOED, now, _RECENT_FRAMES)
         if certificate and not boot.secret:
             signer, public_key = self._bundle.open_certificate(certificate)
             if signer != craft_of(nonce):
                 raise ValueError("it shows another craft's certificate")
             boot.secret = _shared_secret(self._bundle.private_key, public_key)
-        if not boot.secret or any(echo & 1 for echo in mine):
+        boot.needs_marks |= any(echo & _FOR_CERTIFICATE for echo in mine)
+        if boot.needs_marks or any(echo & _FOR_ECHO for echo in mine):
             self._echo(nonce)
         return rest, boot.window
 

@@ -27,6 +27,10 @@ class Acks:
         self._owed: dict[tuple[Neighbour, Name], int] = {}
         """How often each is yet to go."""
 
+    def prepare(self, keeper: Neighbour) -> None:
+        """The radio then asks for that one's certificate along with the save."""
+        self._attest(keeper.address, b"")
+
     def expect(self, name: Name, keepers: Iterable[int]) -> None:
         remember(self._awaited, name, {*self._awaited.get(name, ()), *keepers}, _MOST_NAMES)
 

@@ -61,6 +61,8 @@ class Letters:
 
     def post(self, reader: Neighbour, message: wire.Message, now: float) -> None:
         craft = reader.craft
+        if isinstance(message, wire.Append | wire.Keep):
+            self._acks.prepare(reader)
         if isinstance(message, wire.Published):  # The step itself tells the keepers.
             self._appends.on_published(craft, message)
             if self._sent.get(check(name := _name(message))) == (name, 1):
