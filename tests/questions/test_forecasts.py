@@ -17,7 +17,8 @@ from wakemap.tracks import Tracks
 
 def forecast(fleet_map, tracks, seconds=(120, 300, 600)):
     sea = questions.Sea(fleet_map.cells)
-    return questions.forecast(sea, Area(), [0] * len(tracks), tracks, seconds)
+    flat = Area(0, 0, 10_000, 12_000)  # This traffic takes y to be due north everywhere.
+    return questions.forecast(sea, flat, [0] * len(tracks), tracks, seconds)
 
 
 def test_a_vessel_is_expected_to_follow_the_bend_at_its_own_pace(lanes):

@@ -56,3 +56,13 @@ def falloff(deviations: Any) -> Array:
     share = 6 / (6 + dot(deviations, deviations))
     share *= share
     return share * share
+
+
+def heading(angle: Array) -> Array:
+    """Unit vectors, rounded so that every processor gives the same."""
+    return np.round([np.cos(angle), np.sin(angle)], 5)
+
+
+def turned(vector: Array, x_axis: Array) -> Array:
+    """By the turn that takes (1, 0) to `x_axis`."""
+    return vector * x_axis[0] + to_port(vector) * x_axis[1]

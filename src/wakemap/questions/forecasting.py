@@ -35,14 +35,20 @@ def forecast(
     sea: Sea, area: Area, names: Sequence[int | str], tracks: Floats, seconds: Sequence[float]
 ) -> list[replies.Forecast]:
     times = np.union1d(seconds, _PATH_TIMES).astype(float)
-    found, asked = weighing.guesses(sea, tracks, times), times.searchsorted(seconds)
+    north = area.true_north(*tracks[:, -1, 1:3].T)
+    found, asked = weighing.guesses(sea, tracks, times, north), times.searchsorted(seconds)
     mixture, start = weighing.weighed(found, _NETWORK), tracks[:, -1, 1:3].T[:, None, :, None]
     best = best_guess(found, mixture) * (speeds(tracks[:, -1:]) >= REST_M_S)
     weight, moved, cov = _paths(found, mixture, times.searchsorted(_PATH_TIMES))
-    best, moved, cov = best[:, asked], moved[:, asked], cov[:, asked]
+    # So far all is to the true east and north. Off the middle meridian, x and y turn from those.
+    east = ellipses.heading(north)[:, None, :, None]
+    best, moved = (ellipses.turned(each[:, asked], east) for each in (best, moved))
+    cov = cov[:, asked][[[0, 1], [1, 2]]]
+    cov = ellipses.turned(ellipses.turned(cov, east).swapaxes(0, 1), east)
+    cov[1, 0] = cov[0, 1]
     x, y = (start + np.concatenate([moved, best], axis=3)).round(1)
     places = np.array([x, y, *np.round(area.to_lonlat(x, y), 6)]).transpose(2, 3, 0, 1).tolist()
-    covs = cov[[[0, 1], [1, 2]]].round().transpose(3, 4, 2, 0, 1).tolist()
+    covs = cov.round().transpose(3, 4, 2, 0, 1).tolist()
     answers = []
     for name, weights, own, own_covs in zip(names, weight.tolist(), places, covs, strict=True):
         kept = zip(own[:-1], weights, _KINDS, own_covs, strict=True)

@@ -14,7 +14,7 @@ import numpy as np
 from wakemap import gis
 from wakemap.area import Area, Floats
 from wakemap.model import FleetMap
-from wakemap.questions.counting import _reach, _samples
+from wakemap.questions.sample import reach, samples
 from wakemap.tracks import Ints
 
 _OVERLAPPING = 256
@@ -42,8 +42,8 @@ def shares(fleet_map: FleetMap, area: Area, box: gis.Box, columns: int, rows: in
     found = (np.stack([lon, lat], axis=-1) - (west, south)) * to_cells
     middle, by_metre = found[0], (found[1:] - found[0]).transpose(1, 2, 0)
     scale = np.linalg.norm(by_metre, axis=2)
-    reach = (1.2 * _reach(cells, 0)[:, None] + _LEAST_BOX_M) * scale
-    is_near = ((middle + reach >= 0) & (middle - reach <= shape)).all(axis=1)
+    far = (1.2 * reach(cells, 0)[:, None] + _LEAST_BOX_M) * scale
+    is_near = ((middle + far >= 0) & (middle - far <= shape)).all(axis=1)
     near = np.flatnonzero(is_near & (cells.vessels > 0))
     each = 1e6 * cells.vessels * abs(np.linalg.det(by_metre))
     root = cells.root[:, :2]
@@ -51,13 +51,13 @@ def shares(fleet_map: FleetMap, area: Area, box: gis.Box, columns: int, rows: in
 
     steps, best = np.zeros((rows + 2) * (columns + 2)), np.zeros(rows * columns)
     thick = np.full((2, rows * columns), np.nan)
-    for at, place, _ in _samples(cells, near, 4 * len(near)):
+    for at, place, _, own in samples(fleet_map, cells, near, 4 * len(near)):
         draws = place.shape[2]
         offset = place - cells.mean[at, :2].T[..., None]
         on_grid = middle[at].T[..., None] + np.einsum("nij,jnk->ink", by_metre[at], offset)
         side_m = spread_m[at] * min(_OVERLAPPING / draws, 1) ** 0.5
         sides = (side_m.clip(_LEAST_BOX_M) * scale[at].T - 1).clip(1e-3)[..., None]
-        weight = np.broadcast_to(each[at, None] / draws, place.shape[1:])
+        weight = own * each[at, None] / draws
         for (column, across), (row, up) in product(*map(_edges, on_grid, sides, shape)):
             index = (row * (columns + 2) + column).ravel()
             steps += np.bincount(index, (weight * across * up).ravel(), len(steps))

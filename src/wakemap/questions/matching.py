@@ -90,9 +90,13 @@ class Evidence:
 
     def __init__(self, fleet_map: FleetMap, passes: Passes, tracks: Floats) -> None:
         reports, at = np.unique(tracks[:, -REPORTS:, 1:].reshape(-1, 4), False, True, axis=0)
-        at, found = at.reshape(-1, REPORTS), fleet_map.velocity(*reports.T[:2])
-        fits = np.zeros((len(reports), len(fleet_map.ids) + 1))
-        fits[found.point, found.pattern] = _densities(found, reports[:, 2:]).clip(1e-22)
+        at, fits = at.reshape(-1, REPORTS), _fits(fleet_map, reports)
+        if (ever := fleet_map.during("all")) is not fleet_map:
+            # A route that rests has no candidates, and its first vessels are not odd for that.
+            then, columns = fits > 0, {key: k for k, key in enumerate(fleet_map.ids)}
+            for key, own in zip([*ever.ids, None], _fits(ever, reports).T, strict=True):
+                column, is_shown = columns.get(key or "", -1), key is None or key in columns
+                fits[:, column] += own * ~(is_shown & then[:, column])
         total, speed, (k, n) = fits.sum(axis=1), speeds(reports), passes.at(reports)
         moves, rests = speed > _UNDER_WAY_M_S, speed < REST_M_S
         each = np.array([*np.log1p(n / (k + _PRIOR)), -np.log(np.where(total > 0, total, 1))])
@@ -107,6 +111,14 @@ class Evidence:
         odds = shares[:, -1] * shares.mean(axis=1)
         self.patterns: Floats = odds / odds.sum(axis=1, keepdims=True)
         """(tracks, patterns + 1). The last is for none."""
+
+
+def _fits(fleet_map: FleetMap, reports: Floats) -> Floats:
+    """(reports, patterns + 1), and 0 where a pattern has no candidate."""
+    found = fleet_map.velocity(*reports.T[:2])
+    fits = np.zeros((len(reports), len(fleet_map.ids) + 1))
+    fits[found.point, found.pattern] = _densities(found, reports[:, 2:]).clip(1e-22)
+    return fits
 
 
 def _densities(found: Candidates, velocity: Floats) -> Floats:

@@ -66,8 +66,8 @@ class Sea:
         self._ways = _table(*np.sqrt(12 * spread.clip(0)), gain, turn)
         self._shortlists = Shortlists(cells, traffic)
 
-    def sail(self, tracks: Floats, steps: int) -> Sailed:
-        """`tracks` are as `Tracks.up_to` gives them."""
+    def sail(self, tracks: Floats, steps: int, north: Floats | float = 0) -> Sailed:
+        """`tracks` are as `Tracks.up_to` gives them, and `north` is `Area.true_north` at each."""
         last, change = tracks[:, -1].T, (tracks[:, -1] - tracks[:, -2]).T
         real = 1 - _NOISE_M_S**2 / (_NOISE_M_S**2 + dot(change[3:], change[3:]))
         trend = change[3:] * real * helm.TREND_S / change[0].clip(APART_S)
@@ -77,10 +77,12 @@ class Sea:
             each.astype("f4").repeat(PARTICLES, axis=-1)
             for each in (last[1:3], last[3:], last[3:] + trend, slow)
         )
+        east = ellipses.heading(north + 0 * last[0]).astype("f4").repeat(PARTICLES, axis=-1)
         moved, stopped, pace, log = 0 * start, np.zeros(len(slow_m_s), bool), 1 + 0 * slow_m_s, []
         for step in range(steps):
             pick, halt, surge, sheer = np.tile(_draws(step), len(tracks))
-            cell, usual, odds = self._choose(start + moved + helm.LOOK_S * velocity, wish, pick)
+            ahead = ellipses.turned(moved + helm.LOOK_S * velocity, east)
+            cell, usual, odds = self._choose(start + ahead, wish, pick)
             along, across, gain, turn = self._ways.take(cell, axis=1)
             follows, speed, usual_m_s = gain > 0, length(wish) + 1e-4, length(usual) + 1e-4
             course = wish / speed

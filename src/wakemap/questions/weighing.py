@@ -39,9 +39,10 @@ class Mixture(NamedTuple):
     cov: Array  # (3, ...)
 
 
-def guesses(sea: Sea, tracks: Floats, seconds: Floats) -> Guesses:
+def guesses(sea: Sea, tracks: Floats, seconds: Floats, north: Floats | float = 0) -> Guesses:
     steps = seconds.clip(1e-3)[:, None, None] / STEP_S
-    sailed, whole = sea.sail(tracks, int(np.ceil(steps.max()))), np.ceil(steps).astype(int).ravel()
+    whole = np.ceil(steps).astype(int).ravel()
+    sailed = sea.sail(tracks, int(whole.max()), north)
 
     def then(values: Array) -> Array:
         """Of what is 0 at first."""

@@ -12,7 +12,7 @@ from typing import Any, Literal, NamedTuple
 import msgspec
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse import cells as stored
@@ -233,6 +233,10 @@ class FleetMap:
             found = self._joined.present.exposure.at(xy[:, 0], xy[:, 1], hour)
             self._joined.last_watched = (xy.tobytes(), hour), found
         return found
+
+    def ashore(self, x: ArrayLike, y: ArrayLike) -> NDArray[np.bool_]:
+        xy, land = points(x, y), self._joined.solver.land
+        return land(xy) if land else np.zeros(len(xy), bool)
 
     def own_share(self, at: Ints, x: Floats, y: Floats) -> Floats:
         """At (n, k) points of some of the `cells`: their own streams' share of the stated watch."""

@@ -102,7 +102,8 @@ class Questions:
             raise Refusal(400, "the line is under a metre long; give points that differ")
 
         def answer(fields: dict[str, Any], fleet_map: FleetMap, _: object) -> replies.Gate:
-            return replies.Gate(**fields, **questions.gate(fleet_map, line))
+            north = self._area.true_north(*shapely.get_coordinates(line.centroid).T).item()
+            return replies.Gate(**fields, **questions.gate(fleet_map, line, north))
 
         return await self._reads.from_map(request, query, answer)
 

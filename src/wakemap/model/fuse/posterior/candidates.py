@@ -62,7 +62,7 @@ class Solver:
     """`posterior` is a pure function of its arguments. This class only remembers earlier work."""
 
     def __init__(self, land: footprints.Land | None = None) -> None:
-        self._land, self._waters = land, dict[str, Water]()
+        self.land, self._waters = land, dict[str, Water]()
 
     def posterior(self, strays: Traffic, patterns: Mapping[str, Traffic]) -> "Posterior":
         every, earlier, self._waters = {**patterns, "": strays}, self._waters, {}
@@ -71,7 +71,7 @@ class Solver:
             age_s = own.age_s if key != "" else 0
             same = was.pieces == own.pieces and was.ends == was.has_ends(age_s)
             self._waters[key] = was if same else Water(own.pieces, was.equations, age_s)
-        return Posterior(list(every.values()), list(self._waters.values()), self._land)
+        return Posterior(list(every.values()), list(self._waters.values()), self.land)
 
 
 class Posterior:
