@@ -117,7 +117,7 @@ def axes(
     finest_m = math.ceil(1.01 * finest_m)
     step_m = step_m or max(math.sqrt(size_m.prod() / _DEFAULT_GRID_POINTS), finest_m)
     shape = np.maximum(np.round(size_m / step_m), 2)
-    first, end = np.trunc(reach.min(axis=0) * shape), np.trunc(reach.max(axis=0) * shape)
+    first, end = np.floor(reach.min(axis=0) * shape), np.ceil(reach.max(axis=0) * shape)
     if not (end - first).prod() <= MAX_GRID_POINTS:
         raise WakemapError(
             f"a step of {step_m:g} m gives more than {MAX_GRID_POINTS:,} grid points; "

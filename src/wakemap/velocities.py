@@ -2,9 +2,11 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields
+from functools import cached_property
 from typing import Any
 
 import numpy as np
+from msgspec import msgpack
 from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, Floats
@@ -44,7 +46,7 @@ class Densities:
         return cls(np.where(watched_s > 0, density, np.nan), watched_s, last_watched)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Velocities:
     """The K candidates at all the points asked, by point and then heaviest first."""
 
@@ -65,8 +67,14 @@ class Velocities:
     """(K, 2, 2) of the estimate itself."""
     density: Floats
     """(K,) moving vessels per square kilometre at the candidate's point, of all patterns."""
-    parts: NDArray[np.object_]
-    """(K,) lists of `{"weight", "vx", "vy", "cov"}`; None where one Gaussian describes it."""
+    packed: NDArray[np.object_]
+    """(K,) the `parts` as MessagePack, which takes a tenth of their memory."""
+
+    @cached_property
+    def parts(self) -> NDArray[np.object_]:
+        """(K,) lists of `{"weight", "vx", "vy", "cov"}`; None where one Gaussian describes it."""
+        each = (own and msgpack.decode(own) for own in self.packed.ravel().tolist())
+        return np.fromiter(each, object, self.packed.size).reshape(self.packed.shape)
 
     @classmethod
     def of(cls, shape: tuple[int, ...], replies: Sequence[Mapping[str, Any]]) -> "Velocities":
@@ -75,6 +83,8 @@ class Velocities:
         densities = [density for reply in replies for density in reply["densities"]]
         flat = [candidate for candidates in points for candidate in candidates]
         point = np.repeat(np.arange(len(points)), np.array(list(map(len, points)), int))
+
+        parts = (candidate.get("parts") for candidate in flat)
 
         def column(name: str) -> Floats:
             return np.array([candidate[name] for candidate in flat], float)
@@ -90,8 +100,22 @@ class Velocities:
             column("cov").reshape(-1, 2, 2),
             column("mean_cov").reshape(-1, 2, 2),
             np.array(densities, float)[point],
-            np.fromiter((candidate.get("parts") for candidate in flat), object, len(flat)),
+            np.fromiter((own and msgpack.encode(own) for own in parts), object, len(flat)),
         )
+
+    @classmethod
+    def joined(cls, shape: tuple[int, ...], some: Sequence["Velocities"]) -> "Velocities":
+        """From those of consecutive runs of the flattened points."""
+        some = some or [cls.of((0,), [])]
+
+        def whole(each: Sequence[Any], first: int) -> list[NDArray[Any]]:
+            names = [field.name for field in fields(each[0])[first:]]
+            return [np.concatenate([getattr(own, name) for own in each]) for name in names]
+
+        water = (column.reshape(shape) for column in whole([own.densities for own in some], 0))
+        starts = np.cumsum([0, *(own.shape[0] for own in some[:-1])])
+        point = np.concatenate([own.point + start for own, start in zip(some, starts, strict=True)])
+        return cls(shape, Densities(*water), point, *whole(some, 3))
 
     @property
     def speed_kn(self) -> Floats:

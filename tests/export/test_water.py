@@ -216,7 +216,9 @@ def test_a_grid_grows_by_whole_steps_and_a_far_pattern_does_not_make_it_too_larg
     area = Area()
     lon, lat = gis.axes(area)
     wider, same = gis.axes(area, None, [box(area, -1100, 10, 500, 20)])
-    assert (wider[4:], same) == (pytest.approx(lon), pytest.approx(lat))
+    assert (wider[5:], same) == (pytest.approx(lon), pytest.approx(lat))
+    lon, _ = gis.axes(area, 2000, [beyond := box(area, 41_400, 9000, 41_600, 15_000)])
+    assert lon[-1] + (lon[1] - lon[0]) / 2 > beyond["east"]
     lon, lat = gis.axes(area, None, [box(area, -1e5, -1e5, 1.4e5, 1.4e5)])
     assert 200_000 < lon.size * lat.size <= gis.MAX_GRID_POINTS
 

@@ -58,7 +58,7 @@ def test_a_gate_counts_each_way_and_goes_with_the_address(page, fleet):
 def test_a_zone_can_be_mended_and_says_what_was_not_watched(page, fleet):
     open_map(page, fleet)
     ask(page, "in a zone", (2000, 3200), (5000, 3200), (2000, 5000), (5000, 5000))
-    expect(page.locator("#probe")).to_contain_text("crosses itself")
+    expect(page.locator("#probe")).to_contain_text("The zone crosses itself")
     page.get_by_role("button", name="Undo").click()
     assert totals(page) == pytest.approx([4 * 3 * 1000 / 1800], rel=0.1)
     page.mouse.move(*on_screen(page, 2000, 5000))
@@ -113,14 +113,25 @@ def test_a_long_name_leaves_room_for_a_gates_speeds(page, fleet):
     assert page.locator("#probe-body").evaluate("body => body.scrollWidth <= body.clientWidth")
 
 
+def asking(call, hour):
+    """Whether a request is for the middle of the latest such hour of the week."""
+
+    def fits(request):
+        found = re.search(rf"{call}.*\bat=(\d+)", request.url)
+        when = time.gmtime(t := int(found[1]) if found else 0)
+        is_then = (24 * when.tm_wday + when.tm_hour, t % 3600) == (hour, 1800)
+        return is_then and 0 <= time.time() - t < 8 * 86_400
+
+    return fits
+
+
 def test_every_read_follows_the_hour_on_a_phone_at_night(page, fleet, scene):
     page.set_viewport_size(PHONE)
     page.emulate_media(color_scheme="dark")
     open_map(page, fleet)
     page.get_by_role("button", name="Hour").click()
     hour = (scene[1] - WATCHED_S // 2) // 3600 % 24  # No other was watched.
-    on_tuesday = f"at={1704155400 + 3600 * hour}"
-    with page.expect_request(re.compile(f"density.*{on_tuesday}")):
+    with page.expect_request(asking("density", 24 + hour)):
         page.get_by_label("Hour of the week").fill(str(24 + hour))
     page.reload()
     expect(page.locator("#hour-name")).to_have_text(
@@ -129,7 +140,7 @@ def test_every_read_follows_the_hour_on_a_phone_at_night(page, fleet, scene):
     expect(page.locator("#water-key")).to_contain_text("vessels per km²")
     ask(page, "cross a line")
     box = page.locator("#map").bounding_box()
-    with page.expect_request(re.compile(f"gate.*{on_tuesday}")):
+    with page.expect_request(asking("gate", 24 + hour)):
         for down in 0.42, 0.58:
             page.mouse.click(box["width"] / 2, box["y"] + box["height"] * down)
     assert totals(page) == pytest.approx([0, 72], abs=10)
@@ -232,11 +243,25 @@ def test_the_list_the_lines_and_a_files_name_follow_the_hour_step_by_step(page, 
     open_map(page, fleet)
     page.get_by_role("button", name="Hour", exact=True).click()
     page.get_by_label("Hour of the week").fill("1")
-    for call, at in ("patterns", 1704069000), ("flows", 1704670200):
-        with page.expect_request(re.compile(f"{call}.at={at}")):
+    for call, hour in ("patterns", 0), ("flows", 167):
+        with page.expect_request(asking(call, hour)):
             page.get_by_role("button", name="Earlier").click()
     page.get_by_role("button", name="Files").click()
     with page.expect_download() as download:
         page.get_by_role("button", name="as GeoJSON").click()
     assert download.value.suggested_filename == "wakemap-sun-23-24-utc.geojson"
     expect(page.locator("#events")).to_contain_text("geojson is ready")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("asked", "words"),
+    [
+        ("gate=53.8,-4,53.8,-4", "Drag its ends apart"),
+        ("gate=53.8,-4,20,-4", "too far from the fleet's area"),
+        ("vessel=20,-4&sailing=10,0,10", "too far from the fleet's area"),
+    ],
+)
+def test_a_refusal_is_in_the_pages_own_words(page, fleet, asked, words):
+    page.goto(f"{fleet.running.craft[0].api}/#key={fleet.running.operator_key}&{asked}")
+    expect(page.locator("#probe-body")).to_contain_text(words)

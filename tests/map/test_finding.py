@@ -19,6 +19,19 @@ from straight_lanes import AREA, crossing_lanes, send_lane
 
 from wakemap.lab.launcher import LocalFleet
 
+COUNT_ROWS = """
+    const pipe = ReadableStream.prototype.pipeThrough;
+    let rows = 0;
+    ReadableStream.prototype.pipeThrough = function (through) {
+        const transform = (chunk, out) => {
+            rows += new TextDecoder().decode(chunk).split("\\n").filter((l) => l === "row").length;
+            document.documentElement.dataset.rows = rows;
+            out.enqueue(chunk);
+        };
+        return pipe.call(pipe.call(this, through), new TransformStream({ transform }));
+    };"""
+"""Tells how many rows of a download the page has taken in."""
+
 
 @pytest.fixture(scope="module")
 def lanes(tmp_path_factory):
@@ -159,12 +172,13 @@ def test_a_download_lasts_for_as_long_as_data_arrives(page, fleet):
         url = f"http://127.0.0.1:{slow.server_port}/"
         page.route("**/v1/grid.csv*", lambda route: route.continue_(url=url))
         page.clock.install()
+        page.add_init_script(COUNT_ROWS)
         open_map(page, fleet)
         page.get_by_role("button", name="Files").click()
         with page.expect_download() as download:
             page.get_by_role("button", name="as CSV").click()
-            for _ in range(5):
-                page.wait_for_timeout(500)
+            for part in range(1, 6):
+                expect(page.locator("html")).to_have_attribute("data-rows", str(1000 * part))
                 page.clock.fast_forward(60_000)
                 more.release()
         slow.shutdown()

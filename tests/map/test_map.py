@@ -7,6 +7,7 @@ import re
 import numpy as np
 import pandas
 import pytest
+from calls import eventually
 from map_screen import (
     ANSWERING,
     EAST,
@@ -52,8 +53,8 @@ def test_each_pattern_is_drawn_where_it_runs_in_its_legend_colour_and_moves(page
     east.click()
     expect(east).to_have_attribute("aria-pressed", "true")
     page.get_by_role("button", name="Whole area").click()
-    page.wait_for_timeout(200)
-    assert not shows(page, south_arm, colour_of(north))
+    eventually(lambda: shows(page, west_arm, colour_of(east)))
+    eventually(lambda: not any(shows(page, south_arm, colour_of(north)) for _ in range(3)))
     assert all(url.startswith(fleet.running.craft[0].api) for url in asked)
 
 
@@ -132,11 +133,10 @@ def test_a_coastline_comes_from_the_craft_or_from_a_file(page, fleet):
         file = {"name": name, "mimeType": "application/geo+json", "buffer": text.encode()}
         page.locator("#coast-file").set_input_files(file)
         expect(page.locator("#events")).to_contain_text(name)
-        page.wait_for_timeout(200)
-        return page.locator("#events li").first.inner_text()
+        return page.locator("#events li", has_text=name).first.inner_text()
 
     open_map(page, fleet)
-    assert any(is_land(page, ISLAND) for _ in range(50))
+    eventually(lambda: is_land(page, ISLAND))
     in_metres = {"type": "LineString", "coordinates": [[430_000, 5_961_000], [431_000, 5_962_000]]}
     swapped = {"type": "LineString", "coordinates": [[53.8, -4.0], [53.9, -4.1]]}
     assert "WGS 84" in choose("utm.geojson", json.dumps(in_metres))
@@ -144,7 +144,7 @@ def test_a_coastline_comes_from_the_craft_or_from_a_file(page, fleet):
     assert "cannot be drawn" in choose("chart.kml", "<kml></kml>")
     assert is_land(page, ISLAND)
     choose("saved by notepad.geojson", "\ufeff" + json.dumps(island(*OPEN_WATER)))
-    assert is_land(page, OPEN_WATER)
+    eventually(lambda: is_land(page, OPEN_WATER))
     assert not is_land(page, ISLAND)
 
 

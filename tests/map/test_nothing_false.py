@@ -6,7 +6,7 @@ import time
 
 import pytest
 from calls import Caller, eventually
-from map_screen import ANSWERING, open_map
+from map_screen import ANSWERING, EAST, NORTH, alter, legend_row, open_map
 from playwright.sync_api import expect
 from straight_lanes import AREA, crossing_lanes, send_lane
 
@@ -130,3 +130,18 @@ def test_a_fleet_that_is_restored_from_copies_has_heard_no_sensor(tmp_path):
             time.sleep(0.2)
         token = send_lane(fleet, 0, (4000, 4000), 6, 0, ago_s=10**6)
         eventually(lambda: callers[0].get("/v1/fleet", token)[1].get("sensors_heard"))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("watched", "shares"), [(1, ("90%", "10%")), (0, ("?", "100%"))])
+def test_the_lists_shares_are_those_of_the_chosen_hour(page, fleet, watched, shares):
+    def rush(reply):
+        for each in reply["patterns"]:
+            is_east = abs(each["course"] - 90) < 5
+            each |= {"vessels": 9, "watched": watched} if is_east else {"vessels": 1, "watched": 1}
+
+    alter(page, "patterns.at", rush)
+    open_map(page, fleet)
+    page.get_by_role("button", name="Hour", exact=True).click()
+    for course, share in zip((EAST, NORTH), shares, strict=True):
+        expect(legend_row(page, course).locator(".quiet")).to_have_text(share)

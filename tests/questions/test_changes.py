@@ -29,6 +29,9 @@ def test_routes_that_are_new_or_closed_are_named_and_no_other(make_fleet):
         return CliRunner().invoke(_wakemap, words).stdout
 
     changes = json.loads(run(1, "--json"))
-    speeds = {change: [round(each["speed"]) for each in own] for change, own in changes.items()}
+    speeds = {
+        change: [round(each["speed"]) for each in changes[change]] for change in ("new", "closed")
+    }
+    assert changes["version"] and changes["token"] and changes["digest"]
     assert speeds == {"new": [BEND.speed_m_s], "closed": [WEST.speed_m_s]}
     assert "1 new and 1 closed" in run(1) and "0 new and 0 closed" in run(4)

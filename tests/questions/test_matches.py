@@ -45,3 +45,9 @@ def test_nothing_is_odd_where_the_map_knows_nothing(lanes, empty):
     for found in *match(empty, reports(EAST, 0)), *match(lanes, reports(EAST, 0, 3, -30_000)):
         assert [(each.pattern, each.weight) for each in found.patterns] == [(None, 1)]
         assert found.rarity == 1
+
+
+@pytest.mark.parametrize("along_m", [-3000, -1000, 3000])
+def test_a_vessel_is_too_fast_though_it_was_not_yet_on_the_lane_a_minute_ago(lanes, along_m):
+    (found,) = match(lanes, reports(EAST, along_m, pace=51 / EAST.speed_m_s))
+    assert found.rarity < 0.01 and found.reason == "too_fast"

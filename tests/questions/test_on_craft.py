@@ -132,6 +132,8 @@ def test_the_commands(fleet, operator, tmp_path):
     assert [each["x"] for each in found] == [
         each.x for each in operator.forecast(ROWS, 300).vessels
     ]
+    odd = json.loads(run(fleet, "match", file, "--json"))
+    assert odd["version"] == operator.status()["version"] and odd["token"] and odd["digest"]
     listed = run(fleet, "match", file)
     assert "299000001" in listed and "Against the traffic" in listed and "1 of 3 voy" in listed
     assert f"{operator.gate(**LINE).leftward:.3g}" in run(fleet, "gate", *degrees(**LINE))

@@ -29,6 +29,8 @@ def test_a_date_is_in_utc_unless_it_has_an_offset(text):
         ("tue 2000", 1, 20),
         ("Tuesday 8:00", 1, 8),
         ("Monday 00:00+01:00", 6, 23),
+        ("Monday 08:00-05:00", 0, 13),
+        ("Monday 03:00-0500", 0, 8),
     ],
 )
 def test_a_weekday_means_the_latest(text, weekday, hour):
@@ -43,4 +45,12 @@ def test_a_weekday_means_the_latest(text, weekday, hour):
 )
 def test_nothing_is_guessed(text):
     with pytest.raises(click.BadParameter, match="Unix seconds"):
+        unix_seconds(None, None, text)
+
+
+@pytest.mark.parametrize(
+    "text", ["Monday 08:00-09:00", "2026-01-05 13:00 - 13:30", "tue 8:00-9:00"]
+)
+def test_a_span_is_not_taken_for_a_time_and_its_offset(text):
+    with pytest.raises(click.BadParameter, match="looks like a span"):
         unix_seconds(None, None, text)

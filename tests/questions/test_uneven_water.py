@@ -8,7 +8,7 @@ from regular_traffic import at, departures, disc, gate, observe, reports, route
 
 from wakemap import model, questions
 from wakemap.area import Area
-from wakemap.lab.accuracy.timetables import MIDDLE, MONDAY_T
+from wakemap.lab.accuracy.timetables import MIDDLE
 from wakemap.questions.grid import shares
 
 

@@ -3,7 +3,7 @@
 import functools
 import os
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -18,6 +18,7 @@ from wakemap.batch import LATEST_T
 from wakemap.cli import GIVEN_KEY
 from wakemap.cli._options import FILE, FOLDER, Command, Decorator
 from wakemap.client import Operator, Role
+from wakemap.replies import Read
 
 _WEEKDAYS = "monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"
 
@@ -130,6 +131,13 @@ def unix_seconds(_: click.Context, __: click.Parameter, text: str | None) -> flo
         if float(text) > LATEST_T:
             raise click.BadParameter("that is past the year 2100; give Unix seconds")
         return float(text)
+    if span := re.search(r" (\d\d?):(\d\d) ?- ?(\d\d?):(\d\d)$", text.strip()):
+        clocks = list(map(int, span.groups()))
+        if clocks[:2] < clocks[2:]:
+            raise click.BadParameter(
+                "that looks like a span; give one time, such as its middle. "
+                f"If it is an offset from UTC, write -{clocks[2]:02}{span[4]}"
+            )
     try:
         return _moment(text).timestamp()
     except ValueError:
@@ -160,6 +168,11 @@ def time_options(command: Command) -> Command:
         return command(period=period or "present", at=at, **rest)
 
     return checked
+
+
+def version_of(reply: Mapping[str, Any]) -> dict[str, Any]:
+    """The fields by which every read says what it reflects."""
+    return {name: reply[name] for name in Read.__struct_fields__ if name in reply}
 
 
 def to_json(reply: Any) -> str:

@@ -4,13 +4,13 @@ from pathlib import Path
 from typing import Any
 
 import click
-import msgspec
 import numpy as np
 
 from wakemap.cli import _ask, _health, _places, _reading
 from wakemap.cli._options import FILE, Number
+from wakemap.client._operator import with_period
 from wakemap.readers import FileOptions
-from wakemap.tracks import MAX_VESSELS, Tracks, columns
+from wakemap.tracks import MAX_VESSELS, REPORTS, Tracks, columns
 
 _HEADER = "Rarity", "Track", "UTC", "Position", "Pattern", "Reason"
 
@@ -36,23 +36,35 @@ def command(
     harbour it misses most faults.
     """
     oddest: dict[int, dict[str, Any]] = {}
+
+    def rare(reply: dict[str, Any]) -> dict[str, Any]:
+        return reply | {"vessels": [each for each in reply["vessels"] if each["rarity"] <= rarity]}
+
     with target.operator() as operator:
         area = _places.area_of(operator)
         reports, names = _reading.vessels(file, area, options)
         tracks = Tracks(reports)
         ids = [names.get(track, track) for track in tracks.ids]
         rows = np.flatnonzero((voyage := tracks.voyages()) >= 0)
-        for some in np.split(rows, range(MAX_VESSELS, len(rows), MAX_VESSELS)):
-            reply = operator.match(columns(tracks.up_to(some)), **when)
-            for row, found in zip(some, reply.vessels, strict=True):
-                if found.rarity <= oddest.get(voyage[row], {"rarity": rarity})["rarity"]:
+        replies = operator.read_one_map(
+            with_period("/v1/match", **when),
+            np.split(rows, range(MAX_VESSELS, len(rows), MAX_VESSELS)),
+            body=lambda some: columns(tracks.up_to(some)) | {"track": some.repeat(REPORTS)},
+            kept=rare,
+        )
+        for reply in replies:
+            for found in reply["vessels"]:
+                row = found["track"]
+                if found["rarity"] <= oddest.get(voyage[row], {"rarity": rarity})["rarity"]:
                     t, x, y = tracks.table[row, :3].tolist()
                     lon, lat = np.round(area.to_lonlat(x, y), 6).tolist()
                     own = {"track": ids[tracks.vessel[row]], "t": t, "lon": lon, "lat": lat}
-                    oddest[voyage[row]] = msgspec.to_builtins(found) | own
+                    oddest[voyage[row]] = found | own
         listed = sorted(oddest.values(), key=lambda each: each["rarity"])
         if as_json:
-            _ask.print_json({"voyages": len(set(voyage[rows])), "odd": listed})
+            _ask.print_json(
+                {"voyages": len(set(voyage[rows])), "odd": listed} | _ask.version_of(replies[-1])
+            )
         else:
             _ask.print_table(_HEADER, map(_row, listed), "><<><<")
             click.echo(f"\n{len(listed):,} of {len(set(voyage[rows])):,} voyages.")

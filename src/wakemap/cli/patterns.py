@@ -50,7 +50,7 @@ def command(
         raise click.UsageError("--since takes no ID and no --at")
     with target.operator() as operator:
         if since is not None:
-            reply = _changes(operator.patterns("all")["patterns"], since)
+            reply = _changes(operator.patterns("all"), since)
         elif pattern_id:
             reply = operator.pattern(pattern_id, period, at=at)
         else:
@@ -58,7 +58,7 @@ def command(
         if as_json:
             _ask.print_json(reply)
         elif since is not None:
-            rows = [[change, *_row(each)] for change, listed in reply.items() for each in listed]
+            rows = [[change, *_row(each)] for change in ("new", "closed") for each in reply[change]]
             _ask.print_table(("Change", *_HEADER), rows, "<" + _ALIGN)
             click.echo(f"{len(reply['new'])} new and {len(reply['closed'])} closed.")
         else:
@@ -67,10 +67,11 @@ def command(
         _health.add_doubts(operator, as_json)
 
 
-def _changes(patterns: list[shapes.Pattern], since_t: float) -> Mapping[str, Any]:
+def _changes(ever: shapes.Patterns, since_t: float) -> Mapping[str, Any]:
     """By their dates. Counts would mislead, since regrouping moves rows between patterns."""
+    patterns = ever["patterns"]
     dormant = [each for each in patterns if each["state"] == "dormant"]
-    return {
+    return _ask.version_of(ever) | {
         "new": [each for each in patterns if each["first_seen"] >= since_t],
         "closed": [each for each in dormant if each["last_seen"] >= since_t],
     }
@@ -82,7 +83,11 @@ def _print(reply: Mapping[str, Any], pattern_id: str | None, period: str) -> Non
         by_size = sorted(patterns, key=lambda pattern: -pattern["measurements"])
         _ask.print_table(_HEADER, map(_row, by_size), _ALIGN)
     else:
-        click.echo("No patterns yet.")
+        click.echo(
+            "No patterns in this period."
+            if reply["other"] and period != "all"
+            else "No patterns yet."
+        )
     if not pattern_id:
         kinds = "moored, clutter" if period == "all" else "moored, clutter, dormant (--period all)"
         click.echo(f"{reply['other']:,} other measurements: {kinds}, or not yet a pattern.")

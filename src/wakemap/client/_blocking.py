@@ -286,6 +286,9 @@ class Operator(_Threaded):
     def read(self, path: str, body: Mapping[str, Any] | None = None) -> Reply:
         return self._run(self._operator.read(path, body))
 
+    def read_one_map(self, path: str, parts: Sequence[Any], **how: Any) -> list[Any]:
+        return self._run(self._operator.read_one_map(path, parts, **how))
+
     def status(self) -> shapes.Status:
         return self._run(self._operator.status())
 
@@ -325,7 +328,11 @@ class Operator(_Threaded):
             for start in range(0, arrays[0].size, MAX_POINTS)
         ]
         path = with_period("/v1/velocity", period, at)
-        return Velocities.of(arrays[0].shape, self._run(self._operator.read_one_map(path, parts)))
+
+        def kept(reply: Reply) -> Velocities:
+            return Velocities.of((len(reply["points"]),), [reply])
+
+        return Velocities.joined(arrays[0].shape, self.read_one_map(path, parts, kept=kept))
 
     def forecast(
         self,

@@ -3,8 +3,8 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -22,6 +22,7 @@ from wakemap.errors import WakemapError
 
 MSGPACK = "application/msgpack"
 TOKEN_HEADER = "Wakemap-Token"
+_SIGNS_OF_LIFE = 36
 _LONGEST_TOKEN = 2 << 20
 _EXCLUDED = 48  # X509_V_ERR_EXCLUDED_VIOLATION: `ca.pem` names this craft as retired.
 
@@ -136,11 +137,13 @@ class Endpoint:
         body: bytes | None = None,
         token: str | None = None,
         tag: Any = None,
+        alive: str | None = None,
     ) -> Attempt:
         """Never raises for a fault of the network or of the craft: the attempt describes it.
 
         `timeout_s` is for each silence, in which no byte moves either way: a slow link is no fault.
         With a `token`, even an empty one, a bare file's reply has a `token` too.
+        Until the reply begins, answers at the path `alive` also break a silence, but not for ever.
         """
         headers = self.headers | {"Content-Type": MSGPACK}
         if token is not None:
@@ -153,10 +156,17 @@ class Endpoint:
             if not silence.expired():
                 silence.reschedule(asyncio.get_running_loop().time() + timeout_s)
 
+        async def ask_if_alive(where: str) -> None:
+            for _ in range(_SIGNS_OF_LIFE):
+                await asyncio.sleep(timeout_s / 3)
+                if (await self.call("GET", where, timeout_s)).status == 200:
+                    on_progress()
+
         try:
             async with (
                 asyncio.timeout(timeout_s) as silence,
                 upload.watched(timeout_s / 10, on_progress),
+                _meanwhile(ask_if_alive(alive) if alive else None) as stop_asking,
                 self.http.request(
                     method,
                     self.api + path,
@@ -168,6 +178,7 @@ class Endpoint:
                     max_field_size=_LONGEST_TOKEN,
                 ) as response,
             ):
+                stop_asking()
                 parts = []
                 async for part in response.content.iter_any():
                     on_progress()
@@ -202,6 +213,15 @@ class Endpoint:
                     self.headers["Authorization"] = f"Bearer {key}"
         call = self.api, method, path, started_s, time.monotonic()
         return Attempt(*call, status, reply, connected, denied, tag, is_foreign)
+
+
+@asynccontextmanager
+async def _meanwhile(work: Coroutine[Any, Any, None] | None) -> AsyncIterator[Callable[[], Any]]:
+    stop = asyncio.create_task(work).cancel if work else lambda: None
+    try:
+        yield stop
+    finally:
+        stop()
 
 
 def _is_key(key: str) -> bool:

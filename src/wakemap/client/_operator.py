@@ -31,6 +31,8 @@ _TOKENS_PER_READ = 32
 _MAX_EVENT_BYTES = 1 << 22
 _ANY_READ = "/v1/area"
 """The cheapest that checks the key."""
+_LONG_READS, _LONG_BYTES = ("/v1/density", "/v1/flows", "/v1/grid", "/v1/gate", "/v1/zone"), 4096
+"""A sound craft may take longer than any timeout to solve these, or a body so large."""
 _HOLDS = 3
 _SLOW_S = 0.2
 """A failure that took longer is too dear to meet at one craft after another."""
@@ -211,28 +213,39 @@ class AsyncOperator:
         replies = await self.read_one_map(path, [body | more for body in _vessels.bodies(rows)])
         return replies[-1] | {"vessels": [each for reply in replies for each in reply["vessels"]]}
 
-    async def read_one_map(self, path: str, bodies: Sequence[Mapping[str, Any]]) -> list[Reply]:
-        """The parts of one question, all answered from one map, which the craft holds."""
-        if len(bodies) < 2:
-            return [await self.read(path, body) for body in bodies]
-        replies, called_s = list[Reply](), time.monotonic()
+    async def read_one_map(
+        self,
+        path: str,
+        parts: Sequence[Any],
+        body: Callable[[Any], Mapping[str, Any]] = dict,
+        kept: Callable[[Reply], Any] = dict,
+    ) -> list[Any]:
+        """The parts of one question, all answered from one map, which the craft holds. Each is sent
+        as its `body`. Of its reply, which may be large, only what is `kept` stays in memory."""
+        if len(parts) < 2:
+            return [kept(await self.read(path, body(part))) for part in parts]
+        answers, called_s = list[Any](), time.monotonic()
         async with self._turn:  # Another read would take the token past that map.
             announced = dict(self._announced), dict(self._event_tokens)
+
+            async def ask(part: Any, hold: str) -> str:
+                hold += ",last" * (len(answers) == len(parts) - 1)
+                held = f"{path}{'&' if '?' in path else '?'}{urlencode({'hold': hold})}"
+                reply = await self._read(held, encode(body(part)), (), called_s, *announced)
+                answers.append(kept(reply))
+                return str(reply["digest"])
+
             for tries_left in reversed(range(_HOLDS)):
                 try:
-                    for body in bodies:
-                        hold = replies[0]["digest"] if replies else "new"
-                        hold += ",last" * (len(replies) == len(bodies) - 1)
-                        held = f"{path}{'&' if '?' in path else '?'}{urlencode({'hold': hold})}"
-                        replies.append(
-                            await self._read(held, encode(body), (), called_s, *announced)
-                        )
+                    digest = "new"
+                    for part in parts:
+                        digest = await ask(part, digest)
                     break
                 except ClientError as error:
                     if error.status != 410 or not tries_left:
                         raise
-                    replies.clear()  # Its craft has gone, or has let go of the map.
-        return replies
+                    answers.clear()  # Its craft has gone, or has let go of the map.
+        return answers
 
     async def gate(self, period: Period = "present", *, at: Time = None, **line: ArrayLike) -> Gate:
         """The vessels an hour that cross a line: `x=, y=` or `lon=, lat=`."""
@@ -275,9 +288,11 @@ class AsyncOperator:
             raise Unavailable(str(failure), failure.status, failure.reply)
         token = ",".join(filter(None, [self._token, *tokens]))
         unsent = ",".join(dict.fromkeys(events.values()))
+        is_long = len(data or b"") > _LONG_BYTES or path.startswith(_LONG_READS)
+        alive = _ANY_READ if is_long else None
         while True:
             endpoint = self._endpoints[self._current]
-            attempt = await endpoint.call(method, path, search.timeout_s, data, token)
+            attempt = await endpoint.call(method, path, search.timeout_s, data, token, alive=alive)
             if self._on_attempt:
                 self._on_attempt(attempt)
             if unsent and "token" in attempt.reply and "version" not in attempt.reply:
@@ -342,7 +357,8 @@ class AsyncOperator:
 
     async def watch(self, streams: Iterable[str] = ()) -> AsyncGenerator[dict[str, int], None]:
         """Yields `{stream: batches}` for the streams that advanced. Later reads reflect each."""
-        query = {"stream": names} if (names := ",".join(streams)) else {}
+        names = streams if isinstance(streams, str) else ",".join(streams)
+        query = {"stream": names} if names else {}
         seen: dict[str, int] = {}
         search: _Search | None = self._search()
         while True:

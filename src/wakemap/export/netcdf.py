@@ -58,7 +58,7 @@ def _write(source: Source, path: Path) -> None:
                 "Conventions": "CF-1.8",
                 "title": "Expected velocity of vessel traffic",
                 "source": source.credit,
-                "period": source.period,
+                "period": source.period if source.at is None else "at",
                 "digest": source.facts["digest"],
                 "history": f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ} wakemap {version('wakemap')}",
             }
@@ -99,10 +99,12 @@ def _name_heaviest(file: netCDF4.Dataset, found: Velocities, ids: list[str | Non
 
 
 def _describe_water(file: netCDF4.Dataset, known: Densities, source: Source) -> None:
-    """The grid's own time is the one that was asked for, or else the last that was watched."""
+    """The grid's own time is the one that was asked for, or else the last that was watched. If
+    nothing ever was, it is that of the export."""
     time = file.createVariable("time", "f8")
     time.setncatts({"standard_name": "time", "axis": "T"} | _TIME)
     newest_t = known.last_watched.max(initial=0, where=known.watched_s > 0)
+    newest_t = newest_t or datetime.now(UTC).timestamp()
     time.assignValue(round(newest_t if source.at is None else source.at))
     density = _field(file, "density", "moving vessels per unit area", "km-2", ())
     density.comment = "Missing where the water was not watched, and 0 where it was seen to be empty"

@@ -113,6 +113,7 @@ class Source:
         def tile(across: tuple[float, float, int], up: tuple[float, float, int]) -> Floats:
             names = "west", "east", "columns", "south", "north", "rows"
             query = self._when | dict(zip(names, across + up, strict=True))
+            query |= {"patterns": ",".join(self._chosen)} if self._chosen else {}
             found = Densities.of((up[2], across[2]), [self._read("/v1/density", query)])
             return np.array(astuple(found))
 
@@ -139,6 +140,6 @@ class Source:
         span = slice(first, first + _POINTS_AT_ONCE)
         reply = self._read("/v1/velocity", self._when, {"lon": lon[span], "lat": lat[span]})
         found = Velocities.of((len(reply["points"]),), [reply])
-        found = replace(found, point=found.point + first, parts=np.full_like(found.parts, None))
+        found = replace(found, point=found.point + first, packed=np.full_like(found.packed, None))
         keep = np.array([not self._chosen or name in self._chosen for name in found.pattern], bool)
         return [getattr(found, field.name)[keep] for field in fields(found)[2:]]

@@ -62,6 +62,7 @@ class DensityQuery(MapQuery):
     north: Annotated[float, msgspec.Meta(ge=-90, le=90)] | None = None
     columns: Annotated[int, msgspec.Meta(ge=1, le=MAX_CELLS_ACROSS)] = 100
     rows: Annotated[int, msgspec.Meta(ge=1, le=MAX_CELLS_ACROSS)] = 100
+    patterns: Annotated[str, msgspec.Meta(description="Only these: their ids, with commas.")] = ""
 
     def box(self, area: Area) -> gis.Box:
         west, south, east, north = self.west, self.south, self.east, self.north

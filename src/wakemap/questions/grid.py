@@ -5,7 +5,7 @@ at any step. Each vessel is spread over a small box, less a cell's own width, or
 show the sample's grain.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from itertools import product
 from typing import NamedTuple
 
@@ -32,7 +32,15 @@ class Shares(NamedTuple):
     """(2, cells): the x and y of a vessel in the thick of its traffic, or NaN."""
 
 
-def shares(fleet_map: FleetMap, area: Area, box: gis.Box, columns: int, rows: int) -> Shares:
+def shares(
+    fleet_map: FleetMap,
+    area: Area,
+    box: gis.Box,
+    columns: int,
+    rows: int,
+    only: Collection[str] = (),
+) -> Shares:
+    """Of all traffic, or `only` of the patterns with these ids."""
     cells, shape = fleet_map.cells, np.array([columns, rows])
     west, south, east, north = box
     to_cells = shape / (east - west, north - south)
@@ -44,6 +52,8 @@ def shares(fleet_map: FleetMap, area: Area, box: gis.Box, columns: int, rows: in
     scale = np.linalg.norm(by_metre, axis=2)
     far = (1.2 * reach(cells, 0)[:, None] + _LEAST_BOX_M) * scale
     is_near = ((middle + far >= 0) & (middle - far <= shape)).all(axis=1)
+    if only:
+        is_near &= np.array([key in only for key in [*fleet_map.ids, None]])[cells.pattern]
     near = np.flatnonzero(is_near & (cells.vessels > 0))
     each = 1e6 * cells.vessels * abs(np.linalg.det(by_metre))
     root = cells.root[:, :2]

@@ -28,11 +28,12 @@ _TEXTS = (
     "Stopped in a fairway: {} of {} passes here were slow.",
     "Its course and speed fit none of the traffic here.",
 )
-_PRIOR = np.array([[0.07], [0.5], [0.07], [0.07]])
+_PRIOR = np.array([0.07, 0.5, 0.07, 0.07])[:, None, None]
 """The a above, by reason."""
 _BLUR_M, _PASS_M, _NEARBY_M, _TILE_M = 90, 250, 1400, 1024
 """A pass is of a stretch so wide."""
 _UNDER_WAY_M_S, _SLOW_M_S = 2.5, 3.0
+_RACING_M_S, _FEW_PASSES = 22.0, 10
 _ALIKE = -0.6
 """The cosine between two courses that still count as one way."""
 _BEARS_OUT = 1.2
@@ -98,13 +99,20 @@ class Evidence:
                 column, is_shown = columns.get(key or "", -1), key is None or key in columns
                 fits[:, column] += own * ~(is_shown & then[:, column])
         total, speed, (k, n) = fits.sum(axis=1), speeds(reports), passes.at(reports)
+        k, n = k[:, at], n[:, at]
+        # So fast a vessel's reports lie far apart. One that is off the lanes is judged by the rest.
+        lost = (n[_TOO_FAST] < _FEW_PASSES) & (speed[at] > _RACING_M_S).all(axis=1, keepdims=True)
+        best = n[_TOO_FAST].argmax(axis=1, keepdims=True)
+        for count in k[_TOO_FAST], n[_TOO_FAST]:
+            np.copyto(count, np.take_along_axis(count, best, axis=1), where=lost)
+        total, speed = total[at], speed[at]
         moves, rests = speed > _UNDER_WAY_M_S, speed < REST_M_S
         each = np.array([*np.log1p(n / (k + _PRIOR)), -np.log(np.where(total > 0, total, 1))])
-        each = (each * [moves, moves, moves, rests, moves | rests])[:, at]
+        each = each * [moves, moves, moves, rests, moves | rests]
 
         self.surprise: Floats = (each.mean(axis=2) + each.min(axis=2)).T / 2
         """(tracks, reasons). It leans to the least, so that one wild report counts for little."""
-        self.counts: Floats = np.array([k, n])[..., at].mean(axis=3).T
+        self.counts: Floats = np.array([k, n]).mean(axis=3).T
         """(tracks, 4, 2)"""
         fits[:, -1] += 1e-9  # What fits no pattern follows none.
         shares = (fits / fits.sum(axis=1, keepdims=True))[at]

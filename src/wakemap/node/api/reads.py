@@ -27,7 +27,7 @@ from wakemap.node.reading.sensing import Sensing
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Snapshot, Views
 from wakemap.node.refusal import Refusal
-from wakemap.questions.grid import shares
+from wakemap.questions.grid import Shares, shares
 from wakemap.replication import Face
 from wakemap.replies import FeatureCollection
 from wakemap.roster import Roster
@@ -50,6 +50,12 @@ def _version_headers(request: web.Request, digest: str, token: str) -> dict[str,
 
 def _tokens_of(request: web.Request) -> str:
     return ",".join(request.headers.getall(http.TOKEN_HEADER, ()))
+
+
+def _pattern(fleet_map: model.FleetMap, pattern_id: str) -> model.Pattern:
+    if (found := fleet_map.resolve(pattern_id)) is None:
+        raise Refusal(404, "no pattern has, or had, this id; see /v1/patterns")
+    return found
 
 
 class Reads:
@@ -169,9 +175,7 @@ class Reads:
         def answer(
             fields: dict[str, Any], fleet_map: model.FleetMap, roster: Roster
         ) -> shapes.OnePattern:
-            found = fleet_map.resolve(request.match_info["id"])
-            if found is None:
-                raise Refusal(404, "no pattern has, or had, this id; see /v1/patterns")
+            found = _pattern(fleet_map, request.match_info["id"])
             describer = answers.Describer(self._area, roster, fleet_map)
             return shapes.OnePattern(**fields, pattern=describer.pattern(found))
 
@@ -228,16 +232,18 @@ class Reads:
         lon, lat = gis.centres(box, query.columns, query.rows)
         async with self.turn(request, query) as maps:
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
-            found = await self._of_cells(fleet_map, box, lon, lat)
+            found = await self._of_cells(fleet_map, box, lon, lat, query.patterns)
         axes = {"lon": gis.unwrap(lon, 0).round(7).tolist(), "lat": lat.round(7).tolist()}
         return reply(request, shapes.Cells(**snapshot.fields | query.fields() | axes | found))
 
     async def _of_cells(
-        self, fleet_map: model.FleetMap, box: gis.Box, lon: Floats, lat: Floats
+        self, fleet_map: model.FleetMap, box: gis.Box, lon: Floats, lat: Floats, patterns: str = ""
     ) -> dict[str, Any]:
-        vessels = await self.in_worker(
-            partial(shares, fleet_map, self._area, box, len(lon), len(lat))
-        )
+        def counted() -> Shares:
+            only = [_pattern(fleet_map, key).id for key in set(patterns.split(",")) if key]
+            return shares(fleet_map, self._area, box, len(lon), len(lat), only)
+
+        vessels = await self.in_worker(counted)
         centres = np.array(await self.in_worker(partial(grids.centres, self._area, lon, lat)))
         found = defaultdict[str, list[Any]](list)
         for first in range(0, centres.shape[1], _CELLS_AT_ONCE):  # Others get a turn in between.

@@ -4,6 +4,8 @@
 import { hourOfWeek } from "./units.js";
 
 const A_MONDAY_T = Date.UTC(2024, 0, 1) / 1000;
+const WEEK_S = 7 * 86_400;
+const MOST_WEEKS = 3900; // No craft takes a time after 2100, whatever the browser's clock says.
 const fragment = location.hash.slice(1);
 const held = new URLSearchParams(fragment.includes("=") ? fragment : { key: fragment });
 const query = new URLSearchParams(location.search);
@@ -43,8 +45,14 @@ export const period = () => (address.get("period") === "all" ? "all" : "present"
 /** The chosen hour of the week, from Monday 00:00 UTC, or null. */
 export const hour = () => (period() === "present" && /^\d{1,3}$/.test(address.get("hour")) ? address.get("hour") % 168 : null);
 
-/** The query that asks for the chosen time. An hour is asked for by its middle. */
-export const when = () => (hour() === null ? `period=${period()}` : `at=${A_MONDAY_T + 3600 * (hour() + 0.5)}`);
+/** The middle of the latest such hour, as for `--at`: the clocks may have changed since an earlier one. */
+function latestT() {
+  const firstT = A_MONDAY_T + 3600 * (hour() + 0.5);
+  return firstT + WEEK_S * Math.min(Math.max(Math.floor((Date.now() / 1000 - firstT) / WEEK_S), 0), MOST_WEEKS);
+}
+
+/** The query that asks for the chosen time. */
+export const when = () => (hour() === null ? `period=${period()}` : `at=${latestT()}`);
 
 export const periodName = () => (hour() === null ? { present: "Now", all: "All time" }[period()] : hourOfWeek(hour()));
 

@@ -91,7 +91,7 @@ export class Legend {
       if (this.#bornMs.size > REMEMBERED && !this.#listed.has(id)) this.#bornMs.delete(id);
     }
 
-    const all = total(patterns) + other;
+    const all = total(patterns, "measurements") + other;
     patch(byId("pattern-count"), String(patterns.length));
     patch(byId("other"), all ? `${count(all)} measurements, ${percent(other / all)} in none of these.` : "");
     byId("empty").hidden = all > 0;
@@ -112,7 +112,7 @@ export class Legend {
 
   #render() {
     const [all, picked, list] = [[...this.#listed.values()], this.picked, byId("legend")];
-    const [wanted, moving] = [plain(byId("search").value).split(/[\s\p{P}]+/u).filter(Boolean), total(all)];
+    const [wanted, moving] = [plain(byId("search").value).split(/[\s\p{P}]+/u).filter(Boolean), total(all.filter(({ watched }) => watched !== 0), "vessels")];
     const found = wanted.length ? search([...all, ...this.#dormant.values()], wanted) : all;
     const focused = list.contains(document.activeElement) && document.activeElement.value;
     patch(list, ...found.map((pattern) => this.#row(pattern, moving, pattern === picked)));
@@ -137,12 +137,13 @@ export class Legend {
       el("span", "name", title),
       el("span", "", knots(pattern.speed)),
       el("span", "", course(pattern.course)),
-      el("span", "quiet", this.#dormant.has(pattern.id) ? "" : percent(pattern.measurements / moving)),
+      el("span", "quiet", this.#dormant.has(pattern.id) ? "" : pattern.watched === 0 ? "?" : percent(pattern.vessels / (moving || 1))),
     );
     row.className = dormant ? "dormant" : glowing ? "new" : "";
     row.ariaPressed = picked;
     row.title = [
       `${pattern.name ? `${pattern.name}, id ` : ""}${pattern.id}: ${count(pattern.measurements)} measurements`,
+      ...(this.#dormant.has(pattern.id) ? [] : [pattern.watched === 0 ? "Never watched at this hour" : `${pattern.vessels.toFixed(1)} vessels under way`]),
       `First seen ${moment(pattern.first_seen)}`,
       `Last seen ${moment(pattern.last_seen)}`,
     ].join("\n");
@@ -163,7 +164,7 @@ const chosenTime = () => (hour() === null ? period() : "hour");
 
 const titleOf = ({ name, id }) => name ?? id;
 
-const total = (patterns) => patterns.reduce((sum, { measurements }) => sum + measurements, 0);
+const total = (patterns, what) => patterns.reduce((sum, pattern) => sum + pattern[what], 0);
 
 /** Lower case, without accents. Some letters do not decompose, and are spelled out. */
 const plain = (text) => text.toLowerCase().normalize("NFKD").replace(/\p{M}/gu, "").replace(/[æœßøłđı]/g, (letter) => SPELLED[letter]);

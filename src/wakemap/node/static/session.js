@@ -13,6 +13,15 @@ const LONGEST_KEY = 1000; // A far longer one is refused with the whole request,
 const HANDOVER_MS = 3000;
 const HANDOVER = "wakemap: the key, please";
 
+/** The refusals that the page's own controls can cause. The craft words them for programmers. */
+const REWORDED = [
+  [/crosses itself/, "The zone crosses itself, or holds no water. Drag a corner, or press Undo."],
+  [/`polygon` has \d+ corners/, "The zone needs three corners that differ. Drag them apart."],
+  [/line is under a metre/, "The gate has no length. Drag its ends apart."],
+  [/km from the area|`(lon|lat)` beyond/, "That is too far from the fleet's area. Choose a place within 100 km of it."],
+  [/^too many/, "Too many are asking at once. Try again in a moment."],
+];
+
 export class Session {
   /** When any part of a good reply last came. A slow link is not a dead one. */
   heardMs = null;
@@ -76,7 +85,7 @@ export class Session {
     const { ok, status, body } = response;
     if (!ok) {
       const { error = `The craft answered ${status}.`, waiting_for: waitingFor } = await response.json().catch(() => ({}));
-      throw Object.assign(new Error(error), { status, waitingFor });
+      throw Object.assign(new Error(REWORDED.find(([said]) => said.test(error))?.[1] ?? error), { status, waitingFor });
     }
     const transform = (chunk, out) => {
       if (sessionStorage.operatorKey) this.heardMs = performance.now(); // A long reply may outlast its key.
