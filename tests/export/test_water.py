@@ -215,7 +215,7 @@ def test_water_across_the_date_line_is_cut_there():
 def test_a_grid_grows_by_whole_steps_and_a_far_pattern_does_not_make_it_too_large():
     area = Area()
     lon, lat = gis.axes(area)
-    wider, same = gis.axes(area, None, [box(area, -1100, 10, 500, 20)])
+    wider, same = gis.axes(area, None, [box(area, -1100, 60, 500, 70)])
     assert (wider[5:], same) == (pytest.approx(lon), pytest.approx(lat))
     lon, _ = gis.axes(area, 2000, [beyond := box(area, 41_400, 9000, 41_600, 15_000)])
     assert lon[-1] + (lon[1] - lon[0]) / 2 > beyond["east"]

@@ -85,6 +85,7 @@ def test_a_winding_rivers_vessels_are_counted_between_its_banks():
     assert questions.zone(ever, water)["vessels"] == pytest.approx(11 * 1330 / 3600, rel=0.05)
 
 
+@pytest.mark.long
 def test_the_first_ferry_after_a_weekend_is_not_odd():
     hours = [24 * day + hour for day in range(5) for hour in range(8, 16)]
     lanes = (
