@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import numpy as np
+from calls import eventually
 from matplotlib.image import imread
 from playwright.sync_api import expect
 
@@ -45,6 +46,11 @@ def inked(page, sheet, at):
     )
     data = page.locator(sheet).evaluate(read, [x - origin["x"], y - origin["y"]])
     return np.mean(np.array(data[3::4]) > 0)
+
+
+def await_water(page):
+    """Until its first answer, the water is chequered all over."""
+    eventually(lambda: inked(page, "#water-watched", (4000, 4000)) < 1)
 
 
 def cut_off(page):

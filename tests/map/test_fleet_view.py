@@ -10,6 +10,7 @@ import pytest
 from map_screen import (
     ANSWERING,
     alter,
+    await_water,
     on_screen,
     open_map,
     pixels,
@@ -155,6 +156,7 @@ def test_the_water_of_an_absent_craft_is_hatched(page, fleet, gone):
         reply["craft"].append(reply["craft"][0] | whole | {"name": "sunk"} | gone)
 
     open_map(page, fleet)
+    await_water(page)
     plain = pixels(page, *OPEN_WATER).mean()
     alter(page, "fleet", absent)
     expect(page.locator("#absent").get_by_role("button")).to_have_text([re.compile("sunk")])

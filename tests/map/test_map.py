@@ -14,6 +14,7 @@ from map_screen import (
     NORTH,
     PHONE,
     alter,
+    await_water,
     colour_of,
     is_land,
     legend_row,
@@ -44,7 +45,7 @@ def test_each_pattern_is_drawn_where_it_runs_in_its_legend_colour_and_moves(page
     west_arm, south_arm = (2500, 4000), (4000, 2500)
     for row, own, other in (east, west_arm, south_arm), (north, south_arm, west_arm):
         colour = colour_of(row)
-        assert any(shows(page, own, colour) for _ in range(20))
+        eventually(lambda: shows(page, own, colour))  # noqa: B023
         assert not shows(page, other, colour)
         assert not shows(page, OPEN_WATER, colour)
     first = pixels(page, *west_arm, size=120)
@@ -118,10 +119,12 @@ def test_it_asks_for_a_key_until_one_works_and_keeps_it_out_of_the_address(page,
 @pytest.mark.long
 def test_the_night_palette_is_dark_and_remembered(page, fleet):
     open_map(page, fleet)
+    await_water(page)
     assert imread(io.BytesIO(page.screenshot()))[..., :3].mean() > 0.85
     page.get_by_role("button", name="Night").click()
     page.reload()
     expect(page.locator("#link")).to_have_text(ANSWERING)
+    await_water(page)
     night = imread(io.BytesIO(page.screenshot()))[..., :3]
     assert night.mean() < 0.08
     assert night.mean(axis=2).max() < 0.7
