@@ -6,9 +6,11 @@ batches named their source has none. Where the fleet does not know of the other 
 count twice, as does the time watched, which keeps densities right.
 """
 
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
+import shapely
 
 from wakemap.batch import Batch
 from wakemap.client import ClientError, Unavailable
@@ -17,9 +19,11 @@ from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.parcel import unpacked
 from wakemap.feeder.receipts import Sent
+from wakemap.feeder.watches import Stretch
 from wakemap.readers.reports import track_number
 
 _SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL = 1000, 8, 2000
+_CELLS, _SLICES, _BEYOND_M, _BEYOND_S = 100, 12, 400.0, 600.0
 NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
 
 
@@ -84,6 +88,27 @@ async def unwatched(fleet: Fleet, batches: list[Sent]) -> set[Sent]:
         for reply in await _ask(fleet, NO_ROWS | asked):
             found |= {some[index] for index in reply.get("discarded", ())}
     return found
+
+
+async def before_sources(fleet: Fleet, rows: Batch, calls: list[Call]) -> list[Stretch]:
+    """What these batches of releases before 0.7.0 watched around these rows. They have no water, so
+    the craft are asked about the middle of each cell of a grid."""
+    from_t = max(min(call.first_t for call in calls), rows.t[0] - _BEYOND_S)
+    until_t = min(max(call.last_t for call in calls), rows.t[-1] + 1)
+    sides = (
+        np.linspace(v.min() - _BEYOND_M, v.max() + _BEYOND_M, _CELLS) for v in (rows.x, rows.y)
+    )
+    x, y = np.meshgrid(*sides)
+    cells = shapely.box(x[:-1, :-1], y[:-1, :-1], x[1:, 1:], y[1:, 1:]).ravel()
+    (x, y), found = shapely.get_coordinates(shapely.centroid(cells)).T, []
+    for start_t, end_t in pairwise(np.linspace(from_t, until_t, _SLICES + 1).tolist()):
+        points = {"t": np.full(len(x), (start_t + end_t) / 2), "x": x, "y": y, "sources": []}
+        every, named = [
+            {k for reply in await _ask(fleet, points | {"own_past": it}) for k in reply["rows"]}
+            for it in (False, True)
+        ]
+        found.append(Stretch(start_t, end_t, shapely.union_all(cells[sorted(every - named)])))
+    return [its for its in found if its.from_t < its.until_t]
 
 
 def witnesses(fleet: Fleet) -> list[str]:

@@ -103,7 +103,14 @@ class FileDelivery:
             its = past.calls.get(call, np.zeros(0, int))
             parcel = ledger.to_repeat(call, rows, its, self.as_new)
             parcels.append(parcel.only_counted() if call in gone else parcel)
-        parcels += self._new(fleet, ledger, reading, rows, mapped, piped.kin)
+        if mapped.fresh.any() or not piped.kin:
+            others = {is_ais: repeats.stretches(piped.kin, is_ais) for is_ais in (False, True)}
+            old = [call for call in mapped.during if not call.watch and call not in mapped.calls]
+            if old and self.as_new and not self.again:
+                others[True] += await self._patiently(
+                    partial(coverage.before_sources, fleet, rows, old)
+                )
+            parcels += self._new(fleet, ledger, reading, rows, mapped, others)
         loads = left | {ledger: parcels}
         to_send = sum(len(parcel) for some in loads.values() for parcel in some)
         tally.total = tally.earlier + tally.outcomes["unknown"] + to_send
@@ -161,10 +168,9 @@ class FileDelivery:
         reading: Reading,
         rows: Batch,
         past: History,
-        kin: list[Sent],
+        others: dict[bool, list[watches.Stretch]],
     ) -> Iterator[Parcel]:
-        if kin and not past.fresh.any():
-            return
+        """`others` is what was stated outside the ledger's watches, by whether it is AIS."""
         # Cut on all the rows, so that a second run gives each craft the same water.
         craft, sectors = list(fleet.target.craft), Sectors.balanced(rows, len(fleet.target.craft))
         t, lon, lat = reading.positions.T
@@ -178,7 +184,7 @@ class FileDelivery:
             watched = watches.stretches(its, fixes, range_m, fleet.area, near, before, fresh_t)
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             own += [call for call in past.during if call.source == source]
-            stated = stated_by(own, repeats.stretches(kin, is_ais))
+            stated = stated_by(own, others[is_ais])
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
             its = Batch.joined([part.columns() for part in (its, *ledger.other_rows(source, past))])
             fresh = np.pad(past.fresh[among], (0, len(its) - len(among)))
