@@ -404,3 +404,23 @@ def test_a_few_scans_stand_for_as_long_as_they_watched(scans, every_s, apart_s):
     rows = table(every_s * np.arange(scans))
     found = filed(replace(rows, t=rows.t + apart_s * rows.track))
     assert vessels(found) == pytest.approx(5, rel=0.01)
+
+
+@pytest.mark.parametrize("width_m", [150, 300])
+def test_a_resumed_file_states_the_hours_that_only_a_small_sector_lacks(width_m):
+    t, x = (
+        its.ravel()
+        for its in np.meshgrid(np.arange(0, 9000, 10.0), [0, 100, 60_000], indexing="ij")
+    )
+    rows = Batch(T + t, x + 0.0, t, 0 * t, 1 + 0 * t, x)
+    east = Sectors(2, 0, 50 + width_m, (Sectors(1), Sectors(1)))
+    sectors, its = Sectors(3, 0, 50, (Sectors(1), east)), Watch(0, 0, Disc(0, 0, 1))
+    water = shapely.box(-300, -300, 60_300, 9300)
+    saved = zip([9000, 3000, 1000], sectors.boxes(), strict=True)
+    stated = watches.Stated(
+        [watches.Stretch(T, T + s, water & shapely.box(*box)) for s, box in saved]
+    )
+    fresh = t >= np.select([x == 0, x == 100], [9000, 3000], 1000)
+    made = watches.batches(rows, fresh, [watches.Stretch(T, T + 9000, water)], sectors, stated, its)
+    found = [batch for *_, batch in made]
+    assert [watched_at(found, x, 4000) for x in (0, 100, 30_000)] == pytest.approx([0, 6000, 8000])

@@ -265,6 +265,12 @@ class Stated:
     def at(self, t: float) -> shapely.Geometry:
         return self._union(*np.flatnonzero((self._spans[:, 0] <= t) & (t < self._spans[:, 1])))
 
+    def within(self, box: shapely.Geometry) -> "Stated":
+        """Without the waters that only border on it."""
+        inside = shapely.area(shapely.intersection(self._waters, box)) > 1
+        some = zip(self._spans[inside].tolist(), self._waters[inside], strict=True)
+        return Stated([Stretch(from_t, until_t, water) for (from_t, until_t), water in some])
+
     def holds(self, t: float, x: float, y: float) -> bool:
         """As nearly as a craft keeps times and places."""
         then = (self._spans[:, 0] - 1 <= t) & (t <= self._spans[:, 1] + 1)
@@ -317,17 +323,17 @@ def batches(
     `fresh` are saved, and may be in any order."""
     rows = _weighed(rows, fresh, watched[0].usual_s)
     shares = sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
-    unstated = list(map(stated.unstated, watched))
     for sector, (share, box) in enumerate(zip(shares, sectors.boxes(), strict=True)):
         t, cut = rows.t[share], cache(shapely.box(*box).intersection)
-        for stretch, parts in zip(watched, unstated, strict=True):
+        there = stated.within(shapely.box(*box))  # A small sector's hours may be its own.
+        for stretch in watched:
             polygon = shapes.polygon(water := cut(stretch.water))
-            for from_t, until_t, new, *_ in parts:
+            for from_t, until_t, new, *_ in there.unstated(stretch._replace(water=water)):
                 some = share[slice(*t.searchsorted([from_t, until_t]))]
                 if stretch.rows is not None:
                     some = some[stretch.rows[some]]
                 is_new = bool(len(some) and polygon and stretch.is_watched)
-                is_new &= cut(new).area > 0.99 * water.area
+                is_new &= new.area > 0.99 * water.area
                 if len(some):
                     whole = polygon or shapes.polygon(stretch.water) or its.water
                     watch = structs.replace(its, water=whole)
@@ -335,7 +341,7 @@ def batches(
                         yield sector, chosen, batch
                 if stretch.is_watched and not is_new and until_t - from_t >= 1:
                     watch = structs.replace(its, t=min(until_t, LATEST_T), seconds=until_t - from_t)
-                    for part in shapes.polygons(cut(new)):
+                    for part in shapes.polygons(new):
                         yield sector, some[:0], Batch.empty(structs.replace(watch, water=part))
 
 
