@@ -83,6 +83,8 @@ def in_seconds(times: NDArray[Any]) -> NDArray[np.float64]:
 
 
 def _plain(value: Any) -> Any:
+    if np.ma.is_masked(value):  # As nulls, which the craft refuses by name.
+        return np.ma.array(_plain(value.data), mask=value.mask).tolist()
     array = np.asarray(value)
     return (in_seconds(array) if array.dtype.kind in "mM" else array).tolist()
 
