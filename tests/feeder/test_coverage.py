@@ -118,7 +118,7 @@ def test_other_vessels_of_an_earlier_releases_hours_state_only_new_water(feed, t
     rows, table = ais_rows(range(0, 1000, 10)), tmp_path / "a.csv"
     with serving(Upgraded()) as craft:
         table.write_text(HEADER + rows)
-        finish(feed(table, craft))
+        finish(feed(table, craft, "--as-new"))
         change_ledger(tmp_path, "UPDATE batches SET columns = NULL, watch = NULL, source = 'a.csv'")
         craft.folded.clear()
         table.write_text(HEADER + rows.replace(",367", ",368").replace(",-4.0,", ",-3.96,"))

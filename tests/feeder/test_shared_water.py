@@ -15,6 +15,7 @@ from readers.sentences import framed, vdm
 from tools import need
 
 from wakemap.area import Area
+from wakemap.client import Operator
 
 pytestmark = pytest.mark.long
 LEFT = "in water that another feed owns"
@@ -29,6 +30,11 @@ def test_vessels_are_right_from_receivers_that_move_through_faults(make_fleet, t
     assert all(summary["waiting"] == 0 for summary in harbour.summaries)
 
 
+class Doubled(Exception):
+    """More rows count twice than in 0.6.0. All else that its test asserts must hold."""
+
+
+@pytest.mark.xfail(raises=Doubled, strict=True, reason="it sends all that is not vouched for")
 @pytest.mark.parametrize("fault", ["craft", "feed", "receiver"])
 def test_a_neighbour_takes_over_silent_water_from_what_it_has_kept(fault, feed, make_fleet):
     """Both hear five vessels. A sixth is heard by the second alone, in water of its own."""
@@ -56,6 +62,12 @@ def test_a_neighbour_takes_over_silent_water_from_what_it_has_kept(fault, feed, 
     assert caller.status()["measurements"] <= sum(sent) + 8 * 5
     neighbour.terminate()
     assert finish(neighbour)["saved"] >= 65 * 6 + 8
+    subprocess.run([*WAKEMAP, "settle", "--fleet", fleet.folder], capture_output=True)
+    with Operator.of_fleet(fleet.folder) as operator:
+        area = operator.zone("all", x=[0, 4e4, 4e4, 0], y=[0, 0, 4e4, 4e4])
+    assert area.vessels == pytest.approx(6, rel=0.1)
+    if caller.status()["measurements"] > sum(sent) + 3 * 5 * (fault != "receiver"):
+        raise Doubled
 
 
 @pytest.mark.parametrize(

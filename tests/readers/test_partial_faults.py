@@ -112,11 +112,13 @@ def recorded(monkeypatch):
             spool[number := instead_of or len(spool) + 1] = entry
             return number
 
-        Recorder(source, backlog := SimpleNamespace(on_trial={}, unread=0, spool=keep), Tally())
+        backlog = SimpleNamespace(on_trial={}, unread=0, spool=keep)
+        recorder = Recorder(source, backlog, Tally())
         monkeypatch.setattr(time, "monotonic", lambda: now_s)
         monkeypatch.setattr(ages, "uptime_s", lambda: now_s)
         for now_s, scan in frame.groupby("time"):
             source._receive(scan.to_csv(index=False, header=now_s == T).encode())
+            recorder.tick()
             released_s = dict.fromkeys(spool.keys() - backlog.on_trial, now_s) | released_s
         rows = [(row, at_s - row[0]) for key, at_s in released_s.items() for row in spool[key].rows]
         return nmea.to_reports([row for row, _ in rows]), np.array([s for _, s in rows])
