@@ -8,7 +8,7 @@ A file is a table, an NMEA log or a MAVLink log. It may be packed as `.gz`, `.bz
 The whole file is checked before any row is sent, and sorted in `$TMPDIR`, which takes 130 bytes a row. Sending holds the rows in memory.
 
 A pipe counts as a file if it runs to its end within a second, or at over 0.5 MB a second, as `zcat` does. Any other is live.
-Only a file's rows are known again when they are fed twice, so save a slow download before you feed it.
+A live pipe's rows are known again by their time and place, and in AIS by their vessel, with the same `--state-dir` ([how](../receipts-of-pipes.md)).
 
 NMEA and UDP can be forged, so keep sensors on a network of their own. Each sending host has its own clock and position, and its targets are a radar of their own;
 give `--join-senders` if several are on one craft. A UDP port is shared with other programs only on a broadcast or multicast address.
@@ -77,7 +77,7 @@ Each component's `SYSTEM_TIME` is a clock of its own, and the autopilot's is the
 Each vessel's successive positions are held against its speeds, its courses and the clock. This finds wrong units, swapped axes, radians,
 speeds left at 0, a steady error of 8% or of 5 to 10 degrees ([why](../holding-velocities-to-positions.md)), and a leap of daylight saving. A file with a consistent contradiction is refused, and a doubt gets a warning.
 A live radar or table is checked every 10 s, and its rows are skipped while they are wrong. It takes 15 to 40 s to tell. So until its positions have once borne its
-velocities out, a source's rows wait on disk for up to 45 s whenever targets appear. They go unchecked if the targets vanish first, or `feed` ends. A fault that begins later is sent until it shows.
+velocities out, a source's rows wait on disk for up to 45 s whenever targets appear. They go unchecked if the targets vanish first, or `feed` ends. They wait again after two minutes of silence, or when the velocities of three vessels in a row jump by 12% and by four times the usual. Any other fault that begins later is sent until it shows.
 
 | Input | Result |
 |---|---|
@@ -137,7 +137,7 @@ report, up to two minutes or its usual interval, so `vessels` and `density` depe
 
 For its first half minute a receiver watches only the squares that have vessels. Where many start together in sparse traffic, `vessels` is 3 to 6% high after ten minutes, and then falls. In busy traffic, receivers that roam read up to 9% low.
 
-Of two feeds on one machine that read the same radar for one fleet, only the first sends its targets, and the other says so. A feed that has never met a craft is taken to be of any fleet.
+Of two feeds on one machine that read the same radar for one fleet, only the first sends its targets, and the other says so. A feed that has never met a craft records them, and drops those that a feed of the same fleet took once it has.
 
 [The journal](../owned-water.md) has what that costs, and how it was measured.
 
@@ -152,7 +152,7 @@ and water are two sensors', and are averaged.
 
 **From another account or machine,** a file is refused if any of its new rows lie in the hours and the water of a file that another
 ledger has fed. Feed it with that ledger, or give `--as-new` if they are other rows. All that a fleet had measured before batches stated
-their watch counts as such a file, but for the late rows of a file that this ledger fed then. So do the hours that a copy of this ledger has stated. The craft can only refuse what they know of: two ledgers that feed one file at the same moment, or on two sides
+their watch counts as such a file, but for the late rows of a file that this ledger fed then. So do the hours that a copy of this ledger has stated. The craft can only refuse what they know of: two ledgers that feed one file at the same moment through different craft, or on two sides
 of a partition, count its rows twice. Its watched time then counts twice too, so densities stay right.
 
 **After a restore of every craft,** feed again what was fed since the copies were made. The ledger keeps each batch with its token, and at each run asks

@@ -1,0 +1,17 @@
+# A lane reads a quarter low while its owner goes deaf to it
+
+It showed in the script of an independent model that tested `feed`, once that lost no row: a density of 30 for 41.
+The owner stated the time with no reports, and the neighbour then sent the reports with the same time again.
+
+| The neighbour sends what it kept | 1 neighbour | 4 | 8 |
+|---|---|---|---|
+| With its time, as before | 0.75 | 0.94 | 1.17 |
+| With no time, at once | 1.01 | 1.52 | 2.65 |
+| Also its newest reports with no time | 1.26 | 2.06 | 3.67 |
+| **With no time, once it has held the square for 30 s** | 1.01 | 1.01 | 1.01 |
+
+These are the lane's vessels over the truth in the 145 s around the fault, with no network. Feeds that take a square together double the rows, and only doubled time had made up for that.
+
+**Cost.** Those reports come 30 s later. Four other kinds of world moved by at most 2%.
+
+**Test.** `test_a_lane_keeps_its_vessels_while_its_owner_goes_deaf_to_it`.

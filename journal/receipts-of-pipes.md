@@ -1,0 +1,32 @@
+# Receipts of pipes
+
+**Problem.** A slow pipe is a live source, and kept no record. So a download that paused, or `tail -n +1 -f` at each start, counted its rows again.
+[The first fix](patches/claims-of-pipes.patch) had a pipe claim each row as it was read. It lost up to all rows, since a claim says nothing of saving.
+
+| Option | Why not, or why |
+|---|---|
+| Claims, checked against the fleet | A claim has no token. Rows that were left to an owner, rejected or given up never get one |
+| Feed a recording as a file that grows, again and again | Each pass reads all of it, a kill loses what was read, and a live sensor with a wrong clock would be dated by that clock |
+| A file adopts the pipe's batches into its ledger, and repeats them after a restore | It needs every body, 60 bytes a row, from a pipe that never ends |
+| **A receipt for each saved batch, believed only while the fleet says that it counts that batch** | Every failure then doubles rows, and none loses any |
+
+A pipe's batches are sifted *after* the water is shared out, so ownership sees all that was heard. The rules are at the top of `feeder/repeats.py`.
+
+Three things were found by going through the first tester's scripts before writing it:
+
+- **A watch is repeated too.** New rows among known ones go with a watch of no seconds, and the hours and water that are new go in empty batches, as a file's do. The first fix took a pipe's hours for stated everywhere, and a second lane read 60,026 vessels for 20.
+- **A kill leaves calls in doubt.** A file finishes an ended pipe's batches if they hold its rows. A pipe only asks about a file's, and reads the ledger again afterwards, since the number may have gone to another batch.
+- **A file must not call its version saved** if a pipe saved part of it. A later restore would be hidden for good.
+
+| Script of the first tester | Claims | Receipts |
+|---|---|---|
+| Two live pipes hear 902 reports | 422 | 923 |
+| A pipe of 2,000, a restore, the file | 0 | 2,000 |
+| A file of 60,000 stalls, then a pipe | 59,200 | 60,000 |
+| A pipe, then a file with a second lane: 40 vessels | over 60,000 | 40.0 |
+| A radar's log of 600 by pipe, then as a file | 1,200 | 600 |
+
+**Cost.** 8 bytes a row and a few hundred a batch, up to 256 MB. A pipe's saved batches share one more synced commit. It was not timed.
+
+**Left.** These still count twice: a pipe and a file, or two pipes, whose batches are in flight at the same moment; another ledger's rows; rows that a pipe left to an owner;
+held fixes of a table without velocities, which a file moves and a pipe does not; a pipe's lost batch if a newer disk turns up after it was sent anew; and a file's lost batch of which a pipe has since saved a part.
