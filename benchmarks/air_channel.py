@@ -60,7 +60,7 @@ class Node(Sensor):
 
     def __init__(self, air, me):
         self.air, self.me, self.records, self.checkpoint = air, me, provisioned(), []
-        self.craft = None
+        self.craft, self.is_booting = None, False
         super().__init__()
         self.emits_at = 0
         self.zero, self.rate = air.rng.uniform(0, 1e6), 1 + air.rng.uniform(-DRIFT, DRIFT)
@@ -71,7 +71,7 @@ class Node(Sensor):
         return self.zero + self.air.clock.now * self.rate
 
     def boot(self):
-        air = self.air
+        air, self.is_booting = self.air, False
         self.io = Effects(self.now, Random(air.clock.random.random()))
         settings = replace(air.settings, me=self.me, machine=self.me)
         self.craft = Craft(settings, self.io, air.codec, self.records, self.checkpoint)
@@ -95,7 +95,8 @@ class Node(Sensor):
         self.craft.receive_frame(sender, boot, frame)
 
     def save_checkpoint(self):
-        self.checkpoint = self.craft.checkpoint()()
+        if self.craft:
+            self.checkpoint = self.craft.checkpoint()()
 
     def later(self, delay_s, call):
         craft = self.craft
@@ -197,6 +198,7 @@ class Air:
         if self.patrols:
             self.places, _ = self.patrols.at(self.age_s)
         self.nodes = [Node(self, me) for me in range(size)]
+        self.all_fly = False
         self.cut_off = []
         """By second: which craft run, but are out of touch with most others."""
         self.part(np.zeros(size, int))

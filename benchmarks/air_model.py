@@ -95,7 +95,7 @@ def install(air, apart_s=0, running=(0, 1)):
 
 def boot(air, nodes, within_s=2):
     for node in nodes:
-        node.craft = None
+        node.craft, node.is_booting = None, True
         air.clock.after(air.clock.random.random() * within_s, node.boot)
 
 
@@ -197,7 +197,10 @@ def trace(air, every_s):
 def fly(air, returns):
     """Craft that land lose their power, and those that take off boot. Notes when they answer."""
     _, on = air.patrols.at(air.age_s + air.clock.now)
+    on = on | air.all_fly
     for node in air.nodes:
+        if node.is_booting:
+            continue
         if on[node.me] and not node.craft:
             node.boot()
             returns[node] = None
@@ -278,7 +281,11 @@ def run(air, scenario, o):
         shift(air, cut=True, span_s=o["after"])
         return agree(air, scenario, 75)
     air.part(0 * air.sides)
-    boot(air, *((nodes, BOOTS_S) if scenario == "cut" else (off,)))
+    air.all_fly = scenario == "back"
+    if scenario == "cut":
+        boot(air, [node for node in nodes if node.craft], BOOTS_S)
+    elif scenario == "back":
+        boot(air, off)
     for node in quarter if scenario == "land" else ():
         node.craft = None
     agree(air, scenario, 75)
