@@ -4,6 +4,7 @@ import re
 import subprocess
 import time
 from pathlib import Path
+from urllib.request import urlopen
 
 import numpy as np
 import pytest
@@ -211,6 +212,30 @@ def test_under_a_duty_nothing_leaves_through_the_radio_uncounted(lan):
     assert sent_s > counted_s + 1.5
     eventually(lambda: counted_on_air_s(lan, 0) > sent_s - 0.1)
     assert counted_on_air_s(lan, 0) < sent_on_air_s(lan, 0) + 0.1
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("has_savings", [True, False])
+def test_replies_through_the_radio_wait_for_the_duty(lan, has_savings):
+    on_one_subnet(lan)
+    lan.sh("hub", "ip address add 10.9.0.254/16 dev sky")
+    if not has_savings:
+        (lan.fleet / "data/craft-000/restored").touch()
+    began, before_s = time.monotonic(), sent_on_air_s(lan, 0)
+    lan.start(0, 1, 2, options=[*RADIO, "--duty", "12"])
+    assert lan.joins(*HOSTS) == 15
+
+    def download(host):
+        caller = lan.caller(host)
+        with urlopen(f"{caller.api}/static/app.js", timeout=200, context=caller.context) as reply:
+            return reply.read()
+
+    by_cable = lan.at_hub(lambda: download(HOSTS[0]))
+    for _ in range(70_000 // len(by_cable)):
+        assert lan.at_hub(lambda: download("10.9.0.1")) == by_cable
+    spent_s = sent_on_air_s(lan, 0) - before_s
+    assert spent_s > 1.5
+    assert has_savings or spent_s <= 0.12 * (time.monotonic() - began)
 
 
 def test_a_second_radio_is_refused(lan):

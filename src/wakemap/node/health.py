@@ -22,7 +22,7 @@ REVIEW_EVERY_S = 5.0
 _NOTABLE_LOSS = 0.2  # Below it, repeats hide the loss.
 _NOTABLE_BEHIND_S = 8  # As long as makes a craft unreachable.
 _NOTABLE_SILENCE_S = 60  # A moving vessel reports at least every 30 s.
-_DUTY_REVIEWS, _NOTABLE_DUTY = 6, 0.7  # The core spends nine tenths of it, in lumps.
+_DUTY_REVIEWS, _NOTABLE_DUTY = 6, 0.6  # The core spends eight tenths of it, in lumps.
 _CHANGE_EVERY_S, _CHANGES_AT_ONCE = 60.0, 6
 LASTING_REVIEWS = 9
 

@@ -35,6 +35,7 @@ from wakemap.node.land import Land
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import FRAME_OVERHEAD_BYTES, Radio
+from wakemap.node.links.rationing import Rationing
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.downloads import Downloads
 from wakemap.node.reading.held import HeldMaps
@@ -242,6 +243,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     listener, url = listen(*api), f"{scheme}://{addresses.join(*api)}"
     ways = [f"at {address} (UDP)"] * bool(link) + [f"by radio on {options.radio}"] * bool(radio)
     log.info("serving %s; other craft reach it %s", url, " and ".join(ways))
+    relayed = Rationing(radio, kbit, driver.craft.has_spare_duty).admit if radio and duty else None
     gc.freeze()
     memory.keep_for_reuse()
     async with asyncio.TaskGroup() as group:
@@ -252,7 +254,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
             chores.append(link.names.follow(lambda: not driver.why_alone))
             chores.append(newcomers.seek(driver, bundle))
         tasks = [*ends, *map(group.create_task, chores)]
-        async with serving(app, listener, tls):
+        async with serving(app, listener, tls, relayed):
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
         await driver.write_checkpoint()
         for task in tasks:

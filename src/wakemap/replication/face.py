@@ -138,6 +138,10 @@ class Face(Part):
         """For how long its radio has sent in this boot, by its stated rate."""
         return self._airtime.on_air_s
 
+    def has_spare_duty(self) -> bool:
+        """Whether its radio may send more than its own saves need."""
+        return self._airtime.has_spare_duty
+
     @property
     def air_load(self) -> float:
         """The share of the time for which its channel is in use, or a neighbour's if fuller."""

@@ -6,7 +6,7 @@ import resource
 import socket
 import ssl
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import Any, cast
 
@@ -217,7 +217,10 @@ class _Connection(web.RequestHandler):
 
 @asynccontextmanager
 async def serving(
-    app: web.Application, listener: socket.socket, tls: ssl.SSLContext | None
+    app: web.Application,
+    listener: socket.socket,
+    tls: ssl.SSLContext | None,
+    relayed: Callable[[socket.socket], socket.socket] | None = None,
 ) -> AsyncIterator[None]:
     logging.getLogger("aiohttp").setLevel(logging.CRITICAL)  # It would quote bad requests' keys.
     # With cancellation, a caller that left gives up its place in every queue.
@@ -229,6 +232,7 @@ async def serving(
     opening: set[asyncio.Task[None]] = set()
 
     def admit(caller: socket.socket) -> None:
+        caller = relayed(caller) if relayed else caller
         connection = _Connection(cast(web.Server, runner.server), connections)
         opening.add(task := asyncio.create_task(connection.open(caller, tls)))
         task.add_done_callback(opening.discard)

@@ -82,8 +82,8 @@ class Radio(Port):
         except OSError:
             return 0
 
-    def _charge_others(self, index: int) -> None:
-        if self._others and (totals := interfaces.sent(index)):
+    def charge_others(self) -> None:
+        if self._others and (totals := interfaces.sent(index := self._find())):
             own = self._sent_packets, self.sent_bytes
             if new := self._others.since_last(index, totals, own):
                 self._charge(*new)
@@ -95,8 +95,8 @@ class Radio(Port):
         if now - self._looked_at < (_QUIET_AFTER_S if sound else _LOOK_EVERY_S):
             return
         self._looked_at = now
-        self._charge_others(index := self._find())
-        held = interfaces.addresses(index)
+        self.charge_others()
+        held = interfaces.addresses(index := self._find())
         self._heard = {host: at for host, at in self._heard.items() if now - at < _QUIET_AFTER_S}
         if index != self._index or not held:
             self.close()

@@ -54,11 +54,11 @@ class Radio:
 
 class Airtime:
     def __init__(self, radio: Radio, now: float, duty: Duty | None = None) -> None:
-        self.bursts = Bursts(duty.rate, radio.span_s(FRAME_BYTES)) if duty else None
+        self.bursts = Bursts(duty.pace, radio.span_s(FRAME_BYTES)) if duty else None
         self.slowness = duty_slowness(duty.share if duty else None)
-        self.duty_bytes_s = 125 * radio.kbit * duty.rate if duty else inf
+        self.duty_bytes_s = 125 * radio.kbit * duty.pace if duty else inf
         if duty:
-            beat_s = radio.span_s(_EMPTY_BYTES) / (_EMPTY_SHARE * duty.rate)
+            beat_s = radio.span_s(_EMPTY_BYTES) / (_EMPTY_SHARE * duty.pace)
             radio = replace(radio, least_beat_s=max(beat_s, SHORTEST_BEAT_S))
         self.radio = self._proved = radio
         self._proved_at = now

@@ -1,11 +1,12 @@
 """A duty cycle: the share of any hour for which a radio may send.
 
-A craft earns nine tenths of that share while it runs, and may save up the last tenth. The account
+A craft earns eight tenths of that share while it runs, and may save up another tenth. The account
 outlives a boot. Time for which the craft was off earns nothing, since no clock can vouch for it.
 
 The disk always shows less than is in hand, and what it shows is not spent. So a crash forfeits a
 little, and gains nothing. A disk that is lost, or may be old, shows nothing. If it
-proves old later, all that it showed is paid back.
+proves old later, all that it showed is paid back. An image may never prove old, and so brings back
+savings that were spent. The last tenth is kept for that.
 """
 
 from functools import partial
@@ -16,9 +17,9 @@ from wakemap.replication.effects import Effects
 
 RECORD = "duty"
 SPENT = msgpack.encode(0.0)
-_EARNED, _HOUR_S = 0.9, 3600
-_MOST_S = _HOUR_S * (1 - _EARNED)
+_EARNED, _HOUR_S = 0.8, 3600
 """An account is kept in the seconds that it took to earn."""
+_PACED = 0.9  # A radio that enforces the share itself has no queue at this much of it.
 _UNSHOWN_S = 20.0  # What may be spent without awaiting the disk: from half of this, to twice.
 _USUAL_SHARE = 0.028
 _OWED_FRAMES = 2  # More than it is ever in debt by.
@@ -33,9 +34,12 @@ class Duty:
     def __init__(self, io: Effects, share: float, frame_s: float, record: bytes | None) -> None:
         """A frame is paid for after it has gone, so a boot begins by paying for the longest."""
         owed_s = _OWED_FRAMES * frame_s
-        rate = max(min(share * _EARNED, share - owed_s / _HOUR_S), share / 2)
-        self._io, self.share, self.rate, self._frame_s = io, share, rate, frame_s / rate
-        self._most_s = min((_HOUR_S * (share - rate) - owed_s) / rate, _MOST_S)
+        rate, self.pace = (
+            max(min(share * part, share - owed_s / _HOUR_S), share / 2)
+            for part in (_EARNED, _PACED)
+        )
+        self._io, self.share, self._rate, self._frame_s = io, share, rate, frame_s / rate
+        self._most_s = (_HOUR_S * (share - rate) - owed_s) / rate / 2
         full_s = self._most_s - _UNSHOWN_S
         self._shown_s = min(msgpack.decode(record, type=float), full_s) if record else full_s
         self._found_s = max(self._shown_s, 0)
@@ -52,12 +56,12 @@ class Duty:
 
     def spend(self, on_air_s: float) -> None:
         """An hour of silence pays any debt."""
-        self._empty_at = self._io.now + min(on_air_s / self.rate - self.in_hand_s, _HOUR_S)
+        self._empty_at = self._io.now + min(on_air_s / self._rate - self.in_hand_s, _HOUR_S)
         self._review()
 
     def forfeit(self) -> None:
         """The disk has proved old, so what it showed may have been spent since."""
-        self.spend(self.rate * self._found_s)
+        self.spend(self._rate * self._found_s)
         self._found_s = 0.0
 
     def _review(self) -> None:
