@@ -77,6 +77,10 @@ class Pattern(TypedDict):
     state: State
     measurements: Count
     vessels: Annotated[float, Meta(ge=0, description="How many to expect under way on it.")]
+    watched: Annotated[
+        float,
+        Meta(ge=0, le=1, description="With `at`, the share of it that was watched at that hour."),
+    ]
     aliases: list[str]
     craft: list[str]
     extent: Box

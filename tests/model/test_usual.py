@@ -85,6 +85,9 @@ def test_an_hour_that_nobody_watched_is_not_watched(states_its_watch):
         else Fleet().fold("craft", *cut(rows))
     )
     assert [gate(at(fleet, hour))["watched"] for hour in (3, 24 + 9)] == [0, 1]
+    (unseen,), (seen,) = (at(fleet, hour).patterns for hour in (3, 9.5))
+    assert (unseen.watched, unseen.vessels, seen.watched) == (0, 0, 1)
+    assert seen.vessels == pytest.approx(10, rel=0.1)
     night, day, ever = (
         its.density([MIDDLE.real], [MIDDLE.imag])[0]
         for its in (at(fleet, 3), at(fleet, 9.5), fleet.map("all"))
@@ -148,13 +151,26 @@ def test_so_do_the_merged_days_of_a_sensor_that_states_no_watch():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="Only 512 stays have timetables.", raises=AssertionError, strict=True)
 def test_so_do_very_many_squares_beside_a_radar_that_is_always_on():
     rows, fleet = reports(route(departures(range(24 * 12), 3)), every_s=100), Fleet()
     wide = Squares(*map(tuple, np.indices((30, 30)).reshape(2, -1).tolist()))
     for day in range(0, 24 * 12, 24):
         observe(fleet, "craft", rows, (day + 10, day + 14), 4 * 3600, wide)
         observe(fleet, "craft", rows, (day, day + 24), DAY_S, disc(MIDDLE / 4), source="radar")
-    if not 2 < (found := gate(at(fleet, 12))["rightward"]) < 20:
-        pytest.fail(f"{found} is farther from 3 than the hours explain")
-    assert found == pytest.approx(3, rel=0.25)
+    assert gate(at(fleet, 12))["rightward"] == pytest.approx(3, rel=0.15)
+    fleet.fine["craft"] = model.Learner().absorb(fleet.fine["craft"])
+    assert [gate(at(fleet, hour))["watched"] for hour in (12, 20)] == [1, 0]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("first_day", "by"), [(48, -1), (48, 0), (279, 1)])
+def test_a_timetable_moves_with_the_clocks_only_if_its_vessels_do(first_day, by):
+    before, since = range(first_day, first_day + 14), range(first_day + 14, first_day + 17)
+    left_t = departures(daily(before, [8]) + daily(since, [8 + by]), 20)
+    rows = reports(route(left_t, length_m=2000), every_s=60)
+    fleet = observe(Fleet(), "craft", rows, (24 * first_day, 24 * since.stop), 3600)
+    for settled in True, False:
+        found = [
+            gate(at(fleet, 24 * since.stop + by + h, settled))["rightward"] for h in (7.5, 8.5, 9.5)
+        ]
+        assert found == pytest.approx([0, 20, 0], abs=3)

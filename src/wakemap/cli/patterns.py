@@ -97,6 +97,12 @@ def _print(reply: Mapping[str, Any], pattern_id: str | None, period: str) -> Non
         click.echo(f"Also known as {', '.join(aliases)}.")
 
 
+def _vessels(pattern: shapes.Pattern) -> str:
+    if not (watched := pattern.get("watched", 1)):  # A craft of 0.7.0 does not say.
+        return "not watched"
+    return f"{pattern['vessels']:.1f}" + f" in {watched:.0%} of it" * (watched < 1)
+
+
 def _row(pattern: shapes.Pattern) -> list[str]:
     box, centre = pattern["extent"], pattern["centre"]
     width_nm = (box["x1"] - box["x0"]) / _NAUTICAL_MILE_M
@@ -104,7 +110,7 @@ def _row(pattern: shapes.Pattern) -> list[str]:
     return [
         pattern["id"],
         f"{pattern['measurements']:,}",
-        f"{pattern['vessels']:.1f}",
+        _vessels(pattern),
         f"{pattern['speed'] / KNOT_M_S:.1f} kn",
         _ask.course(pattern["course"]),
         f"{centre['lon']:.4f},{centre['lat']:.4f}",

@@ -155,6 +155,8 @@ class Learner:
         changed = self._refile(home, earlier, splits)
         atom, leaves, sums = paths.entries(rows.atom, rows.z, seconds, rows.runs)
         statistics.date(home[rows.atom])
+        if not (batch.watch or hint.scattered):
+            statistics.sight(batch, seconds * (home[rows.atom] != REST))
         statistics.observe(home[atom], leaves, sums)
         memory.trails.add(atom, leaves, sums)
         self._settle()

@@ -47,6 +47,8 @@ class Pattern(msgspec.Struct, frozen=True):
     """`unlisted` is of pieces that no longer pass for a pattern. Their rows count in `other`."""
     streams: tuple[str, ...]
     """Those that saw it, in the order of their names."""
+    watched: float = 1.0
+    """The share of it that has been watched at the map's hour. `vessels` are those of that part."""
 
 
 class MapCells(NamedTuple):
@@ -162,7 +164,15 @@ class FleetMap:
         speed_m_s = pattern.speed_m_s * (
             1 if self.period == "all" else present.faster(index, self._when)
         )
-        return replace(pattern, vessels=round(vessels, 3), speed_m_s=round(speed_m_s, 2))
+        return self._counted(replace(pattern, speed_m_s=round(speed_m_s, 2)), index, vessels)
+
+    def _counted(self, pattern: Pattern, index: int, vessels: float) -> Pattern:
+        share = 1.0 if self.t is None else float(self._watched_shares[index])
+        return replace(pattern, vessels=round(vessels * share, 3), watched=round(share, 3))
+
+    @cached_property
+    def _watched_shares(self) -> Floats:
+        return self._joined.present.watched(self.t or 0)
 
     @property
     def other(self) -> int:
@@ -194,7 +204,7 @@ class FleetMap:
             return self._pattern(index)
         own = np.flatnonzero(joined.groups == joined.groups[piece])
         vessels = joined.present.vessels(self._when)[joined.pieces.at[own]].sum()
-        return replace(joined.described(name, own), vessels=round(float(vessels), 3))
+        return self._counted(joined.described(name, own), NO_PATTERN, float(vessels))
 
     def adoptions(self, stream: str) -> tuple[tuple[int, int], ...]:
         """For `Hint.adopted`: the stream's pieces that should carry another id, each with it."""

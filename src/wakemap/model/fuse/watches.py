@@ -10,7 +10,7 @@ from wakemap.area import Floats
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import pulses, rounding, stays
+from wakemap.model.publish import hours, pulses, rounding, stays
 from wakemap.model.publish.hours import HOURS
 from wakemap.model.publish.week import Timetables
 
@@ -41,6 +41,7 @@ class Watch:
         sources = set(table["source"][~self.boxed].astype(int).tolist())
         self.filed = not len(table) or any(map(stays.is_file, sources))
         """Whether it has a file's. It may then have rows of water that another craft has stated."""
+        self.sighted = hours.sightings(bodies.tables(body).hours)
         self.ago_s, self.share = self._of_components(body)
         self._wanted: Ints | None = None
         self._at: Floats | None = None

@@ -8,6 +8,9 @@ place.
     TRAFFIC  of a component's vessel time. A digit goes by the root of its slot's share
     SPEED    of its speed in each hour of the day, as a logarithm over its mean
     WATCH    of the seconds of a stay that has gaps, as for TRAFFIC
+
+Two kinds of single rows follow. One names, for six stays, the stays whose WATCH each shares. The
+other is one of the `sightings`.
 """
 
 from typing import Any
@@ -21,7 +24,10 @@ from wakemap.model.learn.moments import Ints
 HOUR_S, HOURS, DAY, SLOTS = 3600, 168, 24, 31
 TRAFFIC, SPEED, WATCH, _TIMETABLES = 0, 256, 512, 512 + 4096
 MOST_ROWS = 4096
-LIMITS = (0, HOURS + 2 * _TIMETABLES - 1), (0, (1 << 40) - 1), (0, (1 << 40) - 1)
+_SHARED, _SHARERS = HOURS + 2 * _TIMETABLES, 13 * np.arange(3)
+_SIGHTED = _SHARED + 1024
+_KEYS = _SIGHTED + 256
+LIMITS = (0, _KEYS - 1), (0, (1 << 40) - 1), (0, (1 << 40) - 1)
 MOST_STEPS = 1023
 """Of the numbers of an hour's row."""
 IN_SLOTS = np.hstack([np.tile(np.eye(DAY), (7, 1)), np.eye(7).repeat(DAY, axis=0)])
@@ -84,6 +90,37 @@ def timetables(rows: Ints, numbers: Ints) -> Floats:
     return np.hstack([shares(squares[:, :DAY]), shares(squares[:, DAY:SLOTS])])
 
 
+def rows_of_stays(places: Ints, slots: Floats, most: int) -> Ints:
+    """The first so many timetables that differ. Every other stay shares the nearest of those."""
+    rows = rows_of_shares(WATCH + places, slots).reshape(len(places), 2, -1)
+    digits = np.ascontiguousarray(rows[:, :, 1:]).reshape(-1, 4).view("V32")[:, 0]
+    _, first, kind = np.unique(digits, return_index=True, return_inverse=True)
+    kept, left = np.sort(first)[:most], first.argsort()[most:]
+    roots = np.sqrt(shares(slots.clip(0)))
+    for at in left.tolist():
+        first[at] = kept[(roots[kept] * roots[first[at]]).sum(axis=1).argmax()]
+    like = np.zeros((places.max() // 6 + 1, 2, 3), np.int64)
+    like.flat[places] = (places[first[kind]] + 1) * (first[kind] != np.arange(len(places)))
+    shared = np.column_stack([_SHARED + np.arange(len(like)), (like << _SHARERS).sum(axis=2)])
+    return np.vstack([rows[kept].reshape(-1, 3), shared[like.any(axis=(1, 2))]])
+
+
+def of_stays(rows: Ints, places: Ints) -> Floats:
+    """Their `timetables`."""
+    like, own = np.zeros((_SIGHTED - _SHARED, 2, 3), np.int64), _between(rows, _SHARED, _SIGHTED)
+    like[own[:, 0] - _SHARED] = (own[:, 1:, None] >> _SHARERS) % 8192
+    other = like.ravel()[places].clip(max=4096) - 1
+    return timetables(rows, WATCH + np.where(other < 0, places, other))
+
+
+def rows_of_sightings(sample: Ints) -> Ints:
+    return np.column_stack([_SIGHTED + np.arange(len(sample)), sample])
+
+
+def sightings(rows: Ints) -> Ints:
+    return _between(rows, _SIGHTED, _KEYS)[:, 1:]
+
+
 def rows_of_speeds(ids: Ints, logs: Floats) -> Ints:
     """Of (n, DAY) logarithms. Those that hardly vary get none."""
     varies = np.abs(logs).max(axis=1) > 2 * _SPEED_STEP
@@ -102,7 +139,12 @@ def is_stale(old: Ints, new: Ints) -> NDArray[np.bool_]:
     stale = np.where(
         new[:, 0] < HOURS, hourly, (np.abs(_digits(new) - _digits(old)) > 1).any(axis=1)
     )
+    stale |= (new[:, 0] >= _SHARED) & (new != old).any(axis=1)
     return np.asarray(stale | (new[:, 0] != old[:, 0]))
+
+
+def _between(rows: Ints, first: int, stop: int) -> Ints:
+    return np.asarray(rows[(rows[:, 0] >= first) & (rows[:, 0] < stop)])
 
 
 def _restored(rows: Ints) -> Floats:
@@ -121,7 +163,7 @@ def _digits(rows: Ints) -> Ints:
 
 
 def _unpacked(rows: Ints, numbers: Ints, absent: int) -> Floats:
-    place = np.full(HOURS + 2 * _TIMETABLES, -1)
+    place = np.full(_KEYS, -1)
     place[rows[:, 0]] = np.arange(len(rows))
     digits = np.vstack([_digits(rows), np.full(2 * len(_SHIFTS), absent)]).astype(float)
     return digits[place[HOURS:].reshape(-1, 2)[numbers]].reshape(-1, 4 * len(_SHIFTS))

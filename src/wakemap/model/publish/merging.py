@@ -40,8 +40,10 @@ class Kept(msgspec.Struct):
         table = self.table[: len(self.slots)]
         if not len(at := np.flatnonzero(has_gaps(table) & self.slots.any(axis=1))):
             return np.zeros((0, len(hours.LIMITS)), np.int64)
-        at = at[(-table["seconds"][at]).argsort(kind="stable")[: settings.TIMED_STAYS]]
-        return hours.rows_of_shares(hours.WATCH + published - len(self.table) + at, self.slots[at])
+        at = at[(-table["seconds"][at]).argsort(kind="stable")]
+        return hours.rows_of_stays(
+            published - len(self.table) + at, self.slots[at], settings.TIMED_STAYS
+        )
 
     def extend(
         self,

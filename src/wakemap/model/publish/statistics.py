@@ -17,7 +17,7 @@ from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import pulses, rounding
+from wakemap.model.publish import hours, pulses, rounding, sightings
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
 from wakemap.model.publish.lags import Outside
 from wakemap.model.publish.spans import Span
@@ -71,6 +71,7 @@ class _State(msgspec.Struct):
     """The time watched since cells were last split."""
     watching: Watching = msgspec.field(default_factory=Watching)
     week: Week = msgspec.field(default_factory=Week)
+    sighted: Ints = msgspec.field(default_factory=sightings.none)
     pulse: pulses.Pulses = msgspec.field(default_factory=pulses.Pulses)
 
 
@@ -117,6 +118,8 @@ class Statistics:
                 state.box[:] = np.minimum(state.box[0], box[0]), np.maximum(state.box[1], box[1])
             state.noise, was_t = state.noise or int(head["noise"]), watching.clock.now
             state.week.absorb(fine, homes, seconds, metres)
+            more = hours.sightings(bodies.tables(fine).hours)
+            state.sighted = sightings.sampled(state.sighted, more, max(was_t, its_t))
             if head["stays"] or head["cells"]:
                 vessels = float(pulses.lately(records).max(axis=0).sum())
                 watching.absorb(
@@ -237,6 +240,11 @@ class Statistics:
                 state.pulse.trail(ids, batch.t, seconds, *watching.lateness(batch))
                 state.pulse.observe(ids, batch, seconds, watching.spans, watching.clock.now)
 
+    def sight(self, batch: Batch, seconds: Floats) -> None:
+        """Samples the vessel time under way of a caller that says nothing."""
+        state, more = self._state, sightings.seen(batch, seconds)
+        state.sighted = sightings.sampled(state.sighted, more, state.watching.clock.now)
+
     def move(self, ends: Ints, times: Floats, entries: Entries) -> None:
         """Moves the earlier rows of atoms. For every atom, `ends` (2, n) are from where to where,
         and `times` (2, n) its first and last."""
@@ -267,7 +275,7 @@ class Statistics:
         leaves, sums = self.cells(component)
         self._moved.append((_keys(component, leaves), -sums))
         self._state.pulse.remove(component)
-        self._state.week.components.pop(component, None)
+        self._state.week.merge(component, REST)
         del self.components[component]
 
     def discard(self, generation: int) -> None:
@@ -279,7 +287,7 @@ class Statistics:
         self._file()
         state = self._state
         state.generation, state.box, state.watching = generation, _no_box(), Watching()
-        state.pulse, state.week = pulses.Pulses(), Week()
+        state.pulse, state.week, state.sighted = pulses.Pulses(), Week(), sightings.none()
 
     def body(self, movable: Callable[[], Entries] = paths.no_entries) -> bytes:
         """The next fine body. `movable` gives the ids, leaves and sums that `add` may yet move."""
@@ -316,7 +324,11 @@ class Statistics:
         named |= {"noise": state.noise, "live": watching.clock.live}
         named["quiet"] = watching.assumed.saw_them_leave(watching.clock.now)
         watched = watching.published()
-        week = state.week.rounded(watching.stated.kept.timetables(len(watched.table)))
+        state.week.follow_the_clocks(now, watched.table)
+        week = state.week.rounded(
+            watching.stated.kept.timetables(len(watched.table)),
+            hours.rows_of_sightings(state.sighted),
+        )
         tables = bodies.Tables(*watched.rounded(), week)
         return bodies.write(state.header, records, tree.cells(), tables, **named)
 

@@ -11,11 +11,12 @@ import numpy as np
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import hours
+from wakemap.model.publish import hours, seasons
 from wakemap.model.publish.body import REST
 from wakemap.model.publish.hours import DAY, HOUR_S, HOURS, IN_SLOTS, SLOTS
 from wakemap.model.publish.merging import has_gaps
 from wakemap.model.publish.spans import Span
+from wakemap.model.publish.stays import Table
 from wakemap.model.settings import present as settings
 
 _LEAST_WATCH_S = 60
@@ -72,7 +73,7 @@ class Timetables:
         weeks = hours.spread(table["start"], table["end"])
         if (broken := table["seconds"] < settings.UNBROKEN * (table["end"] - table["start"])).any():
             weeks[broken] *= self.duty
-            slots = hours.timetables(self._rows, hours.WATCH + at)
+            slots = hours.of_stays(self._rows, at)
             own = slots.any(axis=1)
             weeks[own] = hours.raked(hours.raked(weeks[own], slots[own]), slots[own])
         return np.asarray(hours.shares(weeks) * table["seconds"][:, None])
@@ -97,6 +98,37 @@ class Week(msgspec.Struct):
     """(2, SLOTS) each: its vessel time, and the metres sailed."""
     keys: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
     """Of the last body's rows. A row that keeps its place costs no bytes."""
+    earlier: "Week | None" = None
+    """The part of it that may be from before a change of the clocks."""
+    judged_t: float = 0.0
+
+    def follow_the_clocks(self, now: float, watched: Table) -> None:
+        """Moves the earlier traffic by an hour, once a whole day since shows that it has moved.
+
+        Only a watch around the clock can tell. Else it may be the sensor's own hours that moved."""
+        if now // HOUR_S <= self.judged_t // HOUR_S:
+            self.judged_t = now
+            return
+        changed_t, was_t, self.judged_t = seasons.last_change_t(now), self.judged_t, now
+        if 0 < was_t <= changed_t:
+            self._set_aside()
+        if not self.earlier or watched["start"].min(initial=now) > changed_t:
+            return
+        daily = IN_SLOTS[:, :DAY].T @ [self.earlier.sums, self.sums - self.earlier.sums]
+        span_s = (watched["end"] - watched["start"]).clip(DAY * HOUR_S)
+        steady = hours.shares(watched["seconds"]) @ (
+            watched["seconds"] > settings.UNBROKEN * span_s
+        )
+        if min(steady, *(daily[..., 0] > HOUR_S / 2).mean(axis=1)) < settings.UNBROKEN:
+            return
+        if by := seasons.moved_hours(*daily[..., 1] / daily[..., 0].clip(1)):
+            self.sums[:, 1] += np.roll(self.earlier.sums[:, 1], by) - self.earlier.sums[:, 1]
+            for key, own in self.earlier.components.items():
+                self.components[key][:, :DAY] += np.roll(own[:, :DAY], by, axis=1) - own[:, :DAY]
+            self.earlier = None
+
+    def _set_aside(self) -> None:
+        self.earlier = Week(self.sums.copy(), {k: own.copy() for k, own in self.components.items()})
 
     def watch(self, watched: list[Span]) -> None:
         for span in watched:
@@ -115,6 +147,8 @@ class Week(msgspec.Struct):
     def merge(self, source: int, target: int) -> None:
         if source in self.components:
             self._add(target, self.components.pop(source))
+        if self.earlier:
+            self.earlier.merge(source, target)
 
     def absorb(self, body: bytes, homes: Ints, seconds: Floats, metres: Floats) -> None:
         """The arrays have a row for each of its components."""
@@ -127,11 +161,12 @@ class Week(msgspec.Struct):
             homes.tolist(), np.stack([slots, slots * speeds], axis=1), strict=True
         ):
             self._add(home, own)
+        self._set_aside()
 
-    def rounded(self, of_stays: Ints) -> Ints:
+    def rounded(self, *more: Ints) -> Ints:
         """A body's table, with these rows too."""
         held = np.flatnonzero((watched_s := self.sums[:, 0]) >= _LEAST_WATCH_S)
-        parts = [hours.rows_of_week(held, self.sums[held]), of_stays]
+        parts = [hours.rows_of_week(held, self.sums[held]), *more]
         if self.components and (watched_s.sum() > 1.5 * HOUR_S or np.count_nonzero(watched_s) > 3):
             parts += self._timetables()
         rows = np.concatenate(parts)

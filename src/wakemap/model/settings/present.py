@@ -49,6 +49,8 @@ BESIDE_M = 100
 """It watches what lies so near to its own traffic."""
 KIN_SHARE = 0.3
 """One that has seen this share of another's traffic, before or after it, watches all its water."""
+SIGHTINGS, REPEAT_NATS = 32, 7.0
+"""It publishes so many. With this much evidence in them, two callers see the same vessels."""
 WINDOW_S, SHIFT_VESSELS = 30, 3
 """Its latest rows are those of this time. They tell where it is if they have so many vessels."""
 SHIFT_CHANCE, SHIFT_M = 8.0, 400.0
@@ -147,7 +149,10 @@ HOUR_ROUNDING = 0.05, 0.25
 TIMED_PIECES, TIMED_S, TIMED_SPEED_S = 64, 1800, 12 * 3600
 """A body has the timetables of so many components with so much vessel time. Speeds need more."""
 TIMED_STAYS, TIMED_SPAN_S, UNBROKEN = 512, 7200, 0.9
-"""And of so many stays, if they span so long and were watched for under this share of it."""
+"""And so many for the stays that span so long, and were watched for under this share of it."""
+MOVED_MISFIT, LEAST_MISFIT = 4.0, 0.01
+"""A timetable has moved with the clocks if its old hours fit so many times worse, and by so
+much."""
 HOUR_SAMPLES = 48, 16
 """Of the cells of a pattern, and of one stream's part of it, which give their hours' exposure."""
 

@@ -66,6 +66,7 @@ class Describer:
             state=found.state,
             measurements=found.measurements,
             vessels=found.vessels,
+            watched=found.watched,
             aliases=list(found.aliases),
             craft=list(map(self._roster.name, craft)),
             extent=box(self._area, *found.extent),

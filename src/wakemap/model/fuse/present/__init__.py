@@ -17,14 +17,14 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
 from wakemap.model.fuse.pieces import Period
-from wakemap.model.fuse.present import seasons, speeds
+from wakemap.model.fuse.present import speeds
 from wakemap.model.fuse.present.exposure import Exposure, Tiles
 from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.fuse.present.week import Week
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import pulses, stays
+from wakemap.model.publish import pulses, seasons, stays
 from wakemap.model.publish.body import STRAY
-from wakemap.model.publish.hours import HOUR_S
+from wakemap.model.publish.hours import DAY, HOUR_S
 from wakemap.model.settings import present as settings
 
 When = Period | float
@@ -98,6 +98,17 @@ class Present:
             self._vessels[when] = self._by_component(self._in_cells(when))
         return self._vessels[when]
 
+    def watched(self, t: float) -> Floats:
+        """By pattern, and then of all other traffic: the share that sails in water which has been
+        watched at that hour of the day."""
+        cells, groups = self.cells, self._labels % (self._patterns + 1)
+        at = cells.sample(groups, self._usual, size := settings.HOUR_SAMPLES[0])
+        ever, then = (
+            self.exposure.at(cells.x[at], cells.y[at], hour)[0] > 0
+            for hour in (None, int(t // HOUR_S % DAY))
+        )
+        return 1 - np.bincount(groups[cells.component[at]], ever & ~then, self._patterns + 1) / size
+
     @cached_property
     def long_run(self) -> Floats:
         """(c,): its vessel time over its exposure."""
@@ -117,7 +128,7 @@ class Present:
             return [self._rates(self._corrected(levels))] if when == "present" else []
         held = self._records[self._cells_s > 0]
         times = np.r_[held["first_t"], held["last_t"], when]
-        changed = seasons.may_have_changed(times.min(), times.max())
+        changed = seasons.last_change_t(times.max()) > times.min()
         return [self.rates(when + by_s) for by_s in (-HOUR_S, HOUR_S)] if changed else []
 
     def speed(

@@ -1,5 +1,5 @@
 """The watch of callers that say nothing, and stand. It is the union of their times, since they may
-have shared the vessels out.
+have shared the vessels out. But the times of those that are seen to be `repeats` add up.
 
 A *station* is a stream's box. It watches the cells that its own traffic has sailed beside. It
 also watches a piece that lived only before or after its time, or whose station it takes turns
@@ -7,12 +7,15 @@ with. For that it must have seen much of that station's traffic, or else the pie
 box and be of a pattern that it has never seen.
 """
 
+from collections.abc import Callable
+from functools import cached_property
+
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import SQUARE_M
-from wakemap.model.fuse.present import lulls
+from wakemap.model.fuse.present import lulls, repeats
 from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.fuse.watches import Watches
 from wakemap.model.learn import moments
@@ -46,12 +49,35 @@ class Assumed:
         self.own[cell[inside]] = station[inside]
         self._plots = self._sailed()
         pairs = self._beside(cells.x, cells.y, settings.BESIDE_M)
-        pairs = np.hstack([pairs, self._in_turn(labels, *pairs)])
-        self.union = Union(self._table, self._station, pairs, len(cells.x))
+        self._pairs = np.hstack([pairs, self._in_turn(labels, *pairs)])
+        self._repeats = repeats.among([watch.sighted for watch in watches.each])
+        self.union = self._united(self._pairs, len(cells.x))
         self.seconds, self.now, self.faded = self.union.totals(watches.now[self._stream])
         """By cell: the seconds watched, their streams' latest time, and (2, n) faded as of then."""
 
-    def at(self, x: Floats, y: Floats, hour: int | None) -> tuple[Floats, Floats]:
+    @cached_property
+    def once(self) -> "Union":
+        """As `union`, of one sensor at a time."""
+        return self._united(self._pairs, len(self.own), once=True) if self._repeats else self.union
+
+    @cached_property
+    def alone(self) -> "Union":
+        """The same, without the stations that repeat each cell's own stream."""
+        if not self._repeats:
+            return self.union
+        keys = self._cells.stream[self._pairs[0]] << 24 | self._stream[self._pairs[1]]
+        twice = [one << 24 | other for one, others in self._repeats.items() for other in others]
+        return self._united(self._pairs[:, ~np.isin(keys, twice)], len(self.own), once=True)
+
+    def _united(self, pairs: Ints, points: int, once: bool = False) -> "Union":
+        def layers(groups: Ints, stations: Ints) -> Ints:
+            return repeats.layers(groups, self._stream[stations], self._repeats)
+
+        return Union(self._table, self._station, pairs, points, None if once else layers)
+
+    def at(
+        self, x: Floats, y: Floats, hour: int | None, once: bool = False
+    ) -> tuple[Floats, Floats]:
         """For how long some points were watched, or in one hour of the day, and up to when."""
         if not len(self._table):
             return np.zeros(len(x)), np.full(len(x), -np.inf)
@@ -59,7 +85,7 @@ class Assumed:
         east, north = (_AROUND_M + np.array([x, y])[:, None]).reshape(2, -1)
         near, station = self._beside(east, north, SQUARE_M / 2)
         pairs = np.hstack([[point, np.flatnonzero(self._small)[box]], [near % len(x), station]])
-        seconds, last_t, _ = (union := Union(self._table, self._station, pairs, len(x))).totals()
+        seconds, last_t, _ = (union := self._united(pairs, len(x), once)).totals()
         if hour is not None:
             seconds = union.hourly(
                 np.arange(len(x)), hours.IN_SLOTS[:, [hour]], self._watches.boxed_duty
@@ -122,8 +148,16 @@ class Union:
     """The times in which any of its stations watched each point. Points with the same stations are
     a group, and share the work."""
 
-    def __init__(self, table: stays.Table, stations: Ints, pairs: Ints, points: int) -> None:
-        """`stations` are those of the stays, and `pairs` (2, n) points and theirs."""
+    def __init__(
+        self,
+        table: stays.Table,
+        stations: Ints,
+        pairs: Ints,
+        points: int,
+        layers: Callable[[Ints, Ints], Ints] | None = None,
+    ) -> None:
+        """`stations` are those of the stays, and `pairs` (2, n) points and theirs. `layers` numbers
+        the stations of groups. The times of different numbers add up."""
         keys = np.sort(pairs[0] << 24 | pairs[1])
         keys = keys[moments.starts(keys)]
         point, station = keys >> 24, keys & (1 << 24) - 1
@@ -134,7 +168,8 @@ class Union:
         member, stay = stays.matches(stations, station[chosen])
         own, group = table[stay], np.tile(self._members[0][member], 2)
         duty = np.rint(own["seconds"] / (own["end"] - own["start"]) * _DUTY_STEPS)
-        order = np.lexsort((t := np.append(own["start"], own["end"]), group))
+        layer = np.tile(layers(*self._members)[member], 2) if layers else group
+        order = np.lexsort((t := np.append(own["start"], own["end"]), layer, group))
         level, t = np.append(duty, -duty)[order].cumsum() / _DUTY_STEPS, t[order]
         held = np.flatnonzero((level[:-1] > 0) & (np.diff(t) > 0))
         self._of, self._start, self._end = group[order][held], t[held], t[held + 1]

@@ -118,9 +118,10 @@ class Exposure:
         """(n, HOURS) each: the seconds of `fleet` in these cells, and the most that one sensor
         could have watched from the first of them to the last."""
         (point, stay, share), table = self._covering(at), self._watches.drawn[0].table
-        seconds = (
-            assumed := self._assumed.union.hourly(at, np.eye(hours.HOURS), self._watches.boxed_duty)
-        ).copy()
+        seconds, assumed = (
+            its.hourly(at, np.eye(hours.HOURS), self._watches.boxed_duty)
+            for its in (self._assumed.union, self._assumed.once)
+        )
         for timetables, own, places in self._watches.by_stream(stay):
             _add_hours(seconds, timetables, point[own], places, share[own])
         np.maximum.at(last_t := np.zeros(len(at)), point, table["end"][stay])
@@ -132,7 +133,7 @@ class Exposure:
         """(n, HOURS): the seconds of `own`, in some cells of one stream."""
         watch, seconds = self._watches.each[stream], np.zeros((len(at), hours.HOURS))
         if watch.boxed.any():
-            seconds = self._assumed.union.hourly(at, np.eye(hours.HOURS), self._watches.boxed_duty)
+            seconds = self._assumed.alone.hourly(at, np.eye(hours.HOURS), self._watches.boxed_duty)
         drawn = watch.stays.take(places := np.flatnonzero(~watch.boxed))
         point, stay, share = self._covering(at, drawn)
         _add_hours(seconds, watch.timetables, point, places[stay], share)
@@ -169,7 +170,8 @@ class Exposure:
         table, each = drawn.table[stay], np.arange(len(stay))
         table["seconds"] *= share
         once_s = Union(table, each, np.array([point, each]), len(x)).totals()[0].sum()
-        return max(float(table["seconds"].sum() / (once_s + 1)), 1)
+        added_s, united_s = (self._assumed.at(x, y, None, once)[0].sum() for once in (False, True))
+        return max(float((table["seconds"].sum() + added_s) / (once_s + united_s + 1)), 1)
 
     def _covering(self, at: Ints, some: stays.Stays | None = None) -> tuple[Ints, Ints, Floats]:
         """Of these cells. A stay's share is only what its kind of sensor counts for there."""

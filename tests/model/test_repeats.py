@@ -1,0 +1,72 @@
+"""Sensors that state no watch, or no source, count each vessel once."""
+
+import numpy as np
+import pytest
+from passages import Fleet, cut
+from regular_traffic import at, departures, disc, ends, gate, reports, route, seen, vessels
+
+from wakemap import model
+from wakemap.lab.accuracy.timetables import HOUR_S, MIDDLE, MONDAY_T
+
+
+def sensed(hours, every_s=20, noise_m=5, an_hour=30, seed=0):
+    """One sensor's own rows of the same lane."""
+    rows = reports(route(departures(range(-1, 49), an_hour)), every_s=every_s)
+    rows = rows[slice(*rows[:, 0].searchsorted(MONDAY_T + HOUR_S * np.array(hours)))]
+    rng = np.random.default_rng(seed)
+    return rows + rng.normal(
+        (0, 0, 0, 0, 0, 7777 * seed), (0, noise_m, noise_m, 0.1, 0.1, 0), rows.shape
+    )
+
+
+@pytest.mark.parametrize(("ids", "noise_m"), [(True, 5), (True, 25), (False, 5)])
+def test_sensors_that_see_the_same_vessels_do_not_add_up(ids, noise_m):
+    fleet = Fleet()
+    for k, every_s in enumerate((10, 15, 20)):
+        fleet.fold(str(k), *cut(sensed((0, 0.5), every_s, noise_m, seed=k), 60), ids=ids)
+    for its in fleet.map(), fleet.map("all"), fleet.map(settled=False):
+        assert vessels(its) == pytest.approx(10, rel=0.12)
+    fleet.fine["0"] = model.Learner().absorb(fleet.fine["0"])
+    assert vessels(fleet.map("all")) == pytest.approx(10, rel=0.12)
+
+
+@pytest.mark.parametrize("an_hour", [30, 300])
+def test_two_that_share_them_out_count_as_one_beside_a_third_that_sees_all(an_hour):
+    rows, fleet = sensed((0, 1), an_hour=an_hour), Fleet()
+    for half in 0, 1:
+        fleet.fold(str(half), *cut(rows[rows[:, 5] % 2 == half], 60))
+    assert vessels(fleet.map("all")) == pytest.approx(an_hour / 3, rel=0.1)
+    fleet.fold("all", *cut(sensed((0, 1), an_hour=an_hour, seed=1), 60))
+    assert vessels(fleet.map("all")) == pytest.approx(an_hour / 3, rel=0.1)
+
+
+def test_only_the_water_that_both_see_has_two_watches():
+    fleet = Fleet()
+    for side in 1, -1:
+        rows = sensed((0, 2), seed=1 + side)
+        fleet.fold(str(side), *cut(rows[side * (rows[:, 1] - MIDDLE.real) < 1000], 120))
+    found = [gate(fleet.map("all"), MIDDLE + east)["rightward"] for east in (-2000, 0, 2000)]
+    assert found == pytest.approx([30] * 3, rel=0.12)
+
+
+@pytest.mark.long
+def test_a_second_sensor_that_comes_late_doubles_neither_the_present_nor_its_hours():
+    fleet = Fleet().fold("old", *cut(sensed((0, 48)), 300))
+    fleet.fold("new", *cut(sensed((45, 48), seed=1), 300))
+    for its in fleet.map(), fleet.map("all"), at(fleet, 46.5), at(fleet, 30):
+        assert vessels(its) == pytest.approx(10, rel=0.12)
+
+
+@pytest.mark.parametrize("states_its_watch", [True, False])
+@pytest.mark.parametrize("every_s", [5, 20])
+def test_two_unnamed_sensors_that_use_the_same_ids_both_count(states_its_watch, every_s):
+    rows, fleet = sensed((0, 0.5), every_s), Fleet()
+    for t in ends(0, 0.45, 20):
+        for north in 0, 10_000:
+            own = seen(rows, t, 20, disc()) + north * np.eye(6)[2]
+            if states_its_watch:
+                fleet.watch("craft", own, t, 20, disc(MIDDLE + 1j * north))
+            else:
+                fleet.fold("craft", own)
+    found = [gate(fleet.map("all"), MIDDLE + north)["rightward"] for north in (0, 10_000j)]
+    assert found == pytest.approx([30, 30], rel=0.12)
