@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from mixes import described
 from passages import CALLERS, HOUR_S, START_T, Fleet, calling, cut, in_order, lane
+from regular_traffic import departures, disc, ends, reports, route, seen, watched_s
 from sizes import FULL
 
 from wakemap import model
@@ -283,3 +284,15 @@ def test_no_jumble_of_clocks_orders_and_restarts_breaks_a_body(seed):
                 assert 0 <= pattern.first_seen <= pattern.last_seen
             found = model.Fuser().fuse({"craft": fine}).at(START_T).velocity([8000], [13_000])
             assert np.isfinite([*found.density, *found.weight]).all()
+
+
+def test_backlogs_with_true_ages_do_not_outvote_right_clocks():
+    rows, fleet = reports(route(departures(range(-1, 1))), every_s=5), Fleet()
+    times = ends(0, 0.2, 5)
+    for n, t in enumerate(times):
+        arrived_t = max(t, (times[125] + n / 100) * (n > 5))
+        for craft in "abcd":
+            own = seen(rows, t, 5, disc())
+            fleet.watch(craft, own, t, 5, disc(), arrived_t, age_s=arrived_t - t)
+    assert watched_s(fleet.map()) == pytest.approx(4 * 5 * len(times), rel=0.01)
+    assert fleet.map().patterns[0].first_seen > times[0] - 10

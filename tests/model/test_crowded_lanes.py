@@ -1,28 +1,38 @@
 """Counts of vessels that sail close together, from a sensor that gives no track ids."""
 
-from functools import cache
-
 import numpy as np
 import pytest
+from open_bugs import known, require
 from passages import START_T, Fleet, cut, in_order, lane
 
 
-@cache
-def counted_share(an_hour, breadth):
-    rng, seconds = np.random.default_rng(0), 100
-    rows = in_order(lane(rng, 9000 + 9000j, 6, (-0.2, 0.1), 1, 0.3, an_hour=an_hour))
+def counted_share(an_hour, breadth, seed=0, noise_m=5, plots_s=(0,)):
+    """Each vessel gives a plot at each of `plots_s` in a turn."""
+    rng, seconds = np.random.default_rng(seed), 100
+    rows = lane(rng, 9000 + 9000j, 6, (-0.2, 0.1), 1, 0, an_hour=an_hour)
+    rows = in_order(*(rows + own * np.eye(6)[0] for own in plots_s))
     rows = rows[(rows[:, 0] >= START_T) & (rows[:, 0] < START_T + seconds)]
     rows[:, 2] = 9000 + breadth * (rows[:, 2] - 9000)
-    rows[:, 1:3] += rng.normal(0, 5, (len(rows), 2))
+    rows[:, 1:5] += rng.normal(0, (noise_m, noise_m, 0.3, 0.3), (len(rows), 4))
     patterns = Fleet().fold("craft", *cut(rows, 1), ids=False).map("all").patterns
-    return sum(each.vessels for each in patterns) * seconds / len(rows)
+    return sum(each.vessels for each in patterns) * seconds * len(plots_s) / len(rows)
 
 
 def test_the_distance_between_neighbours_does_not_pass_for_noise():
-    assert 0.8 < counted_share(400, 1) < 1.1
-    assert 0.2 < counted_share(700, 0.2) < 1.1
+    assert counted_share(400, 1) == pytest.approx(1, rel=0.1)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Tracks take their neighbours' rows.")
-def test_a_narrow_crowded_lane_has_all_its_vessels():
-    assert counted_share(700, 0.2) == pytest.approx(1, rel=0.1)
+@pytest.mark.parametrize("seed", range(3))
+def test_a_narrow_crowded_lane_has_all_its_vessels(seed):
+    assert counted_share(700, 0.2, seed) == pytest.approx(1, rel=0.1)
+
+
+@known("a neighbour's plot fits as well as a vessel's own")
+def test_so_has_one_whose_vessels_are_hardly_farther_apart_than_its_noise():
+    require(0.15 < (share := counted_share(700, 0.2, noise_m=15)) < 1.1)
+    assert share > 0.9
+
+
+@pytest.mark.parametrize("later_s", [0.01, 0.3])
+def test_a_vessel_with_two_plots_in_a_turn_counts_once(later_s):
+    assert counted_share(100, 1, plots_s=(0, later_s)) == pytest.approx(1, rel=0.15)

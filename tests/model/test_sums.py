@@ -5,9 +5,12 @@ from itertools import islice
 
 import pytest
 from cell_traffic import Stream
+from passages import batch_of
+from regular_traffic import departures, disc, ends, reports, route, seen
 
 from wakemap import model
 from wakemap.area import Area
+from wakemap.batch import Watch
 from wakemap.lab.sums import RowSums
 from wakemap.lab.worlds import KINDS, make_world
 from wakemap.model.publish.statistics import Statistics
@@ -79,6 +82,24 @@ def test_the_batch_after_a_silent_caller_s_pause_is_held_to_its_gap_at_most(paus
     assert (expected := sums.expected()).problems(totals) == []
     assert expected.tracked[0] - expected.slack[0] > before
     assert expected.tracked[0] + expected.slack[0] < before * (1 + 1.3 * pause_s / 20)
+
+
+@pytest.mark.parametrize("factor", [0.7, 1.3])
+def test_a_wrong_weight_shows_though_the_model_and_the_oracle_agree_on_it(factor):
+    rows, sums, learner = (
+        reports(route(departures(range(-1, 1))), every_s=10),
+        RowSums(),
+        model.Learner(),
+    )
+    for n, t in enumerate(ends(0, 0.2, 10), 1):
+        batch = replace(batch_of(seen(rows, t, 10, disc())), watch=Watch(t, 10, disc()))
+        sums.add("craft", n, batch)
+        totals = model.totals(learner.fold(batch))
+    assert sums.expected().problems(totals) == []
+    sums._streams["craft"].expected.tracked[:] *= factor
+    wrong = model.Totals(tuple(factor * each for each in totals.cells))
+    (problem,) = sums.expected().problems(wrong)
+    assert "the rows allow" in problem
 
 
 def test_velocities_are_held_as_well_as_weights(monkeypatch):

@@ -1,8 +1,11 @@
 """Sums the saved rows' weights and velocities, to hold the published statistics against them.
 
-It shares no code with the model, and follows journal/details/statistics.md. Rows without a
-track id are weighed by the learner's tracker. Of those, a body states the sums that it was given,
-and its cells are held against that.
+Two things are held. To show that each batch counts once, it weighs the rows by the rules of
+journal/details/statistics.md, with none of the model's code. That cannot show a wrong rule, so the
+total must also lie within the bounds of `vessel_time`, which knows no such rule.
+
+Rows without a track id are weighed by the learner's tracker. Of those, a body states the sums that
+it was given, and its cells are held against that.
 """
 
 import math
@@ -16,6 +19,7 @@ from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import SQUARE_M, Batch, Disc, Polygon, Watch, Water
+from wakemap.lab.vessel_time import VesselTime
 from wakemap.model import Totals
 
 WEIGHT_ROUNDING = 2 ** (1 / 128) - 1
@@ -48,6 +52,8 @@ class Expected:
     roundings: int = 1
     slow_s: float = 0
     """What the untracked rows of slow scans may weigh beyond the usual most."""
+    possible_s: Floats = field(default_factory=lambda: np.zeros(2))
+    """The least and the most vessel time that the tracked rows allow, less that of `tracked`."""
 
     def __add__(self, other: "Expected") -> "Expected":
         return Expected(
@@ -58,6 +64,7 @@ class Expected:
             max(self.untracked_speed_m_s, other.untracked_speed_m_s),
             max(self.roundings, other.roundings),
             self.slow_s + other.slow_s,
+            self.possible_s + other.possible_s,
         )
 
     def problems(self, totals: Totals) -> list[str]:
@@ -75,6 +82,11 @@ class Expected:
         ):
             if not abs(held - due) <= most + 1e-6:
                 problems.append(f"holds {held:.1f} {name}; the rows have {due:.1f} +- {most:.1f}")
+        least_s, most_s = self.tracked[0] + stated[0] + self.possible_s
+        if not least_s - allowed[0] <= (held_s := totals.cells[0]) <= most_s + allowed[0] + 1e-6:
+            problems.append(
+                f"holds {held_s:.0f} seconds; the rows allow {least_s:.0f} to {most_s:.0f}"
+            )
         return problems
 
 
@@ -191,7 +203,7 @@ class _Sensor:
 
     def __init__(self) -> None:
         self.tracks: defaultdict[int, _Track] = defaultdict(_Track)
-        self.pace = _Pace()
+        self.pace, self.vessel_time = _Pace(), VesselTime()
         self.watched: list[_Span] = []
         self._last: Watch | None = None
         self._latest_t = math.nan
@@ -281,6 +293,7 @@ class RowSums:
             raise ValueError(f"batch {n} of {stream} comes after batch {own.n}")
         own.n, sensor = n, own.sensors[batch.watch.source if batch.watch else ""]
         batch, limits = sensor.admit(batch)
+        sensor.vessel_time.add(batch)
         if not len(batch):
             return
         motion = np.array([np.ones(len(batch)), batch.vx, batch.vy])
@@ -345,4 +358,6 @@ class RowSums:
         total = Expected(slack=self._doubtful, roundings=1 + resumes)
         for own in self._streams.values():
             total += own.expected + Expected(slack=resumes * own.in_sight)
-        return total
+            for sensor in own.sensors.values():
+                total += Expected(possible_s=sensor.vessel_time.bounds_s)
+        return replace(total, possible_s=total.possible_s - total.tracked[0])

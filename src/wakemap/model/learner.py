@@ -16,7 +16,7 @@ import numpy as np
 from wakemap.area import Floats
 from wakemap.batch import ONLY_COUNTED, UNTRACKED, Batch
 from wakemap.model import arrays, migrate
-from wakemap.model.learn import moments, paths, stamps
+from wakemap.model.learn import moments, namesakes, paths, stamps, turns
 from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.seating import Seating
@@ -37,7 +37,8 @@ NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel ar
 _RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
 _SKIPPED = 2 / 3  # Rows that weigh half again the usual have paid for a batch that went elsewhere.
 _UNNAMED = -(1 << 62)
-"""Plus the tracker's number for a vessel without an id, it is the id that the weigher knows."""
+"""Plus the tracker's number for a vessel with no id of its own, it is the id that the weigher
+knows."""
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
 _VESSEL_STEPS = np.array([0, 1, 2, 3, 4, 6, 8, 10, 12, 16, 24, *2 ** np.arange(5, 31)])
 """A component's vessels are published in these steps, so that few updates change them."""
@@ -70,6 +71,7 @@ class _Memory(msgspec.Struct):
     trails: paths.Paths = msgspec.field(default_factory=paths.Paths)
     mixture: Mixture = msgspec.field(default_factory=Mixture)
     settled_vessels: Ints = msgspec.field(default_factory=lambda: np.zeros(_COMPONENTS, np.int64))
+    namesakes: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
     stamp: bytes = b""
     recounting: int = 0
     """Up to this batch, the vessels in sight may be those that a resumed body has counted."""
@@ -170,11 +172,20 @@ class Learner:
         if batch.seconds is not None:
             seconds = batch.seconds.clip(LEAST_S, MOST_STATED_S)
             return seconds, float(seconds.mean())
-        pace, interval_s = memory.weigher.pace(batch), 0.0
+        pace, interval_s, turn_s = memory.weigher.pace(batch), 0.0, 0.0
         if batch.track is None:
             batch = replace(batch, track=_UNNAMED + memory.tracks.atoms["vessel"][atom])
-            interval_s = memory.tracks.sensor_of(batch).interval_s
-        return memory.weigher.weigh(batch, scene.in_sight(pace.again_s), interval_s), pace.usual_s
+            sensor = memory.tracks.sensor_of(batch)
+            interval_s, turn_s = sensor.interval_s, sensor.turn_s
+        elif len(memory.namesakes) + len(new := namesakes.among(memory.tracks.atoms)):
+            vessels = memory.tracks.atoms["vessel"]
+            memory.namesakes = np.intersect1d(np.append(memory.namesakes, new), vessels)
+            apart = np.isin(vessels[atom], memory.namesakes)
+            batch = replace(batch, track=np.where(apart, _UNNAMED + vessels[atom], batch.track))
+        seconds = memory.weigher.weigh(batch, scene.in_sight(pace.again_s), interval_s)
+        watched = scene.sight.limits[1] <= batch.t - turn_s
+        seconds[watched] = turns.made_up(seconds[watched], turn_s)
+        return seconds, pace.usual_s
 
     def _take(self, fine: bytes) -> None:
         self._heed(Hint(generation=bodies.generation(fine)))

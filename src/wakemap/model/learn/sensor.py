@@ -5,10 +5,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.model.learn import turns
 from wakemap.model.settings import learn as settings
 
 _FIRST_INTERVAL_S, _LOST_SHARE = 20.0, 0.02
 """The interval that is guessed at first, and again once so few rows continue a track."""
+_LEAST_INTERVAL_S = 0.5
+"""Without ids. Two plots of one ship come within a moment, and its track must await the next."""
 _SENSOR_ROWS = 100
 """How many rows the estimates of the sensor remember."""
 _PRIOR_ROWS = np.array([10, 10, 0, 10])  # What the first guesses are worth. No interval is usual.
@@ -18,7 +21,9 @@ one would widen the gates, which would then take more for one."""
 _UNCLIP = np.array([1.58, 1.58, 1, 1])
 """1 / E min(x, 1), for the exponential x that a squared error in the plane is."""
 _LESSON_ROWS, _MOST_LESSONS = 20, 8
-_SPEED_STEPS, _RECENT_ROWS = 400, 600
+_SPEED_STEPS, _RECENT_ROWS, _TURN_BATCHES = 400, 600, 16
+_HURRIED = 0.9
+"""Gaps under this share of a turn are those of a crowd, or of a radar that has sped up."""
 _NEAREST = np.array([np.inf, 1, 1.9, 2.8, 3.7])
 """By k: a row's squared distance from one of its vessel's rows, over that from the nearest of k."""
 _MEDIAN_STEP, _NOISE_SPREAD = 0.954, 7.5
@@ -41,12 +46,15 @@ class Sensor(msgspec.Struct):
     batches: int = 0
     recent: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 6)))
     """Its latest rows without ids: t, x, y, vx, vy and the vessel that each was taken for."""
+    turn_s: float = 0.0
+    """By those rows, or 0."""
 
     def expected(self) -> tuple[float, float, float]:
         """Both variances, and the interval. If few rows follow, it may have slowed down."""
         position, velocity, interval_s = self.estimates[:3].tolist()
         lost = self.followed_share < _LOST_SHARE
-        return position, velocity, max(interval_s, _FIRST_INTERVAL_S * lost)
+        least_s = _FIRST_INTERVAL_S if lost else _LEAST_INTERVAL_S * bool(len(self.recent))
+        return position, velocity, max(interval_s, least_s)
 
     def note(self, rows: Floats, steps: Floats, likely: NDArray[np.bool_], has_ids: bool) -> None:
         """Of a batch that was followed as `expected`. Its rows are as in `recent`."""
@@ -54,6 +62,10 @@ class Sensor(msgspec.Struct):
         self.recent = self.recent[:0] if has_ids else np.vstack([self.recent[-_RECENT_ROWS:], rows])
         lost, interval_s = self.followed_share < _LOST_SHARE, self.expected()[2]
         self.batches += 1
+        hurried = np.abs(steps[:, 0]).sum() < _HURRIED * self.turn_s * np.count_nonzero(steps[:, 0])
+        if hurried or self.batches < _TURN_BATCHES or self.batches % _TURN_BATCHES == 0:
+            moving = np.hypot(*self.recent[:, 3:5].T) > settings.MOVING_M_S
+            self.turn_s = turns.turn_s(self.recent[moving])
         excess = int(likely.sum()) - len(z) * self.followed_share
         self.followed_share += excess / (len(z) + _SENSOR_ROWS)
         if found := lost and (likely & (steps[:, 0] != 0)).sum() >= settings.CONFIRMED_HITS:

@@ -66,7 +66,7 @@ ATOM = np.dtype(
 )
 MAX_ATOMS = 400
 """Of vessels, and as many again of others."""
-_NO_ID = -1
+NO_ID = -1
 _ENDING = 2
 """`live` is 1 for the atom that a track continues, and this if it is to end at the next row."""
 _IN_SIGHT_BATCHES = 30  # A track that has missed more has left, whatever the rows' times say.
@@ -183,7 +183,7 @@ class Tracks(msgspec.Struct):
         """The confirmed atoms, and those whose id comes too seldom to wait for that."""
         atoms = self.atoms
         seldom = (atoms["interval_s"] >= settings.SLOW_S) & (atoms["score"] >= settings.SURE)
-        return self._confirmed() | (atoms["track"] != _NO_ID) & (self._slow | seldom)
+        return self._confirmed() | (atoms["track"] != NO_ID) & (self._slow | seldom)
 
     def are_traffic(self, vessels: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """The atoms that make a knot, by a margin that noise is unlikely to give, and are not known

@@ -9,22 +9,17 @@ came in an earlier batch. Else it stands for its source's `Pace`.
 
 In a gap of over MOST_S, the vessel may have sailed on unheard, or lain at its berth. So a track's
 newest row then pays for more of the gap if its own speed needs that for the distance made good.
-
-Two sensors that name no source may use the same ids. So a row that lies out of its track's reach is
-of a *namesake*, which has a track of its own.
 """
 
 import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
 from operator import sub
 from statistics import median
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import Batch
@@ -42,8 +37,6 @@ MAX_SPANS = 16
 
 _ASIDE_S, _ASIDE = 10, 0.1
 """A straight run may lead aside by so many seconds' way, and this share of itself."""
-
-_NAMESAKES, _NAMESAKE, _REACH_M, _REACH_M_S = 8, 0x0123_4567_89AB_CDEF, 300, 30
 
 Paid = list[float]
 """The starts and ends of spans, in order. A span holds its end, and not its start."""
@@ -75,8 +68,6 @@ class Weigher(msgspec.Struct):
     def weigh(self, rows: Batch, sight: Sight = Sight(), interval_s: float = 0) -> Floats:  # noqa: B008
         """If the ids are a tracker's, some gaps are chance, so its `interval_s` gives the pace."""
         pace, scan_s = self.pace(rows), rows.watch.seconds if rows.watch and not interval_s else 0
-        if not interval_s:
-            rows = replace(rows, track=self._told_apart(rows))
         pace.look(rows)
         most_s = max(scan_s if MOST_S < scan_s <= GAP_S else MOST_S, pace.look_s)
         speeds = np.sqrt(rows.vx**2 + rows.vy**2)
@@ -101,24 +92,6 @@ class Weigher(msgspec.Struct):
             if (at := bisect_left(paid, now)) % 2 == 0 and paid[at : at + 1] == [now]:
                 paid[at] = max([now - pace.first_s, *paid[max(at - 1, 0) : at]])
         return np.where(seconds < 0, first_s, seconds).clip(LEAST_S, MOST_STATED_S)
-
-    def _told_apart(self, rows: Batch) -> NDArray[np.int64]:
-        """Their ids, with others for namesakes."""
-        keys, newest = np.array(rows.track), dict[int, tuple[float, complex]]()
-        order = rows.t.argsort(kind="stable")
-        columns = keys, rows.t, rows.x + 1j * rows.y, rows.vx + 1j * rows.vy
-        table = zip(order.tolist(), *(own[order].tolist() for own in columns), strict=True)
-        for row, given, t, place, velocity in table:
-            for turn in range(_NAMESAKES):
-                last = newest.get(key := given ^ turn * _NAMESAKE)
-                if not last and (paid := self.known.get(key) or self.once.get(key)):
-                    last = paid[-1], complex(*self.places[key])
-                if not last or _may_sail(place - last[1], abs(t - last[0]), velocity):
-                    break
-            newest[key] = t, place
-            if turn:
-                keys[row] = key
-        return keys
 
     def _pay(
         self, rows: Batch, speeds: Floats, sight: Sight, most_s: float
@@ -165,7 +138,7 @@ class Weigher(msgspec.Struct):
             key, velocity = int(rows.track[row]), complex(rows.vx[row], rows.vy[row])
             if (paid := self.known.get(key) or self.once.get(key)) and abs(velocity) > KNOT_M_S:
                 took_s = (complex(rows.x[row], rows.y[row]) - complex(*self.places[key])) / velocity
-                if _is_straight(took_s):
+                if is_straight(took_s):
                     lags_s.append(paid[-1] + took_s.real - float(rows.t[row]))
         return median(lags_s or [math.nan])
 
@@ -175,16 +148,8 @@ class Weigher(msgspec.Struct):
             paid[:] = paid[-1:] * 2
 
 
-def _may_sail(way: complex, seconds: float, velocity: complex) -> bool:
-    """Along its own course it may seem to go farther, since two sensors' clocks may differ."""
-    if abs(way) < _REACH_M + (_REACH_M_S + abs(velocity)) * seconds:
-        return True
-    took_s = way / (velocity or 1e-9)
-    return abs(took_s) < seconds + GAP_S and _is_straight(took_s)
-
-
-def _is_straight(took_s: complex) -> bool:
-    """Of a way over a velocity."""
+def is_straight(took_s: Any) -> Any:
+    """Of a way over a velocity, both complex."""
     return abs(took_s.imag) < _ASIDE_S + _ASIDE * abs(took_s.real)
 
 

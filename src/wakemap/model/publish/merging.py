@@ -18,6 +18,7 @@ from wakemap.model.settings import present as settings
 
 STAYS_OF_A_SQUARE = 4
 _MOST_SQUARES, _ROUNDED = 3800, 1 / 32
+_AT_REST, _FEW_WATCHES, _WANDER = settings.STATION / settings.MOVED, 4, 3
 _MOST_OUTLINES = stays.LIMITS["mark"][1] // len(stays.TURNS)
 _POOL_M = 16 * SQUARE_M
 _KIND = ["sensor", "shape", "source", "mark"]
@@ -51,10 +52,14 @@ class Kept(msgspec.Struct):
         outline: Places | None = None,
         moves: bool = False,
         slots: Floats | None = None,
+        rests: bool = False,
     ) -> None:
         """Adds one disc, or polygon, to the latest stay that it continues if there is one. Only a
-        polygon that `moves` may differ from that by more than a body's rounding."""
-        leeway = 1.0 if moves or outline is None else _ROUNDED
+        polygon that `moves` may differ from that by more than a body's rounding.
+
+        A stay dates all its water alike. So a sensor begins another when it leaves the place where
+        it has long been, and when it `rests` at a new one."""
+        leeway = (_AT_REST if rests else 1.0) if moves or outline is None else _ROUNDED
         if outline is not None:
             stay[["shape", "mark"]] = POLYGON, self._mark(outline, leeway * settings.TURNED)
             if stays.outlines_of(stay)[0] >= _MOST_OUTLINES:  # A body has no room for its corners.
@@ -62,9 +67,12 @@ class Kept(msgspec.Struct):
                 del self.outlines[_MOST_OUTLINES]
         table, (new,) = self.table, stay
         near = (table[_KIND] == new[_KIND]) & continues(table, new["start"], new["end"])
-        near &= np.abs(table["rx"] - new["rx"]) <= leeway * settings.RANGE_CHANGE * new["rx"]
+        old = table["seconds"] > max(settings.STATION_S, _FEW_WATCHES * new["seconds"])
+        strictly = np.where(old, min(leeway, _AT_REST), leeway)
+        near &= np.abs(table["rx"] - new["rx"]) <= strictly * settings.RANGE_CHANGE * new["rx"]
         reach_m = leeway * settings.MOVED * np.sqrt(new["rx"] ** 2 + new["xx"] + new["yy"])
-        near &= np.hypot(table["x"] - new["x"], table["y"] - new["y"]) <= reach_m
+        usual_m = reach_m * strictly / leeway + _WANDER * np.sqrt(table["xx"] + table["yy"])
+        near &= np.hypot(table["x"] - new["x"], table["y"] - new["y"]) <= usual_m.clip(max=reach_m)
         near &= np.abs([table[k] - new[k] for k in _SPREAD]).max(axis=0) <= 2 * reach_m**2
         if near.any() and slots is None:
             at = np.flatnonzero(near)[table["end"][near].argmax()]

@@ -6,6 +6,7 @@ stays of its own.
 A source that has sent only empty batches lends its watch to the rows that come without one.
 """
 
+import math
 from dataclasses import replace
 
 import msgspec
@@ -42,6 +43,15 @@ class _Source(msgspec.Struct):
     tiles: list[tuple[Water, Spans]] = []
     """Of files, which may cover the same hours in other water; and of other sources' squares, by
     their checksum. The latest come first."""
+    station: tuple[float, float, float, float] = 0.0, 0.0, 0.0, 0.0
+    """The x, y and radius that its water has kept near to, and for how many seconds."""
+
+    def rests(self, stay: Table) -> bool:
+        """Whether it is on station, after this watch."""
+        x, y, radius, seconds = stay[["x", "y", "rx", "seconds"]].item()
+        near = math.dist(was := self.station[:3], (x, y, radius)) <= settings.STATION * radius
+        self.station = (*was, self.station[3] + seconds) if near else (x, y, radius, 0.0)
+        return self.station[3] > settings.STATION_S
 
     def spans_of(self, water: Water) -> Spans:
         spans = next((spans for known, spans in self.tiles if known == water), Spans())
@@ -92,7 +102,7 @@ class Stated(msgspec.Struct):
             if not stays.is_file(number) and sum(b - a for a, b in new) < watch.seconds / 2:
                 new = self._unwatched(number, water, span, new)
             for part in new:
-                self._add_shape(stays.one(*part, sensor=sensor, source=number), water, moves)
+                self._add_shape(stays.one(*part, sensor=sensor, source=number), water, moves, own)
         if isinstance(water, Disc):
             inside, own.range_m = _ranged(own, watch, water, batch), max(own.range_m, water.range_m)
         if watch.t > own.graded_t + settings.OWNED_S:
@@ -142,7 +152,7 @@ class Stated(msgspec.Struct):
             known.add(start, end, settings.JITTER_S)
         return max(new, known.add(*span), key=lambda parts: sum(b - a for a, b in parts))
 
-    def _add_shape(self, stay: Table, water: Disc | Polygon, moves: bool) -> None:
+    def _add_shape(self, stay: Table, water: Disc | Polygon, moves: bool, own: _Source) -> None:
         if isinstance(water, Disc):
             centre, radius, outline = complex(water.x, water.y), water.range_m, None
         else:
@@ -150,7 +160,7 @@ class Stated(msgspec.Struct):
             radius = max(float(np.abs(corners - centre).max()), 1)
             outline = (corners - centre) / radius
         stay[["x", "y", "rx", "ry"]] = centre.real, centre.imag, radius, radius
-        self.kept.extend(stay, outline, moves)
+        self.kept.extend(stay, outline, moves, rests=own.rests(stay))
 
     def _squares_of(self, source: float) -> NDArray[np.intp]:
         table = self.kept.table

@@ -17,7 +17,7 @@ def is_filed(batch: Batch) -> bool:
 class StreamTime(msgspec.Struct):
     now: float = -1.0
     live: bool = False
-    """Whether `now` is by a craft's clock."""
+    """Whether `now` is what a craft's clock read then, and so a vote on the time."""
     leap: tuple[float, float] = -1.0, -1.0
     """From when to when `now` last leapt."""
     gap: tuple[float, float] = np.inf, np.inf
@@ -43,6 +43,7 @@ class StreamTime(msgspec.Struct):
             self.now,
             settings.GAP_S,
         )
+        live = live and clock - last_t < settings.FRESH_S
         if not self.is_slight(batch) or 0 < last_t - self.last_t < settings.LATE_S:
             self.last_t = last_t
         self.rows = max(len(batch), 3 * self.rows // 4)

@@ -14,6 +14,8 @@ MOVED, RANGE_CHANGE, TURNED = 0.5, 0.2, 0.08
 """A new stay begins once the centre, the range or a corner is off by this share of the range,"""
 PAUSE_S = 30
 """or after so long a break."""
+STATION, STATION_S = 1 / 16, 300
+"""A sensor is on station once it has kept within this share of its range for so long."""
 JITTER_S = 0.9
 """Watches that are no farther apart have no break between them."""
 NOISE_M = 20.0
@@ -64,6 +66,8 @@ SLACK_S = 10
 """Times that differ by less are the same."""
 STEP_S = 120
 """Clocks that differ by less agree."""
+FRESH_S = 90
+"""Older rows are a backlog, and tell other craft nothing of the time."""
 STEADY_BATCHES, UNSTEADY = 3, 0.25
 """So many batches keep step with the present, if their pace is off by no more than this share."""
 TRAILING_S = 1000
@@ -142,8 +146,11 @@ HOUR_VESSELS = 2.0, 10.0, 40.0
 weekends apart, and by the hour of the week."""
 HOUR_PASSES = 0.3, 1000.0
 """The same for a route's own, in passes. It lies between these, by how much its hours differ."""
-HOUR_CHANCE = 0.5
-"""The variance of an hour's passes, over their mean. Much traffic keeps a timetable."""
+HOUR_CHANCE, HOUR_CHANCES = 0.5, (0.05, 4.0)
+"""The variance of an hour's passes over their mean, until a route has shown its own; and the bounds
+of that. Much traffic keeps a timetable."""
+HOUR_DOUBT, DAY_DOUBT = 2, 4
+"""An hour of the day stands out if it is off by so many variances, and one of some days by more."""
 HOUR_ROUNDING = 0.05, 0.25
 """By so much they differ through rounding alone: in a pattern, and in one stream's part of it."""
 TIMED_PIECES, TIMED_S, TIMED_SPEED_S = 64, 1800, 12 * 3600
@@ -155,6 +162,8 @@ MOVED_MISFIT, LEAST_MISFIT = 4.0, 0.01
 much."""
 HOUR_SAMPLES = 48, 16
 """Of the cells of a pattern, and of one stream's part of it, which give their hours' exposure."""
+HOUR_PLACES = 1024
+"""So many places at most have their own hours of exposure. A larger map's are coarser."""
 
 FALSE_ROWS, FALSE_SHARE = 200, 0.9
 """So many rows that form no track and no flow are false returns, if they are this share of their

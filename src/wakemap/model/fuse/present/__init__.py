@@ -171,7 +171,7 @@ class Present:
 
     def _in_cells(self, when: When) -> Floats:
         if not isinstance(when, str):
-            return self._habitual * self._week.factors(when)[self.cells.component]
+            return self._habitual * self._week.factors(when)
         if when == "present":
             return self._expected
         evened = self._week.evened[self.cells.component] if self.exposure.has_hours else 1

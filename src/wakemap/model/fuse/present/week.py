@@ -16,13 +16,21 @@ from wakemap.model.fuse.present.exposure import Exposure
 from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import hours
+from wakemap.model.publish import hours, stays
 from wakemap.model.publish.hours import DAY, HOUR_S, HOURS
 from wakemap.model.settings import present as settings
 
 _HOUR = np.arange(HOURS)
 _DAILY = hours.IN_SLOTS[:, :DAY]
 _NEIGHBOURS, _FEW, _RAKINGS = 0.25, 4.0, 4
+_UNFORESEEN = 0.02
+"""The share of a leg's vessel time that may lie in hours which its sample of cells did not show."""
+_QUIETEST = 0.1
+"""Water that was watched only in quieter hours tells too little of the busy ones."""
+_TELLING = 0.5
+"""Of the variance of passes. Hours with less are too often equal by chance."""
+_MEDIAN_SQUARE = 0.455
+"""Of a standard normal draw."""
 
 
 class Week:
@@ -37,9 +45,24 @@ class Week:
         """Of each leg. The traffic in no pattern comes last, as if it were one."""
 
     def factors(self, t: float) -> Floats:
-        """By component."""
+        """By cell."""
         factor, due = self._legs
-        return _between_hours(factor, due, t)[self._leg]
+        return _between_hours(factor, due, t)[self._leg[self._cells.component]] / self._levels
+
+    @cached_property
+    def _levels(self) -> Floats:
+        """By cell: its pattern's mean factor over the hours in which it was watched. Its long run
+        is of those hours, which need not be the whole pattern's."""
+        cells, pattern = self._cells, self._pattern[self._leg[self._cells.component]]
+        order = (-cells.seconds).argsort(kind="stable")
+        for size_m in moments.LEAF_M * 2.0 ** np.arange(moments.DEPTH):
+            places = pattern << 24 | stays.tiles_of(cells.x, cells.y, size_m)
+            found, first = np.unique(places[order], return_index=True)
+            if len(found) <= settings.HOUR_PLACES:
+                break
+        shares = hours.shares(self._exposure.hourly(at := order[first])[0])
+        level = (shares * self._patterns[pattern[at]]).sum(axis=1).clip(_QUIETEST)
+        return np.where(shares.any(axis=1), level, 1)[found.searchsorted(places)]
 
     @cached_property
     def evened(self) -> Floats:
@@ -67,11 +90,12 @@ class Week:
 
     @cached_property
     def _seen(self) -> Floats:
-        """(legs, HOURS): vessel time that fits both their timetables and their streams' weeks."""
+        """(legs, HOURS): vessel time that fits both their timetables and their streams' weeks. As
+        far as those leave it open, it lies where their exposure does."""
         each, stream = self._census.watches.each, self._stream
         slots = moments.totals(self._exposure.slots, self._leg, len(stream))
         whole = np.reshape([watch.timetables.traffic for watch in each], (-1, HOURS))[stream] + 1e-9
-        seen = np.ones(whole.shape)
+        seen = hours.shares(self._watched) + _UNFORESEEN * whole
         for _ in range(_RAKINGS):
             seen *= whole / moments.totals(seen, stream, len(each))[stream].clip(1e-30)
             seen = hours.raked(seen, slots) * slots[:, :DAY].sum(axis=1, keepdims=True)
@@ -109,14 +133,17 @@ class Week:
         seen, due = _due(
             moments.totals(self._seen, self._pattern, self._count + 1), self._exposures[0]
         )
-        pooled, factor = np.sum([seen, due], axis=1) / HOUR_S, np.ones(HOURS)
+        both, factor = np.array([seen, due]), np.ones(HOURS)
+        pooled, passes = both.sum(axis=1) / HOUR_S, (both / self._pass_s[0][:, None]).sum(axis=1)
 
-        def corrections(groups: Ints, credible: float) -> Floats:
-            new, old = _summed(np.array([pooled[0], pooled[1] * factor]), groups, True)
+        def corrections(groups: Ints, credible: float, worth: float = 1) -> Floats:
+            new, old = _summed(worth * np.array([pooled[0], pooled[1] * factor]), groups, True)
             return np.asarray((new + credible) / (old + credible))[groups]
 
         daily, weekend, weekly = settings.HOUR_VESSELS
-        factor *= corrections(_HOUR % DAY, daily)
+        factor *= corrections(
+            _HOUR % DAY, daily, settings.HOUR_CHANCE / _dispersion(passes[:, None])[0]
+        )
         dawn = int(factor[:DAY].argmin())
         kinds = _HOUR % DAY + DAY * ((_HOUR - (dawn + 8) % DAY + 8) % HOURS >= 5 * DAY)
         for level in (kinds, weekend), (_HOUR, weekly):
@@ -129,15 +156,21 @@ class Week:
         return self._corrected(np.tile(factor, (len(seen), 1)), seen, due, 0)
 
     @cached_property
-    def _legs(self) -> tuple[Floats, Floats]:
-        """(legs, HOURS) each: their factors, and whether anybody has watched."""
-        cells, watched = self._cells, np.zeros(self._seen.shape)
+    def _watched(self) -> Floats:
+        """(legs, HOURS): how their own streams' exposure lies."""
+        cells, watched = self._cells, np.zeros((len(self._stream), HOURS))
         every = cells.sample(self._leg, cells.seconds, settings.HOUR_SAMPLES[1])
         for stream in np.unique(cells.stream[every]).tolist():
             at = every[cells.stream[every] == stream]
             own = hours.shares(self._exposure.own_hourly(stream, at))
             first = moments.starts(legs := self._leg[cells.component[at]])
             watched[legs[first]] = np.add.reduceat(own, first)
+        return watched
+
+    @cached_property
+    def _legs(self) -> tuple[Floats, Floats]:
+        """(legs, HOURS) each: their factors, and whether anybody has watched."""
+        watched = self._watched
         prior, fleet = self._patterns[self._pattern], self._exposures[0][self._pattern]
         seen, due = _due(self._seen, watched)
         # Its own hours may be its pattern's busy ones, so only its shape within them is its own.
@@ -150,19 +183,22 @@ class Week:
 
         correction = (n + k) / (d + k),    1 / k = sum of ((n - d)^2 - n) / d, over the sum of d
 
-        for n passes where d were due. An hour that is far off by itself has a k of its own.
+        for n passes where d were due, in units of their `_dispersion`. An hour that is far off by
+        itself has a k of its own. A body has only the margins of the levels that part the days, so
+        those must show more.
         """
-        pass_s, rounding = (
-            settings.HOUR_CHANCE * self._pass_s[depth][:, None],
-            settings.HOUR_ROUNDING[depth],
-        )
-        fewest, most = settings.HOUR_PASSES
-        levels = _HOUR % DAY, _HOUR % DAY, _HOUR // DAY, self._harbour[3], _HOUR
-        for level, groups in enumerate(levels):
+        rounding, (fewest, most) = settings.HOUR_ROUNDING[depth], settings.HOUR_PASSES
+        seen, due = passes = np.array([seen, due]) / self._pass_s[depth][:, None]
+        daily = _HOUR % DAY, (unit := _dispersion(passes)[:, None]), settings.HOUR_DOUBT
+        weekly = [
+            (groups, unit.clip(1), settings.DAY_DOUBT)
+            for groups in (_HOUR // DAY, self._harbour[3], _HOUR)
+        ]
+        for level, (groups, unit, doubt) in enumerate([daily, daily, *weekly]):
             factor = _scaled(factor, due)
-            n, d = _summed(np.array([seen, due * factor]) / pass_s, groups, level == 0)
+            n, d = _summed(np.array([seen, due * factor]) / unit, groups, level == 0)
             excess = (((n - d) ** 2 - n) / (d + fewest)).sum(axis=1) / (d.sum(axis=1) + 1)
-            own = ((n - d) ** 2 - 2 * (n + d + 1)) / (d + fewest) ** 2 - rounding**2
+            own = ((n - d) ** 2 - doubt * (n + d + 1)) / (d + fewest) ** 2 - rounding**2
             k = 1 / (np.maximum(excess[:, None], own) - rounding**2).clip(1 / most, 1 / fewest)
             factor *= ((n + k) / (d + k))[:, groups]
         return _scaled(factor, due)
@@ -172,6 +208,20 @@ def _due(seen: Floats, watched: Floats) -> tuple[Floats, Floats]:
     """The vessel time of the hours that were watched, and the same as if all were alike."""
     seen = seen * (watched > 1e-4 * watched.max(axis=1, keepdims=True))
     return seen, hours.shares(watched) * seen.sum(axis=1, keepdims=True)
+
+
+def _dispersion(both: Floats) -> Floats:
+    """The variance of an hour's passes over their mean, from (2, n, HOURS) seen and due. It is 1
+    for vessels that come by chance, and far less under a timetable. Most hours are like the next,
+    so their median difference tells."""
+    (n, d), (next_n, next_d) = both @ _DAILY + 1e-9, np.roll(both @ _DAILY + 1e-9, 1, axis=2)
+    share, passes = d / (d + next_d), n + next_n
+    chance = passes * share * (1 - share)
+    told = chance > _TELLING
+    squares = np.where(told, (n - passes * share) ** 2 / (chance + 1e-9), np.inf)
+    median = np.sort(squares)[np.arange(len(n)), (count := told.sum(axis=1)) // 2]
+    own = (median / _MEDIAN_SQUARE).clip(*settings.HOUR_CHANCES) / settings.HOUR_CHANCE
+    return np.asarray(settings.HOUR_CHANCE * own ** (count / (count + _FEW)))
 
 
 def _scaled(factor: Floats, due: Floats) -> Floats:
