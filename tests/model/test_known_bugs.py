@@ -20,7 +20,7 @@ def test_vessels_that_report_at_random_once_a_minute_all_count():
     rows = rows[(rows[:, 0] >= START_T) & (rows[:, 0] < START_T + 1800)]
     reported = rows[rng.random(len(rows)) < 1 / 60]
     share = vessels(Fleet().fold("craft", *cut(reported, 10))) / (len(rows) / 1800)
-    require(0.6 < share < 1.1)
+    require(0.85 < share < 1.1)
     assert share > 0.95
 
 

@@ -104,6 +104,16 @@ def test_the_hours_of_a_second_sensor_count_no_more_than_the_others(craft):
     assert fleet.map("all").patterns[0].vessels == pytest.approx(10 / 3, rel=0.1)
 
 
+def test_each_end_of_a_lane_has_its_hours_though_one_was_watched_only_in_the_rush():
+    left_t = np.r_[departures(daily(range(2), range(8, 12)), 20), departures(range(48), 10) + 60]
+    rows, fleet = reports(route(left_t), every_s=60), Fleet()
+    observe(fleet, "west", rows, (0, 48), 1800, disc(MIDDLE - 2000, 2000))
+    for day in 0, 24:
+        observe(fleet, "east", rows, (day + 9, day + 12), 1800, disc(MIDDLE + 2000, 2000))
+    found = [gate(at(fleet, 10.5), MIDDLE + east)["rightward"] for east in (-1500, 1500)]
+    assert found == pytest.approx([30, 30], rel=0.15)
+
+
 def test_speeds_follow_the_hour():
     left_t = departures(range(48), 12)
     rows = reports(route(left_t, speed=6 - np.cos(2 * np.pi * left_t / DAY_S)), every_s=60)

@@ -4,11 +4,13 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from passages import START_T
+from passages import START_T, batch_of, in_order, lane
+from regular_traffic import seen
 
 from wakemap import model
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.lab.sums import RowSums
+from wakemap.model.learn.weights import MAX_TRACKS, Weigher
 
 VESSELS, SCANS = 5, 200
 
@@ -70,6 +72,26 @@ def test_a_radar_that_misses_most_scans_loses_little_time_at_the_ends_of_its_tra
         sums.add("craft", scan + 1, batch)
     assert totals.cells[0] == pytest.approx(400 * 5 * 120, rel=0.05)
     assert sums.expected().problems(totals) == []
+
+
+@pytest.mark.parametrize(("every_s", "least"), [(20, 0.97), (60, 0.86)])
+def test_vessels_that_report_at_random_pay_for_both_ends_of_their_passes(every_s, least):
+    rng, learner, sums = np.random.default_rng(2), model.Learner(), RowSums()
+    rows = in_order(lane(rng, 0j, 6, (0, 0.5), 1, an_hour=240))
+    reported = rows[rng.random(len(rows)) < 1 / every_s]
+    for n, t in enumerate(np.arange(rows[0, 0], rows[-1, 0] + 30, 30).tolist(), 1):
+        watch = Watch(t, 30, Disc(0, 0, 2000), ais=True)
+        sums.add("craft", n, batch := replace(batch_of(seen(reported, t, 30, None)), watch=watch))
+        totals = model.totals(learner.fold(batch))
+    assert least < totals.cells[0] / len(rows) < 1.05
+    assert sums.expected().problems(totals) == []
+
+
+def test_the_weigher_forgets_the_oldest_of_too_many_tracks():
+    weigher, one = Weigher(), np.ones(200)
+    for scan in range(2 * MAX_TRACKS // 100):
+        weigher.weigh(Batch(scan * one, one, one, one, one, 100 * scan + np.arange(200)))
+    assert max(len(weigher.places), len(weigher.gaps)) <= MAX_TRACKS + 200
 
 
 @pytest.mark.parametrize("under_way_s", [130, 250, 400])

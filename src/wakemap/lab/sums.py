@@ -27,7 +27,7 @@ VELOCITY_ROUNDING_M_S = 1 / 128
 _LEAST_S, _MOST_S, _GAP_S, _FIRST_S = 0.02, 120.0, 600.0, 1.0
 _NOISE_M, _JITTER_S, _BREAK_S, _MISSED_SCANS = 20.0, 0.9, 10.0, 7
 _POOLED_ROWS, _FIRST_SCANS, _SCAN_S, _FULL_SCAN, _UNSAID_S = 32, 8, 5.0, 5, 300.0
-_PAUSE_S = 30.0
+_PAUSE_S, _COMPARED, _AT_RANDOM, _SELDOM_S = 30.0, 256, 0.42, 10
 _NAMES = "seconds", "seconds times vx", "seconds times vy"
 
 _Span = tuple[float, float]
@@ -95,7 +95,7 @@ class _Track:
 
     def __init__(self) -> None:
         self.paid: list[list[float]] = []
-        self._newest = -math.inf, 0j
+        self._newest, self.gap_s = (-math.inf, 0j), 0.0
 
     def most_s(self, t: float, place: complex, speed: float, else_s: float) -> float:
         """What the next row may pay: `else_s`, or its time under way if that is longer."""
@@ -145,6 +145,8 @@ class _Pace:
     shown_t: float = -math.inf
     pool: Floats = field(default_factory=_zeros)
     """The faded sums of the gaps' powers."""
+    pairs: Floats = field(default_factory=_zeros)
+    """Of successive gaps: their number, their unevenness and their seconds."""
     first_t: float = math.nan
     given: dict[_Track, float] | None = field(default_factory=dict)
     """To each first row, during the first scans."""
@@ -177,6 +179,14 @@ class _Pace:
         self.look_s = shown_s if is_sure else min(shown_s, self.shown_s)
         self.shown_s, self.shown_t = shown_s, end_t
 
+    def compare(self, tracks: list[_Track], gaps_s: Floats) -> None:
+        more = []
+        for track, gap_s in zip(tracks, gaps_s.tolist(), strict=True):
+            if track.gap_s:
+                more.append((1, abs(gap_s - track.gap_s) / (gap_s + track.gap_s), gap_s))
+            track.gap_s = gap_s
+        self.pairs = self.pairs * math.exp(-len(more) / _COMPARED) + np.sum(more, axis=0)
+
     def first_s(self, gaps_s: Floats, watch: Watch | None) -> tuple[float, float]:
         """The weight of a first row in a batch of these gaps, and what earlier ones are due."""
         if not len(gaps_s):
@@ -186,6 +196,9 @@ class _Pace:
         mean_s, by_length_s = (self.pool[1:] / self.pool[:2]).tolist()
         self.gap_s, both_ends_s = float(gaps_s.mean()), min(by_length_s, 2 * mean_s)
         self.look_s, self.shown_s = min(self.look_s, *gaps_s), min(self.shown_s, *gaps_s)
+        count, uneven, paid_s = self.pairs.tolist()
+        if count >= _POOLED_ROWS and min(uneven / _AT_RANDOM, paid_s / _SELDOM_S) > count:
+            return 2 * paid_s / count, 2 * paid_s / count
         return (both_ends_s, both_ends_s) if watch and not watch.ais else (self.gap_s, mean_s)
 
     def lacking_s(self, track: _Track, gap_s: float, first_s: float, due_s: float) -> float:
@@ -327,6 +340,7 @@ class RowSums:
         broke = np.array([sensor.may_have_failed(*span, pace.usual_s) for span in spans])
         follows, again = (gaps > 0, (waits_s > 0) & (waits_s <= _GAP_S)) & (speeds >= KNOT_M_S)
         again &= follows | (limits[:, 0] <= batch.t - _MISSED_SCANS * pace.again_s)
+        pace.compare([sensor.tracks[key] for key in batch.track[follows].tolist()], gaps[follows])
         else_s, _ = replace(pace).first_s(seconds[follows & ~broke].clip(max=most_s), batch.watch)
         first_s, due_s = pace.first_s(seconds[follows].clip(max=most_s), batch.watch)
         if len(kept_s := waits_s[again & follows]) or again.any():

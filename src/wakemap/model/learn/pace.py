@@ -6,6 +6,9 @@ to the mean gap by length, sum(w w) / sum(w), which serves instead if the sensor
 alike. That is taken for at most twice the mean, as of random reports. Small batches pool their
 gaps.
 
+A pass seldom holds a long gap, so those sums are too small if reports come seldom and at random.
+Each vessel's own successive gaps show that, and its two ends then add up to twice the mean.
+
 A slow sensor may see no vessel twice. So a row stands for at least one *look*: the watched
 time from one scan to the next.
 
@@ -26,6 +29,9 @@ FIRST_S = 1.0
 """Until a source has shown a gap or a look."""
 POOLED_ROWS = 32
 _FIRST_SCANS, _MOST_GIVEN = 8, 8192
+_COMPARED, _AT_RANDOM, _SELDOM_S = 256, 0.42, 10
+"""Over so many pairs, random gaps differ by half of their sum. Short ones lose too little to
+matter."""
 _IN_A_SCAN = 1.5
 _SCAN_S = 5.0
 """The rows of one scan lie within this time. A faster sensor sees its vessels twice."""
@@ -43,6 +49,8 @@ class Pace(msgspec.Struct):
     """When its last batch ended, and the look that this showed."""
     pooled: tuple[float, float, float] = 0.0, 0.0, 0.0
     """The faded sums of 1, w and w w, over its latest gaps."""
+    unevenness: tuple[float, float, float] = 0.0, 0.0, 0.0
+    """The same of 1, |w - w'| / (w + w') and w, over a vessel's successive gaps."""
     first_t: float | None = None
     given: dict[int, float] | None = {}
     """To each track's first row so far, or None after the first scans."""
@@ -71,6 +79,16 @@ class Pace(msgspec.Struct):
         at_once = plain and len(t) >= present.MAJORITY_ROWS and not self.gap_s
         self.last, self.look_s = (end_t, look_s), look_s if at_once else min(look_s, was_s)
 
+    def compare(self, pairs_s: Floats) -> None:
+        """Takes note of (n, 2) successive gaps."""
+        (a, b), kept = pairs_s.T, math.exp(-len(pairs_s) / _COMPARED)
+        count, uneven, total = (kept * own for own in self.unevenness)
+        self.unevenness = (
+            count + len(a),
+            uneven + float((abs(a - b) / (a + b)).sum()),
+            total + float(b.sum()),
+        )
+
     def learn(self, rows: Batch, gaps_s: Floats) -> tuple[float, float]:
         """From the gaps of a batch's vessels under way: the weight of a first row in it, and what
         earlier ones are due."""
@@ -84,6 +102,9 @@ class Pace(msgspec.Struct):
             kept * own + float((gaps_s**power).sum()) for power, own in enumerate(self.pooled)
         )
         self.pooled = count, total, squares
+        pairs, uneven, paid_s = self.unevenness
+        if pairs >= POOLED_ROWS and uneven > _AT_RANDOM * pairs and paid_s > _SELDOM_S * pairs:
+            return 2 * paid_s / pairs, 2 * paid_s / pairs
         if rows.watch and not rows.watch.ais:
             return (both_ends_s := min(squares / total, 2 * total / count)), both_ends_s
         return self.gap_s, total / count

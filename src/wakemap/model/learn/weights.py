@@ -59,6 +59,8 @@ class Weigher(msgspec.Struct):
     """The others, in order of their last row."""
     places: dict[int, tuple[float, float]] = {}
     """Of each track's newest row."""
+    gaps: dict[int, float] = {}
+    """What that row has paid, under way."""
     paces: dict[str, Pace] = {}
     """By source, in order of their last batch."""
 
@@ -73,6 +75,9 @@ class Weigher(msgspec.Struct):
         speeds = np.sqrt(rows.vx**2 + rows.vy**2)
         seconds, waits_s, firsts = self._pay(rows, speeds, sight, most_s)
         gaps_s, follows, moves = seconds.clip(LEAST_S, most_s), seconds > 0, speeds >= KNOT_M_S
+        if not interval_s:
+            own = follows & moves
+            pace.compare(self._successive(np.asarray(rows.track)[own].tolist(), seconds[own]))
         first_s, due_s = pace.learn(rows, gaps_s[follows & moves])
         # A vessel that was surely out of its water says nothing of how often a sensor looks.
         missed = sight.limits[0] <= rows.t - MISSED_SCANS * pace.again_s
@@ -92,6 +97,15 @@ class Weigher(msgspec.Struct):
             if (at := bisect_left(paid, now)) % 2 == 0 and paid[at : at + 1] == [now]:
                 paid[at] = max([now - pace.first_s, *paid[max(at - 1, 0) : at]])
         return np.where(seconds < 0, first_s, seconds).clip(LEAST_S, MOST_STATED_S)
+
+    def _successive(self, keys: list[int], seconds: Floats) -> Floats:
+        """(n, 2): gaps of one track that follow each other."""
+        pairs = []
+        for key, gap_s in zip(keys, seconds.tolist(), strict=True):
+            if key in self.gaps:
+                pairs.append((self.gaps[key], gap_s))
+            self.gaps[key] = gap_s
+        return np.reshape(pairs, (-1, 2))
 
     def _pay(
         self, rows: Batch, speeds: Floats, sight: Sight, most_s: float
@@ -119,13 +133,15 @@ class Weigher(msgspec.Struct):
                 if gap_s < 0:
                     firsts.append((paid, now))
             found.append((gap_s, wait_s))
+        for tracks in once, known:
+            self.drop(list(tracks)[: MAX_TRACKS // 4] if len(tracks) > MAX_TRACKS else ())
         seconds, waits_s = np.reshape(found, (-1, 2))[order.argsort()].T
         return seconds, waits_s, firsts
 
     def drop(self, keys: Iterable[int]) -> None:
         """Of tracks that will have no more rows."""
         for key in keys:
-            for table in self.once, self.known, self.places:
+            for table in self.once, self.known, self.places, self.gaps:
                 table.pop(key, None)
 
     def lag_s(self, rows: Batch) -> float:
