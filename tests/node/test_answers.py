@@ -58,7 +58,7 @@ def test_rounded_candidates_stay_valid(scale):
 
 def described(area, names):
     found = SimpleNamespace(id="aaaaaaaa", state="active", measurements=9, aliases=("bbbbbbbb",))
-    vars(found).update(vessels=3, speed_m_s=4, course_deg=0, first_seen=1, last_seen=2)
+    vars(found).update(vessels=3, watched=1, speed_m_s=4, course_deg=0, first_seen=1, last_seen=2)
     found.extent = 15_000, 19_000, 25_000, 21_000
     found.streams = "000-0000000001", "002-0000000001", "002-0000000002"
     fleet_map = SimpleNamespace(resolve={"aaaaaaaa": found, "bbbbbbbb": found}.get)

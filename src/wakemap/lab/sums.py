@@ -198,7 +198,7 @@ class _Pace:
         self.look_s, self.shown_s = min(self.look_s, *gaps_s), min(self.shown_s, *gaps_s)
         count, uneven, paid_s = self.pairs.tolist()
         if count >= _POOLED_ROWS and min(uneven / _AT_RANDOM, paid_s / _SELDOM_S) > count:
-            return 2 * paid_s / count, 2 * paid_s / count
+            return (both_ends_s := max(both_ends_s, 2 * paid_s / count)), both_ends_s
         return (both_ends_s, both_ends_s) if watch and not watch.ais else (self.gap_s, mean_s)
 
     def lacking_s(self, track: _Track, gap_s: float, first_s: float, due_s: float) -> float:

@@ -13,7 +13,7 @@ import math
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Watch
 
 _SOON_S, _SLOWER, _STEADY_S, _GONE_S = 10.0, 3, 120.0, 600.0
 _UNSAID_S, _JITTER_S, _LEAST_S = 300.0, 0.5, 0.02
@@ -26,6 +26,7 @@ class VesselTime:
         self._tracks: dict[int, tuple[float, float]] = {}
         """The time of each one's newest row, and the gap before that."""
         self._unbroken = math.inf, -math.inf
+        self._last: Watch | None = None
         self._sure_s = self._most_s = self._longest_s = 0.0
         self._loose_rows = 0
         """Those that follow no other."""
@@ -56,11 +57,15 @@ class VesselTime:
         return np.array([_IN_SIGHT * self._sure_s, most_s])
 
     def _watched_since(self, batch: Batch) -> float:
-        """A caller that states no watch has one for as long as its rows keep coming."""
+        """A caller that states no watch has one for as long as its rows keep coming. Water
+        that moves may not have held a vessel for longer than the last two watches."""
         if batch.watch:
             start, end, break_s = batch.watch.t - batch.watch.seconds, batch.watch.t, _JITTER_S
         else:
             start, end, break_s = float(batch.t.min()), float(batch.t.max()), _SOON_S
         since_t, until_t = self._unbroken
+        if (last := self._last) and batch.watch and last.water != batch.watch.water:
+            since_t = max(since_t, last.t - last.seconds + _LEAST_S)
+        self._last = batch.watch
         self._unbroken = start if start > until_t + break_s else since_t, max(end, until_t)
         return self._unbroken[0]

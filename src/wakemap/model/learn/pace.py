@@ -103,10 +103,11 @@ class Pace(msgspec.Struct):
         )
         self.pooled = count, total, squares
         pairs, uneven, paid_s = self.unevenness
-        if pairs >= POOLED_ROWS and uneven > _AT_RANDOM * pairs and paid_s > _SELDOM_S * pairs:
-            return 2 * paid_s / pairs, 2 * paid_s / pairs
-        if rows.watch and not rows.watch.ais:
-            return (both_ends_s := min(squares / total, 2 * total / count)), both_ends_s
+        at_random = pairs >= POOLED_ROWS and min(uneven / _AT_RANDOM, paid_s / _SELDOM_S) > pairs
+        if at_random or (rows.watch and not rows.watch.ais):
+            both_ends_s = min(squares / total, 2 * total / count)
+            both_ends_s = max(both_ends_s, 2 * paid_s / pairs if at_random else 0)
+            return both_ends_s, both_ends_s
         return self.gap_s, total / count
 
     @property

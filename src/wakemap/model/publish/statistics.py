@@ -324,7 +324,7 @@ class Statistics:
         named |= {"noise": state.noise, "live": watching.clock.live}
         named["quiet"] = watching.assumed.saw_them_leave(watching.clock.now)
         watched = watching.published()
-        state.week.follow_the_clocks(now, watched.table)
+        state.week.follow_the_clocks(float(now), watched.table)
         week = state.week.rounded(
             watching.stated.kept.timetables(len(watched.table)),
             hours.rows_of_sightings(state.sighted),

@@ -141,14 +141,14 @@ LEAST_WORTH = 0.1
 HABIT_S = 14 * 86_400
 """What is usual takes two turns of the week to show. For a time of the week, a new route's traffic
 is the mean of at least so long, and no shorter silence closes a route."""
-HOUR_VESSELS = 2.0, 10.0, 40.0
+HOUR_VESSELS = 0.5, 10.0, 40.0
 """The vessel hours at which the harbour's profile counts by half: by the hour of the day, with
 weekends apart, and by the hour of the week."""
 HOUR_PASSES = 0.3, 1000.0
 """The same for a route's own, in passes. It lies between these, by how much its hours differ."""
-HOUR_CHANCE, HOUR_CHANCES = 0.5, (0.05, 4.0)
-"""The variance of an hour's passes over their mean, until a route has shown its own; and the bounds
-of that. Much traffic keeps a timetable."""
+HOUR_CHANCE, LEAST_CHANCE = 0.5, 0.05
+"""The variance of an hour's passes over their mean, and the least that a route may show of its own.
+Much traffic keeps a timetable."""
 HOUR_DOUBT, DAY_DOUBT = 2, 4
 """An hour of the day stands out if it is off by so many variances, and one of some days by more."""
 HOUR_ROUNDING = 0.05, 0.25

@@ -189,10 +189,9 @@ class Week:
         """
         rounding, (fewest, most) = settings.HOUR_ROUNDING[depth], settings.HOUR_PASSES
         seen, due = passes = np.array([seen, due]) / self._pass_s[depth][:, None]
-        daily = _HOUR % DAY, (unit := _dispersion(passes)[:, None]), settings.HOUR_DOUBT
+        daily = _HOUR % DAY, _dispersion(passes)[:, None], settings.HOUR_DOUBT
         weekly = [
-            (groups, unit.clip(1), settings.DAY_DOUBT)
-            for groups in (_HOUR // DAY, self._harbour[3], _HOUR)
+            (groups, 1, settings.DAY_DOUBT) for groups in (_HOUR // DAY, self._harbour[3], _HOUR)
         ]
         for level, (groups, unit, doubt) in enumerate([daily, daily, *weekly]):
             factor = _scaled(factor, due)
@@ -220,7 +219,9 @@ def _dispersion(both: Floats) -> Floats:
     told = chance > _TELLING
     squares = np.where(told, (n - passes * share) ** 2 / (chance + 1e-9), np.inf)
     median = np.sort(squares)[np.arange(len(n)), (count := told.sum(axis=1)) // 2]
-    own = (median / _MEDIAN_SQUARE).clip(*settings.HOUR_CHANCES) / settings.HOUR_CHANCE
+    own = (median / _MEDIAN_SQUARE).clip(
+        settings.LEAST_CHANCE, settings.HOUR_CHANCE
+    ) / settings.HOUR_CHANCE
     return np.asarray(settings.HOUR_CHANCE * own ** (count / (count + _FEW)))
 
 
