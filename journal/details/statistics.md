@@ -12,7 +12,8 @@ else gets the latest mean gap of its source's vessels under way. If its sensor s
 Small batches of one such sensor pool their gaps. Such a row stands for at least one *look*, the watched time from one scan to the next, once two batches have shown that, or a new source's first of five rows in several scans or a short one.
 During a source's first eight scans, each later row also pays what its track's first row has turned out to lack.
 A vessel is new to a source if its moving water has just come over it. So is one that it has missed for seven of its usual gaps, if the sensor moves or the vessel has come from outside. Neither holds for AIS.
-Rows without a track id are weighed by the tracker's tracks, and a first one gets the tracker's interval. A sensor that hears
+Rows without a track id are weighed by the tracker's tracks, and a first one gets the tracker's interval. If such rows show a radar's turn, a batch's weigh at least that on average.
+If a vessel's successive gaps differ as random ones do, and are over 10 s, a first row gets twice their mean. Two vessels that the tracker follows under one id, out of each other's reach, are weighed apart. A sensor that hears
 more reports than it sends gives each row's `seconds` itself, up to an hour.
 
 A *cell* holds the sums w, wz and wzzᵀ of one component, and two sums for the slope of speed within
@@ -41,7 +42,7 @@ has diverged by 1 to 4 nats, or its weight or slope as significantly. That raise
 fine body. A learner that takes one over adds remainders, so weights and velocities keep these bounds.
 Each track in sight loses one gap.
 
-`lab/sums.py` recomputes the weights from the rows, and holds the cells' totals against them. For
+`lab/sums.py` recomputes the weights from the rows, and holds the cells' totals against them, and against bounds that know none of these rules. For
 rows without ids it can only use the totals that the body says it was given.
 
 ## Format 5
@@ -51,7 +52,7 @@ records. Beyond that the lightest cells merge. Only range-coded differences of u
 stored, with no checksum of their own. The decoder guesses that rows arrive at the old pace and that
 open stays go on, so such a step takes no bytes. The bodies of disjoint batches add up to one.
 The table of hours also has *timetables*: five bits for each of 24 hours and 7 days. The 64 largest components with half an hour of vessel time have one, and those with twelve hours another of their speed.
-So have up to 512 stays with gaps. `model/migrate/` reads the formats of all earlier releases.
+So have the stays with gaps, which share up to 512 that differ. A caller that states no watch also has 32 *sightings* there. `model/migrate/` reads the formats of all earlier releases.
 
 Bytes, from `python benchmarks/steps.py fields12 mixed lanes --seed 51`:
 
@@ -85,7 +86,7 @@ watched its water. So they do not depend on how many craft looked, or for how lo
 
 A body keeps what its sensors watched as *stays*. A stay is some water, a span of time, and the seconds
 watched in that span. A craft that stands has one for each outage. One that moves begins another each time
-that it has gone half its range. Beyond 64, and one more for each further source up to 512, the two merge whose merging misplaces the least exposure, and
+that it has gone half its range, or a sixteenth of it if it has been on station for five minutes. Beyond 64, and one more for each further source up to 512, the two merge whose merging misplaces the least exposure, and
 the merged one keeps the spread of their centres. Each square of AIS has up to four stays of its own, and fewer if all would have over 3,800.
 
 | Case | Rule |
@@ -100,6 +101,7 @@ the merged one keeps the spread of their centres. Each square of AIS has up to f
 
 A caller that states no watch is *assumed* to stand still. All such callers are one source, so their
 times are united and not added. That is right where they share the vessels out, or take turns.
+The times of two add up once their sightings give 7 nats for their seeing the same vessels. A lull of one in which the other saw a vessel in its water was then an outage.
 
 | Question | Rule |
 |---|---|
@@ -119,7 +121,7 @@ The order of the rows plays no part in the vessel time. Each place's present is 
 | Traffic | The long run's, moved by n / (n + k) for n vessels towards the vessel time seen over that due: of the harbour, of each pattern, and of each 2 km of it |
 | Speed | The long run's, times a Gaussian process fitted to the pulses, if a change gains 4 nats, from over three vessels. Its variance is added to `mean_cov` |
 | Dormant | After twice the longest silence, and at least 30 minutes, of watched time; longer with under 32 passes. This judges patterns, and pieces or cells with 15 km of track |
-| `?at=` | Each hour's vessel time is held against that due from its exposure. The long run is corrected for the harbour, each pattern, and each stream's part of one: by the hour of the day, the day, and the hour of the week. An hour of the day that nobody watched is not watched. A route is left out after a fortnight's silence, and a new one's traffic is the mean of at least a fortnight |
+| `?at=` | Each hour's vessel time is held against that due from its exposure. The long run is corrected for the harbour, each pattern, and each stream's part of one: by the hour of the day, the day, and the hour of the week. A cell's long run is that of its own hours. An hour of the day that nobody watched is not watched. A route is left out after a fortnight's silence, and a new one's traffic is the mean of at least a fortnight |
 
 `wakemap score --file FILE --ahead` scores each next half hour. On the New York week, with 12 craft:
 
@@ -139,7 +141,7 @@ When each day of that week is held out in turn, `?at=` misses the vessels of its
 A row is dated when it comes.
 
 1. A live row has an `age_s`. Its date is the craft's clock less that age, so its sensor's clock may be wrong. A clock that runs on is taken to have fallen behind only after ten seconds, since a call may have waited.
-2. A craft whose clock is unset, or two minutes off the median of the live streams, goes by that median. A tie goes to the time that it went by before. With no such streams, an unset one leaves each row its `t`.
+2. A craft whose clock is unset, or two minutes off the median of the live streams, goes by that median. A stream whose newest rows came over 90 s late has no vote. A tie goes to the time that it went by before. With no such streams, an unset one leaves each row its `t`.
 3. A caller that gives no ages is live on a wrong clock if it has a *lag*, which is then added to its times.
 4. Any other row keeps its `t`. If that is behind, the row is history: it adds traffic and watched time, and ages nothing.
 
@@ -168,7 +170,6 @@ real time, go on as if a leap ahead had not happened, or outlast a short leap te
 - A sensor that states no watch and sees nothing sends nothing. If its rows end all at once, it looks like a failed sensor, and its lanes stay. One that fails alone with under three vessels in sight looks like empty water.
 - If it moves, it is not noticed while it has under three vessels in sight, and the empty water that it crosses is not known as watched.
 - Where two lanes happen to end at the same distance within a stated range, and none goes farther, the water beyond passes for unwatched.
-- Two sensors of one craft that name no `source`, and give the same ids in the same seconds, count as one.
 - A stream keeps 96 outages of such sensors. Craft that shared the vessels out before those are read as if they had taken turns.
 - A ferry with 32 vessels in its first run, or a first pause of over 12 hours, is dormant in that pause.
 - Courses do not follow the present, nor speeds in a pattern with under about seven vessels an hour. Bad

@@ -70,3 +70,9 @@ def test_two_unnamed_sensors_that_use_the_same_ids_both_count(states_its_watch, 
                 fleet.fold("craft", own)
     found = [gate(fleet.map("all"), MIDDLE + north)["rightward"] for north in (0, 10_000j)]
     assert found == pytest.approx([30, 30], rel=0.12)
+
+
+def test_one_that_is_switched_off_in_thin_traffic_does_not_seem_to_watch_on():
+    fleet = Fleet().fold("on", *cut(sensed((0, 8), an_hour=4), 300))
+    fleet.fold("off", *cut(sensed((0, 4), an_hour=4, seed=1), 300))
+    assert [vessels(fleet.map()), vessels(fleet.map("all"))] == pytest.approx([4 / 3] * 2, rel=0.15)

@@ -184,3 +184,11 @@ def test_a_timetable_moves_with_the_clocks_only_if_its_vessels_do(first_day, by)
             gate(at(fleet, 24 * since.stop + by + h, settled))["rightward"] for h in (7.5, 8.5, 9.5)
         ]
         assert found == pytest.approx([0, 20, 0], abs=3)
+
+
+@pytest.mark.long
+def test_a_timetable_that_was_late_for_two_days_comes_back():
+    left_t = departures([24 * day + 8 + (day in (62, 63)) for day in range(48, 76)], 20)
+    rows = reports(route(left_t, length_m=2000), every_s=60)
+    fleet = observe(Fleet(), "craft", rows, (24 * 48, 24 * 76), 3600)
+    assert gate(at(fleet, 24 * 79 + 8.5))["rightward"] == pytest.approx(20, abs=3)

@@ -30,6 +30,8 @@ class Answer(NamedTuple):
     truth: float
     found: float
     margin: tuple[float, float]
+    stands: bool
+    """Whether no sensor of its harbour moves."""
 
     @property
     def is_off(self) -> bool:
@@ -73,6 +75,7 @@ class Case:
     def answers(self) -> list[Answer]:
         """The fair ones."""
         present, harbour, ticks = self.learned(), self.harbour, self._ticks
+        stands = all(each.movement in ("stands", "drifts") for each in self.observers)
         times = [
             ("present", present, ticks > harbour.end_t - HOUR_S / 2),
             ("all", present.during("all"), ticks > 0),
@@ -80,7 +83,7 @@ class Case:
         for t in np.arange(harbour.start_t, harbour.end_t, HOUR_S)[1:24:5].tolist():
             times.append(("at", present.at(t + HOUR_S / 2), (ticks - t) % DAY_S < HOUR_S))
         return [
-            Answer(self.seed, when, *found)
+            Answer(self.seed, when, *found, stands)
             for lane, share, (when, its, held) in product(harbour.lanes, (0.3, 0.5, 0.7), times)
             for found in self._asked(its, lane, share * lane.length_m, held)
         ]
@@ -129,15 +132,17 @@ def answers(seed: int) -> list[Answer]:
 def table(found: Sequence[Answer]) -> str:
     """In Markdown. A margin's width is a share of the truth."""
     lines = [
-        "|When|Fair answers|Over a quarter off|Median error|Margins that hold|Median width|",
-        "|---" * 6 + "|",
+        "|When|Fair answers|Over a quarter off|Median error|Margins that hold|Width|If all stand|",
+        "|---" * 7 + "|",
     ]
     for when in dict.fromkeys(each.when for each in found):
         own = [each for each in found if each.when == when]
         off, holds = np.mean([(each.is_off, each.holds) for each in own], axis=0)
-        error, width = np.median(
-            [(abs(each.found / each.truth - 1), np.ptp(each.margin) / each.truth) for each in own],
-            axis=0,
+        error = np.median([abs(each.found / each.truth - 1) for each in own])
+        width, standing = (
+            np.median([np.ptp(each.margin) / each.truth for each in some] or [np.nan])
+            for some in (own, [each for each in own if each.stands])
         )
-        lines.append(f"|{when}|{len(own)}|{off:.1%}|{error:.1%}|{holds:.1%}|{width:.2f}|")
+        cells = f"{off:.1%}|{error:.1%}|{holds:.1%}|{width:.2f}|{standing:.2f}"
+        lines.append(f"|{when}|{len(own)}|{cells}|")
     return "\n".join(lines)

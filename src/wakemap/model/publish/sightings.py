@@ -28,6 +28,7 @@ worth so many factors of e."""
 
 
 class Sightings(NamedTuple):
+    t: Ints
     spot: Ints
     """Its minute and square."""
     name: Ints
@@ -41,7 +42,7 @@ class Sightings(NamedTuple):
         minute, name = np.divmod(sample[:, 0], _NAMES)
         x, y, u, v = ((sample[:, 1:] >> _SHIFTS) % _SIZES - _SIZES // 2).T
         spot = (minute << 16) + (x >> _SQUARE_BITS << 8) + (y >> _SQUARE_BITS)
-        return cls(spot, name, _STEP_M * (x + 1j * y), _STEP_M_S * (u + 1j * v))
+        return cls(_MINUTE_S * minute, spot, name, _STEP_M * (x + 1j * y), _STEP_M_S * (u + 1j * v))
 
 
 def none() -> Ints:

@@ -103,7 +103,8 @@ class Week(msgspec.Struct):
     judged_t: float = 0.0
 
     def follow_the_clocks(self, now: float, watched: Table) -> None:
-        """Moves the earlier traffic by an hour, once a whole day since shows that it has moved.
+        """Moves the earlier traffic by an hour, once two days since show that it has moved. Later
+        days may move it back.
 
         Only a watch around the clock can tell. Else it may be the sensor's own hours that moved."""
         if now // HOUR_S <= self.judged_t // HOUR_S:
@@ -112,20 +113,25 @@ class Week(msgspec.Struct):
         changed_t, was_t, self.judged_t = seasons.last_change_t(now), self.judged_t, now
         if 0 < was_t <= changed_t:
             self._set_aside()
-        if not self.earlier or watched["start"].min(initial=now) > changed_t:
+        if max(watched["start"].min(initial=now), now - 2 * settings.HABIT_S) > changed_t:
+            self.earlier = None
+        if not self.earlier:
             return
         daily = IN_SLOTS[:, :DAY].T @ [self.earlier.sums, self.sums - self.earlier.sums]
         span_s = (watched["end"] - watched["start"]).clip(DAY * HOUR_S)
         steady = hours.shares(watched["seconds"]) @ (
             watched["seconds"] > settings.UNBROKEN * span_s
         )
-        if min(steady, *(daily[..., 0] > HOUR_S / 2).mean(axis=1)) < settings.UNBROKEN:
+        if min(steady, *(daily[..., 0] > 1.5 * HOUR_S).mean(axis=1)) < settings.UNBROKEN:
             return
         if by := seasons.moved_hours(*daily[..., 1] / daily[..., 0].clip(1)):
-            self.sums[:, 1] += np.roll(self.earlier.sums[:, 1], by) - self.earlier.sums[:, 1]
-            for key, own in self.earlier.components.items():
-                self.components[key][:, :DAY] += np.roll(own[:, :DAY], by, axis=1) - own[:, :DAY]
-            self.earlier = None
+            pairs = [
+                (self.components[k][:, :DAY], own[:, :DAY])
+                for k, own in self.earlier.components.items()
+            ]
+            for whole, part in (self.sums[:, 1], self.earlier.sums[:, 1]), *pairs:
+                whole += (moved := np.roll(part, by, axis=-1)) - part
+                part[:] = moved
 
     def _set_aside(self) -> None:
         self.earlier = Week(self.sums.copy(), {k: own.copy() for k, own in self.components.items()})

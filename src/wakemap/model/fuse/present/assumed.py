@@ -51,6 +51,8 @@ class Assumed:
         pairs = self._beside(cells.x, cells.y, settings.BESIDE_M)
         self._pairs = np.hstack([pairs, self._in_turn(labels, *pairs)])
         self._repeats = repeats.among([watch.sighted for watch in watches.each])
+        if self._repeats:
+            self._refute_lulls()
         self.union = self._united(self._pairs, len(cells.x))
         self.seconds, self.now, self.faded = self.union.totals(watches.now[self._stream])
         """By cell: the seconds watched, their streams' latest time, and (2, n) faded as of then."""
@@ -66,8 +68,22 @@ class Assumed:
         if not self._repeats:
             return self.union
         keys = self._cells.stream[self._pairs[0]] << 24 | self._stream[self._pairs[1]]
-        twice = [one << 24 | other for one, others in self._repeats.items() for other in others]
-        return self._united(self._pairs[:, ~np.isin(keys, twice)], len(self.own), once=True)
+        return self._united(self._pairs[:, ~np.isin(keys, self._twice)], len(self.own), once=True)
+
+    def _refute_lulls(self) -> None:
+        """One was an outage if a stream that repeats it then saw a vessel in its water."""
+        its, stream = repeats.joined([watch.sighted for watch in self._watches.each])
+        seen, station = self._beside(its.place.real, its.place.imag, 0)
+        own = np.isin(stream[seen] << 24 | self._stream[station], self._twice)
+        quiet = np.flatnonzero(self._table["shape"] == stays.LULL)
+        at, lull = stays.matches(self._station[quiet], station[own])
+        t, spans = its.t[seen[own][at]], self._table[quiet[lull]]
+        during = (spans["start"] + settings.GAP_S < t) & (t < spans["end"] - settings.GAP_S)
+        self._table["seconds"][quiet[lull[during]]] = 0
+
+    @cached_property
+    def _twice(self) -> list[int]:
+        return [one << 24 | other for one, others in self._repeats.items() for other in others]
 
     def _united(self, pairs: Ints, points: int, once: bool = False) -> "Union":
         def layers(groups: Ints, stations: Ints) -> Ints:

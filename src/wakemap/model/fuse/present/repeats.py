@@ -21,10 +21,15 @@ _MOST_NATS = 3.0
 """Of one pair. Neighbours may both pay for the moment at which a vessel passes between them."""
 
 
+def joined(samples: Sequence[Ints]) -> tuple[sightings.Sightings, Ints]:
+    """Those of all streams, and the stream of each."""
+    stream = np.arange(len(samples)).repeat(np.fromiter(map(len, samples), int))
+    return sightings.Sightings.of(np.vstack([sightings.none(), *samples])), stream
+
+
 def among(samples: Sequence[Ints]) -> dict[int, set[int]]:
     """From each stream's sample: for those that repeat others, which."""
-    its, count = sightings.Sightings.of(np.vstack([sightings.none(), *samples])), len(samples)
-    stream = np.arange(count).repeat(np.fromiter(map(len, samples), int))
+    (its, stream), count = joined(samples), len(samples)
     a, b = stays.matches(its.spot[order := its.spot.argsort(kind="stable")], its.spot)
     a, b = np.array([a, order[b]])[:, stream[a] < stream[order[b]]]
     near = np.exp(-((abs(its.place[a] - its.place[b]) / _NOISE_M) ** 2) / 2)
