@@ -296,3 +296,14 @@ def test_backlogs_with_true_ages_do_not_outvote_right_clocks():
             fleet.watch(craft, own, t, 5, disc(), arrived_t, age_s=arrived_t - t)
     assert watched_s(fleet.map()) == pytest.approx(4 * 5 * len(times), rel=0.01)
     assert fleet.map().patterns[0].first_seen > times[0] - 10
+
+
+def test_nor_does_the_old_news_of_craft_that_come_back():
+    rows, fleet, away = reports(route(departures(range(-1, 1))), every_s=5), Fleet(), Fleet()
+    for n, t in enumerate(times := ends(0, 0.1, 5)):
+        for its, names in (fleet, "abc"), (away, "defg" * (n < 6)):
+            for craft in names:
+                its.watch(craft, seen(rows, t, 5, disc()), t, 5, disc(), t, age_s=0)
+        if n < 4 or n == 45:
+            fleet.coarse |= away.coarse
+    assert [model.sector(fine).last_t for fine in fleet.fine.values()] == [times[-1]] * 3

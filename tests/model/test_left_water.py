@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 from passages import Fleet
-from regular_traffic import departures, disc, ends, gate, reports, route, seen
+from regular_traffic import box, departures, disc, ends, gate, reports, route, seen, vessels
 
 from wakemap.lab.accuracy.timetables import HOUR_S, MIDDLE, MONDAY_T
+from wakemap.model.learn import mixture, tracks
 
 WATERS = {
     "moves": lambda h: disc(MIDDLE - 3000j - 1800j * (h > 2)),
@@ -25,3 +26,40 @@ def test_a_lane_that_is_now_just_out_of_sight_keeps_its_traffic(how):
     assert [each.state for each in fleet.map("all").patterns] == ["active"]
     found = [gate(fleet.map(period))["rightward"] for period in ("all", "present")]
     assert found == pytest.approx([60, 60], rel=0.15)
+
+
+def test_a_row_just_outside_a_long_watch_does_not_belong_to_a_glimpse_of_wider_water():
+    rows = reports(route(departures(range(4), 6), MIDDLE + 2012j, length_m=2000))
+    rows[:, 2], fleet = MIDDLE.imag + 2012, Fleet()
+    for t in ends(0, 4, 600):
+        fleet.watch("craft", seen(rows, t, 600, None), t, 600, box(MIDDLE, 2000 + 2000j))
+    fleet.watch("craft", rows[:0], t + 60, 60, disc())
+    assert vessels(fleet.map("all")) == pytest.approx(2 / 3, rel=0.1)
+
+
+def test_a_craft_that_has_no_room_for_more_pieces_keeps_the_vessels_of_the_oldest(monkeypatch):
+    monkeypatch.setattr(mixture, "FREE_TABLES", mixture.MAX_TABLES - 5)
+    monkeypatch.setattr(tracks, "MAX_ATOMS", 120)
+    rows, fleet = reports(route(departures(range(-1, 1), 120), length_m=1200), every_s=2), Fleet()
+    rows = seen(rows, MONDAY_T + 12, 12, None)
+    for day in range(40):
+        place, way = 3000 * complex(*divmod(day, 16)), 1j**day
+        z, v = (rows[:, 1:3] @ (1, 1j) - MIDDLE) * way + place, rows[:, 3:5] @ (1, 1j) * way
+        t, track = rows[:, 0] + 86_400 * day, rows[:, 5] + 1000 * day
+        own = np.column_stack([t, z.real, z.imag, v.real, v.imag, track])
+        fleet.watch("craft", own, t[-1], 12, disc(place, 1000))
+    assert fleet.map("all").cells.seconds.sum() == pytest.approx(40 * 2 * len(rows), rel=0.05)
+
+
+@pytest.mark.long
+def test_a_patrols_merged_stays_do_not_date_all_their_water_by_their_last_visit():
+    rng, fleet, times = np.random.default_rng(1), Fleet(), np.array(ends(0, 12, 60))
+    goals = MIDDLE + rng.uniform(-8000, 8000, (60, 2)) @ (1, 1j)
+    path = np.interp(8 * (times - MONDAY_T), abs(np.diff(goals, prepend=goals[0])).cumsum(), goals)
+    for t, place in zip(times.tolist(), path.tolist(), strict=True):
+        fleet.watch("craft", np.zeros((0, 6)), t, 60, disc(place, 1800))
+    points = rng.choice(path, 2000) + 1400 * np.exp(2j * np.pi * rng.random(2000))
+    last_t = fleet.map().watched(points.real, points.imag)[1]
+    surely_t, perhaps_t = ((times * (abs(points[:, None] - path) < m)).max(1) for m in (1450, 2150))
+    assert np.mean(last_t > perhaps_t + HOUR_S) < 0.015
+    assert np.mean(last_t < surely_t - HOUR_S) < 0.025

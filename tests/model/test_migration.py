@@ -47,6 +47,11 @@ def test_their_patterns_keep_ids_states_counts_dates_and_vessels(fleet, period, 
     ]
 
 
+def test_the_rounding_of_their_pulses_adds_nothing_to_cells_that_are_up_to_date(fleet):
+    found = [each.vessels for each in fleet.map("all").patterns]
+    assert found == pytest.approx([old[3] for old in STORED["patterns"]["all"]], rel=0.012)
+
+
 def test_a_stream_goes_on_from_one_and_any_version_leads_to_any_other(fleet):
     old, before = fleet.coarse["relief"], fleet.map().patterns
     fleet.learners["relief"] = model.Learner.resume(fleet.fine["relief"])

@@ -267,7 +267,7 @@ class Learner:
                     self._merge(source + FIRST_PIECE, target + FIRST_PIECE)
                 memory.unswept, memory.news = 0, 2 * (len(halves) + len(merges))
             for table in mixture.make_room(seating):
-                self._merge(table + FIRST_PIECE, REST)
+                self._merge(table + FIRST_PIECE, STRAY)
         home[which] = np.where(seating.seats >= 0, seating.seats + FIRST_PIECE, STRAY)
         return home, splits
 

@@ -103,7 +103,11 @@ def upgraded(body: bytes) -> bytes:
     eighths = [(records["drift"] // place + 4) % 8 - 4 for place in (64, 512)]
     now = (records["now"] + eighths[0] / 8) ** 2 / 9
     recent = usual * 2 ** ((records["recent"] + eighths[1] / 8) / 4) * (records["recent"] > -32)
-    records["usual"] = (2 * records["usual"] + 1) * (records["usual"] > 0)  # It was rounded down.
+    cells = bodies.Cells.of(rows := upgraded_cells(bodies.rows(body)))
+    held_s = np.bincount(cells.component, cells.seconds, bodies.MAX_COMPONENTS)[records["id"]]
+    lags = held_s < 0.99 * usual * (now_t - int(head["since_t"]) + 1)
+    # It was rounded down. Cells that are up to date say better by how much.
+    records["usual"] = (2 * records["usual"] + lags) * (records["usual"] > 0)
     for name, vessels in ("now", now), ("recent", recent):
         records[name] = np.rint(pulses.ROOT_STEPS * np.sqrt(vessels)).clip(*bodies.FIELDS[name])
     records["drift"] %= 64
@@ -113,7 +117,7 @@ def upgraded(body: bytes) -> bytes:
     quiet = now.sum() < settings.FEW_VESSELS + settings.FEW_SHARE * recent.sum()
     held = bodies.tables(body)._replace(stays=stays.Stays(table, np.zeros((0, 3))).rounded()[0])
     extras = {"format": bodies.FORMAT, "review_t": now_t, "quiet": int(quiet and len(table) > 0)}
-    return bodies.write(body, records, upgraded_cells(bodies.rows(body)), held, **extras)
+    return bodies.write(body, records, rows, held, **extras)
 
 
 def _stays(body: bytes) -> list[stays.Table]:

@@ -21,6 +21,7 @@ from wakemap.model.fuse.present import speeds
 from wakemap.model.fuse.present.exposure import Exposure, Tiles
 from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.fuse.present.week import Week
+from wakemap.model.learn.mixture import MAX_TABLES
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, seasons, stays
 from wakemap.model.publish.body import STRAY
@@ -194,6 +195,7 @@ class Present:
         nearly_all = (
             self._cells_s > settings.FALSE_SHARE * np.bincount(stream, self._cells_s)[stream]
         )
+        nearly_all &= np.bincount(stream)[stream] < MAX_TABLES / 2  # Or they are former pieces.
         return stray & nearly_all & (self._records["count"] >= settings.FALSE_ROWS)
 
     @cached_property

@@ -25,6 +25,8 @@ from wakemap.model.publish.week import Timetables
 from wakemap.model.settings import present as settings
 
 _MEMORY_S = pulses.MEMORY_S[:, None]
+_FRINGE = 0.3
+_GLIMPSE, _AROUND_M = 0.05, 2.5 * settings.NOISE_M * 1j ** np.arange(4)
 
 
 class Tiles:
@@ -61,6 +63,7 @@ class Exposure:
             found = exact[0][:, 0].any(axis=0)  # Rounding leaves cracks between two craft's waters.
             for sampled, its in zip((by_sensor, sheets_t, own), exact, strict=True):
                 sampled[..., missed[found]] = its[..., found]
+        own[:, self._in_cracks(own[0])] = 0
         own_t = watches.now[cells.stream]
         self.now: Floats = np.maximum(np.maximum(own_t, sheets_t), assumed.now)
         self.left = np.exp((own_t - self.now) / _MEMORY_S)
@@ -144,12 +147,17 @@ class Exposure:
         when one last did, or NaN."""
         drawn, stream = self._watches.drawn
         seconds, last_t = self._assumed.at(x, y, hour)
-        ends = np.minimum(drawn.table["end"], self._watches.now[stream])
+        starts, ends = np.minimum(
+            [drawn.table["start"], drawn.table["end"]], self._watches.now[stream]
+        )
+        broken = drawn.table["seconds"] < settings.UNBROKEN * (ends - starts)
         for point, stay, share in drawn.covering_in_parts(x, y):
             own_s = drawn.table["seconds"][stay]
             for timetables, own, places in () if hour is None else self._watches.by_stream(stay):
                 own_s[own] = timetables.daily_s[places, hour]
-            np.maximum.at(last_t, point, ends[stay])
+            # Of several merged visits, the last has seldom been at the fringe of their water.
+            fringe = broken[stay] & (share < _FRINGE)
+            np.maximum.at(last_t, point, np.where(fringe, starts[stay], ends[stay]))
             np.add.at(seconds, point, share * own_s)
         if hour is not None:  # A stay's ends are rounded, perhaps into the next hour.
             seconds *= seconds > 2
@@ -202,6 +210,18 @@ class Exposure:
             np.add.at(seen, groups, self.slots[:, : hours.DAY] * shared[:, None])
             ratio = kinds.in_the_same_hours(ratio, daily_s[:2], seen[: len(ratio)])
         self._worth[:2, both] = np.minimum([1 / ratio, ratio], 1)[:, group[both]]
+
+    def _in_cracks(self, own_s: Floats) -> Ints:
+        """The cells that seem only glimpsed, but lie just outside water that their stream has long
+        watched. Their rows are of that watch."""
+        cells, (drawn, stream) = self._cells, self._watches.drawn
+        glimpsed = (own_s > 0) & (own_s < _GLIMPSE * self._watches.seconds[cells.stream])
+        at = np.flatnonzero(glimpsed & (cells.seconds > _GLIMPSE * own_s))
+        around = ((cells.x + 1j * cells.y)[at, None] + _AROUND_M).ravel()
+        point, stay, share = drawn.covering(around.real, around.imag)
+        share = share * (stream[stay] == cells.stream[at[point // len(_AROUND_M)]])
+        near_s = np.bincount(point, share * drawn.table["seconds"][stay], len(around))
+        return np.asarray(at[own_s[at] < _GLIMPSE * near_s.reshape(-1, len(_AROUND_M)).max(axis=1)])
 
     def _exact(self, at: Ints) -> tuple[Floats, Floats, Floats]:
         """As `_sampled`, for cells whose water is so narrow that no pixel's centre lies in it."""
