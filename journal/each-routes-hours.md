@@ -41,4 +41,24 @@ A timetable is sent again less often as it fills. The first `at` or `period=all`
 
 **Old bodies** of format 4 keep their bytes. All their routes have their stream's hours, as before, and a learner that goes on from one starts from those.
 
-**Left.** A pattern's `vessels` for an hour that nobody watched is still a guess, though gates, zones and points say "not watched".
+## Bringing `at` under 3%
+
+These are seeds 120000 to 120149, on which the changes were tuned. Each row adds to the last that was kept. Answers come in clusters, so a share moves by about 0.3 points by chance.
+New York's deviance is from another script than above, which gave 17.54 before these changes.
+
+| Change | Over a quarter off | Mean error | New York |
+|---|---|---|---|
+| None | 4.0% | 7.3% | 17.54 |
+| A tenth of Poisson's variance for all. Not kept | 4.2% | 7.4% | |
+| Each route's variance, from the median difference of successive hours | 3.6% | 7.3% | |
+| Four times as many sample cells. Not kept | 3.7% | 7.4% | |
+| Raking starts from the exposure | 3.5% | 7.3% | |
+| The levels that part the days keep Poisson's variance | 2.9% | 6.5% | |
+| A cell's long run is that of its own hours | 2.7% | 6.3% | 17.73 |
+| A route's variance is at most half of Poisson's | 2.4% | 6.2% | 17.53 |
+| The harbour's hours count from half a vessel hour, and not two | 2.1% | 6.1% | |
+
+The wrong guess was that quiet hours were simply drawn too far towards the mean. A body has only the margins of hours and days, so the finer levels were fitting what the raking had made up: one hour's right factor of 2.1 became 3.5.
+And water that was watched only in a rush had that rush in its long run already, and was then multiplied by it again.
+
+A pattern now has `watched`, and its `vessels` are those of that share, as a zone's are.

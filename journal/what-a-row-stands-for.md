@@ -5,6 +5,7 @@ or the mean gap of whatever else the craft had last been sent. Testers showed se
 
 **The rule now.** A row stands for the time that its own source has watched since it last saw that vessel. If it has not seen it, or the vessel was out of its water since, the row stands for that source's pace:
 the gaps of its vessels under way, and at least the watched time of one scan. `model/learn/weights.py` and `pace.py` have it, and `lab/sums.py` repeats it without sharing code.
+That copy accepted two wrong rules, by factors of 9 and 1/7. So the total must also lie within the bounds of `lab/vessel_time.py`, which knows none of the rules. Bounds alone would be too wide to show one lost batch in twenty.
 
 | Case | Truth | 0.7.0, by the testers | What mends it |
 |---|---|---|---|

@@ -31,4 +31,14 @@ A small first guess fails because a noisy vessel gets several tracks, each of wh
 On seeds 120000 to 120002, `radar` goes from 0.89, 0.84 and 0.87 to 0.92, 0.87 and 0.88, and its RMSE from 0.113, 0.228 and 0.132 to 0.110, 0.266 and 0.119. Its patterns stay exact.
 Of three worlds of `harbour`, one is no longer exact, and errs by 0.265 for 0.212; the others are unchanged. That is too few to tell from chance. A fold without ids took about a tenth longer, on busy cores.
 
-**Left to try.** Split a track that holds two vessels, and join two that hold one. The small first guess would then be safe.
+**What mends a radar that turns.** Its weights need no tracks. The row that best fits another is most often of the same vessel, and so a whole number of turns earlier. `model/learn/turns.py` finds the turn from that,
+and a batch's short weights are raised until they average one turn. It does nothing if a row's nearest in the same turn is as near as that in the turn before, as with two plots of one ship.
+
+| Three seeds | A lane of 56 | A narrow lane of 96 | The first with 20 m of noise | A lane of 14 with 40 m | The narrow one with 15 m |
+|---|---|---|---|---|---|
+| With the turn | 0.98 to 1.00 | 1.00 | 0.98 to 0.99 | 0.95 to 1.00 | **0.19 to 0.32** |
+
+Its test showed another bug. Two plots of each ship, 0.01 s apart, read 0.04: the learned interval fell to that, and tracks ended before the next turn. The tracker now expects at least half a second.
+
+**Left.** In the last column a neighbour's plot fits as well as a vessel's own. The worlds of `radar` report at random, so they have no turn, and gain nothing. In a crowd, missed plots are not made up for.
+A sensor without ids that follows a minority of its vessels faster than its turn would count those too high.

@@ -1,10 +1,10 @@
-# After the clocks change, `at` puts a rush in the wrong hour
+# A timetable was an hour off after the clocks changed
 
-An independent model that tested the inputs found it. The figure is still wrong: a fleet knows no time zone, and its hours are those of UTC.
+An independent model that tested the inputs found it. After three weeks of winter time and one of summer, a rush of 30 an hour read 10, and the empty hour after it 24. A body's hours are those of UTC.
 
-**What changed.** If a date on which clocks change lies between the first vessel and the time asked, or the last vessel, the margin also holds the hours on either side. That widens it only where those differ.
-A fleet that is half a year old always has it.
+**Fix.** A stream sets its week aside on each Sunday on which clocks change somewhere. If two days since fit those hours four times better when moved by one, the earlier traffic is moved. For four weeks, later days can move it back.
+A time zone in the roster was the other option. It would be wrong by default, and would also move the traffic that follows the sun.
 
-**Left to try.** The roster could name the harbour's time zone, and each craft file its rows by local hours.
+**Left.** A part-time watch cannot tell its own hours from the traffic's, and its stays keep their dates, so it moves nothing. There, for the first two days, and for a date in the other season, only the margin holds the truth. All of a stream's routes move together.
 
-**Test.** `tests/model/test_usual.py`, `test_a_margin_allows_for_a_change_of_the_clocks_only_across_one`.
+**Test.** `tests/model/test_usual.py`, `test_a_timetable_moves_with_the_clocks_only_if_its_vessels_do` and the one after it.
