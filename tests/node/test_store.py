@@ -67,6 +67,16 @@ def test_a_large_database_is_mended_unless_a_stripe_has_lost_two_pages(folder, p
             assert store.records == ({} if pages == [5, 37] else RECORDS | more)
 
 
+def test_rot_under_a_running_craft_is_not_taken_into_the_parity(folder):
+    with Store(folder, "me") as store, open(path := folder / "ledger.db", "r+b") as file:
+        was = path.stat()
+        os.pwrite(file.fileno(), b"?", file.read().index(RECORDS["kept/3"][:100]) + 50)
+        os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
+        store.commit(more := {"kept/0": b"new"})
+    with Store(folder, "me") as store:
+        assert store.records == RECORDS | more
+
+
 def test_a_damaged_checkpoint_is_ignored(folder):
     (folder / "checkpoint").write_bytes((folder / "checkpoint").read_bytes()[:-1] + b"x")
     with Store(folder, "me") as store:

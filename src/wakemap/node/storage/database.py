@@ -83,6 +83,13 @@ def _checksum(key: str, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key.encode()))
 
 
+def _rows(db: sqlite3.Connection) -> dict[str, bytes]:
+    if db.execute("PRAGMA integrity_check").fetchall() != [(b"ok",)]:
+        raise Damaged("SQLite's integrity check failed")
+    rows = db.execute("SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM records")
+    return {key.decode(): value for key, value in rows}
+
+
 def write_whole(path: Path, format_: int, holder: str, records: Mapping[str, bytes]) -> None:
     """A new database that needs no journal. Returns after the fsync."""
     path.unlink(missing_ok=True)
@@ -152,10 +159,7 @@ class Database:
             PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF; PRAGMA cache_size = 64; {_TABLE};
             BEGIN EXCLUSIVE; DELETE FROM records WHERE 0; COMMIT;"""  # Fails if writing would.
         )
-        if self._db.execute("PRAGMA integrity_check").fetchall() != [(b"ok",)]:
-            raise Damaged("SQLite's integrity check failed")
-        rows = self._db.execute("SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM records")
-        records = {key.decode(): value for key, value in rows}
+        records = _rows(self._db)
         seal = records.pop(_SEAL, b"")
         checksum, self._laps = self._unseal(seal) if seal or records else (0, [_Lap()])
         for lap in self._laps[:-1]:
@@ -175,12 +179,22 @@ class Database:
         self.is_mended |= commits.are_mended
 
     def _write_parity(self) -> None:
-        """Nothing waits for it. An outdated one gives at worst an old copy, which `place` tells."""
+        """It needs no fsync: an outdated one gives at worst an old copy, which `place` tells."""
         with suppress(OSError):
             data = os.pread(self._descriptor, os.fstat(self._descriptor).st_size, 0)
             (path := self._folder / _PARITY).touch(0o600)
             path.write_bytes(checked(Parity.of(data)))
         self._stamp.note_own_read()
+
+    def _require_sound(self, seal: bytes) -> None:
+        """A page that the transaction did not touch may have rotted since it was last read."""
+        left = {key for lap in self._laps for key in lap.left}
+        with _noticing_damage():
+            self._db.execute("PRAGMA shrink_memory")
+            rows = _rows(self._db)
+        records = self.records | {_SEAL: seal}
+        if any(rows.get(key, b"") != records.get(key, b"") for key in {*rows, *records} - left):
+            raise Damaged("a record has changed on the disk")
 
     def _unseal(self, seal: bytes) -> tuple[int, list[_Lap]]:
         """The current lap comes last. An older release gave only its name, or nothing."""
@@ -269,4 +283,5 @@ class Database:
             self._db.executemany("DELETE FROM records WHERE key = ?", zip(deleted))
         self._checksums, self._recent, self._laps = checksums, {}, laps
         self._journal.begin(laps[-1].name)
+        self._require_sound(seal)
         self._write_parity()
