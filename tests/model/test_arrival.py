@@ -293,7 +293,10 @@ def test_backlogs_with_true_ages_do_not_outvote_right_clocks():
         arrived_t = max(t, (times[125] + n / 100) * (n > 5))
         for craft in "abcd":
             own = seen(rows, t, 5, disc())
+            old = fleet.coarse.get(craft, b"")
             fleet.watch(craft, own, t, 5, disc(), arrived_t, age_s=arrived_t - t)
+            for base in old, b"":
+                assert model.patch(base, model.diff(base, new := fleet.coarse[craft])) == new
     assert watched_s(fleet.map()) == pytest.approx(4 * 5 * len(times), rel=0.01)
     assert fleet.map().patterns[0].first_seen > times[0] - 10
 

@@ -39,11 +39,12 @@ def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf) -> bytes:
     was, head = bodies.header(coarse), bodies.header(fine)
     counted = bodies.counted(coarse, *bodies.position(fine))
     forced = was["generation"] != head["generation"] or was["measurements"] > head["measurements"]
-    stale = was["live"] > head["live"]  # Its time would pass for a vote on the clocks.
-    if not (forced or stale or most_cells):
+    if was["live"] > head["live"]:  # Its time must not pass for a vote until the next review.
+        counted = bodies.write(counted, bodies.components(counted), bodies.rows(counted), live=0)
+    if not (forced or most_cells):
         return counted
     pulse = forced or _is_due(was, head, present.PULSE_S) or _has_history(was, head)
-    news = pulse or stale or _has_news(coarse, fine)
+    news = pulse or _has_news(coarse, fine)
     if not (news or _is_due(was, head, settings.REVIEW_S)):
         return counted
     rows = _review(bodies.rows(coarse), bodies.rows(fine), math.inf if forced else most_cells)

@@ -25,7 +25,7 @@ from wakemap.model.publish.week import Timetables
 from wakemap.model.settings import present as settings
 
 _MEMORY_S = pulses.MEMORY_S[:, None]
-_FRINGE = 0.3
+_FRINGE = 0.4
 _GLIMPSE, _AROUND_M = 0.05, 2.5 * settings.NOISE_M * 1j ** np.arange(4)
 
 

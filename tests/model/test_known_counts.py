@@ -1,0 +1,87 @@
+"""Counts and scores that still miss their aims. See journal/counts-that-stay-wrong.md."""
+
+from itertools import islice
+from random import Random
+
+import numpy as np
+import pytest
+from feeder.receivers import Receivers, lanes, run
+from feeder.test_ownership import vessels_of
+from model.test_repeats import sensed
+from open_bugs import known, require
+from passages import Fleet, cut
+from regular_traffic import gate, vessels
+
+from wakemap import model
+from wakemap.area import Area
+from wakemap.lab.accuracy.answers import from_map
+from wakemap.lab.accuracy.scoring import Exam
+from wakemap.lab.accuracy.timetables import MIDDLE, MONDAY_T
+from wakemap.lab.worlds import make_world
+from wakemap.node.writing.budget import Budget
+
+
+@known("all callers of a craft that say nothing are one source")
+def test_two_sensors_of_one_craft_that_state_no_watch_count_each_vessel_once():
+    pairs = zip(*(cut(sensed((0, 0.5), seed=seed), 60) for seed in (0, 1)), strict=True)
+    found = vessels(Fleet().fold("craft", *(rows for pair in pairs for rows in pair)).map("all"))
+    require(9 < found < 22)
+    assert found < 11
+
+
+@known("a sensor that fails with few vessels in sight seems to have seen them leave")
+def test_the_failure_of_a_sensor_that_states_no_watch_does_not_thin_its_traffic():
+    hours = (0, 2), (6, 8)
+    fleet = Fleet().fold("craft", *(b for own in hours for b in cut(sensed(own, an_hour=4), 300)))
+    share = vessels(fleet.map("all")) / (4 / 3)
+    require(0.4 < share < 1.1)
+    assert share > 0.9
+
+
+@known("a short pause counts as watched, but a resumed learner has no track to pay for it")
+def test_a_short_pause_for_an_upgrade_costs_no_vessels():
+    scans = cut(sensed((0, 0.03), every_s=1), 1)
+    fleet = Fleet().fold("craft", *scans[:48])
+    fleet.learners["craft"] = model.Learner.resume(fleet.fine["craft"])
+    share = vessels(fleet.fold("craft", *scans[58:]).map("all")) / np.mean(list(map(len, scans)))
+    require(0.85 < share < 1.03)
+    assert share > 0.97
+
+
+@known("velocities that are taken from sparse positions cut the corners")
+def test_a_gate_counts_vessels_whose_velocities_come_from_sparse_positions():
+    turn, t = np.arange(8)[:, None] * np.pi / 4, np.arange(0, 4 * 3600, 171.0)
+    z = MIDDLE + 600 * np.exp(1j * (turn + t * 5 / 600))
+    v, z = np.diff(z) / 171, z[:, 1:]
+    columns = np.broadcast_arrays(MONDAY_T + t[1:], z.real, z.imag, v.real, v.imag, 10 * turn)
+    found = gate(Fleet().fold("craft", *np.transpose(columns)).map("all"), MIDDLE - 600j)
+    share = found["rightward"] / (8 * 3600 * 5 / (2 * np.pi * 600))
+    require(0.4 < share < 1.1)
+    assert share > 0.97
+
+
+@pytest.mark.long
+@known("a receiver takes all water within its reach for heard")
+def test_receivers_that_roam_count_all_of_a_busy_traffic():
+    rows = lanes(41, 300, an_hour=(60, 90, 120), every_s=5)
+    sent = run(rows, Receivers(41, 24, motion="roam", ranges=(0.3, 0.6)), step_s=5)
+    require(0.88 < (share := vessels_of(sent) / (len(rows) * 5 / 300)) < 1.05)
+    assert share > 0.98
+
+
+@pytest.mark.long
+@known("the budget of detail holds cells back")
+def test_a_new_fleet_on_a_narrow_radio_learns_as_fast_as_on_a_wide_one():
+    world, seconds = make_world("fields12", 0, Area(width_m=6000, height_m=6000), 6), 300
+    learners, fine, coarse = [model.Learner() for _ in range(6)], {}, {}
+    budgets = [Budget(1.5, 0, Random(k)) for k in range(6)]
+    for now, scans in enumerate(islice(world.traffic(range(6), MONDAY_T), seconds)):
+        for k, batch, _ in scans:
+            fine[str(k)] = body = learners[k].fold(batch)
+            coarse[str(k)] = budgets[k].publish(coarse.get(str(k), b""), body, now)
+    narrow, wide = (
+        Exam(world, seconds).score(from_map(model.Fuser().fuse(own))).rmse_m_s
+        for own in (coarse, fine)
+    )
+    require(narrow < 4 * wide)
+    assert narrow < 1.1 * wide
