@@ -29,7 +29,7 @@ Each change splits a line of eight slow radios for [6 to 15 s](meeting-on-a-radi
 
 ## Two copies of the folder, and no right clock
 
-Two copies each make a key and drop the others, and neither hears of the other. If every clock in reach of one is wrong, the two orders of events give the same two rosters. So no rule always keeps the later key.
+Two copies each make a key and drop the others, and neither hears of the other. Unless it is known which clocks are right, the two orders of events can give the same two rosters. So no rule always keeps the later key.
 Dropping both would be safe, and would stop every sensor also when the clocks are right. [The craft's clocks now vote](bugs/slow-clock-keeps-leaked-key.md).
 
 ## Java with `ca.pem`, and a client that knows only the thief (K84)

@@ -4,9 +4,10 @@ Found by an independent model that tested the fixes to the administrator's comma
 
 **Cause.** A revocation covers all keys made before a date, so the earlier one took the later key.
 
-**Fix.** A key is dated by the median clock of the administrator's machine and the craft that it reaches, and by the later of two. And `--drop-old` refuses if the folder's last key was revoked by a copy that never saw it.
+**Fix.** A key is dated by the median clock of the administrator's machine and the craft that it reaches, if that is later than its own.
+At first it could be earlier too, and an independent model showed two slow craft outvoting a right clock. And `--drop-old` refuses if the folder's last key was revoked by a copy that never saw it.
 Counting restores in place of time was rejected: a second restore from one backup would lose to the first, even with right clocks.
 
-**Open.** If most of those clocks are wrong, [nothing orders the two keys](../what-no-key-can-do.md).
+**Open.** If the administrator's clock and most of the craft's are slow, or the leaked key was dated by fast ones, [nothing orders the two keys](../what-no-key-can-do.md).
 
 **Tests.** `test_the_crafts_clocks_date_a_key_if_the_administrators_is_wrong`, and the expected failure `test_a_key_outlasts_an_earlier_revocation_though_all_clocks_in_reach_are_slow`.

@@ -108,12 +108,11 @@ def test_a_folder_whose_slow_clock_lost_its_key_does_not_settle_for_the_leaked_o
     assert met(lost, restored).roster.sensor_key_hashes == (key_hash(newest),)
 
 
-@pytest.mark.parametrize(("hours", "craft"), [((30, 7), 1), ((900, 31), 3)])
-def test_the_crafts_clocks_date_a_key_if_the_administrators_is_wrong(copies, make, hours, craft):
-    for folder, hour, true_hour in zip(copies, hours, (30, 31), strict=False):
+@pytest.mark.parametrize(("own", "of_craft"), [(7, [31]), (7, [31, 31, 0]), (31, [7, 7])])
+def test_slow_clocks_on_either_side_do_not_keep_the_older_key(copies, make, own, of_craft):
+    for folder, hour, hours in (copies[0], 30, [30, 30, 900]), (copies[1], own, of_craft):
         roster = b64encode(folder.signed_roster()).decode()
-        reply = Reply(roster, t=time.time() + 3600 * (true_hour - hour))
-        publish._catch_up(folder, [reply] * craft)
+        publish._catch_up(folder, [Reply(roster, t=time.time() + 3600 * (h - hour)) for h in hours])
         last = make(folder, hour, drop=True)
     assert met(*copies).roster.sensor_key_hashes == (key_hash(last),)
 

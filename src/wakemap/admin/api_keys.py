@@ -29,10 +29,11 @@ def making(
     """Of a key that is newer than all that this folder knows of, whatever any clock says.
 
     Against the keys of other copies only its date counts, so the craft's clocks vote on that.
-    Of two, the later wins: a clock that has lost its time is behind.
+    They can only make it later: a clock that has lost its time is behind.
     """
     known_ms = max([revoked_before_ms, *(its.ms for its in working)])
-    ms = max(int(1000 * (time.time() + median_high([0, *clocks_ahead_s]))), known_ms + 1)
+    ahead_s = max(median_high([0, *clocks_ahead_s]), 0)
+    ms = max(int(1000 * (time.time() + ahead_s)), known_ms + 1)
     return Making(ms, secrets.token_hex(8), tuple(its.salt for its in unsurpassed(working)))
 
 
