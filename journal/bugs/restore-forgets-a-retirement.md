@@ -11,7 +11,8 @@ So they spread to the other craft, and to a restored folder, under the authority
 | An unsigned list of ids | It cannot be passed on, and craft whose retired sets differ have no radio key in common |
 | A restored craft trusts nobody until two others have shown their rosters | The end of a line has one neighbour, and craft that were restored together agree on the old roster |
 
-**Cost.** One small file, written and synced at each change of keys or stolen craft. A retirement by an earlier release is not known to be `--stolen` until that command is repeated.
+**Cost.** One small file, written and synced at each change of keys or stolen craft.
+An independent model found two gaps in the first fix. Craft that 0.7.0 had shut out were not remembered; all now count as stolen, since it kept no reason. And beside an ordinary retirement, clients got no news; the remembered list now names both kinds.
 A whole machine from before [cannot know](../what-no-key-can-do.md).
 
 **Test.** `tests/admin/test_revocations.py`.

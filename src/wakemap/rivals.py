@@ -66,6 +66,8 @@ def join(newer: Roster, other: Roster) -> Roster:
     sensor = keys("sensor", newer.sensor_key_hashes, other.sensor_key_hashes)
     operator = keys("operator", newer.operator_key_hashes, other.operator_key_hashes)
     working = {*sensor, *operator}
+    is_recalled = other.version == 0 and not other.stolen <= newer.retired  # See `revocations`.
+    names_more = is_recalled or other.retired > newer.retired
     return replace(
         newer,
         names=newer.names + added,
@@ -74,7 +76,7 @@ def join(newer: Roster, other: Roster) -> Roster:
         nonces=(newer.nonces or {}) | nonces or UNSET,
         retired=retired,
         stolen=newer.stolen | other.stolen,
-        ca=(other.retired > newer.retired and other.ca) or newer.ca,
+        ca=(names_more and other.ca) or newer.ca,
         retired_hosts=(other.retired_hosts or {}) | (newer.retired_hosts or {}) or UNSET,
         handing_over=retired - shut_out,
         discards=generations or UNSET,

@@ -110,7 +110,7 @@ class Roster(msgspec.Struct, frozen=True):
             keys,
             retired=self.stolen,
             stolen=self.stolen,
-            ca=self.ca if self.stolen == self.retired else msgspec.UNSET,
+            ca=self.ca,
             names=self.names,  # An id means nothing without them.
             founders=self.founders,
             added_hosts=self.added_hosts,

@@ -1,5 +1,6 @@
 """A restore of a craft's data and bundle lets no stolen craft or dropped key back in."""
 
+import json
 import shutil
 from base64 import b64decode
 
@@ -43,7 +44,7 @@ def test_only_stolen_craft_and_keys_outlast_any_number_of_restores(changed):
         Revocations(old).keep(held)
         assert held.roster.retired == {4} and held.roster.shuts_out(4)
         assert held.roster.sensor_key_hashes == (key_hash(fleet.key("sensor")),)
-        assert not held.roster.discards
+        assert not held.roster.discards and held.roster.ca == fleet.roster().ca
     assert old.join_rosters(held.signed, fleet.signed_roster()).signed == fleet.signed_roster()
 
 
@@ -54,6 +55,15 @@ def test_a_folder_that_was_restored_too_learns_them_from_the_craft(changed):
     assert restored.roster().stolen == {4}
     assert old.join_rosters(held, restored.signed_roster()).roster == restored.roster()
     assert restored.add(None, None) == 5
+
+
+def test_a_craft_that_an_earlier_release_shut_out_counts_as_stolen(tmp_path):
+    Authority.create(tmp_path, 5, Area())
+    held = json.loads((path := tmp_path / "fleet.json").read_text())
+    del held["checksum"], held["stolen"]
+    path.write_text(json.dumps(held | {"format": 1, "retired": [3, 4], "handing_over": [3]}))
+    (fleet := Authority(tmp_path)).renew_roster()
+    assert fleet.roster().revocations().retired == {4}
 
 
 def test_a_copy_that_is_damaged_or_cannot_be_written_stops_no_craft(changed, state, caplog):

@@ -334,8 +334,13 @@ class Authority:
         return credentials.sign(self._held.signing_key, b"bequest", craft.to_bytes(2) + item)
 
     def renew_roster(self) -> None:
-        """Gives it what the rosters of earlier releases lack: the checksum, and today's `ca`."""
+        """Gives it what the rosters of earlier releases lack: the checksum, and today's `ca`.
+
+        They do not say why a craft was shut out, so it counts as stolen.
+        """
         held = self._held
+        if held.checksum is msgspec.UNSET:
+            held.stolen |= {*held.retired} - held.handing_over - held.handed_over
         if held.checksum is msgspec.UNSET or (held.retired and held.ca != self._of_retired()):
             held.checksum = self._checksum()
             self._changed()
