@@ -42,10 +42,12 @@ My first rule wanted a date, and so took the good rows after a discard of 0.7.0,
 After a restore, a sensor may repeat discarded calls that have no ages. A discard therefore names the last call of its craft's four latest feeds. `wakemap feed` needs none of that, since its ledger notes the generations.
 I first meant to take every repeat on a feed that was opened before the discard. But a sensor may stay on such a feed for good.
 
+A ledger notes the old generation for a file that is fed before the discard returns. So for a boot of a later round, `/v1/covered` goes by whether its hours are still watched. After `--late` it cannot, and a second file of those hours states them again.
+
 ## In the simulation
 
 `lab/dst/discards.py` runs the node's `LastDiscard` on the replication core, with bodies that list their rows. It has calls in flight, backlogs, plain and late discards, reboots, cuts, slow disks, a lost disk,
-a rollback, and a restore of all with or without a spare. Its clocks are right, its links are direct, and nobody is retired. Three broken rules are each caught within 30 seeds.
+a rollback, and a restore of all with or without a spare. Its clocks are right, its links are direct, and nobody is retired. Three broken rules are each caught within 30 seeds. The rules as they are passed 330 seeds.
 
 ## What is left
 

@@ -35,6 +35,10 @@ class Moment(NamedTuple):
     def fleet_t(self) -> float:
         return self.t if self.craft_t is None else self.craft_t
 
+    def is_before(self, round_: int) -> bool:
+        """Whether a boot of that round is known to have begun after the discard."""
+        return self.round is not None and self.round < round_
+
     def names(self, stream: int, serial: int, number: int) -> bool:
         """Whether that call is known to have come before the discard."""
         return any(feed[:2] == (stream, serial) and number <= feed[2] for feed in self.feeds)

@@ -187,3 +187,17 @@ def test_an_old_backlog_goes_though_it_was_saved_before_the_discard_returned(mak
     fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
     save_lane(craft, 3000.0, age_s=[3600] * 200)
     assert other_once_it_returns(fleet, craft) >= 1000
+
+
+@pytest.mark.long
+def test_a_feed_is_not_told_that_the_hours_which_stay_were_discarded(make_fleet, tmp_path):
+    fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
+    batch = rows(5)
+    t, source = max(batch["t"]), "file ais 0"
+    water = {"x": batch["x"][0], "y": batch["y"][0], "range_m": 2000, "source": source}
+    token = craft.save(batch | {"watch": water | {"t": t, "seconds": 600}})["token"]
+    assert run("keys", fleet.folder).exit_code == 0
+    eventually(lambda: not craft.get("/v1/roster")[1]["is_sparing"], 30)
+    watches = [(token, t - 300, t - 1, 0), (token, t - 9000, t - 8000, 0)]
+    asked = {"t": [], "x": [], "y": [], "sources": [source], "generations": [[]]}
+    assert craft.write("POST", "/v1/covered", asked | {"watches": watches})[1]["discarded"] == [1]

@@ -18,7 +18,7 @@ from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.turns import Turn, Turns
 from wakemap.node.reading.views import Views
 from wakemap.node.refusal import Refusal
-from wakemap.replication import Face, owner, stream_name
+from wakemap.replication import Face, owner, round_of, stream_name
 
 _GONE_S = 20.0
 _DEAF_S = 60.0  # Until then, a receiver that has yet to give a line is neither live nor silent.
@@ -192,10 +192,13 @@ class Listeners:
             Covered([], [], [], [*now.items()]),
         )
         for index, (token, *_, then) in enumerate(asked.watches):
-            for origin in now.keys() & map(owner, self._streams(token)):
-                if then not in known:
+            for origin in now.keys() & map(owner, streams := self._streams(token)):
+                if then in known and known[then].get(origin, 0) >= now[origin]:
+                    continue
+                moment = roster.last_discard(origin)
+                if then not in known or (moment and moment.is_before(round_of(max(streams)))):
                     doubted[origin].append(index)
-                elif known[then].get(origin, 0) < now[origin]:
+                else:
                     reply.discarded.append(index)
         return await self._views.in_worker(lambda: _covered(reply, bodies, asked, doubted))
 

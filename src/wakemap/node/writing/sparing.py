@@ -108,9 +108,8 @@ class Sparing:
             return
         is_obeyed = moment is not None and moment.name == disk.discard  # Under a lower number.
         spares_all = is_obeyed or self.was_restored_after(moment)
-        last_round = inf if moment is None or moment.round is None else moment.round
         for stream, boot in disk.boots.items():
-            if by_command or not (spares_all or round_of(stream) > last_round):
+            if by_command or not (spares_all or (moment and moment.is_before(round_of(stream)))):
                 boot.oldest = boot.mapped = generation
         disk.generation, disk.discard = generation, moment.name if moment else ""
         self._store()
