@@ -232,7 +232,8 @@ def _covered(
         spans = (model.watched_hours(body, {*own, model.MIGRATED}) for body in bodies[craft])
         start, end = np.concatenate([np.zeros((0, 2)), *spans]).T
         for index in indices:
-            if not all(((start <= at) & (at < end + 1)).any() for at in asked.watches[index][1:]):
+            _, first_t, last_t, _ = asked.watches[index]
+            if not all(((start <= at) & (at < end + 1)).any() for at in (first_t, last_t)):
                 discarded.append(index)
     return structs.replace(reply, rows=sorted(found))
 
