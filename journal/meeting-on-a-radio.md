@@ -63,6 +63,11 @@ Release 0.7.0 took 3 s on the young line because it sent empty frames far beyond
 
 Running ahead is dangerous behind a radio that holds packets back: each question would put another roster into its queue. So a question names the frame that drew it, and what was sent after that frame does not go again.
 
+## Under a tight duty
+
+An independent model rebooted real craft on 64 kbit/s at 1%, once each. The first save after that took 5 to 13 s longer than before the meetings: 12 s for 6 after a relay's reboot, and 38 s for 25 after a lost disk.
+Greetings await a beat, which is long there. Sending the first at once, as with the first questions for a key, was not tried.
+
 ## Not run
 
 No fleet of 300 has run with these rules. The simulation has the marks, but not the greetings, so it does not show what they add to a power cut.

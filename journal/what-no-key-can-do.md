@@ -1,6 +1,7 @@
 # What no key can do
 
-These are the security bugs that stay open, each with an argument that it must, or the attempt that failed. The arguments are their author's, and a second reader has yet to check them.
+These are the security bugs that stay open, each with an argument that it must, or the attempt that failed. An independent model read them, and accepted those for K78's own statistics, K79, K80 and K84.
+It objected that a command which sees clocks disagree could refuse to make a key, so the last word on two copies is not said.
 Most have one form: two histories give a craft the same inputs, and the promises demand opposite things in them.
 
 ## A stolen craft's statistics (K78)

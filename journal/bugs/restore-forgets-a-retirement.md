@@ -13,6 +13,7 @@ So they spread to the other craft, and to a restored folder, under the authority
 
 **Cost.** One small file, written and synced at each change of keys or stolen craft.
 An independent model found two gaps in the first fix. Craft that 0.7.0 had shut out were not remembered; all now count as stolen, since it kept no reason. And beside an ordinary retirement, clients got no news; the remembered list now names both kinds.
+With a stolen craft come the names of all that were added since, so restored craft await those too, until `keys` runs.
 A whole machine from before [cannot know](../what-no-key-can-do.md).
 
 **Test.** `tests/admin/test_revocations.py`.

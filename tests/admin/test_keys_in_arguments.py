@@ -28,6 +28,11 @@ def test_a_command_takes_its_key_out_of_its_arguments(given):
     assert api in shown and "hush" not in shown
 
 
+def test_a_command_that_takes_no_key_says_so(tmp_path):
+    done = subprocess.run([*WAKEMAP, "init", tmp_path, "--key", "hush"], capture_output=True)
+    assert b"No such option" in done.stderr
+
+
 def test_the_demo_gives_its_browser_a_link_that_works_once(monkeypatch):
     monkeypatch.setattr("webbrowser.open", (links := SimpleQueue()).put)
     (showing := Thread(target=demo._show, args=[url := "http://127.0.0.1:1/#key=hush"])).start()

@@ -99,6 +99,13 @@ def test_any_other_sender_is_ignored_and_named(net, source):
         assert feed.rows(0).count("\n") == 1
 
 
+def test_a_port_is_shared_with_a_plotter_that_names_the_broadcast_address(net):
+    with udp(net, "10.7.0.255", 10110) as plotter, Feed(net, "udp://:10110") as feed:
+        send(net, "hub", "10.7.0.255", 10110)
+        assert_the_eight_rows(feed.rows(8))
+        assert [plotter.recv(200) for _ in range(8)] == lines("ais.nmea")
+
+
 def test_a_port_is_shared_with_another_program(net):
     with udp(net, "", 10110) as plotter, Feed(net, "udp://:10110") as feed:
         send(net, "hub", "10.7.0.255", 10110)

@@ -58,8 +58,10 @@ def _hide_key() -> None:
         name, joined, key = word.partition("=")
         if name == "--key" and (joined or words[at + 1 :]) and os.name == "posix":
             key, *rest = [key] * bool(joined) + words[at + 1 :]
+            if not key:
+                continue
             os.environ[GIVEN_KEY] = key
-            os.execv(sys.executable, [sys.executable, *words[1:at], *rest])
+            os.execv(sys.executable, [sys.executable, *words[1:at], "--key=", *rest])
 
 
 def main() -> None:

@@ -68,7 +68,7 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
     if authority.has_other_authorities():
         click.echo(
             "If one ran with --tls, have that certificate revoked. Wakemap's own clients refuse"
-            " it if they have ca.pem, but browsers and other programs cannot tell."
+            " it, but browsers and other programs cannot tell."
         )
     if stolen:
         click.echo("A batch that only retired craft hold is lost. That takes three of them.")

@@ -53,7 +53,6 @@ def options(role: Role, required: bool = True) -> Decorator:
         click.option("--key-file", type=FILE, help=f"A file with the {role} key."),
         click.option(
             "--key",
-            envvar=GIVEN_KEY,
             help=f"The {role} key itself; other users can see it while the command starts. "
             f"[env: {variable}]",
         ),
@@ -82,7 +81,7 @@ def options(role: Role, required: bool = True) -> Decorator:
                 if not api and (folder := os.environ.get("WAKEMAP_FLEET")):
                     fleet = Path(folder)
             reread = functools.partial(_read_key, key_file) if key_file else None
-            key = reread() if reread else key
+            key = reread() if reread else key or os.environ.get(GIVEN_KEY)
             if api and (fleet or craft):
                 raise click.UsageError("give either --api, or --fleet with or without --craft")
             if fleet:

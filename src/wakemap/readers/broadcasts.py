@@ -19,11 +19,13 @@ _LOOK_EVERY_S = 1.0
 
 def are_heard(port: int) -> bool:
     """By another program."""
-    with socket.socket(type=socket.SOCK_DGRAM) as trial:
-        try:
-            trial.bind((EVERYONE, port))
-        except OSError as error:
-            return error.errno == errno.EADDRINUSE
+    for address in EVERYONE, *_of_subnets():
+        with socket.socket(type=socket.SOCK_DGRAM) as trial:
+            try:
+                trial.bind((address, port))
+            except OSError as error:
+                if error.errno == errno.EADDRINUSE:
+                    return True
     return False
 
 
