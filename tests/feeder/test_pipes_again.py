@@ -10,6 +10,7 @@ import pytest
 import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import HEADER, ais_rows, finish
+from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T
 
@@ -131,6 +132,18 @@ def test_damaged_receipts_stop_no_pipe(fed, craft, tmp_path):
     (tmp_path / "wakemap").mkdir()
     (tmp_path / "wakemap/piped-scripted.sqlite").write_bytes(b"noise" * 1000)
     assert "may count twice" in fed("pipe")["warnings"][-1]
+    assert craft.rows() == TIMES
+
+
+@pytest.mark.long
+@known("a live source does not ask what other ledgers have fed")
+def test_a_slow_pipe_of_another_ledgers_rows_counts_once(feeding, fed, craft, tmp_path):
+    fed("file", TEXT, "--state-dir", tmp_path / "other")
+    craft.covered = [0]
+    with feeding("pipe") as process:
+        pass
+    process.communicate(timeout=60)
+    require(len(craft.rows()) <= 1000)
     assert craft.rows() == TIMES
 
 

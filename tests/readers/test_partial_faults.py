@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pandas as pd
 import pytest
+from open_bugs import known, require
 from readers.sentences import T, framed, vdm
 from readers.test_coarse_tracks import bare, misses
 from readers.traffic import as_file, as_pipe, lines_of, sailing
@@ -147,3 +148,11 @@ def test_one_wrong_target_of_a_live_source_is_skipped(recorded):
     frame.loc[frame.track == 1, "cog"] = 270
     reports, _ = recorded(frame)
     assert len(reports) == (frame.track > 1).sum() and misses(reports, 90).max() < 0.1
+
+
+@known("a source that is borne out holds no row back")
+def test_a_wrong_target_that_appears_later_sends_no_row(recorded):
+    late = sailing([90], first_id=99).assign(cog=270).eval("time = time + 100")
+    reports, _ = recorded(pd.concat([sailing([90] * 12, for_s=400), late]))
+    require((wrong := np.sum(reports.track == 99)) <= 10)
+    assert not wrong

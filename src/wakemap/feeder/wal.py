@@ -6,6 +6,7 @@ A frame's checksum goes on from the one stored before it, so each can be checked
 
 import os
 import sqlite3
+import tempfile
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -83,7 +84,9 @@ def _sums(words: np.ndarray, before: np.ndarray) -> np.ndarray:
 
 
 def _syncs(image: bytearray) -> int:
-    with closing(sqlite3.connect(":memory:")) as db, suppress(sqlite3.Error, TypeError):
-        db.deserialize(image[:18] + b"\1\1" + image[20:])  # As one without a log.
-        return int(db.execute("SELECT count FROM syncs").fetchone()[0])
+    with tempfile.NamedTemporaryFile() as copy, suppress(sqlite3.Error, TypeError):
+        copy.write(image[:18] + b"\1\1" + image[20:])  # As one without a log.
+        copy.flush()
+        with closing(sqlite3.connect(copy.name)) as db:
+            return int(db.execute("SELECT count FROM syncs").fetchone()[0])
     return -1

@@ -169,8 +169,8 @@ class Table:
     def read(self, skipped: Skipped) -> Iterator[Reports]:
         if "track" not in self._index:
             skipped.notes["track"] = (
-                "No column names the vessel, so the rows form no tracks, and their speeds are not "
-                "checked against their positions. Name one with --column track=NAME."
+                "No column names the vessel, so the rows form no tracks, and their velocities are "
+                "only roughly checked. Name one with --column track=NAME."
             )
         if self.positions_only:
             skipped.notes["velocity"] = "The velocities are worked out from the tracks' positions."
