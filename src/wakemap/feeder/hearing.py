@@ -138,6 +138,7 @@ class Hearing:
         gap_s, sent = math.inf, 0.0
         if abs(heard_s - vessel.heard_s) <= _LOST_S:
             gap_s = t - vessel.t if t >= vessel.t else self._usual_s
+            gap_s = gap_s or max(heard_s - vessel.heard_s, 0)  # Its clock may have stopped.
             gap_s = min(gap_s, max(heard_s + _JITTER_S - vessel.paid_s, 0), _LOST_S)
         if 1 <= gap_s <= _LOST_S:
             sent = max(gap_s / vessel.interval_s, 1.0) if vessel.interval_s < math.inf else 0.0
