@@ -46,10 +46,7 @@ def test_such_a_file_counts_its_vessels_as_it_grows_and_when_it_is_fed_again(mak
     assert vessels_on_the_lane(fleet, "all") == pytest.approx(VESSELS, rel=0.1)
 
 
-IN_STEP = pytest.mark.xfail(raises=AssertionError, reason="each scan has rows at the same 32 spots")
-
-
-@pytest.mark.parametrize("every_s", [617, pytest.param(600, marks=IN_STEP)])
+@pytest.mark.parametrize("every_s", [617, 600])
 def test_a_gate_counts_vessels_that_are_scanned_every_ten_minutes(make_fleet, every_s):
     feed(fleet := make_fleet(3), "scans", lane(np.arange(0, 3600, every_s)))
     vessels = vessels_on_the_lane(fleet, "all")

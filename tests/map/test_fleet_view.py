@@ -16,6 +16,7 @@ from map_screen import (
     pixels,
     wakemap,
 )
+from map_screen import wakemap as run_command
 from playwright.sync_api import expect
 from straight_lanes import AREA, OPEN_WATER, crossing_lanes, send_lane
 
@@ -232,3 +233,16 @@ def test_three_hundred_craft_are_listed_and_the_page_still_answers(page, fleet):
     expect(last).to_be_focused()
     page.keyboard.press("Enter")
     expect(page).to_have_url(re.compile("view="))
+
+
+@pytest.mark.long
+def test_an_open_page_asks_for_the_new_key_once_the_old_one_is_dropped(page, tmp_path):
+    with crossing_lanes(tmp_path) as fleet:
+        open_map(page, fleet)
+        for change in "--new", "--drop-old":
+            run_command("keys", fleet.folder, change, "operator")
+        expect(page.locator("#unlock-why")).to_contain_text("key has changed")
+        page.get_by_label("Operator key").fill((fleet.folder / "operator.key").read_text().strip())
+        page.keyboard.press("Enter")
+        send_lane(fleet, 1, (4000, 6500), 14, 270)
+        expect(page.locator("#legend li")).to_have_count(3)

@@ -1,9 +1,10 @@
 """A crowd of TLS callers leaves no memory behind."""
 
+import asyncio
 import ssl
 from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
@@ -14,18 +15,22 @@ from wakemap.lab.launcher import LocalFleet
 from wakemap.node.api import server
 
 
-def test_memory_is_given_back_for_each_hundred_callers_that_leave(monkeypatch):
+@pytest.mark.parametrize(("crowd", "sweeps"), [(99, 0), (100, 3), (350, 3)])
+def test_memory_is_given_back_after_a_crowd_has_left(monkeypatch, crowd, sweeps):
     monkeypatch.setattr(server.memory, "give_back", give_back := Mock())
-    connections, callers = server._Connections(), [Mock(kind=None) for _ in range(350)]
+    monkeypatch.setattr(server.asyncio, "sleep", AsyncMock(side_effect=[None] * 9 + [EOFError]))
+    connections, callers = server._Connections(), [Mock(kind=None) for _ in range(crowd)]
     for caller in callers:
         connections.add(caller)
     for caller in callers:
         connections.remove(caller)
-    assert give_back.call_count == 3
+    assert not give_back.called  # Their buffers are not yet free.
+    with pytest.raises(EOFError):
+        asyncio.run(connections.sweep())
+    assert give_back.call_count == sweeps
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="in some runs over 60 MB stay")
 def test_bursts_of_callers_do_not_ratchet_a_crafts_memory_up(tmp_path):
     def ask(stack):
         caller = stack.enter_context(closing(HTTPSConnection(api.host, api.port, context=tls)))

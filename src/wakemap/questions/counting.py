@@ -28,6 +28,7 @@ from wakemap.tracks import REST_M_S, Ints, speeds
 _HOUR_S = 3600
 _SAIL_S, _SAIL_CELLS = 50.0, 0.07
 _PROBES, _SIGHT_STEPS, _LEAST_SIGHT = 400, 32, 0.15
+_LEAST_COVERED, _GAPS, _LONGEST_SAIL_S = 0.7, 3, 300
 _BANK_M, _INLAND_M = 15, 150
 _UNSEEN_PASSES = 3
 """So many may be due, at 95%, where none was seen."""
@@ -44,6 +45,7 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
     legs[0] = _inland(fleet_map, legs[0][1], legs[0][0]), legs[0][1]
     legs[-1] = legs[-1][0], _inland(fleet_map, *legs[-1])
     sail_s = _SAIL_S + _SAIL_CELLS * cells.size_m / speeds(cells.mean).clip(REST_M_S)
+    sail_s = np.maximum(sail_s, _across_gaps_s(cells))
     reach_m = reach(cells, 0) + sail_s * (speeds(cells.mean) + reach(cells, 2))
     nearby = [_near(cells, reach_m, *leg) for leg in legs]
     # A second, for each vessel in a cell: rightward and leftward, each from before and from after.
@@ -89,6 +91,21 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
         "patterns": [replies.Crossings(*row) for row in patterns],
         "watched": _rounded(count.watched),
     }
+
+
+def _across_gaps_s(cells: MapCells) -> Floats:
+    """Slow scans may find a route's vessels at the same few spots each time. Its cells then cover
+    little of its length, and must sail across the gaps between them."""
+
+    def total(values: Floats | None = None) -> Floats:
+        return np.bincount(cells.pattern + 1, values).astype(float)[cells.pattern + 1]
+
+    speed, count = speeds(cells.mean).clip(REST_M_S), total()
+    along = np.einsum("nij,ni->jn", cells.root[:, :2, :2], cells.mean[:, 2:])
+    spread = sum(total((own - total(own) / count) ** 2) for own in cells.mean.T[:2]) / count
+    route_m, covered_m = np.sqrt(12 * spread), total(math.sqrt(12) * length(along) / speed)
+    has_gaps = (cells.pattern >= 0) & (covered_m < _LEAST_COVERED * route_m)
+    return np.asarray(has_gaps * (_GAPS * route_m / count / speed).clip(max=_LONGEST_SAIL_S))
 
 
 def _inland(fleet_map: FleetMap, start: Floats, end: Floats) -> Floats:

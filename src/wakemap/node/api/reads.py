@@ -36,6 +36,8 @@ from wakemap.velocities import Velocities
 _MAX_ANSWERING = 64
 _POINTS_IN_PART = 100
 _CELLS_AT_ONCE = 2000
+_GRIDS_AT_ONCE = 2
+"""Each takes up to 7 MB while it is made. Taking turns, all would also end late together."""
 _GEOJSON = "application/geo+json"
 
 Answer = Callable[[dict[str, Any], model.FleetMap, Roster], shapes.MapRead]
@@ -80,7 +82,7 @@ class Reads:
         self.sensing = Sensing(craft)
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
-        self._drawing = asyncio.Lock()
+        self._drawing, self._gridding = asyncio.Lock(), asyncio.Semaphore(_GRIDS_AT_ONCE)
 
     def require_room(self, request: web.Request) -> None:
         """Also before any costly step, or refusals alone would keep sensors waiting."""
@@ -230,7 +232,7 @@ class Reads:
         query = http.query(request, inputs.DensityQuery)
         box = query.box(self._area)
         lon, lat = gis.centres(box, query.columns, query.rows)
-        async with self.turn(request, query) as maps:
+        async with self.turn(request, query) as maps, self._gridding:
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
             found = await self._of_cells(fleet_map, box, lon, lat, query.patterns)
         axes = {"lon": gis.unwrap(lon, 0).round(7).tolist(), "lat": lat.round(7).tolist()}

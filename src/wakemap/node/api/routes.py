@@ -1,13 +1,12 @@
 """The HTTP calls: each one's handler, keys and types. `/openapi.json` is made from this table."""
 
-from functools import wraps
 from pathlib import Path
 
 from aiohttp import web
 
 from wakemap.credentials import Bundle
 from wakemap.node import inputs, shapes
-from wakemap.node.api import http, openapi
+from wakemap.node.api import http, openapi, whole
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.openapi import Call
@@ -71,19 +70,7 @@ def _coastline(bundle: Bundle, drawn_here: Path | None) -> Handler:
             raise Refusal(404, "this fleet has no coastline; see `wakemap init --coastline`")
         return web.Response(body=land, content_type=_GEOJSON)
 
-    return serve
-
-
-def _compressed(handler: Handler) -> Handler:
-    """For the large replies that every open map keeps asking for."""
-
-    @wraps(handler)
-    async def serve(request: web.Request) -> web.StreamResponse:
-        response = await handler(request)
-        http.compress(request, response)
-        return response
-
-    return serve
+    return whole.sent(serve, compressed=False)
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
@@ -111,8 +98,8 @@ def application(
     water: WaterCalls,
     metrics: Metrics,
 ) -> web.Application:
-    fleet, patterns, flows = map(_compressed, (reads.fleet, reads.patterns, reads.flows))
-    density = _compressed(reads.density)
+    fleet, patterns, flows = map(whole.sent, (reads.fleet, reads.patterns, reads.flows))
+    density = whole.sent(reads.density)
     batch, pattern = "/v1/feeds/{feed}/batches/{number}", "/v1/patterns/{id}"
     calls = [
         Call(f"PUT {batch}", "putBatch", writes.put_batch, _WRITE, shapes.Saved, body=Rows),

@@ -27,6 +27,7 @@ _MAX_HEAVY = 32
 _BACKLOG = 512
 _CROWD = 100
 """Each TLS connection leaves a quarter of a megabyte, which the allocator would keep."""
+_SWEEPS, _SWEEP_S = 3, 1.0
 _ACCEPT_AGAIN_S = 0.01
 _CLOSING_S = 86_400.0
 """Then TLS drops what it has yet to send. A caller that stops reading is ended by TCP before."""
@@ -84,6 +85,7 @@ class _Connections:
         """Bytes of requests that have no reply yet, by kind of key and connection, oldest first."""
         self._totals: Counter[str | None] = Counter()
         self._heavy: set[_Connection] = set()
+        self._sweeps = 0
         self._most = 0
         """That were open at once, since memory was last given back."""
 
@@ -135,7 +137,15 @@ class _Connections:
         self._heavy.discard(connection)
         if len(self) <= self._most - _CROWD:
             self._most = len(self)
-            memory.give_back()
+            self._sweeps = _SWEEPS
+
+    async def sweep(self) -> None:
+        """A connection's buffers are freed only some time after it is removed."""
+        while True:
+            await asyncio.sleep(_SWEEP_S)
+            if self._sweeps:
+                self._sweeps -= 1
+                memory.give_back()
 
     def _break(self, connection: "_Connection") -> None:
         self.remove(connection)
@@ -251,9 +261,10 @@ async def serving(
 
     try:
         async with asyncio.TaskGroup() as group:
-            accepting = group.create_task(accept())
+            accepting, sweeping = map(group.create_task, (accept(), connections.sweep()))
             yield
             accepting.cancel()
+            sweeping.cancel()
     finally:
         for task in opening:
             task.cancel()

@@ -53,7 +53,9 @@ class Portions(deque[_P]):
 
 
 class Downloads:
-    def __init__(self) -> None:
+    def __init__(self, share: float = 1) -> None:
+        """It may hold that `share` of the usual bytes."""
+        self._share = share
         self._solving = asyncio.Lock()
         self._unsent: dict[int, Portions[Any]] = {}
 
@@ -93,7 +95,7 @@ class Downloads:
             self._solving.release()
 
     def _make_room(self) -> None:
-        while sum(map(Portions.bytes, self._unsent.values())) > _MOST_UNSENT_BYTES:
+        while sum(map(Portions.bytes, self._unsent.values())) > self._share * _MOST_UNSENT_BYTES:
             slowest = min(self._unsent.values(), key=lambda portions: portions.due_at)
             if slowest.due_at > asyncio.get_running_loop().time():
                 why = "too many large answers are being sent; retry later, or ask another craft"
