@@ -125,6 +125,7 @@ bundle, and a peer of another release.
 | HTTP connections | 2,000, or half the hard limit on open files | The oldest is broken, of the kind of key that holds the most |
 | Bytes of requests not yet answered | 32 MiB in all | The largest is broken, of the kind of key that has the most |
 | Unsent answers for over 500 points | 48 MiB in all | One too slow to end in 600 s is cut off; if none is, 429 |
+| Unsent lists, lines, densities or coastlines of over 64 KiB | 24 MiB for each call | The same |
 | Pieces of patterns in the fleet | About 5,000, as in 300 sectors | Craft that all roam the whole area make 60 to 160 each. With 19,000 a fuse takes 3 s and 140 MB; with 48,000, 13 s and 360 MB |
 | A caller that is gone or has stopped reading | 60 s | Its connection is broken |
 | Handshakes with craft | 200 a second | They are retried |

@@ -168,3 +168,18 @@ def test_calls_that_wait_behind_one_that_finds_no_craft_give_up_with_it():
 
     attempts = []
     among(1, play, timeout_s=1, patience_s=1, on_attempt=attempts.append)
+
+
+def test_one_name_is_watched_whole(monkeypatch):
+    async def echo(craft, request):
+        craft.events = [{request.query["stream"]: 1}]
+        return await watch(craft, request)
+
+    async def play(operator, *_):
+        events = operator.watch("name")
+        assert await anext(events) == {"name": 1}
+        await events.aclose()
+
+    watch = ScriptedCraft._watch
+    monkeypatch.setattr(ScriptedCraft, "_watch", echo)
+    scenario([[1], [1]], play)

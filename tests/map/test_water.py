@@ -1,5 +1,6 @@
 """The map tells water that nobody watched from empty water, and gives stale water's age."""
 
+import numpy as np
 import pytest
 from calls import eventually
 from map_screen import ANSWERING, PHONE, alter, inked, on_screen, open_map, pixels
@@ -76,3 +77,18 @@ def test_water_beyond_the_last_reply_is_not_plain(page, fleet):
     assert inked(page, "#water-watched", UNWATCHED) == 1
     assert inked(page, "#water-watched", (4000, 4000)) == 0
     expect(page.locator("#water-key")).to_contain_text("Not read yet")
+
+
+@pytest.mark.long
+def test_at_night_a_lost_crafts_hatching_differs_from_that_of_unwatched_water(page, fleet):
+    def losing(reply):
+        lost = {"name": "sunk", "sector": reply["area"], "reachable": False, "confirmed": True}
+        reply["craft"].append(reply["craft"][0] | lost | {"moves": False})
+
+    page.emulate_media(color_scheme="dark")
+    open_map(page, fleet)
+    expect(page.locator("#water-key")).to_contain_text("Not watched")
+    assert np.ptp(pixels(page, *UNWATCHED, 24).mean(axis=1)) > 30
+    alter(page, "fleet", losing)
+    single = inked(page, "#water-watched", UNWATCHED)
+    eventually(lambda: inked(page, "#sectors", UNWATCHED) > 1.7 * single > 0)

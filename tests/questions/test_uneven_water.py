@@ -65,7 +65,11 @@ def test_a_grid_counts_a_vessel_once_under_a_camera_in_a_radars_water():
     assert found == pytest.approx(59 * 280 / 5 / 3600, rel=0.2)
 
 
-def test_a_winding_rivers_vessels_are_counted_between_its_banks():
+NO_BANKS = pytest.mark.xfail(reason="Cells are straight.", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("has_coast", [True, pytest.param(False, marks=NO_BANKS)])
+def test_a_winding_rivers_vessels_are_counted_between_its_banks(has_coast):
     way = np.exp(1.1j * np.sin(np.arange(4000) / 320))
     river, rows = (
         MIDDLE - 1500 + way.cumsum(),
@@ -77,10 +81,14 @@ def test_a_winding_rivers_vessels_are_counted_between_its_banks():
     rows[:, 1:5] = np.transpose([place.real, place.imag, velocity.real, velocity.imag])
     shapely.prepare(water := shapely.LineString(np.c_[river.real, river.imag][::20]).buffer(30))
     fine = observe(Fleet(), "radar", rows, (0, 6), 1800).fine
-    ever = model.Fuser(lambda xy: ~shapely.contains_xy(water, xy)).fuse(fine).during("all")
+    ever = (
+        model.Fuser(lambda xy: has_coast & ~shapely.contains_xy(water, xy)).fuse(fine).during("all")
+    )
     banks = river[500:3500:150, None] + way[500:3500:150, None] * (-28j, 28j)
     gates = [questions.gate(ever, shapely.LineString(np.c_[z.real, z.imag])) for z in banks]
-    assert np.median([each["rightward"] for each in gates]) == pytest.approx(11, rel=0.1)
+    if (median := np.median([each["rightward"] for each in gates])) < 11 / 2:
+        pytest.fail(f"{median} is lower than straight cells explain")
+    assert median == pytest.approx(11, rel=0.1)
     assert all(low < 11 < high for low, high in (each["margins"].rightward for each in gates))
     assert questions.zone(ever, water)["vessels"] == pytest.approx(11 * 1330 / 3600, rel=0.05)
 

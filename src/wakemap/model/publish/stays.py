@@ -141,10 +141,13 @@ class Stays(NamedTuple):
         along, across, angle = _axes(table)
         turn, radius = np.exp(-1j * angle), table["rx"].clip(1)
         half, wide = np.sqrt(3 * np.array([along + 1e-6, across])) / radius
-        lines = 2j * _RINGS - 1j if wide.any() else [0]
+        lines = 2 * _RINGS - 1 if wide.any() else [0]
         number, its_turn = outlines_of(table)
-        swept = (self.corners, number, turn * its_turn, half)
-        share: Floats = np.mean([_swept(z * turn / radius + k * wide, *swept) for k in lines], 0)
+        z, share = z * turn / radius, np.zeros(len(z))
+        reach = np.hypot(*self.corners.T[1:]).max(initial=0)
+        near = (abs(z.real) <= reach + half) & (abs(z.imag) <= reach + wide)
+        own = (each[near] for each in (z, number, turn * its_turn, half))
+        share[near] = _swept(self.corners, np.outer(lines, wide[near]), *own)
         return share.round(4)
 
 
@@ -224,18 +227,25 @@ def is_blurred(table: Table) -> NDArray[np.bool_]:
     return np.greater(_axes(table)[1], (table["rx"] / 3) ** 2)
 
 
-def _swept(z: Places, corners: Floats, number: Ints, turn: Places, half: Floats) -> Floats:
-    """The share of each line, from z - half to z + half, that lies in its turned outline."""
+def _swept(
+    corners: Floats, aside: Floats, z: Places, number: Ints, turn: Places, half: Floats
+) -> Floats:
+    """The share of each line, from z - half to z + half, that lies in its turned outline. It is the
+    mean over the (lines, n) distances by which they lie `aside` of z."""
     corners = corners[corners[:, 0].argsort(kind="stable")]
     point, at = matches(corners[:, 0], number)
     last = np.append(np.diff(corners[:, 0]) != 0, True)[at]
     following = np.where(last, corners[:, 0].searchsorted(corners[at, 0]), at + 1)
     places = corners[:, 1] + 1j * corners[:, 2]
     a, b = places[np.array([at, following])] * turn[point] - z[point]
-    crosses = (a.imag > 0) != (b.imag > 0)
-    a, b, point = a[crosses], b[crosses], point[crosses]
-    met = (a.real - a.imag * (b - a).real / (b - a).imag).clip(-half[point], half[point])
-    return np.abs(np.bincount(point, np.where(a.imag > 0, met, -met), len(z))) / (2 * half)
+    inside = np.zeros(len(z))
+    for line in aside:
+        y = line[point]
+        at = np.flatnonzero((a.imag > y) != (b.imag > y))
+        start, edge, own = a[at] - 1j * y[at], b[at] - a[at], point[at]
+        met = (start.real - start.imag * edge.real / edge.imag).clip(-half[own], half[own])
+        inside += np.abs(np.bincount(own, np.where(start.imag > 0, met, -met), len(z)))
+    return inside / (2 * half * len(aside))
 
 
 def _in_discs(table: Table, stay: Ints, east: Floats, north: Floats) -> Floats:
