@@ -89,6 +89,6 @@ def test_at_night_a_lost_crafts_hatching_differs_from_that_of_unwatched_water(pa
     open_map(page, fleet)
     expect(page.locator("#water-key")).to_contain_text("Not watched")
     assert np.ptp(pixels(page, *UNWATCHED, 24).mean(axis=1)) > 30
+    assert (pixels(page, *UNWATCHED, 24) @ (1, 0, -1)).max() <= 0  # No red.
     alter(page, "fleet", losing)
-    single = inked(page, "#water-watched", UNWATCHED)
-    eventually(lambda: inked(page, "#sectors", UNWATCHED) > 1.7 * single > 0)
+    eventually(lambda: (pixels(page, *UNWATCHED, 24) @ (1, 0, -1)).max() > 15)

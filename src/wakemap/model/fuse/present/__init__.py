@@ -23,10 +23,12 @@ from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.fuse.present.week import Week
 from wakemap.model.learn.mixture import MAX_TABLES
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import pulses, seasons, stays
+from wakemap.model.publish import hours, pulses, seasons, stays
 from wakemap.model.publish.body import STRAY
 from wakemap.model.publish.hours import DAY, HOUR_S
 from wakemap.model.settings import present as settings
+
+_WEEK_S = hours.HOURS * HOUR_S
 
 When = Period | float
 """A period, or a time of the week in Unix seconds."""
@@ -40,7 +42,12 @@ class _Lives(NamedTuple):
     share: Floats
     """Of all the watch there."""
     usual_share: Floats
-    """The same, if it had begun at least HABIT_S ago."""
+    """The same, if it had begun at least HABIT_S ago, unless it has `opened`."""
+    weeks_share: Floats
+    """The same, if it had begun at least a week ago."""
+    opened: Floats
+    """(groups, HOURS). A route has opened if it was absent for a watched week, and has since run
+    for days. This is then the share of each hour's watch that came since, and otherwise 1."""
     away_s: Floats
     """Since its last vessel, watched or not."""
     dormant: NDArray[np.bool_]
@@ -122,15 +129,19 @@ class Present:
     def other_rates(self, when: When) -> list[Floats]:
         """The same on the other readings that the bodies allow, which a margin must also hold.
 
-        A lane may not follow its harbour's present. And if the clocks may have changed, a
-        timetable may have moved by an hour."""
+        A lane may not follow its harbour's present. What began this week may come again each week.
+        And if the clocks may have changed, a timetable may have moved by an hour."""
         if isinstance(when, str):
             levels = [each for each in settings.CREDIBILITY if each[1] != "harbour"]
             return [self._rates(self._corrected(levels))] if when == "present" else []
         held = self._records[self._cells_s > 0]
         times = np.r_[held["first_t"], held["last_t"], when]
         changed = seasons.last_change_t(times.max()) > times.min()
-        return [self.rates(when + by_s) for by_s in (-HOUR_S, HOUR_S)] if changed else []
+        readings = [self.rates(when + by_s) for by_s in (-HOUR_S, HOUR_S) if changed]
+        weekly = np.r_[self._lives.usual_share / self._lives.weeks_share.clip(1e-9), 1].clip(1)
+        if weekly.max() > 1:
+            readings.append(self.rates(when) * weekly[self._labels[self.cells.component]])
+        return readings
 
     def speed(
         self, pattern: int, when: When, x: Floats, y: Floats
@@ -183,7 +194,7 @@ class Present:
 
     @cached_property
     def _week(self) -> Week:
-        return Week(self._census, self.cells, self.exposure, self._labels)
+        return Week(self._census, self.cells, self.exposure, self._labels, self._lives.opened)
 
     def _by_component(self, values: Floats) -> Floats:
         return np.bincount(self.cells.component, values, len(self._labels)).astype(float)
@@ -220,11 +231,13 @@ class Present:
         first_t = -_most(groups[held], -self._records["first_t"][held], count)[group]
         last_t = _most(groups[held], self._records["last_t"][held], count)[group]
         now = exposure.now[at]
-        begun_t = np.minimum(first_t, [now - settings.MEMORY_S[1], now - settings.HABIT_S])
+        begun_t = np.minimum(
+            first_t, now - np.c_[[settings.MEMORY_S[1], settings.HABIT_S, _WEEK_S]]
+        )
         watched_s = exposure.since(at, np.array([first_t, last_t, *begun_t, np.full(len(at), -1)]))
         # Sensors that watched together did not make the time pass any faster.
         age_s, silent_s = np.minimum(watched_s[:2], [now - first_t, now - last_t]).clip(0)
-        lived = (watched_s[2:4] + 1) / (watched_s[4] + 1)
+        lived = (watched_s[2:5] + 1) / (watched_s[5] + 1)
 
         # Its traffic may also have passed while other streams had the watch.
         longest_s, own_s, passes = (each[piece] for each in self._history)
@@ -237,10 +250,23 @@ class Present:
         passes = passes * (1 + (life_s - own_s) / own_s.clip(settings.EPISODE_S))
         late = silent_s > pulses.patience_s(longest_s, life_s, passes, settings.QUIET_S)
         votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
-        share, usual_share = (np.bincount(group, own, count) / settings.SAMPLES for own in lived)
+        share, usual_share, weeks_share = (
+            np.bincount(group, own, count) / settings.SAMPLES for own in lived
+        )
         dormant = np.bincount(group, votes, count) > 0
         age_s, away_s = (_most(group, own, count).clip(0) for own in (age_s, now - last_t))
-        return _Lives(age_s, share, usual_share, away_s, dormant)
+        began_t, seen_t, end_t = (
+            _most(group, own, count)[:count].clip(0) for own in (first_t, last_t, now)
+        )
+        start_t = end_t - (end_t - began_t) / share.clip(1e-3, 1)
+        is_new = (began_t - start_t >= _WEEK_S) & (end_t - began_t < settings.HABIT_S)
+        is_new &= seen_t - began_t >= settings.OPENED_S
+        since = hours.spread(began_t, end_t) / hours.spread(start_t, end_t).clip(1)
+        usual_share, opened = (
+            np.where(is_new, share, usual_share),
+            np.where(is_new[:, None], since, 1),
+        )
+        return _Lives(age_s, share, usual_share, weeks_share, opened, away_s, dormant)
 
     @cached_property
     def _gone(self) -> NDArray[np.bool_]:

@@ -34,8 +34,12 @@ _MEDIAN_SQUARE = 0.455
 
 
 class Week:
-    def __init__(self, census: Census, cells: Traffic, exposure: Exposure, labels: Ints) -> None:
-        """`labels` has each component's pattern, or -1."""
+    def __init__(
+        self, census: Census, cells: Traffic, exposure: Exposure, labels: Ints, opened: Floats
+    ) -> None:
+        """`labels` has each component's pattern, or -1. Of each hour's watch, only the share since
+        a pattern `opened` tells of its timetable."""
+        self._opened = np.vstack([opened, np.ones(HOURS)])
         self._census, self._cells, self._exposure, self._labels = census, cells, exposure, labels
         self._count = count = int(labels.max(initial=-1)) + 1
         keys, self._leg = np.unique(
@@ -49,6 +53,10 @@ class Week:
         factor, due = self._legs
         return _between_hours(factor, due, t)[self._leg[self._cells.component]] / self._levels
 
+    def _hourly(self, at: Ints) -> Floats:
+        opened = self._opened[self._labels[self._cells.component[at]]]
+        return np.asarray(np.array(self._exposure.hourly(at)) * opened)
+
     @cached_property
     def _levels(self) -> Floats:
         """By cell: its pattern's mean factor over the hours in which it was watched. Its long run
@@ -60,7 +68,7 @@ class Week:
             found, first = np.unique(places[order], return_index=True)
             if len(found) <= settings.HOUR_PLACES:
                 break
-        shares = hours.shares(self._exposure.hourly(at := order[first])[0])
+        shares = hours.shares(self._hourly(at := order[first])[0])
         level = (shares * self._patterns[pattern[at]]).sum(axis=1).clip(_QUIETEST)
         return np.where(shares.any(axis=1), level, 1)[found.searchsorted(places)]
 
@@ -105,9 +113,7 @@ class Week:
     def _exposures(self) -> Floats:
         """(2, patterns + 1, HOURS): how their exposure lies, and that of one sensor at a time."""
         cells, size = self._cells, settings.HOUR_SAMPLES[0]
-        seconds, most_s = self._exposure.hourly(
-            at := cells.sample(self._labels, cells.seconds, size)
-        )
+        seconds, most_s = self._hourly(at := cells.sample(self._labels, cells.seconds, size))
         both = np.array([seconds, np.minimum(seconds, most_s)]) / seconds.sum(
             axis=1, keepdims=True
         ).clip(1e-9)
@@ -165,7 +171,7 @@ class Week:
             own = hours.shares(self._exposure.own_hourly(stream, at))
             first = moments.starts(legs := self._leg[cells.component[at]])
             watched[legs[first]] = np.add.reduceat(own, first)
-        return watched
+        return np.asarray(watched * self._opened[self._pattern])
 
     @cached_property
     def _legs(self) -> tuple[Floats, Floats]:
