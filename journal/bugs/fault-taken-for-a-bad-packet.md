@@ -6,6 +6,7 @@ One that arose afterwards, in a fold or in sending, was only logged by the event
 **Fix.** Every callback of the driver runs under one guard. Only `ValueError`, by which the core refuses a message, drops one. Any other ends the craft, and nothing more is sent or written. So does a fault in accepting callers.
 The core's fuzz tests already require that no damaged message raises anything else.
 
-**Left.** A mistake of the core that happens to raise `ValueError` is still logged as a dropped message.
+**Left.** A mistake of the core that happens to raise `ValueError` is still logged as a dropped message. So is any fault while a link opens a packet, with its traceback, since a stranger's packet must end no craft.
+A fault in a call that the API makes into the core gives 500 and a traceback.
 
 **Tests.** `node/test_faults_of_the_core.py`, and `test_a_fault_in_accepting_callers_ends_the_serving` in `node/test_server.py`.

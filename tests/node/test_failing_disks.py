@@ -238,10 +238,11 @@ def test_old_files_take_nothing_once_a_new_database_may_have_its_name(store, fol
 
 @pytest.mark.parametrize("folder_too", [False, True])
 def test_nothing_is_confirmed_after_a_move_to_another_disk(store, folder, folder_too):
+    dates = {path: path.stat() for path in folder.iterdir()}
     moved = shutil.copytree(folder, folder.with_name("moved"))
     for path in folder.iterdir():
-        was = path.stat()  # Whether or not this disk dates a read.
-        os.utime(path, ns=(was.st_atime_ns + folder_too * 10**9, was.st_mtime_ns))
+        was = dates[path]  # Each case has one sign, whether or not this disk dates a read.
+        os.utime(path, ns=(was.st_atime_ns + (not folder_too) * 10**9, was.st_mtime_ns))
         path.unlink()
     if folder_too:
         folder.rmdir()

@@ -218,7 +218,9 @@ def test_a_call_ends_with_its_caller(monkeypatch, caller):
 
 
 @pytest.mark.long
-def test_a_slow_caller_that_asks_to_close_gets_the_whole_answer_over_tls(tmp_path):
+def test_a_slow_caller_that_asks_to_close_gets_the_whole_answer_over_tls(tmp_path, monkeypatch):
+    """It never says goodbye, and is dropped once it has all."""
+    monkeypatch.setattr(server, "_SPENT_FOR_S", 2.0)
     authority = Authority.create(tmp_path, 3, Area())
     tls, body = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), bytes(20_000_000)
     tls.load_cert_chain(authority.bundle_folder(0) / "api.pem")
@@ -232,7 +234,10 @@ def test_a_slow_caller_that_asks_to_close_gets_the_whole_answer_over_tls(tmp_pat
         with trusting.wrap_socket(socket.create_connection(address)) as caller:
             caller.sendall(REQUEST[:-2] + b"Connection: close\r\n\r\n")
             time.sleep(33)
-            return caller.makefile("rb").read()
+            got = caller.makefile("rb").read()
+            caller.settimeout(60)
+            assert socket.socket.recv(caller, 1) == b""
+            return got
 
     async def main():
         app, listener = web.Application(), server.listen("127.0.0.1", 0)

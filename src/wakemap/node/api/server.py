@@ -1,10 +1,12 @@
 """The API's listening socket, and the bounds on what callers can hold open through it."""
 
 import asyncio
+import fcntl
 import logging
 import resource
 import socket
 import ssl
+import termios
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
@@ -31,6 +33,7 @@ _SWEEPS, _SWEEP_S = 3, 1.0
 _ACCEPT_AGAIN_S = 0.01
 _CLOSING_S = 86_400.0
 """Then TLS drops what it has yet to send. A caller that stops reading is ended by TCP before."""
+_SPENT_FOR_S = 15.0
 _SEGMENT_BYTES = 1220  # Both ends then keep to IP packets of 1,280 bytes, which any path carries.
 # Connections inherit these. Without them a caller that went out of range is held for two hours,
 # and one that has stopped reading for ever. Not every system has them all.
@@ -147,6 +150,16 @@ class _Connections:
                 self._sweeps -= 1
                 memory.give_back()
 
+    async def drop_the_spent(self) -> None:
+        """Breaks those that have had their last answer for a while, and do not say goodbye."""
+        spent = set[_Connection]()
+        while True:
+            await asyncio.sleep(_SPENT_FOR_S)
+            every = (connection for kind in self._unanswered.values() for connection in kind)
+            were, spent = spent, {connection for connection in every if connection.is_spent()}
+            for connection in were & spent:
+                self._break(connection)
+
     def _break(self, connection: "_Connection") -> None:
         self.remove(connection)
         connection.abort()
@@ -171,10 +184,12 @@ class _Connection(web.RequestHandler):
         self.kind: str | None = None
         """Of the last valid key that it showed."""
         self.asked_bytes = 0
+        self._line: asyncio.Transport | None = None
 
     async def open(self, caller: socket.socket, tls: ssl.SSLContext | None) -> None:
         """It counts from now on, since a caller may never finish its TLS handshake."""
         self.abort = cast(asyncio.Task[None], asyncio.current_task()).cancel
+        self._descriptor = caller.fileno()
         self._all.add(self)
         try:
             await asyncio.get_running_loop().connect_accepted_socket(
@@ -186,6 +201,16 @@ class _Connection(web.RequestHandler):
     def connection_made(self, transport: Any) -> None:
         super().connection_made(transport)
         self.abort = transport.abort  # aiohttp forgets a transport that is still closing.
+        self._line = transport
+
+    def is_spent(self) -> bool:
+        """Whether it is closing, and its caller has acknowledged all that was sent."""
+        if not (self._line and self._line.is_closing()):
+            return False
+        try:
+            return not any(fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(4)))
+        except OSError:
+            return True
 
     def data_received(self, data: bytes) -> None:
         super().data_received(data)
@@ -261,10 +286,11 @@ async def serving(
 
     try:
         async with asyncio.TaskGroup() as group:
-            accepting, sweeping = map(group.create_task, (accept(), connections.sweep()))
+            chores = accept(), connections.sweep(), connections.drop_the_spent()
+            tasks = [*map(group.create_task, chores)]
             yield
-            accepting.cancel()
-            sweeping.cancel()
+            for task in tasks:
+                task.cancel()
     finally:
         for task in opening:
             task.cancel()
