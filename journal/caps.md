@@ -10,18 +10,19 @@ Times are calculated for a batch a second and 18 boots a day. `lab/dst/caps.py` 
 | A head's links weigh 432 | 48 boots | The oldest are sealed into a page |
 | A link weighs 288 | 17 minutes on an old feed; 280 feeds of uneven lengths | The boot takes a new name. Its feeds keep their order |
 | 4,800 spare pages | A month among 300 | Spare copies go. Wards and the save's disks keep theirs |
-| 1,024 pieces | A week | The oldest go, but none of a craft that has two heads, calls the roll, or is retired and not accounted for |
+| 1,024 pieces | A week | The oldest go, but none that is [awaited](what-a-disk-awaits.md), or of a craft that has two heads, calls the roll, or is retired and not accounted for |
+| 4,096 awaited pieces of boots | A month with a craft gone and not retired, or a hand-over open | All older pieces are awaited no longer |
 | 1,024 single guests, shared among feeds | 17 minutes on an old feed | The same. Their blocks stay |
-| 4,096 guests of a feed, while none may go | 68 minutes on an old feed after a lost disk | `refused`, with the advice to open a new feed. Repeats that skip have no cap |
+| 4,096 pieces of a craft's guests that must stay | An hour on an old feed, while some craft is away | `refused`, with the advice to open a new feed; but not a boot's first 256 guests, or a repeat that skips |
+| 32,768 and 36,864 pieces of a craft that must stay | Eight hours of repeats; three years of a roll call | All guests are `refused`, and then all batches. The reply names the craft that are awaited |
 | A mend opens shared pages up to 256 links | Never alone: older pieces are gone by then | It waits |
 | 512 unfinished streams beside a fork | A month of a fork that cannot be mended | Rounds are finished beside it |
-| 1,024 rounds that a lost disk skips | Neighbours that were laid up for two months | [`finished` is early](bugs/lost-disk-saves-in-a-finished-round.md). Counts stay exact |
-| Four million rounds | 3,000 lost or moved disks and a million boots | The craft must be replaced |
-| A message of 2.4 MB | A mend of two weeks on an old feed, all of it hidden from the other history | The mend cannot be saved. Not tested |
+| 32,768 rounds that a lost disk skips; 1,024 for a copy | Neighbours that were laid up for five years; two months, with a copy as old | [`finished` is early](bugs/lost-disk-saves-in-a-finished-round.md). Counts stay exact |
+| Four million rounds | Over 1,000 lost or moved disks, and a million boots | The craft must be replaced |
+| A message of 2.4 MB | A mend of two weeks on an old feed, all of it hidden from the other history | Its pages go ahead, in shares of up to 256 kB |
 | 131,071 heads and cards | None: a fleet has at most 10,000 craft | Further ones are dropped |
 
-Two of these can still keep rows off the map, both only after a rollback that leaves no trace or beside an unheard copy, where no disk knows that a mend is to come:
-more repeats than a feed's share of the 1,024 singles, or both histories going on apart for over a week. A fork that cannot be mended keeps its craft's pieces for good, about 200 kB a day.
+One of these can still keep rows off the map: the awaited pieces of boots, after a rollback that leaves no trace, if the other history then stays hidden for over a month.
 
 ## Caps that refuse
 
@@ -43,4 +44,6 @@ more repeats than a feed's share of the 1,024 singles, or both histories going o
 | 4,096 places of calls, names of a boot, and feeds that were told to move | A reply has no `n`; an old feed's order is not enforced; one more `pending` |
 | 256 old feeds' gaps and first guests | A weak hint of an image is forgotten; a few more pieces stay single |
 
-A ledger's list of bequests has no cap. It grows by a few bytes for each hand-over that the craft takes.
+## Without a cap
+
+Pages [cannot have one](what-a-disk-awaits.md#what-cannot-be-had). A ledger's list of bequests grows by a few bytes for each hand-over that the craft takes, and it keeps their pieces until no hand-over is open.

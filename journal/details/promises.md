@@ -12,7 +12,7 @@ A craft stops taking itself to have been off at the first sign: a newer card or 
 `finished` can also be early for a retired craft that runs on unaware while another decides its calls.
 
 A craft awaits only those on the newest roster that it hears of, and no retired one. So its reads can also lack batches that only
-retired craft still have, until they hand over. After a lost disk, install a current bundle: with an old one, beside craft that were
+retired craft still have, until they hand over. A retired craft that is off looks like one that has sunk, and `retire` is promised to end the wait for that. After a lost disk, install a current bundle: with an old one, beside craft that were
 retired without knowing it, it cannot tell that others have replaced them.
 
 ## The waits
@@ -23,7 +23,7 @@ These waits are longer than a user may expect, because a shorter one could give 
   `wakemap status` names the craft that are awaited and silent, and `wakemap retire` ends the wait for one that is gone for good.
 - **After a power cut of its whole neighbourhood, a craft's reads await two of its last keepers** for up to 8 s, in case its disk is an image. They also
   do for as long as a sensor's calls lie beyond a number that the disk lacks, and do not skip it.
-- **An added craft keeps no batch until three established craft know of it.** Of A, B and C, let C be off while D is added, and let A save with B and D.
+- **An added craft keeps no batch of an older one until three established craft know of it.** Of A, B and C, let C be off while D is added, and let A save with B and D.
   A and B then lose their disks, and meet C with their first bundles while D is away. Nothing there differs from a fleet of three that has lost two disks,
   in which A must answer reads. Those would lack A's own batch.
 - **A call on an old feed stays `pending` while no craft in reach has the list of its boot,** which takes a lost disk. Batches on a new feed are saved meanwhile.
@@ -32,6 +32,8 @@ These waits are longer than a user may expect, because a shorter one could give 
 - **Two running copies of one craft refuse reads,** and say so, until one is stopped. Both go on saving, since neither can tell a copy that is stopped from one
   that is cut off. So the other may have saved a batch a moment ago, of which no news can have come, and this copy holds the same whether it has or not.
   No answer from a craft's own replica is then sure to include its craft's batches. Only a roll call for each single read would be.
+
+A fork stays unmended, and a stream unsettled, while all that hold their sums are off: gossip has carried only the coarse whole, and mending from that would lose the detail for good.
 
 After a fleet-wide power cut, a craft whose last batches are only on disks that stay off may be behind at craft that nobody was reading.
 A token from before the cut then gets a 503 there, which names the craft.

@@ -21,7 +21,7 @@
 ## Saves
 
 Only a bad disk or a second copy gives a craft two heads. A reboot or a partition never does.
-An added craft becomes a keeper once three craft that may keep have its roster on disk, so that no roll call can miss it.
+An added craft becomes a keeper once three craft that may keep have its roster on disk, so that no roll call can miss it. For craft that were added after it, it is one at once.
 A neighbour whose disk fails still relays a save. Where the fleet has several machines, a keeper on the origin's machine is asked after one elsewhere.
 
 One save covers all the batches that wait. A try that fails is repeated later, never sooner. A call is answered within 2 s on
@@ -45,6 +45,7 @@ card. Meanwhile its reads *stand* at the head that they have shown. They wait if
 | Every page | The disks of the save that sealed it, their heirs, and the craft's *wards*: itself and the next four that serve | For good |
 | The newest 4,800 pages of the fleet, in equal shares | Every craft | A month among 300, and over a year among 16 |
 | Every piece of a craft that has two heads, calls the roll, or is retired and not accounted for | The disks that were given it | Until a minute after that has ended |
+| Every piece since all craft were last heard for 30 s, and no hand-over was open | The same | Up to 4,096 pieces of boots: a month |
 | The last 1,024 other pieces, and 1,024 of the first guests of old feeds | The same | About a week |
 
 A head whose pages no craft has stays on its disk, and is not counted. A craft that has shown it refuses reads. Without its pieces, a second head is counted but cannot be mended.
@@ -113,6 +114,7 @@ bundle, and a peer of another release.
 | Craft in a fleet | 3 to 10,000 | `init` refuses |
 | Heads and cards in a fleet | 131,071 | Further ones are dropped |
 | Boots of one craft that save | Over a million | It must be replaced |
+| Calls on old feeds, while some craft is away | About 3,600; about 28,000 with `skip` | 429 `refused`. [Every cap of saving](../caps.md) is listed with what reaches it |
 | Batches waiting for a save | 64, for as long as a call may wait | 429 `refused` |
 | Lateness of the event loop | 0.03 s | All timeouts and periods stretch with it, up to twentyfold. From 0.15 s, batches get 429 `refused`, but one is let in every 10 s |
 | Waiting for a processor | 15% of the time, and twelve times as long as it runs, with twelve or more craft to a core | While sensors offer batches, periods stretch in the same way, and saves are spaced by up to 10 s |

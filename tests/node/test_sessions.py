@@ -9,6 +9,7 @@ from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle
 from wakemap.node.links.sessions import Sessions
+from wakemap.replication import wire
 
 
 @pytest.fixture(scope="module")
@@ -190,6 +191,7 @@ def test_a_retired_craft_gets_only_its_farewell_at_any_address(bundles):
     assert air.say("a", "b", b"the map") == air.say("a", "b", b"the map") == []
     air.ends["a"].send("b", b"the roster", air.now, farewell=True)
     assert air.settle() == [(0, b"the roster")]
+    assert air.say("a", "b", wire.BECKON) == [(0, wire.BECKON)]
     air.boot("b", bundles[2])
     air.now += 2
     air.say("a", "b", b"lost")

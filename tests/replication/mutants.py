@@ -253,7 +253,7 @@ MUTANTS = {
     ),
     "nothing is folded onto a tail": Swap(
         Saves,
-        "is_busy",
+        "holds_up",
         always(False),
         partial(
             saves.test_32_calls_that_come_in_any_order_take_about_one_round_trip, in_range=None

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+import pytest
 from replication.script import LINKS, Script, all_in_range
 from replication.test_links import keep_only
 
@@ -72,3 +73,22 @@ def test_a_radio_that_has_left_is_no_longer_written_to():
     s.network.drops = lambda _, __, message: written.append(type(message))
     s.wait(10)
     assert wire.Bequest not in written
+
+
+@pytest.mark.parametrize("is_aware", [False, True])
+def test_a_retired_craft_hands_over_although_all_others_have_moved(is_aware):
+    s = Script(5)
+    s.partition([s.origin])
+    assert s.put(s.feed, 2) == "pending"
+    s.retire_all([s.origin])
+    if is_aware:
+        s.announce_roster(s.origin)
+    s.wait(3)
+    s.origin.paused_until = s.clock.now + 20
+    for host in s.serving:
+        host.write_checkpoint()
+        s.move(host)
+    s.start(*s.serving)
+    s.mend()
+    assert s.clock.run_until(lambda: s.heirs(s.origin) >= 3, 50)
+    s.end(batches=2)

@@ -1,16 +1,19 @@
 """Nothing is given up for lost while a craft has it, however long that craft cannot be asked."""
 
 import pytest
+from msgspec import structs
 from replication.script import LINKS, Script, all_in_range
-from replication.test_links import forget, forked_for_good, with_short_window
+from replication.test_links import Histories, forget, forked_for_good, with_short_window
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer, pieces_in
 from wakemap.lab.dst.hosts import Disk
-from wakemap.replication import round_of, wire
+from wakemap.replication import Effects, round_of, wire
 from wakemap.replication.saving import fetching, saves, writer
-from wakemap.replication.state.cold import fine_name
+from wakemap.replication.state.cold import Cold, fine_name
+from wakemap.replication.state.links import depth_of
 from wakemap.replication.state.registers import Found, HandedOver, Lacked, Wanted
+from wakemap.replication.state.replica import Replica
 
 
 @pytest.mark.parametrize("disk", ["lost", "image"])
@@ -280,3 +283,20 @@ def test_a_keeper_does_not_lack_a_fine_body_that_has_gone_on_into_a_later_head()
         assert s.put(feed, number) == "saved"
         s.wait(1)
         assert not any(Lacked in notes_of(keeper, host) for host in s.hosts)
+
+
+def test_a_craft_fetches_the_page_that_shows_a_head_to_hold_the_one_that_it_names_beside_it():
+    past = Histories(0, 20)
+    for _ in range(30):
+        past.boot()
+    head = max(past.heads, key=lambda its: depth_of(its.chain.page))
+    sealed = past.cold.leaves(head.chain.page).links[0]
+    chain = head.chain.finished(round_of(head.stream), [sealed.tip])
+    io = Effects(0.0, past.random)
+    replica = Replica(0, io, past.codec, Cold({}, io, 20), on_air=False)
+    replica.offer(structs.replace(head, chain=chain))
+    assert replica.withheld
+    for name in replica.missing[7] & past.cold.items.keys():
+        replica.cold.put(name, past.cold.items[name])
+    replica.compare_again()
+    assert not replica.withheld

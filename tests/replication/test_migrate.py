@@ -61,7 +61,7 @@ def upgraded(storm, clock):
 
 
 @pytest.mark.parametrize("seed", STORMS)
-def test_an_upgrade_loses_and_doubles_nothing(seed):
+def test_an_upgrade_loses_and_doubles_nothing(seed, repeats_all=False):
     storm, clock = STORMS[seed], Clock(seed)
     hosts, batch_of = upgraded(storm, clock), [call[0] for call in storm["calls"]]
     attempts, told, outcomes, ended = {}, defaultdict(set), {}, set()
@@ -87,7 +87,9 @@ def test_an_upgrade_loses_and_doubles_nothing(seed):
         return any(o.stream == feed.stream and o.serial >> 24 > feed.serial >> 24 for o in later)
 
     for call, states in told.items():
-        finals = {"unknown", "invalid"} | (set() if has_ended(call[0]) else {"absent"})
+        finals = {"unknown", "invalid"} | (
+            set() if repeats_all or has_ended(call[0]) else {"absent"}
+        )
         if "saved" in states or not states & finals:
             clock.after(3 * clock.random.random(), lambda call=call: repeat(call))
     clock.run(50)
@@ -102,6 +104,13 @@ def test_an_upgrade_loses_and_doubles_nothing(seed):
         assert saved <= {*mapped}
         counted = {i for its in readings for h in its.heads for i in attempts_in(h.body)}
         assert not ended & {call_of[attempt] for attempt in counted}
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="that answer was only in memory", raises=AssertionError, strict=True)
+def test_a_call_that_format_5_called_absent_on_a_feed_that_stayed_open_doubles_nothing():
+    for seed in STORMS:
+        test_an_upgrade_loses_and_doubles_nothing(seed, repeats_all=True)
 
 
 STREAM, LATER = joined(0, 1, 7), joined(0, 2, 9)

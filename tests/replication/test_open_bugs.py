@@ -2,12 +2,20 @@
 
 import pytest
 from replication.script import Script
+from replication.test_admission import offer_a_batch
 from replication.test_bad_disks import lost_beside_laid_up_craft
-from replication.test_links import forget, forked_for_good, with_short_window
+from replication.test_links import (
+    forget,
+    forked_for_good,
+    on_an_island_without_pages,
+    with_short_window,
+)
 from replication.test_pages import beside_a_newcomer, with_few_copies
+from replication.test_pieces import after_a_hidden_history
 
 from wakemap.lab.dst.answers import pages_in
 from wakemap.replication.saving import pages
+from wakemap.replication.state import cold
 
 
 class StillOpen(Exception):
@@ -69,3 +77,110 @@ def test_a_history_is_counted_although_many_bad_disks_have_taken_a_page():
 def test_all_rows_reach_the_map_although_many_bad_disks_have_taken_their_pieces():
     forked_for_good(s := Script(5))
     expect(not s.origin.craft.face.readings[0].unmapped_rows)
+
+
+@pytest.mark.long
+@known("no boot can be refused for a craft that is gone, so the pieces kept for it have a cap")
+def test_all_rows_reach_the_map_when_an_image_s_keepers_return_after_months(monkeypatch):
+    monkeypatch.setattr(cold, "MOST_PIECES", 2)
+    monkeypatch.setattr(cold, "MOST_AWAITED", 2)
+    s = after_a_hidden_history("image", last=3)
+    s.fly(20, 1)
+    s.wait(40)
+    s.mend()
+    s.wait(30)
+    assert s.counted(s.origin) == 23
+    rows = s.origin.craft.face.readings[0].unmapped_rows
+    assert rows <= 10
+    expect(not rows)
+
+
+@known("`retire` must end the wait for a craft that has sunk, and one that is only off looks so")
+def test_a_lost_disk_answers_no_read_without_a_batch_that_only_retired_craft_hold():
+    s = Script(6)
+    s.on_island(keepers := s.hosts[1:3])
+    s.stop(*keepers)
+    s.mend()
+    s.retire_all(keepers)
+    s.lose_disks(s.origin)
+    lacks_it = s.ready(s.origin, 15) and s.counted(s.origin) == 1
+    s.start(*keepers)
+    s.end(batches=2)
+    expect(not lacks_it)
+
+
+@known("the craft that is off may be the last that has a batch of the lost disk")
+def test_a_lost_disk_answers_while_another_craft_is_off():
+    s = Script(5)
+    s.stop(off := s.others[0])
+    s.lose_disks(s.origin)
+    has_answered = s.ready(s.origin, 20)
+    s.start(off)
+    assert s.ready(s.origin, 10)
+    expect(has_answered)
+
+
+@known("the craft in reach hold the same whether their sum has the call or not")
+def test_a_call_on_an_old_feed_is_decided_while_its_page_is_out_of_reach():
+    s = on_an_island_without_pages()
+    state = s.put(s.feed, 2)
+    s.mend()
+    assert s.decide(s.feed, 2) == "saved"
+    expect(state == "saved")
+
+
+@known("only its keepers have the sums that the mend needs")
+def test_a_fork_is_mended_while_the_keepers_of_one_side_are_off():
+    s = Script(7)
+    s.settle(finely=True)
+    s.on_island(keepers := s.hosts[1:3])
+    s.stop(s.origin)
+    s.partition(s.hosts[1:4])
+    assert s.clock.run_until(lambda: s.counted(s.hosts[3]) == 2, 5)
+    s.stop(*keepers)
+    s.lose_disks(s.origin)
+    s.fresh()
+    s.mend()
+    s.wait(30)
+    rows = s.hosts[3].craft.face.readings[0].unmapped_rows
+    s.start(*keepers)
+    s.end(batches=3)
+    expect(not rows)
+
+
+@known("two lost disks with their first bundles would not await the added craft")
+def test_two_founders_save_with_added_craft_of_which_the_third_has_not_heard():
+    s = Script(3)
+    s.stop(off := s.hosts[2])
+    for _ in range(3):
+        s.add()
+    s.wait(5)
+    has_saved = offer_a_batch(s)
+    s.start(off)
+    s.end(batches=2)
+    expect(has_saved)
+
+
+@known("neither side has an address of the other")
+def test_a_retired_craft_hands_over_although_it_has_moved_like_all_others():
+    s = Script(4)
+    s.stop(s.origin)
+    s.retire_all([s.origin])
+    for host in s.hosts:
+        s.move(host)
+    s.start(*s.serving)
+    s.origin.boot()  # With its old seeds.
+    has_handed_over = s.clock.run_until(lambda: s.heirs(s.origin), 30)
+    s.restart(s.origin)
+    assert s.clock.run_until(lambda: s.heirs(s.origin), 30)
+    expect(has_handed_over)
+
+
+@known("its disk may be an image, which those keepers would show")
+def test_after_a_power_cut_a_craft_answers_without_awaiting_its_keepers():
+    s = Script(6)
+    s.stop(*s.hosts)
+    s.start(s.origin, *s.others)
+    has_answered = s.ready(s.origin, 5)
+    assert s.ready(s.origin, 5)
+    expect(has_answered)

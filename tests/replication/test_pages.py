@@ -1,10 +1,10 @@
 """Who keeps the pages that list a craft's boots, and what reads do while one is out of reach."""
 
 import pytest
-from replication.script import LINKS
+from replication.script import LINKS, all_in_range
 from replication.test_links import forget, with_short_window
 
-from wakemap.replication.saving import pages
+from wakemap.replication.saving import pages, writer
 
 
 def with_few_copies(monkeypatch, size, wards=1, in_range=None):
@@ -131,3 +131,19 @@ def test_an_old_token_is_looked_up_and_never_taken_on_trust(is_counted, monkeypa
     assert late.craft.face.reflects(reader.token) is None
     assert [bool(s.read(late, reader)) for _ in range(3)][-1] == is_counted
     assert late.craft.face.reflects(reader.token) == is_counted
+
+
+@pytest.mark.long
+def test_on_radios_the_pages_of_a_fork_are_fetched_while_its_craft_seals_more(monkeypatch):
+    monkeypatch.setattr(writer, "_HEAVIEST_LINK", 9)
+    s = with_few_copies(monkeypatch, 6, in_range=all_in_range)
+    image, side = s.backup(s.origin), s.hosts[1:3]
+    s.on_island(side)
+    s.partition(side)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(8, 1)
+    s.mend()
+    for _ in range(40):
+        s.fresh()
+        s.wait(0.3)
+    assert s.counted(side[0]) > 10

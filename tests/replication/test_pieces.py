@@ -153,3 +153,19 @@ def test_a_mend_is_saved_although_its_pages_exceed_the_longest_message(in_range,
     s.fly(18, 1)
     s.end(batches=21)
     assert not has_lost_a_page(s.hosts[1].craft, 0, [host.craft for host in s.hosts[1:]])
+
+
+def test_no_fresh_batch_waits_for_those_pages(monkeypatch):
+    monkeypatch.setattr(saves, "_PAGES_BYTES", (100, 100))
+    s, sent = with_short_window(6), []
+    s.settle(finely=True)
+    s.on_island(s.hosts[1:3])
+    s.partition(s.hosts[1:3])
+    s.lose_disks(s.origin)
+    s.fly(18, 1)
+    s.mend()
+    with monkeypatch.context() as slow:
+        slow.setattr(Keeper, "on_ahead", lambda *its: sent.append(its))
+        assert s.clock.run_until(lambda: sent, 30)
+        s.fresh(3)
+    s.end(batches=23)

@@ -267,6 +267,7 @@ class Craft:
         self.heard.tick()
         if self._direct:
             self.overlay.tick()
+            self.estate.tick()
         self._fetching.tick(self._card.is_beside_a_copy)
         if self._recovery.caught_up:
             self._keeper.tick()
@@ -288,6 +289,8 @@ class Craft:
             self._on_parting(craft, address, message)
             return
         self.peers.heard(craft, address)
+        if datagram == wire.BECKON:
+            self.bequeathing.beckoned(address)
         if isinstance(message, wire.Fragment):
             whole = self.peers.on_fragment(craft, address, message)
             if whole is None:
@@ -314,7 +317,7 @@ class Craft:
         elif isinstance(message, wire.Bequest) and not self.members.roster.shuts_out(craft):
             if receipt := self.estate.on_bequest(craft, message):
                 self.io.datagrams.append((address, wire.encode(receipt)))
-        elif isinstance(message, wire.Ping | wire.Bequest):
+        elif isinstance(message, wire.Ping | wire.Pong | wire.Bequest):
             if address.startswith(wire.ON_AIR):
                 self.io.datagrams.append((address, self.farewell()))
             else:

@@ -199,15 +199,14 @@ class Published(_AboutVersion, tag=10):
 
 
 class Ahead(_AboutVersion, tag=13):
-    """Some of the pages of a save that has too many for one message. They end before that place."""
+    """Some of the pages of a save that has too many for one message."""
 
-    end: Count
-    pages: Pieces
+    pages: Annotated[Pieces, Meta(min_length=1)]
 
 
 class Taken(_AboutVersion, tag=14):
-    end: Count
-    """0 in reply to a save whose pages it no longer has."""
+    page: Name | None
+    """The last of those. None in reply to a save whose pages it lacks."""
 
 
 class Notes(_Message, tag=11):
@@ -266,3 +265,5 @@ Message = (
 
 encode = msgpack.Encoder().encode
 decode = msgpack.Decoder(Message).decode
+BECKON = encode(Ping(0))
+"""All that a retired craft is sent unasked. It tells nothing but its sender's address."""

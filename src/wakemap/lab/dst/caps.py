@@ -21,7 +21,7 @@ _SMALL = {
     "saving.guests._IN_DOUBT": (4,),
     "saving.guests._MOST_GUESTS": (16,),
     "saving.retention._UNWRITTEN_PIECES": (0,),
-    "saving.saves._PAGES_BYTES": ((0, 0),),
+    "saving.saves._PAGES_BYTES": ((0, 1000),),
     "state.heard._MOST_VOUCHED": (64,),
     "saving.fetching._MOST_NAMES": (2,),
     "saving.fetching._MOST_NAMES_SHOWN": (128,),

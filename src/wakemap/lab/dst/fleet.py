@@ -81,12 +81,19 @@ class Fleet:
                 b.address in a.settings.seeds or a.craft.peers.address(b.me) == b.address
             )
 
+        def is_beckoned() -> bool:
+            cards = [
+                other.craft.members.cards.get(host.me) for other in self.serving if other.craft
+            ]
+            is_known = {card and card.presence.address for card in cards} == {host.address}
+            return is_known and host.me in self.roster.handing_over
+
         def has_leads(craft: Craft) -> bool:
             """A retired craft gets no more cards, so all that it has may be outdated."""
             cards = craft.members.cards
             if craft.face.retired:
                 addresses = {card.presence.address for card in cards.values()}
-                return any(other.address in addresses for other in self.serving)
+                return any(other.address in addresses for other in self.serving) or is_beckoned()
             return bool(cards.keys() - {host.me})
 
         others = (other for other in self.serving if other.me != host.me)

@@ -25,7 +25,7 @@ from wakemap.replication import MOST_IN_FLIGHT, owner
 from wakemap.replication.state import cold
 
 _FRESH_SAVE_S = 5.0
-_ANSWER_S, _ANSWER_ON_AIR_S = 2.5, 10.0
+_ANSWER_S = 2.5
 _BASE_BYTES = 400_000
 _BYTES_PER_CRAFT = 120_000
 _BYTES_PER_NAME = 1_000
@@ -94,7 +94,8 @@ class Storm:
         faults.end()
         for sensor in fleet.sensors:
             sensor.mishaps = 0.0
-            sensor.in_flight = MOST_IN_FLIGHT  # On radios, a backlog takes a beat for each save.
+            if fleet.network.in_range:  # A backlog takes a beat for each save.
+                sensor.in_flight = MOST_IN_FLIGHT
 
     def _load(self, host: Host) -> None:
         choose, sensor = self._random.choice, self.fleet.sensors[host.me]
@@ -198,10 +199,9 @@ class Storm:
         self._settle(finely=True)
         self._check_tokens()
         names_bytes = _BYTES_PER_NAME * fleet.checker.streams_named * caps.are_links_light()
-        answer_s = _ANSWER_ON_AIR_S if fleet.network.in_range else _ANSWER_S
         for host in fleet.serving:
             if craft := host.craft:
-                fleet.checker.check_all_answered(craft, self._clock.now - answer_s)
+                fleet.checker.check_all_answered(craft, self._clock.now - _ANSWER_S)
                 size = footprint_bytes(craft)
                 if size > _BASE_BYTES + _BYTES_PER_CRAFT * len(fleet.sensors) + names_bytes:
                     raise Violation(f"unbounded: {host} holds {size} bytes")

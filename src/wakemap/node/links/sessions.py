@@ -10,6 +10,7 @@ from math import inf
 from wakemap.credentials import Bundle
 from wakemap.node.links.ciphers import DATA, DATA_BYTES, Session
 from wakemap.node.links.handshakes import Handshakes
+from wakemap.replication import wire
 
 _LOST = 63
 """The kind of datagram that reports a loss, in per cent."""
@@ -52,7 +53,7 @@ class Sessions:
         self._retired = retired
 
     def send(self, address: str, message: bytes, now: float, farewell: bool = False) -> None:
-        """A retired craft gets only a `farewell`, whoever's address it has taken."""
+        """A retired craft gets only a `farewell` or a beckon, whoever's address it has taken."""
         self._handshakes.prod(now)
         link = self._links.get(address)
         if link is None or not link.sessions or now > link.sessions[0].renew_at:
@@ -63,7 +64,7 @@ class Sessions:
                 link.waiting = [*link.waiting[1 - _MAX_WAITING :], (now, message)]
                 return
         session = link.sessions[0]
-        if farewell or session.craft not in self._retired:
+        if farewell or session.craft not in self._retired or message == wire.BECKON:
             self._emit(address, session.seal(session.hint, message))
         elif link.may_ask(now, _WAIT_S):  # The address may since have gone to a member.
             self._handshakes.knock(address, now)

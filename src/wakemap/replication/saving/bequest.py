@@ -63,7 +63,7 @@ class Bequeathing(Part):
         super().__init__(shared)
         self._seeds = seeds
         self._nearby: dict[str, None] = {}
-        """Addresses that heirs have named, or that the radio has heard since they were tried."""
+        """Addresses that have been named, or that the radio has heard since they were tried."""
         self._heirs: dict[int, _Heir] = {}
         self._items: list[tuple[bytes, tuple[Tip, ...] | None]] = []
         self._checksum = 0
@@ -102,6 +102,9 @@ class Bequeathing(Part):
     def heard(self, source: str) -> None:
         """A neighbour on the radio, whose frames it may no longer read."""
         remember(self._nearby, wire.ON_AIR + source, None, _MOST_NEARBY)
+
+    def beckoned(self, address: str) -> None:
+        remember(self._nearby, address, None, _MOST_NEARBY)
 
     def tick(self) -> None:
         if self._members.me not in self._members.roster.handing_over:

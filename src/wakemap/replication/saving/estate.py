@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
-from wakemap.replication.saving.bequest import LAST, Item
+from wakemap.replication.saving.bequest import HEIRS, LAST, Item
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
@@ -21,6 +21,7 @@ from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver
 
 _TOLD_OF = 3
+_BECKON_EVERY_S = 8.0
 _NOTED_EVERY = 16  # Pieces. A boot may trim those that came since, and they are then sent again.
 _MOST_AT_ONCE = 64  # Only a bound on memory: a bequest that is forgotten starts again.
 
@@ -34,6 +35,7 @@ class Estate(Part):
         self._coming: dict[tuple[int, int], tuple[int, bytes]] = {}
         """By craft and checksum: the item that is due, and its bytes so far."""
         self._finished = frozenset[tuple[int, int]]()
+        self._beckon_at = shared.io.now + _BECKON_EVERY_S
         self.show()
 
     def take(self, craft: int, data: bytes, checksum: int = 0) -> None:
@@ -65,6 +67,18 @@ class Estate(Part):
                     cold.inherited.add(name)
                     if not len(cold.inherited) % _NOTED_EVERY:
                         cold.write_inherited()
+
+    def tick(self) -> None:
+        """A retired craft gets no cards, so every address that it knows may have moved."""
+        members, now = self._members, self._io.now
+        if now < self._beckon_at or not members.roster.handing_over:
+            return
+        self._beckon_at = now + _BECKON_EVERY_S
+        heard = [members.me, *members.others.difference(members.silent())]
+        for craft in sorted(members.roster.handing_over & members.cards.keys()):
+            next_few = sorted(heard, key=lambda other: (other < craft, other))[:HEIRS]
+            if members.me in next_few and (address := members.cards[craft].presence.address):
+                self._io.datagrams.append((address, wire.BECKON))
 
     def show(self) -> None:
         if (cold := self._ledger.cold).inherited and not self._members.roster.handing_over:

@@ -54,8 +54,8 @@ class Fetching(Part):
         """The same, each since so many changes of the replica."""
         self._since: dict[bytes, float] = {}
         """What this craft wants."""
-        self._links_since: dict[bytes, float] = {}
-        """The links that would spare it pages."""
+        self._links_since: dict[int, float] = {}
+        """By craft, since when it has wanted links that would spare it pages."""
         self.turns: dict[bytes, tuple[float, float]] = {}
         """What others want, with the times to show it and to say that it is lacked."""
         self._review_at = self._ask_at = self._spares_at = -inf
@@ -160,10 +160,9 @@ class Fetching(Part):
         if any(name in cold.items for name in pages):
             self._replica.compare_again()
         cold.looked_for = {n: at for n, at in cold.looked_for.items() if now - at < _LOOKED_FOR_S}
-        self._links_since = {name: self._links_since.get(name, now) for name in self._links()}
-        links = [
-            name for name, at in self._links_since.items() if now - at < self._reach.patience_s
-        ]
+        self._links_since = {craft: self._links_since.get(craft, now) for craft in missing}
+        late = now - self._reach.patience_s
+        links = [name for name in self._links() if self._links_since[craft_of(name)] > late]
         spared = {*map(craft_of, links)}
         pages = {name for name in pages if craft_of(name) not in spared}
         wanted = *sorted(chain(cold.looked_for, links, pages)), *self._due_for_mends()

@@ -56,7 +56,7 @@ class Keeper(Part):
         name, new = self._read(craft, save)
         if new:
             if (pieces := self._in_full(save.pieces)) is None:
-                self._peers.parcels.send(address, wire.Taken(*name, 0))
+                self._peers.parcels.send(address, wire.Taken(*name, None))
                 return
             self.take(new, pieces)
         is_held = bool(new) or self._holds(name)
@@ -80,7 +80,7 @@ class Keeper(Part):
             if not is_page(name):
                 raise ValueError("a piece without its head")
             self._ledger.cold.put(name, data)
-        taken = wire.Taken(ahead.stream, ahead.epoch, ahead.n, ahead.end)
+        taken = wire.Taken(ahead.stream, ahead.epoch, ahead.n, ahead.pages[-1][0])
         self._io.when_durable(partial(self._peers.parcels.send, address, taken))
 
     def pass_on(self, craft: int, address: str, save: wire.Append | wire.Keep) -> None:

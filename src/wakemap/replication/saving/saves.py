@@ -57,8 +57,7 @@ class _Tail:
     tries: int = 0
     asked: dict[int, str | None] = field(default_factory=dict)
     """Each keeper, and at which address."""
-    taken: Counter[int] = field(default_factory=Counter)
-    """By keeper: so many of the pages are on its disk."""
+    is_long_mend: bool = False
     is_published: bool = False
     """It is known to be, and only waits for gossip."""
 
@@ -73,6 +72,8 @@ class Saves(Part):
         self._acknowledged: dict[tuple[int, int], int] = {}
         self._misfits = Counter[tuple[int, int]]()
         """These two are by stream and keeper."""
+        self._taken: dict[tuple[int, int], bytes | None] = {}
+        """By craft and keeper: the last page that went ahead. The next mend has the same ones."""
         self._long_at: dict[int, float] = {}
         self._parcels: dict[int, tuple[int, int]] = {}
         """By keeper: the stream and parcel of its last long message, until it answers."""
@@ -112,8 +113,15 @@ class Saves(Part):
 
     def is_busy(self, craft: int) -> bool:
         """Whether this disk has a tail of that craft."""
-        its = [tail for stream, tail in self.tails.items() if owner(stream) == craft]
-        return any(not self._replica.knows(tail.held.head) for tail in its)
+        return bool(self._tails_of(craft))
+
+    def holds_up(self, craft: int) -> bool:
+        """Whether that craft's batches must wait."""
+        return not all(tail.is_long_mend for tail in self._tails_of(craft))
+
+    def _tails_of(self, craft: int) -> list[_Tail]:
+        its = (tail for stream, tail in self.tails.items() if owner(stream) == craft)
+        return [tail for tail in its if not self._replica.knows(tail.held.head)]
 
     def tick(self) -> None:
         for tail in [*self.tails.values()]:
@@ -241,9 +249,12 @@ class Saves(Part):
         head, key = held.head, (held.head.stream, keeper)
         pieces, me = tail.pieces or self._ledger.cold.named(held.pieces), self._members.me
         pages = [piece for piece in pieces if is_page(piece[0])]
-        if ahead := self._ahead(pages, min(tail.taken[keeper], len(pages))):
-            return wire.Ahead(*head.name, tail.taken[keeper] + len(ahead), ahead)
-        if taken := dict(pages[: tail.taken[keeper]]):
+        names, last = [*dict(pages)], self._taken.get((owner(head.key), keeper))
+        count = names.index(last) + 1 if last in names else 0
+        if ahead := self._ahead(pages, count):
+            tail.is_long_mend = bool(head.chain.tips)
+            return wire.Ahead(*head.name, ahead)
+        if taken := dict(pages[:count]):
             others = (piece for piece in pieces if piece[0] not in taken)
             pieces = (min(taken), b""), (max(taken), b""), *others
         holders = held.holders if self._placement.are_apart((me, keeper)) else tail.holders
@@ -262,15 +273,18 @@ class Saves(Part):
         return wire.Keep(codec.whole(head), piece, pieces, *rest)
 
     def _ahead(self, pages: list[tuple[bytes, bytes]], taken: int) -> wire.Pieces:
-        """The next share, unless the rest fit the save. Shares grow, since batches wait."""
+        """The next share, unless the rest fit the save. Shares grow."""
         ends = [0, *accumulate(len(data) for _, data in pages)]
         share = min(max(3 * ends[taken], _PAGES_BYTES[0]), _PAGES_BYTES[1])
         end = bisect(ends, ends[taken] + share)
         return tuple(pages[taken:end]) if end < len(pages) else ()
 
     def on_taken(self, craft: int, taken: wire.Taken) -> None:
-        if (tail := self._current(taken)) and not 0 < taken.end <= tail.taken[craft]:
-            tail.taken[craft] = taken.end
+        last = self._taken.get(key := (owner(taken.stream), craft))
+        if not (tail := self._current(taken)):
+            return
+        if not (taken.page and last and last in tail.held.pieces and taken.page <= last):
+            remember(self._taken, key, taken.page, _MOST_REMEMBERED)
             self._on_answered(craft, taken.stream)
             self._ask(tail, craft)
 

@@ -8,7 +8,7 @@
 3. The next call of one of the boot's own feeds goes into the boot's piece. Any other is a guest,
    and gets a piece of its own.
 4. It folds nothing while this disk has a tail of its craft. So every piece and page is on three
-   disks before a head that builds on it.
+   disks before a head that builds on it. Only a long mend is left to itself, like a rival's.
 """
 
 import dataclasses
@@ -32,7 +32,7 @@ from wakemap.replication.saving.ledger import Held
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads, landmarks
-from wakemap.replication.state.cold import Missing
+from wakemap.replication.state.cold import Missing, is_page
 from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.links import FIRST_OLD_SERIAL, Call, FeedId, Link
 from wakemap.replication.state.registers import Beside, Summary, usual_batches
@@ -100,7 +100,7 @@ class Writer(Part):
         """A retired craft's sensor hears that each time, since its calls count as that craft's."""
 
     def open_feed(self) -> FeedId:
-        if not (self._round or self._saves.is_busy(self._craft)):
+        if not (self._round or self._saves.holds_up(self._craft)):
             self._base()
         self._stream = self._stream or self._new_stream(self._craft)
         self._serials += 1
@@ -268,10 +268,10 @@ class Writer(Part):
         return None
 
     def _begin(self) -> bool:
-        if self._saves.is_busy(self._craft):
+        if self._saves.holds_up(self._craft):
             return False
         self._mend(self._craft)
-        if self._saves.is_busy(self._craft) or not self._placement.can_save(self._craft):
+        if self._saves.holds_up(self._craft) or not self._placement.can_save(self._craft):
             return False
         is_brisk = self._io.now - self._began_at < self._reach.patience_s / 2
         self._room_on_air = min(2 * self._room_on_air, _MOST_PIECES_ON_AIR) if is_brisk else 1
@@ -298,7 +298,11 @@ class Writer(Part):
 
     def _takes_guests(self, round_: _Round) -> bool:
         """On a radio their pieces are most of a save, and all fresh batches wait behind that."""
-        return not self._reach.short_range or len(round_.pieces) < self._room_on_air
+        if not self._reach.short_range:
+            return True
+        pieces = self._ledger.cold.named(filterfalse(is_page, round_.pieces))
+        are_small = sum(len(data) for _, data in pieces) < wire.LONG_BYTES // 4
+        return len(pieces) < (_MOST_PIECES_ON_AIR if are_small else self._room_on_air)
 
     def _sharer(self, head: Summary, call: Call) -> Call | None:
         """On radios, a feed's waiting calls share one step, which ends at the next landmark."""
