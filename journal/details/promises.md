@@ -13,7 +13,8 @@ A craft stops taking itself to have been off at the first sign: a newer card or 
 
 A craft awaits only those on the newest roster that it hears of, and no retired one. So its reads can also lack batches that only
 retired craft still have, until they hand over. A retired craft that is off looks like one that has sunk, and `retire` is promised to end the wait for that. After a lost disk, install a current bundle: with an old one, beside craft that were
-retired without knowing it, it cannot tell that others have replaced them.
+retired without knowing it, it cannot tell that others have replaced them. Storm 447 once showed the like after 29 bad disks, in which all in reach had forgotten an added keeper.
+Calling the roll again for each longer roster would only shorten that, and would stop reads whenever a craft is added after a restore. The storms fail there with `ShortRoll`.
 
 ## The waits
 

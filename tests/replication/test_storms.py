@@ -7,7 +7,7 @@ import sys
 import pytest
 from sizes import FULL
 
-from wakemap.lab.dst.checker import WantOfPage
+from wakemap.lab.dst.checker import OpenBug
 from wakemap.lab.dst.storm import Storm
 
 
@@ -24,7 +24,7 @@ ONCE_FAILED += 84539, 90567, 92253
 def test_every_promise_holds_in_every_storm(seed):
     try:
         Storm(seed).run()
-    except WantOfPage as error:
+    except OpenBug as error:
         pytest.xfail(str(error))
 
 

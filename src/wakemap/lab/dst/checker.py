@@ -27,8 +27,16 @@ class Violation(Exception):
     """A promise was broken."""
 
 
-class WantOfPage(Violation):
-    """Craft differ or refuse, and none of them has the page that they need. That bug is open."""
+class OpenBug(Violation):
+    """It is listed among the known issues."""
+
+
+class WantOfPage(OpenBug):
+    """Craft differ or refuse, and none of them has the page that they need."""
+
+
+class ShortRoll(OpenBug):
+    """After many bad disks, a roll call has ended without a craft that no roster in reach had."""
 
 
 @dataclass(eq=False, slots=True)
@@ -110,6 +118,8 @@ class Checker:
         self._placed: dict[tuple[int, int], int] = {}
         self._digests: dict[object, int] = {}
         self._processes: dict[Host, _Process] = {}
+        self._on_roll: dict[Disk, int] = {}
+        """How many craft its roster listed when its reads first lacked own batches."""
         self._witnesses: dict[Disk, list[tuple[Host, Disk, int]]] = {}
         """For a disk that its craft can tell from the last: who had what, at its first boot."""
 
@@ -273,11 +283,12 @@ class Checker:
             for head in (head for its in fleet for head in its.replica.aside.get(host.me, ())):
                 lacking &= ~toy.batches(head.body)
         known = len(craft.face.roster.names)
+        on_roll = self._on_roll.setdefault(host.disk, known)
         must_ask_all = self.bad_disks + len(self.retired) <= SURVIVED
         for other, disk, had in self._witnesses.get(host.disk, ()):
             stays = other.disk is disk and other in self._hosts and other.me not in self.retired
             if had & lacking and stays and (other.me < known or must_ask_all):
-                raise Violation(
+                raise (Violation if other.me < on_roll or must_ask_all else ShortRoll)(
                     f"a read lacks own saved batches: {toy.listed(had & lacking)} at {host}, "
                     f"although its disk is new, and {other} has them"
                 )

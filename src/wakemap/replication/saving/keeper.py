@@ -179,8 +179,8 @@ class Keeper(Part):
         )
         changes, passed = self._passed
         are_many = len(self._ledger.held) > 3 * len({*map(owner, self._ledger.held)})
-        is_due = are_many or self._io.now >= self._release_at
-        if (self._heard.kept >= changes and is_due) or not passed:
+        is_due = self._heard.kept >= changes and self._io.now >= self._release_at
+        if not passed or is_due or (are_many and self._heard.keep(changes)):
             self._release_at = self._io.now + _BEHIND_S * self._reach.short_range
             for held, head in passed:
                 self._release(held, head)
