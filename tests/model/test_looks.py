@@ -163,3 +163,13 @@ def test_a_slow_turn_over_each_of_two_waters_is_one_look():
         for water in map(disc, places):
             fleet.watch("craft", seen(rows, t, 10, water), t, 10, water)
     assert fleet.vessels() == pytest.approx(20, rel=0.1)
+
+
+@pytest.mark.parametrize("ids", [True, False])
+@pytest.mark.parametrize("drift_m", [0, 0.2])
+def test_a_late_scan_pays_for_all_of_its_watch_whenever_in_it_each_vessel_was_seen(ids, drift_m):
+    rows, fleet = reports(route(departures(range(-1, 1))), every_s=1, in_scans=False), Summed()
+    for k in range(len(times := ends(0, 0.04, 1))):
+        t, water = times[k ^ 1], disc(MIDDLE + 1j * drift_m * (k ^ 1))
+        fleet.watch("craft", seen(rows, t, 1, water), t, 1, water, ids=ids)
+    assert fleet.vessels() == pytest.approx(10, rel=0.07)

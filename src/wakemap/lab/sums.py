@@ -109,7 +109,13 @@ class _Track:
         return t - max((end for _, end in self.paid), default=-math.inf)
 
     def weigh(
-        self, t: float, came_t: float, until_t: float, most_s: float, watched: list[_Span]
+        self,
+        t: float,
+        came_t: float,
+        until_t: float,
+        most_s: float,
+        watched: list[_Span],
+        end_t: float,
     ) -> float:
         """Zero if the time is paid for. NaN if no row is near: `backdate` must then follow."""
         if any(start < t <= end or start == t == end for start, end in self.paid):
@@ -120,6 +126,8 @@ class _Track:
             parts = [(since_t := max(before, t - most_s), t)]
             if any(a + 1e-6 < t <= b + 1e-6 for a, b in watched):
                 parts = [(max(a, since_t), min(b, t)) for a, b in watched if a < t and since_t < b]
+            if t < after <= min(until_t, end_t + _JITTER_S, t + most_s):
+                parts.append((t, after))
         else:
             parts = [(t, min(after, t + most_s) if after <= min(t + _GAP_S, until_t) else t)]
         for start, end in parts:
@@ -327,13 +335,14 @@ class RowSums:
         most_s = max(scan_s if _MOST_S < scan_s <= _GAP_S else _MOST_S, pace.look_s)
         order = sorted(range(len(batch)), key=times.__getitem__)
         last_t = {tracks[row]: times[row] for row in order}
+        end_t = batch.watch.t if batch.watch else -math.inf
         places, speeds = batch.x + 1j * batch.y, np.sqrt(batch.vx**2 + batch.vy**2)
         for row in order:
             track, (came_t, until_t) = sensor.tracks[tracks[row]], limits[row]
             own_s = track.most_s(times[row], places[row], speeds[row], most_s)
             until_t = until_t if times[row] == last_t[tracks[row]] else 0
             waits_s[row] = track.wait_s(times[row])
-            gaps[row] = track.weigh(times[row], came_t, until_t, own_s, sensor.watched)
+            gaps[row] = track.weigh(times[row], came_t, until_t, own_s, sensor.watched, end_t)
         seconds = gaps.clip(_LEAST_S)
         # A row whose gap may have been an outage weighs that gap, or else as a first row does.
         spans = zip((batch.t - np.nan_to_num(seconds)).tolist(), times, strict=True)

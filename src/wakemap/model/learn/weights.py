@@ -25,7 +25,7 @@ from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import Batch
 from wakemap.model.learn.pace import POOLED_ROWS, Pace
 from wakemap.model.settings.learn import GAP_S
-from wakemap.model.settings.present import MISSED_SCANS
+from wakemap.model.settings.present import JITTER_S, MISSED_SCANS
 from wakemap.model.sources import recalled
 
 LEAST_S, MOST_S = 0.02, 120.0  # A repeated row keeps some weight.
@@ -117,6 +117,7 @@ class Weigher(msgspec.Struct):
         columns = rows.t, np.asarray(rows.track), rows.x, rows.y, speeds, *limits
         table = zip(*(own[order].tolist() for own in columns), strict=True)
         last_t = dict(zip(columns[1][order].tolist(), rows.t[order].tolist(), strict=True))
+        end_t = rows.watch.t if rows.watch else -math.inf
         for now, key, x, y, speed, came, since, until in table:
             paid = known.pop(key, None) or once.pop(key, [])
             (known if paid else once)[key] = paid
@@ -129,7 +130,9 @@ class Weigher(msgspec.Struct):
                 paid[-1], gap_s = now, wait_s
             else:
                 watched = sight.watched if since > -math.inf else ()
-                gap_s = _pay(paid, now, came, until if now == last_t[key] else 0, own_s, watched)
+                gap_s = _pay(
+                    paid, now, came, until if now == last_t[key] else 0, own_s, watched, end_t
+                )
                 if gap_s < 0:
                     firsts.append((paid, now))
             found.append((gap_s, wait_s))
@@ -170,7 +173,13 @@ def is_straight(took_s: Any) -> Any:
 
 
 def _pay(
-    paid: Paid, t: float, came_t: float, until_t: float, most_s: float, watched: Sequence[float]
+    paid: Paid,
+    t: float,
+    came_t: float,
+    until_t: float,
+    most_s: float,
+    watched: Sequence[float],
+    end_t: float,
 ) -> float:
     """The seconds that a row adds to its track's, or -1 if it has no neighbour to measure by."""
     at = bisect_left(paid, t)
@@ -181,6 +190,8 @@ def _pay(
         start = max(paid[at - 1], t - most_s)
         breaks = watched[bisect_right(watched, start) : bisect_left(watched, t - 1e-6)]
         edges = [start, *breaks, t][len(breaks) % 2 :]
+        if at < len(paid) and paid[at] <= min(until_t, end_t + JITTER_S, t + most_s):
+            edges[-1] = paid[at]  # The next row came before this watch, and left it unpaid.
     elif at < len(paid) and 0 <= paid[at] - t <= GAP_S and paid[at] <= until_t:
         edges[1] = min(paid[at], t + most_s)
     paid[at:at] = edges
