@@ -12,6 +12,9 @@ The owner stated the time with no reports, and the neighbour then sent the repor
 
 These are the lane's vessels over the truth in the 145 s around the fault, with no network. Feeds that take a square together double the rows, and only doubled time had made up for that.
 
+On real craft the script's two lanes read 35.2 vessels before, and 42.2 to 43.0 in three runs now, for 40. So that lane is now 10 to 15% high in its first minutes.
+The likely cause is that the neighbour also sends, with no time, the last reports that the owner did hear. The script's density at one point on the lane's axis varies widely: it read 24, 33 and 45, beside 44 to 55 on the other lane.
+
 **Cost.** Those reports come 30 s later. Four other kinds of world moved by at most 2%.
 
 **Test.** `test_a_lane_keeps_its_vessels_while_its_owner_goes_deaf_to_it`.

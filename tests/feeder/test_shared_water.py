@@ -190,7 +190,12 @@ def test_another_ledgers_file_of_the_same_hours_and_water_is_refused(feed, make_
 
 def test_a_file_that_three_ledgers_feed_at_once_counts_once(feed, make_fleet, tmp_path):
     fleet, table = make_fleet(3), write_table(tmp_path / "a.csv", 6000)
+    for craft in 1, 2:  # So none saves before all have asked.
+        fleet.kill(craft)
     started = [feed(table, fleet.folder, "--state-dir", tmp_path / name) for name in "abc"]
+    assert all("Waiting" in process.stderr.readline() for process in started)
+    for craft in 1, 2:
+        fleet.start(craft)
     said = [process.communicate(timeout=120)[1] for process in started]
     assert sorted(process.returncode for process in started) == [0, 1, 1]
     assert sum("--as-new" in text for text in said) == 2
