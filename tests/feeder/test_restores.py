@@ -8,16 +8,7 @@ from contextlib import closing
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, reply, serving
-from feeder.feeding import (
-    HEADER,
-    ais_rows,
-    broadcast,
-    finish,
-    listening,
-    report,
-    spooled,
-    write_table,
-)
+from feeder.feeding import HEADER, ais_rows, finish, write_table
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T
 
@@ -312,28 +303,3 @@ def test_lost_batches_are_not_repeated_once_another_ledger_has_fed_their_rows(fe
         craft.covered = [0]
         assert "--as-new" in finish(feed(table, craft), code=1)["stderr"]
     assert not craft.rows()
-
-
-@pytest.mark.long
-def test_a_backlog_that_is_put_back_from_a_copy_counts_once(feed, make_fleet, tmp_path):
-    """Its first copy was never sent, and its second was."""
-    fleet, state = make_fleet(4), tmp_path / "wakemap"
-    caller, to = Caller(fleet.running, 1), ("--craft", "craft-000")
-    fleet.kill(0)
-    process, address = listening(feed, fleet.folder, *to)
-    broadcast(map(report, range(5)), address)
-    until(lambda: spooled(tmp_path) == 5)
-    process.kill()
-    process.wait()
-    shutil.copytree(state, tmp_path / "image")
-    fleet.start(0)
-    for turn in 0, 1:
-        shutil.rmtree(state)
-        shutil.copytree(tmp_path / "image", state)
-        process, _ = listening(feed, fleet.folder, *to, address=address)
-        broadcast([report(5 + turn)], address)
-        until(lambda turn=turn: caller.status()["measurements"] >= 6 + turn)
-        process.terminate()
-        assert finish(process)["saved_earlier"] == 5 * turn
-        subprocess.run([*WAKEMAP, "settle", "--fleet", fleet.folder], check=True)
-    assert caller.status()["measurements"] == 7

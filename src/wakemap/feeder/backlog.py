@@ -74,8 +74,6 @@ class Label(msgspec.Struct, frozen=True):
     """Whether a pipe's rows are to count though they were saved before."""
     fellows: frozenset[int] = frozenset()
     """The rivals that met the same fleet before it did."""
-    made_ns: int = 0
-    """When its lock was made, by the file system. No copy of that file has the same."""
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:
@@ -134,34 +132,6 @@ class Backlog(Outbox):
         backlog = cls(folder / f"live-{secrets.token_hex(8)}.sqlite")
         backlog.relabel(label)
         return backlog
-
-    def _made_ns(self) -> int:
-        """A whole device's image keeps every date, so its owner leaves the file `restored`."""
-        paths = self.path.with_suffix(".spool"), self.path.with_name("restored")
-        return sum(path.stat().st_ctime_ns for path in paths if path.exists())
-
-    @property
-    def is_copy(self) -> bool:
-        return bool(self.label and self.label.made_ns not in (0, self._made_ns()))
-
-    def forget(self, ago_s: float) -> int:
-        """Of a copy: deletes what it heard so long ago, and counts its rows. It is then no copy."""
-        now, rows, step = stamp(), 0, list[Statement]()
-        held = [("spool", key, its.heard, len(its.rows)) for key, its in self._entries()]
-        for table, number, data, _ in self._unsettled():
-            its = unpacked(data)
-            heard, columns = (its[0], its[3]) if table == "kept" else (its.get("heard", now), its)
-            held.append((table, number, heard, len(columns["t"])))
-        for table, number, heard, count in held:
-            if age_s(heard, now) >= ago_s:
-                step.append((f"DELETE FROM {table} WHERE id = ?", (number,)))
-                rows += count
-        self.queue(*step)
-        if label := self.label:
-            self.label = None
-            self.relabel(label)
-        self.commit()
-        return rows
 
     @classmethod
     def left_to(cls, folder: Path, heir: Label, notes: dict[str, str]) -> Iterator[Self]:
@@ -262,8 +232,6 @@ class Backlog(Outbox):
                 self.trouble = f"Rows that are fed again may count twice: {error}"
 
     def relabel(self, label: Label) -> None:
-        made_ns = self.label.made_ns if self.label else self._made_ns()
-        label = msgspec.structs.replace(label, made_ns=made_ns)
         self.label, data = label, msgspec.json.encode(label)
         self.queue(("DELETE FROM label", ()), ("INSERT INTO label VALUES (?)", (data,)))
 

@@ -6,7 +6,6 @@ batches named their source has none. Where the fleet does not know of the other 
 count twice, as does the time watched, which keeps densities right.
 """
 
-import math
 from itertools import pairwise
 from typing import Any
 
@@ -89,13 +88,6 @@ async def unwatched(fleet: Fleet, batches: list[Sent]) -> set[Sent]:
         for reply in await _ask(fleet, NO_ROWS | asked):
             found |= {some[index] for index in reply.get("discarded", ())}
     return found
-
-
-async def unwatched_s(fleet: Fleet, sources: list[str]) -> float:
-    """Since the last watch of these live sources. Endless if no sound clock tells."""
-    replies = await _ask(fleet, NO_ROWS | {"sources": sources, "latest": True})
-    ages_s = (reply.get("unwatched_s") for reply in replies)
-    return min((its for its in ages_s if its is not None and its >= 0), default=math.inf)
 
 
 async def before_sources(fleet: Fleet, rows: Batch, calls: list[Call]) -> list[Stretch]:

@@ -8,18 +8,16 @@ import asyncio
 import math
 import socket
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
-from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import aiohttp
 from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
 from wakemap.client import ClientError, Target
-from wakemap.feeder import coverage
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Entry, Label
 from wakemap.feeder.courier import Courier, Tally
@@ -35,8 +33,6 @@ from wakemap.readers import ports
 from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
 from wakemap.readers.reports import track_number
 
-_T = TypeVar("_T")
-_ROUNDED_S = 2.0
 _FEW_BATCHES = 2
 """With so many on their way, no more of the backlog is read."""
 _ASK_EVERY_S, _LAST_WORD_S, _INHERIT_EVERY_S = 2.0, 3.0, 30.0
@@ -151,8 +147,7 @@ class Relay:
             inherited_s, is_ending = -math.inf, False
             while time.monotonic() < stop.last_s:
                 if time.monotonic() - inherited_s >= _INHERIT_EVERY_S:
-                    if not await self._inherit(fleet, courier, stop, inherited_s == -math.inf):
-                        return
+                    await self._inherit(fleet, courier)
                     self._ask_now.set()
                     inherited_s = time.monotonic()
                 if stop.is_set() and not is_ending:
@@ -190,12 +185,8 @@ class Relay:
             self._ask_now.clear()
             await owners.ask(courier.able[0], self._news())
 
-    async def _inherit(self, fleet: Fleet, courier: Courier, stop: Stop, is_first: bool) -> bool:
-        """Lets go of the backlogs that it has drained, and takes those of feeds that have ended.
-        False if it had to stop.
-
-        A source sends its backlogs first. So of one that is restored from a copy, all that is older
-        than its source's last watch has been saved."""
+    async def _inherit(self, fleet: Fleet, courier: Courier) -> None:
+        """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
         for drained in self._lookouts.keys() - {self._own}:
             if await drained.in_thread(drained.is_empty):
                 del self._lookouts[drained]
@@ -204,14 +195,6 @@ class Relay:
         found = Backlog.left_to(self._folder, self._label, self._source.skipped.notes)
         while backlog := await asyncio.to_thread(next, found, None):
             lookout = self._lookouts[backlog] = self._lookout(fleet, backlog.label or self._label)
-            if backlog.is_copy and is_first:
-                name = self._name(backlog.label or self._label)
-                ask = partial(coverage.unwatched_s, fleet, [f"ais {name}", f"radar {name}"])
-                if (ago_s := await self._patiently(fleet, stop, ask)) is None:
-                    return False
-                saved = await backlog.in_thread(backlog.forget, ago_s - _ROUNDED_S)
-                self._tally.total += saved
-                self._tally.earlier += saved
             lookout.ownership.kept, parcels = await backlog.in_thread(backlog.resume)
             self._tally.total += backlog.unread + lookout.kept_rows + sum(map(len, parcels))
             if backlog.given_up:
@@ -219,7 +202,6 @@ class Relay:
                 self._tally.outcomes["unknown"] += backlog.given_up
                 self._tally.errors["unknown"] = "Damage has taken the record of what was sent."
             self._send(courier, backlog, parcels)
-        return True
 
     def _send(self, courier: Courier, backlog: Backlog, parcels: list[Parcel]) -> None:
         self._carried = {its: sent for its, sent in self._carried.items() if its.token is None}
@@ -232,6 +214,7 @@ class Relay:
     async def _without_repeats(
         self, fleet: Fleet, backlog: Backlog, parcels: list[Parcel], stop: Stop
     ) -> list[Parcel] | None:
+        """None if it had to stop before any craft could tell."""
         run, held = backlog.path.name, {its.path.name for its in self._lookouts}
         fresh = Repeats(fleet, self._folder, self._source.skipped.notes, run)
         repeats = self._repeats.setdefault(backlog, fresh)
@@ -240,32 +223,23 @@ class Relay:
         def is_running(name: str) -> bool:
             return name not in held and (self._folder / name).exists()
 
-        return await self._patiently(
-            fleet, stop, partial(repeats.sift, parcels, carried, is_running)
-        )
-
-    async def _patiently(
-        self, fleet: Fleet, stop: Stop, ask: Callable[[], Awaitable[_T]]
-    ) -> _T | None:
-        """None if it had to stop before any craft could tell."""
-
-        async def insist() -> _T:
+        async def sift() -> list[Parcel]:
             while True:
                 try:
-                    return await ask()
+                    return await repeats.sift(parcels, carried, is_running)
                 except ClientError as error:
                     self._tally.trouble = str(error)
                     await asyncio.sleep(0.5)
                     with suppress(TimeoutError):
                         await asyncio.wait_for(fleet.confirm(fleet.reached[0]), _LAST_WORD_S)
 
-        asking = asyncio.create_task(insist())
+        sifting = asyncio.create_task(sift())
         try:
-            while not asking.done() and time.monotonic() < stop.last_s:
-                await asyncio.wait([asking], timeout=0.25)
-            return asking.result() if asking.done() else None
+            while not sifting.done() and time.monotonic() < stop.last_s:
+                await asyncio.wait([sifting], timeout=0.25)
+            return sifting.result() if sifting.done() else None
         finally:
-            asking.cancel()
+            sifting.cancel()
 
     async def _turn(
         self, fleet: Fleet, courier: Courier, owners: Owners, stop: Stop, is_ending: bool

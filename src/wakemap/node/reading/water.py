@@ -86,7 +86,6 @@ class Sample(Struct):
     watches: Annotated[list[tuple[_Token, _Seconds, _Seconds, int]], Meta(max_length=2000)] = []
     generations: list[list[tuple[int, int]]] = []
     turn: Turn | None = None
-    latest: bool = False
 
 
 class Stay(Struct):
@@ -105,15 +104,13 @@ class Stay(Struct):
 class Covered(Struct):
     """The rows that lie in the hours and the water of another's file; the caller's `own` watches
     that hold any; and which of its `watches` were `discarded`. `generations` has each craft that
-    was ever discarded, and how often. It is `busy` if another feeder has the `turn`.
-    If the `latest` was asked for, `unwatched_s` is the time since any watch of the `sources`."""
+    was ever discarded, and how often. It is `busy` if another feeder has the `turn`."""
 
     rows: list[int]
     own: list[Stay]
     discarded: list[int]
     generations: list[tuple[int, int]]
     busy: bool = False
-    unwatched_s: float | None = None
 
 
 class Listeners:
@@ -224,10 +221,6 @@ def _covered(
                 stays.append(_stay(stay, rows))
             elif not (asked.own_past and stay["source"] == model.MIGRATED):
                 found.update(rows)
-    if asked.latest:
-        ends = (model.watched_hours(body, own)[:, 1] for its in bodies.values() for body in its)
-        if last_t := max(chain.from_iterable(ends), default=0):
-            reply.unwatched_s = time.time() - float(last_t)
     for craft, indices in doubted.items():
         spans = (model.watched_hours(body, {*own, model.MIGRATED}) for body in bodies[craft])
         start, end = np.concatenate([np.zeros((0, 2)), *spans]).T
