@@ -8,7 +8,8 @@ It lies below TLS, so handshakes and event streams wait too. Requests are read a
 
 Refusing such callers would have been shorter, but 0.7.0 served them. The kernel's own pacing is for each connection, and knows nothing of the frames.
 
-Callers by any other interface cost one look-up of a route. At most 64 are relayed, and the oldest makes room. A craft with a lost or copied disk answers them only once it has earned its reserve, which takes 20 s or more.
+Callers by any other interface cost one look-up of a route. A relay takes two more files, so under a duty a craft holds a third as many connections. The first version instead broke the oldest of 64, and an independent model showed that idle strangers then ended an operator's events.
+A craft with a lost or copied disk answers them only once it has earned its reserve, which takes 20 s or more.
 
 A craft still cannot stop other programs, or the kernel's answers to pings and to attempts to connect. It pays for those by silence.
 

@@ -22,6 +22,7 @@ from wakemap.node.host import memory
 from wakemap.node.links import addresses
 
 _MAX_CONNECTIONS = 2000
+_RELAYED_FILES = 3
 _MAX_UNANSWERED_BYTES = 32 << 20
 # An open connection holds on to its last request and reply, and to TLS buffers of their size.
 _HEAVY_BYTES = 48 << 10
@@ -82,8 +83,8 @@ class _Connections:
     Sensors, operators and callers without a key each pay for the room that their own kind takes.
     """
 
-    def __init__(self) -> None:
-        self._allowed = _connections_allowed()
+    def __init__(self, files_each: int = 1) -> None:
+        self._allowed = _connections_allowed() // files_each
         self._unanswered: defaultdict[str | None, dict[_Connection, int]] = defaultdict(dict)
         """Bytes of requests that have no reply yet, by kind of key and connection, oldest first."""
         self._totals: Counter[str | None] = Counter()
@@ -260,7 +261,7 @@ async def serving(
     logging.getLogger("aiohttp").setLevel(logging.CRITICAL)  # It would quote bad requests' keys.
     # With cancellation, a caller that left gives up its place in every queue.
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.3)
-    connections = _Connections()
+    connections = _Connections(_RELAYED_FILES if relayed else 1)
     app.on_response_prepare.append(connections.on_reply)
     app[http.ON_KEY] = connections.identify
     await runner.setup()

@@ -18,7 +18,6 @@ from wakemap.node.links.radio import Radio
 _SEGMENT_BYTES, _PACKET_BYTES = 1200, 1340  # The second with all headers and a preamble.
 _UNACKNOWLEDGED_BYTES = 3 * _SEGMENT_BYTES  # These may yet leave, whatever the account says.
 _LOOK_EVERY_S = 0.1
-_MOST_CALLERS = 64  # Each takes two more file descriptors.
 _RECEIVED_BYTES = 1 << 16  # The kernel acknowledges so many unasked, and would let that grow.
 
 
@@ -27,10 +26,10 @@ class Rationing:
         self._radio, self._has_spare_duty = radio, has_spare_duty
         self._packet_s = _PACKET_BYTES * 8e-3 / kbit
         self._turn = asyncio.Lock()
-        self._relays: list[asyncio.Task[None]] = []
+        self._relays: set[asyncio.Task[None]] = set()
 
     def admit(self, caller: socket.socket) -> socket.socket:
-        """The socket on which to serve it. The oldest such caller makes room for a new one."""
+        """The socket on which to serve it."""
         host = caller.getpeername()[0].removeprefix("::ffff:").partition("%")[0]
         if not self._radio.leads_to(host):
             return caller
@@ -39,10 +38,8 @@ class Rationing:
         served, server = socket.socketpair()
         for each in (caller, served, server):
             each.setblocking(False)
-        self._relays.append(relay := asyncio.create_task(self._relay(caller, server)))
+        self._relays.add(relay := asyncio.create_task(self._relay(caller, server)))
         relay.add_done_callback(self._relays.remove)
-        for oldest in self._relays[:-_MOST_CALLERS]:
-            oldest.cancel()
         return served
 
     async def _relay(self, caller: socket.socket, server: socket.socket) -> None:
