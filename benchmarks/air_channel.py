@@ -60,7 +60,7 @@ class Node(Sensor):
 
     def __init__(self, air, me):
         self.air, self.me, self.records, self.checkpoint = air, me, provisioned(), []
-        self.craft, self.is_booting = None, False
+        self.craft = None
         super().__init__()
         self.emits_at = 0
         self.zero, self.rate = air.rng.uniform(0, 1e6), 1 + air.rng.uniform(-DRIFT, DRIFT)
@@ -71,7 +71,7 @@ class Node(Sensor):
         return self.zero + self.air.clock.now * self.rate
 
     def boot(self):
-        air, self.is_booting = self.air, False
+        air = self.air
         self.io = Effects(self.now, Random(air.clock.random.random()))
         settings = replace(air.settings, me=self.me, machine=self.me)
         self.craft = Craft(settings, self.io, air.codec, self.records, self.checkpoint)
@@ -184,7 +184,7 @@ class Air:
         self.codec = Codec(diff, patch, lambda _: roster, rows, add)
         self.seen, self.saved, self.seconds, self.senders = defaultdict(list), [], [], []
         self.sent = defaultdict(lambda: [0] * size)
-        self.sensing, self.changed_at, self.refused_at = False, 0, 0
+        self.sensing, self.has_stopped, self.changed_at, self.refused_at = False, False, 0, 0
         self.channel = Channel(self.clock, range(size), 0, o["loss"])
         self.clock.after(o["kbit_from"], partial(setattr, self.channel, "kbit", o["kbit"]))
         area = Area(width_m=o["km"][0] * 1e3, height_m=o["km"][1] * 1e3) if o["km"] else None
@@ -198,7 +198,6 @@ class Air:
         if self.patrols:
             self.places, _ = self.patrols.at(self.age_s)
         self.nodes = [Node(self, me) for me in range(size)]
-        self.all_fly = False
         self.cut_off = []
         """By second: which craft run, but are out of touch with most others."""
         self.part(np.zeros(size, int))

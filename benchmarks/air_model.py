@@ -95,7 +95,7 @@ def install(air, apart_s=0, running=(0, 1)):
 
 def boot(air, nodes, within_s=2):
     for node in nodes:
-        node.craft, node.is_booting = None, True
+        node.craft = None
         air.clock.after(air.clock.random.random() * within_s, node.boot)
 
 
@@ -154,7 +154,7 @@ def phase(air, name, span_s):
 
 def agree(air, name, most_s, settled=False):
     """Until all answer reads and hold the same summaries, and have kept them."""
-    air.sensing, began, first = False, air.clock.now, len(air.seconds)
+    air.sensing, air.has_stopped, began, first = False, True, air.clock.now, len(air.seconds)
     for node in air.nodes:
         node.backlog.clear()
     since, before, load, behind = None, None, "", []
@@ -195,12 +195,14 @@ def trace(air, every_s):
 
 
 def fly(air, returns):
-    """Craft that land lose their power, and those that take off boot. Notes when they answer."""
+    """Craft that land lose their power, and those that take off boot. Notes when they answer.
+
+    That ends with the inputs: a take-off would begin the 30 s anew.
+    """
+    if air.has_stopped:
+        return
     _, on = air.patrols.at(air.age_s + air.clock.now)
-    on = on | air.all_fly
     for node in air.nodes:
-        if node.is_booting:
-            continue
         if on[node.me] and not node.craft:
             node.boot()
             returns[node] = None
@@ -281,7 +283,6 @@ def run(air, scenario, o):
         shift(air, cut=True, span_s=o["after"])
         return agree(air, scenario, 75)
     air.part(0 * air.sides)
-    air.all_fly = scenario == "back"
     if scenario == "cut":
         boot(air, [node for node in nodes if node.craft], BOOTS_S)
     elif scenario == "back":

@@ -218,6 +218,7 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 
 - [Patrols and the duty cycle](patrols-and-the-duty.md)
 - [A power cut on radios](a-power-cut-on-radios.md)
+- [The last seconds of agreement on radios](the-last-seconds-of-agreement.md)
 - [Three hundred real craft on a channel that collides](three-hundred-real-craft.md)
 - [Every measured run](results.md)
 - [The baseline](baseline.md)
@@ -260,7 +261,6 @@ These were built and are not in the code. Search the entries for a patch's name 
 - [fewer-rules-of-saving.patch](patches/fewer-rules-of-saving.patch)
 - [patrols-and-power-cuts.patch](patches/patrols-and-power-cuts.patch)
 - [frames-on-direct-links.patch](patches/frames-on-direct-links.patch)
-- [hurried-offers.patch](patches/hurried-offers.patch)
 - [ids-that-steady-the-join.patch](patches/ids-that-steady-the-join.patch)
 - [join-fitted-to-lanes.patch](patches/join-fitted-to-lanes.patch)
 - [successors.patch](patches/successors.patch)

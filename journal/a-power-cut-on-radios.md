@@ -52,7 +52,7 @@ The last row gains little here. With it, 70 craft still had a call in doubt afte
 The bulk is over by 20 s. The tail is one craft in a hundred whose save of 500 to 1,200 B is lost five times or more, and whose last step then takes 5 s to cross the fleet.
 
 **300 real craft were not run again after these changes,** so the 30 s are not shown. On the fresh seed 4 the model took 28 s, and 29 with `--duty 0.028`. In the model, with real cards, a partition's heal took 30 s on seed 3.
-[Offers between beats](patches/hurried-offers.patch), with three times the listings, took 34 s there, and stay out.
+[Offers between beats](the-last-seconds-of-agreement.md), with three times the listings, took 34 s there.
 
 On the same code, 36 new boats on 64 kbit/s agreed 26.5 and 25.3 s after their last input, for 30.5 and 36.1 on a busier machine.
 That is 56 and 53 s after they were gathered: their sensors first spend 30 s on what they had held while alone.

@@ -90,7 +90,7 @@ On 64 kbit/s, 36 real boats were fresh in 11, 13 and 18 s (p99), against 47 on t
 
 - **The tail of a heal is a late save.** Saves at the border lose half of their frames, and one that takes 15 s must still cross the fleet.
 - **Along a strait, hops add up.** Leaps go at an offer and an ask to a hop, so 100 km take about 15 s on top of the border's 22.
-  The manual's 42 s are from before the table above. With its first four rows and [offers between beats](patches/hurried-offers.patch) it took 34. That patch was not run alone, or on other cases, so it is not in the code.
+  The manual's 42 s are from before the table above. With its first four rows and [offers between beats](the-last-seconds-of-agreement.md) it took 34.
 - **Two craft that return close together take twice as long.** The second needs what the first has just been sent, and their tutors share the channel.
 - **Beside a tutor, craft lag** by eight batches or more for about ten seconds.
 - A leap's fields take 15 B, and would take 6 in columns. Its trail takes 10.

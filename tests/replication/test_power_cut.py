@@ -6,7 +6,7 @@ import pytest
 from replication.test_broadcast import chain
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.tangles import Late, Tangle
+from wakemap.lab.dst.tangles import Tangle
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.streams import home, new_stream, round_of
@@ -50,7 +50,6 @@ def test_on_a_busy_channel_only_a_card_with_nothing_new_waits(
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="each craft answers each other, twice", raises=Late, strict=True)
 def test_a_restored_crowd_of_slow_radios_answers_in_30_s():
     fleet = chain(42, reach=42)
     for host in fleet.hosts:
@@ -59,7 +58,4 @@ def test_a_restored_crowd_of_slow_radios_answers_in_30_s():
         fleet.move_folder(host)
     for host in fleet.hosts:
         fleet.boot(host)
-    began = fleet.clock.now
-    assert fleet.clock.run_until(lambda: all(host.craft.ready for host in fleet.hosts), 150)
-    if fleet.clock.now - began > 30:
-        raise Late(f"it took {fleet.clock.now - began:.0f} s")
+    assert fleet.clock.run_until(lambda: all(host.craft.ready for host in fleet.hosts), 30)

@@ -3,6 +3,7 @@
 from unittest.mock import patch
 
 import pytest
+from replication import heads
 from replication.test_broadcast import chain
 from replication.test_fleet_life import load
 
@@ -36,6 +37,15 @@ def test_a_small_fleet_also_settles_just_after_it_has_caught_up():
     load(fleet, 5, fleet.hosts[::3])
     fleet.clock.run(25)
     assert not fleet.unsettled(finely=True)
+
+
+def test_no_short_settling_changes_a_large_fleet_s_digest_after_the_last_batch():
+    fleet = chain(3)
+    for host in fleet.hosts:
+        heads.plant(fleet, host, [heads.first(100 + craft, 10).settle() for craft in range(160)])
+    load(fleet, 2)
+    fleet.clock.run(30)
+    assert {held_back(host) for host in fleet.hosts} == {3}
 
 
 def test_sensors_that_send_every_eight_seconds_are_never_settled():

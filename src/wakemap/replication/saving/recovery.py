@@ -172,11 +172,15 @@ class Recovery(Part):
             self._roll.end_if_all_are_heard()
 
     def inquire(self) -> None:
-        """Pulls bring all that a craft has published with its news; a radio's frames do not."""
+        """Pulls bring all that a craft has published with its news; a radio's frames do not.
+
+        A roll call of this boot asks every craft the same.
+        """
         now, peers, members = self._io.now, self._peers, self._members
+        unasked = () if self._called else members.others - self._testified
         self._witnesses = [
             craft
-            for craft in sorted(members.others - self._testified)
+            for craft in sorted(unasked)
             if (craft in peers.up or self._reach.reaches(craft))
             and (members.silent_s(craft) >= now - self._pulled_at or not peers.is_linked(craft))
         ]

@@ -37,6 +37,8 @@ _LONGEST_GAP_S = 60.0
 _LULL_S = 10.0, 20.0  # Any later, it could change the digest after the time for agreement.
 _LULL_BYTES, _LULL_DUTY_S = 30_000, 12.0
 """At most; the second is of a duty cycle, since one craft may have to relay them all."""
+_LEAST_BYTES = 200
+"""For each stream. A large fleet's few short settlings would only upset its agreement."""
 _CAUGHT_UP_S = 4.0  # Since the last leap. Agreement comes first.
 _ORDER_SHOWN_S = 60.0
 _ORDER_SLACK_S = 2.0
@@ -119,7 +121,7 @@ class Settling(Part):
             return is_quiet
         if quiet.size is None:
             step = self._codec.diff(summary.body, summary.exact or b"")
-            quiet.size = len(step) * len(self._replica.summaries)
+            quiet.size = max(len(step), _LEAST_BYTES) * len(self._replica.summaries)
             spread_s = min(quiet.size / _PACE_BYTES_S, _TURNS_S[1] - _TURNS_S[0])
             quiet.turn_s = _TURNS_S[0] + Random(summary.key).random() * spread_s
         return self._flowed_s - quiet.flowed_s > quiet.turn_s + _LONGEST_GAP_S * as_keeper or (

@@ -5,6 +5,8 @@
    in range together cannot jam.
 3. For a backlog it may borrow, up to `_PEAK`, while no channel in its range is `_FULL`. It leaves
    a turn to each other craft that it or its neighbours have asked for one: those may not hear it.
+   Once nobody near is saving, agreement is all that is left to do. Then only its own channel
+   counts, and it leaves no turns: more frames collide, but more also arrive.
 4. Nothing borrows from a `duty` cycle, and `bursts` says how fast that may be spent. The beat is so
    long that empty frames take at most half of it. Frames and other packets take turns.
 """
@@ -23,7 +25,7 @@ _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
 _USUAL_CROWD, _HUGE_FLEET = 20, 500
 _FAIR, _PEAK = 0.3, 0.55
 _QUIET, _BUSY, _CROWDED, _FULL = 0.12, 0.4, 0.6, 0.8
-_SAVING_BEATS = 1
+_SAVING_BEATS, _RESTING_BEATS = 1, 3
 _TURN = 1.2  # Times the length of its own frame.
 PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 1000
 """See `probing`. Other uses may need the rest of a fast radio, unless its craft is told of it."""
@@ -65,7 +67,7 @@ class Airtime:
         self.usual_beat_s = self.beat_s = radio.least_beat_s
         """The second is longer while debts hold its frames back. Every timeout follows it."""
         self._share = _FAIR
-        self.save_heard_at = now
+        self.save_heard_at = self.letter_at = now
         self.other_tutors = 0
         """That its neighbours, or it, have asked for a backlog."""
         self.on_air_s = self._load = self._own_load = self._worst_load = 0.0
@@ -97,12 +99,16 @@ class Airtime:
         """Its own frames do not count: one sender alone does not collide."""
         return self.worst_load(now) - self._own_load * self._kept(now) < _BUSY
 
+    def _is_resting(self, now: float) -> bool:
+        return now - self.letter_at > _RESTING_BEATS * self.usual_beat_s
+
     def may_borrow(self, now: float) -> bool:
         """Several tutors collide, so they stop sooner, and sooner still beside saves."""
         is_saving = now - self.save_heard_at < _SAVING_BEATS * self.usual_beat_s
         load = self.worst_load(now) if is_saving else self.load(now)
         is_crowded = self.other_tutors and load >= _CROWDED
-        return self.worst_load(now) < _FULL and not is_crowded and self._may_spend(now)
+        worst_load = load if self._is_resting(now) else self.worst_load(now)
+        return worst_load < _FULL and not is_crowded and self._may_spend(now)
 
     def free_at(self, now: float) -> float:
         """No frame may go sooner."""
@@ -186,9 +192,8 @@ class Airtime:
         span_s, told_s = self._span_s(now, frame_bytes), self.radio.span_s(frame_bytes)
         self.on_air_s += told_s
         self._sent_share, self._sent_at = self._sent_lately(now) + told_s / LATELY_S, now
-        self._peak_until = max(now, self._peak_until) + span_s * max(
-            1 / _PEAK, 1 + _TURN * self.other_tutors
-        )
+        turns = 0 if self._is_resting(now) else _TURN * self.other_tutors
+        self._peak_until = max(now, self._peak_until) + span_s * max(1 / _PEAK, 1 + turns)
         since = min(max(self._fair_until, now - self.usual_beat_s), now)
         self._fair_until = now if self.may_borrow(now) else since + span_s / self._share
         if self._duty and self.bursts:

@@ -3,8 +3,8 @@
 An answer is steps; else a leap from a landmark; else the whole. A neighbour's asks stand until it
 asks again. Whoever is heard sending the same has served the neighbours in its reach.
 
-Unasked, only short parts go, and leaps only while they are few. Otherwise a craft that has leapt
-*offers* its new version, and the neighbours that lack it choose whom to ask.
+Unasked, only its own card and short parts go, and leaps only while they are few. Otherwise a craft
+that has leapt *offers* its new version, and the neighbours that lack it choose whom to ask.
 """
 
 from dataclasses import dataclass
@@ -177,14 +177,14 @@ class Backlog(Part):
                 entry, [n for n, ask in asks.items() if n.bit & served and start <= ask.mark]
             )
 
-    def fill_short(self, draft: Draft, is_beat: bool, leaving: int) -> None:
+    def fill_short(self, draft: Draft, may_offer: bool, leaving: int) -> None:
         """With offers, and the answers that are a few steps."""
         now, entries = self._io.now, self._replica.entries
         self._leapt_at = since(self._leapt_at, now - _LEAPT_BEATS * self._airtime.beat_s)
         for owed in (self._asked, self._news):
             for entry in [entry for entry in owed if entries.get(entry.key) is not entry]:
                 del owed[entry]
-        self._offer(draft, is_beat, leaving)
+        self._offer(draft, may_offer, leaving)
         chosen: dict[bool, list[Record]] = {True: [], False: []}
         room = 0.8 * (draft.room - leaving)
         for entry, asks in [*self._asked.items()]:
@@ -214,9 +214,9 @@ class Backlog(Part):
             for entry in short:
                 self.on_copy(entry, NOWHERE, self._neighbours.all)
 
-    def _offer(self, draft: Draft, is_beat: bool, leaving: int) -> None:
+    def _offer(self, draft: Draft, may_offer: bool, leaving: int) -> None:
         offered = [*self._offers][:_MOST_OFFERS]
-        if offered and (is_beat or self._airtime.is_quiet(self._io.now)):
+        if offered and may_offer:
             held = ((key, self._replica.entries.get(key)) for key in offered)
             rows = [(key, its.epoch, its.mark) if its else (key, 0, 0) for key, its in held]
             data = versions.pack(rows, self._io.random, self._rivalled)
@@ -291,7 +291,7 @@ class Backlog(Part):
             return records.named([record])
         if not entry.is_stream or len(self._leapt_at) + len(self._news) <= _PUSHED_LEAPS:
             part = self._leap(entry, debt.start // 2)
-            if len(frames.encode_part(part)) <= _PUSHED_BYTES:
+            if entry.key == self._members.me or len(frames.encode_part(part)) <= _PUSHED_BYTES:
                 return part
         if entry not in self._leapt_at:
             self._offers[entry.key] = OFFERS

@@ -98,6 +98,7 @@ class Broadcasting(Part):
             return
         now, letters = self._io.now, self._letters
         letters.post(neighbour, message, now)
+        self._airtime.letter_at = now
         if isinstance(message, wire.Append):
             if owner(message.stream) != self._members.me or not letters.is_first(message):
                 return
@@ -249,7 +250,7 @@ class Broadcasting(Part):
             case frames.Brief() | frames.Named():
                 self._on_records(sender, part)
             case frames.Save() | frames.Acks() | frames.NamedAck() | frames.Letter():
-                self._served = 0
+                self._served, self._airtime.letter_at = 0, self._io.now
                 if isinstance(part, frames.Acks):
                     self._airtime.save_heard_at = self._io.now
                 for message in self._letters.open(sender, part):

@@ -29,7 +29,7 @@ _MOST_BYTES = 120  # For each beat.
 _DUTY_SHARE = 0.1
 _HAIL_EVERY_BEATS, _ACQUAINTED_BEATS = 10, 8
 _CALM_LOAD = 0.25
-_MOST_ECHOES = 24
+_MOST_ECHOES = 48
 _IN_TRANSIT_S = 1.0  # After a boot, `recovery` takes no earlier listing for complete.
 _NEWCOMERS_WAIT_BEATS = 3  # To hear whether any neighbour has caught up.
 

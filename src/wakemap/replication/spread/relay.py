@@ -73,6 +73,10 @@ class Relay(Part):
             news.needy, news.askers = news.needy & ~served, news.askers & ~served
         self._backlog.on_copy(entry, start, served)
 
+    def on_leapt(self, entry: Entry) -> None:
+        """It is offered instead, in a quarter of a word's bytes."""
+        self._flowing.pop(entry, None)
+
     def on_level(self, entry: Entry, neighbour: int) -> None:
         self.on_copy(entry, NOWHERE, neighbour, neighbour)
         self._spoken_of.add(entry)

@@ -20,10 +20,11 @@ from wakemap.replication.spread.probing import Probing
 from wakemap.replication.spread.relay import Relay
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import landmarks
-from wakemap.replication.state.registers import Summary, Whole, batches
+from wakemap.replication.state.registers import ROSTER_KEY, Summary, Whole, batches
 from wakemap.replication.state.replica import Entry
 
 _WAIT_BEATS = 4
+_HURRIED_LEAPS, _ROOMY_LOAD = 2, 0.35
 _ONE_SAVE = 8  # Batches, at most.
 
 
@@ -55,6 +56,8 @@ class Repair(Part):
         self._probing, self._emit = Probing(shared, parts.airtime), emit
         self._pupil: Neighbour | None = None
         """The last that took this craft as its tutor, until nothing is owed."""
+        self._untold = 0
+        """The leaps that it has yet to offer, or to ask for."""
         self._ready, self._answered_at = False, shared.io.now
 
     def tick(self, caught_up: bool, ready: bool) -> None:
@@ -66,18 +69,24 @@ class Repair(Part):
         self._listings.review(self._ready)
 
     def is_worth_a_frame(self) -> bool:
-        return bool(self._listings.owed) or self._backlog.is_worth_a_frame()
+        return bool(self._listings.owed) or self._backlog.is_worth_a_frame() or self._hurries()
+
+    def _hurries(self) -> bool:
+        """Else a long chain passes a backlog on at two beats a hop."""
+        has_room = self._airtime.worst_load(self._io.now) < _ROOMY_LOAD
+        return has_room and self._untold >= _HURRIED_LEAPS
 
     def ask(self, draft: frames.Draft, is_beat: bool, leaving: int) -> None:
         """Adds all that is short. On a channel in use, hurried asks would only collide."""
-        if is_beat or self._airtime.is_quiet(self._io.now):
+        if is_due := is_beat or self._airtime.is_quiet(self._io.now) or self._hurries():
+            self._untold = 0
             self.wants.ask(draft, self._inbox.coming(self._io.now))
             if hail := self._listings.hail():
                 draft.add(hail)
         if is_beat:
             self._listings.on_beat()
         self._list(draft, is_beat, leaving * is_beat)
-        self._backlog.fill_short(draft, is_beat, leaving)
+        self._backlog.fill_short(draft, is_due, leaving)
 
     def _list(self, draft: frames.Draft, is_beat: bool, leaving: int) -> None:
         while listing := self._listings.due(is_beat):
@@ -163,6 +172,7 @@ class Repair(Part):
             elif lack := wants.on_version(sender, key, (epoch, mark)):
                 lacking[key] = epoch, mark
                 if not lack.tries and lack.due_at <= self._io.now:
+                    self._untold += len(lack.holders) == 1 and key > ROSTER_KEY
                     self._look_soon(True)
         return None if is_open else lacking
 
@@ -202,4 +212,6 @@ class Repair(Part):
 
     def _on_leapt(self, entry: Entry, goal: Whole | Summary, trail: list[bytes]) -> None:
         trails.extend_log(entry, goal, [(goal.epoch, goal.mark - 2 * batches(trail), trail)])
+        self._untold += entry.is_stream
+        self._relay.on_leapt(entry)
         self._backlog.on_leapt(entry, is_news=self.wants.caught_up)

@@ -162,7 +162,8 @@ class Replica:
         self.on_change: Callable[[Register], None] = lambda register: None
         """Told of each change but other craft's summaries and heartbeats."""
         self.on_step: Callable[[Entry[Any], int, int], None] | None = None
-        """Told of every change, with the epoch and mark before it."""
+        """Told of every change, with the epoch and mark before it, or -1 if only the whole tells
+        it. A card's marks begin anew with each epoch."""
 
     def version(self, key: int) -> Version:
         entry = self.entries.get(key)
@@ -511,7 +512,7 @@ class Replica:
 
     def _set(self, entry: Entry[Any], register: Any, step: bytes | None, tell: bool = True) -> None:
         if self.on_step:
-            new = register is entry.register
+            new = register is entry.register or not (step or entry.is_stream)
             self.on_step(entry, -1 if new else entry.epoch, 0 if new else entry.mark)
         if step is None:
             entry.log.clear()
