@@ -123,6 +123,14 @@ def test_a_call_that_a_killed_feeder_left_in_doubt_counts_once(feeding, fed, cra
 
 
 @pytest.mark.long
+def test_rows_between_a_thinned_pipes_stand_for_no_more_time(fed, craft):
+    for every_s in 60, 10:
+        fed("pipe", HEADER + ais_rows(range(0, 1801, every_s)))
+    assert len(craft.rows()) == 5 * 181
+    assert sum(sum(batch.get("seconds", ())) for batch in craft.folded) == pytest.approx(5 * 1860)
+
+
+@pytest.mark.long
 def test_a_pipe_that_is_fed_again_on_purpose_counts_again(fed):
     assert [fed("pipe")["saved"], fed("pipe", TEXT, "--again")["saved"]] == [500, 500]
 

@@ -37,6 +37,7 @@ from wakemap.readers.reports import Mask
 
 _JITTER_S = 10.0
 """Between the ends of a live sensor's watches, by its source's clock."""
+_THINNED_S = 600.0
 _WATER = "polygon", "squares", "x", "y", "range_m"
 
 
@@ -54,6 +55,8 @@ class Repeats:
     run: str = ""
     """The name of a pipe's backlog. A file has none."""
     _kin: set[tuple[str, str]] = field(default_factory=set)
+    _known_t: dict[float, float] = field(default_factory=dict)
+    """Of each vessel's last known row, lately."""
 
     async def piped(self, first_t: float, last_t: float) -> list[Sent]:
         receipts = Receipts(self.folder, self.fleet.id)
@@ -96,9 +99,20 @@ class Repeats:
             fresh, known = ~known[: len(parcel)], known[len(parcel) :]
             if fresh.all() and not any(_overlap(its, other) for other in kin):
                 left.append(parcel)
-            elif fresh.any():
+                continue
+            pairs = np.c_[parcel.body["track"], parcel.body["t"]][~fresh]
+            self._known_t = {k: t for k, t in self._known_t.items() if t > its.first_t - _THINNED_S}
+            self._known_t.update(pairs.tolist())
+            if fresh.any():
+                self._unweigh(parcel.body, fresh, stated(its.watch["ais"]))
                 left += _rest(parcel, fresh, stated(its.watch["ais"]))
         return left
+
+    def _unweigh(self, body: dict[str, Any], fresh: Mask, stated: Stated) -> None:
+        """A vessel's known rows stand for all its time in the stated water, if thinned too."""
+        for row in np.flatnonzero(fresh) if "seconds" in body else ():
+            if body["track"][row] in self._known_t and stated.holds(*(body[k][row] for k in "txy")):
+                body["seconds"][row] = 0
 
     async def _filed(self, first_t: float, last_t: float, ordered: Keys) -> list[Sent]:
         """A call that a killed feeder left in doubt is asked about. Its number may meanwhile have
