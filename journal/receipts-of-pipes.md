@@ -26,6 +26,9 @@ Three things were found by going through the first tester's scripts before writi
 | A pipe, then a file with a second lane: 40 vessels | over 60,000 | 40.0 |
 | A radar's log of 600 by pipe, then as a file | 1,200 | 600 |
 
+A second independent model then fed a thinned table, and all its rows by a pipe: 36 vessels for 20. New rows among a vessel's known ones now stand for no time, as a file's do.
+A pipe and a file that share no row are still two sensors, so other vessels of the same hours are averaged and not added.
+
 **Cost.** 8 bytes a row and a few hundred a batch, up to 256 MB. A pipe's saved batches share one more synced commit. It was not timed.
 
 **Left.** These still count twice: a pipe and a file, or two pipes, whose batches are in flight at the same moment; another ledger's rows; rows that a pipe left to an owner;

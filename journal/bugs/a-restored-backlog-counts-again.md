@@ -2,15 +2,19 @@
 
 An independent model that tested the operator's tools restored a device with its feeder's folder. The backlog in it had long been saved, and went again under new calls.
 
-**Fix.** A source sends its backlogs before anything newer. So the feeder asks when the fleet last had a watch of that source, and deletes what is older. It does so only for a copy,
-which it knows by the date that the file system gave its lock. A whole device's image keeps that date, so it needs the file `restored` in the feeder's folder, as a craft does.
+**A first fix lost rows, and was taken back** ([the patch](../patches/copied-backlogs-by-time.patch)). It knew a copy by its lock's date, and deleted what was older than its source's last watch in the fleet.
+Another independent model broke it in three ways within ten minutes. A `chmod` changes that date. A pipe whose times ran ahead lost 5,920 rows of 7,200. And a source does not always send its backlog first, since another feed may hold it.
+
+**Fix.** Only proof counts. A feeder opens one spare feed, and writes it into its backlog when it stops. Whoever has drained that backlog saves an empty batch on that feed.
+The heir of a copy asks about that call, and needs no clock. The feed is not written earlier, or a snapshot from mid-run could vouch for rows that it never had.
 
 | Option | Why not |
 |---|---|
-| Ask for every backlog | A craft that was paused dates a call by its late arrival, and the feeder would delete rows that were never sent |
-| Give each row its call when it is heard | A call needs a feed, and a backlog grows while no craft answers |
+| Give each row its call when it is heard | A call needs a batch, which is cut only when the water has been shared out |
 | Drop every copy | After a restore of the whole fleet, its rows are in no other place |
 
-**Left.** If a copy was never sent, and its machine's clock has leapt ahead of the craft's since, so much of it is deleted. A discard hides the watch, and the copy is then counted again.
+**Cost.** One more feed at each start of a live feeder, and one empty batch for each backlog that is left.
+
+**Left.** A copy still counts again if its feeder was running or killed, or never reached a craft; or if the one try to save or ask about that batch fails.
 
 **Test.** `test_a_backlog_that_is_put_back_from_a_copy_counts_once`.

@@ -8,7 +8,16 @@ from contextlib import closing
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, reply, serving
-from feeder.feeding import HEADER, ais_rows, finish, write_table
+from feeder.feeding import (
+    HEADER,
+    ais_rows,
+    broadcast,
+    finish,
+    listening,
+    report,
+    write_table,
+)
+from feeder.test_no_row_lost import says
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T
 
@@ -303,3 +312,30 @@ def test_lost_batches_are_not_repeated_once_another_ledger_has_fed_their_rows(fe
         craft.covered = [0]
         assert "--as-new" in finish(feed(table, craft), code=1)["stderr"]
     assert not craft.rows()
+
+
+@pytest.mark.long
+def test_a_backlog_that_is_put_back_from_a_copy_counts_once(feed, make_fleet, tmp_path):
+    """Its first copy was never sent, and its second was."""
+    fleet, state = make_fleet(4), tmp_path / "wakemap"
+    caller, to = Caller(fleet.running, 1), ("--craft", "craft-000")
+    process, address = listening(feed, fleet.folder, *to)
+    for count in 1, 2:
+        broadcast([report(-count)], address)
+        until(lambda count=count: caller.status()["measurements"] == count)
+    fleet.kill(0)
+    broadcast(map(report, range(5)), address)
+    says(process, "Waiting")
+    process.terminate()
+    waiting = finish(process)["waiting"]
+    shutil.copytree(state, tmp_path / "image")
+    fleet.start(0)
+    for turn in 0, 1:
+        shutil.rmtree(state)
+        shutil.copytree(tmp_path / "image", state)
+        process, _ = listening(feed, fleet.folder, *to, address=address)
+        broadcast([report(5 + turn)], address)
+        until(lambda turn=turn: caller.status()["measurements"] >= 8 + turn)
+        process.terminate()
+        assert finish(process)["saved_earlier"] == waiting * turn
+    assert caller.status()["measurements"] == 9

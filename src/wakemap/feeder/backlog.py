@@ -33,6 +33,7 @@ from wakemap.feeder.outbox import Outbox, Statement, explained
 from wakemap.feeder.ownership import Span
 from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
 from wakemap.feeder.receipts import Receipts, Sent
+from wakemap.feeder.seal import Seal
 
 _UNNAMED = re.compile(r"-$|/dev/(stdin|fd/)|/proc/self/")
 """Sources that are another pipe for each process."""
@@ -74,6 +75,7 @@ class Label(msgspec.Struct, frozen=True):
     """Whether a pipe's rows are to count though they were saved before."""
     fellows: frozenset[int] = frozenset()
     """The rivals that met the same fleet before it did."""
+    seal: Seal | None = None
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:
@@ -302,6 +304,10 @@ class Backlog(Outbox):
         ended = self._boot, span.until_s - self._shift_s, stamp(uptime_s() - span.until_s)[2]
         steps, lasted_s = np.diff(sorted(span.squares), prepend=0), span.until_s - span.from_s
         return packed((ended, lasted_s, steps, span.rows.columns(), span.seconds, span.t))
+
+    def clear(self) -> None:
+        self.unread, self._kept = 0, {}
+        self.queue(*((f"DELETE FROM {table}", ()) for table in ("spool", "kept", "batches")))
 
     def is_empty(self) -> bool:
         self.commit()

@@ -29,6 +29,7 @@ from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.receipts import Sent
 from wakemap.feeder.recorder import Recorder
 from wakemap.feeder.repeats import Repeats
+from wakemap.feeder.seal import Seal
 from wakemap.readers import ports
 from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
 from wakemap.readers.reports import track_number
@@ -99,6 +100,9 @@ class Relay:
 
     async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
+        self._seal: Seal | None = None
+        self._unsealed: dict[Backlog, tuple[Seal, Parcel]] = {}
+        """The backlogs whose seals are to be set, each with its last batch."""
         self._recorder = recorder = Recorder(self._source, self._own, self._tally)
         tasks = [*map(asyncio.create_task, [self._run(stop), recorder.sync()])]
         try:
@@ -114,6 +118,8 @@ class Relay:
             if stop.is_set():
                 self._source.stop()
             self._source.on_rows = None
+            if self._seal:  # Only now is every copy of it as full as any other.
+                self._own.relabel(structs.replace(self._label, seal=self._seal))
             with ExitStack() as stack:
                 for backlog in {self._own, *self._lookouts}:
                     stack.callback(backlog.close)
@@ -143,11 +149,11 @@ class Relay:
         owners = Owners(fleet, f"ais {self._name(self._label)}")
         async with Courier(fleet, self._tally, is_live=True) as courier:
             await owners.ask(courier.able[0], self._news())
-            courier.spawn(self._keep_asking(courier, owners))
+            courier.spawn(self._keep_asking(fleet, courier, owners))
             inherited_s, is_ending = -math.inf, False
             while time.monotonic() < stop.last_s:
                 if time.monotonic() - inherited_s >= _INHERIT_EVERY_S:
-                    await self._inherit(fleet, courier)
+                    await self._inherit(fleet, courier, stop)
                     self._ask_now.set()
                     inherited_s = time.monotonic()
                 if stop.is_set() and not is_ending:
@@ -160,7 +166,9 @@ class Relay:
                 await self._turn(fleet, courier, owners, stop, is_ending)
                 courier.check()
                 unread = sum(backlog.unread for backlog in self._lookouts)
-                if is_ending and not (unread or courier.batches):
+                is_done = is_ending and not (unread or courier.batches)
+                await self._set_seals(fleet)
+                if is_done:
                     return
                 await stop.pause(0.05 if unread >= MAX_ROWS and not self._own.on_trial else 1.0)
 
@@ -177,15 +185,16 @@ class Relay:
             self._ask_now.set()
             await asyncio.sleep(0.25)
 
-    async def _keep_asking(self, courier: Courier, owners: Owners) -> None:
+    async def _keep_asking(self, fleet: Fleet, courier: Courier, owners: Owners) -> None:
         while True:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_ASK_EVERY_S):
                     await self._ask_now.wait()
             self._ask_now.clear()
+            self._seal = self._seal or await Seal.open(fleet, courier.able[0])
             await owners.ask(courier.able[0], self._news())
 
-    async def _inherit(self, fleet: Fleet, courier: Courier) -> None:
+    async def _inherit(self, fleet: Fleet, courier: Courier, stop: Stop) -> None:
         """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
         for drained in self._lookouts.keys() - {self._own}:
             if await drained.in_thread(drained.is_empty):
@@ -196,17 +205,42 @@ class Relay:
         while backlog := await asyncio.to_thread(next, found, None):
             lookout = self._lookouts[backlog] = self._lookout(fleet, backlog.label or self._label)
             lookout.ownership.kept, parcels = await backlog.in_thread(backlog.resume)
-            self._tally.total += backlog.unread + lookout.kept_rows + sum(map(len, parcels))
+            rows = backlog.unread + lookout.kept_rows + sum(map(len, parcels))
+            self._tally.total += rows
+            if await self._is_sealed(fleet, backlog, stop):
+                backlog.clear()
+                lookout.ownership.kept, parcels = [], []
+                self._tally.earlier += rows
             if backlog.given_up:
                 self._tally.total += backlog.given_up
                 self._tally.outcomes["unknown"] += backlog.given_up
                 self._tally.errors["unknown"] = "Damage has taken the record of what was sent."
             self._send(courier, backlog, parcels)
 
+    async def _is_sealed(self, fleet: Fleet, backlog: Backlog, stop: Stop) -> bool:
+        """A craft that has just booted cannot tell, so it asks once one can save."""
+        if not (backlog.label and backlog.label.seal):
+            return False
+        while not stop.is_set():
+            polled = (await fleet.poll(fleet.target.craft, "/v1/feeds", None, 5)).values()
+            if any(attempt.status == 201 for attempt in polled):
+                break
+            self._tally.trouble = next(iter(polled)).error
+            await stop.pause(0.5)
+        return await backlog.label.seal.is_set(fleet)
+
+    async def _set_seals(self, fleet: Fleet) -> None:
+        for backlog, (seal, last) in list(self._unsealed.items()):
+            if backlog not in self._lookouts or await backlog.in_thread(backlog.is_empty):
+                del self._unsealed[backlog]
+                await seal.set(fleet, last)
+
     def _send(self, courier: Courier, backlog: Backlog, parcels: list[Parcel]) -> None:
         self._carried = {its: sent for its, sent in self._carried.items() if its.token is None}
         if backlog.label and backlog.label.is_pipe:
             self._carried |= {its: Sent.of(backlog.path.name, its) for its in parcels}
+        if backlog.label and backlog.label.seal and parcels:
+            self._unsealed[backlog] = backlog.label.seal, parcels[-1]
         if backlog.trouble:
             self._source.skipped.notes["receipts"] = backlog.trouble
         courier.send(backlog, parcels)
