@@ -155,6 +155,15 @@ def test_a_slow_pipe_of_another_ledgers_rows_counts_once(feeding, fed, craft, tm
     assert craft.rows() == TIMES
 
 
+@pytest.mark.long
+@known("a pipe and a file that share no row pass for two sensors, and are averaged")
+def test_a_file_of_other_vessels_does_not_state_a_pipes_hours_again(fed, craft):
+    fed("pipe")
+    fed("file", TEXT.replace(",367", ",368"))
+    require(watches_over_rows(craft).keys() <= {1, 2})
+    assert watches_over_rows(craft) == {1: 1000}
+
+
 def test_the_oldest_receipts_make_room(tmp_path, monkeypatch):
     monkeypatch.setattr(receipts, "_MOST_PAGES", 50)
     kept, rng = receipts.Receipts(tmp_path, "ours"), np.random.default_rng(0)
