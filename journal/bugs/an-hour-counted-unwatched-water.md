@@ -7,6 +7,6 @@ An independent model that tested the clients found it. A gate spanned a daytime 
 **Fix.** Each cell counts by the share of its own part in the answer that is watched then (`sample.InView`). Sixteen of the draws that count are asked. The cell's centre would not do:
 a night camera can watch one end or one side of a radar's long cell. At most 2,048 places are asked for a question, so a vast one is judged more coarsely. The whole now reads 0 [0, 1.1].
 
-**Left.** A grid's cell is still all or nothing by its centre, so a coarse one on the border of such water can differ from the zone.
+A grid blanks unwatched water by its own cells, and takes these shares for traffic that is finer than those.
 
 **Test.** `questions/test_uneven_water.py`.

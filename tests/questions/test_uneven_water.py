@@ -41,6 +41,8 @@ def test_an_hour_counts_only_the_part_that_is_watched_then():
         assert found["watched"] > 0.5 and found["rightward"] == pytest.approx(an_hour, rel=0.1)
         found = zone(at(fleet, hour), MIDDLE + 1000j, 3000 + 4000j)
         assert found["vessels"] == pytest.approx(an_hour / 12, rel=0.15)
+        coarse = in_grid(at(fleet, hour), MIDDLE + 1000j, 3000 + 4000j)
+        assert coarse == pytest.approx(found["vessels"], rel=0.02)
 
 
 @pytest.mark.parametrize("after_s", [90, 400], ids=["a vessel in view", "none"])

@@ -22,7 +22,7 @@ from wakemap import replies
 from wakemap.area import Floats
 from wakemap.model import FleetMap, MapCells
 from wakemap.questions.ellipses import Array, dot, length, to_port
-from wakemap.questions.sample import DRAWS_AT_ONCE, DRAWS_IN_ALL, InView, evenly, reach, samples
+from wakemap.questions.sample import DRAWS_AT_ONCE, InView, evenly, reach, samples
 from wakemap.tracks import REST_M_S, Ints, speeds
 
 _HOUR_S = 3600
@@ -147,10 +147,7 @@ def zone(fleet_map: FleetMap, polygon: shapely.Polygon) -> dict[str, Any]:
     speed = inside * speeds(cells.mean)
     cut = np.flatnonzero(shapely.dwithin(rim, shapely.points(cells.mean[:, :2]), reach(cells, 0)))
     view = InView(fleet_map)
-    if fleet_map.t is not None:
-        whole = np.setdiff1d(np.flatnonzero(inside), cut)
-        for at, place, _, weight in samples(fleet_map, cells, whole, DRAWS_IN_ALL, afloat=False):
-            view.add(at, place, weight)
+    view.add_whole(np.setdiff1d(np.flatnonzero(inside), cut))
     # Each draw costs four of a gate's.
     for at, place, velocity, weight in samples(fleet_map, cells, cut, 4 * len(cut)):
         view.add(at, place, within := shapely.contains_xy(polygon, *place) * weight)

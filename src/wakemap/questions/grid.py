@@ -14,7 +14,7 @@ import numpy as np
 from wakemap import gis
 from wakemap.area import Area, Floats
 from wakemap.model import FleetMap
-from wakemap.questions.sample import reach, samples
+from wakemap.questions.sample import InView, reach, samples
 from wakemap.tracks import Ints
 
 _OVERLAPPING = 256
@@ -56,6 +56,9 @@ def shares(
         is_near &= np.array([key in only for key in [*fleet_map.ids, None]])[cells.pattern]
     near = np.flatnonzero(is_near & (cells.vessels > 0))
     each = 1e6 * cells.vessels * abs(np.linalg.det(by_metre))
+    # Water that was not watched at the map's hour is blanked later, but only by whole grid cells.
+    (view := InView(fleet_map)).add_whole(near[far[near].max(axis=1) < 1])
+    each *= view.shares()
     root = cells.root[:, :2]
     spread_m = abs(np.linalg.det(root @ root.swapaxes(1, 2))) ** 0.25
 
@@ -75,7 +78,7 @@ def shares(
         index = (1, columns) @ on_grid[:, inside].astype(int)
         merit = (weight / (np.hypot(*offset) + _LEAST_BOX_M))[inside]
         np.maximum.at(best, index, merit)
-        leads = merit == best[index]
+        leads = (merit == best[index]) & (merit > 0)
         thick[:, index[leads]] = place[:, inside][:, leads]
     density = steps.reshape(rows + 2, -1).cumsum(axis=0).cumsum(axis=1)[:rows, :columns]
     return Shares(density.ravel().clip(0), thick)

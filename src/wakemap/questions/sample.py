@@ -12,7 +12,7 @@ from wakemap.model import FleetMap, MapCells
 from wakemap.questions.ellipses import Array, length, to_port
 from wakemap.tracks import Ints
 
-DRAWS_IN_ALL, DRAWS_AT_ONCE = 1 << 20, 1 << 15
+_DRAWS_IN_ALL, DRAWS_AT_ONCE = 1 << 20, 1 << 15
 _MOST_DRAWS, _LEAST_DRAWS = 2048, 16
 _WIDEST = 3.7
 """Of the draws, in standard deviations."""
@@ -33,7 +33,7 @@ def samples(
 
     A cell is straight where a river bends. If `afloat`, the draws on land give their weight to
     those abreast of them."""
-    count = min(max(DRAWS_IN_ALL >> in_all.bit_length(), _LEAST_DRAWS), _MOST_DRAWS)
+    count = min(max(_DRAWS_IN_ALL >> in_all.bit_length(), _LEAST_DRAWS), _MOST_DRAWS)
     slice_ = ((_draws()[0, :count] / 12**0.5 + 0.5) * _SLICES).astype(int)
     abreast = np.eye(_SLICES)[slice_]
     abreast /= abreast.sum(axis=0).clip(1)
@@ -79,6 +79,11 @@ class InView:
             picks = (upto[:, None] < (upto[:, -1:] * evenly(_SPOTS))[..., None]).sum(axis=2)
             spots = np.take_along_axis((place[0] + 1j * place[1])[counts], picks, axis=1)
             self._parts.append((at[counts], upto[:, -1], spots.astype(np.complex64)))
+
+    def add_whole(self, some: Ints) -> None:
+        if (its := self._map).t is not None:
+            for at, place, _, weight in samples(its, its.cells, some, _DRAWS_IN_ALL, afloat=False):
+                self.add(at, place, weight)
 
     def shares(self) -> Floats:
         (at, weight, spots), its = map(np.concatenate, zip(*self._parts, strict=True)), self._map
