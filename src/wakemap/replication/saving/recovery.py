@@ -174,10 +174,11 @@ class Recovery(Part):
     def inquire(self) -> None:
         """Pulls bring all that a craft has published with its news; a radio's frames do not.
 
-        A roll call of this boot asks every craft the same.
+        A roll call of this boot asks every craft the same, and letters would hold it up on radios.
         """
         now, peers, members = self._io.now, self._peers, self._members
-        unasked = () if self._called else members.others - self._testified
+        are_all_asked = self._called and self._reach.short_range
+        unasked = () if are_all_asked else members.others - self._testified
         self._witnesses = [
             craft
             for craft in sorted(unasked)
