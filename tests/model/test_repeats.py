@@ -40,13 +40,21 @@ def test_two_that_share_them_out_count_as_one_beside_a_third_that_sees_all(an_ho
     assert vessels(fleet.map("all")) == pytest.approx(an_hour / 3, rel=0.1)
 
 
-def test_only_the_water_that_both_see_has_two_watches():
+@pytest.mark.parametrize("one_in", [2, 5])
+def test_one_that_sees_few_of_them_counts_for_as_much_less(one_in):
+    rows, fleet = sensed((0, 2), seed=1), Fleet().fold("all", *cut(sensed((0, 2)), 120))
+    fleet.fold("few", *cut(rows[rows[:, 5] % one_in == 0], 120))
+    assert [vessels(fleet.map()), vessels(fleet.map("all"))] == pytest.approx([10, 10], rel=0.1)
+
+
+@pytest.mark.parametrize("rim_m", [700, 1000, 1300])
+def test_only_the_water_that_both_see_has_two_watches(rim_m):
     fleet = Fleet()
     for side in 1, -1:
         rows = sensed((0, 2), seed=1 + side)
-        fleet.fold(str(side), *cut(rows[side * (rows[:, 1] - MIDDLE.real) < 1000], 120))
-    found = [gate(fleet.map("all"), MIDDLE + east)["rightward"] for east in (-2000, 0, 2000)]
-    assert found == pytest.approx([30] * 3, rel=0.12)
+        fleet.fold(str(side), *cut(rows[side * (rows[:, 1] - MIDDLE.real) < rim_m], 120))
+    found = [gate(fleet.map("all"), MIDDLE + east)["rightward"] for east in range(-2000, 2001, 500)]
+    assert found == pytest.approx([30] * 9, rel=0.15)
 
 
 @pytest.mark.long

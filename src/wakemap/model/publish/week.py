@@ -29,10 +29,14 @@ class Timetables:
         self._watched_s = max(int(head["review_t"] - head["since_t"]), 0) + 1
 
     @cached_property
+    def week(self) -> Floats:
+        return hours.week(self._rows)
+
+    @cached_property
     def traffic(self) -> Floats:
         """(HOURS,): the shares of its vessel time. That of a watch whose hours it does not have, as
         from before format 4, lies evenly over its stays."""
-        (watched_s, seconds), table = hours.week(self._rows).T, self._stays
+        (watched_s, seconds), table = self.week.T, self._stays
         known = watched_s.sum() / self._watched_s
         if known > settings.UNBROKEN**2 and seconds.any():
             return hours.shares(seconds)
@@ -65,7 +69,7 @@ class Timetables:
     def duty(self) -> Floats:
         """(HOURS,): the share of each in which it has watched, from its first stay to its last."""
         most_s = hours.spread(self._stays["start"].min(), self._stays["end"].max())
-        return np.asarray((hours.week(self._rows)[:, 0] + 1e-3) / (most_s + 1)).clip(max=1)
+        return np.asarray((self.week[:, 0] + 1e-3) / (most_s + 1)).clip(max=1)
 
     def watched_s(self, at: Ints) -> Floats:
         """(n, HOURS) of some stays. One without a timetable has its gaps where its stream has."""

@@ -25,6 +25,7 @@ from wakemap.model.settings import present as settings
 
 _AROUND_M = SQUARE_M / 2 * (np.indices((3, 3)).reshape(2, -1, 1) - 1)
 _OVERLAP = 0.1  # Of their time, two stations that take turns may share so much.
+_RIM_M, _ALONG = 40, np.sqrt(2) * (np.arange(8) - 3.5) / 8
 _SPANS_AT_ONCE = 4096
 _DUTY_STEPS = 2**24  # So that sums of shares come back to zero exactly.
 
@@ -56,6 +57,47 @@ class Assumed:
         self.union = self._united(self._pairs, len(cells.x))
         self.seconds, self.now, self.faded = self.union.totals(watches.now[self._stream])
         """By cell: the seconds watched, their streams' latest time, and (2, n) faded as of then."""
+        if self._repeats:  # A cell may lie partly in another's water.
+            at = np.flatnonzero(self.is_repeated(cells.stream))
+            once_s, _, faded = self.once.totals(watches.now[self._stream])
+            along = self._along(at).ravel()
+            shares = self.shares(along.real, along.imag).reshape(3, len(at), len(_ALONG))
+            known = np.isfinite(shares).any(axis=2)[0]
+            at, mean = at[known], np.nanmean(shares[:, known], axis=2)
+            self.seconds[at], self.faded[:, at] = once_s[at] / mean[0], faded[:, at] / mean[1:]
+
+    def is_repeated(self, stream: Ints) -> NDArray[np.bool_]:
+        return np.isin(stream, list(self._repeats))
+
+    def shares(self, x: Floats, y: Floats) -> Floats:
+        """(3, n): the watch of one sensor at a time over that of all, in all, now and recently. It
+        is NaN where no traffic has sailed."""
+        pairs, sums = self._beside(x, y, _RIM_M), []
+        for once in True, False:
+            seconds, _, faded = self._united(pairs, len(x), once).totals()
+            sums.append(np.vstack([seconds, faded]))
+        return np.where(sums[0][0] > 0, (sums[0] + 1e-9) / (sums[1] + 1e-9), np.nan)
+
+    def _along(self, at: Ints) -> stays.Places:
+        """(n, k): points that lie evenly along each of some cells."""
+        _, front, back = probes = self._cells.probes[:, at, None]
+        return np.asarray(probes.mean(axis=0) + (front - back) * _ALONG)
+
+    @cached_property
+    def _strengths(self) -> repeats.Strengths:
+        cells = self._cells
+        along = self._along(at := np.flatnonzero(self.is_repeated(cells.stream))).ravel()
+        point, station = self._beside(along.real, along.imag, _RIM_M)
+        cell = at[point // len(_ALONG)]
+        keys, pair = np.unique(
+            cells.stream[cell] << 24 | self._stream[station], return_inverse=True
+        )
+        shares = np.bincount(
+            pair, cells.seconds[cell] / np.bincount(cells.stream, cells.seconds)[cells.stream[cell]]
+        )
+        weeks = [watch.timetables.week for watch in self._watches.each]
+        pairs = (divmod(key, 1 << 24) for key in keys.tolist())
+        return repeats.strengths(weeks, dict(zip(pairs, shares.tolist(), strict=True)))
 
     @cached_property
     def once(self) -> "Union":
@@ -86,10 +128,16 @@ class Assumed:
         return [one << 24 | other for one, others in self._repeats.items() for other in others]
 
     def _united(self, pairs: Ints, points: int, once: bool = False) -> "Union":
-        def layers(groups: Ints, stations: Ints) -> Ints:
-            return repeats.layers(groups, self._stream[stations], self._repeats)
+        def layers(groups: Ints, stations: Ints) -> tuple[Ints, Floats]:
+            return repeats.layers(groups, self._stream[stations], self._repeats, self._strengths)
 
-        return Union(self._table, self._station, pairs, points, None if once else layers)
+        return Union(
+            self._table,
+            self._station,
+            pairs,
+            points,
+            layers if self._repeats and not once else None,
+        )
 
     def at(
         self, x: Floats, y: Floats, hour: int | None, once: bool = False
@@ -170,10 +218,10 @@ class Union:
         stations: Ints,
         pairs: Ints,
         points: int,
-        layers: Callable[[Ints, Ints], Ints] | None = None,
+        layers: Callable[[Ints, Ints], tuple[Ints, Floats]] | None = None,
     ) -> None:
         """`stations` are those of the stays, and `pairs` (2, n) points and theirs. `layers` numbers
-        the stations of groups. The times of different numbers add up."""
+        the stations of groups, and weighs them. The times of different numbers add up."""
         keys = np.sort(pairs[0] << 24 | pairs[1])
         keys = keys[moments.starts(keys)]
         point, station = keys >> 24, keys & (1 << 24) - 1
@@ -183,9 +231,11 @@ class Union:
         self._members = self._group[point[chosen]], station[chosen]
         member, stay = stays.matches(stations, station[chosen])
         own, group = table[stay], np.tile(self._members[0][member], 2)
-        duty = np.rint(own["seconds"] / (own["end"] - own["start"]) * _DUTY_STEPS)
-        layer = np.tile(layers(*self._members)[member], 2) if layers else group
-        order = np.lexsort((t := np.append(own["start"], own["end"]), layer, group))
+        layer, worth = layers(*self._members) if layers else np.ones((2, chosen.sum()))
+        duty = np.rint(worth[member] * own["seconds"] / (own["end"] - own["start"]) * _DUTY_STEPS)
+        order = np.lexsort(
+            (t := np.append(own["start"], own["end"]), np.tile(layer[member], 2), group)
+        )
         level, t = np.append(duty, -duty)[order].cumsum() / _DUTY_STEPS, t[order]
         held = np.flatnonzero((level[:-1] > 0) & (np.diff(t) > 0))
         self._of, self._start, self._end = group[order][held], t[held], t[held + 1]

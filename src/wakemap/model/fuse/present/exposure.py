@@ -164,13 +164,16 @@ class Exposure:
         return seconds, np.where(seconds > 0, last_t, np.nan)
 
     def own_share(self, stream: Ints, x: Floats, y: Floats) -> Floats:
-        """Of the stated watch of some points, the share of a stream each."""
+        """Of the watches of some points that add up, the share of a stream each."""
         (drawn, owner), (own, every) = self._watches.drawn, np.zeros((2, len(x)))
         for point, stay, share in drawn.covering_in_parts(x, y):
             seconds = share * (drawn.table["seconds"] * (drawn.table["sensor"] != ASSUMED))[stay]
             np.add.at(own, point, seconds * (owner[stay] == stream[point]))
             np.add.at(every, point, seconds)
-        return np.asarray(own / every.clip(1e-9))
+        own /= every.clip(1e-9)
+        if (at := self._assumed.is_repeated(stream) & (own == 0)).any():
+            own[at] = np.nan_to_num(self._assumed.shares(x[at], y[at])[0])
+        return np.asarray(own)
 
     def sensors(self, x: Floats, y: Floats) -> float:
         """How many have watched some points at once, on average."""

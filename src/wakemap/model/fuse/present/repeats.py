@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import sightings, stays
 from wakemap.model.settings import present as settings
@@ -19,6 +20,10 @@ _LANE_M2 = 100 * sightings.SQUARE_M
 _SAME_M_S, _SAME_NAME = 2.0, 50
 _MOST_NATS = 3.0
 """Of one pair. Neighbours may both pay for the moment at which a vessel passes between them."""
+_ALIKE = 0.8
+"""Sensors differ by less through rounding, and at the rims of their water."""
+
+Strengths = dict[tuple[int, int], float]
 
 
 def joined(samples: Sequence[Ints]) -> tuple[sightings.Sightings, Ints]:
@@ -46,11 +51,35 @@ def among(samples: Sequence[Ints]) -> dict[int, set[int]]:
     return dict(found)
 
 
-def layers(groups: Ints, streams: Ints, repeats: dict[int, set[int]]) -> Ints:
-    """Numbers the streams of each group, so that those of one number repeat none of each other."""
+def strengths(weeks: Sequence[Floats], shares: dict[tuple[int, int], float]) -> Strengths:
+    """For each pair, the share of the second's vessels that the first sees, up to 1. They are
+    compared in the same water and hours. `weeks` are as `hours.week` gives them, and `shares` those
+    of the first's vessel time that lie in the second's water."""
+    found = {}
+    for (one, other), share in shares.items():
+        watched_s, seconds = np.transpose([weeks[one], weeks[other]], (2, 0, 1))
+        own, its = (
+            (seconds / watched_s.clip(1))
+            @ watched_s.min(axis=0)
+            * (share, shares.get((other, one), 0))
+        )
+        found[one, other] = float(own / its) if 0 < own < _ALIKE * its else 1.0
+    return found
+
+
+def layers(
+    groups: Ints, streams: Ints, repeats: dict[int, set[int]], strength: Strengths
+) -> tuple[Ints, Floats]:
+    """Numbers the streams of each group, so that those of one number repeat none of each other.
+    Then what a second of each counts for, beside the strongest that it repeats."""
     found, given = np.zeros(len(groups), np.int64), defaultdict[int, dict[int, int]](dict)
+    worth = np.ones(len(groups))
     for at in np.flatnonzero(np.isin(streams, list(repeats))).tolist():
         beside, stream = given[int(groups[at])], int(streams[at])
-        taken = {beside[other] for other in beside.keys() & repeats[stream]}
-        found[at] = beside[stream] = min(set(range(len(taken) + 1)) - taken)
-    return found
+        others = beside.keys() & repeats[stream]
+        found[at] = min(set(range(len(others) + 1)) - {found[beside[other]] for other in others})
+        beside[stream] = at
+        for other in others:
+            for pair in (stream, other), (other, stream):
+                worth[beside[pair[0]]] = min(worth[beside[pair[0]]], strength.get(pair, 1))
+    return found, worth
