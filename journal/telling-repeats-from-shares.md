@@ -21,6 +21,17 @@ An even sample of an old stream would hold nothing of a newcomer's first hours. 
 **A flaw of the first draft.** A caller that sees its vessels leave is taken to watch on. While times were united that was harmless. Once they added, a sensor that was switched off in thin traffic halved the other's present: 0.65 for 1.33.
 The other's sightings in its water now refute that lull.
 
+**One bit was too little.** An independent model that read the change found three cases that it had made worse. In each, a partial repeat was taken for a whole one. The figures are gates, for a true 60.
+
+| Case | Before | With one bit | Now | Mend |
+|---|---|---|---|---|
+| 250 m outside the water that both see | 62 | 30 | 54 to 62, all along the lane | A cell's exposure is the harmonic mean over eight points along it |
+| The second sensor sees one vessel in ten | 68 | 34 | 61 | Its seconds count by its vessel time over the other's, in the same water and hours |
+| Four hours shared out, and then ten minutes repeated | 65 | 33 | 63 | Times add only from the first match to the last, if many sightings beyond should have matched |
+
+For the last, counting only sightings of one square that differ was not enough: sparse shares seldom meet in a square. Its present still reads 88, within its margin.
+A lane along the border of two sectors that overlap by 40 m reads 44, and read 88 before; it was not rerun after these mends.
+
 **Costs.** Only streams without a watch pay: 32 rows of two 40-bit numbers, of which at most one changes in a minute.
 
 **Left.** Two streams that share under about a tenth of their water or time have too few sightings in common, and that part still counts twice. So do sensors whose clocks differ by over about ten seconds, unless they share ids.

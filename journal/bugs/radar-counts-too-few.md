@@ -41,4 +41,4 @@ and a batch's short weights are raised until they average one turn. It does noth
 Its test showed another bug. Two plots of each ship, 0.01 s apart, read 0.04: the learned interval fell to that, and tracks ended before the next turn. The tracker now expects at least half a second.
 
 **Left.** In the last column a neighbour's plot fits as well as a vessel's own. The worlds of `radar` report at random, so they have no turn, and gain nothing. In a crowd, missed plots are not made up for.
-A sensor without ids that follows a minority of its vessels faster than its turn would count those too high.
+An independent model found that a thin lane which was scanned faster than a busy one then read 89 for 30. So only rows within 250 m of another track are raised. The table is from before that; at 120 m the narrow lane read 0.88.

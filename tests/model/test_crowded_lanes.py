@@ -36,3 +36,13 @@ def test_so_has_one_whose_vessels_are_hardly_farther_apart_than_its_noise():
 @pytest.mark.parametrize("later_s", [0.01, 0.3])
 def test_a_vessel_with_two_plots_in_a_turn_counts_once(later_s):
     assert counted_share(100, 1, plots_s=(0, later_s)) == pytest.approx(1, rel=0.15)
+
+
+def test_a_thin_lane_that_is_scanned_faster_keeps_its_own_pace():
+    rng, far = np.random.default_rng(0), 9000 + 12_000j
+    thin = lane(rng, far, 6, (-0.2, 0.1), 2, an_hour=30)
+    rows = in_order(lane(rng, 9000 + 9000j, 6, (-0.2, 0.1), 6, an_hour=300), thin)
+    rows = rows[(rows[:, 0] >= START_T) & (rows[:, 0] < START_T + 300)]
+    cells = Fleet().fold("craft", *cut(rows, 6), ids=False).map("all").cells
+    found = cells.vessels[cells.mean[:, 1] > 11_000].sum()
+    assert found == pytest.approx(2 * np.sum(rows[:, 2] > 11_000) / 300, rel=0.25)

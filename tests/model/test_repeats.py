@@ -84,3 +84,11 @@ def test_one_that_is_switched_off_in_thin_traffic_does_not_seem_to_watch_on():
     fleet = Fleet().fold("on", *cut(sensed((0, 8), an_hour=4), 300))
     fleet.fold("off", *cut(sensed((0, 4), an_hour=4, seed=1), 300))
     assert [vessels(fleet.map()), vessels(fleet.map("all"))] == pytest.approx([4 / 3] * 2, rel=0.15)
+
+
+def test_ten_minutes_of_repeats_do_not_halve_the_hours_that_were_shared_out():
+    rows, fleet = sensed((0, 4), an_hour=90), Fleet()
+    for third in range(3):
+        own = (rows[:, 5] % 3 == third) | (rows[:, 0] > rows[-1, 0] - 600)
+        fleet.fold(str(third), *cut(rows[own], 120))
+    assert vessels(fleet.map("all")) == pytest.approx(30, rel=0.1)

@@ -177,8 +177,11 @@ def test_so_do_very_many_squares_beside_a_radar_that_is_always_on():
 def test_a_timetable_moves_with_the_clocks_only_if_its_vessels_do(first_day, by):
     before, since = range(first_day, first_day + 14), range(first_day + 14, first_day + 17)
     left_t = departures(daily(before, [8]) + daily(since, [8 + by]), 20)
-    rows = reports(route(left_t, length_m=2000), every_s=60)
+    by_the_sun = route(departures(daily([*before, *since], [12]), 3), MIDDLE + 2000j, 2000, way=-1)
+    rows = reports(route(left_t, length_m=2000), by_the_sun, every_s=60)
     fleet = observe(Fleet(), "craft", rows, (24 * first_day, 24 * since.stop), 3600)
+    noon = gate(at(fleet, 24 * since.stop + 12.5), MIDDLE + 2000j)
+    assert noon["leftward"] == pytest.approx(3, rel=0.25)
     for settled in True, False:
         found = [
             gate(at(fleet, 24 * since.stop + by + h, settled))["rightward"] for h in (7.5, 8.5, 9.5)

@@ -183,8 +183,9 @@ class Learner:
             apart = np.isin(vessels[atom], memory.namesakes)
             batch = replace(batch, track=np.where(apart, _UNNAMED + vessels[atom], batch.track))
         seconds = memory.weigher.weigh(batch, scene.in_sight(pace.again_s), interval_s)
-        watched = scene.sight.limits[1] <= batch.t - turn_s
-        seconds[watched] = turns.made_up(seconds[watched], turn_s)
+        if seconds.mean() < turn_s:
+            at = turns.in_a_crowd(batch) & (scene.sight.limits[1] <= batch.t - turn_s)
+            seconds[at] = turns.made_up(seconds[at], turn_s)
         return seconds, pace.usual_s
 
     def _take(self, fine: bytes) -> None:

@@ -5,14 +5,16 @@ another is still most often of the same vessel, and so a whole number of turns e
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.batch import Batch
 
 _PROBES, _FEWEST = 48, 16
 _SHORTEST_S, _OFF, _MOST_TURNS, _AGREED = 0.2, 0.05, 12, 0.6
 _SAIL_S = 15.0
 """A difference of velocities counts as the distance that it makes in this time."""
-_FARTHER = 1.3
+_FARTHER, _CROWD_M = 1.3, 250
 
 
 def turn_s(rows: Floats) -> float:
@@ -39,6 +41,12 @@ def turn_s(rows: Floats) -> float:
     )
     own_s = best_s[abs(best_s / found_s - 1) < 2 * _OFF]
     return float(np.median(own_s)) if beside_m > _FARTHER * before_m else 0.0
+
+
+def in_a_crowd(batch: Batch) -> NDArray[np.bool_]:
+    """Whether each row has one of another track nearby. A lone track's gaps are true."""
+    z, track = batch.x + 1j * batch.y, np.asarray(batch.track)
+    return np.asarray(((abs(z[:, None] - z) < _CROWD_M) & (track[:, None] != track)).any(axis=1))
 
 
 def made_up(seconds: Floats, turn_s: float) -> Floats:

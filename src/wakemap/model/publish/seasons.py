@@ -22,9 +22,14 @@ def last_change_t(t: float) -> float:
     return max(day for day in sundays if day < now).timestamp()
 
 
-def moved_hours(before: Floats, since: Floats) -> int:
-    """By how many hours a timetable has plainly moved, from its mean vessels in each of the day."""
+def misfit(before: Floats, since: Floats, by: int) -> float:
+    """Of two timetables, as vessel time in each hour of the day, if the first is moved."""
     before, since = (np.sqrt(own.clip(0) / max(own.sum(), 1e-9)) for own in (before, since))
-    misfits = {by: float(((np.roll(before, by) - since) ** 2).sum()) for by in (0, -1, 1)}
+    return round(float(((np.roll(before, by) - since) ** 2).sum()), 6)
+
+
+def moved_hours(before: Floats, since: Floats) -> int:
+    """By how many hours a timetable has plainly moved."""
+    misfits = {by: misfit(before, since, by) for by in (0, -1, 1)}
     best = min(misfits, key=misfits.__getitem__)
     return best * (misfits[0] > settings.MOVED_MISFIT * misfits[best] + settings.LEAST_MISFIT)

@@ -129,13 +129,22 @@ class Week(msgspec.Struct):
         if min(steady, *(daily[..., 0] > 1.5 * HOUR_S).mean(axis=1)) < settings.UNBROKEN:
             return
         if by := seasons.moved_hours(*daily[..., 1] / daily[..., 0].clip(1)):
-            pairs = [
-                (self.components[k][:, :DAY], own[:, :DAY])
-                for k, own in self.earlier.components.items()
-            ]
-            for whole, part in (self.sums[:, 1], self.earlier.sums[:, 1]), *pairs:
-                whole += (moved := np.roll(part, by, axis=-1)) - part
+            self._move_hours(self.earlier, by)
+
+    def _move_hours(self, earlier: "Week", by: int) -> None:
+        """Of all components but those that have kept their hours."""
+        every, kept = np.full(DAY, 1e-9), np.zeros(DAY)
+        for key, own in earlier.components.items():
+            whole, part = self.components[key][:, :DAY], own[:, :DAY]
+            every, since = every + part[0].clip(0), whole[0] - part[0]
+            if seasons.misfit(part[0], since, 0) < seasons.misfit(part[0], since, by):
+                kept += part[0].clip(0)
+            else:
+                whole += (moved := np.roll(part, by, axis=1)) - part
                 part[:] = moved
+        going = earlier.sums[:, 1] * np.tile(1 - kept / every, 7)
+        for week in self, earlier:
+            week.sums[:, 1] += np.roll(going, by) - going
 
     def _set_aside(self) -> None:
         self.earlier = Week(self.sums.copy(), {k: own.copy() for k, own in self.components.items()})

@@ -51,9 +51,10 @@ class Assumed:
         self._plots = self._sailed()
         pairs = self._beside(cells.x, cells.y, settings.BESIDE_M)
         self._pairs = np.hstack([pairs, self._in_turn(labels, *pairs)])
-        self._repeats = repeats.among([watch.sighted for watch in watches.each])
+        self._repeats, spans = repeats.among([watch.sighted for watch in watches.each])
         if self._repeats:
             self._refute_lulls()
+            self._cut(spans)
         self.union = self._united(self._pairs, len(cells.x))
         self.seconds, self.now, self.faded = self.union.totals(watches.now[self._stream])
         """By cell: the seconds watched, their streams' latest time, and (2, n) faded as of then."""
@@ -62,7 +63,7 @@ class Assumed:
             once_s, _, faded = self.once.totals(watches.now[self._stream])
             along = self._along(at).ravel()
             shares = self.shares(along.real, along.imag).reshape(3, len(at), len(_ALONG))
-            known = np.isfinite(shares).any(axis=2)[0]
+            known = np.isfinite(shares[0]).any(axis=1)
             at, mean = at[known], np.nanmean(shares[:, known], axis=2)
             self.seconds[at], self.faded[:, at] = once_s[at] / mean[0], faded[:, at] / mean[1:]
 
@@ -112,6 +113,16 @@ class Assumed:
         keys = self._cells.stream[self._pairs[0]] << 24 | self._stream[self._pairs[1]]
         return self._united(self._pairs[:, ~np.isin(keys, self._twice)], len(self.own), once=True)
 
+    def _cut(self, spans: Floats) -> None:
+        """Parts each stay where its stream begins and ceases to repeat others."""
+        start, end, seconds = (self._table[name] for name in ("start", "end", "seconds"))
+        since, until = np.sort(spans, axis=0)[:, self._stream[self._station]].clip(start, end)
+        edges, table = np.transpose([start, since, until, end]), self._table.repeat(3)
+        table["start"], table["end"] = edges[:, :3].ravel(), edges[:, 1:].ravel()
+        table["seconds"] = (np.diff(edges) * (seconds / (end - start))[:, None]).ravel()
+        at = np.flatnonzero(table["end"] > table["start"])
+        self._table, self._station, self._adds = table[at], self._station[at // 3], at % 3 == 1
+
     def _refute_lulls(self) -> None:
         """One was an outage if a stream that repeats it then saw a vessel in its water."""
         its, stream = repeats.joined([watch.sighted for watch in self._watches.each])
@@ -128,8 +139,9 @@ class Assumed:
         return [one << 24 | other for one, others in self._repeats.items() for other in others]
 
     def _united(self, pairs: Ints, points: int, once: bool = False) -> "Union":
-        def layers(groups: Ints, stations: Ints) -> tuple[Ints, Floats]:
-            return repeats.layers(groups, self._stream[stations], self._repeats, self._strengths)
+        def layers(groups: Ints, stations: Ints, member: Ints, stay: Ints) -> Floats:
+            its = repeats.layers(groups, self._stream[stations], self._repeats, self._strengths)
+            return np.where(self._adds[stay], np.take(its, member, axis=1), [[0], [1]])
 
         return Union(
             self._table,
@@ -218,10 +230,10 @@ class Union:
         stations: Ints,
         pairs: Ints,
         points: int,
-        layers: Callable[[Ints, Ints], tuple[Ints, Floats]] | None = None,
+        layers: Callable[[Ints, Ints, Ints, Ints], Floats] | None = None,
     ) -> None:
         """`stations` are those of the stays, and `pairs` (2, n) points and theirs. `layers` numbers
-        the stations of groups, and weighs them. The times of different numbers add up."""
+        each group's stays, and weighs them. The times of different numbers add up."""
         keys = np.sort(pairs[0] << 24 | pairs[1])
         keys = keys[moments.starts(keys)]
         point, station = keys >> 24, keys & (1 << 24) - 1
@@ -231,11 +243,9 @@ class Union:
         self._members = self._group[point[chosen]], station[chosen]
         member, stay = stays.matches(stations, station[chosen])
         own, group = table[stay], np.tile(self._members[0][member], 2)
-        layer, worth = layers(*self._members) if layers else np.ones((2, chosen.sum()))
-        duty = np.rint(worth[member] * own["seconds"] / (own["end"] - own["start"]) * _DUTY_STEPS)
-        order = np.lexsort(
-            (t := np.append(own["start"], own["end"]), np.tile(layer[member], 2), group)
-        )
+        layer, worth = layers(*self._members, member, stay) if layers else np.ones((2, len(stay)))
+        duty = np.rint(worth * own["seconds"] / (own["end"] - own["start"]) * _DUTY_STEPS)
+        order = np.lexsort((t := np.append(own["start"], own["end"]), np.tile(layer, 2), group))
         level, t = np.append(duty, -duty)[order].cumsum() / _DUTY_STEPS, t[order]
         held = np.flatnonzero((level[:-1] > 0) & (np.diff(t) > 0))
         self._of, self._start, self._end = group[order][held], t[held], t[held + 1]

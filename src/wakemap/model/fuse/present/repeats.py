@@ -32,8 +32,9 @@ def joined(samples: Sequence[Ints]) -> tuple[sightings.Sightings, Ints]:
     return sightings.Sightings.of(np.vstack([sightings.none(), *samples])), stream
 
 
-def among(samples: Sequence[Ints]) -> dict[int, set[int]]:
-    """From each stream's sample: for those that repeat others, which."""
+def among(samples: Sequence[Ints]) -> tuple[dict[int, set[int]], Floats]:
+    """From each stream's sample: for those that repeat others, which. Then (2, streams), from when
+    and until when each has."""
     (its, stream), count = joined(samples), len(samples)
     a, b = stays.matches(its.spot[order := its.spot.argsort(kind="stable")], its.spot)
     a, b = np.array([a, order[b]])[:, stream[a] < stream[order[b]]]
@@ -42,13 +43,33 @@ def among(samples: Sequence[Ints]) -> dict[int, set[int]]:
     odds += _SAME_NAME * ((its.name[a] == its.name[b]) & (its.name[a] > 0))
     odds *= abs(its.velocity[a] - its.velocity[b]) <= _SAME_M_S
     pairs, pair = np.unique(stream[a] * count + stream[b], return_inverse=True)
-    nats = [np.bincount(pair, own) for own in np.log((1 + odds) / 2).clip(max=_MOST_NATS)]
-    found = defaultdict(set)
-    for key in pairs[np.max(nats, axis=0) > settings.REPEAT_NATS].tolist():
-        one, other = divmod(key, count)
-        found[one].add(other)
-        found[other].add(one)
-    return dict(found)
+    nats = np.log((1 + odds) / 2).clip(max=_MOST_NATS)
+    totals = np.array([np.bincount(pair, own) for own in nats])
+    found, spans = defaultdict(set), np.array([[np.inf], [-np.inf]]).repeat(count, axis=1)
+    by_pair = np.split(pair.argsort(kind="stable"), np.bincount(pair).cumsum())
+    for at in np.flatnonzero(totals.max(axis=0) > settings.REPEAT_NATS).tolist():
+        (one, other), own = divmod(int(pairs[at]), count), by_pair[at]
+        matched_t = its.t[a[own]][nats[totals[:, at].argmax(), own] > 0]
+        times = its.t[stream == one], its.t[stream == other]
+        since_t, until_t = _began_t(matched_t, *times), -_began_t(-matched_t, *(-t for t in times))
+        for each, twin in (one, other), (other, one):
+            found[each].add(twin)
+            spans[:, each] = min(spans[0, each], since_t), max(spans[1, each], until_t)
+    return dict(found), spans
+
+
+def _began_t(matched_t: Ints, *times: Ints) -> float:
+    """That of two streams' first match, if both have earlier sightings of which, at the rate since,
+    many should have matched. Else they have always repeated each other."""
+    both_t, first_t = max(t.min() for t in times), matched_t.min()
+    for t in times:
+        rate = len(matched_t) / (np.count_nonzero((t >= first_t) & (t <= matched_t.max())) + 2)
+        if (
+            -np.log1p(-rate) * np.count_nonzero((t >= both_t) & (t < first_t))
+            < settings.REPEAT_NATS
+        ):
+            return -np.inf
+    return float(first_t)
 
 
 def strengths(weeks: Sequence[Floats], shares: dict[tuple[int, int], float]) -> Strengths:
