@@ -10,3 +10,4 @@ Independent models that tested the clients and the commands found these.
 | `--at "Monday 08:00-09:00"` meant 17:00 | The end passed for an offset. A later second time is refused. That also refuses a true "03:00-05:00", and says to write -0500 | `questions/test_times.py` |
 | `match --json` and `patterns --since --json` had no version | They made their own replies. `match` now also reads one held map | `questions/test_on_craft.py`, `questions/test_changes.py` |
 | `watch("name")` split the name into letters | A string is iterable | `client/test_operator.py` |
+| Once, among patrols, a pattern left the list with no event | Only births and merges were told. Leaving now is too. Why the model dropped it for some minutes is not known | `map/test_nothing_false.py` |

@@ -145,3 +145,12 @@ def test_the_lists_shares_are_those_of_the_chosen_hour(page, fleet, watched, sha
     page.get_by_role("button", name="Hour", exact=True).click()
     for course, share in zip((EAST, NORTH), shares, strict=True):
         expect(legend_row(page, course).locator(".quiet")).to_have_text(share)
+
+
+@pytest.mark.long
+def test_no_pattern_leaves_the_list_without_an_event(page, fleet):
+    open_map(page, fleet)
+    expect(page.locator("#legend li")).to_have_count(2)
+    alter(page, "patterns", lambda reply: reply["patterns"].pop())
+    alter(page, "fleet", lambda reply: reply.update(digest="another"))
+    expect(page.locator("#events")).to_contain_text("has left the list")

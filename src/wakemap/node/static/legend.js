@@ -83,6 +83,8 @@ export class Legend {
     this.#colours = colours([...patterns, ...dormant]);
     const woken = patterns.filter(({ id, aliases, state }) => state !== "dormant" && !before.has(id) && [id, ...aliases].some((one) => asleep.has(one)));
     if (asked === this.#asked) for (const one of woken) record(`${titleOf(one)} runs again`);
+    const left = [...before.values()].filter(({ id }) => !patterns.some((one) => [one.id, ...one.aliases].includes(id)));
+    if (asked === this.#asked) for (const one of left) record(`${titleOf(one)} has left the list`);
     const born = patterns.filter((pattern) => this.#enrol(pattern, asked === this.#asked && !woken.includes(pattern) && before));
     this.#asked = asked;
     if (born.length > 3) announce(`${born.length} new patterns`);
