@@ -45,7 +45,7 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
     legs[0] = _inland(fleet_map, legs[0][1], legs[0][0]), legs[0][1]
     legs[-1] = legs[-1][0], _inland(fleet_map, *legs[-1])
     sail_s = _SAIL_S + _SAIL_CELLS * cells.size_m / speeds(cells.mean).clip(REST_M_S)
-    sail_s = np.maximum(sail_s, _across_gaps_s(cells))
+    sail_s = np.maximum(sail_s, _across_gaps_s(fleet_map))
     reach_m = reach(cells, 0) + sail_s * (speeds(cells.mean) + reach(cells, 2))
     nearby = [_near(cells, reach_m, *leg) for leg in legs]
     # A second, for each vessel in a cell: rightward and leftward, each from before and from after.
@@ -93,19 +93,26 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
     }
 
 
-def _across_gaps_s(cells: MapCells) -> Floats:
+def _across_gaps_s(fleet_map: FleetMap) -> Floats:
     """Slow scans may find a route's vessels at the same few spots each time. Its cells then cover
-    little of its length, and must sail across the gaps between them."""
-
-    def total(values: Floats | None = None) -> Floats:
-        return np.bincount(cells.pattern + 1, values).astype(float)[cells.pattern + 1]
-
-    speed, count = speeds(cells.mean).clip(REST_M_S), total()
+    little of its watched length, and must sail across the gaps between them. No gap is longer
+    than the time between two reports."""
+    cells, sail_s = fleet_map.cells, np.zeros(len(fleet_map.cells.usual))
+    speed = speeds(cells.mean).clip(REST_M_S)
     along = np.einsum("nij,ni->jn", cells.root[:, :2, :2], cells.mean[:, 2:])
-    spread = sum(total((own - total(own) / count) ** 2) for own in cells.mean.T[:2]) / count
-    route_m, covered_m = np.sqrt(12 * spread), total(math.sqrt(12) * length(along) / speed)
-    has_gaps = (cells.pattern >= 0) & (covered_m < _LEAST_COVERED * route_m)
-    return np.asarray(has_gaps * (_GAPS * route_m / count / speed).clip(max=_LONGEST_SAIL_S))
+    length_m = math.sqrt(12) * length(along) / speed
+    for pattern in range(len(fleet_map.ids)):
+        if len(own := cells.mean[at := cells.pattern == pattern]) < 2:
+            continue
+        route_m, covered_m = math.sqrt(12 * own[:, :2].var(axis=0).sum()), length_m[at].sum()
+        if covered_m < _LEAST_COVERED * route_m:  # Only then is it worth probing.
+            path = shapely.LineString(own[(own[:, :2] @ own[:, 2:].mean(axis=0)).argsort(), :2])
+            probes = shapely.line_interpolate_point(path, evenly(_PROBES // 4), normalized=True)
+            watched_s = fleet_map.during("all").watched(*shapely.get_coordinates(probes).T)[0]
+            route_m = min(route_m, path.length) * float(np.mean(watched_s > 0))
+        if covered_m < _LEAST_COVERED * route_m:
+            sail_s[at] = _GAPS * route_m / len(own) / speed[at]
+    return np.minimum(sail_s, fleet_map.row_s).clip(max=_LONGEST_SAIL_S)
 
 
 def _inland(fleet_map: FleetMap, start: Floats, end: Floats) -> Floats:

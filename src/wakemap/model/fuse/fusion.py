@@ -269,6 +269,13 @@ class FleetMap:
         return np.exp(logs)
 
     @cached_property
+    def row_s(self) -> Floats:
+        """The vessel time that a row stands for, on average, in each of the `cells`' pieces."""
+        joined, cells = self._joined, self._joined.present.cells
+        seconds, piece = np.bincount(cells.component, cells.seconds), self.cells.piece
+        return np.asarray(seconds[piece] / joined.census.records["count"][piece].clip(1))
+
+    @cached_property
     def readings(self) -> list[Floats]:
         """What else the `vessels` of the `cells` may be. See `Present.other_rates`."""
         present = self._joined.present
