@@ -16,7 +16,7 @@ def opened(days_ago, hours=range(24)):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("days_ago", [2, 4, 10])
+@pytest.mark.parametrize("days_ago", [4, 10])
 def test_a_route_that_has_run_for_days_is_usual_on_each_day(days_ago):
     fleet = opened(days_ago, range(5, 22))
     found = [gate(at(fleet, END + hour))["rightward"] for hour in (12, 84, 156, 146)]
@@ -27,3 +27,9 @@ def test_a_route_that_has_run_for_days_is_usual_on_each_day(days_ago):
 def test_on_its_first_day_only_the_margin_allows_for_it():
     low, high = gate(at(opened(1), END - 12))["margins"].rightward
     assert low < 2 and high > 6
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("days", [2, 3])
+def test_a_weekends_event_is_not_usual_on_wednesday(days):
+    assert gate(at(opened(days, range(5, 22)), END + 60))["rightward"] < 0.5

@@ -126,6 +126,6 @@ def test_a_forecast_keeps_a_true_course_far_from_the_middle_meridian(is_known):
 def test_unwatched_water_between_sensors_is_no_gap_between_scans(every_s):
     rows = reports(route(departures(range(-1, 6), 59), length_m=9000), every_s=every_s)
     berth, fleet = MIDDLE + 4500, Fleet()
-    for before_m, range_m in (0, 600), (4000, 160), (8000, 160):
+    for before_m, range_m in (-1100, 1600), (1400, 280), (2700, 280):
         observe(fleet, str(before_m), rows, (0, 6), 900, disc(berth - before_m, range_m))
     assert gate(fleet.map("all"), berth - 350, 200)["rightward"] == pytest.approx(59, rel=0.15)

@@ -141,8 +141,8 @@ LEAST_WORTH = 0.1
 HABIT_S = 14 * 86_400
 """What is usual takes two turns of the week to show. For a time of the week, a new route's traffic
 is the mean of at least so long, and no shorter silence closes a route."""
-OPENED_S = 1.5 * 86_400
-"""A route that was absent for a week, and has then run for so long, is no passing event."""
+OPENED_S = 3 * 86_400
+"""A route that was absent for a week, and has then run for so long, is no long weekend's event."""
 HOUR_VESSELS = 0.5, 10.0, 40.0
 """The vessel hours at which the harbour's profile counts by half: by the hour of the day, with
 weekends apart, and by the hour of the week."""
