@@ -17,6 +17,7 @@ from wakemap.area import Area
 from wakemap.lab.accuracy.answers import from_map
 from wakemap.lab.accuracy.scoring import Exam
 from wakemap.lab.accuracy.timetables import MIDDLE, MONDAY_T
+from wakemap.lab.accuracy.trial import run_offline
 from wakemap.lab.worlds import make_world
 from wakemap.node.writing.budget import Budget
 
@@ -27,6 +28,33 @@ def test_two_sensors_of_one_craft_that_state_no_watch_count_each_vessel_once():
     found = vessels(Fleet().fold("craft", *(rows for pair in pairs for rows in pair)).map("all"))
     require(9 < found < 22)
     assert found < 11
+
+
+@known("sectors that overlap a little along a lane pass for overlapping across it")
+def test_a_lane_along_the_border_of_two_sectors_without_a_watch_counts_once():
+    rows, fleet = sensed((0, 2), an_hour=60), Fleet()
+    for side in 1, -1:
+        fleet.fold(str(side), *cut(rows[side * (rows[:, 2] - MIDDLE.imag) < 20], 120))
+    require(12 < (found := vessels(fleet.map("all"))) < 32)
+    assert found == pytest.approx(20, rel=0.1)
+
+
+@known("two rows of one time are taken for two vessels")
+def test_plots_without_ids_count_once_if_their_times_are_coarser_than_their_scans():
+    rows = sensed((0, 0.05), every_s=1)
+    rows[:, 0] -= rows[:, 0] % 2
+    found = vessels(Fleet().fold("craft", *cut(rows, 2), ids=False).map("all"))
+    require(9 < found < 22)
+    assert found < 11
+
+
+@pytest.mark.long
+@known("a cell's moments do not say where in it the vessels were")
+def test_a_patrols_density_errs_at_most_half_again_as_much_as_a_central_counters():
+    world = make_world("overlap", 117101, Area(width_m=5600, height_m=5600), 6, scan_s=10)
+    counts = run_offline(world, [4500]).scores[0].counts
+    require(counts.error < 3 * counts.central_error)
+    assert counts.error < 1.5 * counts.central_error
 
 
 @known("a sensor that fails with few vessels in sight seems to have seen them leave")
