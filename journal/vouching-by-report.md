@@ -19,7 +19,7 @@ And no craft carries such names, so it needs a new register on the radio. That i
 
 **What no rule can do.** Let a feed hear a report, and then hear nothing of the owner. In one run the owner sank before it saved the report. In another it saved it, and is out of reach.
 The feed sees the same in both, and its disk is finite, so it drops the report in the first or doubles it in the second. [The longer argument](ais-that-counts-twice.md) has had a second reader.
-That covers partitions, and an owner's last moments. It does not cover a takeover while the owner's craft is in reach, nor K7. Those stay open.
+That covers partitions that outlast the disk (a shorter one could be waited out, with a late map), and an owner's last moments. It does not cover a takeover while the owner's craft is in reach, nor K7. Those stay open.
 
 **Left to try.** Let only the runner-up of each square send what its owner missed.
 

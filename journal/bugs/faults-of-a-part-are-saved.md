@@ -16,7 +16,7 @@ An independent model that reviewed 0.7.0 listed most of these as defaults that o
 | Several hosts give positions | That of the host with the sensor is the craft's. If nothing tells, none is |
 
 **Real AIS.** Of 1,485 files, mostly New York's cut and coarsened in many ways, none lost a row or was newly refused. The real files are read exactly as before.
-Four copies with whole knots had 16 to 167 slow rows corrected.
+Four copies with whole knots had 16 to 167 slow rows corrected. But in one run of an independent model, a right live table with 30 m of noise every 10 s had 3 of its 900 rows skipped.
 
 **Left.** A live AIS sentence is not checked. A wrong target that appears in a source that was already borne out is sent for about 40 s, and so is a fault that creeps in.
 

@@ -56,9 +56,10 @@ def fed(feeding):
     return run
 
 
-def watches_over_rows(craft):
-    """How many rows lie in no watch, in one, and in more."""
+def watches_over_rows(craft, points=None):
+    """How many rows, or else `points`, lie in no watch, in one, and in more."""
     t, x, y = (np.concatenate([batch[name] for batch in craft.folded]) for name in "txy")
+    t, x, y = (t, x, y) if points is None else points
     covers = np.zeros(len(t), int)
     for watch in (batch["watch"] for batch in craft.folded):
         if squares := watch.get("squares"):
@@ -80,6 +81,13 @@ def test_a_growing_recording_counts_once_by_slow_pipes_and_as_a_file(fed, craft,
         assert (summary["saved"], summary["saved_earlier"]) == (500, 500 * (turn - 1))
     assert craft.rows() == sorted([*range(T, T + 3000, 10)] * 5)
     assert watches_over_rows(craft) == {1: 1500}
+    anywhere = np.random.default_rng(0).uniform(
+        (T - 9000, 15e3, 5e3), (T + 9000, 25e3, 3e4), (99_999, 3)
+    )
+    early_or_late = abs(anywhere[:, 0] - T - 1490) > 1510
+    assert watches_over_rows(craft, anywhere[early_or_late].T).keys() == {0}
+    covers = watches_over_rows(craft, anywhere.T)
+    assert covers.total() - covers[0] <= covers[1] * (1 + 20 / 3000)
 
 
 @pytest.mark.long
