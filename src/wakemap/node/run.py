@@ -243,7 +243,8 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     listener, url = listen(*api), f"{scheme}://{addresses.join(*api)}"
     ways = [f"at {address} (UDP)"] * bool(link) + [f"by radio on {options.radio}"] * bool(radio)
     log.info("serving %s; other craft reach it %s", url, " and ".join(ways))
-    relayed = Rationing(radio, kbit, driver.craft.has_spare_duty).admit if radio and duty else None
+    has_spare_duty = driver.craft.has_spare_duty
+    relayed = Rationing(radio, kbit, duty, has_spare_duty).admit if radio and duty else None
     gc.freeze()
     memory.keep_for_reuse()
     async with asyncio.TaskGroup() as group:

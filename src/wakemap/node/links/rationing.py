@@ -1,8 +1,9 @@
 """API callers that come through a radio with a duty cycle.
 
 The kernel would send a reply at once, and the account could only pay for it afterwards. So the
-server talks to such a caller through a relay, which passes on one segment at a time, and only while
-the account has more than the craft's own saves need. Requests wait too, for their acknowledgements.
+server talks to such a caller through a relay, which passes on one segment at a time. While the
+account has no more than the craft's own saves need, callers get only a fraction of what it earns.
+Requests wait too, for their acknowledgements.
 """
 
 import asyncio
@@ -12,20 +13,25 @@ import struct
 import termios
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 
 from wakemap.node.links.radio import Radio
 
-_SEGMENT_BYTES, _PACKET_BYTES = 1200, 1340  # The second with all headers and a preamble.
+_SEGMENT_BYTES, _HEADER_BYTES = 1200, 140  # The second with a preamble.
+_LEAST_PART = 0.25  # Of the duty, so that an operator can reach a craft that is at its limit.
+_SAVED_UP_S = 20.0  # Of that part. At the usual duty, it holds a handshake and a short call.
 _UNACKNOWLEDGED_BYTES = 3 * _SEGMENT_BYTES  # These may yet leave, whatever the account says.
 _LOOK_EVERY_S = 0.1
 _RECEIVED_BYTES = 1 << 16  # The kernel acknowledges so many unasked, and would let that grow.
 
 
 class Rationing:
-    def __init__(self, radio: Radio, kbit: float, has_spare_duty: Callable[[], bool]) -> None:
+    def __init__(
+        self, radio: Radio, kbit: float, duty: float, has_spare_duty: Callable[[], bool]
+    ) -> None:
         self._radio, self._has_spare_duty = radio, has_spare_duty
-        self._packet_s = _PACKET_BYTES * 8e-3 / kbit
-        self._turn = asyncio.Lock()
+        self._byte_s, self._least_share = 8e-3 / kbit, _LEAST_PART * duty
+        self._turn, self._due_at = asyncio.Lock(), -inf
         self._relays: set[asyncio.Task[None]] = set()
 
     def admit(self, caller: socket.socket) -> socket.socket:
@@ -56,7 +62,7 @@ class Rationing:
         loop = asyncio.get_running_loop()
         with suppress(OSError):
             while data := await loop.sock_recv(caller, _SEGMENT_BYTES):
-                await self._await_turn()
+                await self._await_turn(0)
                 await loop.sock_sendall(server, data)
         server.shutdown(socket.SHUT_WR)
 
@@ -65,16 +71,19 @@ class Rationing:
         while data := await loop.sock_recv(server, _SEGMENT_BYTES):
             while _unacknowledged(caller) > _UNACKNOWLEDGED_BYTES:
                 await asyncio.sleep(_LOOK_EVERY_S)
-            await self._await_turn()
+            await self._await_turn(len(data))
             await loop.sock_sendall(caller, data)
 
-    async def _await_turn(self) -> None:
-        """The packet of the turn before first has time to leave, and to be counted."""
+    async def _await_turn(self, size: int) -> None:
+        """No faster than the radio sends, so that earlier packets have been counted."""
+        span_s, clock = (size + _HEADER_BYTES) * self._byte_s, asyncio.get_running_loop().time
         async with self._turn:
-            await asyncio.sleep(self._packet_s)
+            self._due_at = max(self._due_at, clock() - _SAVED_UP_S) + span_s / self._least_share
+            await asyncio.sleep(span_s)
             self._radio.charge_others()
-            while not self._has_spare_duty():
+            while not self._has_spare_duty() and clock() < self._due_at:
                 await asyncio.sleep(_LOOK_EVERY_S)
+            self._due_at = min(self._due_at, clock())
 
 
 def _unacknowledged(caller: socket.socket) -> int:
