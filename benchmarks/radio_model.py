@@ -206,6 +206,7 @@ class Air:
 @click.option("--delta", default=12, help="Mean bytes of a batch's difference.")
 @click.option("--whole", default=1200, help="Bytes of a whole summary.")
 @click.option("--fault", type=click.Choice(["none", "kill", "split", "range"]), default="none")
+@click.option("--stop", is_flag=True, help="The inputs stop as the split heals.")
 @click.option("--seconds", default=15)
 @click.option("--warm-up", default=8)
 @click.option("--seed", default=1)
@@ -227,12 +228,15 @@ def main(**options):
         air.linked = lambda a, b: a % 2 == b % 2
         reports.append(air.phase("apart", 70))
         air.linked, healed = lambda a, b: True, air.clock.now
+        air.sensing = not options["stop"]
         crafts = [node.craft for node in air.nodes.values()]
         goal = {stream: n for *_, stream, n in air.saved}
         while air.clock.now < healed + 90 and any(craft.lacks(goal) for craft in crafts):
             air.clock.run(0.5)
+            if options["stop"]:
+                goal = {stream: n for *_, stream, n in air.saved}
         print(f"healed in {air.clock.now - healed:.1f} s")
-        reports.append(air.phase("healed", span_s))
+        reports += [air.phase("healed", span_s)] if air.sensing else []
     air.sensing = False
     air.clock.run(10)
     for report in reports:

@@ -263,5 +263,6 @@ These were built and are not in the code. Search the entries for a patch's name 
 - [frames-on-direct-links.patch](patches/frames-on-direct-links.patch)
 - [ids-that-steady-the-join.patch](patches/ids-that-steady-the-join.patch)
 - [join-fitted-to-lanes.patch](patches/join-fitted-to-lanes.patch)
+- [longer-logs.patch](patches/longer-logs.patch)
 - [successors.patch](patches/successors.patch)
 - [weighing-whole-tracks.patch](patches/weighing-whole-tracks.patch)

@@ -81,3 +81,31 @@ Among 50, wider windows, longer replies, longer trails and more patience with mi
 
 So fewer bytes must cross, and that means *leaps*. For a standing craft, ten minutes are 90 bytes as a leap and 2,400 as a whole. A reply could leap to the stream's newest landmark, from which the log always has the steps;
 that would also end the cascades of wholes. It is not built. Every direct craft would have to keep landmarks. And this model cannot show the gain: its bodies are counters, and its fleet parts after 27 batches, before its first landmark.
+
+### A second attempt
+
+The case of 120 had never run as a test, and had come to take 68 s. [A few craft were jammed](bugs/narrow-link-jams-itself.md) before the heal began.
+For the rest, we forked one warmed fleet of 50 at the heal, and tried rules. One craft's last stream moves the total by 4 s either way, so the table also has the mean of the streams that a craft lacks after 22 s.
+
+| Each on top of the last, but for the last three | Seconds, to the next 2 | Lacked |
+|---|---|---|
+| Before | 36 | 2.5 |
+| Timeouts allow for the queue that long messages make, before a reply has shown it | 32 | 1.8 |
+| A craft takes on only 1.6 s of wholes, and its other askers go elsewhere | 28 | 1.7 |
+| More patience with missing steps, and trails of 3% for 10 | 30 | 0.8 |
+| Two fragments of each reply on their way | 28 | 0.9 |
+| Dropped: the sender paces its fragments | 36 | 3.6 |
+| Dropped: replies half as long again | 32 | 1.7 |
+| Dropped: [logs of 192 steps, which can undo a settling](patches/longer-logs.patch) | 40 | 6.1 |
+
+We had expected most of the last, but this model's 85 steps are as long as its whole.
+
+| `benchmarks/radio_model.py --fault split`, one run each | Before | After |
+|---|---|---|
+| 50 craft on 40 kbit/s | 35 s | 28.5 s, and 26 on a fresh seed |
+| 120 on 60 | 68.5 s | **40 s** |
+| The same with `--stop`, which is what is promised | Not run | **33 s** |
+| Their freshness while apart, median; p99 | 14; 41 s | 8; 26 s |
+| The same just after their start | 11; 20 s | 14; 30 s |
+
+The links do not forbid 30 s. Each of the 120 needs 60 wholes of 1,224 bytes, which take 10 s of its link, or 17 s of what saves and steps leave.

@@ -35,3 +35,30 @@ We had expected politeness to help, since 44% of the long frames are lost. It on
 |---|---|---|
 | `part`, seed 12 | 50 | 34 |
 | `back`, seed 11 | 33, and 42 with a late settling | 29 |
+
+## A fresh seed
+
+These have new recordings and seed 13, as `tests/chaos/test_limits.py` does. The model's craft no longer land or take off once the inputs have stopped.
+
+| Case | Seconds |
+|---|---|
+| `cut --duty 0.028` | 24 |
+| `heal` | **34** |
+| `heal --duty 0.028` | **38** |
+| `back` | **37** |
+
+Craft that stand took 23 s after a power cut before these changes, and 26 on a draft of them (seed 11).
+
+## The least that must cross
+
+**The channel alone does not forbid 30 s.** In `heal`, 300 leaps of 265 bytes must cross, which is 80 kB. One sender delivers 33 kB/s, less a tenth that is lost.
+Along a single chain of craft, a relay can hear a frame neither while it sends nor while the next one does, so each byte takes three turns: 8 s. With 8 s for the last to cross the fleet, a perfect schedule needs about 16 s.
+
+Our craft have no common clock, and so no schedule. Their busiest channel carries 530 kB of leaps, nearly seven copies, of which a reader gets 55%.
+That takes 25 s, and it grows with the bodies. The leaps of `fields12` are nearly twice as long, and those of craft that change sector longer still. Neither was run.
+
+| Idea | Why it was not built |
+|---|---|
+| Publish no detail while much of the fleet is silent | One review is already most of a leap, so the map would have to stand still for the whole partition |
+| Neighbours keep silent after an ask, as after "clear to send" | Real craft read their radios every 0.13 s, and a frame takes 0.036 |
+| Send the sum of two leaps that go opposite ways | It would turn six sendings at the border into four. It is the best lead |

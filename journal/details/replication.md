@@ -69,7 +69,7 @@ next craft that answer in five pseudo-random rings. A keeper is down after seven
 | Busy bridges, gateways | Every 3 s it pulls from each craft that it keeps for, and from each that it hears by radio and also reaches directly |
 | Turns | The link that has waited longest goes next. Links with round trips of over 0.25 s may all cross one thin line, so only one of them at a time may bring the same whole summaries |
 | Long replies | A link carries a window of its measured rate times 1.5 round trips, up to 38 kB. Its transfers share that window: one reply at a time, and one long message of a stream for a keeper. In a backlog, wholes go before the last 32 batches' steps |
-| Narrow radios | Below 250 kbit/s, while a quarter of that is in use, links are sought and checked a quarter as often, and a keeper is down after 2.8 s |
+| Narrow radios | Below 250 kbit/s, while a quarter of that is in use, links are sought and checked a quarter as often, and a keeper is down after 2.8 s or more. Such a craft takes on 1.6 s of wholes at a time, and sends no pull while three long replies fill its radio ([why](../bridges-and-thin-lines.md#open-full-links)) |
 | Slow links | Each has its own timeout, and holds up no fast one. Round trips of 2 s, jitter of 0.5 s and 128 kbit/s are tested. |
 | Bridges | A link is a bridge if no other has the same news, or if most craft are out of reach. It is pulled out of turn, every 0.45 to 2 s, with up to four pulls awaited, and with a window that fills at least 128 kbit/s, unless it has shown itself slower than 64. If it is long, about a third more spare fragments follow a long reply, so that a loss costs no round trip ([why](../spare-fragments.md)) |
 
@@ -80,11 +80,11 @@ the 8 s above stretch with it. [The journal](../frames-that-stand-alone.md) has 
 
 | Matter | How | File |
 |---|---|---|
-| The air | All craft on a channel share 30% of its time equally, for frames of every kind. For a backlog, one may take up to 55% while each channel that it loads is under 80% full, or 60% where others send backlogs too. `--duty` is never exceeded | `airtime` |
+| The air | All craft on a channel share 30% of its time equally, for frames of every kind. For a backlog, one may take up to 55% while each channel that it loads is under 80% full, or 60% where others send backlogs too. Once nobody near is saving, only its own channel counts. `--duty` is never exceeded | `airtime` |
 | Duty cycle | A craft earns eight tenths of its share while it runs, and may save up a tenth of an hour's share, which is 10 s at 2.8%, for neighbours that catch up. The last tenth covers savings that an image brings back unnoticed. The account is on its disk. A new craft starts with it full, and one with a lost or copied disk with nothing. Time off earns nothing, and a boot forfeits about half a second. A disk that proves old only later, as an image does, pays back all that it showed | `duty` |
 | Bursts | Most radios spread a duty evenly, by holding packets back. So a craft runs only about 3 kB ahead of the even pace, and further only as neighbours echo its frames promptly. Once one radio has let a long burst through, all craft that have seen no queue use theirs so. One that is held back says so, and its pupils turn to others ([why](../a-duty-spent-evenly.md)) | `bursts` |
 | A tight duty | Below 2.8%, detail, repeats and the timers of keys and hand-overs slow in proportion | `duty` |
-| Other packets | Keys, rosters and hand-overs await their turn, with one place for each addressee, and alternate with frames. Under `--duty`, the direct link sends nothing whose route is the radio, API callers behind it are served only from savings, and whatever else the interface has sent is charged to the account | `node/links/` |
+| Other packets | Keys, rosters and hand-overs await their turn, with one place for each addressee, and alternate with frames. Under `--duty`, the direct link sends nothing whose route is the radio, API callers behind it get its savings, or else a quarter of the duty, and whatever else the interface has sent is charged to the account | `node/links/` |
 | Names | A step is named by its craft and five or six bits of its version. Up to 64 such names share a checksum of their full names, and count only if it fits. A reader for whom it does not asks their sender | `records` |
 | Relaying | A craft passes a step on while enough neighbours may still lack it. A neighbour counts for more if it hears few craft, so a step crosses a lone bridge up to three times. A craft whose next step of a stream is overdue says so, and is answered | `relay` |
 | Listing | Each craft lists its versions in turn, 64 craft at a time, which shows whatever has been missed. That goes seven times as fast once batches have stopped, and for 40 beats after a roll call. A craft that boots or meets strangers has one neighbour list all at once. After a boot it answers reads once it holds all that was listed in reply to its own nonce | `listings`, `versions` |

@@ -9,8 +9,13 @@ import pytest
 
 from wakemap.lab.chaos import runs, text
 from wakemap.lab.chaos.trial import Plan
+from wakemap.lab.dst.tangles import Late
 
 BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
+PATROLS = (
+    "--kbit 300 --loss 0.1 --motion patrol --world mixed --age 3 --boot 10 --warm-up 25"
+    " --kbit-from 25 --up-s 1500 --stay 4 --seed 13"
+)
 pytestmark = pytest.mark.long
 
 
@@ -32,17 +37,36 @@ def test_radios_whose_frames_collide_catch_up_in_30_s(scenario, tmp_path):
     assert took and int(took[1]) <= 30, said
 
 
-idles = pytest.mark.xfail(reason="each link idles between fetches", raises=AssertionError)
-is_slow = pytest.mark.xfail(reason="the same; --runxfail runs it, for six minutes", run=False)
+def within_30_s(pattern, said, at_worst_s):
+    took = re.search(pattern, said)
+    assert took and float(took[1]) <= at_worst_s, said
+    if float(took[1]) > 30:
+        raise Late(said)
+
+
+def may_be_late(reason):
+    """Any change of timing moves these by a few seconds."""
+    return pytest.mark.xfail(reason=reason, raises=Late, strict=False)
 
 
 @pytest.mark.parametrize(
-    ("craft", "kbit"),
-    [pytest.param("50", "40", marks=idles), pytest.param("120", "60", marks=is_slow)],
+    "scenario",
+    [
+        "cut --duty 0.028",
+        pytest.param("heal", marks=may_be_late("the border carries each leap seven times")),
+        pytest.param("back", marks=may_be_late("each dock needs every leap and settling")),
+    ],
 )
-def test_direct_links_that_are_nearly_full_heal_in_30_s(craft, kbit):
+def test_300_patrols_on_300_kbit_agree_in_30_s(scenario, tmp_path):
+    said = run("air_model.py", *scenario.split(), *PATROLS.split(), "--cache", tmp_path)
+    within_30_s(r"identical after (\d+) s", said, at_worst_s=55)
+
+
+@may_be_late("the last few craft wait for neighbours that are full")
+@pytest.mark.parametrize(("craft", "kbit", "at_worst_s"), [("50", "40", 45), ("120", "60", 55)])
+def test_direct_links_that_are_nearly_full_heal_in_30_s(craft, kbit, at_worst_s):
     said = run("radio_model.py", "--craft", craft, "--kbit", kbit, "--fault", "split")
-    assert float(re.search(r"healed in ([\d.]+) s", said)[1]) <= 30, said
+    within_30_s(r"healed in ([\d.]+) s", said, at_worst_s)
 
 
 def test_a_restore_on_radios_keeps_all_vessel_time(tmp_path):

@@ -161,13 +161,25 @@ class Parcels:
         return self._io.now - min(2 * self._paths.times(address).timeout_s, _LONGEST_PAUSE_S)
 
     def _under_way(self) -> list[tuple[str, int]]:
-        parcels = self.incoming.items()
-        return [key for key, parcel in parcels if parcel.fruitless_fetches <= _PATIENT_FETCHES]
+        """Nearby, a narrow radio that fails to answer is full, and another link may not be."""
+        is_full = self._paths.is_near_and_narrow
+        return [
+            key
+            for key, parcel in self.incoming.items()
+            if parcel.fruitless_fetches <= (0 if is_full(key[0]) else _PATIENT_FETCHES)
+        ]
 
     @property
     def paced(self) -> bool:
         """Whether a transfer to here goes at the pace of a radio, which has then no room."""
         return any(self._paths.window(key[0]) <= USUAL_WINDOW for key in self._under_way())
+
+    @property
+    def are_jammed(self) -> bool:
+        """Whether long replies fill a narrow radio. They then seem stalled, and more would only
+        repeat them, and stall in their turn."""
+        replies = sum(serial & _NEWS for _, serial in self.incoming)
+        return replies >= wire.LANES and self._paths.are_full(self._io.now)
 
     def news_is_coming(self, address: str | None) -> bool:
         return any(its == address and serial & _NEWS for its, serial in self._under_way())
@@ -282,7 +294,9 @@ class Parcels:
         """Once half of the window is free. Where that is wide, bytes cost less than another round
         trip, so the last few that were lost are fetched several times over."""
         now, window = self._io.now, self._paths.window(key[0])
-        if self._paths.are_narrow and key[0] not in self._paths.bridges:  # They share one radio.
+        if self._paths.is_near_and_narrow(key[0]) and len(self.incoming) <= wire.LANES:
+            window = LEAST_WINDOW
+        elif self._paths.are_narrow and key[0] not in self._paths.bridges:  # They share one line.
             window = max(max(window, LEAST_WINDOW) // len(self.incoming), 1)
         else:
             sharing = {key, *(other for other in self._under_way() if other[0] == key[0])}

@@ -22,6 +22,7 @@ from wakemap.replication.recent import remember
 from wakemap.replication.wire import USUAL_WINDOW
 
 DISTANT_S = 0.25  # Of a round trip.
+NARROW_RTT_S = 0.005  # A ping and its reply take longer on any narrow radio.
 _GAIN = 1.5  # Fetches wait for half of the window, and some are lost.
 LEAST_WINDOW = 2  # One fragment alone shows no gap.
 _LEAST_GAP_S = 0.01  # 1 Mbit/s. A busy craft reads many at once, which shows no faster link.
@@ -30,8 +31,9 @@ _NARROW_GAP_S = 0.04  # 250 kbit/s.
 _JITTERY_S = 0.8  # A long round trip of a short link with half a second of jitter.
 _INTERVALS = 16
 _SURE_INTERVALS = 3  # One or two may have waited for a fragment that was lost.
-_CROWDED_SHARE = 0.25  # Of a radio's rate.
+_CROWDED_SHARE, _FULL_SHARE = 0.25, 0.6  # Of a radio's rate.
 _LOAD_OVER_S = 5.0
+_REPLIES_SHARE, _BOOKED_S = 0.7, 1.6  # Saves and pulls take the rest. A queue holds about a second.
 _HEADER_BYTES = 47  # IP and UDP, and the cipher's.
 _MOST_WAYS = 1024  # Only a bound on memory.
 
@@ -47,6 +49,10 @@ class _Gap:
     def __init__(self) -> None:
         self.intervals_s = deque[float](maxlen=_INTERVALS)
         self.s = 0.0
+
+    @property
+    def is_thin(self) -> bool:
+        return len(self.intervals_s) == _INTERVALS and min(self.intervals_s) > 2 * _PRESUMED_GAP_S
 
     def add(self, interval_s: float, sent_together: bool) -> None:
         if sent_together or interval_s < self.s:
@@ -64,18 +70,41 @@ class Paths:
         self._came_at = 0.0
         self._loads = {True: (0.0, -inf), False: (0.0, -inf)}
         """Outward and inward: the bytes a second, as of when."""
+        self.booked_until = -inf
+        """By then a narrow radio has sent the wholes that it was given."""
 
     @property
     def are_narrow(self) -> bool:
         """All together."""
         return self._own.s > _NARROW_GAP_S and len(self._own.intervals_s) >= _SURE_INTERVALS
 
+    def is_near_and_narrow(self, address: str) -> bool:
+        """Whether the radios at the two ends are all that limits that way."""
+        is_narrow = self.are_narrow and address not in self.bridges
+        return is_narrow and NARROW_RTT_S < self.times(address).least_s <= DISTANT_S
+
     def are_crowded(self, now: float) -> bool:
         """Narrow, and well used."""
-        if not self.are_narrow:
-            return False
-        bytes_s = max(self._load(now, outward) for outward in self._loads)
-        return bytes_s * self._own.s > _CROWDED_SHARE * (wire.FRAGMENT_BYTES + _HEADER_BYTES)
+        return self.are_narrow and any(self._use(now, way) > _CROWDED_SHARE for way in self._loads)
+
+    def are_full(self, now: float) -> bool:
+        """Inwards."""
+        return self.are_narrow and self._use(now, outward=False) > _FULL_SHARE
+
+    def _use(self, now: float, outward: bool) -> float:
+        return self._load(now, outward) * self._own.s / (wire.FRAGMENT_BYTES + _HEADER_BYTES)
+
+    def book(self, size: int, now: float) -> None:
+        span_s = size / wire.FRAGMENT_BYTES * self._own.s / _REPLIES_SHARE
+        self.booked_until = max(self.booked_until, now) + span_s
+
+    def is_booked_up(self, now: float) -> bool:
+        return self.booked_until > now + _BOOKED_S
+
+    @property
+    def own_queue_s(self) -> float:
+        """Behind a fragment of each lane."""
+        return wire.LANES * self._own.s
 
     def _load(self, now: float, outward: bool) -> float:
         bytes_s, at = self._loads[outward]
@@ -100,8 +129,7 @@ class Paths:
 
     def has_room(self, address: str) -> bool:
         """Whether it is a bridge, and may have half of the presumed rate."""
-        intervals_s = gap.intervals_s if (gap := self._gaps.get(address)) else ()
-        is_thin = len(intervals_s) == _INTERVALS and min(intervals_s) > 2 * _PRESUMED_GAP_S
+        is_thin = self._own.is_thin or self._gaps.get(address, self._own).is_thin
         return address in self.bridges and not is_thin
 
     def queue_s(self, address: str) -> float:
@@ -118,8 +146,15 @@ class Paths:
             least = max(USUAL_WINDOW, int(presumed))
         return min(max(round(span_s / self.gap_s(address)), least), wire.WIDEST_WINDOW)
 
-    def first_window(self, address: str) -> int:
-        """For a reply. Many craft may begin on one thin line at once, so a new way gets little."""
+    def first_window(self, address: str, coming: int) -> int:
+        """For a reply. Many craft may begin on one thin line at once, so a new way gets little.
+
+        On a thin radio it shares its window with the parcels that are `coming`.
+        """
+        least_s = self.times(address).least_s
+        if self.are_narrow and address not in self.bridges and least_s > NARROW_RTT_S:
+            return 1
+        if self._own.is_thin and coming:
+            return max(self.window(address) // (1 + coming), 1)
         is_new = address not in self._gaps and address not in self.bridges
-        is_distant = self.times(address).least_s > DISTANT_S
-        return LEAST_WINDOW if is_new and is_distant else self.window(address)
+        return LEAST_WINDOW if is_new and least_s > DISTANT_S else self.window(address)

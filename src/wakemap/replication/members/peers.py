@@ -14,7 +14,7 @@ from statistics import median_low
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.parcels import Parcels
-from wakemap.replication.members.paths import DISTANT_S, Paths, Times
+from wakemap.replication.members.paths import DISTANT_S, NARROW_RTT_S, Paths, Times
 from wakemap.replication.recent import remember
 
 _UP_FOR_S = 6.0  # Two checks.
@@ -22,7 +22,6 @@ _CHECK_EVERY_S = 3.0  # Only for a craft that is watched, and has answered nothi
 _DOWN_AFTER_S = 0.7  # Short, so that a keeper is replaced within a save's 2 s.
 _DOWN_AFTER_MISSES = 6  # With a tenth lost each way, seven in a row are 1 in 100,000.
 _NARROW_PATIENCE = 4.0
-_NARROW_RTT_S = 0.005  # A ping and its reply take longer on any narrow radio.
 _CAUTIOUS_RTT_S = 0.05
 _LEAST_LASTS_S = 15.0  # Routes change. A queue seldom stands for so long.
 _ALARM_AT_MISSES = 3  # Halfway to down.
@@ -79,7 +78,8 @@ class Peers:
         """The share of the time for which the busiest channel in its range is in use."""
         self.attest: Callable[[str, bytes], bytes | None] = lambda address, checksum: checksum
         """A radio puts it under the secret of this craft and that neighbour, once it has that."""
-        self._long_rtt_s = 0.0
+        self._long_rtt_s = self._queue_s = 0.0
+        """The second is what long messages add on a narrow radio, before any reply can show it."""
         self._sampled = False
         self.paths = Paths(self._times)
         self.parcels = Parcels(io, self.paths)
@@ -87,12 +87,12 @@ class Peers:
     @property
     def timeout_s(self) -> float:
         """Of a typical link."""
-        return self.least_timeout_s + self.rtt_s / 2 + self._long_rtt_s
+        return self.least_timeout_s + self.rtt_s / 2 + max(self._long_rtt_s, self._queue_s)
 
     @property
     def narrow(self) -> bool:
         """Whether this craft's own radio is, for what it carries."""
-        return self.paths.are_crowded(self._io.now) and self.rtt_s > _NARROW_RTT_S
+        return self.paths.are_crowded(self._io.now) and self.rtt_s > NARROW_RTT_S
 
     @property
     def patience(self) -> float:
@@ -122,7 +122,7 @@ class Peers:
         distant one by its very first."""
         if not (samples_s := self._samples_s(craft)):
             return self.timeout_for(craft)
-        own_s = self.least_timeout_s + 1.5 * self.patience * max(samples_s)
+        own_s = self.least_timeout_s + max(1.5 * self.patience * max(samples_s), self._queue_s)
         return (min if samples_s[1:] else max)(self.timeout_for(craft), own_s)
 
     def _samples_s(self, craft: int) -> list[float]:
@@ -345,6 +345,8 @@ class Peers:
     def tick(self) -> None:
         now = self._io.now
         self.parcels.tick()
+        is_busy = self.parcels.incoming or now < self.paths.booked_until
+        self._queue_s = self.paths.own_queue_s if is_busy and self.narrow else 0.0
         up_for_s = _UP_FOR_S * self.patience
         quiet = (c for c, peer in self.up.items() if now - peer.answered_at > up_for_s)
         for craft in [
@@ -361,7 +363,7 @@ class Peers:
             self.rtt_s = median_low([peer.rtt_s for peer in timed])
             self._long_rtt_s = min(median_low([max(peer.samples_s) for peer in timed]), 2.0)
         for craft, peer in list(self._awaited.items()):
-            apart_s = max(self._long_rtt_s, peer.rtt_s)
+            apart_s = max(self._long_rtt_s, peer.rtt_s, self._queue_s)
             if now - peer.asked_at > self.timeout_for(craft) + peer.misses * apart_s:
                 self._miss(craft, peer)
 

@@ -143,6 +143,8 @@ class Pulling(Part):
         return peers.retry_s(craft) > usual_s
 
     def _is_free(self, craft: int) -> bool:
+        if self._peers.parcels.are_jammed:
+            return False
         if not (source := self._sources[craft]).unanswered:
             return True
         timeout_s, waited_s = self._peers.retry_s(craft), self._io.now - source.sent_at
@@ -217,7 +219,9 @@ class Pulling(Part):
                 self._pull(craft, lanes)
 
     def _may_share_a_line(self, craft: int) -> bool:
-        return self._peers.is_distant(craft) and craft not in self._bridges.all
+        """On a narrow radio, queues make every link seem distant, and lanes keep them apart."""
+        is_distant = self._peers.is_distant(craft) and craft not in self._bridges.all
+        return is_distant and (self._is_far(craft) or not self._peers.narrow)
 
     def _may_bring_wholes(self, craft: int, lanes: int) -> bool:
         """Not while another such link may bring the same, or has been held back for longer."""
@@ -246,7 +250,7 @@ class Pulling(Part):
             *versions,
             lanes=lanes,
             turn=source.turn,
-            window=peers.paths.first_window(address),
+            window=peers.paths.first_window(address, len(peers.parcels.incoming)),
             wholes=self._may_bring_wholes(craft, lanes),
             is_long_bridge=peers.paths.has_room(address) and peers.retry_s(craft) > _LONG_TIMEOUT_S,
         )

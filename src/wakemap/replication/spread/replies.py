@@ -1,4 +1,8 @@
-"""Answers other craft's pulls."""
+"""Answers other craft's pulls.
+
+A narrow radio takes on no more wholes than its queue holds. Its other askers turn to their next
+link, where they would otherwise lose fragments and wait for seconds.
+"""
 
 from array import array
 from collections.abc import Container
@@ -83,7 +87,12 @@ class Replies(Part):
         given = since(asker.given.get(base.tag, {}), now - _GIVEN_FOR_S)
         if vector.keys is not base.keys:  # What it has dropped is contained in another.
             given |= dict.fromkeys({*base.keys} - {*vector.keys}, now)
+        paths, is_bridge = self._peers.paths, address in self._peers.paths.bridges
+        if paths.is_booked_up(now) and not is_bridge:
+            pull = replace(pull, wholes=False)
         news = self._news(asker, vector, pull, caught_up, given)
+        if news.wholes and self._peers.narrow and not is_bridge:
+            paths.book(len(wire.encode(news)), now)
         sent = given | {whole.key: now for whole in news.wholes}
         if repeated:  # It may take either reply.
             sent = {key: at for key, at in asker.given.get(vector.tag, {}).items() if key in sent}
@@ -114,7 +123,7 @@ class Replies(Part):
             extent = wire.Extent.ALL_OF_A_NEWCOMER
         lacking = (e for e in asker.lacking if lanes >> e.key % wire.LANES & 1)
         far: list[_Lack] = [(-1, entry) for entry in lacking if entry.key not in given]
-        apart_s = asker.apart_s / self._peers.patience
+        patience = self._peers.patience
         short: list[runs.Run] = []
         logged: list[_Lack] = []
         unlogged: list[_Lack] = []
@@ -130,7 +139,7 @@ class Replies(Part):
                 far.append((rank, entry))
             elif entry.log and entry.log[0][:2] <= (epoch, mark):
                 logged.append((rank, entry))
-            elif has_others and _others_have_steps(entry, vector, slot, apart_s):
+            elif has_others and _others_have_steps(entry, vector, slot, asker.apart_s, patience):
                 extent = wire.Extent.NEARLY_ALL
             else:
                 unlogged.append((rank, entry))
@@ -187,12 +196,14 @@ class Replies(Part):
         )
 
 
-def _others_have_steps(entry: Entry, vector: Vector, slot: int, apart_s: float) -> bool:
+def _others_have_steps(
+    entry: Entry, vector: Vector, slot: int, apart_s: float, patience: float
+) -> bool:
     """An asker that is close behind and still advancing gets the steps from another neighbour.
 
     Sent whole, the summary would leave it without steps to pass on, and so on through the fleet.
     In another epoch it may be advancing along a fork, from which no steps lead here.
     """
-    quiet = vector.quiet[slot]
+    quiet = vector.quiet[slot] / patience
     stuck = quiet >= _STUCK_AFTER_PULLS or quiet * apart_s >= _STUCK_AFTER_S
     return entry.is_stream and entry.epoch == vector.epochs[slot] and not stuck

@@ -8,7 +8,7 @@ from wakemap.replication.state.registers import Summary, Whole, batches
 from wakemap.replication.state.replica import Entry
 from wakemap.replication.wire import Trail
 
-_SHARE = 0.1  # Of the whole's bytes.
+_SHARE = 0.03  # Of the whole's bytes.
 
 
 def of(entry: Entry) -> Trail:
