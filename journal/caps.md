@@ -13,13 +13,13 @@ Times are calculated for a batch a second and 18 boots a day. `lab/dst/caps.py` 
 | 1,024 pieces | A week | The oldest go, but none that is [awaited](what-a-disk-awaits.md), or of a craft that has two heads, calls the roll, or is retired and not accounted for |
 | 4,096 awaited pieces of boots | A month with a craft gone and not retired, or a hand-over open | All older pieces are awaited no longer |
 | 1,024 single guests, shared among feeds | 17 minutes on an old feed | The same. Their blocks stay |
-| 4,096 pieces of a craft's guests that must stay | An hour on an old feed, while some craft is away | `refused`, with the advice to open a new feed; but not a boot's first 256 guests, or a repeat that skips |
+| 4,096 pieces of a craft's guests that must stay | An hour on an old feed, while some craft is away | `refused`, with the advice to open a new feed; but not a feed's first 32 in each boot, or a repeat that skips |
 | 32,768 and 36,864 pieces of a craft that must stay | Eight hours of repeats; three years of a roll call | All guests are `refused`, and then all batches. The reply names the craft that are awaited |
 | A mend opens shared pages up to 256 links | Never alone: older pieces are gone by then | It waits |
 | 512 unfinished streams beside a fork | A month of a fork that cannot be mended | Rounds are finished beside it |
 | 32,768 rounds that a lost disk skips; 1,024 for a copy | Neighbours that were laid up for five years; two months, with a copy as old | [`finished` is early](bugs/lost-disk-saves-in-a-finished-round.md). Counts stay exact |
 | Four million rounds | Over 1,000 lost or moved disks, and a million boots | The craft must be replaced |
-| A message of 2.4 MB | A mend of two weeks on an old feed, all of it hidden from the other history | Its pages go ahead, in shares of up to 256 kB |
+| A message of 2.4 MB | A mend of two weeks on an old feed, all of it hidden from the other history | Its pages go ahead, in shares of up to 1 MB |
 | 131,071 heads and cards | None: a fleet has at most 10,000 craft | Further ones are dropped |
 
 One of these can still keep rows off the map: the awaited pieces of boots, after a rollback that leaves no trace, if the other history then stays hidden for over a month.

@@ -24,7 +24,7 @@ Behind that, the newest 1,024 pieces stay as before, and so do all of a craft wi
 
 | A craft's pieces that must stay | Then it refuses |
 |---|---|
-| 4,096 of guests | Further calls on old feeds, but for a boot's first 256 and those with `skip`. The manual has always told sensors to take a new feed after `pending` |
+| 4,096 of guests | Further calls on old feeds, but for the first 32 of each, of which one gets `pending`, and those with `skip`. The manual has always told sensors to take a new feed after `pending` |
 | 32,768 | Every call on an old feed |
 | 36,864 | Every batch. That takes a roll call, or a fork, that has stayed open for three years |
 
@@ -53,6 +53,7 @@ The same holds for good if many bad disks have taken a page. The storms no longe
 
 ## Wrong guesses
 
-- We first sent a mend's pages ahead in equal shares. With those drawn as small as one page, storm 80714 held a fresh batch up for 35 round trips. We let the shares grow fourfold up to 256 kB, and drew that limit as 1 kB.
+- We first sent a mend's pages ahead in equal shares. With those drawn as small as one page, storm 80714 held a fresh batch up for 35 round trips. We let the shares grow fourfold up to 1 MB, and drew that limit as 1 kB.
   Storm 201626 failed all the same. So the writer now goes on beside such a mend, as beside a rival's. The next mend has the same pages, which its keepers then hold.
 - On radios we first allowed 2 kB of guests in a save. That [did not end the jam](bugs/repeats-jam-radios.md).
+- We first spared a boot's first 256 guests from the refusal. An independent tester showed that one stubborn sensor then used those up, and another was refused before it had ever got `pending`.

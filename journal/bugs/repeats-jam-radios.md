@@ -7,7 +7,7 @@ Each repeat has a piece of its own, one letter carried all of them, and the writ
 |---|---|---|
 | All that wait | 77 | Three of eight not in 120 s |
 | Up to 2 kB | 81 | Four of eight not in 120 s |
-| **One, doubling up to eight while saves follow each other briskly** | 154 | 19 to 39 s |
+| **One, doubling up to eight while saves follow each other briskly** | 154; 138 | 19 to 39 s; 10 to 63 s |
 
-Each is one run on busy cores. The same batches on a new feed take 15 to 27 s. The repeats themselves are still slow, since the relay must send every piece once more within its share of the air.
+Each figure is one run on busy cores. The last missed its tester's limit of 60 s. The same batches on a new feed take 15 to 27 s. The repeats themselves are still slow, since the relay must send every piece once more within its share of the air.
 Tiny pieces always go eight at a time: storm 201764 showed that a slow relay otherwise drains them too slowly. On a free channel 32 repeats now take seven saves, for one. `test_on_radios_a_save_carries_the_pieces_of_only_a_few_guests` shows the limit.

@@ -100,17 +100,27 @@ def test_nor_do_many_boots_while_a_bad_disk_s_keepers_are_off(fault, most_awaite
 
 @pytest.mark.parametrize("fault", ["lost", "image"])
 def test_an_old_feed_is_refused_while_its_pieces_could_fill_the_disk(fault, monkeypatch):
-    monkeypatch.setattr(guests, "_IN_DOUBT", 2)
     monkeypatch.setattr(guests, "_MOST_GUESTS", 5)
     s = after_a_hidden_history(fault, last=3)
     s.wait(5)
-    save(s, range(2, 7))
-    assert s.send(s.feed, 7).outcome == calls.NO_ROOM
-    assert s.put(s.feed, 6) == "saved"
-    s.send(s.feed, 7, skips=True)
+    save(s, range(2, 34))
+    assert s.send(s.feed, 34).outcome == calls.NO_ROOM
+    assert s.put(s.feed, 33) == "saved"
+    s.send(s.feed, 34, skips=True)
     s.fresh()
-    s.end(batches=8)
-    assert s.decide(s.feed, 8, within_s=70) == "saved"
+    s.end(batches=35)
+    assert s.decide(s.feed, 35, within_s=70) == "saved"
+
+
+def test_but_no_sensor_is_refused_before_it_has_been_told_to_take_a_new_feed(monkeypatch):
+    monkeypatch.setattr(guests, "_MOST_GUESTS", 5)
+    s = Script(5)
+    other = s.fresh()
+    s.stop(s.others[0])
+    s.restart(s.origin)
+    save(s, range(2, 262))
+    assert s.put(other, 2) == "pending"
+    assert s.decide(other, 2) == s.decide(other, 3) == "saved"
 
 
 def test_a_roll_call_that_never_ends_stops_a_craft_s_saves_before_its_disk_is_full(monkeypatch):

@@ -18,7 +18,6 @@ _SMALL = {
     "saving.writer._MOST_PLACES": (64,),
     "saving.writer._MOST_AWAITING": (64,),
     "saving.guests._MOST_FEEDS": (2,),
-    "saving.guests._IN_DOUBT": (4,),
     "saving.guests._MOST_GUESTS": (16,),
     "saving.retention._UNWRITTEN_PIECES": (0,),
     "saving.saves._PAGES_BYTES": ((0, 1000),),

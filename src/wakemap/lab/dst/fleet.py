@@ -225,9 +225,10 @@ class Fleet:
             f"{h} differs from {ready[0][0]}" for h, its in ready if its != ready[0][1]
         ]
 
-    def unsettled(self, finely: bool = False) -> list[str]:
+    def unsettled(self, finely: bool = False, leaving_out: Collection[Craft] = ()) -> list[str]:
         """What keeps the running craft that are not retired from being whole, idle and alike."""
         running = [(host, host.craft) for host in self.serving if host.craft]
+        running = [its for its in running if its[1] not in leaving_out]
         heard = [host for host in self.hosts if host.craft and not self.roster.shuts_out(host.me)]
         faults = self.disagreements([host for host, _ in running])
         for host, craft in running:

@@ -145,14 +145,23 @@ class Storm:
         origins = held_up(crafts)
         digests = (answer(craft).digest for craft in crafts)
         rest = {tuple(its for its in digest if owner(its[0]) not in origins) for digest in digests}
-        return bool(origins) and len(rest) == 1 and undecided <= self._unlisted(group)
+        is_decided = undecided <= self._unlisted(group)
+        return bool(origins) and len(rest) == 1 and is_decided and not _accusals(group)
+
+    def _is_whole_but_for_refusals(self, finely: bool) -> bool:
+        fleet = self.fleet
+        crafts = [host.craft for host in fleet.serving if host.craft]
+        origins = held_up(crafts)
+        refusing = [craft for craft in crafts if set() < craft.replica.withheld <= origins]
+        return bool(refusing) and not fleet.unsettled(finely, leaving_out=refusing)
 
     def _settle(self, finely: bool = False) -> None:
         try:
             self.fleet.settle(finely=finely)
         except Violation as error:
-            is_beyond = self.fleet.checker.bad_disks > SURVIVED and "no progress" in str(error)
-            if is_beyond and self._wants_only_a_page(self.fleet.serving):
+            is_beyond = self.fleet.checker.bad_disks > SURVIVED
+            is_all = is_beyond and self._is_whole_but_for_refusals(finely)
+            if is_all and self._wants_only_a_page(self.fleet.serving):
                 raise WantOfPage(error) from None
             raise
 

@@ -13,13 +13,12 @@ from collections.abc import Callable, Iterator, Set
 
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
-from wakemap.replication.saving.calls import MOST_IN_FLIGHT, NO_ROOM, Outcome, Submission, full
+from wakemap.replication.saving.calls import MOST_IN_FLIGHT, NO_ROOM, Outcome, full
 from wakemap.replication.state.cold import BLOCK, LEVELS, guest_name
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.streams import owner
 
 _MOST_FEEDS = 256  # One that is forgotten has a few more single pieces.
-_IN_DOUBT = 8 * MOST_IN_FLIGHT  # A boot's first guests may be calls that the last one left so.
 _MOST_GUESTS = 4096  # An hour of a sensor, and up to 20 MB.
 _MOST_REPEATS = 1 << 15
 _MOST_STAYING = _MOST_REPEATS + 4096  # Or three years of boots.
@@ -30,11 +29,9 @@ class GuestPieces(Part):
         super().__init__(shared)
         self._first: dict[tuple[int, int], int] = {}
         """By feed, the number of its first guest in this boot."""
-        self._taken = 0
 
-    def refusal(self, batch: Submission, is_guest: bool) -> Outcome | None:
-        cold, craft = self._ledger.cold, owner(batch.call.stream)
-        is_needless = is_guest and not batch.skips and self._taken >= _IN_DOUBT
+    def refusal(self, call: Call, is_guest: bool, is_needless: bool) -> Outcome | None:
+        cold, craft = self._ledger.cold, owner(call.stream)
         if cold.staying[craft] >= (_MOST_REPEATS if is_guest else _MOST_STAYING):
             return full(self._awaited(craft))
         return NO_ROOM if is_needless and cold.staying_guests[craft] >= _MOST_GUESTS else None
@@ -49,7 +46,6 @@ class GuestPieces(Part):
         """Returns the names of the new pieces."""
         cold, codec, names = self._ledger.cold, self._codec, [guest_name(call)]
         cold.put(names[0], codec.diff(b"", piece))
-        self._taken += 1
         remember(
             self._first, call[:2], first := self._first.get(call[:2], call.number), _MOST_FEEDS
         )

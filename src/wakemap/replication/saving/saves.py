@@ -39,7 +39,7 @@ _TRIES_WITHOUT_SPARES = 5
 _SPARE_S = 30.0  # Between long messages to a keeper that keeps falling behind.
 _GOSSIP_S = 5.0  # Steps that have not come by then may be on no running craft.
 
-_PAGES_BYTES = 16_000, 256_000  # Of the first share, and of any.
+_PAGES_BYTES = 256_000, 1_000_000  # Of the first share, and of any.
 
 
 @dataclass(slots=True)

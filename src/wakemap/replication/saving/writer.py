@@ -119,9 +119,11 @@ class Writer(Part):
             batch.done(calls.PENDING if waits else batch.instead)
         elif batch.call.serial >= FIRST_OLD_SERIAL and self._is_news(batch.call):
             batch.done(self._move_on)  # Not folded: an earlier release may yet call it absent.
-        elif self._has_outstayed(batch):
+        elif self._has_outstayed(batch) and self._craft != self._members.me:
             batch.done(calls.OUTSTAYED)
-        elif refusal := self._guests.refusal(batch, batch.call.stream != self._stream):
+        elif refusal := self._guests.refusal(
+            batch.call, batch.call.stream != self._stream, self._has_outstayed(batch)
+        ):
             batch.done(refusal)
         elif self._io.disk_is_slow:
             batch.done(calls.SLOW_DISK)
@@ -149,10 +151,9 @@ class Writer(Part):
         return max(reversed(self._queue), key=distance)
 
     def _has_outstayed(self, batch: Submission) -> bool:
-        """Whether it cannot have been in flight when its sensor was told of the retirement."""
+        """Whether it cannot have been in flight when its sensor was told to leave that feed."""
         told_at = self._moved.get(batch.call[:2], batch.call.number)
-        is_fresh = batch.call.number >= told_at + calls.MOST_IN_FLIGHT and not batch.skips
-        return is_fresh and self._craft != self._members.me
+        return batch.call.number >= told_at + calls.MOST_IN_FLIGHT and not batch.skips
 
     def _await(self, batch: Submission) -> None:
         if len(self._awaiting) < _MOST_AWAITING:
