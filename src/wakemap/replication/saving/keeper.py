@@ -192,6 +192,8 @@ class Keeper(Part):
                 and replica.contains(head, held.head)
             ]  # fmt: skip
             self._passed = replica.changes, passed
+            if passed and are_many:
+                self._heard.keep(replica.changes)  # So that the next review can let them go.
         self._retention.tick()
 
     def _release(self, held: Held, beyond: Summary) -> None:
