@@ -35,6 +35,15 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [Vouching by watches](vouching-by-watches.md) | A report is left only to an owner that has saved that water. |
 | [Holding velocities to positions](holding-velocities-to-positions.md) | What the positions contradict is refused. |
 | [Dating a discard](dating-a-discard.md) | A row is judged as it is folded. |
+| [A discard that returns](a-discard-that-returns.md) | A restored craft puts its later boots back. |
+| [A boot mends its ledger](mending-a-ledger.md) | A twin and a parity beat a ledger with holes. |
+| [What a disk awaits](what-a-disk-awaits.md) | A piece stays until every craft has been heard since. |
+| [Meeting on a radio](meeting-on-a-radio.md) | A neighbour is heeded once it has answered. |
+| [What no key can do](what-no-key-can-do.md) | Some holes stay, for these reasons. |
+| [Telling repeats from shares](telling-repeats-from-shares.md) | A few sightings show which sensors see the same vessels. |
+| [Receipts of pipes](receipts-of-pipes.md) | A row is skipped only if the fleet confirms its receipt. |
+| [Vouching by report](vouching-by-report.md) | An attempt at shared AIS that doubled more than it saved. |
+| [The unsafe defaults of `feed`](unsafe-defaults-of-feed.md) | What became of each. |
 | [A duty spent evenly](a-duty-spent-evenly.md) | Keys and hand-overs await their turn. |
 | [What the fixes cost](what-the-fixes-cost.md) | Old and new, timed in turn. |
 

@@ -25,4 +25,23 @@ That commit has the new store, pages, discards, weights and duty, but not the ro
 |Largest craft, MB|133, 135, 137|139, 136, 128|
 
 So a save on direct links takes about 5% longer, and a craft holds 2 MB more. On radios the worst delay was longer in all three runs, and agreement in two. Neither is traced.
-Fleets of 300, aged fleets and `feed` have not been timed.
+`feed` has not been timed.
+
+## 300 patrols
+
+Release 0.7.0 and commit b07c8632 ran in turn on the same kind of machine, but only once each. The command was `wakemap bench --craft 300 --range-km 5 --loss 0.1 --kbit 300 --operators 0 --no-maps --age 3 --world patrol --seed 100001`.
+The partition added `--seconds 50 --warm-up 40 --partition 120 --ending heal`, and the duty `--apart 1500 --duty 2.8 --seconds 125 --warm-up 45`. All four runs counted exactly.
+That commit lacks [the last changes for agreement](the-last-seconds-of-agreement.md).
+
+||Partition, 0.7.0|Partition, b07c8632|Duty, 0.7.0|Duty, b07c8632|
+|---|---|---|---|---|
+|Agreement, s|23.9|30.8|6.4|8.3|
+|Busiest channel, kbit/s|83.5|71.4|74.5|67.4|
+|Busiest craft's share of the air while measured, %|8.25|4.69|7.26|3.66|
+|Delay, 99th percentile s|10.4|11.2|11.3|10.6|
+|Save, median s|2.52|2.54|2.50|2.52|
+|Batches refused in the cold start|47|37|112|223|
+|10,000 points, median s|6.5|7.8|3.9|4.4|
+|Memory of all craft, GB|11.2|11.9|11.9|12.5|
+
+The duty is a share of an hour, so 80 s may exceed it. The new code agreed later in both runs, and missed the 30 s after the partition.

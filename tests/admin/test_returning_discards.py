@@ -201,3 +201,17 @@ def test_a_feed_is_not_told_that_the_hours_which_stay_were_discarded(make_fleet,
     watches = [(token, t - 300, t - 1, 0), (token, t - 9000, t - 8000, 0)]
     asked = {"t": [], "x": [], "y": [], "sources": [source], "generations": [[]]}
     assert craft.write("POST", "/v1/covered", asked | {"watches": watches})[1]["discarded"] == [1]
+
+
+@pytest.mark.long
+@known("a copied disk forgets which boots came after its restore")
+def test_new_rows_outlast_a_forgotten_late_discard_on_a_disk_that_was_copied(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    craft = Caller(fleet.running, 0)
+    copy_while_off(fleet, fleet.folder, tmp_path / "old")
+    discard_through_another(fleet)
+    copy_while_off(fleet, tmp_path / "old", fleet.folder)
+    save_lane(craft, 9000.0)
+    copy_while_off(fleet, fleet.folder, tmp_path / "moved")
+    copy_while_off(fleet, tmp_path / "moved", fleet.folder)
+    assert other_once_it_returns(fleet, craft) < 100
