@@ -2,7 +2,39 @@
 
 Testers found some sixty ways in which 0.7.0 miscounted traffic with no fault at all. [A row's weight](what-a-row-stands-for.md) and [each route's hours](each-routes-hours.md) have the two main changes. This entry has the scores of the whole.
 
-## The sweep
+## The latest scores
+
+These follow [the mends for `at`](each-routes-hours.md#bringing-at-under-3). The sweep is `python benchmarks/counting.py 121000 200`, and nothing was tuned on those seeds. Its bodies were learned before the mend for late scans, and before turns were kept to crowds.
+
+| When | Fair answers | Over a quarter off | Median error | Margins that hold |
+|---|---|---|---|---|
+| All time | 2,260 | 0.6% | 2.5% | 99.5% |
+| The present | 1,004 | 1.5% | 5.1% | 99.8% |
+| `at` | 5,486 | 2.6% | 4.1% | 99.9% |
+
+Release 0.7.0 ran on the seeds whose sensors all stand. Its figures are in brackets.
+
+| When | Width, one sensor (48 seeds) | Over a quarter off | Width, up to three (82 seeds) |
+|---|---|---|---|
+| All time | 0.44 (0.44) | 0% (10%) | **0.46** (0.44) |
+| The present | 1.00 (1.03) | 0% (9%) | 1.01 (1.01) |
+| `at` | 1.39 (1.38) | 1.5% (53%) | 1.40 (1.54) |
+
+Several sensors' margins are wider on purpose, since 0.7.0 took each one's passes for new vessels.
+
+| Beside 0.7.0, once each | 0.7.0 | Now |
+|---|---|---|
+| 29 standing kinds, seeds 121001 to 121003: exact worlds; RMSE; a step | 82; 0.130; 3.2 B | 82; 0.130; 3.2 B |
+| RMSE of `harbour`, the only kind that is over 0.001 worse | 0.408 | **0.442** |
+| `vessels` of `radar`; of `untracked` | 0.80 to 0.92; 0.93 | 0.84 to 0.94; 0.97 |
+| `patrol`, `overlap` and `roam`, seed 121001, all exact: RMSE | 0.083, 0.068, 0.095 | 0.083, 0.068, 0.094 |
+| Their density's error, over the counter's | 1.29, 1.46, 1.46 | 1.30, 1.49, 1.35 |
+| New York, split 121000. Gates: median error; bias; margins that hold | 9.7%; -6.2%; 94% | 9.6%; -6.4%; 94% |
+| Zones: the same | 3.5%; +3.1%; 98% | 3.4%; +2.7%; 98% |
+| Forecasts at 10 and 20 minutes | 721 and 1,523 m | 738 and 1,504 m |
+| On busy cores: a fold; a warm fuse in `patrol` | 4.1 ms; 29 ms | 4.6 ms; **64 ms** |
+
+## The first sweep
 
 `python benchmarks/counting.py 120000 200` draws two or three lanes with timetables, moored vessels, and one to three sensors of any kind, pace, water, movement, shift and order. It runs for hours or for days, with restarts.
 An answer is *fair* if a central count of the same batches is within a tenth. The aim was that at most 3% of those be over a quarter off, and that 93% of margins hold. Nothing was tuned on these seeds. **The aim is missed for `at`, and just missed for the present.**

@@ -127,10 +127,10 @@ The order of the rows plays no part in the vessel time. Each place's present is 
 
 | | Present | `period=all` |
 |---|---|---|
-| Error in vessels, RMS | 3.8 | 10.0 |
+| Error in vessels, RMS | 3.0 | 9.4 |
 | Error in speed, m/s | 1.75 | 1.76 |
 
-The week is fed in files of three hours, and fed so, it gives about a sixth too many vessels.
+The week is fed in files of three hours, and fed so, the present has 4% too many vessels.
 
 When each day of that week is held out in turn, `?at=` misses the vessels of its hours by 5.3 (RMS), and the long run by 9.6.
 
