@@ -5,6 +5,7 @@ from replication.script import LINKS, all_in_range
 from replication.test_links import forget, with_short_window
 
 from wakemap.replication.saving import pages, writer
+from wakemap.replication.state.registers import RollCall
 
 
 def with_few_copies(monkeypatch, size, wards=1, in_range=None):
@@ -147,3 +148,11 @@ def test_on_radios_the_pages_of_a_fork_are_fetched_while_its_craft_seals_more(mo
         s.fresh()
         s.wait(0.3)
     assert s.counted(side[0]) > 10
+
+
+def test_an_answer_to_a_roll_call_names_a_head_that_waits_for_a_page(monkeypatch):
+    s = beside_a_newcomer(with_few_copies(monkeypatch, 6))
+    craft = s.laid_up.craft
+    (aside,) = craft.replica.aside[0]
+    monkeypatch.setattr(craft._ledger, "held", {})  # As when it has only heard of that head.
+    assert {*aside.tips} <= {*craft._roll.answer(0, RollCall(1)).tips}

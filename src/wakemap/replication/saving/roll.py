@@ -34,6 +34,7 @@ class Roll(Part):
 
     def answer(self, craft: int, call: RollCall) -> Answer:
         heads = *self._replica.heads(craft), *(held.head for held in self._ledger.of(craft))
+        heads += tuple(self._replica.aside.get(craft, ()))
         tips = {tip.stream: tip for tip in sorted(tip for head in heads for tip in head.tips)}
         return Answer(craft, call.nonce, (*tips.values(),))
 
