@@ -49,7 +49,7 @@ A page is also what answers a call on an old feed, or an old token, and what let
 
 **A head without its pages.** Let L have shown an old head, and M a new one, with the pages between them on neither disk. M may not go back. L may not go on, since what it has shown may be a history that an image has lost.
 So they differ, or one refuses. Only a rule that nobody shows a head without all its pages avoids that, and it would have every newcomer among 300 pull 43 MB for each year before its first answer.
-The same holds for good if many bad disks have taken a page. The storms no longer excuse either: they fail with `WantOfPage`, which CI reports as an expected failure.
+The same holds for good if many bad disks have taken a page. The storms no longer excuse either: they fail with `WantOfPage`, about one in 150. CI expects that of the seeds that it names, and of no other.
 
 ## Wrong guesses
 
