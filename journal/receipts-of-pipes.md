@@ -27,6 +27,7 @@ Three things were found by going through the first tester's scripts before writi
 | A radar's log of 600 by pipe, then as a file | 1,200 | 600 |
 
 A second independent model then fed a thinned table, and all its rows by a pipe: 36 vessels for 20. New rows among a vessel's known ones now stand for no time, as a file's do.
+A third found that this also emptied the holes of a weak receiver's tracks, which gave 7 to 18 vessels for 20. By its own fix, a known row stands only for the usual gap between known rows. Both cases are in `feeder/test_pipes_again.py`.
 A pipe and a file that share no row are still two sensors, so other vessels of the same hours are averaged and not added.
 
 **Cost.** 8 bytes a row and a few hundred a batch, up to 256 MB. A pipe's saved batches share one more synced commit. It was not timed.

@@ -179,3 +179,15 @@ def test_the_oldest_receipts_make_room(tmp_path, monkeypatch):
     kept.add([receipts.Sent("run", t, t, "token", {}, names[t]) for t in range(100)])
     left = [its.last_t for its in kept.during(0, 100, "")]
     assert 10 < len(left) < 40 and left == list(range(100 - len(left), 100))
+
+
+@pytest.mark.long
+def test_rows_that_fill_a_hole_in_a_known_track_keep_their_time(fed, craft):
+    lines = ais_rows(range(0, 1801, 10)).splitlines(keepends=True)
+    assert len(lines) == 5 * 181
+    missed = range(5 * 60, 5 * 100, 5)  # One vessel, for 400 s.
+    fed("pipe", HEADER + "".join(line for at, line in enumerate(lines) if at not in missed))
+    before = len(craft.folded)
+    fed("pipe", HEADER + "".join(lines))
+    added = [seconds for batch in craft.folded[before:] for seconds in batch.get("seconds", ())]
+    assert added == pytest.approx([10] * 40)

@@ -16,6 +16,7 @@ from contextlib import closing
 from dataclasses import dataclass, field, replace
 from functools import cache
 from pathlib import Path
+from statistics import median
 from typing import Any, NamedTuple
 
 import msgspec
@@ -57,6 +58,7 @@ class Repeats:
     _kin: set[tuple[str, str]] = field(default_factory=set)
     _known_t: dict[float, float] = field(default_factory=dict)
     """Of each vessel's last known row, lately."""
+    _gaps_s: list[float] = field(default_factory=list)
 
     async def piped(self, first_t: float, last_t: float) -> list[Sent]:
         receipts = Receipts(self.folder, self.fleet.id)
@@ -100,19 +102,23 @@ class Repeats:
             if fresh.all() and not any(_overlap(its, other) for other in kin):
                 left.append(parcel)
                 continue
-            pairs = np.c_[parcel.body["track"], parcel.body["t"]][~fresh]
             self._known_t = {k: t for k, t in self._known_t.items() if t > its.first_t - _THINNED_S}
-            self._known_t.update(pairs.tolist())
+            self._unweigh(parcel.body, fresh, stated(its.watch["ais"]) if fresh.any() else None)
             if fresh.any():
-                self._unweigh(parcel.body, fresh, stated(its.watch["ais"]))
                 left += _rest(parcel, fresh, stated(its.watch["ais"]))
         return left
 
-    def _unweigh(self, body: dict[str, Any], fresh: Mask, stated: Stated) -> None:
-        """A vessel's known rows stand for all its time in the stated water, if thinned too."""
-        for row in np.flatnonzero(fresh) if "seconds" in body else ():
-            if body["track"][row] in self._known_t and stated.holds(*(body[k][row] for k in "txy")):
-                body["seconds"][row] = 0
+    def _unweigh(self, body: dict[str, Any], fresh: Mask, stated: Stated | None) -> None:
+        """A known row stands for its vessel's time in the stated water, for their usual gap."""
+        for row in np.argsort(body["t"]) if "seconds" in body else ():
+            track, t = body["track"][row], body["t"][row]
+            gap_s = t - self._known_t.get(track, -np.inf)
+            if not fresh[row]:
+                self._known_t[track] = t
+                if 0 < gap_s <= _THINNED_S:
+                    self._gaps_s = [*self._gaps_s[-30:], gap_s]
+            elif gap_s < median(self._gaps_s or [_THINNED_S]) and stated:
+                body["seconds"][row] *= not stated.holds(t, body["x"][row], body["y"][row])
 
     async def _filed(self, first_t: float, last_t: float, ordered: Keys) -> list[Sent]:
         """A call that a killed feeder left in doubt is asked about. Its number may meanwhile have
