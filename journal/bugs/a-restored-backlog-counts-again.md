@@ -16,5 +16,6 @@ The heir of a copy asks about that call, and needs no clock. The feed is not wri
 **Cost.** One more feed at each start of a live feeder, and one empty batch for each backlog that is left.
 
 **Left.** A copy still counts again if its feeder was running or killed, or never reached a craft; or if the one try to save or ask about that batch fails.
+An independent model lost a backlog whose seal had outlasted its rows, by restoring three craft and the feeder. So no seal is set if the last rows went to another craft (`feeder/test_seals.py`). Earlier rows still may have.
 
 **Test.** `test_a_backlog_that_is_put_back_from_a_copy_counts_once`.

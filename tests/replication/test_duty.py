@@ -53,7 +53,7 @@ def busiest_hour_s(sent):
 def test_no_hour_has_more_than_its_share(life_s, commit_s, idle_until):
     sent = greedy([life_s] * round(2 * HOUR_S / life_s), commit_s, idle_until)
     assert busiest_hour_s(sent) <= SHARE * HOUR_S
-    assert life_s < 100 or busiest_hour_s(sent) > 0.75 * SHARE * HOUR_S
+    assert life_s < 100 or busiest_hour_s(sent) > 0.79 * SHARE * HOUR_S
 
 
 @pytest.mark.parametrize("spent_for_s", [30, HOUR_S / 2, HOUR_S - 30])

@@ -233,7 +233,8 @@ class Relay:
         for backlog, (seal, last) in list(self._unsealed.items()):
             if backlog not in self._lookouts or await backlog.in_thread(backlog.is_empty):
                 del self._unsealed[backlog]
-                await seal.set(fleet, last)
+                if last.craft == seal.craft:  # Else the seal could outlast the rows.
+                    await seal.set(fleet, last)
 
     def _send(self, courier: Courier, backlog: Backlog, parcels: list[Parcel]) -> None:
         self._carried = {its: sent for its, sent in self._carried.items() if its.token is None}
