@@ -7,59 +7,58 @@ and what has not been run. K numbers are those of the list of 0.7.0's known bugs
 
 | What | Lead |
 |---|---|
-| Two unnamed sensors with the same ids read 0.05 of their vessels, for 0.50 (K40) | Untraced. It came with [the new weights](what-a-row-stands-for.md) |
-| Craft that overhear a retirement are silent for 40 to 114 s, for 11 to 15 | `group.py` awaits a key for `_AWAIT_KEY_S * _slow`, though no holder is heard any more |
-| A hand-over under a duty takes 51 to 55 s, for 14 to 18 | A retired craft sends no frames, so `Bursts` gets no echo |
-| A retirement on a young line at 1% takes 43 to 61 s, for 3. It has no test | Each question awaits the lengthened beat. `retire_under_duty` also takes up to 57 s, and once missed its 70 s on busy cores |
-| Pages grow for ever, and pieces while a roll call or a hand-over is open | [Pages for good](pages-for-good.md) |
-| Joined craft differ while none in reach has the pages. Storm 200144 fails so, 1 of 300 fresh ones | The same |
-| 1,000 forecasts take 2.1 s, for 0.6, in one run on busy cores | They now always sail 1,200 s |
-| One of three `harbour` worlds lost its exact patterns | It came with the change for K15 |
-| On radios the worst delay is about 2 s longer | [Untraced](what-the-fixes-cost.md) |
+| Pages grow for ever. Joined craft differ or refuse while none has a page: storms 267 and 90567 are expected failures, and 4 of about 900 fresh ones fail so | [What a disk awaits](what-a-disk-awaits.md). [Its reader](reports/fixes-of-seals-and-agreement.md) calls parts of that a choice |
+| A restored backlog can be dropped unsent, if three craft are restored too | Its seal can outlast rows that went to another craft. Seal only if all went to that craft, or give the seal their token |
+| 300 real patrols agreed 30.8 s after a partition, for 23.9, in one run | [That run](what-the-fixes-cost.md#300-patrols) came before f600257e. Run it again |
+| Under a duty of 1%, the first save after a reboot takes 5 to 13 s longer, and a young line's retirement 15 s, for 3. A hand-over without prompt echoes is still slow | Send the first greeting at once |
+| The live check of single vessels skipped 3 of 900 good rows under 30 m of noise | `readers/strays.py` |
+| Forecasts take three times as long, and a warm fuse among patrols twice. Both were timed once, on busy cores | Time them on an idle machine |
+| `harbour` errs 0.442 m/s, for 0.408 | `LOG_UNFOLLOWED`, which radars need |
 
 ## Losses and doubles that have a fix left to try
 
-- **The store:** keep every record that checks out, and read `ledger.damaged*` again ([what it needs](a-ledger-written-anew.md#left)). The driver still takes an exception of the core for a bad packet.
-  A move to another disk looks like a removal, so the craft goes on at the old path.
-- **Saving:** K2 and K3 are only partly mended; a mend could count the rows of a piece that all lack. One rollback with many repeats leaves rows off the map. K1, K5, K9, K17 and K18 were not tried.
-  An heir can call `invalid` a call that only the retired disk has. A mend whose pages exceed 2.4 MB cannot be sent.
-- **`feed`:** K6, K7, K8 and K13. [The claims of pipes](bugs/a-slow-pipe-counts-twice.md) lost rows and were taken back. A damaged backlog log loses its unsent tail. A replay's backlog escapes `discard`.
-- **Discards:** a forgotten one returns by gossip or after `--late`; feeding again undoes one; a retired craft's calls miss the map after an unconfirmed one ([leads](dating-a-discard.md)). K11, K12 and K43.
-  The simulation has no discards with calls in flight.
+- **Discards:** a copied disk forgets which boots followed its restore, since `Sparing.on_restored` empties its list. Keep each boot's own time of restoring, in `lab/dst/discards.py` first.
+  K12 can be narrowed by sparing later boots. [More](a-discard-that-returns.md#what-is-left). That simulation has no radios, retirements or wrong clocks.
+- **Saving:** K3, where a mend could count only the lost piece's rows. K18, where reads could await a hand-over as calls do. Storm 202802 lacks own batches after nine bad disks, probably since a second copy answered a roll call.
+  The file of revocations could keep the last round, for a disk that is lost twice. K62 and K64 are choices.
+- **`feed`:** K6 and K7 ([one attempt failed](vouching-by-report.md)), on which K90 waits. A pipe that repeats another ledger's rows. A killed feeder's copied backlog, and a stopped one's while its craft is off.
+  A feeder that is paused for 30 s ignores a lost turn. [Smaller doubles](receipts-of-pipes.md).
+- **The store:** `ledger.damaged*` is never read again. A move off a `noatime` disk passes for emptying. A `ValueError` of the core passes for a bad packet.
 
 ## Security
 
-K77 to K85 were not tried. K86 is half mended. A slow clock keeps a leaked key, clients without `ca.pem` trust a stolen craft, and `demo` gives its key to the browser as an argument.
+[What is left](what-no-key-can-do.md): K78 for other craft's streams, a save that is gossiped back, K80, K82 for true recordings, and K85, where an attempt failed. API keys work after `--stolen` until they are replaced.
+A command could refuse to date a key while clocks disagree. The radio's cipher is now the project's own composition of library primitives, and has had no outside review.
 
 ## Wrong answers
 
-- The sweep has 0.6% of all time's answers over a quarter off, 2.6% of the present's and 4.5% of `at`'s, for an aim of 3%. The last change was made on those same seeds.
-- `overlapping_sensors_add_up`: the same vessels give nearly equal cells in several streams. A timetable after the clocks change needs a time zone.
-- A pattern's `vessels` at an unwatched hour is an unmarked guess. Over 512 part-time squares lose their hours. A half-deaf owner's lane reads 30 for 41. `--as-new` after an upgrade probably halves `vessels`.
-- K15 is mended but for narrow, crowded lanes. K16, K20, K21, K31 to K33, K37, K38, K44 and K49 were not tried.
-- Readers: clock faults that only warn, multicast from anyone, and two guesses that latch (`take_positions`, and a pipe whose first line is NMEA).
-- Under Hour, the map's list shows shares of all time (`legend.js`).
-- `Operator.watch` never announces a finished stream. `--at "Monday 08:00-09:00"` means 17:00. An empty map's NetCDF has `time` 0. The cause of the pattern that once left the list is unknown.
+- [Counts that stay wrong](counts-that-stay-wrong.md) has K16, K20, K21, K31 to K33, K38, K45, K46, K49, K72 and K103. K45's argument has had no reader.
+- Two sensors of one craft without a `watch` add up. A pipe and a file of other vessels are averaged. A half-deaf owner's lane reads 10 to 15% high. Winding rivers read low without a coastline. K37 is mended only for absurd speeds.
+- Untraced: a steady lane read 30 to 72 for 20 under a replay, a file and live AIS at once ([report](reports/the-main-job.md)). An aged fleet read 23 to 28 for 20, perhaps from the clock votes that are now mended. A pattern once left the list.
+- Live AIS sentences are not held against their positions. A watch of all streams misses one that finishes while it is away. A revoked key hides a backlog from the metrics.
 
 ## Waits
 
-Added craft ([the proof](details/promises.md) holds only where the origin's bundle lacks the keeper), repeated calls that jam radios, restored radios, K53, K54, K58, K60 to K66, K68 and K70 to K76. K51, K52 and K59 are mended only in the model.
-What is left of [the patch for patrols](patches/patrols-and-power-cuts.patch) mends no bug.
+- K53, K54 and K58 miss 30 s by 3 to 10 s in the models, and [the channel does not forbid better](the-last-seconds-of-agreement.md). K66 and K68 are untouched.
+- After an upgrade, each stream's first step is as large as its whole, which filled the modelled channel for over 15 s.
+- Two founders beside added craft save nothing (`added_craft_never_keep`). Repeated calls on radios took 39 s in one run, and 63 s in another. A mend of 6,000 feeds blocks its craft for 6 to 8 s. Storm 202049 mends 6 s late.
+- K70, K71, K74 and K76 are untraced. K73 has only a possible cause.
 
 ## Tests
 
-- **No expected failure yet:** K1, K5, K8's two ledgers, K9, K18, K20, K30 to K33, K37 to K39, K46, K49, K53, K54, K60, K61, K63 to K65, K68, K70 to K76, K80, K82 to K84, and the items above that known issues gives no test.
-- **Judged weaker, and not yet restored:** `lab/sums.py` copies the model's weights, so it shares their faults. `test_hand_over.py` dropped its case without a checkpoint. The shared-port test names the broadcast address.
-  The storms' memory bound, their last save and `test_relay.py` were changed after failures. [Their reader](reports/last-fixes.md) accepts the last two. The bound needs only 1 kB a name, not 8; `may_refuse`, `test_years.py` and `test_tails.py` are weaker than in 0.7.0. `test_openapi.py` no longer needs a cut-off craft's 503.
-- The outside scripts that made pages by a feed for each batch no longer reach the rules of pages. `full_keeper_blocks_anothers_reads` passes only [as adapted](patches/adapted-bug-scripts-0.8.0.patch).
-- K89 to K104 and the documents' contradictions are untouched. Tests that skip by themselves, as for CDO and `analyzerjs`, still do so in CI.
+- **No expected failure yet:** the rows of known issues that say "None"; K20, K46, K68 and K70 to K76; storms 202049 and 202802; and the untraced and smaller items above.
+- **Judged weaker, and not yet restored:** `leave_feeds` and the wider window on radios in the storms; `test_years.py`; `test_asides_under_duty.py` asserts that a case is slow; `test_trust.py` lost its shared host; one negative check of `test_map.py`.
+  `chaos/test_limits.py` has four expected failures that are not strict, and its 50 craft should be a plain test. `test_duty.py` demands 79% of the share, for 85%, which is the cost of K86.
+- `lab/sums.py` still copies the model's weights, within independent bounds only for rows with ids. Nobody has read that change, nor the mutants' scenario of dropped pieces.
+- Any change of replication reshuffles the storms, of which about one in 150 fails. Run `test_storms.py` after the last such change.
+- `full_keeper_blocks_anothers_reads` passes only [as adapted](patches/adapted-bug-scripts-0.8.0.patch). The outside scripts that made pages by a feed for each batch no longer reach the rules of pages.
+- K89, K94, K95, K99, K102 and K104 are untouched. Of the documents' fourteen contradictions, 1, 2, 9 and 14 are mended, and the rest are unchecked. `docs/benchmarks.md` and the flash's daily writes are still 0.7.0's.
 
 ## Not run on this code
 
-- All the outside scripts at one commit, and their controls. On two late commits, 203 of the 208 cases of `keep`, `count`, `rows`, `admin`, `heal` and `serve` passed once, and all 63 of `saved`, `stuck` and `answers`.
-- 2,000 fresh storms, any fleet of 300, the main job, and the README's commands on two cores.
-- Every kind of world beside 0.7.0: 29 standing kinds ran on one seed, before the change for K15. So the figures in `docs/accuracy.md` and `docs/benchmarks.md` are mostly 0.7.0's.
-- The one property test of a traffic as a file, a pipe, a live source and through each client. Five runs of every new fleet test on a busy machine.
-- A tester for the last fixes of discards, of counting and of times cut to the minute.
+- All the outside scripts at one commit, their controls, and the races five times. Groups ran on various drafts.
+- 2,000 fresh storms, and 300 real craft after a power cut. The main job passed twice on direct links, at 933a28e2.
+- The README's commands on two cores, and timings of the newest fixes, three times each.
+- A tester for the clock votes, shrinking watches, the ledgers' turns, the page's last changes, and the two last changes of `feed`.
 
-Fresh seeds begin at 121000 for worlds, and at 201000 for storms.
+Fresh seeds begin at 160000 for worlds, and at 203000 for storms.

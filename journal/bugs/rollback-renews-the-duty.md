@@ -7,7 +7,7 @@ An image of the same boot, with no save since, leaves no sign. So a craft now ea
 A second return to that image shows, since the boot between has left a card. The cost is that a craft can keep up 2.24% of the time under a duty of 2.8%, for 2.52%.
 Its even pace, which sets its timers, is still nine tenths. Halving the savings would also have done, but a return needs those, and the mean patrol uses only 1.2%.
 
-Two *different* images in one hour, each taken with savings in hand and restored after they were spent, can still exceed the duty. No rule that keeps savings through a boot covers any number of them:
+Two restores of images in one hour, each taken with savings in hand and restored after they were spent, can still exceed the duty. No rule that keeps savings through a boot covers any number of them:
 the craft holds the same whether it was switched off at the image or ran on, so whatever it may spend in the first case it spends again in the second.
 Starting every boot with nothing would cover it, but [patrols then trail by a minute](../patrols-and-the-duty.md).
 
