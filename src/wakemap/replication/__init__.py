@@ -39,9 +39,10 @@ from wakemap.replication.state.streams import (
     stream_name,
     stream_named,
 )
-from wakemap.replication.wire import ON_AIR, VERSION
+from wakemap.replication.wire import BECKON, ON_AIR, VERSION
 
 __all__ = [
+    "BECKON",
     "ENDED",
     "HEIRS",
     "MOST_IN_FLIGHT",

@@ -10,7 +10,7 @@ from math import inf
 from wakemap.credentials import Bundle
 from wakemap.node.links.ciphers import DATA, DATA_BYTES, Session
 from wakemap.node.links.handshakes import Handshakes
-from wakemap.replication import wire
+from wakemap.replication import BECKON
 
 _LOST = 63
 """The kind of datagram that reports a loss, in per cent."""
@@ -64,7 +64,7 @@ class Sessions:
                 link.waiting = [*link.waiting[1 - _MAX_WAITING :], (now, message)]
                 return
         session = link.sessions[0]
-        if farewell or session.craft not in self._retired or message == wire.BECKON:
+        if farewell or session.craft not in self._retired or message == BECKON:
             self._emit(address, session.seal(session.hint, message))
         elif link.may_ask(now, _WAIT_S):  # The address may since have gone to a member.
             self._handshakes.knock(address, now)
