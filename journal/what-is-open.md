@@ -58,7 +58,7 @@ A command could refuse to date a key while clocks disagree. The radio's cipher i
 
 - All the outside scripts at one commit, their controls, and the races five times. Groups ran on various drafts.
 - 2,000 fresh storms, and 300 real craft after a power cut. The main job passed twice on direct links, at 933a28e2.
-- The README's commands on two cores, and timings of the newest fixes, three times each.
+- The README's commands on two cores, and timings of `feed` and the main job.
 - A tester for the clock votes, shrinking watches, the ledgers' turns, the page's last changes, and the two last changes of `feed`.
 
 Fresh seeds begin at 160000 for worlds, and at 203000 for storms.

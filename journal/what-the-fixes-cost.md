@@ -27,6 +27,27 @@ That commit has the new store, pages, discards, weights and duty, but not the ro
 So a save on direct links takes about 5% longer, and a craft holds 2 MB more. On radios the worst delay was longer in all three runs, and agreement in two. Neither is traced.
 `feed` has not been timed.
 
+## With the changes of rule
+
+The same runs were made of commit 855bac23, and all counted exactly. The host was busy during the third pair.
+
+||0.7.0|855bac23|
+|---|---|---|
+|Direct: busiest craft, kbit/s|21.6, 21.6, 20.8|21.6, 20.9, 20.5|
+|Direct: save, median ms|39.2, 37.0, 48.7|46.3, 46.6, 56.6|
+|Direct: save, 99th percentile ms|90, 82, 198|102, 103, 208|
+|Direct: point, median ms|76.6, 72.4, 85.7|77.5, 79.0, 87.1|
+|Direct: cores|7.32, 6.98, 7.89|7.66, 7.80, 8.31|
+|Direct: largest craft, MB|148, 147, 147|152, 150, 150|
+|Radios: busiest channel, kbit/s|44.3, 42.9, 45.6|45.0, 44.0, 44.7|
+|Radios: busiest craft, kbit/s|2.14, 2.04, 2.01|2.41, 2.52, 2.36|
+|Radios: delay, worst s|11.5, 10.6, 10.3|10.7, 11.7, 10.8|
+|Radios: save, median s|2.53, 2.48, 2.46|2.49, 2.46, 2.53|
+|Radios: save, worst s|5.8, 5.4, 5.3|7.8, 6.2, 5.5|
+|Radios: agreement, s|17.1, 15.6, 17.9|15.1, 16.2, 16.9|
+
+A save on direct links now takes a fifth longer, and craft use 7% more processor time. The busiest radio sends a sixth more. No single fix was timed alone.
+
 ## 300 patrols
 
 Release 0.7.0 and commit b07c8632 ran in turn on the same kind of machine, but only once each. The command was `wakemap bench --craft 300 --range-km 5 --loss 0.1 --kbit 300 --operators 0 --no-maps --age 3 --world patrol --seed 100001`.
