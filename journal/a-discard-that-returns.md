@@ -51,11 +51,11 @@ a rollback, and a restore of all with or without a spare. Its clocks are right, 
 
 ## What is left
 
-- Only the disk that saved the rows knows its boots. If it is lost, or has dropped the pieces (after about 256 boots), gossip still takes those rows.
-  A command holds the discard back if the disk is lost or away, provided that the craft had confirmed it.
+- A discard with `--late` names no round, so only the disk that saved the later rows knows their boots, or [a copy of it](bugs/second-bad-disk-and-a-forgotten-discard.md). If it is lost, gossip takes those rows.
+  So it does if every disk has dropped the pieces, after about 256 boots. A command holds the discard back if the disk is lost or away, provided that the craft had confirmed it.
 - Bad rows that a restored craft saves from a backlog before it hears again are in the same piece as the good ones, and stay on the map. The manual's order avoids that.
 - Repeats without ages on a fifth feed, or after `--late`, are learned.
 
 ## The price
 
-Each boot writes one more record, of up to 3 kB. A discard adds up to 60 bytes to the roster. `batches` rises by one for each boot that is put back, and `measurements` does not.
+Each boot writes one more record, of up to 11 kB. A discard adds up to 60 bytes to the roster. `batches` rises by one for each boot that is put back, and `measurements` does not.

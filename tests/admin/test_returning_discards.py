@@ -26,6 +26,7 @@ def restored_from_before_a_discard(make_fleet, copy):
 def other_once_it_returns(fleet, craft):
     authority = Authority(fleet.folder)
     Calls(authority).ask([craft.api], roster=authority.signed_roster())  # As gossip would.
+    eventually(lambda: not craft.get("/v1/roster")[1]["is_sparing"], 60)
     found = craft.get("/v1/patterns?period=all", craft.save(rows(5))["token"])[1]
     require(found["measurements"] == 1005)
     return found["other"]
@@ -170,7 +171,6 @@ def test_a_spare_brings_the_discard_with_rows_that_followed_it_and_all_later_one
 
 
 @pytest.mark.long
-@known("only the disk that saved them knows that they are later")
 def test_later_rows_stay_though_their_disk_is_lost_before_gossip_brings_it(make_fleet, tmp_path):
     fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
     save_lane(craft, 9000.0)
@@ -204,7 +204,6 @@ def test_a_feed_is_not_told_that_the_hours_which_stay_were_discarded(make_fleet,
 
 
 @pytest.mark.long
-@known("a copied disk forgets which boots came after its restore")
 def test_new_rows_outlast_a_forgotten_late_discard_on_a_disk_that_was_copied(make_fleet, tmp_path):
     fleet = make_fleet(3)
     craft = Caller(fleet.running, 0)

@@ -32,7 +32,7 @@ class Machine:
     def __init__(self, monkeypatch):
         self.disk, self._patch = provisioned(), monkeypatch.setattr
         self.uptime_s, self.t = 100.0, 1.7e9
-        self.craft = SimpleNamespace(me=0, ready=True, roster=Roster(1, ("a",)))
+        self.craft = SimpleNamespace(me=0, ready=True, roster=Roster(1, ("a",)), summaries={})
         monkeypatch.setattr(kernel, "uptime", lambda: self.uptime_s)
         monkeypatch.setattr(time, "time", lambda: self.t)
         self.start()

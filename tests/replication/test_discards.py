@@ -21,7 +21,7 @@ def test_a_discard_takes_the_rows_from_before_it_and_no_others(seed):
     [
         (Received, "since", lambda received, _: received.batch, "has escaped"),
         (Sparing, "ask", lambda *_: None, "was taken"),
-        (Sparing, "was_restored_after", lambda *_: True, "has escaped"),
+        (Sparing, "_follows", lambda *_: True, "has escaped"),
     ],
 )
 def test_the_checker_finds_a_broken_rule(monkeypatch, part, name, broken, verdict):

@@ -19,6 +19,7 @@ from wakemap.replication.members.own_card import OwnCard
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.members.reach import Reach
 from wakemap.replication.part import Shared
+from wakemap.replication.saving import parting
 from wakemap.replication.saving.bequest import Bequeathing
 from wakemap.replication.saving.calls import UNJUDGED, Outcome, Submission
 from wakemap.replication.saving.estate import Estate
@@ -217,6 +218,13 @@ class Craft:
                 return None
             self._settling.follow(self._radio.known(home(self.me)))
         return self._origin.take_fold()
+
+    def fetch_pieces(self, streams: Iterable[int]) -> set[int]:
+        """Of these own boots and no others, for folds to rewrite. The boots that still lack any."""
+        own = self.replica.heads(self.me)
+        lacking = {stream: parting.lacking(self._ledger, own, stream) for stream in streams}
+        self._fetching.for_folds = set().union(*lacking.values())
+        return {stream for stream, names in lacking.items() if names}
 
     def take_advanced(self) -> set[int]:
         """The keys of the heads that changed or went since the last call."""

@@ -7,8 +7,8 @@ each row is checked against the last command for its craft:
    could not tell: it saved the row before it heard again, or the row has no age.
 2. A row from after the craft first heard is on the map.
 
-Commands are brought by gossip alone after a restore. So nothing here holds one back, and a craft
-that has forgotten one gets no second bad disk before it has heard again.
+Commands are brought by gossip alone after a restore, so nothing here holds one back. A craft that
+has forgotten a late one may be copied before it hears again, but loses no more of its disk.
 """
 
 from collections.abc import Callable, Collection, Iterator
@@ -245,6 +245,9 @@ class Discards:
         yield partial(random.choice(bad), host)
         yield lambda: self._clock.run(random.choice((0, 5)))
         yield from lesser()
+        if random.random() < 0.5:
+            yield self._back_up
+            yield partial(self._another_bad_disk, host)
         if random.random() < 0.2:
             yield partial(self._discard, host)
 
@@ -314,10 +317,25 @@ class Discards:
         self.fleet.wipe(host)
         self._on_bad_disk(host)
 
+    def _another_bad_disk(self, host: _Host) -> None:
+        losses = self._restore_one, self._restore_all, self._wipe
+        self._random.choice((self._move, *losses * self._names_boots(host)))(host)
+
+    def _names_boots(self, host: _Host) -> bool:
+        moment = self.fleet.roster.last_discard(host.me)
+        return moment is not None and moment.round is not None
+
+    def _move(self, host: _Host) -> None:
+        self.fleet.move_folder(host)
+        self._on_bad_disk(host)
+
+    def _restore_one(self, host: _Host) -> None:
+        self.fleet.restore_files(host, self._copies[host])
+        self._on_bad_disk(host)
+
     def _roll_back(self, host: _Host) -> None:
         """Without a trace, if the craft's discard has named its boots."""
-        moment = self.fleet.roster.last_discard(host.me)
-        is_image = moment is not None and moment.round is not None
+        is_image = self._names_boots(host)
         (self.fleet.restore if is_image else self.fleet.restore_files)(host, self._copies[host])
         self._on_bad_disk(host)
 
@@ -326,8 +344,7 @@ class Discards:
         has_spare = self._random.random() < 0.5
         self._hosts[-1].crash()
         for host in self._hosts[: -1 if has_spare else None]:
-            self.fleet.restore_files(host, self._copies[host])
-            self._on_bad_disk(host)
+            self._restore_one(host)
 
     def _heal(self) -> None:
         fleet = self.fleet

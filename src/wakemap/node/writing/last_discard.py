@@ -9,7 +9,7 @@ clock and the sensor's both bear it out. Where nothing dates it, a backlog is le
 discard mends that mistake, and nothing would mend the other. See journal/dating-a-discard.md.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from math import inf
 
 import numpy as np
@@ -23,7 +23,7 @@ from wakemap.node.storage.batch_log import Write
 from wakemap.node.writing.clocks import Clocks
 from wakemap.node.writing.received import Received
 from wakemap.node.writing.sparing import Sparing, Sums
-from wakemap.replication import Craft, Face, Fold, Folded, owner, provisioned, remember
+from wakemap.replication import Craft, Face, Fold, Folded, Summary, owner, provisioned, remember
 from wakemap.roster import Moment
 
 _RECORD, _MOST_BOOTS = "place/discard", 64
@@ -41,6 +41,8 @@ class _Heard(Struct, frozen=True, array_like=True):
     sensor_t: float = inf
     """By the sensor whose clock was furthest ahead, or by the craft's if none had called."""
     name: str = ""
+    given_t: float = inf
+    """By the command's own date, if the craft heard of it only later."""
 
 
 class LastDiscard:
@@ -81,6 +83,7 @@ class LastDiscard:
         generation, moment = roster.generation(me), roster.last_discard(me)
         self._known_since.setdefault((me, generation), clocks.uptime_s())
         self.sparing.note(generation, moment, by_command)
+        self.sparing.inherit(self._own_heads(), moment)
         if by_command:
             self._heard = self._heard_now(generation, moment)
         elif heard and generation > heard.generation:
@@ -92,11 +95,13 @@ class LastDiscard:
 
     def _overheard(self, last: _Heard, generation: int, moment: Moment | None) -> _Heard:
         """One that this craft has obeyed before is no news."""
-        if moment and (moment.name == last.name or (moment.confirmed and moment.fleet_t < last.t)):
+        last_t = min(last.t, last.given_t)
+        if moment and (moment.name == last.name or (moment.confirmed and moment.fleet_t < last_t)):
             return structs.replace(last, generation=generation)
         if (moment and moment.confirmed) or self.sparing.was_restored_after(moment):
             return _Heard(generation)
-        return self._heard_now(generation, moment)
+        given_t = moment.fleet_t if moment and moment.fleet_t > -inf else inf
+        return structs.replace(self._heard_now(generation, moment), given_t=given_t)
 
     def _heard_now(self, generation: int, moment: Moment | None) -> _Heard:
         now = _, uptime_s, t = self._clocks.boot(), self._clocks.uptime_s(), self._clocks.t()
@@ -104,11 +109,14 @@ class LastDiscard:
         name = moment.name if moment else ""
         return _Heard(generation, *now, dict(self._ahead_s), sensor_t, name)
 
+    def _own_heads(self) -> Iterator[Summary]:
+        craft = self._craft
+        yield from (head for key, head in craft.summaries.items() if owner(key) == craft.me)
+
     def last_feeds(self) -> list[tuple[int, int, int]]:
         """For a discard to name: if their calls come again after a restore, they have no age."""
-        last, craft = dict[tuple[int, int], int](), self._craft
-        heads = (head for key, head in craft.summaries.items() if owner(key) == craft.me)
-        for link in (link for head in heads for link in head.counts.links):
+        last = dict[tuple[int, int], int]()
+        for link in (link for head in self._own_heads() for link in head.counts.links):
             calls = [(run.stream, run.serial, run.first + len(run.rows) - 1) for run in link.guests]
             for stream, serial, number in (*calls, *((link.stream, *its) for its in link.feeds)):
                 feed = stream, serial

@@ -7,11 +7,12 @@ the later boots are put back.
 1. Only a fold changes a body. The running boot's piece goes back in the fold that raises its
    generation, and all else of a boot in a call without rows that the craft makes itself.
 2. That call's name follows from the boot and the generation. So it counts once, like any other.
+3. The boots of a disk that was lost since are known by their rounds, and their pieces are fetched.
 
 See journal/a-discard-that-returns.md.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -20,12 +21,23 @@ from msgspec import Struct, msgpack
 
 from wakemap.node.storage.batch_log import Write
 from wakemap.node.writing.clocks import Clocks
-from wakemap.replication import Call, Craft, FeedId, Fold, Outcome, State, remember, round_of
+from wakemap.replication import (
+    Call,
+    Craft,
+    FeedId,
+    Fold,
+    Outcome,
+    State,
+    Summary,
+    remember,
+    round_of,
+)
 from wakemap.roster import Moment
 
 _RECORD = "place/boots"
 _MOST_BOOTS = 256  # A disk has dropped the pieces of older ones, as a rule.
 _FIRST_SERIAL = 1 << 40  # No boot opens so many feeds.
+_FETCHING_S = 600.0  # Then the pieces at hand go back, since the rest may be on no disk.
 _AT_ONCE = 8  # Sensors' calls must find room too.
 
 
@@ -40,23 +52,34 @@ class Sums:
     """A fine body in the generation of these renewed pieces of it, with their rows on the map."""
 
 
+class _Restore(Struct, frozen=True, array_like=True):
+    """The machine's clocks when a disk was put back, or found empty."""
+
+    boot: int = 0
+    uptime_s: float = -inf
+    t: float = -inf
+    may_be_first: bool = False
+    """It was a copy of the disk that a craft gets before its first start."""
+
+
 class _Boot(Struct, array_like=True):
     oldest: int
     """No discard is meant for its pieces of this generation, or a later one."""
     mapped: int
     """The generation in which they are on the map."""
+    restore: _Restore
+    """The last before it began."""
 
 
 class _Disk(Struct, array_like=True):
     generation: int = 0
     discard: str = ""
     """The command that began that generation."""
-    restored: tuple[int, float, float] = (0, -inf, -inf)
-    """The machine's boot, uptime and time when it was put back, or found empty."""
+    by_command: bool = False
+    """That command called this very disk, which then made all later boots itself."""
+    restore: _Restore = _Restore()
     boots: dict[int, _Boot] = {}
-    """By stream, those that have folded on it since."""
-    may_be_first: bool = False
-    """It was a copy of the disk that a craft gets before its first start."""
+    """By stream, those that have folded on it, or on one that it took the place of."""
 
 
 class Sparing:
@@ -68,14 +91,14 @@ class Sparing:
         self._disk = msgpack.decode(record, type=_Disk) if record else _Disk()
         self._has_run = bool(record)
         self._asked: set[int] = set()
+        self._lacking_since: dict[int, float] = {}
         if not record:
             self._store()
 
     def on_restored(self, has_run: bool) -> None:
         """`has_run` if the disk has other signs that this is not the craft's first start."""
-        clocks = self._clocks
-        self._disk = _Disk(restored=(clocks.boot(), clocks.uptime_s(), clocks.t()))
-        self._disk.may_be_first = not (has_run or self._has_run)
+        clocks, may_be_first = self._clocks, not (has_run or self._has_run)
+        self._disk.restore = _Restore(clocks.boot(), clocks.uptime_s(), clocks.t(), may_be_first)
         self._store()
 
     def _store(self) -> None:
@@ -93,13 +116,16 @@ class Sparing:
         return [stream for stream, boot in disk.boots.items() if boot.mapped < disk.generation]
 
     def was_restored_after(self, moment: Moment | None) -> bool:
+        return self._follows(self._disk.restore, moment)
+
+    def _follows(self, restore: _Restore, moment: Moment | None) -> bool:
         """By this craft's clock as it is now, if the machine has run since. A discard without a
         date is an earlier release's, which noted no restores."""
-        if moment is None or (self._disk.may_be_first and not moment.confirmed):
+        if moment is None or (restore.may_be_first and not moment.confirmed):
             return False
-        boot, uptime_s, t = self._disk.restored
-        if boot == self._clocks.boot():
-            t = self._clocks.t() - (self._clocks.uptime_s() - uptime_s)
+        t = restore.t
+        if restore.boot == self._clocks.boot():
+            t = self._clocks.t() - (self._clocks.uptime_s() - restore.uptime_s)
         return moment.fleet_t < t <= self._clocks.t()
 
     def note(self, generation: int, moment: Moment | None, by_command: bool) -> None:
@@ -107,17 +133,32 @@ class Sparing:
         if generation <= (disk := self._disk).generation:
             return
         is_obeyed = moment is not None and moment.name == disk.discard  # Under a lower number.
-        spares_all = is_obeyed or self.was_restored_after(moment)
         for stream, boot in disk.boots.items():
-            if by_command or not (spares_all or (moment and moment.is_before(round_of(stream)))):
+            is_later = is_obeyed or self._follows(boot.restore, moment)
+            if by_command or not (is_later or (moment and moment.is_before(round_of(stream)))):
                 boot.oldest = boot.mapped = generation
         disk.generation, disk.discard = generation, moment.name if moment else ""
+        disk.by_command = by_command
         self._store()
+
+    def inherit(self, heads: Iterable[Summary], moment: Moment | None) -> None:
+        """Takes on the later boots in which another of its disks had forgotten the discard."""
+        disk = self._disk
+        if disk.by_command or moment is None or moment.round is None:
+            return
+        unaware = (head for head in heads if self._sums.generation(head.body) < disk.generation)
+        for link in (link for head in unaware for link in head.counts.links if link.batches):
+            if link.stream not in disk.boots and moment.is_before(round_of(link.stream)):
+                remember(disk.boots, link.stream, _Boot(0, 0, _Restore()), _MOST_BOOTS)
+                self._store()
 
     def ask(self, core: Craft, no_rows: object) -> None:
         """Makes the calls that are owed."""
-        generation = self._disk.generation
+        generation, now, since = self._disk.generation, self._clocks.uptime_s(), self._lacking_since
+        self._lacking_since = {its: since.get(its, now) for its in core.fetch_pieces(self.owed)}
         for stream in self.owed:
+            if now - self._lacking_since.get(stream, -inf) < _FETCHING_S:
+                continue
             may_ask = stream not in self._asked and len(self._asked) < _AT_ONCE
             if may_ask and core.face.reflects({stream: 1}):
                 self._asked.add(stream)
@@ -133,7 +174,8 @@ class Sparing:
     def spared(self, fold: Fold, generation: int, moment: Moment | None) -> Fold | None:
         """With what it puts back in its sums. None for an owed call that this head cannot pay."""
         if fold.stream not in (boots := self._disk.boots):
-            remember(boots, fold.stream, _Boot(generation, generation), _MOST_BOOTS)
+            new = _Boot(generation, generation, self._disk.restore)
+            remember(boots, fold.stream, new, _MOST_BOOTS)
             self._store()
         pieces: list[bytes] | None = []
         if fold.call.serial == _FIRST_SERIAL + generation:

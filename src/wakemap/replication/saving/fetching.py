@@ -50,6 +50,7 @@ class Fetching(Part):
         super().__init__(shared)
         self._heard, self._pages = heard, Pages(shared)
         self.for_mends: set[bytes] = set()
+        self.for_folds: set[bytes] = set()
         self._changes: dict[bytes, int] = {}
         """The same, each since so many changes of the replica."""
         self._since: dict[bytes, float] = {}
@@ -174,7 +175,7 @@ class Fetching(Part):
     def _due_for_mends(self) -> Iterator[bytes]:
         """Only once this disk has the heads: no read counts a piece without one."""
         heard, now = self._heard, self._replica.changes
-        names = filterfalse(self._has, sorted(self.for_mends))
+        names = filterfalse(self._has, sorted(self.for_mends | self.for_folds))
         self._changes = {name: self._changes.get(name, now) for name in names}
         return (name for name, its in self._changes.items() if its <= heard.kept or heard.keep(its))
 

@@ -14,8 +14,9 @@ from collections.abc import Callable, Iterator, Set
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.calls import MOST_IN_FLIGHT, NO_ROOM, Outcome, full
-from wakemap.replication.state.cold import BLOCK, LEVELS, guest_name
+from wakemap.replication.state.cold import BLOCK, LEVELS, Cold, guest_name
 from wakemap.replication.state.links import Call
+from wakemap.replication.state.registers import Codec
 from wakemap.replication.state.streams import owner
 
 _MOST_FEEDS = 256  # One that is forgotten has a few more single pieces.
@@ -53,17 +54,27 @@ class GuestPieces(Part):
             start = call.number - BLOCK**level + 1
             if call.number % BLOCK**level or start < first + MOST_IN_FLIGHT:
                 break
-            numbers = range(start, call.number + 1, BLOCK ** (level - 1))
-            parts = cold.named(guest_name(call._replace(number=n), level - 1) for n in numbers)
-            if len(parts) < BLOCK:
-                break
-            try:
-                block = codec.add([codec.patch(b"", data) for _, data in parts])
-            except ValueError:
+            if not put_block(cold, codec, call, level):
                 break
             names.append(guest_name(call, level))
-            cold.put(names[-1], codec.diff(b"", block))
         return names
+
+
+def put_block(cold: Cold, codec: Codec, call: Call, level: int, is_anew: bool = False) -> bool:
+    """Adds up the block that holds this call, if all its parts are at hand."""
+    start = call.number - (call.number - 1) % BLOCK**level
+    numbers = range(start, start + BLOCK**level, BLOCK ** (level - 1))
+    parts = cold.named(guest_name(call._replace(number=n), level - 1) for n in numbers)
+    if len(parts) < BLOCK:
+        return False
+    try:
+        block = codec.add([codec.patch(b"", data) for _, data in parts])
+    except ValueError:
+        return False
+    if (name := guest_name(call, level)) in cold.items and is_anew:
+        cold.drop(name)
+    cold.put(name, codec.diff(b"", block))
+    return True
 
 
 def cover(calls: Set[Call], find: Callable[[bytes], bytes | None]) -> Iterator[tuple[bytes, bool]]:
