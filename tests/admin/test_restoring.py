@@ -308,11 +308,10 @@ def test_whatever_two_copies_have_signed_a_craft_takes_the_next_roster_of_each(t
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("is_stolen", "withdraws"), [(False, False), (True, False), (False, True)])
-def test_a_retired_craft_hands_over_again_to_a_restored_fleet(
-    make_fleet, tmp_path, is_stolen, withdraws
-):
-    fleet = make_fleet(4)
+@pytest.mark.parametrize("case", ["plain", "stolen", "withdraws", "old folder", "old release"])
+def test_a_retired_craft_hands_over_again_to_a_restored_fleet(make_fleet, tmp_path, case):
+    fleet, is_stolen, withdraws = make_fleet(4), case == "stolen", case == "withdraws"
+    unaware = (held := fleet.folder / "fleet.json").read_bytes()
     apis = [f"--api={craft.api}" for craft in fleet.running.craft]
     disks = [craft.data for craft in fleet.running.craft[:3]]
     for craft, disk in enumerate(disks):
@@ -325,6 +324,13 @@ def test_a_retired_craft_hands_over_again_to_a_restored_fleet(
     if withdraws:
         run("discard", fleet.folder, "craft-000")
     assert "Not handed over" not in run("retire", fleet.folder, "craft-003")
+    if case == "old folder":
+        held.write_bytes(unaware)
+        run("keys", fleet.folder)
+    if case == "old release":
+        old = json.loads(held.read_text()) | {"format": 1}
+        del old["checksum"], old["stolen"], old["presumed"]
+        held.write_text(json.dumps(old))
     for craft in range(3):
         fleet.kill(craft)
     if withdraws:  # With their old bundles, the others would take its batches by themselves.

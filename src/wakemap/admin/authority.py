@@ -93,9 +93,9 @@ class _Secrets(msgspec.Struct):
     revoked_before_ms: dict[str, int] = {}
     made_here: dict[str, str] = {}
     """By kind, the salt of the last key that this copy of the folder made."""
-    handed_over: frozenset[int] = frozenset()
-    """The retired craft that were shut out only because they had."""
     stolen: frozenset[int] = frozenset()
+    presumed: frozenset[int] = frozenset()
+    """Those of them that an earlier release shut out, perhaps only since they had handed over."""
     checksum: int | msgspec.UnsetType = msgspec.UNSET
     retired_hosts: dict[str, str] = {}
     seen_certificates: dict[str, bytes] = {}
@@ -340,7 +340,8 @@ class Authority:
         """
         held = self._held
         if held.checksum is msgspec.UNSET:
-            held.stolen |= {*held.retired} - held.handing_over - held.handed_over
+            held.presumed = frozenset(held.retired) - held.handing_over - held.stolen
+            held.stolen |= held.presumed
         if held.checksum is msgspec.UNSET or (held.retired and held.ca != self._of_retired()):
             held.checksum = self._checksum()
             self._changed()
@@ -524,7 +525,11 @@ class Authority:
         self._changed()
 
     def has_left_in_good_order(self, craft: int) -> bool:
-        return craft in self._held.handed_over
+        held = self._held
+        return craft in held.retired and craft not in held.handing_over | held.stolen
+
+    def is_known_as_stolen(self, craft: int) -> bool:
+        return craft in self._held.stolen - self._held.presumed
 
     def old_address(self, craft: int) -> tuple[list[str], bytes]:
         """A retired craft's API, if it had a host, and a `ca.pem` that does not refuse it."""
@@ -535,8 +540,7 @@ class Authority:
 
     def shut_out(self, crafts: Set[int], have_handed_over: bool = False) -> None:
         """No craft takes anything more from these retired ones."""
-        known = self._held.handed_over
-        self._held.handed_over = known | crafts if have_handed_over else known - crafts
+        self._held.presumed -= crafts
         stolen = self._held.stolen.union(() if have_handed_over else crafts)
         if self._held.handing_over & crafts or stolen != self._held.stolen:
             self._held.stolen = stolen

@@ -44,6 +44,13 @@ def add(folder: Path, name: str | None, host: str | None, apis: tuple[str, ...])
         click.echo(f"docs/deployment.md has the steps. {_NEW_HOST}")
 
 
+def _hand_over_again(authority: Authority, craft: int, apis: tuple[str, ...]) -> str:
+    if authority.is_known_as_stolen(craft):
+        return "counts as stolen, so nothing is taken from it"
+    has_come = retiring.carry_again(authority, craft, apis)
+    return f"had handed over before, {'and has done so again' if has_come else _NOT_AGAIN}"
+
+
 @_change
 @_craft_names
 @click.option("--stolen", is_flag=True, help="Shut them out at once, and take nothing from them.")
@@ -60,10 +67,9 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
         if stolen:
             authority.shut_out(crafts.keys())
     click.echo(f"Retired {', '.join(names)}. The fleet has {len(authority.serving())} craft.")
-    for craft in filter(authority.has_left_in_good_order, crafts.keys() - authority.handed_over):
-        has_come = retiring.carry_again(authority, craft, apis)
-        how = "and has done so again" if has_come else _NOT_AGAIN
-        click.echo(f"{crafts[craft]} had handed over before, {how}.")
+    if not stolen:
+        for craft in filter(authority.roster().shuts_out, crafts.keys() - authority.handed_over):
+            click.echo(f"{crafts[craft]} {_hand_over_again(authority, craft, apis)}.")
     awaited = authority.roster().handing_over - authority.handed_over
     if authority.has_other_authorities():
         click.echo(
