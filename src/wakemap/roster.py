@@ -26,6 +26,8 @@ class Moment(NamedTuple):
     """Of the craft's last boot by then, if it answered."""
     feeds: tuple[tuple[int, int, int], ...] = ()
     """The stream and serial of its last few feeds by then, and the last call of each."""
+    has_ended: bool = False
+    """That last boot could save no more."""
 
     @property
     def name(self) -> str:
@@ -38,6 +40,10 @@ class Moment(NamedTuple):
     def is_before(self, round_: int) -> bool:
         """Whether a boot of that round is known to have begun after the discard."""
         return self.round is not None and self.round < round_
+
+    def is_after(self, round_: int) -> bool:
+        """Whether a boot of that round is known to have ended before the discard."""
+        return self.round is not None and round_ < self.round + self.has_ended
 
     def names(self, stream: int, serial: int, number: int) -> bool:
         """Whether that call is known to have come before the discard."""

@@ -115,7 +115,9 @@ def discard(authority: Authority, crafts: Set[int]) -> None:
         try:
             own = calls.ask([api])[api]
             last = max(map(round_of, _boots(own, craft) | own.can_spare), default=0)
-            authority.discard({craft}, confirmed=True, craft_t=own.t, round=last, feeds=own.feeds)
+            has_ended = last not in map(round_of, own.can_spare)
+            boots = {"round": last, "feeds": own.feeds, "has_ended": has_ended}
+            authority.discard({craft}, confirmed=True, craft_t=own.t, **boots)
             authority.note_discarded_boots(craft, _boots(own, craft))
             calls.ask([api], roster=authority.signed_roster(), discard=True)
         except WakemapError as error:

@@ -60,9 +60,8 @@ async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call
         }
         replies = await _ask(fleet, NO_ROWS | asked)
         found |= {some[index] for reply in replies for index in reply.get("discarded", ())}
-    ledger.note_generations(
-        sorted({(*its,) for reply in replies for its in reply.get("generations", ())})
-    )
+    said = (its for reply in replies for its in reply.get("generations", ()))
+    ledger.note_generations(sorted({(craft, (*last,)) for craft, last in said}))
     return found
 
 

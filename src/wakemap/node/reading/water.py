@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import numpy as np
 from msgspec import Meta, Struct, msgpack, structs
@@ -19,6 +19,7 @@ from wakemap.node.reading.turns import Turn, Turns
 from wakemap.node.reading.views import Views
 from wakemap.node.refusal import Refusal
 from wakemap.replication import Face, owner, round_of, stream_name
+from wakemap.roster import Roster
 
 _GONE_S = 20.0
 _DEAF_S = 60.0  # Until then, a receiver that has yet to give a line is neither live nor silent.
@@ -71,6 +72,18 @@ class Owners(Struct):
     numbers: dict[str, int]
 
 
+class Discard(NamedTuple):
+    """Generations start over if the fleet's folder is restored too, so its date tells as well."""
+
+    generation: int = 0
+    ms: int = 0
+
+    def follows(self, known: "Discard") -> bool:
+        if self.ms == known.ms:  # A rival folder's discard may have renumbered it.
+            return not self.ms and self.generation > known.generation
+        return self.ms > known.ms or self.generation >= known.generation
+
+
 class Sample(Struct):
     """Some rows of a file. The files of `sources` are the caller's own, and so, if `own_past`, may
     be those that were fed before batches named a source. `watches` are sent batches of
@@ -84,7 +97,7 @@ class Sample(Struct):
     sources: Annotated[list[_Source], Meta(max_length=1000)]
     own_past: bool = False
     watches: Annotated[list[tuple[_Token, _Seconds, _Seconds, int]], Meta(max_length=2000)] = []
-    generations: list[list[tuple[int, int]]] = []
+    generations: list[list[tuple[int, Discard]]] = []
     turn: Turn | None = None
 
 
@@ -104,12 +117,12 @@ class Stay(Struct):
 class Covered(Struct):
     """The rows that lie in the hours and the water of another's file; the caller's `own` watches
     that hold any; and which of its `watches` were `discarded`. `generations` has each craft that
-    was ever discarded, and how often. It is `busy` if another feeder has the `turn`."""
+    was ever discarded, with the last time. It is `busy` if another feeder has the `turn`."""
 
     rows: list[int]
     own: list[Stay]
     discarded: list[int]
-    generations: list[tuple[int, int]]
+    generations: list[tuple[int, Discard]]
     busy: bool = False
 
 
@@ -179,25 +192,30 @@ class Listeners:
             if model.generation(summary.body) >= craft.roster.generation(owner(stream)):
                 bodies[owner(stream)].append(summary.fine or summary.body)
         roster, doubted = craft.roster, defaultdict[int, list[int]](list)
-        now = {
-            k: n
-            for k in sorted({craft.me, *craft.others, *roster.retired})
-            if (n := roster.generation(k))
-        }
+        every = sorted({craft.me, *craft.others, *roster.retired})
+        now = {each: _last_discard(roster, each) for each in every if roster.generation(each)}
         known, reply = (
             dict(enumerate(map(dict, asked.generations))),
             Covered([], [], [], [*now.items()]),
         )
         for index, (token, *_, then) in enumerate(asked.watches):
             for origin in now.keys() & map(owner, streams := self._streams(token)):
-                if then in known and known[then].get(origin, 0) >= now[origin]:
+                if then in known and not now[origin].follows(known[then].get(origin, Discard())):
                     continue
-                moment = roster.last_discard(origin)
-                if then not in known or (moment and moment.is_before(round_of(max(streams)))):
-                    doubted[origin].append(index)
-                else:
+                moment, round_ = roster.last_discard(origin), round_of(max(streams))
+                is_later = moment and moment.is_before(round_)
+                if (then in known and not is_later) or (moment and moment.is_after(round_)):
                     reply.discarded.append(index)
+                elif then in known or (moment and moment.craft_t) or not self._is_lost(token):
+                    doubted[origin].append(index)
         return await self._views.in_worker(lambda: _covered(reply, bodies, asked, doubted))
+
+    def _is_lost(self, token_or_feed: str) -> bool:
+        """In a restore. If an earlier release both fed and discarded, nothing then tells which came
+        first. So it is learned, which a second discard can mend."""
+        with suppress(ValueError):
+            return not self._craft.reflects(self._tokens.version(token_or_feed))
+        return False
 
     def _streams(self, token_or_feed: str) -> list[int]:
         with suppress(ValueError):
@@ -205,6 +223,11 @@ class Listeners:
         with suppress(ValueError):
             return list(self._tokens.version(token_or_feed))
         return []
+
+
+def _last_discard(roster: Roster, craft: int) -> Discard:
+    moment = roster.last_discard(craft)
+    return Discard(roster.generation(craft), int(1000 * max(moment.t, 0)) if moment else 0)
 
 
 def _covered(
