@@ -17,7 +17,7 @@ A batch without `watch` is taken to come from a sensor that stands still, and it
 `"watch": "assumed"`. The reply's `ignored` names any columns that were not used. An overloaded
 craft, or another craft, answers a repeat without reading it, and so makes neither remark.
 
-An answer from the map may trail the craft by a second, but never its own batches or an earlier read,
+An answer from the map may trail the craft by some seconds, but never its own batches or an earlier read,
 also across a restart: an answer goes out only once the craft's disk has all that it shows. A token also covers `discard`.
 A bare CSV or GeoJSON file has the header `Wakemap-Digest`, and `Wakemap-Token` if the call had one, even an empty one.
 

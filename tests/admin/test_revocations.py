@@ -7,6 +7,7 @@ from base64 import b64decode
 import pytest
 from admin.test_fleet_life import run
 from calls import Caller, eventually
+from open_bugs import known, require
 
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
@@ -46,6 +47,21 @@ def test_only_stolen_craft_and_keys_outlast_any_number_of_restores(changed):
         assert held.roster.sensor_key_hashes == (key_hash(fleet.key("sensor")),)
         assert not held.roster.discards and held.roster.ca == fleet.roster().ca
     assert old.join_rosters(held.signed, fleet.signed_roster()).signed == fleet.signed_roster()
+
+
+@known("it has the same bits as a craft that was only off")
+def test_an_image_of_the_whole_machine_remembers_a_stolen_craft(changed, state):
+    _, old = changed
+    shutil.rmtree(state / "wakemap")
+    assert old.open_roster(Revocations(old).with_bundle()).shuts_out(4)
+
+
+@known("dropping them at once would stop every sensor of the fleet")
+def test_the_api_keys_that_a_stolen_craft_carried_stop_working(tmp_path):
+    fleet = Authority.create(tmp_path, 4, Area())
+    carried = key_hash(fleet.key("sensor"))
+    require("Replace them" in run("retire", tmp_path, "craft-003", "--stolen").output)
+    assert carried not in Authority(tmp_path).roster().sensor_key_hashes
 
 
 def test_a_folder_that_was_restored_too_learns_them_from_the_craft(changed):

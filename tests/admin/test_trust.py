@@ -18,6 +18,7 @@ from calls import eventually
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, pkcs12
 from machines import WAKEMAP, Machines
+from open_bugs import known
 
 from wakemap.admin import certificates
 from wakemap.admin.authority import Authority
@@ -333,10 +334,17 @@ def test_java_is_given_a_certificate_that_only_its_craft_still_has(fleet, tmp_pa
     assert in_java_store(tmp_path) == set(map(der, fleet.folder.glob("bundles/*/api.pem")))
 
 
-@pytest.mark.parametrize("shows", ["its own", "none", "a false fleet's"])
-def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch, shows):
+@pytest.mark.parametrize(
+    ("shows", "host"),
+    [
+        *product(["its own", "none", "a false fleet's"], [5, 2]),
+        ("another's", 5),
+        pytest.param("another's", 2, marks=known("both have that host's certificate")),
+    ],
+)
+def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch, shows, host):
     monkeypatch.setattr(_trust, "_FIRST_WAIT_S", 30)
-    hosts = [f"127.0.0.{number}" for number in (2, 3, 4, 5)]
+    hosts = [f"127.0.0.{number}" for number in (2, 3, 4, host)]
     fleet, false = (Authority.create(tmp_path / name, 4, Area(), hosts) for name in "ab")
     fleet.retire(3)
     false.retire(0)
@@ -344,6 +352,7 @@ def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch, 
     thief = {
         "its own": (bytes, shown[3]),
         "none": (bytes, b""),
+        "another's": (bytes, shown[0]),
         "a false fleet's": (false.roster().ca.encode, der(false.bundle_folder(3) / "api.pem")),
     }
     monkeypatch.setattr(certificates, "AUTHORITY_TITLE", "harbour ")

@@ -56,6 +56,7 @@ def test_each_pattern_is_drawn_where_it_runs_in_its_legend_colour_and_moves(page
     page.get_by_role("button", name="Whole area").click()
     eventually(lambda: shows(page, west_arm, colour_of(east)))
     eventually(lambda: not any(shows(page, south_arm, colour_of(north)) for _ in range(3)))
+    assert not any(shows(page, south_arm, colour_of(north)) for _ in range(10))
     assert all(url.startswith(fleet.running.craft[0].api) for url in asked)
 
 
