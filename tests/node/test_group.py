@@ -6,6 +6,7 @@ from random import Random
 
 import msgspec
 import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 from wakemap.admin import certificates
 from wakemap.admin.authority import Authority
@@ -13,7 +14,7 @@ from wakemap.area import Area
 from wakemap.credentials import Bundle
 from wakemap.node.bodies import codec_of
 from wakemap.node.links.ciphers import SECRET_BYTES, Session
-from wakemap.node.links.envelope import Key, Nonces
+from wakemap.node.links.envelope import Key, Mask, Nonces, _derive
 from wakemap.node.links.group import Core, Group
 
 BEAT_S = 0.7
@@ -133,10 +134,10 @@ def air(tmp_path):
     return Air(tmp_path / "fleet")
 
 
-def test_a_frame_takes_18_bytes_and_nothing_else_is_sent(air):
+def test_a_frame_takes_27_bytes_and_nothing_else_is_sent(air):
     for end in air.ends:
         assert all(len(air.shout(end, b"secret")) == 4 for _ in range(8))
-    assert sorted(len(packet) - 6 for _, packet in air.sent) == [18] * 35 + [18 + 3] * 5
+    assert sorted(len(packet) - 6 for _, packet in air.sent) == [27] * 35 + [27 + 3] * 5
     assert max(packet[0] for _, packet in air.sent) < 64  # From there on, 0.6.0's frames begin.
     assert not any(b"secret" in packet for _, packet in air.sent)
 
@@ -157,6 +158,13 @@ def test_a_nonce_that_repeats_gives_no_text_away():
     direct = [Session(0, bytes(SECRET_BYTES), True, 0).seal(128, text) for text in texts]
     for one, other in on_air, direct:
         assert sum(a == b for a, b in zip(one, other, strict=True)) < 8
+
+
+def test_a_frame_is_sealed_by_the_librarys_cipher(air):
+    air.shout(air.ends[0])
+    secret, packet = air.ends[0].bundle.token_secret, air.sent[0][1]
+    cipher, packet = AESGCMSIV(_derive(secret, b"text of frames")), Mask(secret).take_off(packet)
+    assert cipher.decrypt(packet[:10] + bytes(2), packet[11:], b"").endswith(b"the map")
 
 
 def test_a_neighbour_that_has_missed_any_number_of_frames_hears_the_next(air):
@@ -180,6 +188,21 @@ def test_a_recording_gives_no_frame_twice_and_gets_no_answer(air):
     air.run(3)
     assert air.replay([sent for sent in recorded if sent[0] is air.ends[0]]) == ([], [])
     assert air.replay([sent for sent in recorded if len(sent[1]) > GREETED_BYTES]) == ([], [])
+
+
+def test_a_recording_from_between_two_retirements_draws_no_question(air):
+    for craft in 4, 3:
+        air.sent.clear()
+        air.run(3)
+        recorded = air.sent.copy()
+        air.ends.pop()
+        air.retire(craft, *air.ends)
+        air.run(15)
+    air.ends[0].boot()
+    air.meet()
+    assert air.replay(recorded) == ([], [])
+    air.run(3)
+    assert air.aside_bytes() == 0
 
 
 def test_damaged_packets_deliver_nothing_and_draw_no_answer(air):

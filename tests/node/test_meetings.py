@@ -4,6 +4,8 @@ import msgspec
 import pytest
 from node.test_group import BEAT_S, Air, End, seed_secrets
 
+from wakemap.replication.spread.frames import FRAME_BYTES
+
 
 @pytest.fixture(autouse=True)
 def _seeded(monkeypatch):
@@ -72,7 +74,7 @@ def test_craft_whose_frames_are_full_meet_in_packets_that_fit_any_path(air):
         end.boot()
     for end in air.ends * 9:
         made = origin.group.attest(name(keeper), b"a save")
-        air.shout(end, bytes(1196))
+        air.shout(end, bytes(FRAME_BYTES))
     assert made == keeper.group.attest(name(origin), b"a save") is not None
     assert max(len(packet) + 28 for _, packet in air.sent) <= 1280
 
@@ -83,7 +85,7 @@ def test_a_lossy_crowd_that_starts_at_once_meets_for_200_bytes_each(tmp_path):
     for end in air.ends:
         end.boot()
     air.run(10 * BEAT_S)
-    assert sum(len(packet) - 25 for _, packet in air.sent) < 26 * 200
+    assert sum(len(packet) - 34 for _, packet in air.sent) < 26 * 200
     air.loss = 0
     assert all(len(air.shout(end)) == 25 for end in air.ends)
 

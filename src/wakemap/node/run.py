@@ -34,7 +34,8 @@ from wakemap.node.host import kernel, memory
 from wakemap.node.land import Land
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
-from wakemap.node.links.radio import FRAME_OVERHEAD_BYTES, Radio
+from wakemap.node.links.group import FRAME_OVERHEAD_BYTES
+from wakemap.node.links.radio import Radio
 from wakemap.node.links.rationing import Rationing
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.downloads import Downloads

@@ -86,7 +86,7 @@ class Settings:
     radio_kbit: float = 300.0
     duty: float | None = None
     """The share of any hour for which its radio may send."""
-    frame_overhead_bytes: int = 46
+    frame_overhead_bytes: int = 55
     """What IP, UDP and the cipher add to each frame."""
 
 

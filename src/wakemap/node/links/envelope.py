@@ -1,34 +1,35 @@
-"""What surrounds every packet on a radio, in 18 bytes. No I/O.
+"""What surrounds every packet on a radio, in 26 bytes. No I/O.
 
-    craft (2)   counter (8)   tag (8)   AES-256-CTR text
+    craft (2)   counter (8)   AES-256-GCM-SIV text   tag (16)
 
 Craft and counter are the *nonce*. Each boot draws where its counter starts, so no disk can repeat
 one. The craft and the counter's high half are the *boot's name*.
 
-The cipher is SIV, after Rogaway and Shrimpton: the tag is a keyed hash of nonce and content, and
-the key stream follows from the tag. So a nonce that repeats, as after a snapshot of memory, shows
-only whether two packets are the same.
+The cipher is that of RFC 8452. A nonce that repeats, as after a snapshot of memory, shows only
+whether two packets are the same.
 
 The first 16 bytes are then masked, by all the rest. A packet that is damaged, or of another fleet
-or release, thus has a random name, and nobody asks for its key.
+or release, thus has a random name, and nobody asks for its key. No secrecy rests on the mask.
 """
 
-import secrets
 from collections.abc import Callable
 from hashlib import blake2s
 
+from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers import Cipher
+from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 from cryptography.hazmat.primitives.ciphers.algorithms import AES
-from cryptography.hazmat.primitives.ciphers.modes import CTR, ECB
+from cryptography.hazmat.primitives.ciphers.modes import ECB
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from wakemap.replication import VERSION
 from wakemap.roster import MOST_IDS
 
-NAME_BYTES, NONCE_BYTES, TAG_BYTES = 6, 10, 8
+NAME_BYTES, NONCE_BYTES, TAG_BYTES = 6, 10, 16
 ENVELOPE_BYTES = NONCE_BYTES + TAG_BYTES
 _BLOCK_BYTES = 16
+_PADDING = bytes(12 - NONCE_BYTES)
 _FIRST_BYTES = MOST_IDS >> 8
 """A packet begins with a lesser byte, masked or not. Frames of 0.6.0 begin with a greater."""
 
@@ -46,25 +47,16 @@ class Key:
 
     def __init__(self, secret: bytes, purpose: bytes) -> None:
         self.secret = secret
-        self._tag_key = _derive(secret, b"tags of " + purpose)
-        self._cipher = AES(_derive(secret, b"text of " + purpose))
-
-    def _tag(self, nonce: bytes, content: bytes, kind: bytes) -> bytes:
-        return blake2s(
-            nonce + content, key=self._tag_key, digest_size=TAG_BYTES, person=kind
-        ).digest()
-
-    def _flip(self, nonce: bytes, tag: bytes, text: bytes) -> bytes:
-        start = blake2s(nonce + tag, digest_size=_BLOCK_BYTES).digest()
-        return Cipher(self._cipher, CTR(start)).encryptor().update(text)
+        self._cipher = AESGCMSIV(_derive(secret, b"text of " + purpose))
 
     def seal(self, nonce: bytes, content: bytes, kind: bytes = b"") -> bytes:
-        tag = self._tag(nonce, content, kind)
-        return tag + self._flip(nonce, tag, content)
+        return self._cipher.encrypt(nonce + _PADDING, content, kind)
 
     def open(self, nonce: bytes, sealed: bytes, kind: bytes = b"") -> bytes | None:
-        content = self._flip(nonce, tag := sealed[:TAG_BYTES], sealed[TAG_BYTES:])
-        return content if secrets.compare_digest(tag, self._tag(nonce, content, kind)) else None
+        try:
+            return self._cipher.decrypt(nonce + _PADDING, sealed, kind)
+        except InvalidTag:
+            return None
 
 
 class Nonces:

@@ -4,7 +4,10 @@ A *frame* is the core's, under the fleet key (see `keyring`), and counts once it
 (see `meetings`). Until a craft is retired there is nothing else. Hellos, pages and letters are
 `asides`, under a key that every bundle gives, which keeps out only strangers.
 
-A craft asks whoever sends a frame that it cannot open. Each of its own frames begins a *turn*, in
+A frame names its key's *era*, after its nonce. So one under a key that has ended, such as a
+recording, draws no question, though that key is on no disk.
+
+A craft asks whoever sends any other that it cannot open. Each of its own frames begins a *turn*, in
 which it asks once and sends the roster once. So that goes at the pace which the crowd in range
 allows, and those who heard one frame do not all ask at once. A duty makes turns rare, so the first
 few questions wait only for the crowd, and a craft that gives or takes a key shows it by an empty
@@ -63,7 +66,8 @@ _REPORTED_LOSS = 0.7  # The edge of every radio's range is lossy.
 _MOST_ROSTERS = 16
 _GREETS = b"greets"
 HEADER_BYTES = header_bytes("0.0.0.0")
-_MOST_TEXT_BYTES = 1280 - HEADER_BYTES - ENVELOPE_BYTES - _REPORT_BYTES
+FRAME_OVERHEAD_BYTES = HEADER_BYTES + ENVELOPE_BYTES + 1
+_MOST_TEXT_BYTES = 1280 - FRAME_OVERHEAD_BYTES - _REPORT_BYTES
 _STAMP_BYTES, _AT_ONCE_S = 4, 0.2
 _QUESTION_KBIT = 10.5  # Of the channel's time, for each craft in range: three questions' length.
 _REPLY_BYTES, _LONGEST_HUSH_S = 700, 0.5  # Beside the roster.
@@ -203,19 +207,18 @@ class Group:
             self._take_turn(now)
         is_added = self._bundle.craft >= (roster.founders or inf)
         for key, kind in product(self._ring.keys, (b"", _GREETS)):
-            if (text := key.open(nonce, sealed, kind)) is not None:
+            if (text := key.open(nonce, sealed[1:], kind)) is not None:
                 if is_added and key is not self._ring.keys[0]:
                     remember(self._unread, nonce[:NAME_BYTES], nonce, MOST_IN_RANGE)
                 return self._on_frame(nonce, text, bool(kind), now)
-        dropped = product(self._ring.dropped, (b"", _GREETS))
         if (aside := self._aside_key.open(nonce, sealed)) is not None:
             self._on_aside(nonce, asides.decode(aside), now)
-        elif all(key.open(nonce, sealed, kind) is None for key, kind in dropped):
+        elif not self._ring.has_ended(era=sealed[0]):
             if craft >= len(roster.names) and self._bundle.craft not in roster.handing_over:
                 raise ValueError("it belongs to another fleet, or runs another release of wakemap")
             if self._has_a_real_name(nonce):
                 self._on_unread(nonce, roster, now)
-        elif self._ring.keys and is_added:
+        elif self._ring.keys and is_added and self._has_a_real_name(nonce):
             self._on_unread(nonce, roster, now)
         return None
 
@@ -233,7 +236,7 @@ class Group:
         if (nonce := self._frames.take())[-1] % _REPORT_EVERY == 0:
             frame = self._random.choice(self._reports or [bytes(_REPORT_BYTES)]) + frame
         kind = _GREETS if greeting else b""
-        return self._mask.put_on(nonce + key.seal(nonce, greeting + frame, kind))
+        return self._mask.put_on(nonce + self._ring.era + key.seal(nonce, greeting + frame, kind))
 
     def _on_frame(
         self, nonce: bytes, text: bytes, greets: bool, now: float
@@ -268,7 +271,7 @@ class Group:
         return self._mask.put_on(nonce + self._aside_key.seal(nonce, msgpack.encode(aside)))
 
     def _try_aside(self, packet: Packet) -> bool:
-        size_bytes = len(packet.data) - ENVELOPE_BYTES
+        size_bytes = HEADER_BYTES + len(packet.data) - FRAME_OVERHEAD_BYTES
         if has_room := self._core.take_air(size_bytes, packet.is_urgent, packet.stamp):
             self._emit(packet.data)
         return has_room

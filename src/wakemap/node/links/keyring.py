@@ -39,13 +39,22 @@ class Keyring:
         """Names the retired craft: their number in two bytes, and a hash. Empty for none."""
         self.keys = [self._first]
         """The greatest first."""
-        self.dropped: list[Key] = []
-        """They only tell that a frame's sender is behind, and has no key worth asking for."""
 
     @property
     def mark(self) -> bytes:
         """Tells whether two craft send under one key."""
         return sha256(b"mark" + self.keys[0].secret).digest()[:8] if self.keys else b""
+
+    @property
+    def era(self) -> bytes:
+        """The number of retired craft, in a byte."""
+        return bytes([len(self._retired) % 256])
+
+    def has_ended(self, era: int) -> bool:
+        """Of two craft, at most one takes the other for behind, so the other asks."""
+        return self._me not in self._retired and 0 < (self.era[0] - era) % 256 <= min(
+            len(self._retired), 127
+        )
 
     def follow(self, retired: frozenset[int], now: float) -> bool:
         """Whether that ends its keys."""
@@ -53,7 +62,6 @@ class Keyring:
             return False
         listed = b"".join(craft.to_bytes(2) for craft in sorted(retired))
         self.scope = len(retired).to_bytes(2) + sha256(listed).digest()[:16]
-        self.dropped = [] if self._me in retired else [*self.keys, *self.dropped][:_MOST_KEYS]
         self.keys = []
         self._retired, self._changed_at = retired, now
         self._spread_s, self._has_waited = self._random.uniform(0, _DRAW_WITHIN_S), False

@@ -18,14 +18,12 @@ from random import Random
 from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node.links import interfaces
-from wakemap.node.links.envelope import ENVELOPE_BYTES
 from wakemap.node.links.group import HEADER_BYTES, Core, Group
 from wakemap.node.links.other_traffic import OtherTraffic
 from wakemap.node.links.port import IP_PKTINFO, Port
 from wakemap.replication import ON_AIR, duty_slowness
 
 _EVERYONE = "255.255.255.255", RADIO_PORT
-FRAME_OVERHEAD_BYTES = HEADER_BYTES + ENVELOPE_BYTES
 _LONGEST_BYTES = 1 << 16  # A farewell is a whole roster.
 _MOST_AT_ONCE = 512
 _LOOK_EVERY_S = 1.0
