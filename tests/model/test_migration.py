@@ -1,6 +1,6 @@
 """Bodies as 0.6.0 stored them: a lane through an outage and a relief, and one that closed.
 
-The last test has one of 0.7.0: two days of a lane with four vessels from 07:00 to 19:00.
+The last tests have one of 0.7.0: two days of a lane with four vessels from 07:00 to 19:00.
 """
 
 import json
@@ -84,3 +84,12 @@ def test_a_body_without_timetables_keeps_its_bytes_and_its_hours_and_a_stream_go
     assert [vessels(at(fleet, hour, False)) for hour in (2, 12)] == pytest.approx([0, 4], abs=0.7)
     for one, other in (old, new := fleet.coarse["craft"]), (new, old), (b"", new):
         assert model.patch(one, model.diff(one, other)) == other
+
+
+@pytest.mark.parametrize("batches", [1, 4])
+def test_the_first_step_after_an_upgrade_is_short(batches):
+    stored = json.loads(Path(__file__).with_name("bodies-0.7.0.json").read_text())
+    old = model.patch(b"", b64decode(stored["bodies"]["craft"][0]))
+    step = model.diff(old, new := model.only_counted(old, 150), batches)
+    assert model.patch(old, step, batches) == new
+    assert len(step) < 24

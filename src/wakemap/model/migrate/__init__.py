@@ -13,6 +13,8 @@ from wakemap.model.publish import body as bodies
 
 _ANEW = b"\xff" * 4
 """Begins no difference. A whole body of another format follows."""
+_UPGRADED = 2 * _ANEW
+"""A difference follows from the old body, of format 4, as one of format 5."""
 _OLDER = {format3.FORMAT: format3, format4.FORMAT: format4}
 _MARKED = bodies.FORMAT, format4.FORMAT, bodies.FORMAT, format3.FORMAT
 """By the first two bits of a whole body."""
@@ -28,6 +30,8 @@ def diff(old: bytes, new: bytes, batches: int = 1, tally: NDArray[np.int64] | No
     It is shortest if they are so many `batches` apart. `patch` must be given the same number.
     """
     if old and new and old[0] != new[0]:
+        if (old[0], new[0]) == (format4.FORMAT, bodies.FORMAT):
+            return _UPGRADED + diff(format4.upgraded(old), new, batches, tally)
         return _ANEW + diff(b"", new)
     return _codec((old or new or b"\0")[0]).diff(old, new, batches, tally)
 
@@ -36,6 +40,8 @@ def patch(old: bytes, delta: bytes | memoryview, batches: int = 1) -> bytes:
     """The body that a difference leads to. Raises ValueError if it is malformed."""
     if not old:
         return _codec(_MARKED[delta[0] >> 6 if delta else 0]).patch(old, delta, batches)
+    if delta[:8] == _UPGRADED and old[0] == format4.FORMAT:
+        return patch(format4.upgraded(old), delta[8:], batches)
     if delta[:4] == _ANEW:
         return patch(b"", delta[4:])
     return _codec(old[0]).patch(old, delta, batches)
