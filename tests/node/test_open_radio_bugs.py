@@ -2,7 +2,7 @@
 
 import pytest
 from node.test_group import Air, End, seed_secrets
-from open_bugs import known, require
+from open_bugs import known
 
 
 @pytest.fixture

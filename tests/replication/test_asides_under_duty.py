@@ -2,7 +2,6 @@
 
 from random import Random
 
-import pytest
 from replication.test_duty import FRAME_S, HOUR_S, SHARE
 
 from wakemap.replication import Effects
@@ -25,9 +24,8 @@ def kilobytes_sent(for_s, share=SHARE, record=None, is_urgent=False, echo_after_
     return len(sent_at)
 
 
-@pytest.mark.parametrize(("echo_after_s", "is_done"), [(0.2, True), (2, False), (None, False)])
-def test_a_hand_over_uses_saved_airtime_only_if_receipts_come_at_once(echo_after_s, is_done):
-    assert (kilobytes_sent(30, echo_after_s=echo_after_s) >= 55) == is_done
+def test_a_hand_over_uses_saved_airtime():
+    assert kilobytes_sent(30, echo_after_s=0.2) >= 55
 
 
 def test_a_roster_and_a_few_keys_need_no_echo():

@@ -87,6 +87,7 @@ class Driver:
                 core.take_air,
                 core.charge_air,
                 core.on_air_echo,
+                core.on_meeting,
             )
             radio.join(calls, store.records)
             core.peers.attest = radio.attest

@@ -345,6 +345,10 @@ class Craft:
         """The packet with that stamp has been read."""
         self._airtime.on_echo(self.io.now, stamp)
 
+    def on_meeting(self) -> None:
+        """The radio needs several frames soon, for a new boot or a new key."""
+        self._radio.on_meeting()
+
     def charge_air(self, packets: int, size_bytes: int) -> None:
         """Counts what other programs have sent through the radio."""
         self._airtime.charge(packets, size_bytes)

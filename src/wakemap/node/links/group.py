@@ -80,10 +80,11 @@ _ASKS = 0.2, 30
 _USUAL_ASKS = 1 / 60, 12  # A retirement takes about four.
 _VAIN_AFTER_TRIES, _VAIN_ASKS_PER_S = 12, 0.18  # A deaf neighbour must not take them all.
 _EARLY_ASKS = 1 / 60, 5
+_STRANGERS = 1 / 10, 12  # Any may be a recording.
 _BYTES_TO_ANYONE = 30, 10_000  # Apart, since a question to all may be a recording.
 _BYTES_TO_MEMBERS = 100, 40_000
 _BYTES_TO_SHUT_OUT = 30, 20_000
-_HAND_OVER_BYTES = 6000, 6000  # A sixth of the channel, while it lasts.
+_HAND_OVER_SHARE, _HAND_OVER_BYTES = 0.16, 6000  # Of the channel, while it lasts; and at once.
 
 
 class _Pair(NamedTuple):
@@ -105,6 +106,8 @@ class Core(NamedTuple):
     charge_air: Callable[[int, int], None] = lambda packets, size_bytes: None
     """Counts what else has left through the radio."""
     on_echo: Callable[[int], None] = lambda stamp: None
+    on_meeting: Callable[[], None] = lambda: None
+    """It has heard a new boot, or needs a new key. Either takes several of its frames."""
 
 
 class Group:
@@ -133,10 +136,11 @@ class Group:
         """These three are by the boot's name, the last heard last."""
         self._pages: dict[tuple[int, int], dict[int, bytes]] = {}
         self._kbit, self._slow = kbit, max(USUAL_KBIT / kbit, 1) * duty_slowness
-        limits = _ASKS, _BYTES_TO_ANYONE, _BYTES_TO_MEMBERS, _BYTES_TO_SHUT_OUT, _HAND_OVER_BYTES
-        self._asks, self._to_anyone, self._to_members, self._to_shut_out, self._hand_over = (
+        limits = _ASKS, _BYTES_TO_ANYONE, _BYTES_TO_MEMBERS, _BYTES_TO_SHUT_OUT
+        self._asks, self._to_anyone, self._to_members, self._to_shut_out = (
             Pace(per_s / self._slow, burst) for per_s, burst in limits
         )
+        self._hand_over = Pace(_HAND_OVER_SHARE * 125 * min(kbit, USUAL_KBIT), _HAND_OVER_BYTES)
         self._usual_asks, self._asked_all = Pace(*_USUAL_ASKS), False
         self._turn_at, self._has_told = -inf, False
         self._unread: dict[bytes, bytes] = {}
@@ -144,6 +148,7 @@ class Group:
         self._tries: dict[bytes, int] = {}
         self._vain_asks = Pace(_VAIN_ASKS_PER_S / self._slow, 1)
         self._early_asks, self._ask_at = Pace(*_EARLY_ASKS), inf
+        self._strangers = Pace(_STRANGERS[0] / self._slow, _STRANGERS[1])
         self._sent_after: dict[Hashable, int] = {}
         """By place, how many frames had gone before the last aside."""
         self._hush_until, self._hushed = -inf, list[tuple[float, bytes]]()
@@ -242,7 +247,11 @@ class Group:
         self, nonce: bytes, text: bytes, greets: bool, now: float
     ) -> tuple[int, str, bytes] | None:
         me, name = self._bundle.craft, nonce[:NAME_BYTES]
-        if craft_of(name) == me or not (admitted := self._met.admit(nonce, text, greets, now)):
+        if craft_of(name) == me:
+            return None
+        if name not in self._met and self._strangers.take(now):
+            self._core.on_meeting()
+        if not (admitted := self._met.admit(nonce, text, greets, now)):
             return None
         frame, window = admitted
         if nonce[-1] % _REPORT_EVERY == 0:
@@ -265,6 +274,7 @@ class Group:
             self._waiting.clear()
             self._sent_after.clear()
             self._tries.clear()
+            self._core.on_meeting()
         return roster
 
     def _aside(self, nonce: bytes, aside: Signed | Letter) -> bytes:

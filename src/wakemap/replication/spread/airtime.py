@@ -9,6 +9,7 @@
    counts, and it leaves no turns: more frames collide, but more also arrive.
 4. Nothing borrows from a `duty` cycle, and `bursts` says how fast that may be spent. The beat is so
    long that empty frames take at most half of it. Frames and other packets take turns.
+   A boot takes ten frames to meet and to save. Under a tight duty, savings shorten those beats.
 """
 
 from dataclasses import dataclass, replace
@@ -32,6 +33,7 @@ PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 1000
 _RESERVE_S = 20.0
 _EMPTY_BYTES, _EMPTY_SHARE = 8, 0.5
 _HELD_BEATS = 3
+_MEETING_BEATS, _MEETING_HASTE = 4, 3
 _HEAD_START_S = 0.25  # Longer than a tick.
 LATELY_S, RESTED, TIRED = 100.0, 0.012, 0.04
 _PREAMBLE_S, _LINK_HEADER_BYTES = 0.0006, 40  # Wi-Fi HaLow's, which are the longest in use.
@@ -67,6 +69,7 @@ class Airtime:
         self.usual_beat_s = self.beat_s = radio.least_beat_s
         """The second is longer while debts hold its frames back. Every timeout follows it."""
         self._share = _FAIR
+        self._meets_until, self._crowds_beat_s = -inf, SHORTEST_BEAT_S
         self.save_heard_at = self.letter_at = now
         self.other_tutors = 0
         """That its neighbours, or it, have asked for a backlog."""
@@ -123,8 +126,19 @@ class Airtime:
     def _may_spend(self, now: float) -> bool:
         return self.has_spare_duty and not (self.bursts and self.bursts.is_held_back(now))
 
+    def begin_meeting(self, now: float) -> bool:
+        """Whether that shortens the next beats."""
+        if self.slowness > 1:
+            self._meets_until = now + _MEETING_BEATS * self.usual_beat_s
+        return self._is_meeting(now)
+
+    def _is_meeting(self, now: float) -> bool:
+        return now < self._meets_until and self._may_spend(now)
+
     def beats_apart_s(self, now: float) -> float:
         """While its radio holds it back, fewer frames leave more for what is in them."""
+        if self._is_meeting(now):
+            return max(self.usual_beat_s / _MEETING_HASTE, self._crowds_beat_s)
         is_held_back = self.bursts and self.bursts.is_held_back(now)
         return max(self.usual_beat_s, _HELD_BEATS * self.radio.least_beat_s * bool(is_held_back))
 
@@ -213,6 +227,9 @@ class Airtime:
     def review(self, fleet: int, crowd: int, worst_load: float) -> None:
         """`crowd` is the most senders on any channel that this craft loads."""
         before_s, self.usual_beat_s = self.usual_beat_s, self._proved.beat_s(fleet, crowd)
+        if self.slowness > 1:
+            unlimited = replace(self._proved, least_beat_s=SHORTEST_BEAT_S)
+            self._crowds_beat_s = unlimited.beat_s(fleet, crowd)
         if self.usual_beat_s < before_s:
             self.beat_s = self.usual_beat_s
         self._share, self._worst_load = _FAIR / crowd, worst_load

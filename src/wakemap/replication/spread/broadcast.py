@@ -113,6 +113,12 @@ class Broadcasting(Part):
         elif not isinstance(message, wire.Published):
             self._look_soon(is_pressed=True)
 
+    def on_meeting(self) -> None:
+        now, airtime = self._io.now, self._airtime
+        if airtime.begin_meeting(now):
+            wait_s = airtime.beats_apart_s(now) * self._io.random.random()
+            self._beat_at = min(self._beat_at, now + wait_s)
+
     def _look_soon(self, is_pressed: bool = False) -> None:
         self._is_pressed |= is_pressed
         if self._soon_at == inf:
