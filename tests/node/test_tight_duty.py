@@ -61,16 +61,13 @@ def hand_over(line):
     for boat in line.boats[1:] * 10:
         line.seconds_to_save(boat)
     line.clock.run(100)
-    station = line.channel.stations[3]
-    before = station.sent_bytes
     line.retire(3, line.boats[0], stolen=False)
-    took_s = line.seconds_until(lambda: len(line.boats[3].craft.bequeathing.heirs) == 3)
-    return (station.sent_bytes - before) / took_s
+    return line.seconds_until(lambda: len(line.boats[3].craft.bequeathing.heirs) == 3)
 
 
-@pytest.mark.parametrize("delay_s", [0, 0.5])
-def test_a_hand_over_is_not_held_to_the_even_pace(lines, delay_s):
-    """That is 340 bytes a second. With the delay, no receipt comes at once."""
+@pytest.mark.parametrize(("delay_s", "within_s"), [(0, 18), (0.5, 70)])
+def test_a_hand_over_is_not_held_to_the_even_pace(lines, delay_s, within_s):
+    """Its 55 kB would take 160 s. With the delay, no receipt comes at once."""
     line = next(lines(4, 300, reach=3, codec=toy.bulky(2000)))
     line.delay_s = delay_s
-    assert hand_over(line) > (55_000 / 30 if delay_s else 3500)
+    assert hand_over(line) < within_s

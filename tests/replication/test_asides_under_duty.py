@@ -11,7 +11,7 @@ from wakemap.replication.spread.duty import SPENT, Duty
 
 def kilobytes_sent(for_s, share=SHARE, record=None, is_urgent=False, echo_after_s=None):
     io, sent_at = Effects(0, Random(1)), []
-    airtime = Airtime(Radio(300, 46), 0, Duty(io, share, FRAME_S, record))
+    airtime = Airtime(Radio(300, 55), 0, Duty(io, share, FRAME_S, record))
     began = io.now = 0 if record else HOUR_S
     while io.now < began + for_s:
         for stamp, at in enumerate(sent_at):

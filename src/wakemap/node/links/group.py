@@ -202,7 +202,8 @@ class Group:
             aside = self._aside(nonce, Letter(pairs[-1].outward.seal(nonce, echo + letter)))
             is_retired = self._bundle.craft in roster.retired
             stamp = int.from_bytes(nonce[-_STAMP_BYTES:]) if is_retired else None
-            self._waiting.put(("letter", craft), Packet(aside, pace, stamp, is_urgent=False), now)
+            packet = Packet(aside, pace, stamp, is_urgent=is_retired and answers)
+            self._waiting.put(("letter", craft), packet, now)
 
     def receive(self, packet: bytes, now: float) -> tuple[int, str, bytes] | None:
         """A new frame, after its craft and its boot's name. Raises ValueError for a stranger's."""

@@ -20,6 +20,11 @@ class Packet(NamedTuple):
     """That its reader will echo."""
     is_urgent: bool = True
 
+    @property
+    def goes_on(self) -> bool:
+        """From a receipt. It overtakes the letters that are only repeats."""
+        return self.is_urgent and self.stamp is not None
+
 
 class Waiting:
     def __init__(self, try_to_send: Callable[[Packet], bool]) -> None:
@@ -41,7 +46,7 @@ class Waiting:
         self._packets.clear()
 
     def send(self, now: float) -> None:
-        for place, packet in [*self._packets.items()]:
+        for place, packet in sorted(self._packets.items(), key=lambda its: not its[1].goes_on):
             if (pace := packet.pace) and not pace.allows(now):
                 continue
             if not self._try_to_send(packet):

@@ -158,12 +158,15 @@ class Airtime:
     ) -> bool:
         """For a packet beside the frames. After one, a frame that waits has the head start.
 
-        No frame is understood until an urgent one has gone. A `stamp` will be echoed.
+        No frame is understood until an urgent one has gone. A `stamp` will be echoed. One with both
+        follows such an echo, and takes the place of a packet that has left. So it makes no queue.
         """
         late_s = -_HEAD_START_S if self._was_a_frame else _HEAD_START_S
         duty, bursts, until = self._duty, self.bursts, self._duty_until
         is_excused = False
-        if is_urgent and duty and bursts and bursts.may_excuse(now):
+        if is_urgent and duty and stamp is not None:
+            until = duty.free_at
+        elif is_urgent and duty and bursts and bursts.may_excuse(now):
             is_excused, until = True, duty.free_at
         if may_go := now >= max(until + late_s, self._peak_until - _HEAD_START_S):
             if bursts:
