@@ -11,7 +11,7 @@ from wakemap.credentials import Bundle
 from wakemap.lab.channel import Channel
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.world import Clock
-from wakemap.node.links.group import HEADER_BYTES, Core, Group
+from wakemap.node.links.group import FRAME_OVERHEAD_BYTES, HEADER_BYTES, Core, Group
 from wakemap.replication import ON_AIR, Craft, Effects, Settings, State, duty_slowness, provisioned
 
 WAKES_S = 0.1
@@ -69,6 +69,7 @@ class Line:
     def __init__(self, folder, size, seed, kbit, duty, reach=1, loss=0, codec=toy.CODEC):
         self.fleet, self.clock = Authority.create(folder, size, Area()), Clock(seed)
         self.settings = Settings(0, "", 0, b"", (), True, False, radio_kbit=kbit, duty=duty)
+        self.settings = replace(self.settings, frame_overhead_bytes=FRAME_OVERHEAD_BYTES)
         near = [[j for j in range(size) if abs(i - j) <= reach] for i in range(size)]
         self.channel, self.codec, self.batches = Channel(self.clock, near, kbit, loss), codec, 0
         self.delay_s = 0

@@ -11,13 +11,14 @@ from wakemap.replication.spread.duty import SPENT, Duty
 
 def kilobytes_sent(for_s, share=SHARE, record=None, is_urgent=False, echo_after_s=None):
     io, sent_at = Effects(0, Random(1)), []
-    airtime = Airtime(Radio(300, 55), 0, Duty(io, share, FRAME_S, record))
+    airtime = Airtime(Radio(300, 46), 0, Duty(io, share, FRAME_S, record))
     began = io.now = 0 if record else HOUR_S
     while io.now < began + for_s:
         for stamp, at in enumerate(sent_at):
             if echo_after_s and io.now >= at + echo_after_s:
                 airtime.on_echo(io.now, stamp)
-        sent_at += [io.now] * airtime.take(io.now, 1000, is_urgent, len(sent_at))
+        stamp = None if is_urgent else len(sent_at)
+        sent_at += [io.now] * airtime.take(io.now, 1000, is_urgent, stamp)
         if io.take_commit():
             io.committed()
         io.now += 0.05

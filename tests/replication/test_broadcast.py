@@ -104,7 +104,7 @@ def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
         fleet.save(host, within_s=0.4)
         fleet.save(host, within_s=0.2)  # Those for a sensor in a hurry do not.
         fleet.clock.run(0.4)
-    channel = sum(len(frame) + 55 for craft, frame in heard if craft <= 8)
+    channel = sum(len(frame) + 46 for craft, frame in heard if craft <= 8)
     assert 0.3 < 8e-3 * channel / (fleet.clock.now - began) / BACKLOG_KBIT < 1.15
     far = fleet.hosts[9].craft.replica.summaries
     assert fleet.clock.run_until(lambda: len(far) == 410, 60)

@@ -108,7 +108,7 @@ def test_a_backlog_takes_more_of_a_radio_only_if_that_is_faster_than_told(kbit, 
     plant_backlog(fleet, 600)
     heard = overheard(fleet)
     fleet.clock.run(5)
-    assert least < sum(len(frame) + 55 for _, frame in heard) * 8e-3 / 5 < most
+    assert least < sum(len(frame) + 46 for _, frame in heard) * 8e-3 / 5 < most
 
 
 def test_a_craft_that_holds_a_settled_head_is_not_sent_that_settling_again():

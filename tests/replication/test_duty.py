@@ -68,7 +68,7 @@ def test_what_was_saved_up_outlives_a_boot():
 
 def test_frames_and_other_packets_take_turns_at_a_spent_duty():
     io, sent = Effects(0, Random(1)), ""
-    airtime = Airtime(Radio(300, 55), 0, Duty(io, SHARE, FRAME_S, SPENT))
+    airtime = Airtime(Radio(300, 46), 0, Duty(io, SHARE, FRAME_S, SPENT))
     while (now := io.now) < 30:
         sent += "p" * airtime.take(now, 1000)
         if airtime.free_at(now) <= now:

@@ -88,7 +88,7 @@ def test_pieces_of_a_version_that_a_craft_holds_call_for_no_others(is_lacked):
 
 
 def on_air_s(heard, crafts, kbit=300):
-    sizes = (len(frame) + 55 + HALOW.header_bytes for craft, frame in heard if craft in crafts)
+    sizes = (len(frame) + 46 + HALOW.header_bytes for craft, frame in heard if craft in crafts)
     return sum(HALOW.lasts_s(size, kbit) for size in sizes)
 
 

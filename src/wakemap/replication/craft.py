@@ -86,8 +86,8 @@ class Settings:
     radio_kbit: float = 300.0
     duty: float | None = None
     """The share of any hour for which its radio may send."""
-    frame_overhead_bytes: int = 55
-    """What IP, UDP and the cipher add to each frame."""
+    frame_overhead_bytes: int = 46
+    """What IP, UDP and the cipher add to each frame. The links tell; this is the simulation's."""
 
 
 class Craft:

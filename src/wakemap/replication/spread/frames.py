@@ -16,7 +16,7 @@ from wakemap.replication.state.registers import Epoch, Key, Serial, Whole
 from wakemap.replication.state.streams import Count, Stream
 from wakemap.roster import CraftId
 
-ROOM_BYTES = 1181
+ROOM_BYTES = 1190
 """For parts. With all headers, a frame then fits 1,280 bytes."""
 FRAME_BYTES = ROOM_BYTES + 6
 SERIALS = 32
