@@ -19,6 +19,8 @@ from wakemap.model.publish.stream_time import StreamTime, is_filed
 from wakemap.model.settings import present as settings
 
 MOST_LAGS, _FEWEST_VESSELS = 8, 3
+_NOISE_STEPS = 2
+"""Noise exceeds so many of its median steps in one row of 256."""
 
 
 class Outside(NamedTuple):
@@ -216,7 +218,10 @@ class Lags(msgspec.Struct):
 
     def _sailed(self, batch: Batch) -> Move | None:
         """A clock's step, if most of a batch's vessels are those of the newest, a little later.
-        Without ids, they are those that keep their line and their speed, and agree on the step."""
+        Without ids, they are those that keep their line and their speed, and agree on the step.
+
+        A moored vessel is where it was, however much time has passed. So only those count that
+        make a knot by more than their noise, which shows in their changes of velocity."""
         new = _motion(batch[np.hypot(batch.vx, batch.vy) > KNOT_M_S])
         other, later_s, x, y, vx, vy = new[:, :, None] - self.sailing[:, None]
         velocity = self.sailing[4] + 1j * self.sailing[5] + 1e-9
@@ -226,10 +231,16 @@ class Lags(msgspec.Struct):
         if batch.track is None:
             on &= np.abs(took_s.imag * velocity) < settings.NOISE_M
             on &= np.hypot(vx, vy) < KNOT_M_S
+        if not on.any():
+            return None
+        least_m_s = KNOT_M_S + _NOISE_STEPS * np.median(np.hypot(vx[on], vy[on]))
+        under_way = np.hypot(*new[4:]) > least_m_s
+        on &= under_way[:, None] & (np.abs(velocity) > least_m_s)
+        if batch.track is None:
             on &= np.abs(lags_s - _commonest(lags_s[on])) < settings.SLACK_S / 4
             places = new[2:4] - new[4:] * (new[1] - new[1, :1])
             vessel, fewest = (1, 1j) @ (places // settings.BESIDE_M), 2 * fewest
-        if len(set(vessel[on.any(axis=1)])) < max(fewest, len(set(vessel)) / 2):
+        if len(set(vessel[on.any(axis=1)])) < max(fewest, len(set(vessel[under_way])) / 2):
             return None
         move = Move(float(batch.t.min()), float(batch.t.max()), float(np.median(lags_s[on])))
         return move if abs(move.by_s) > settings.THIN_S else None

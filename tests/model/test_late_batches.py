@@ -1,0 +1,56 @@
+"""A batch that is merely late keeps its date, though most of its vessels lie where they did."""
+
+import numpy as np
+import pytest
+
+from wakemap import model
+from wakemap.batch import Batch, Disc, Watch
+from wakemap.lab.sums import RowSums
+from wakemap.model.publish.dates import Clock
+from wakemap.model.publish.lags import Outside
+
+START_T, MOORED = 1.8e9, 150
+BACKLOG = [(s, s) for s in (*range(10), *range(110, 125))]
+BACKLOG += [each for s in range(125, 140) for each in ((s - 115, s), (s, s))]
+"""The second of each scan, and that of its arrival."""
+
+
+def scan(second, arrived_s, under_way, noise_m_s, has_ids=True, clock_s=0):
+    rng, count = np.random.default_rng(second), MOORED + under_way
+    speed = 6.0 * (np.arange(count) < under_way)
+    x, y = np.random.default_rng(0).uniform(2000, 6000, (2, count)) + rng.normal(0, 1, (2, count))
+    vx, vy = rng.normal(0, noise_m_s, (2, count))
+    t = START_T + second + clock_s
+    return Batch(
+        *(np.full(count, t), x + speed * second, y, vx + speed, vy),
+        track=np.arange(count) if has_ids else None,
+        watch=Watch(t, 1, Disc(4000, 4000, 5000)),
+        arrived_t=START_T + arrived_s,
+    )
+
+
+@pytest.mark.parametrize("has_ids", [True, False])
+@pytest.mark.parametrize("under_way", [0, 8])
+@pytest.mark.parametrize("noise_m_s", [0.25, 0.35, 1.0])
+def test_moored_vessels_show_no_step_of_a_right_clock(noise_m_s, under_way, has_ids):
+    clock = Clock()
+    for times in BACKLOG:
+        batch = scan(*times, under_way, noise_m_s, has_ids)
+        assert clock.date(batch, Outside(), 1).watch == batch.watch
+
+
+@pytest.mark.parametrize("noise_m_s", [0.25, 0.35, 1.0])
+def test_a_few_vessels_under_way_among_them_show_a_true_step_at_once(noise_m_s):
+    clock = Clock()
+    for second in range(12):
+        batch = scan(second, second, 8, noise_m_s, clock_s=-300 * (second >= 10))
+        assert clock.date(batch, Outside(), 1).t == pytest.approx(START_T + second, abs=0.5)
+
+
+def test_a_backlog_beside_fresh_batches_has_all_its_vessel_time():
+    sums, learner = RowSums(), model.Learner()
+    for n, times in enumerate(BACKLOG, 1):
+        sums.add("craft", n, batch := scan(*times, 8, 0.35))
+        totals = model.totals(learner.fold(batch))
+    assert sums.expected().problems(totals) == []
+    assert totals.cells[0] == pytest.approx((MOORED + 8) * len(BACKLOG), rel=0.01)
