@@ -18,6 +18,8 @@ import sqlite3
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
+from dataclasses import dataclass, replace
+from hashlib import blake2b
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -25,7 +27,7 @@ import msgspec
 import numpy as np
 
 from wakemap.batch import Batch
-from wakemap.client import Unavailable
+from wakemap.client import Receipt, Unavailable
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate, salvage, wal
 from wakemap.feeder.ages import BOOT, Stamp, age_s, stamp, uptime_s
@@ -33,7 +35,7 @@ from wakemap.feeder.outbox import Outbox, Statement, explained
 from wakemap.feeder.ownership import Span
 from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
 from wakemap.feeder.receipts import Receipts, Sent
-from wakemap.feeder.seal import Seal
+from wakemap.feeder.seal import CLOSED, Seal
 
 _UNNAMED = re.compile(r"-$|/dev/(stdin|fd/)|/proc/self/")
 """Sources that are another pipe for each process."""
@@ -76,6 +78,8 @@ class Label(msgspec.Struct, frozen=True):
     fellows: frozenset[int] = frozenset()
     """The rivals that met the same fleet before it did."""
     seal: Seal | None = None
+    made_ns: int = 0
+    """When its lock was made, by the file system. No copy of that file has the same."""
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:
@@ -93,6 +97,17 @@ class _Mark(NamedTuple):
     """No later batch has."""
     unsettled: Sequence[int] = ()
     label: bytes = b"null"
+
+
+@dataclass(slots=True)
+class _Closed:
+    """A seal that a run has replaced at that uptime. What it is for has ids below `below`."""
+
+    seal: Seal
+    at_s: float
+    below: int
+    is_planned: bool = False
+    """Whether all of that is in batches."""
 
 
 class Backlog(Outbox):
@@ -117,6 +132,11 @@ class Backlog(Outbox):
         """Rows that may have been saved, of which damage has taken the record."""
         self.trouble = ""
         """Why a pipe's receipts are not kept."""
+        self.closed: _Closed | None = None
+        self.last: Parcel | None = None
+        """Its last batch with a watch that was saved."""
+        self.held_up_s = 0.0
+        """The longest that rows waited, of those saved under its seal."""
         self._saved, self._receipting = list[Sent](), asyncio.Lock()
         self._read = self._planned = 0
         """The last entry that was read, and the last that is in a batch or a span."""
@@ -132,8 +152,17 @@ class Backlog(Outbox):
     @classmethod
     def new(cls, folder: Path, label: Label) -> Self:
         backlog = cls(folder / f"live-{secrets.token_hex(8)}.sqlite")
-        backlog.relabel(label)
+        backlog.relabel(msgspec.structs.replace(label, made_ns=backlog._made_ns()))
         return backlog
+
+    def _made_ns(self) -> int:
+        with explained(self.path):
+            return self.path.with_suffix(".spool").stat().st_ctime_ns
+
+    @property
+    def may_be_copy(self) -> bool:
+        """A `chmod` makes it seem one too, and the image of a whole disk does not."""
+        return bool(self.label and self.label.made_ns != self._made_ns())
 
     @classmethod
     def left_to(cls, folder: Path, heir: Label, notes: dict[str, str]) -> Iterator[Self]:
@@ -158,6 +187,7 @@ class Backlog(Outbox):
                     backlog._mend(notes)
                 if backlog.label and heir.inherits(backlog.label):
                     backlog.relabel(msgspec.structs.replace(backlog.label, fleet=heir.fleet))
+                    backlog._thread.submit(backlog._number_seal).result()
                     held.pop_all()
                     yield backlog
 
@@ -193,6 +223,7 @@ class Backlog(Outbox):
             os.fsync(self._log)
             flag.unlink(missing_ok=True)
         if is_damaged:
+            self._seal_with(None)  # It may be an earlier one, which is not for the later rows.
             notes[self.path.name] = f"The backlog in {self.path} is damaged, and may lack reports."
 
     def _unsettled(self) -> Iterator[tuple[str, int, bytes, int]]:
@@ -220,7 +251,78 @@ class Backlog(Outbox):
             await asyncio.to_thread(os.fsync, self._log)
             await self.in_thread(os.pwrite, self._mark, marked, 0)
 
-    async def on_saved(self, parcel: Parcel) -> None:
+    async def settle(self, parcel: Parcel, receipt: Receipt) -> None:
+        if receipt.state == "saved":
+            await self._keep_receipt(saved := replace(parcel, token=receipt.token))
+            self.last = saved if "watch" in saved.body else self.last
+            if len(saved) and self.seal:
+                self._seal_with(self.seal.after(saved, receipt.stream, receipt.n))
+                self.held_up_s = max(self.held_up_s, saved.waited_s)
+            if len(saved) and self.closed:
+                self.closed.seal = self.closed.seal.after(saved, receipt.stream, receipt.n)
+        await super().settle(parcel, receipt)
+
+    def divide(self, parcel: Parcel, most_rows: int) -> list[Parcel]:
+        parts = super().divide(parcel, most_rows)
+        if self.closed and parcel.id < self.closed.below:
+            self.closed.below = next(self._ids)
+        return parts
+
+    @property
+    def seal(self) -> Seal | None:
+        return self.label.seal if self.label else None
+
+    def _seal_with(self, seal: Seal | None) -> None:
+        if self.label:
+            self.relabel(msgspec.structs.replace(self.label, seal=seal))
+
+    def reseal(self, new: Seal) -> None:
+        if self.seal:
+            self.closed = _Closed(self.seal._replace(number=CLOSED), uptime_s(), next(self._ids))
+        self._seal_with(new)
+        self.held_up_s = 0.0
+
+    def close_seal(self) -> None:
+        """Its run adds no more."""
+        self._seal_with(self.seal and self.seal._replace(number=CLOSED))
+
+    def _number_seal(self) -> None:
+        """Of an ended run, before any of it is sent."""
+        if self.seal and not self.seal.number:
+            content = blake2b(digest_size=5)
+            for table, column in salvage.CONTENT.items():
+                for (data,) in self.db.execute(f"SELECT {column} FROM {table} ORDER BY id"):
+                    content.update(data)
+            number = CLOSED + 1 + int.from_bytes(content.digest())
+            self._seal_with(self.seal._replace(number=number))
+
+    async def take_settled_seal(self) -> Seal | None:
+        if (seal := self.seal) and seal.number:
+            if not await self.in_thread(self.is_empty):
+                return None
+            seal = self.seal
+            self._seal_with(None)
+            return seal
+        if not (closed := self.closed):
+            return None
+        if not closed.is_planned:
+            if await self.in_thread(self._has_below, "spool", closed.below):
+                return None
+            if any(span.from_s <= closed.at_s for span in self._kept):
+                return None
+            closed.is_planned, closed.below = True, next(self._ids)
+        if await self.in_thread(self._has_below, "batches", closed.below):
+            return None
+        self.closed = None
+        return closed.seal
+
+    def _has_below(self, table: str, number: int) -> bool:
+        self.commit()
+        with explained(self.path):
+            query = f"SELECT EXISTS (SELECT 1 FROM {table} WHERE id < ?)"
+            return bool(self.db.execute(query, (number,)).fetchone()[0])
+
+    async def _keep_receipt(self, parcel: Parcel) -> None:
         """Receipts that wait together share one commit."""
         if not (self.label and self.label.is_pipe):
             return

@@ -11,7 +11,7 @@ import asyncio
 import time
 from collections import Counter, defaultdict
 from collections.abc import Coroutine, Iterable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Self
 
 from wakemap.batch import MAX_ROWS
@@ -127,10 +127,7 @@ class Courier:
             receipt = await (self._inquire(parcel) if parcel.feed else self._submit(outbox, parcel))
             state, is_rejected = receipt.state, receipt.status in _BAD_ROWS
             if state in ("saved", "unknown") or (is_rejected and was_rejected):
-                if state == "saved":
-                    await outbox.on_saved(replace(parcel, token=receipt.token))
-                parcel.token = receipt.token
-                outbox.note(parcel, state)
+                await outbox.settle(parcel, receipt)
                 tally.outcomes[state] += len(parcel)
                 tally.errors.setdefault(state, receipt.error)
                 tally.craft.add(parcel.craft)

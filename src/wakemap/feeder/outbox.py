@@ -24,7 +24,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from wakemap.client import Unavailable
+from wakemap.client import Receipt, Unavailable
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate
 from wakemap.feeder.parcel import Parcel, encoded, packed
@@ -127,8 +127,9 @@ class Outbox:
         is_kept = state in ("planned", "sent") or (state != "invalid" and not is_live)
         self.queue(self._store(parcel, state) if is_kept else _drop(parcel))
 
-    async def on_saved(self, parcel: Parcel) -> None:
-        """Awaited before a saved batch is noted as such."""
+    async def settle(self, parcel: Parcel, receipt: Receipt) -> None:
+        parcel.token = receipt.token
+        self.note(parcel, receipt.state)
 
     def divide(self, parcel: Parcel, most_rows: int) -> list[Parcel]:
         parts = parcel.cut(most_rows)

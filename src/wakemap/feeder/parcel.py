@@ -47,9 +47,13 @@ class Parcel:
             t = np.r_[t, watch["t"] - watch["seconds"], watch["t"]]
         return float(t.min()), float(t.max())
 
+    @property
+    def waited_s(self) -> float:
+        return age_s(self.body["heard"], stamp()) if "heard" in self.body else 0.0
+
     def to_send(self) -> dict[str, Any]:
-        body = dict(self.body)
-        waited_s = age_s(body.pop("heard"), stamp()) if "heard" in body else 0.0
+        body, waited_s = dict(self.body), self.waited_s
+        body.pop("heard", None)
         if waited_s > _OWNS_S and (squares := body.get("watch", {}).get("squares")):
             unowned = {name: squares[name] for name in ("column", "row")}
             body["watch"] = body["watch"] | {"squares": unowned}

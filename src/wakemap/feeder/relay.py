@@ -29,14 +29,14 @@ from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.receipts import Sent
 from wakemap.feeder.recorder import Recorder
 from wakemap.feeder.repeats import Repeats
-from wakemap.feeder.seal import Seal
+from wakemap.feeder.sealer import Sealer
 from wakemap.readers import ports
 from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
 from wakemap.readers.reports import track_number
 
 _FEW_BATCHES = 2
 """With so many on their way, no more of the backlog is read."""
-_ASK_EVERY_S, _LAST_WORD_S, _INHERIT_EVERY_S = 2.0, 3.0, 30.0
+_ASK_EVERY_S, _LAST_WORD_S, _LAST_SEAL_S, _INHERIT_EVERY_S = 2.0, 3.0, 5.0, 30.0
 
 
 class Stop(asyncio.Event):
@@ -100,9 +100,6 @@ class Relay:
 
     async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
-        self._seal: Seal | None = None
-        self._unsealed: dict[Backlog, tuple[Seal, Parcel]] = {}
-        """The backlogs whose seals are to be set, each with its last batch."""
         self._recorder = recorder = Recorder(self._source, self._own, self._tally)
         tasks = [*map(asyncio.create_task, [self._run(stop), recorder.sync()])]
         try:
@@ -118,8 +115,7 @@ class Relay:
             if stop.is_set():
                 self._source.stop()
             self._source.on_rows = None
-            if self._seal:  # Only now is every copy of it as full as any other.
-                self._own.relabel(structs.replace(self._label, seal=self._seal))
+            self._own.close_seal()
             with ExitStack() as stack:
                 for backlog in {self._own, *self._lookouts}:
                     stack.callback(backlog.close)
@@ -142,12 +138,15 @@ class Relay:
     async def _deliver(self, fleet: Fleet, stop: Stop) -> None:
         fellows = self._source.meet(fleet.id)
         self._label = structs.replace(self._label, fleet=fleet.id, fellows=fellows)
-        self._own.relabel(self._label)
+        own = self._own.label or self._label
+        self._own.relabel(structs.replace(own, fleet=fleet.id, fellows=fellows))
         with explained(self._met):
             await asyncio.to_thread(self._met.write_text, fleet.id)
         self._lookouts[self._own] = self._lookout(fleet, self._label)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
         async with Courier(fleet, self._tally, is_live=True) as courier:
+            self._sealer = Sealer(fleet, courier, self._own)
+            courier.spawn(self._sealer.run())
             await owners.ask(courier.able[0], self._news())
             courier.spawn(self._keep_asking(fleet, courier, owners))
             inherited_s, is_ending = -math.inf, False
@@ -167,8 +166,11 @@ class Relay:
                 courier.check()
                 unread = sum(backlog.unread for backlog in self._lookouts)
                 is_done = is_ending and not (unread or courier.batches)
-                await self._set_seals(fleet)
+                for backlog in self._lookouts:
+                    await self._sealer.collect(backlog)
                 if is_done:
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(self._sealer.set_due(), _LAST_SEAL_S)
                     return
                 await stop.pause(0.05 if unread >= MAX_ROWS and not self._own.on_trial else 1.0)
 
@@ -191,13 +193,13 @@ class Relay:
                 async with asyncio.timeout(_ASK_EVERY_S):
                     await self._ask_now.wait()
             self._ask_now.clear()
-            self._seal = self._seal or await Seal.open(fleet, courier.able[0])
             await owners.ask(courier.able[0], self._news())
 
     async def _inherit(self, fleet: Fleet, courier: Courier, stop: Stop) -> None:
         """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
         for drained in self._lookouts.keys() - {self._own}:
             if await drained.in_thread(drained.is_empty):
+                await self._sealer.collect(drained)
                 del self._lookouts[drained]
                 self._repeats.pop(drained, None)
                 await asyncio.to_thread(drained.close)
@@ -207,7 +209,13 @@ class Relay:
             lookout.ownership.kept, parcels = await backlog.in_thread(backlog.resume)
             rows = backlog.unread + lookout.kept_rows + sum(map(len, parcels))
             self._tally.total += rows
-            if await self._is_sealed(fleet, backlog, stop):
+            is_sealed = await self._is_sealed(fleet, courier, backlog, stop)
+            if is_sealed is None:
+                del self._lookouts[backlog]
+                self._tally.total -= rows
+                await asyncio.to_thread(backlog.close)
+                continue
+            if is_sealed:
                 backlog.clear()
                 lookout.ownership.kept, parcels = [], []
                 self._tally.earlier += rows
@@ -217,31 +225,33 @@ class Relay:
                 self._tally.errors["unknown"] = "Damage has taken the record of what was sent."
             self._send(courier, backlog, parcels)
 
-    async def _is_sealed(self, fleet: Fleet, backlog: Backlog, stop: Stop) -> bool:
-        """A craft that has just booted cannot tell, so it asks once one can save."""
-        if not (backlog.label and backlog.label.seal):
+    async def _is_sealed(
+        self, fleet: Fleet, courier: Courier, backlog: Backlog, stop: Stop
+    ) -> bool | None:
+        """None for a copy that is in doubt, and must wait. A craft that has just booted cannot
+        tell, so it asks once one can save."""
+        if not (seal := backlog.seal):
             return False
+        able, notes = courier.able, self._source.skipped.notes
         while not stop.is_set():
-            polled = (await fleet.poll(fleet.target.craft, "/v1/feeds", None, 5)).values()
-            if any(attempt.status == 201 for attempt in polled):
+            polled = await fleet.poll(fleet.target.craft, "/v1/feeds", None, 5)
+            if able := [craft for craft, attempt in polled.items() if attempt.status == 201]:
                 break
-            self._tally.trouble = next(iter(polled)).error
+            self._tally.trouble = next(iter(polled.values())).error
             await stop.pause(0.5)
-        return await backlog.label.seal.is_set(fleet)
-
-    async def _set_seals(self, fleet: Fleet) -> None:
-        for backlog, (seal, last) in list(self._unsealed.items()):
-            if backlog not in self._lookouts or await backlog.in_thread(backlog.is_empty):
-                del self._unsealed[backlog]
-                if last.craft == seal.craft:  # Else the seal could outlast the rows.
-                    await seal.set(fleet, last)
+        if (is_set := await seal.is_set(fleet, able)) is None and backlog.may_be_copy:
+            notes[seal.feed] = (
+                f"The backlog in {backlog.path} is a copy, and may have been sent. It waits until "
+                f"{seal.craft} answers or is retired."
+            )
+            return None
+        notes.pop(seal.feed, None)
+        return bool(is_set)
 
     def _send(self, courier: Courier, backlog: Backlog, parcels: list[Parcel]) -> None:
         self._carried = {its: sent for its, sent in self._carried.items() if its.token is None}
         if backlog.label and backlog.label.is_pipe:
             self._carried |= {its: Sent.of(backlog.path.name, its) for its in parcels}
-        if backlog.label and backlog.label.seal and parcels:
-            self._unsealed[backlog] = backlog.label.seal, parcels[-1]
         if backlog.trouble:
             self._source.skipped.notes["receipts"] = backlog.trouble
         courier.send(backlog, parcels)

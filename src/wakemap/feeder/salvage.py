@@ -10,14 +10,14 @@ import msgspec
 
 from wakemap.feeder.parcel import unpacked
 
-_SEALED = {"spool": "entry", "kept": "span", "batches": "columns"}
+CONTENT = {"spool": "entry", "kept": "span", "batches": "columns"}
 """Each table's column that has a checksum."""
 
 
 def mend(db: sqlite3.Connection) -> bool:
     """Whether it was damaged. It is then written anew, in one transaction."""
     with _passing_damage():
-        for table, column in _SEALED.items():
+        for table, column in CONTENT.items():
             for (data,) in db.execute(f"SELECT {column} FROM {table}"):
                 unpacked(data)
         if db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]:
@@ -29,8 +29,8 @@ def mend(db: sqlite3.Connection) -> bool:
             "SELECT sql FROM sqlite_master WHERE name NOT GLOB 'sqlite*'"
         ):
             sound.execute(statement)
-        for table in "label", "syncs", *_SEALED:
-            rows = _sound(db, table) if table in _SEALED else db.execute(f"SELECT * FROM {table}")
+        for table in "label", "syncs", *CONTENT:
+            rows = _sound(db, table) if table in CONTENT else db.execute(f"SELECT * FROM {table}")
             for row in rows:
                 sound.execute(f"REPLACE INTO {table} VALUES ({', '.join('?' * len(row))})", row)
         sound.commit()
@@ -40,7 +40,7 @@ def mend(db: sqlite3.Connection) -> bool:
 
 def _sound(db: sqlite3.Connection, table: str) -> Iterator[list[Any]]:
     """It passes a bad page in growing strides."""
-    query = f"SELECT {_SEALED[table]}, * FROM {table} WHERE id > ? ORDER BY id LIMIT 1"
+    query = f"SELECT {CONTENT[table]}, * FROM {table} WHERE id > ? ORDER BY id LIMIT 1"
     after = found = 0
     while after < 1 << 62:
         asked, after = after, after + 1 + (after - found) // 1000
