@@ -7,7 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from open_bugs import known, require
-from readers.sentences import T, framed, vdm
+from readers.sentences import T, framed, tagged, vdm
 from readers.test_coarse_tracks import bare, misses
 from readers.traffic import as_file, as_pipe, lines_of, sailing
 
@@ -17,6 +17,7 @@ from wakemap.feeder.recorder import Recorder
 from wakemap.readers import FileOptions, SourceError, nmea, read_file
 from wakemap.readers.live import LiveSource
 from wakemap.readers.stopped import STOPPED
+from wakemap.readers.tracks import DEGREE_M
 
 
 @pytest.mark.parametrize("since_s", [0, 300])
@@ -143,16 +144,46 @@ def test_vessels_that_turn_together_lose_no_row_and_wait_only_then(recorded):
     assert not waits_s[(reports.t - T) % 200 > 50].any()
 
 
-def test_one_wrong_target_of_a_live_source_is_skipped(recorded):
+def test_one_wrong_target_of_a_live_source_goes_by_its_positions(recorded):
     frame = sailing([90] * 12)
     frame.loc[frame.track == 1, "cog"] = 270
     reports, _ = recorded(frame)
-    assert len(reports) == (frame.track > 1).sum() and misses(reports, 90).max() < 0.1
+    assert len(reports) == len(frame) and misses(reports, 90).max() < 0.1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_noise_makes_no_live_vessel_seem_wrong(seed):
+    frame = sailing([90] * 15, every_s=10, for_s=600)
+    frame[["lon", "lat"]] += np.random.default_rng(seed).normal(0, 30, (900, 2)) / DEGREE_M
+    reports = as_pipe(lines_of(frame), at_once=15)
+    assert len(reports) == len(frame) and misses(reports, 90).max() < 0.01
+
+
+def heard_live(courses, seconds_apart=5):
+    """Vessels that sail east at 10 knots, and report every 5 s."""
+    source = LiveSource("udp://:1", FileOptions(), (), False)
+    for step in range(60):
+        for vessel, course in enumerate(courses):
+            place = {"lon": -4 + 5 * step * 7.83e-5, "lat": 53.8 + vessel / 500}
+            t = T + step * seconds_apart
+            line = vdm(mmsi=367000000 + vessel, speed=10, course=course, second=t % 60, **place)
+            source.datagram_received(tagged(line, t).encode(), ("127.0.0.1", 1))
+    return nmea.to_reports(source.take())
+
+
+def test_a_live_transponder_with_a_stuck_course_goes_by_its_positions():
+    reports = heard_live([0, 90, 90, 90])
+    assert len(reports) == 240 and misses(reports[reports.t > T + 60], 90).max() < 0.1
+
+
+def test_live_sentences_keep_their_velocities_if_it_is_their_times_that_are_wrong():
+    reports = heard_live([90] * 4, seconds_apart=2)
+    assert len(reports) == 240 and misses(reports, 90).max() < 0.01
 
 
 @known("a source that is borne out holds no row back")
-def test_a_wrong_target_that_appears_later_sends_no_row(recorded):
+def test_a_wrong_target_that_appears_later_sends_no_wrong_row(recorded):
     late = sailing([90], first_id=99).assign(cog=270).eval("time = time + 100")
     reports, _ = recorded(pd.concat([sailing([90] * 12, for_s=400), late]))
-    require((wrong := np.sum(reports.track == 99)) <= 10)
+    require((wrong := np.sum(misses(reports, 90) > 0.1)) <= 10)
     assert not wrong

@@ -89,8 +89,8 @@ class Recorder:
             if entry.heard[1] > tried_s:
                 break
             del backlog.on_trial[number]
-            if lost := len(entry.rows) - len(upheld := source.motion.upheld(entry.rows)):
-                entry.rows, gained = upheld, gained - lost
+            if (upheld := source.motion.upheld(entry.rows)) != entry.rows:
+                entry.rows, gained = upheld, gained - len(entry.rows) + len(upheld)
                 backlog.spool(entry, instead_of=number)
         self._tally.total += gained
         backlog.unread += gained

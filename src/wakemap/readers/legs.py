@@ -16,14 +16,16 @@ LEG_M = 30
 UNDER_WAY_M_S = (0.7, 30.0)
 _PACE_S, _EVERY_S = 120, 2
 _SLOWEST_M_S, _SAID_M = 0.4, 200
+_MOST_NOISE_M = 80
+"""More comes of turns, or of coarse times."""
 
 Legs = np.ndarray[Any, np.dtype[np.void]]
 LEG = np.dtype(
-    [("t", float), ("vessel", int), ("said", complex), ("made", complex)]
+    [("t", float), ("vessel", int), ("said", complex), ("made", complex), ("blur", float)]
     + [(name, bool) for name in ("ais", "straight", "sailed")]
 )
 """A leg is `straight` if it ends with the velocity that it began with. It is `sailed` if its
-vessel's positions go on alike in the next, as jitter does not."""
+vessel's positions go on alike in the next, as jitter does not. Its `blur` is its usual noise."""
 
 
 def fixes(reports: Reports) -> Reports:
@@ -65,8 +67,25 @@ def of(reports: Reports) -> Legs:
     sailed = has_next & (abs(made) > UNDER_WAY_M_S[0]) & (abs(made) < UNDER_WAY_M_S[1])
     sailed &= abs(made[ends] - made) < 0.3 * abs(made)
     sailed &= (4 * np.bincount(vessel, sailed) > np.bincount(vessel, has_next))[vessel]
-    columns = [r.t, np.asarray(r.track), said, made, np.asarray(r.ais), straight, sailed]
+    blur = _noise_m(r, vessel) / dt.clip(min=1)
+    columns = [r.t, np.asarray(r.track), said, made, blur, np.asarray(r.ais), straight, sailed]
     return np.asarray(np.rec.fromarrays(columns, LEG))[is_leg]
+
+
+def _noise_m(r: Reports, vessel: Ids) -> Any:
+    """How far a fix usually lies from where its neighbours put it: of each row's vessel, or of all
+    of that kind, since a few fixes may line up by chance."""
+    step_m, step_s = np.dot([1, 1j], Fix.of(r[1:]).moved_m(Fix.of(r[:-1]))), np.diff(r.t)
+    at = np.flatnonzero(vessel[2:] == vessel[:-2])
+    share = step_s[at] / (step_s[at] + step_s[at + 1])
+    off_m, its = abs(step_m[at] - share * (step_m[at] + step_m[at + 1])), vessel[at]
+    counts, ordered_m = np.bincount(its, minlength=len(r)), off_m[np.lexsort((off_m, its))]
+    middle = np.where(counts, counts.cumsum() - counts // 2 - 1, -1)
+    noise_m, is_ais = np.r_[ordered_m, 0][middle][vessel], np.asarray(r.ais)
+    for kind in np.unique(is_ais[at]):
+        usual_m = np.median(off_m[is_ais[at] == kind])
+        noise_m = np.maximum(noise_m, usual_m * (is_ais == kind))
+    return noise_m.clip(max=_MOST_NOISE_M)
 
 
 def rounding_m(r: Reports, goes_on: Any) -> float:
@@ -77,6 +96,11 @@ def rounding_m(r: Reports, goes_on: Any) -> float:
             if steps.round().any() and np.allclose(steps, steps.round(), rtol=0, atol=1e-6):
                 return unit * DEGREE_M
     return 0.0
+
+
+def blurs(its: Legs) -> Any:
+    """How far each velocity is from that made good, in what noise would usually cause."""
+    return abs(its["said"] - its["made"]) / its["blur"].clip(min=1e-9)
 
 
 def misses(its: Legs) -> Any:

@@ -1,4 +1,7 @@
-"""Checks the last minutes of a live source. What a file would be refused for is skipped."""
+"""Checks the last minutes of a live source.
+
+What a file would be refused for is skipped. Single vessels are mended, as in a file (see `strays`).
+"""
 
 import math
 import time
@@ -7,8 +10,10 @@ from statistics import median
 
 import numpy as np
 
-from wakemap.readers.legs import UNDER_WAY_M_S
+from wakemap.readers import strays
+from wakemap.readers.legs import UNDER_WAY_M_S, Legs
 from wakemap.readers.motion import Motion
+from wakemap.readers.nmea import to_reports
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import NAMED_TRACKS, Reports, Skipped, SourceError
 
@@ -26,6 +31,7 @@ class LiveMotion:
     def __init__(self, skipped: Skipped) -> None:
         self._skipped = skipped
         self.targets, self._reports = _Verdict(skipped), _Verdict(skipped)
+        self.sentences = _Sentences(skipped)
 
     @property
     def is_on_trial(self) -> bool:
@@ -39,10 +45,70 @@ class LiveMotion:
 
     def upheld(self, rows: list[Row]) -> list[Row]:
         """The others are counted as skipped."""
-        kept = [row for row in rows if (self._reports if row[6] else self.targets).upholds(row[5])]
+        verdicts = ((self._reports if row[6] else self.targets, row) for row in rows)
+        kept = [its.strays.mended(row) for its, row in verdicts if not its.is_wrong]
         if len(kept) < len(rows):
             self._skipped.add(_CONTRADICTED, count=len(rows) - len(kept))
         return kept
+
+
+def _motion_of(
+    recent: Reports, t: float, unit: str | None = None, is_table: bool = False
+) -> Motion:
+    for window_s in _WINDOW_S, _SPARSE_WINDOW_S:
+        rows = recent[abs(t - recent.t) <= window_s]
+        if len(rows) > 5 * len(np.unique(np.asarray(rows.track))):
+            break
+    motion = Motion(unit, is_table=is_table, stretch_s=2 * _EVERY_S, stray_legs=3)
+    motion.add(rows)
+    motion.make_legs()
+    return motion
+
+
+class _Strays:
+    """The vessels that are wrong now, each since when, and with its legs."""
+
+    def __init__(self, skipped: Skipped) -> None:
+        self._skipped, self._wrong = skipped, dict[int, tuple[float, Legs]]()
+
+    def follow(self, motion: Motion, t: float) -> None:
+        self._wrong = {
+            vessel % (2 * NAMED_TRACKS): (from_t, motion.legs_of(vessel))
+            for vessel, from_t, until_t in motion.strays
+            if until_t > t
+        }
+
+    def mended(self, row: Row) -> Row:
+        if not (wrong := self._wrong.get(row[5])) or row[0] <= wrong[0]:
+            return row
+        made = wrong[1]["made"][abs(wrong[1]["t"] - row[0]).argmin()]
+        strays.note(row[5], self._skipped)
+        return *row[:3], float(made.real), float(made.imag), *row[5:]
+
+
+class _Sentences:
+    """A sentence of AIS is the vessel's own word, which nothing on the way can have converted. So
+    they wait for no trial, and where most seem wrong, it is their times that are."""
+
+    def __init__(self, skipped: Skipped) -> None:
+        self._strays, self._checked_t = _Strays(skipped), 0.0
+        self._recent, self._new = to_reports([]), list[Row]()
+
+    def mended(self, row: Row) -> Row:
+        self._new.append(row)
+        return self._strays.mended(row)
+
+    def check(self) -> None:
+        if not self._new:
+            return
+        if abs((t := self._new[-1][0]) - self._checked_t) < _EVERY_S and len(self._new) <= 9999:
+            return
+        if len(self._new) < len(self._recent) / 100:  # Their times may leap to and fro.
+            return
+        recent = Reports.join([self._recent, to_reports(self._new)])[-_MAX_ROWS:]
+        self._recent, self._new = recent[abs(t - recent.t) <= _SPARSE_WINDOW_S], []
+        motion, self._checked_t = _motion_of(self._recent, t), t
+        self._strays.follow(motion if motion.is_borne_out else Motion(), t)
 
 
 class _Jolts:
@@ -89,7 +155,7 @@ class _Verdict:
         self._recent: list[Reports] = []
         self._checked_t = self._wrong_t = 0.0
         self._opened_s = self._heard_s = self._under_way_s = -math.inf
-        self._jolts, self._strays = _Jolts(), set[int]()
+        self._jolts, self.strays = _Jolts(), _Strays(skipped)
         self._pause_s = 1.0
         """The longest between two rows of a trial."""
 
@@ -103,9 +169,6 @@ class _Verdict:
         if self._is_of_movers:
             until_s = min(until_s, self._under_way_s + _QUIET_S)
         return not (self._is_proved or self.is_wrong) and time.monotonic() < until_s
-
-    def upholds(self, vessel: int) -> bool:
-        return not (self.is_wrong or vessel in self._strays)
 
     def condemn(self) -> None:
         self.is_wrong, self._is_proved, self._wrong_t = True, False, self._checked_t
@@ -139,20 +202,14 @@ class _Verdict:
     def _check(self, t: float, unit: str | None, is_table: bool) -> None:
         recent = Reports.join(self._recent)[-_MAX_ROWS:]
         self._recent, self._checked_t = [recent[abs(t - recent.t) <= _SPARSE_WINDOW_S]], t
-        for window_s in _WINDOW_S, _SPARSE_WINDOW_S:
-            motion = Motion(unit, is_table=is_table, stretch_s=2 * _EVERY_S, stray_legs=3)
-            motion.add(rows := recent[abs(t - recent.t) <= window_s])
-            if len(rows) > 5 * len(np.unique(np.asarray(rows.track))):
-                break
+        motion = _motion_of(recent, t, unit, is_table)
         try:
             motion.check(self._skipped)
         except SourceError as error:
             self.condemn()
             self._skipped.notes.setdefault(_CONTRADICTED, f"Rows are skipped: {error}")
             return
-        self._strays = {
-            its % (2 * NAMED_TRACKS) for its, _, until_t in motion.strays if until_t > t
-        }
+        self.strays.follow(motion, t)
         self._is_proved |= motion.is_borne_out and not motion.has_suspects
         if self.is_wrong and (motion.is_borne_out or abs(t - self._wrong_t) > _WINDOW_S):
             self.is_wrong, self._under_way_s = False, -math.inf

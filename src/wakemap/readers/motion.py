@@ -80,6 +80,9 @@ class Motion:
         others = self._legs[~np.isin(self._legs["vessel"], [vessel for vessel, *_ in self.strays])]
         return bool((others["said"] == 0).any()) or strays.has_suspect(others)
 
+    def legs_of(self, vessel: int) -> Legs:
+        return self._legs[self._legs["vessel"] == vessel]
+
     @property
     def is_borne_out(self) -> bool:
         return bool(2 * np.sum(legs.misses(self._legs) < 0.3) > max(len(self._legs), 4))
@@ -101,9 +104,11 @@ class Motion:
         if not np.isnan(reports.vx[0]):
             self._fixes.append(legs.fixes(r))
         if sum(map(len, self._fixes)) >= _FIXES_AT_ONCE:
-            self._make_legs()
+            self.make_legs()
 
-    def _make_legs(self) -> None:
+    def make_legs(self) -> None:
+        if not self._fixes:
+            return
         made, self._fixes = legs.of(Reports.join(self._fixes)), []
         for by_ais in False, True:
             its = made[made["ais"] == by_ais]
@@ -171,8 +176,7 @@ class Motion:
 
     def check(self, skipped: Skipped) -> None:
         """Refuses what the legs steadily contradict. What is merely doubtful gets a warning."""
-        if self._fixes:
-            self._make_legs()
+        self.make_legs()
         if self._doubt and not self.is_borne_out:
             raise SourceError(self._doubt)
         self._check_hours(skipped)
@@ -198,6 +202,8 @@ class Motion:
             its = its[its["sailed"]]
         if len(its) < 3:
             return
+        if len(its) < 5 * _MANY_LEGS and np.median(legs.blurs(its)) < 1.3 + 4 / len(its) ** 0.5:
+            return  # Noise alone would do that.
         low, ratio, high = np.quantile(abs(its["said"] / its["made"]), [0.25, 0.5, 0.75])
         times = "ten" if 9.5 < ratio < 10.5 else f"{float(f'{ratio:.2g}'):g}"
         wrong, steady = f"speeds are {times} times what the positions show", high < 1.3 * low

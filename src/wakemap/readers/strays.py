@@ -9,11 +9,11 @@ from dataclasses import replace
 import numpy as np
 
 from wakemap.readers import velocities
-from wakemap.readers.legs import LEG_S, Legs, misses
+from wakemap.readers.legs import LEG_S, Legs, blurs, misses
 from wakemap.readers.reports import Reports, Skipped
 
 _LEAST_S = 10.0
-_MISS, _MISS_IN_MINUTES = 0.35, 0.7
+_MISS, _MISS_IN_MINUTES, _MISS_IN_BLURS = 0.35, 0.7, 3.0
 
 Strays = list[tuple[int, float, float]]
 """Each one's track, and the times between which it is wrong."""
@@ -26,6 +26,7 @@ def among(legs: Legs, least: int) -> Strays:
     its = its[np.lexsort((its["t"], its["vessel"]))]
     t, vessel, found = its["t"], its["vessel"], Strays()
     is_off = misses(its) > (_MISS if (t % 60).any() else _MISS_IN_MINUTES)
+    is_off &= blurs(its) > _MISS_IN_BLURS
     goes_on = np.r_[False, (np.diff(vessel) == 0) & (np.diff(t) <= LEG_S[1]), False]
     edges = np.flatnonzero(~(goes_on & np.r_[False, is_off[1:] == is_off[:-1], False]))
     for run in np.flatnonzero(np.diff(edges) >= least):
@@ -53,8 +54,13 @@ def mended(parts: Iterable[Reports], strays: Strays, skipped: Skipped) -> Iterat
             numbered = replace(part, place=np.arange(len(part)))
             shown, _ = velocities.derived(numbered[is_wrong], [], Skipped())
             part.vx[shown.place], part.vy[shown.place] = shown.vx, shown.vy
-            skipped.notes["strays"] = (
-                f"The positions of some vessels, such as {strays[0][0]}, contradict their "
-                "velocities, which are worked out from those instead."
-            )
+            note(strays[0][0], skipped)
         yield part
+
+
+def note(vessel: int, skipped: Skipped) -> None:
+    skipped.notes.setdefault(
+        "strays",
+        f"The positions of some vessels, such as {vessel}, contradict their velocities, which are "
+        "worked out from those instead.",
+    )

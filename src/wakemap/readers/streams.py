@@ -72,13 +72,17 @@ class Streams:
             self.radar_s, decoder.radar_lines = self.heard_s, 0
         if self._skipped.counts[CONTRADICTED] > contradicted and radar.is_on_trial:
             radar.condemn()  # Its targets so far rest on the craft's wrong course.
-        # A sentence of AIS is the vessel's own word, which nothing on the way can have converted.
-        if doubted := [row for line, row in decoded if not row[6] or mavlink.is_line(line)]:
+        heard, doubted = list[Row](), list[Row]()
+        for line, row in decoded:
+            is_sentence = row[6] and not mavlink.is_line(line)
+            heard.append(self.motion.sentences.mended(row) if is_sentence else row)
+            doubted += [] if is_sentence else [row]
+            self._gave_s[row[6]][host] = self.heard_s
+        self.motion.sentences.check()
+        if doubted:
             unit = mavlink.speed_unit(self._options) if doubted[0][6] else None
             self.motion.judge(nmea.to_reports(doubted), unit)
-        for _, row in decoded:
-            self._gave_s[row[6]][host] = self.heard_s
-        return rows + self.motion.upheld([row for _, row in decoded])
+        return rows + self.motion.upheld(heard)
 
     def take_positions(self) -> list[Position]:
         """Those of the hosts that give targets, or else AIS, or else of any. Nothing shows which is
