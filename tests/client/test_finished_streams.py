@@ -1,4 +1,9 @@
+import json
+from itertools import islice
+
 import pytest
+from aiohttp import web
+from client.scripted import ScriptedCraft, serving
 from readers.eight_rows import until
 
 from wakemap import client
@@ -20,3 +25,23 @@ def test_watch_announces_the_last_batch_of_a_stream_that_has_finished(make_fleet
         event = next(operator.watch([receipt.stream for receipt in receipts[:2]]))
         assert event == {receipts[0].stream: 2, receipts[1].stream: 3}
         assert operator.status()["measurements"] >= 5
+
+
+class Rebooted(ScriptedCraft):
+    """Its stream gets two more batches, and finishes, between a watch's connections."""
+
+    async def _watch(self, request):
+        event = {"version": {"0-b.2": 1}, "finished": {"0": {"before": 2, "batches": 3}}}
+        if not self.events:
+            event = {"version": {"0-a.1": 1}}
+        elif request.query.get("stream") == "0-a.1":
+            event["version"] = {"0-a.1": 3}
+        elif len(self.events) > 2:
+            event["version"] = {"0-b.2": 2}
+        self.events.append(event)
+        return web.Response(text=f"data: {json.dumps(event)}\n\n")
+
+
+def test_a_watch_of_all_streams_announces_one_that_finished_while_it_was_away():
+    with serving(Rebooted()) as craft, client.Operator(craft.api, "key") as operator:
+        assert [*islice(operator.watch(), 3)] == [{"0-a.1": 1}, {"0-b.2": 1}, {"0-a.1": 3}]

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
+from contextlib import aclosing
 from datetime import datetime
 from typing import Any, cast
 from urllib.parse import quote, urlencode
@@ -27,7 +28,7 @@ from wakemap.client._http import (
 from wakemap.replies import Forecasts, Gate, Matches, Zone
 from wakemap.tracks import SECONDS
 
-_TOKENS_PER_READ = 32
+_TOKENS_PER_READ, _NAMES_A_WATCH = 32, 200
 _MAX_EVENT_BYTES = 1 << 22
 _ANY_READ = "/v1/area"
 """The cheapest that checks the key."""
@@ -66,6 +67,7 @@ def reflects(reply: Mapping[str, Any], stream: str, n: int) -> bool:
 class _Event(msgspec.Struct):
     version: dict[str, int]
     token: str = ""
+    finished: dict[str, dict[str, int]] = {}
 
 
 class _Search:
@@ -360,6 +362,7 @@ class AsyncOperator:
         names = streams if isinstance(streams, str) else ",".join(streams)
         query = {"stream": names} if names else {}
         seen: dict[str, int] = {}
+        unfinished = set[str]()
         search: _Search | None = self._search()
         while True:
             if (self.token or self._announced) and len(self._endpoints) > 1:
@@ -367,7 +370,7 @@ class AsyncOperator:
             endpoint, started_s = self._endpoints[self._current], time.monotonic()
             status, cause, denied = 0, "the stream of events ended", False
             try:
-                async for event in self._events(endpoint, query, search):
+                async for event in self._events_since(endpoint, query, search, unfinished):
                     search = None
                     if news := {
                         stream: n
@@ -391,9 +394,39 @@ class AsyncOperator:
             await self._move_on(search, endpoint, attempt)
             await asyncio.sleep(0.02)  # Streams that end at once must not make it spin.
 
+    async def _events_since(
+        self,
+        endpoint: Endpoint,
+        query: dict[str, str],
+        search: _Search | None,
+        unfinished: set[str],
+    ) -> AsyncIterator[_Event]:
+        """A craft tells the last batch of a stream that has finished only if that is named."""
+        async with aclosing(self._events(endpoint, query, search)) as events:
+            async for event in events:
+                unfinished.update(() if query else event.version)
+                yield event
+                if not event.finished:
+                    continue
+                ended = [
+                    its for its in unfinished if is_finished({"finished": event.finished}, its)
+                ]
+                for start in range(0, len(ended), _NAMES_A_WATCH):
+                    some = ended[start : start + _NAMES_A_WATCH]
+                    yield await self._ends(endpoint, some)
+                    unfinished.difference_update(some)
+
+    async def _ends(self, endpoint: Endpoint, streams: list[str]) -> _Event:
+        events = self._events(endpoint, {"stream": ",".join(streams)}, None)
+        async with aclosing(events):
+            async for event in events:
+                if event.finished:
+                    return event
+        raise ConnectionResetError("the stream of events ended")
+
     async def _events(
         self, endpoint: Endpoint, query: dict[str, str], search: _Search | None
-    ) -> AsyncIterator[_Event]:
+    ) -> AsyncGenerator[_Event, None]:
         async with asyncio.timeout(search.timeout_s if search else self._timeout_s):
             response = await endpoint.http.get(
                 endpoint.api + "/v1/watch",
