@@ -31,9 +31,9 @@ groups:
         for: 5m
         annotations: {summary: "{{ $labels.instance }} gets nothing from its sensors, so it watches no water."}
       - alert: FeedBacklog
-        expr: wakemap_feed_backlog_rows > 5000 or wakemap_feed_stalled_seconds > 60
+        expr: wakemap_feed_backlog_rows > 5000 or wakemap_feed_stalled_seconds > 60 or sum without (route, status) (rate(wakemap_calls_total{status="401",route=~"/v1/(area|water|feeds.*)"}[2m])) > 0.1
         for: 5m
-        annotations: {summary: "The feed at {{ $labels.instance }} cannot get its rows saved."}
+        annotations: {summary: "The feed at {{ $labels.instance }} cannot get its rows saved, or its key is refused."}
       - alert: DiskFails
         expr: increase(wakemap_disk_errors_total[5m]) > 0
         annotations: {summary: "{{ $labels.instance }} saves nothing until its disk works."}

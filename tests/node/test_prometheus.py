@@ -90,6 +90,8 @@ CASES = {
     "a little behind": ({"wakemap_batches": ("1000+180x60", "900+180x60")}, []),
     "a backlog": ({"wakemap_feed_backlog_rows": "0+1000x60"}, ["FeedBacklog"]),
     "a stalled feed": ({"wakemap_feed_stalled_seconds": "0+60x60"}, ["FeedBacklog"]),
+    "a refused feed": ({"wakemap_calls_total": "0+30x60"}, ["FeedBacklog"]),
+    "a mistyped key": ({"wakemap_calls_total": "0+0x30 9+0x30"}, []),
     "a bad disk": ({"wakemap_disk_errors_total": "0+0x30 1+0x30"}, ["DiskFails"]),
     "a failed fold": ({"wakemap_model_failures_total": "0+0x30 1+0x30"}, ["ModelFails"]),
     "a stranger": ({"wakemap_rejected_messages_total": "0+5x60"}, ["MessagesRejected"]),
@@ -117,6 +119,7 @@ def test_which_alerts_fire_within_an_hour(tmp_path, series, firing):
         ):
             labels = f'job="wakemap",instance="{half}"' + f',version="{half}"' * ("info" in name)
             labels += ',state="silent"' * name.endswith("_state")
+            labels += ',route="/v1/water",status="401"' * ("calls" in name)
             inputs.append({"series": f"{name}{{{labels}}}", "values": its})
     assert_firing(tmp_path, inputs, firing)
 
