@@ -111,7 +111,7 @@ class ScriptedCraft:
 
     async def _covered(self, request):
         self.sample = msgspec.msgpack.decode(await request.read())
-        return reply(200, rows=self.covered)
+        return reply(200, rows=[row for row in self.covered if row < len(self.sample["t"])])
 
     async def _counted(self, request):
         tokens = msgspec.msgpack.decode(await request.read())["tokens"]

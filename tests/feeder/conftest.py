@@ -11,11 +11,12 @@ def feed(tmp_path):
     """Starts the command. `where` is a scripted craft or a fleet's folder."""
     started = []
 
-    def start(source, where, *options, **env):
+    def start(source, where, *options, stdin=None, **env):
         target = ["--api", where.api] if isinstance(where, ScriptedCraft) else ["--fleet", where]
         process = subprocess.Popen(
             [sys.executable, "-m", "wakemap", "feed", source, *target, "--json", *options],
             env=os.environ | {"XDG_STATE_HOME": str(tmp_path), "WAKEMAP_SENSOR_KEY": "key"} | env,
+            stdin=stdin,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,

@@ -1,6 +1,7 @@
 """Rows that come down a slow pipe count once, and none is skipped that the fleet lacks."""
 
 import os
+import subprocess
 from collections import Counter
 from contextlib import contextmanager
 from itertools import count
@@ -9,8 +10,7 @@ import numpy as np
 import pytest
 import shapely
 from client.scripted import ScriptedCraft, serving
-from feeder.feeding import HEADER, ais_rows, finish
-from open_bugs import known, require
+from feeder.feeding import HEADER, ais_rows, finish, report
 from readers.eight_rows import until
 from readers.sentences import T
 
@@ -152,24 +152,65 @@ def test_damaged_receipts_stop_no_pipe(fed, craft, tmp_path):
 
 
 @pytest.mark.long
-@known("a live source does not ask what other ledgers have fed")
-def test_a_slow_pipe_of_another_ledgers_rows_counts_once(feeding, fed, craft, tmp_path):
+@pytest.mark.parametrize(("options", "code", "copies"), [((), 1, 1), (["--as-new"], 0, 2)])
+def test_a_slow_pipe_of_another_ledgers_rows_counts_once(
+    feeding, fed, craft, tmp_path, options, code, copies
+):
     fed("file", TEXT, "--state-dir", tmp_path / "other")
-    craft.covered = [0]
-    with feeding("pipe") as process:
+    craft.covered = range(500)
+    with feeding("pipe", TEXT, *options) as process:
         pass
-    process.communicate(timeout=60)
-    require(len(craft.rows()) <= 1000)
-    assert craft.rows() == TIMES
+    assert ("--as-new" in finish(process, code)["stderr"]) == code
+    assert craft.rows() == sorted(TIMES * copies)
 
 
 @pytest.mark.long
-@known("a pipe and a file that share no row pass for two sensors, and are averaged")
-def test_a_file_of_other_vessels_does_not_state_a_pipes_hours_again(fed, craft):
-    fed("pipe")
+@pytest.mark.parametrize("ways", ["pipe file", "file pipe", "pipe pipe"])
+@pytest.mark.parametrize(
+    ("change", "watches"), [((",367", ",368"), 1), ((",-4.0,", ",-4.0001,"), 2)]
+)
+def test_recordings_add_up_unless_they_are_two_receivers_of_the_same_vessels(
+    fed, craft, ways, change, watches
+):
+    first, second = ways.split()
+    fed(first, text := HEADER + ais_rows(range(0, 1000, 10), 1))
+    fed(second, text.replace(*change))
+    assert watches_over_rows(craft) == {watches: 200}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("way", ["file", "pipe"])
+def test_ais_that_is_fed_again_stands_for_no_more_time(fed, craft, way):
+    fed(way)
     fed("file", TEXT.replace(",367", ",368"))
-    require(watches_over_rows(craft).keys() <= {1, 2})
-    assert watches_over_rows(craft) == {1: 1000}
+    before = len(craft.folded)
+    assert fed("file", TEXT, "--again")["saved"] == 500
+    assert watches_over_rows(craft) == {1: 1500}
+    assert not any(any(batch["seconds"]) for batch in craft.folded[before:] if batch["t"])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("hours", [(0, 1, 2), (2, 0, 1)])
+@pytest.mark.parametrize(("vessels", "watches"), [(1, 1), (5, 0)])
+def test_the_time_between_files_is_watched_unless_it_is_an_outage(
+    fed, craft, hours, vessels, watches
+):
+    for hour in hours:
+        lines = [line.split(",", 1) for line in ais_rows(range(0, 600, 10), vessels).splitlines()]
+        fed("file", HEADER + "".join(f"{np.datetime64(t) + 3600 * hour},{it}\n" for t, it in lines))
+    t = T + np.r_[700:3500:100, 4300:7100:100]
+    x, y = (np.full(len(t), np.median(craft.rows(name))) for name in "xy")
+    assert watches_over_rows(craft, (t, x, y)) == {watches: len(t)}
+    assert watches_over_rows(craft).keys() == {1}
+
+
+@pytest.mark.long
+def test_two_feeds_of_standard_input_are_two_sensors(feed, craft):
+    for fed_so_far in 1, 2:
+        process = feed("-", craft, stdin=subprocess.PIPE)
+        print(report(fed_so_far).decode(), file=process.stdin, flush=True)
+        until(lambda rows=fed_so_far: len(craft.rows()) == rows)
+    assert len({batch["watch"]["source"] for batch in craft.folded}) == 2
 
 
 def test_the_oldest_receipts_make_room(tmp_path, monkeypatch):

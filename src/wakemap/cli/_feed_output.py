@@ -14,6 +14,7 @@ from wakemap.area import KNOT_M_S
 from wakemap.cli import _ask
 from wakemap.feeder.courier import Tally
 from wakemap.feeder.recorder import FULL
+from wakemap.feeder.repeats import FED_ELSEWHERE
 from wakemap.readers import Reports, Skipped
 from wakemap.readers.live import LiveSource
 
@@ -69,6 +70,11 @@ class Summary:
             problems.append(f"{cause}. They are on disk, and the next live feed sends them.")
         if count := self.skipped.counts[FULL]:
             problems.append(f"{count:,} reports are lost, since the backlog had no room for them.")
+        if count := self.skipped.counts[FED_ELSEWHERE]:
+            problems.append(
+                f"{count:,} rows lie {FED_ELSEWHERE}, so they may count twice, and were not sent: "
+                "feed them there, or give --as-new if they are other rows."
+            )
         return "\n".join(problems)
 
     def _fields(self) -> dict[str, object]:

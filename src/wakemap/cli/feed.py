@@ -109,7 +109,9 @@ def command(
                 display.say(f"Reading {source}.")
             if is_live(source):
                 live = LiveSource(source, options, senders, join_senders, state_dir)
-                asyncio.run(_live(live, target, state_dir, range_m, again, patience_s, display))
+                asyncio.run(
+                    _live(live, target, state_dir, range_m, again, as_new, patience_s, display)
+                )
             else:
                 tally = summary.tally or Tally()
                 delivery = FileDelivery(
@@ -170,6 +172,7 @@ async def _live(
     state_dir: Path,
     range_m: float | None,
     again: bool,
+    as_new: bool,
     patience_s: float,
     display: Display,
 ) -> None:
@@ -184,7 +187,9 @@ async def _live(
         tracker = Tracker()
         if target and summary.tally is not None:
             async with client.session(target.ca) as http:
-                relay = Relay(http, target, source, summary.tally, state_dir, range_m, again)
+                relay = Relay(
+                    http, target, source, summary.tally, state_dir, range_m, again, as_new
+                )
                 await relay.run(stop, lambda: display.listening(source))
             summary.measurements, summary.track_breaks = summary.tally.total, relay.track_breaks
         else:

@@ -75,6 +75,10 @@ class Label(msgspec.Struct, frozen=True):
     is_pipe: bool = False
     again: bool = False
     """Whether a pipe's rows are to count though they were saved before."""
+    as_new: bool = False
+    """Or though another ledger may have saved them."""
+    twin: int = 0
+    """Tells apart feeds that run together with the same command, as on standard input."""
     fellows: frozenset[int] = frozenset()
     """The rivals that met the same fleet before it did."""
     seal: Seal | None = None

@@ -10,12 +10,12 @@
 import asyncio
 import time
 from collections import Counter, defaultdict
-from collections.abc import Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
-from typing import Self
+from typing import Any, Self
 
 from wakemap.batch import MAX_ROWS
-from wakemap.client import AsyncSensor, ClientError, Receipt, repeat
+from wakemap.client import AsyncSensor, Attempt, ClientError, Receipt, repeat
 from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.outbox import Outbox
 from wakemap.feeder.parcel import Parcel
@@ -26,6 +26,8 @@ _STUCK_S = 15.0
 """A save may take 10 s, and an overloaded craft still takes a batch as often."""
 _PROBE_EVERY_S = 3.0
 _BAD_ROWS = 413, 422
+Gate = Callable[[], Awaitable[None]]
+"""Is awaited before each attempt. If it raises, so does the courier."""
 
 
 @dataclass(slots=True)
@@ -51,6 +53,18 @@ class Tally:
         return self.total - self.earlier - self.outcomes.total()
 
 
+async def _open() -> None:
+    pass
+
+
+class _GatedSensor(AsyncSensor):
+    gate: Gate
+
+    async def _call(self, *arguments: Any) -> Attempt:  # type: ignore[override]
+        await self.gate()
+        return await super()._call(*arguments)
+
+
 @dataclass(slots=True)
 class _Lane:
     """The way to one craft."""
@@ -68,9 +82,11 @@ class _Lane:
 
 
 class Courier:
-    def __init__(self, fleet: Fleet, tally: Tally, is_live: bool = False) -> None:
+    def __init__(
+        self, fleet: Fleet, tally: Tally, is_live: bool = False, gate: Gate = _open
+    ) -> None:
         """A live source waits for a craft that denies it, since it must go on recording."""
-        self._is_live = is_live
+        self._is_live, self._gate = is_live, gate
         self._fleet, self._tally, self.able = fleet, tally, fleet.reached
         """The craft that save, as far as is known."""
         self._order = {name: place for place, name in enumerate(fleet.target.craft)}
@@ -185,8 +201,8 @@ class Courier:
         if craft not in self._lanes:
             http, target = self._fleet.http, self._fleet.target.renewed()
             api, key, reread = target.craft[craft], target.key, target.reread_key
-            sensor = AsyncSensor(http, api, key, before_send=record, reread_key=reread, paced=True)
-            self._lanes[craft] = _Lane(sensor)
+            sensor = _GatedSensor(http, api, key, before_send=record, reread_key=reread, paced=True)
+            sensor.gate, self._lanes[craft] = self._gate, _Lane(sensor)
         return self._lanes[craft]
 
     async def _inquire(self, parcel: Parcel) -> Receipt:
@@ -199,6 +215,7 @@ class Courier:
                 if is_away and parcel.token and await fleet.counted(other, [parcel.token]):
                     receipt = Receipt("saved", token=parcel.token)
                 else:
+                    await self._gate()
                     endpoint, body = fleet.endpoint(craft, parcel.api), parcel.to_send()
                     receipt = await repeat(endpoint, body, feed, parcel.number, 2 * _STUCK_S)
                 if receipt.state != "pending":

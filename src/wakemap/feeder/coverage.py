@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 import shapely
 
+from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.client import ClientError, Unavailable
 from wakemap.errors import WakemapError
@@ -20,9 +21,9 @@ from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.parcel import unpacked
 from wakemap.feeder.receipts import Sent
 from wakemap.feeder.watches import Stretch
-from wakemap.readers.reports import track_number
+from wakemap.readers.reports import Mask, track_number
 
-_SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL = 1000, 8, 2000
+_SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL, _ROWS_A_CALL = 1000, 8, 2000, 10_000
 _CELLS, _SLICES, _BEYOND_M, _BEYOND_S = 100, 12, 400.0, 600.0
 NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
 
@@ -30,11 +31,21 @@ NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
 async def refuse_if_covered(
     fleet: Fleet, ledger: Ledger, rows: Batch, past: History, doubted: list[Call]
 ) -> None:
-    """Another ledger may also have fed the rows that a restore took."""
-    lost = past.rows_in(c for c in doubted if c.state == "saved" and c.watch and c in past.calls)
+    """Another ledger may also have fed the rows that a restore took, or that are in doubt."""
+    lost = past.rows_in(call for call in doubted if call.watch and call in past.calls)
     for own_past in False, True:
         if len(some := rows[(past.fresh | lost) & (past.unsaid == own_past)]):
             await _refuse(fleet, ledger, _sample(some), past, own_past)
+
+
+async def fed_by_others(fleet: Fleet, rows: dict[str, Floats], own: list[str]) -> Mask:
+    """Which of a pipe's rows lie in a file of none of these sources."""
+    found = np.zeros(len(rows["t"]), bool)
+    for start in range(0, len(found), _ROWS_A_CALL):
+        some = {name: rows[name][start : start + _ROWS_A_CALL] for name in "txy"}
+        for reply in await _ask(fleet, some | {"sources": own, "own_past": True}):
+            found[start + np.array(reply["rows"], int)] = True
+    return found
 
 
 async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call]:

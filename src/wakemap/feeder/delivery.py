@@ -26,14 +26,15 @@ import numpy as np
 
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.client import Target, Unavailable, body_of, repeat
+from wakemap.errors import WakemapError
 from wakemap.feeder import coverage, repeats, watches
 from wakemap.feeder.backlog import Backlog, Label
-from wakemap.feeder.courier import Courier, Tally
+from wakemap.feeder.courier import Courier, Gate, Tally
 from wakemap.feeder.fleet import TIMEOUT_S, Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.parcel import Parcel
-from wakemap.feeder.receipts import Sent, names_of
+from wakemap.feeder.receipts import Sent, names_of, vessels_of
 from wakemap.feeder.turn import Turn
 from wakemap.readers.files import Reading
 from wakemap.readers.reports import Mask
@@ -86,6 +87,18 @@ class FileDelivery:
                 if not has_turn and (doubted or past.fresh.any()):
                     raise Unavailable("another account or machine feeds a file of the same hours")
 
+        async def hold_turn() -> None:
+            async with holding:
+                if turn.has_lapsed and not (self.again or self.as_new or refusals):
+                    past.during = await ledger.in_thread(ledger.during, reading)
+                    try:
+                        await self._patiently(take_turn)
+                    except WakemapError as error:
+                        refusals.append(error)
+                if refusals:
+                    raise refusals[0]
+
+        holding, refusals = asyncio.Lock(), list[WakemapError]()
         tally = self.tally
         with explained(ledger.path):
             past = ledger.history(reading, rows, Path(self.source).name, self.again, self.as_new)
@@ -110,12 +123,12 @@ class FileDelivery:
                 others[True] += await self._patiently(
                     partial(coverage.before_sources, fleet, rows, old)
                 )
-            parcels += self._new(fleet, ledger, reading, rows, mapped, others)
+            parcels += self._new(fleet, ledger, reading, rows, mapped, others, piped.kin)
         loads = left | {ledger: parcels}
         to_send = sum(len(parcel) for some in loads.values() for parcel in some)
         tally.total = tally.earlier + tally.outcomes["unknown"] + to_send
         ledger.begin(reading, self.again)
-        if await self._send(fleet, loads):
+        if await self._send(fleet, loads, hold_turn):
             await ledger.flush()
             is_whole = not (tally.outcomes["unknown"] or tally.outcomes["invalid"])
             # A restore may yet take a pipe's rows, so the ledger does not vouch for them.
@@ -125,12 +138,11 @@ class FileDelivery:
         self, fleet: Fleet, reading: Reading, rows: Batch, held: ExitStack
     ) -> tuple[repeats.Found, dict[Outbox, list[Parcel]]]:
         """With the batches that it is to finish, by their backlogs, which it has `held`."""
-        if self.again:
-            return repeats.Found(np.zeros(len(rows), bool), []), {}
         names = names_of(rows.columns(), np.asarray(reading.reports.ais))
         left, carried, notes = dict[Outbox, list[Parcel]](), list[Sent](), reading.skipped.notes
         heir = Label(self.source, frozenset(fleet.target.apis), fleet.id)
-        for backlog in Backlog.ended(self.state_dir, heir, notes, only_pipes=True):
+        ended = Backlog.ended(self.state_dir, heir, notes, only_pipes=True)
+        for backlog in () if self.again else ended:
             with ExitStack() as its:
                 its.callback(backlog.close)
                 for parcel in backlog.resume()[1]:
@@ -139,10 +151,14 @@ class FileDelivery:
                         carried.append(sent)
                 if backlog in left:
                     held.push(its.pop_all())
-        finder = repeats.Repeats(fleet, self.state_dir, notes)
+        finder = repeats.Repeats(fleet, self.state_dir, notes, again=self.again)
         saved = await finder.piped(rows.t[0], rows.t[-1])
         every = np.ones(len(rows), bool)
-        found = await self._patiently(partial(finder.find, names, every, saved, carried))
+        vessels = {*vessels_of(rows[np.asarray(reading.reports.ais)].columns())}
+        found = await self._patiently(partial(finder.find, names, every, saved, carried, vessels))
+        if self.again:
+            kin = [its for its in found.kin if its.watch.get("ais")]
+            return repeats.Found(~every, kin), {}
         if carried:  # This run saves them.
             self.tally.earlier -= int(np.isin(names, np.hstack([it.names for it in carried])).sum())
         return found, left
@@ -169,6 +185,7 @@ class FileDelivery:
         rows: Batch,
         past: History,
         others: dict[bool, list[watches.Stretch]],
+        kin: list[Sent],
     ) -> Iterator[Parcel]:
         """`others` is what was stated outside the ledger's watches, by whether it is AIS."""
         # Cut on all the rows, so that a second run gives each craft the same water.
@@ -182,11 +199,17 @@ class FileDelivery:
             before = ledger.rows_before(source, its.t[0])
             fresh_t = its.t[past.fresh[among]].min(initial=np.inf)
             watched = watches.stretches(its, fixes, range_m, fleet.area, near, before, fresh_t)
+            if not len(fixes):  # These show when it was on.
+                watched += [*watches.gaps(its, watched, near, partial(ledger.rows_between, source))]
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             own += [call for call in past.during if call.source == source]
             stated = stated_by(own, others[is_ais])
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
-            its = Batch.joined([part.columns() for part in (its, *ledger.other_rows(source, past))])
+            saved = [*ledger.other_rows(source, past)]
+            if self.again and kin:  # Rows that are on the map stand for no more time.
+                piped = np.hstack([sent.names for sent in kin])
+                saved.append(its[np.isin(names_of(its.columns(), is_ais), piped)])
+            its = Batch.joined([part.columns() for part in (its, *saved)])
             fresh = np.pad(past.fresh[among], (0, len(its) - len(among)))
             made = watches.batches(its, fresh, watched, sectors, stated, watch)
             for sector, chosen, batch in made:
@@ -196,13 +219,13 @@ class FileDelivery:
 
     def _source(self, kind: str, past: History) -> str:
         """A ledger's AIS files are one sensor's, each with some of the vessels. A radar of the same
-        hours as another sees the same vessels anew, and so does a file fed `again`."""
-        is_apart = self.again or kind.endswith("radar")
+        hours as another sees the same vessels anew."""
+        is_apart = kind.endswith("radar")
         taken = {call.source for call in past.during if is_apart and call not in past.calls}
         return next(name for layer in count() if (name := f"{kind} {layer}") not in taken)
 
-    async def _send(self, fleet: Fleet, loads: dict[Outbox, list[Parcel]]) -> bool:
-        async with Courier(fleet, self.tally) as courier:
+    async def _send(self, fleet: Fleet, loads: dict[Outbox, list[Parcel]], gate: Gate) -> bool:
+        async with Courier(fleet, self.tally, gate=gate) as courier:
             for outbox, parcels in loads.items():
                 courier.send(outbox, parcels)
             waiting, moved_s = courier.batches, time.monotonic()

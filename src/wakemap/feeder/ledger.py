@@ -168,11 +168,14 @@ class Ledger(Outbox):
         return stated_by(self._calls(f"id IN (SELECT id FROM batches {nearest})", source, t))
 
     def rows_before(self, source: str, t: float) -> Iterator[Batch]:
-        """Those with ids that a source has sent of the last minutes before a time."""
-        for call in self._calls(f"source = ? AND {_DURING}", source, t - _LATELY_S, t):
+        return self.rows_between(source, t - _LATELY_S, t)
+
+    def rows_between(self, source: str, from_t: float, until_t: float) -> Iterator[Batch]:
+        """Those with ids that a source has sent."""
+        for call in self._calls(f"source = ? AND {_DURING}", source, from_t, until_t):
             if "track" in (body := self._body(call)):
                 rows = Batch.joined([{name: body[name] for name in _COLUMNS}])
-                yield rows[(t - _LATELY_S <= rows.t) & (rows.t < t)]
+                yield rows[(from_t <= rows.t) & (rows.t < until_t)]
 
     def other_rows(self, source: str, past: History) -> Iterator[Batch]:
         """Those that a source has sent in a file's hours, and that the file lacks."""
@@ -228,9 +231,7 @@ class Ledger(Outbox):
         whole = [its for its, is_held in kindred if is_held]
         names = [(every, reading.keys), (every, reading.fingerprints)]
         names.append(reading.lines.keys_when_cut(reading.places, [its.ending for its in whole]))
-        # Fingerprints round the time, so an equal row's may differ a little.
-        first_t, last_t = reading.reports.t[[0, -1]]
-        during = self._calls(_DURING, first_t - 1, last_t + 1)
+        during, (first_t, last_t) = self.during(reading), reading.reports.t[[0, -1]]
         proved = _saved_in(reading, [its for its in whole if its.saved and not again])
         if not again:
             keyed = proved | np.isin(reading.keys, _joined(call.places for call in calls))
@@ -254,6 +255,11 @@ class Ledger(Outbox):
             if call.claim not in by_text and (rows < 0).any() and not moves[rows[rows >= 0]].any():
                 rows[~proved[rows]] = -1
         return replace(past, calls=held)
+
+    def during(self, reading: Reading) -> list[Call]:
+        """Fingerprints round the time, so an equal row's may differ a little."""
+        first_t, last_t = reading.reports.t[[0, -1]]
+        return self._calls(_DURING, first_t - 1, last_t + 1)
 
     def _find_targets(self, held: dict[Call, Rows], placed: Batch, targets: Rows) -> None:
         """A target's track, and so its fingerprint, depends on the lines before it, which a log

@@ -5,7 +5,7 @@ is apart from the files' ledger, since a file's feeder has that to itself. Its c
 """
 
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,15 +24,19 @@ _SCHEMA = """PRAGMA page_size = 1024; PRAGMA journal_mode = TRUNCATE;
 _USED = "SELECT page_count - freelist_count FROM pragma_page_count, pragma_freelist_count"
 _MOST_PAGES = 1 << 18
 """A sensor's pipe never ends, so the oldest receipts make room."""
-_LONGEST_S = 86_400
+_LONGEST_S, _VESSELS = 86_400, 1 << 32
 
 
 def names_of(rows: Mapping[str, Any], is_ais: Mask | bool) -> Keys:
     """By time and place, and in AIS by the vessel too. A target's track depends on the lines before
     it, and so do the high bits of a track that was broken."""
     t, x, y = (np.asarray(rows[name], float) for name in "txy")
-    vessel = np.asarray(rows.get("track", 0 * t), np.int64) % (1 << 32) * is_ais
+    vessel = np.asarray(rows.get("track", 0 * t), np.int64) % _VESSELS * is_ais
     return Reports(t, x, y, t, t, vessel, in_degrees=False).fingerprints()
+
+
+def vessels_of(rows: Mapping[str, Any]) -> list[int]:
+    return [*np.unique(np.asarray(rows.get("track", ()), np.int64) % _VESSELS).tolist()]
 
 
 @dataclass(slots=True, eq=False)
@@ -45,12 +49,19 @@ class Sent:
     token: str | None
     watch: dict[str, Any]
     names: Keys
+    vessels: Sequence[int] = ()
+    """Of AIS."""
 
     @classmethod
     def of(cls, run: str, parcel: Parcel) -> Self:
         watch = parcel.body.get("watch") or {}
         names = names_of(parcel.body, watch.get("ais", False))
-        return cls(run, *parcel.hours, parcel.token, watch, names)
+        vessels = vessels_of(parcel.body) if watch.get("ais") else []
+        return cls(run, *parcel.hours, parcel.token, watch, names, vessels)
+
+    @property
+    def is_recorded_ais(self) -> bool:
+        return bool(self.watch.get("ais")) and "age_s" not in self.watch
 
     @property
     def sensor(self) -> tuple[str, str]:
@@ -65,7 +76,9 @@ class Receipts:
         with explained(self._path), closing(sqlite3.connect(self._path, 10)) as db, db:
             db.executescript(f"{_SCHEMA}; BEGIN IMMEDIATE")
             for its in batches:
-                said = packed((its.token, its.watch, its.names.astype("<u8").tobytes()))
+                said = packed(
+                    (its.token, its.watch, its.names.astype("<u8").tobytes(), its.vessels)
+                )
                 row = its.run, its.first_t, its.last_t, said
                 db.execute("INSERT INTO receipts VALUES (NULL, ?, ?, ?, ?)", row)
             while db.execute(_USED).fetchone()[0] > _MOST_PAGES:
@@ -80,7 +93,7 @@ class Receipts:
             asked = first_t, last_t, _LONGEST_S, besides
             found = db.executescript(_SCHEMA).execute(query, asked).fetchall()
             return [
-                Sent(run, first_t, last_t, token, watch, np.frombuffer(names, "<u8"))
+                Sent(run, first_t, last_t, token, watch, np.frombuffer(names, "<u8"), *vessels)
                 for run, first_t, last_t, said in found
-                for token, watch, names in [unpacked(said)]
+                for token, watch, names, *vessels in [unpacked(said)]
             ]

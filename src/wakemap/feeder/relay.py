@@ -28,12 +28,13 @@ from wakemap.feeder.owners import Owners
 from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.receipts import Sent
 from wakemap.feeder.recorder import Recorder
-from wakemap.feeder.repeats import Repeats
+from wakemap.feeder.repeats import FED_ELSEWHERE, Repeats
 from wakemap.feeder.sealer import Sealer
-from wakemap.readers import ports
+from wakemap.readers import _locks, ports
 from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
 from wakemap.readers.reports import track_number
 
+_MOST_TWINS = 256
 _FEW_BATCHES = 2
 """With so many on their way, no more of the backlog is read."""
 _ASK_EVERY_S, _LAST_WORD_S, _LAST_SEAL_S, _INHERIT_EVERY_S = 2.0, 3.0, 5.0, 30.0
@@ -64,11 +65,14 @@ class Relay:
         folder: Path,
         range_m: float | None,
         again: bool = False,
+        as_new: bool = False,
     ) -> None:
         self._http, self._target, self._source, self._tally = http, target, source, tally
         self._folder = folder
         apis = frozenset(target.apis)
-        self._label = Label(source.url, apis, range_m=range_m, is_pipe=source.is_pipe, again=again)
+        self._label = Label(
+            source.url, apis, range_m=range_m, is_pipe=source.is_pipe, again=again, as_new=as_new
+        )
         self._met = folder / f"{self._name(self._label)}.fleet"
         """Has the id of the fleet that it last met, by which two feeds of one radar know it."""
         with suppress(OSError, UnicodeError):
@@ -88,6 +92,15 @@ class Relay:
 
     async def run(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         """Delivers until `stop` is set. What is then not saved stays on disk."""
+        with ExitStack() as held:
+            for twin in range(_MOST_TWINS * self._source.is_pipe):
+                if lock := _locks.take(self._met.stem, str(twin)):
+                    held.enter_context(lock)
+                    self._label = structs.replace(self._label, twin=twin)
+                    break
+            await self._run_for_each_fleet(stop, on_tick)
+
+    async def _run_for_each_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         while True:
             try:
                 return await self._run_for_one_fleet(stop, on_tick)
@@ -123,7 +136,8 @@ class Relay:
     def _name(self, label: Label) -> str:
         """Of its sensors, at its craft. It is the same in every run."""
         where = socket.gethostname(), str(self._folder.absolute())
-        return f"{track_number(str([*where, label.url, *sorted(label.apis)])):x}"
+        twin = [label.twin] if label.twin else []
+        return f"{track_number(str([*where, label.url, *sorted(label.apis), *twin])):x}"
 
     async def _run(self, stop: Stop) -> None:
         while time.monotonic() < stop.last_s:
@@ -261,7 +275,8 @@ class Relay:
     ) -> list[Parcel] | None:
         """None if it had to stop before any craft could tell."""
         run, held = backlog.path.name, {its.path.name for its in self._lookouts}
-        fresh = Repeats(fleet, self._folder, self._source.skipped.notes, run)
+        as_new = (backlog.label or self._label).as_new
+        fresh = Repeats(fleet, self._folder, self._source.skipped.notes, run, as_new)
         repeats = self._repeats.setdefault(backlog, fresh)
         carried = [sent for sent in self._carried.values() if sent.run != run]
 
@@ -302,7 +317,11 @@ class Relay:
             if parcels and label.is_pipe and not label.again:
                 if (fresh := await self._without_repeats(fleet, backlog, parcels, stop)) is None:
                     return
-                self._tally.earlier += sum(map(len, parcels)) - sum(map(len, fresh))
+                if skipped := self._repeats[backlog].elsewhere:
+                    self._tally.total -= skipped
+                    self._source.skipped.add(FED_ELSEWHERE, count=skipped)
+                    self._source.skipped.notes["elsewhere"] = f"Rows {FED_ELSEWHERE} are skipped."
+                self._tally.earlier += sum(map(len, parcels)) - sum(map(len, fresh)) - skipped
                 parcels = fresh
             backlog.plan(parcels, lookout.ownership.kept)
             self._send(courier, backlog, parcels)

@@ -6,10 +6,13 @@ A download may be slow, and `tail -n +1 -f` begins anew at each start.
    is itself carrying such a batch. In any doubt it is sent.
 2. A sensor that has saved any of a run's rows is its *kin*. The hours and water that it stated are
    not stated again, unless they were discarded.
-3. Live feeds that run together share their water out instead (see `ownership`).
+3. Recordings of AIS that have no vessel in common are kin too, so their vessels add up.
+4. A recording's other rows are skipped where another ledger has fed a file (see `coverage`).
+5. Live feeds that run together share their water out instead (see `ownership`).
 """
 
 import asyncio
+import re
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
@@ -36,9 +39,11 @@ from wakemap.feeder.watches import Stated, Stretch
 from wakemap.readers._mixing import Keys
 from wakemap.readers.reports import Mask
 
+FED_ELSEWHERE = "in hours and water that another account or machine has fed"
 _JITTER_S = 10.0
 """Between the ends of a live sensor's watches, by its source's clock."""
 _THINNED_S = 600.0
+_SOURCE = re.compile(r"file [0-9a-f]{1,16} (ais|radar) \d+")
 _WATER = "polygon", "squares", "x", "y", "range_m"
 
 
@@ -55,29 +60,44 @@ class Repeats:
     notes: dict[str, str]
     run: str = ""
     """The name of a pipe's backlog. A file has none."""
+    as_new: bool = False
+    again: bool = False
+    elsewhere: int = 0
+    """The rows that the last `sift` skipped by rule 4."""
     _kin: set[tuple[str, str]] = field(default_factory=set)
     _known_t: dict[float, float] = field(default_factory=dict)
     """Of each vessel's last known row, lately."""
+    _heard_t: dict[int, float] = field(default_factory=dict)
+    """Of each vessel's last batch in its own recording of AIS, lately."""
     _gaps_s: list[float] = field(default_factory=list)
 
     async def piped(self, first_t: float, last_t: float) -> list[Sent]:
         receipts = Receipts(self.folder, self.fleet.id)
-        return await self._read(lambda: receipts.during(first_t - 1, last_t + 1, self.run))
+        hours = first_t - _THINNED_S, last_t + _THINNED_S
+        return await self._read(lambda: receipts.during(*hours, self.run))
 
     async def find(
-        self, names: Keys, telling: Mask, saved: list[Sent], carried: Sequence[Sent]
+        self,
+        names: Keys,
+        telling: Mask,
+        saved: list[Sent],
+        carried: Sequence[Sent],
+        vessels: set[int],
     ) -> Found:
-        """Only the `telling` rows show kin. Raises `Unavailable` if no craft can tell now."""
+        """Only the `telling` rows show kin, and the `vessels` of recorded AIS. Raises `Unavailable`
+        if no craft can tell now."""
         ordered = np.sort(names[telling])
         holders = {its for its in (*saved, *carried) if _has_any(ordered, its.names)}
         likely = self._kin | {its.sensor for its in holders}
-        saved = [its for its in saved if its.sensor in likely and its.token]
+        apart = _of_other_vessels([*saved, *carried], vessels)
+        saved = [its for its in saved if (its.sensor in likely or its in apart) and its.token]
         counted = await coverage.counted(self.fleet, {its.token or "" for its in saved})
         saved = [its for its in saved if its.token in counted]
         self._kin |= {its.sensor for its in holders.intersection([*saved, *carried])}
-        kin = [its for its in (*saved, *carried) if its.sensor in self._kin]
+        kin = [its for its in (*saved, *carried) if its.sensor in self._kin or its in apart]
         known = np.isin(names, np.concatenate([names[:0], *(its.names for its in kin)]))
-        gone = set() if known.all() and len(known) else await coverage.unwatched(self.fleet, saved)
+        sends = self.again or not (known.all() and len(known))
+        gone = await coverage.unwatched(self.fleet, saved) if sends else set()
         return Found(known, [its for its in kin if its not in gone])
 
     async def sift(
@@ -92,13 +112,22 @@ class Repeats:
             running = set(filter(is_running, {its.run for its in saved}))
             saved = [its for its in saved if its.run not in running]
         names = np.concatenate([its.names for its in own])
-        saved += await self._filed(*hours, np.sort(names))
-        known, kin = await self.find(
-            names, np.concatenate(list(map(_telling, parcels))), saved, carried
-        )
+        saved += await self._filed(hours[0] - _THINNED_S, hours[1] + _THINNED_S, np.sort(names))
+        self._heard_t |= {v: it.last_t for it in own if it.is_recorded_ais for v in it.vessels}
+        self._heard_t = {v: t for v, t in self._heard_t.items() if t > hours[0] - _THINNED_S}
+        vessels = {*self._heard_t} if any(its.is_recorded_ais for its in own) else set()
+        telling = np.concatenate(list(map(_telling, parcels)))
+        known, kin = await self.find(names, telling, saved, carried, vessels)
+        elsewhere = await self._fed_elsewhere(parcels, ~known)
+        self.elsewhere = int(elsewhere.sum())
         stated, left = cache(lambda is_ais: Stated(stretches(kin, is_ais))), list[Parcel]()
         for parcel, its in zip(parcels, own, strict=True):
             fresh, known = ~known[: len(parcel)], known[len(parcel) :]
+            skipped, elsewhere = elsewhere[: len(parcel)], elsewhere[len(parcel) :]
+            if skipped.any():
+                parcel, fresh = _without(parcel, skipped), fresh[~skipped]
+                if not fresh.any():
+                    continue
             if fresh.all() and not any(_overlap(its, other) for other in kin):
                 left.append(parcel)
                 continue
@@ -107,6 +136,16 @@ class Repeats:
             if fresh.any():
                 left += _rest(parcel, fresh, stated(its.watch["ais"]))
         return left
+
+    async def _fed_elsewhere(self, parcels: list[Parcel], fresh: Mask) -> Mask:
+        is_recorded = ["age_s" not in parcel.body["watch"] for parcel in parcels]
+        found: Mask = fresh & np.repeat(is_recorded, [*map(len, parcels)]) & (not self.as_new)
+        if found.any():
+            query = "SELECT DISTINCT source FROM batches WHERE source GLOB 'file * * *'"
+            own = [name for (name,) in await self._of_ledger(query) if _SOURCE.fullmatch(name)]
+            rows = {name: np.hstack([its.body[name] for its in parcels])[found] for name in "txy"}
+            found[found] = await coverage.fed_by_others(self.fleet, rows, own)
+        return found
 
     def _unweigh(self, body: dict[str, Any], fresh: Mask, stated: Stated | None) -> None:
         """A known row stands for its vessel's time in the stated water, for their usual gap."""
@@ -123,16 +162,9 @@ class Repeats:
     async def _filed(self, first_t: float, last_t: float, ordered: Keys) -> list[Sent]:
         """A call that a killed feeder left in doubt is asked about. Its number may meanwhile have
         gone to another batch, but the ledger says so first."""
-
-        def read() -> list[tuple[Any, ...]]:
-            query = """SELECT id, craft, api, feed, number, token, columns FROM batches
-                WHERE last_t >= ? - 1 AND first_t <= ? + 1 AND state IN ('sent', 'saved')
-                AND watch IS NOT NULL AND columns IS NOT NULL"""
-            if not (path := self.folder / f"feed-{self.fleet.id}.sqlite").exists():
-                return []
-            with explained(path), closing(sqlite3.connect(path, 10)) as db:
-                has_bodies = db.execute("PRAGMA user_version").fetchone()[0] >= 3
-                return db.execute(query, (first_t, last_t)).fetchall() if has_bodies else []
+        query = """SELECT id, craft, api, feed, number, token, columns FROM batches
+            WHERE last_t >= ? AND first_t <= ? AND state IN ('sent', 'saved')
+            AND watch IS NOT NULL AND columns IS NOT NULL"""
 
         async def ask(craft: str, api: str, feed: str, number: int) -> str | None:
             said = await repeat(self.fleet.endpoint(craft, api), {}, feed, number, TIMEOUT_S)
@@ -140,23 +172,33 @@ class Repeats:
 
         found = {
             call[:5]: Sent.of("", Parcel("", unpacked(call[6]), token=call[5]))
-            for call in await self._read(read)
+            for call in await self._of_ledger(query, first_t, last_t)
         }
         if doubted := [
             c for c, it in found.items() if not it.token and _has_any(ordered, it.names)
         ]:
             tokens = await asyncio.gather(*(ask(*call[1:]) for call in doubted))
-            still = {call[:5] for call in await self._read(read)}
+            still = {call[:5] for call in await self._of_ledger(query, first_t, last_t)}
             for call, token in zip(doubted, tokens, strict=True):
                 found[call].token = token if call in still else None
         return list(found.values())
+
+    async def _of_ledger(self, query: str, *values: float) -> list[tuple[Any, ...]]:
+        def read() -> list[tuple[Any, ...]]:
+            if not (path := self.folder / f"feed-{self.fleet.id}.sqlite").exists():
+                return []
+            with explained(path), closing(sqlite3.connect(path, 10)) as db:
+                has_bodies = db.execute("PRAGMA user_version").fetchone()[0] >= 3
+                return db.execute(query, values).fetchall() if has_bodies else []
+
+        return await self._read(read)
 
     async def _read(self, records: Callable[[], list[Any]]) -> list[Any]:
         """A record that cannot be read refuses a file, but stops no live source."""
         try:
             return await asyncio.to_thread(records)
         except WakemapError as error:
-            if not self.run:
+            if not (self.run or self.again):
                 raise
             self.notes["repeats"] = f"Rows that were fed before may count twice: {error}"
             return []
@@ -199,6 +241,28 @@ def _overlap(one: Sent, other: Sent) -> bool:
     return is_alike and min(one.last_t, other.last_t) - max(one.first_t, other.first_t) > 0.01
 
 
+def _of_other_vessels(batches: list[Sent], vessels: set[int]) -> set[Sent]:
+    recorded = [its for its in batches if its.is_recorded_ais and vessels]
+    alike = {its.sensor for its in batches if not vessels.isdisjoint(its.vessels)}
+    alike |= {its.sensor for its in recorded if len(its.names) and not its.vessels}
+    return {its for its in recorded if its.sensor not in alike}
+
+
+def _without(parcel: Parcel, skipped: Mask) -> Parcel:
+    """Its watch loses the time before or after the other rows that the skipped ones stood for."""
+    watch, t = parcel.body["watch"], parcel.body["t"]
+    first_t, last_t = t[~skipped].min(initial=np.inf), t[~skipped].max(initial=0)
+    from_t = float(t[skipped & (t < first_t)].max(initial=watch["t"] - watch["seconds"]))
+    until_t = float(last_t if t.max() > last_t else watch["t"])
+    return _only(parcel, ~skipped, t=until_t, seconds=max(until_t - from_t, 0))
+
+
+def _only(parcel: Parcel, some: Mask, **watched: float) -> Parcel:
+    body = parcel.body
+    rows = {name: its[some] for name, its in body.items() if isinstance(its, np.ndarray)}
+    return replace(parcel, body=body | rows | {"watch": body["watch"] | watched})
+
+
 def _telling(parcel: Parcel) -> Mask:
     """A live source's clock may begin anew at each boot, and a moored vessel's rows with it."""
     moves = np.hypot(parcel.body["vx"], parcel.body["vy"]) >= KNOT_M_S
@@ -208,8 +272,7 @@ def _telling(parcel: Parcel) -> Mask:
 def _rest(parcel: Parcel, fresh: Mask, stated: Stated) -> Iterator[Parcel]:
     """Its fresh rows, and apart from them the hours and water that are new."""
     body, watch = parcel.body, parcel.body["watch"]
-    rows = {name: its[fresh] for name, its in body.items() if isinstance(its, np.ndarray)}
-    yield replace(parcel, body=body | rows | {"watch": watch | {"seconds": 0}})
+    yield _only(parcel, fresh, seconds=0)
     for whole in stretches([Sent.of("", parcel)], watch["ais"]):
         for from_t, until_t, new, *_ in stated.unstated(whole):
             age_s = watch["age_s"] + watch["t"] - until_t if "age_s" in watch else None

@@ -17,9 +17,10 @@
    the next if that is less.
 6. A file that has no vessel twice takes its interval from the rows that were saved just before it,
    and goes on from them. Failing those it is one scan, which watched only its last second.
+7. The time between two files of a sensor that stands is judged as a silence within one is.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cache
 from itertools import pairwise, product
@@ -112,6 +113,27 @@ def stretches(
     return found
 
 
+def gaps(
+    rows: Batch,
+    watched: list[Stretch],
+    stated: "Stated",
+    sent: Callable[[float, float], Iterable[Batch]],
+) -> Iterator[Stretch]:
+    """Those of rule 7. `sent` gives the sensor's earlier rows between two times."""
+    began_t, ended_t, usual_s = watched[0].from_t, watched[-1].until_t, watched[0].usual_s
+    for own in (its for its in watched if its.from_t == began_t and usual_s and _repeat(rows)):
+        before_t, after_t = stated.beside(own.water, began_t, ended_t)
+        for from_t, until_t, edge_t in (before_t, began_t, before_t), (ended_t, after_t, after_t):
+            if not _OUTAGE_S < until_t - from_t <= EMPTY_S:
+                continue
+            parts = rows, *sent(edge_t - _SLOWEST_S, edge_t + _SLOWEST_S)
+            both = Batch.joined([part.columns() for part in parts])
+            lost_t, found_t = _outages(both[both.t.argsort()], usual_s).T
+            if len(parts) > 1 and not ((lost_t < until_t) & (from_t < found_t)).any():
+                water = (stated.nearest(own.water, edge_t) & own.water).convex_hull
+                yield Stretch(from_t, until_t, water)
+
+
 def replayed(rows: Batch, before: Batch) -> Iterator[tuple[Batch, float]]:
     """The next rows of a recording that comes in parts, in runs that were watched without a break.
     Each has the seconds watched up to its last row. `before` are the rows that led up to them."""
@@ -195,7 +217,7 @@ def _weighed(rows: Batch, fresh: Mask, usual_s: float) -> Batch:
         payers = by_track[saved]
         payer, paid_s = payers[following], _seconds(payers, usual_interval_s(payers))[following]
         early_s = payer.t - by_track.t
-        is_paid = (payer.track == by_track.track) & (early_s > 0) & (early_s < paid_s)
+        is_paid = (payer.track == by_track.track) & (early_s >= 0) & (early_s < paid_s)
     return replace(rows, seconds=(seconds * ~is_paid)[order.argsort()])
 
 
@@ -288,6 +310,12 @@ class Stated:
         """When the watch of some water in these times began. A file that grows keeps that start."""
         from_t, until_t = self._spans[shapely.intersects(self._waters, water)].T
         return float(min(from_t[(from_t <= last_t) & (first_t < until_t)], default=-np.inf))
+
+    def beside(self, water: shapely.Geometry, first_t: float, last_t: float) -> tuple[float, float]:
+        """Until when any of this water was watched before one time, and from when after another."""
+        from_t, until_t = self._spans[shapely.intersects(self._waters, water)].T
+        before_t = until_t[from_t < first_t - 1].max(initial=-np.inf)
+        return float(before_t), float(from_t[until_t > last_t + 1].min(initial=np.inf))
 
     def unstated(self, stretch: Stretch) -> list[Stretch]:
         """Times whose new water is alike stay together, or a file that grows would state it once
