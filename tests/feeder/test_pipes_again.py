@@ -11,9 +11,13 @@ import pytest
 import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import HEADER, ais_rows, finish, report
+from feeder.test_no_row_lost import says
+from feeder.test_watching import accepted
+from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T
 
+from wakemap import model
 from wakemap.feeder import receipts
 
 TEXT, TIMES = HEADER + ais_rows(range(0, 1000, 10)), sorted([*range(T, T + 1000, 10)] * 5)
@@ -211,6 +215,41 @@ def test_two_feeds_of_standard_input_are_two_sensors(feed, craft):
         print(report(fed_so_far).decode(), file=process.stdin, flush=True)
         until(lambda rows=fed_so_far: len(craft.rows()) == rows)
     assert len({batch["watch"]["source"] for batch in craft.folded}) == 2
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("ways", ["pipe file", "file pipe", "pipe pipe"])
+def test_rows_that_two_feeders_have_at_once_count_once(feeding, craft, ways):
+    first, second = ways.split()
+    craft.chance = lambda: "refused"
+    with feeding(first) as one:
+        until(lambda: craft.calls)
+        with feeding(second) as other:
+            says(other, "Waiting")
+            craft.chance = lambda: "saved"
+    assert finish(one)["saved"] + finish(other)["saved"] == 500
+    assert craft.rows() == TIMES
+
+
+@pytest.mark.long
+@known("a craft cannot tell a pipe's recording from a live sensor")
+def test_a_file_that_another_ledger_has_piped_counts_once(fed, craft):
+    fed("pipe")
+    body = [*map(model.Learner().fold, map(accepted, craft.folded))][-1]
+    t, x, y = (np.concatenate([batch[name] for batch in craft.folded]) for name in "txy")
+    require(len(t) == 500)
+    assert model.filed_in(body, t, x, y)
+
+
+@pytest.mark.long
+@known("they take turns only at a craft that both reach")
+def test_a_file_counts_once_from_two_ledgers_that_reach_no_craft_in_common(feed, craft, tmp_path):
+    (table := tmp_path / "a.csv").write_text(TEXT)
+    with serving(ScriptedCraft()) as other:
+        for one in craft, other:
+            feed(table, one, "--state-dir", tmp_path / str(one.port)).communicate(timeout=60)
+    require(craft.rows() == TIMES)
+    assert not other.rows()
 
 
 def test_the_oldest_receipts_make_room(tmp_path, monkeypatch):

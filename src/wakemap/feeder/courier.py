@@ -162,6 +162,7 @@ class Courier:
                     await asyncio.sleep(_PROBE_EVERY_S)
             was_rejected |= is_rejected
         self.batches -= 1
+        parcel.is_settled = True
 
     async def _submit(self, outbox: Outbox, parcel: Parcel) -> Receipt:
         """To the nearest in the list, which is near on the water too. So the other craft keep

@@ -29,6 +29,7 @@ from wakemap.client import Target, Unavailable, body_of, repeat
 from wakemap.errors import WakemapError
 from wakemap.feeder import coverage, repeats, watches
 from wakemap.feeder.backlog import Backlog, Label
+from wakemap.feeder.claim import Claim
 from wakemap.feeder.courier import Courier, Gate, Tally
 from wakemap.feeder.fleet import TIMEOUT_S, Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
@@ -139,6 +140,9 @@ class FileDelivery:
     ) -> tuple[repeats.Found, dict[Outbox, list[Parcel]]]:
         """With the batches that it is to finish, by their backlogs, which it has `held`."""
         names = names_of(rows.columns(), np.asarray(reading.reports.ais))
+        if not self.again:
+            (claim := held.enter_context(closing(Claim(self.state_dir, fleet.id)))).hold([names])
+            await self._patiently(partial(asyncio.to_thread, claim.check, names))
         left, carried, notes = dict[Outbox, list[Parcel]](), list[Sent](), reading.skipped.notes
         heir = Label(self.source, frozenset(fleet.target.apis), fleet.id)
         ended = Backlog.ended(self.state_dir, heir, notes, only_pipes=True)

@@ -35,6 +35,8 @@ class Parcel:
     number: int = 0
     token: str | None = None
     """Once it has been saved."""
+    is_settled: bool = False
+    """Or it is divided."""
 
     def __len__(self) -> int:
         return len(self.body["t"])

@@ -6,20 +6,23 @@ ones. They all go to the first craft given that can save.
 
 import asyncio
 import math
+import random
 import socket
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
 
 import aiohttp
+import numpy as np
 from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
 from wakemap.client import ClientError, Target
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Entry, Label
+from wakemap.feeder.claim import Claim
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
@@ -147,7 +150,8 @@ class Relay:
                 self._tally.trouble = str(error)
                 await asyncio.sleep(0.25)
             else:
-                return await self._deliver(fleet, stop)
+                with closing(Claim(self._folder, fleet.id)) as self._claim:
+                    return await self._deliver(fleet, stop)
 
     async def _deliver(self, fleet: Fleet, stop: Stop) -> None:
         fellows = self._source.meet(fleet.id)
@@ -178,6 +182,7 @@ class Relay:
                     self._own.on_trial.clear()
                 await self._turn(fleet, courier, owners, stop, is_ending)
                 courier.check()
+                self._hold_claim([])
                 unread = sum(backlog.unread for backlog in self._lookouts)
                 is_done = is_ending and not (unread or courier.batches)
                 for backlog in self._lookouts:
@@ -270,6 +275,10 @@ class Relay:
             self._source.skipped.notes["receipts"] = backlog.trouble
         courier.send(backlog, parcels)
 
+    def _hold_claim(self, more: list[Sent]) -> None:
+        held = [*more, *(sent for its, sent in self._carried.items() if not its.is_settled)]
+        self._claim.hold([its.names for its in held], all("age_s" in its.watch for its in held))
+
     async def _without_repeats(
         self, fleet: Fleet, backlog: Backlog, parcels: list[Parcel], stop: Stop
     ) -> list[Parcel] | None:
@@ -279,6 +288,11 @@ class Relay:
         fresh = Repeats(fleet, self._folder, self._source.skipped.notes, run, as_new)
         repeats = self._repeats.setdefault(backlog, fresh)
         carried = [sent for sent in self._carried.values() if sent.run != run]
+        own = [Sent.of(run, its) for its in parcels]
+        names, is_live = (
+            np.hstack([its.names for its in own]),
+            all("age_s" in its.watch for its in own),
+        )
 
         def is_running(name: str) -> bool:
             return name not in held and (self._folder / name).exists()
@@ -286,10 +300,13 @@ class Relay:
         async def sift() -> list[Parcel]:
             while True:
                 try:
+                    self._hold_claim(own)
+                    await asyncio.to_thread(self._claim.check, names, is_live)
                     return await repeats.sift(parcels, carried, is_running)
                 except ClientError as error:
+                    self._hold_claim([])
                     self._tally.trouble = str(error)
-                    await asyncio.sleep(0.5)
+                    await asyncio.sleep(random.uniform(0.25, 0.75))
                     with suppress(TimeoutError):
                         await asyncio.wait_for(fleet.confirm(fleet.reached[0]), _LAST_WORD_S)
 
