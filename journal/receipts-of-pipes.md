@@ -28,9 +28,16 @@ Three things were found by going through the first tester's scripts before writi
 
 A second independent model then fed a thinned table, and all its rows by a pipe: 36 vessels for 20. New rows among a vessel's known ones now stand for no time, as a file's do.
 A third found that this also emptied the holes of a weak receiver's tracks, which gave 7 to 18 vessels for 20. By its own fix, a known row stands only for the usual gap between known rows. Both cases are in `feeder/test_pipes_again.py`.
-A pipe and a file that share no row are still two sensors, so other vessels of the same hours are averaged and not added.
 
-**Cost.** 8 bytes a row and a few hundred a batch, up to 256 MB. A pipe's saved batches share one more synced commit. It was not timed.
+Three more rules came later:
 
-**Left.** These still count twice: a pipe and a file, or two pipes, whose batches are in flight at the same moment; another ledger's rows; rows that a pipe left to an owner;
+- **Rows that two feeders have at once.** A pipe beside a file, or two pipes, found no receipt yet. Each now claims the rows that it is sending, and another that has any waits for their receipts (`feeder/claim.py`).
+  Unlike the first claims, these skip nothing, and end with their process. One lock for all was rejected: a live pipe would stop for any paused file.
+- **Other vessels of the same hours** passed for a second sensor's, and were averaged: 10 for 20. Receipts now list their vessels, and recordings of AIS with none in common within ten minutes state their hours once.
+  To add up all recordings would double the vessels that two receivers date differently.
+- **Another ledger's file.** A recording asks what a file does. It cannot be refused whole, since it may go on live, so it skips those rows and exits 1.
+
+**Cost.** 8 bytes a row, 5 a vessel and a few hundred a batch, up to 256 MB. A pipe's saved batches share one more synced commit, and write one small file. A recording makes one more call for each stretch that it reads. None was timed.
+
+**Left.** These still count twice: rows that another ledger has piped, since a craft cannot tell a recording from a live sensor; rows that a pipe left to an owner;
 held fixes of a table without velocities, which a file moves and a pipe does not; a pipe's lost batch if a newer disk turns up after it was sent anew; and a file's lost batch of which a pipe has since saved a part.

@@ -21,6 +21,17 @@ And no craft carries such names, so it needs a new register on the radio. That i
 The feed sees the same in both, and its disk is finite, so it drops the report in the first or doubles it in the second. [The longer argument](ais-that-counts-twice.md) has had a second reader.
 That covers partitions that outlast the disk (a shorter one could be waited out, with a late map), and an owner's last moments. It does not cover a takeover while the owner's craft is in reach, nor K7. Those stay open.
 
-**Left to try.** Let only the runner-up of each square send what its owner missed.
+**A second attempt** ([the patch](patches/missed-reports-in-turn.patch)) also has each feed say which squares it hears. A square's hearers then send what is still unnamed one at a time, 30 s apart. Fresh seeds from 160201:
+
+| Receivers | Share sent, today | In turn | Copies, today | In turn | Latest report, today | In turn |
+|---|---|---|---|---|---|---|
+| 6 stand | 0.82, 0.86 | 1.00 | 1.01, 1.02 | 1.01 | 163 s | 230 s |
+| 6 stand, with faults | 0.93, 0.95 | 1.00 | 1.67, 1.99 | 1.61, 1.78 | 168 s | 240 s |
+| 6 roam | 0.84, 0.86 | 1.00 | 1.11, 1.18 | 1.07, 1.10 | 170 s | 240 s |
+| 24 stand | 0.90 | 1.00 | 1.15 | 1.11 | 169 s | 298 s |
+
+Vessels moved by at most 3%. **It fails for K6:** a takeover still doubles 15 s of rows, for 62, where K90 asks for 3. That is the time that news takes, so the names would have to travel in the saved step itself.
+**For K7 it works in this model, and was not built.** The model's news is never lost. Real craft would need a register for the names, about 60 bytes a second at 20 reports, and for the squares that each feed hears, on a channel that is already full at 300 craft.
+Nothing less than news of single reports can serve: an owner that missed one report of a square, and one that missed the next, say the same today, and their neighbour must act differently.
 
 **Tests.** `tests/feeder/test_open_faults.py`, and the takeover in `tests/feeder/test_shared_water.py`, which has 0.6.0's limits again. All are expected to fail.

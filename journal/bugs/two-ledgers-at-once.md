@@ -8,7 +8,7 @@ Checking again in mid-run was rejected: both would stop, each with a part double
 **Cost.** Two more calls a file, and one every 5 s. Files of other ledgers whose hours and bounding boxes overlap wait for each other, though their waters may not.
 
 **Left.** Feeders that are given different craft share none at which to take turns, for the seconds until a watch has spread. That could be mended by spreading turns.
-A craft that restarts forgets its turns for up to 5 s, and a feeder that was paused for over 30 s goes on though it has lost its own.
+A craft that restarts forgets its turns for up to 5 s.
 
 **Across a partition** both sides save, as long as either may take a file. A feeder on one side sees the same whether the other side is off, or is being fed that file.
 It must save in the first case, so it saves in both. A second model agreed with that much. It does not rule out mending the double later:

@@ -145,7 +145,7 @@ Of two feeds on one machine that read the same radar for one fleet, only the fir
 
 A ledger knows a row by its vessel, time and position, and also by the text that leads up to it. A radar's target is known by its time and position alone. So it sends only the new rows of a file
 that was renamed, packed, saved anew, read with other options, cut short or grown, even from half a line. It grows by about 60 bytes for
-each row that it sends. One file is fed from a ledger at a time: another waits its turn, for up to `--patience`. `--again` counts all rows once more, as if a second sensor had seen them.
+each row that it sends. One file is fed from a ledger at a time: another waits its turn, for up to `--patience`. `--again` counts all rows once more. A radar's count as a second sensor's, and AIS that is on the map stands for no more time.
 
 A ledger's AIS files are one sensor's: two files of the same hours add their vessels up, and a vessel that is in both counts once. Their water may overlap in any way. Two radars' files of the same hours
 and water are two sensors', and are averaged.

@@ -9,7 +9,6 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 
 import pytest
 from calls import Caller
@@ -123,7 +122,8 @@ def test_each_cause_of_a_refusal_is_printed_as_the_craft_gives_it(feed):
 @pytest.mark.skipif(os.geteuid(), reason="only root can mount a small disk")
 def test_a_feed_on_a_full_card_exits_with_the_cause(tmp_path):
     fill = f"""mount -t tmpfs -o size=1m card {tmp_path}
-        (sleep 5; cat /dev/zero > {tmp_path}/full) & exec "$@" """
+        (until [ -s {tmp_path}/live-*.mark -a -s {tmp_path}/*.fleet ]; do sleep 0.1; done
+        cat /dev/zero > {tmp_path}/full) & exec "$@" """
     with serving(ScriptedCraft()) as craft, socket.socket(type=socket.SOCK_DGRAM) as probe:
         probe.bind(("127.0.0.1", 0))
         address = probe.getsockname()
@@ -258,7 +258,7 @@ def test_a_report_that_comes_again_at_once_is_not_taken_for_its_own_copy(feed, m
     process, address = listening(feed, fleet.folder, "--craft", "craft-000")
     for minute in range(3):  # A moored vessel, in a log that is replayed fast.
         broadcast([tagged(vdm(speed=0), T + 60 * minute).encode()], address)
-        time.sleep(4)
+        until(lambda rows=minute + 1: Caller(fleet.running).status()["measurements"] == rows)
     process.terminate()
     assert finish(process)["saved"] == 3
 

@@ -347,7 +347,9 @@ def test_reports_in_anothers_water_are_kept_on_disk_until_they_are_left_to_it(fe
         process, address = listening(feed, craft)
         broadcast([report(0), report(1, lon=-4.1)], address)
         until(lambda: counted(craft) == [1])
-        time.sleep(3)
+        for _ in range(3):
+            craft.news = {}
+            until(lambda: craft.news)
         if ending == "stops":
             process.terminate()
             assert finish(process)["skipped"] == {"in water that another feed owns": 1}

@@ -2,7 +2,8 @@
 
 import numpy as np
 import pytest
-from feeder.test_ownership import ROWS, everything, late, times, together
+from feeder.receivers import Feed
+from feeder.test_ownership import ROWS, everything, lane_of_a_half_deaf_owner, late, times, together
 
 
 def known(reason):
@@ -27,3 +28,15 @@ def test_a_report_that_only_a_neighbour_heard_is_sent():
     first, second = together([lambda rows: rng.random(len(rows)) < 0.9, everything], late(200))
     share = np.isin(ROWS.t[ROWS.t > 200], times(first) + times(second)).mean()
     assert within(share, 0.9, 1) == 1
+
+
+@known("A neighbour cannot tell when, between two reviews, its owner went deaf.")
+def test_a_lane_keeps_its_vessels_though_its_half_deaf_owner_is_seldom_reviewed(monkeypatch):
+    def learn_of(feed, other):
+        reviews.setdefault((other.name, other.now_s), other.news[-1] if other.news else None)
+        if news := reviews.get((other.name, (other.now_s - 5) // 15 * 15)):
+            feed.known[other.name] = news._replace(until_s=other.now_s)
+
+    reviews = {}
+    monkeypatch.setattr(Feed, "learn_of", learn_of)
+    assert within(lane_of_a_half_deaf_owner(1, since_s=406), 0.95, 1.15) < 1.05

@@ -110,10 +110,15 @@ def test_the_reports_of_a_lane_that_its_owner_no_longer_hears_are_sent(lane, way
 
 @pytest.mark.parametrize("neighbours", [1, pytest.param(8, marks=pytest.mark.long)])
 def test_a_lane_keeps_its_vessels_while_its_owner_goes_deaf_to_it(neighbours):
+    assert lane_of_a_half_deaf_owner(neighbours) == pytest.approx(1, rel=0.05)
+
+
+def lane_of_a_half_deaf_owner(neighbours, since_s=400):
+    """Its vessels, over the truth."""
     lane = squares_of(ROWS[ROWS.track // 10_000 % 10 == 0])
 
     def half_deaf(rows):
-        return ~(np.isin(squares_of(rows), lane) & (rows.t > 400))
+        return ~(np.isin(squares_of(rows), lane) & (rows.t > since_s))
 
     totals = Totals()
     for spans in together([half_deaf] + [everything] * neighbours, lambda k, s: k and s < 200):
@@ -121,7 +126,7 @@ def test_a_lane_keeps_its_vessels_while_its_owner_goes_deaf_to_it(neighbours):
             totals.add(span)
     reports = np.isin(squares_of(ROWS), lane) & (ROWS.t >= 380) & (ROWS.t < 525)
     found = sum(count for square, count in totals.vessels().items() if square in lane)
-    assert found == pytest.approx(reports.sum() * 10 / 145, rel=0.05)
+    return found / (reports.sum() * 10 / 145)
 
 
 def test_a_partition_doubles_the_rows_and_not_the_vessels():

@@ -1,7 +1,9 @@
 """A backlog that is put back from a copy counts once, and none is dropped that the fleet lacks."""
 
 import asyncio
+import os
 import shutil
+import signal
 import sqlite3
 from contextlib import closing
 from types import SimpleNamespace
@@ -11,6 +13,7 @@ import msgspec
 import numpy as np
 import pytest
 from calls import Caller
+from client.scripted import ScriptedCraft, serving
 from feeder.feeding import broadcast, finish, listening, report
 from feeder.test_bad_disks import LABEL, row
 from feeder.test_no_row_lost import says
@@ -108,6 +111,38 @@ def test_copies_of_a_killed_run_share_a_seal_only_if_they_are_equal(backlog, tmp
 @known("a seal at its own craft could outlast the rows")
 def test_a_backlog_that_a_stand_in_saved_is_sealed(backlog):
     assert asyncio.run(drained(backlog, "other"))
+
+
+@known("only its run can close a seal")
+def test_an_earlier_copy_of_a_run_that_was_then_killed_is_sealed(backlog, tmp_path):
+    backlog.spool(Entry(stamp(), [row(0)]))
+    asyncio.run(backlog.flush())
+    [heir] = Backlog.left_to(shutil.copytree(backlog.path.parent, tmp_path / "killed"), LABEL, {})
+    heir.close()
+    assert heir.seal.number == CLOSED
+
+
+@pytest.mark.long
+def test_a_copy_of_a_running_feeders_backlog_counts_once(feed, tmp_path):
+    state, image = tmp_path / "wakemap", tmp_path / "image"
+    with serving(ScriptedCraft(chance=lambda: "refused")) as craft:
+        process, address = listening(feed, craft)
+        until(lambda: craft.news and has_seal(state))
+        first = has_seal(state).feed
+        for rows in range(1, 5):
+            broadcast([report(rows)], address)
+            until(lambda rows=rows: craft.news["backlog"] == rows)
+        until(lambda: craft.news["stalled_s"] > 9)
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        shutil.copytree(state, image)
+        process.send_signal(signal.SIGCONT)
+        craft.chance = lambda: "saved"
+        until(lambda: craft.feeds[first])
+        process.kill()
+        process, _ = listening(feed, craft, "--state-dir", image)
+        process.terminate()
+        assert finish(process)["saved_earlier"] == len(craft.rows()) == 4
 
 
 def has_seal(state):

@@ -4,7 +4,6 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
@@ -193,11 +192,12 @@ def test_a_group_is_joined_again_wherever_its_route_goes(net):
     plug = """ip link add usb type veth peer name far netns {}; ip addr add 10.8.0.2/24 dev usb
         ip link set usb up; ip route add 239.0.0.0/8 dev usb"""
     far = "ip addr add 10.8.0.1/24 dev far; ip link set far up; ip route add 239.0.0.0/8 dev far"
+    joined = "timeout 30 sh -c 'until ip maddr show usb | grep -q 239.192; do sleep 0.1; done'"
     with Feed(net, "udp://239.192.0.2:60002", "--sender", "10.8.0.1") as feed:
         for half in slice(4), slice(4, 8):
             net.sh("hub", plug.format(net.holders[0]))
             net.sh(0, far)
-            time.sleep(3)
+            net.sh("hub", joined)
             send(net, 0, "239.192.0.2", 60002, half)
             net.sh("hub", "ip link del usb")
         assert_the_eight_rows(feed.rows(8))

@@ -187,3 +187,19 @@ def test_a_wrong_target_that_appears_later_sends_no_wrong_row(recorded):
     reports, _ = recorded(pd.concat([sailing([90] * 12, for_s=400), late]))
     require((wrong := np.sum(misses(reports, 90) > 0.1)) <= 10)
     assert not wrong
+
+
+@known("a source that is borne out holds no row back")
+def test_a_live_fault_that_creeps_in_sends_no_wrong_row(recorded):
+    frame = sailing(for_s=400)
+    frame["cog"] += (frame.time - T - 200).clip(0, 90)
+    reports, _ = recorded(frame)
+    require(reports.t.max() <= T + 290)
+    assert misses(reports, 90).max() < 0.2
+
+
+@known("its times might be what is wrong")
+def test_a_lone_live_transponder_with_a_stuck_course_goes_by_its_positions():
+    reports = heard_live([0])
+    require(len(reports) == 60)
+    assert misses(reports[reports.t > T + 60], 90).max() < 0.1
