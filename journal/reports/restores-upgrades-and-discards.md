@@ -30,6 +30,11 @@ Each ran once, unless it says otherwise.
 - `alerts.py`: real Prometheus had the right alerts pending or firing through an upgrade, a discard, a lost disk, dead sensors, a full disk and a retirement.
   Those were CraftDown, CraftAnswersNoReads, CraftOutOfReach, SensorDead, DiskFails, MessagesRejected and MixedReleases. Their `for` times were not awaited.
 
+## Two fixes, at 44fb9bae
+- Find 1 is mended, also beside `add`, `retire --stolen`, a restore and an upgrade.
+  One case is left: after `--again` under 0.7.0, a later file of those hours counts half. 53 vessels read 39.5 (`steps.py 7 3 A 'A!' up B show`; 2 of 2, and it passes without `A!`).
+- `live_copy.py`: a running feeder's backlog, and a killed one's, each counted once when put back from a copy. The fixes' own tests were not judged.
+
 ## Leads
 - A sensor that shares its craft with a file under 0.7.0 read up to a half too many vessels, and the excess stayed after the upgrade. Two runs on this release alone were right for all time. Not traced.
 - While such sensors' streams were young and unsettled, the present read 15 for 20 (once on this release).
