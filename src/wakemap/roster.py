@@ -6,7 +6,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 CraftId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
-MOST_IDS = 1 << 14
+MOST_IDS = 1 << 16
 """That a fleet ever gives out."""
 
 

@@ -142,6 +142,13 @@ def test_a_frame_takes_27_bytes_and_nothing_else_is_sent(air):
     assert not any(b"secret" in packet for _, packet in air.sent)
 
 
+@pytest.mark.parametrize("craft", [0, 16_383, 16_384, 40_000, 65_535])
+def test_every_id_passes_the_mask_and_its_open_bits_cannot_be_changed(craft):
+    mask, packet = Mask(bytes(32)), craft.to_bytes(2) + bytes(30)
+    assert mask.take_off(masked := mask.put_on(packet)) == packet
+    assert mask.take_off(bytes([masked[0] ^ 64]) + masked[1:])[2:6] != bytes(4)
+
+
 def test_images_of_one_disk_repeat_no_nonce(air):
     (end, *_), nonces = air.ends, set()
     for _ in range(300):

@@ -24,14 +24,13 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from wakemap.replication import VERSION
-from wakemap.roster import MOST_IDS
 
 NAME_BYTES, NONCE_BYTES, TAG_BYTES = 6, 10, 16
 ENVELOPE_BYTES = NONCE_BYTES + TAG_BYTES
 _BLOCK_BYTES = 16
 _PADDING = bytes(12 - NONCE_BYTES)
-_FIRST_BYTES = MOST_IDS >> 8
-"""A packet begins with a lesser byte, masked or not. Frames of 0.6.0 begin with a greater."""
+_MASKED_BITS = 126
+"""Not the first two, which are 0 below craft 16,384. Frames of 0.6.0 begin otherwise."""
 
 
 def _derive(secret: bytes, purpose: bytes) -> bytes:
@@ -73,9 +72,14 @@ class Nonces:
         return (self._start + self.taken - counter) % modulus < min(count, self.taken)
 
 
+def _quarter(block: bytes) -> bytes:
+    return (int.from_bytes(block) >> _MASKED_BITS).to_bytes()
+
+
 def _walk(permute: Callable[[bytes], bytes], block: bytes) -> bytes:
-    """Cycle walking: a permutation of the blocks that may begin a packet."""
-    while (block := permute(block))[0] >= _FIRST_BYTES:
+    """Cycle walking: a permutation of the blocks that begin with the same two bits."""
+    quarter = _quarter(block)
+    while _quarter(block := permute(block)) != quarter:
         pass
     return block
 
@@ -86,17 +90,16 @@ class Mask:
         self._encrypt, self._decrypt = block.encryptor().update, block.decryptor().update
 
     def _mixed(self, head: bytes, rest: bytes) -> bytes:
-        digest = blake2s(rest, key=self._key, digest_size=_BLOCK_BYTES).digest()
-        return (int.from_bytes(head) ^ int.from_bytes(digest) % (_FIRST_BYTES << 120)).to_bytes(
-            _BLOCK_BYTES
-        )
+        digest = blake2s(_quarter(head) + rest, key=self._key, digest_size=_BLOCK_BYTES).digest()
+        mixed = int.from_bytes(head) ^ int.from_bytes(digest) % (1 << _MASKED_BITS)
+        return mixed.to_bytes(_BLOCK_BYTES)
 
     def put_on(self, packet: bytes) -> bytes:
         head, rest = packet[:_BLOCK_BYTES], packet[_BLOCK_BYTES:]
         return _walk(self._encrypt, self._mixed(head, rest)) + rest
 
     def take_off(self, packet: bytes) -> bytes:
-        if len(packet) < ENVELOPE_BYTES or packet[0] >= _FIRST_BYTES:
+        if len(packet) < ENVELOPE_BYTES:
             raise ValueError("it is no craft of this release")
         head, rest = packet[:_BLOCK_BYTES], packet[_BLOCK_BYTES:]
         return self._mixed(_walk(self._decrypt, head), rest) + rest
