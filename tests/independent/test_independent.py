@@ -238,6 +238,13 @@ def kept():
     return record
 
 
+def test_each_radio_has_its_own_time_on_air(kept):
+    record = deepcopy(kept)
+    for read in Doctor(record).statuses:
+        read["reply"]["on_air"] = read["craft"] / 100
+    assert not check(record).broken
+
+
 @pytest.mark.parametrize("doctoring", CAUGHT_BY)
 def test_a_doctored_record_is_caught(kept, doctoring):
     record = deepcopy(kept)

@@ -109,7 +109,19 @@ def early(measurements):
     return finishing(2, measurements=measurements + 7) | IMAGE
 
 
+def reborn(since_s=8.5, batches=3):
+    """Craft A has finished a round, and its image then saves a new stream of that round."""
+    finished = {"A": {"before": 1, "batches": 4}}
+    return (
+        finishing(batches, at_s=8.2)
+        | ending({"B": 1}, ROWS + 5, finished=finished)
+        | {"a3": Offer("a3", "a", 5, 9), "a3 saved": write("a3", "i/1", 9, "saved", "A-2", 1)}
+        | {"image": Mark("image", since_s, ["a", "craft-A"], "", 9.8)}
+    )
+
+
 HARMLESS = {
+    "an image saves into a round that was finished": reborn(),
     "a call is never told its place": UNPLACED,
     "two histories hold one call": REPEATED,
     "and both were named": REPEATED | {"x": write("a1", "f/1", 9, "saved", "C", 1)},
@@ -142,6 +154,10 @@ DOCTORED = [
     ("exact counts", UNPLACED | ending({"A": 2, "B": 1}, ROWS - 20)),
     ("saved once", REPEATED | {"fork": None}),
     ("never backwards", EARLY),
+    ("never backwards", reborn() | {"image": None}),
+    ("never backwards", reborn(since_s=9.5)),
+    ("never backwards", reborn(batches=2)),
+    ("own batches", IMAGE | {"x": read("a", 4.5, {"A": 1}, 1000)}),  # It had heard better.
     ("never backwards", early(1010)),  # A token is exact even then.
     ("exact counts", UNSEEN | early(1030)),
     ("own batches", IMAGE | {"x": read("a", 6, {"A": 2}, 1010)}),

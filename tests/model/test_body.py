@@ -93,6 +93,7 @@ def test_every_step_is_reproduced_with_exact_counts():
 @given(any_body(), any_body())
 def test_extreme_bodies_survive_the_codec_and_the_map(old, new):
     assert model.patch(old, model.diff(old, new)) == new
+    assert model.measurements(new) == sum(bodies.read(new).components["count"].tolist())
     check_usable(new)
 
 

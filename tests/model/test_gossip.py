@@ -26,7 +26,7 @@ def warm():
 
 def test_the_total_is_exact_and_each_share_stays_near_while_rates_change():
     stream, rng = Stream(), np.random.default_rng(0)
-    reviewed = 0
+    reviewed, shares = 0, None
     for step, rows in enumerate(sail(0, 60, 400, SECTOR, step_s=1)):
         seen = rng.random(60) < np.linspace(0.1, 1, 60)[:: 1 if step < 200 else -1]
         shape = model.shape(stream.coarse)
@@ -37,8 +37,8 @@ def test_the_total_is_exact_and_each_share_stays_near_while_rates_change():
         assert coarse.sum() == fine.sum() or model.shape(stream.coarse) == shape
         if coarse.sum() == fine.sum():
             assert (np.abs(coarse - fine) <= 0.2 * fine + 25).all()
-            reviewed = step
-        assert step - reviewed <= 32
+            reviewed, shares = step, coarse.tolist()
+        assert step - reviewed <= 32 and coarse.tolist() == shares
 
 
 def test_most_steps_at_a_steady_rate_take_no_bytes(warm):

@@ -118,8 +118,9 @@ class Simulation:
 
         count = math.ceil(len(running.craft) / _CRAFT_PER_PROCESS)
         self._progress = SPAWN.RawArray(ctypes.c_int64, [pace.first_second] * count)
+        self._idle = SPAWN.RawArray(ctypes.c_bool, len(running.craft))
         shares = (
-            _Share(running, world, pace, i, self._progress, on_attempt is not None)
+            _Share(running, world, pace, i, self._progress, self._idle, on_attempt is not None)
             for i in range(count)
         )
         self._workers = [Worker(_sensors, share, on_message=deliver) for share in shares]
@@ -161,6 +162,10 @@ class Simulation:
         for worker in self._workers:
             worker.send(order)
 
+    def is_idle(self, craft: int) -> bool:
+        """Whether its sensor is held, and each of its batches has had its outcome."""
+        return bool(self._idle[craft])
+
     def stop(self) -> None:
         """Submits no more. What is under way still gets its outcome."""
         for worker in self._workers:
@@ -187,6 +192,8 @@ class _Share:
     index: int
     progress: ctypes.Array[ctypes.c_int64]
     """The world's seconds that each share has submitted, in shared memory."""
+    idle: ctypes.Array[ctypes.c_bool]
+    """By craft, likewise."""
     report_attempts: bool
 
     @property
@@ -280,6 +287,8 @@ class _Sensors:
         while (order := await self._link.receive()) is not None:
             if isinstance(order, list):
                 self._held = set(order)
+                for craft in self._share.craft:
+                    self._note_idle(craft)
                 continue
             for craft in order & self._sensors.keys():
                 await self._sensors.pop(craft).close()
@@ -322,9 +331,13 @@ class _Sensors:
             times_s, refusals = (due_s, submitted_s, time.monotonic()), self._refusals.pop(tag, 0)
             self._link.send(Outcome(*tag, rows, *times_s, refusals, receipt.result()))
             self._adders[craft].add(batch, receipt.result())
+            self._note_idle(craft)
 
         self._adders[craft].awaited += 1
         self._sensors[craft].submit(columns, tag).add_done_callback(settled)
+
+    def _note_idle(self, craft: int) -> None:
+        self._share.idle[craft] = craft in self._held and not self._adders[craft].awaited
 
     def _attempt(self, attempt: Attempt) -> None:
         if attempt.tag and attempt.reply.get("state") == "refused":

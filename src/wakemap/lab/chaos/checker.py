@@ -177,16 +177,20 @@ def _never_backwards(history: History) -> Breaches:
 
 
 def _own_batches(history: History) -> Breaches:
-    """An image can be held only to those that it has saved itself."""
+    """Until it has once answered with all, an image is held only to those that it has saved."""
     for craft, answers in history.answers_at.items():
         saves, floor = history.saves_at[craft][::-1], history.vector({})
+        whole_s = defaultdict[float, float](lambda: inf)
         for answer in answers:
             read = answer.read
             while saves and saves[-1].saved_s <= read.started_s:
                 at = history.streams[saves[-1].stream]
                 floor[at] = max(floor[at], saves.pop().n)
             due = floor
-            if (since_s := history.image_since_s(answer, craft)) is not None:
+            since_s = history.image_since_s(answer, craft)
+            if since_s is not None and read.started_s < whole_s[since_s]:
+                if read.started_s > since_s and (answer.vector >= floor).all():
+                    whole_s[since_s] = min(whole_s[since_s], read.ended_s)
                 own = history.saves_at[craft]
                 due = history.vector(
                     {s.stream: s.n for s in own if since_s < s.saved_s <= read.started_s}

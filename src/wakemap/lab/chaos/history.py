@@ -2,6 +2,7 @@
 
 A finished stream gets the greatest count that the record ever names for it. What is then left of
 its craft's finished batches goes into one more entry, which is below 0 if some were lost.
+An image may begin a stream in a round that is finished. No earlier answer names that one.
 """
 
 from collections import defaultdict
@@ -9,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cache, cached_property
 from itertools import chain
+from math import inf
 
 import numpy as np
 from numpy.typing import NDArray
@@ -81,6 +83,8 @@ class History:
         self.answers: list[Answer] = []
         self._named = dict(start.version)
         """The greatest count of each stream in a save's reply or an event."""
+        self._known_s = [0.0] * len(self.streams)
+        """When a reply or an event first named each stream."""
         self.events: list[Event] = []
         self.marks: list[Mark] = []
         self.figures: list[Figure] = []
@@ -112,6 +116,9 @@ class History:
                 self.sums = line
             case Figure():
                 self.figures.append(line)
+        if isinstance(line, Write | Read | Event):
+            at_s = line.at_s if isinstance(line, Event) else line.ended_s
+            self._known_s += [at_s] * (len(self.streams) - len(self._known_s))
 
     def _columns(self, streams: Iterable[str]) -> list[int]:
         return [self.streams.setdefault(stream, len(self.streams)) for stream in streams]
@@ -141,12 +148,20 @@ class History:
                 at = columns(craft, its["before"])
                 answer.vector[at] += last[at]  # It shows if they are still in its version too.
                 rest = its["batches"] - last[at].sum()
-                if self.image_since_s(answer, f"craft-{craft}") is not None:
-                    for column in reversed(at):  # An image has called them finished early.
-                        lacking = min(max(-rest, 0), answer.vector[column])
+                if rest < 0:
+                    for column in reversed(self._finished_early(answer, f"craft-{craft}", at)):
+                        lacking = min(-rest, answer.vector[column])
                         answer.vector[column] -= lacking
                         rest += lacking
                 answer.vector[self.streams[f"{craft}-finished"]] = rest
+
+    def _finished_early(self, answer: Answer, craft: str, columns: list[int]) -> list[int]:
+        """Those of a craft's finished streams that an image of it lets the answer lack."""
+        if self.image_since_s(answer, craft) is not None:
+            return columns
+        images_s = (mark.at_s for mark in self.marked("image") if craft in mark.craft)
+        next_s = min((at_s for at_s in images_s if answer.read.ended_s < at_s), default=inf)
+        return [column for column in columns if self._known_s[column] > next_s]
 
     def image_since_s(self, answer: Answer, craft: str) -> float | None:
         """When that craft was put back, if the answer came before the fleet had caught up."""

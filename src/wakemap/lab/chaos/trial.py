@@ -139,6 +139,21 @@ class Trial:
         self._held = list(craft)
         self.sim.hold(craft)
 
+    async def pause_inputs(self, craft: Sequence[int]) -> None:
+        """Holds them, and waits until the batches that were under way are settled."""
+
+        async def settled() -> None:
+            while not all(map(self.sim.is_idle, craft)) or any(
+                extra.sensor.unsettled for index, extra in self._extras if index in craft
+            ):
+                await asyncio.sleep(0.05)
+
+        self.hold_inputs(craft)
+        try:
+            await asyncio.wait_for(settled(), PROGRESS_S)
+        except TimeoutError:
+            self.witness.mark("failure", craft, "did not settle their batches in a pause")
+
     def stop_inputs(self) -> None:
         self.sim.stop()
         for _, task in self._inputs:

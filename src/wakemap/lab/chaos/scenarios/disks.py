@@ -156,7 +156,7 @@ async def images_of_most(stage: Stage) -> None:
     put_back = [stage.take_image(craft) for craft in most]
     await stage.restart(most)
     await sleep(3)
-    stage.trial.hold_inputs(stage.living)
+    await stage.trial.pause_inputs(stage.living)  # A later save could lose all its three disks.
     await sleep(1)
     await stage.expect("heal", intact)
     if stage.plan.range_km:  # There settling may wait, and the intact craft would lack fine bodies.
@@ -184,7 +184,7 @@ async def restore(stage: Stage) -> None:
     for craft in restored:
         copies[craft] = stage.copy_disk(craft)
         await sleep(4 / third)
-    stage.trial.hold_inputs(restored)
+    await stage.trial.pause_inputs(restored)  # A later save could lose all its three disks.
     await sleep(SETTLED_WITHIN_S)
     await stage.trial.readers.poll(stage.living)
     stage.kill(stage.living)
