@@ -25,6 +25,13 @@ from wakemap.lab.worlds import World
 Craft = Sequence[int]
 
 
+def _size(file: Path) -> int:
+    try:
+        return file.stat().st_size
+    except FileNotFoundError:  # A running craft replaces its canaries.
+        return 0
+
+
 class Stage:
     def __init__(self, fleet: LocalFleet, trial: Trial, means: Means, air: Air | None) -> None:
         self._air = air
@@ -124,6 +131,9 @@ class Stage:
 
     def memory_mb(self, craft: Craft) -> list[float]:
         return [psutil.Process(self.fleet.pid(index)).memory_info().rss / 1e6 for index in craft]
+
+    def fullest_disk_mb(self, files: str = "*") -> float:
+        return max(sum(map(_size, self.data(craft).glob(files))) for craft in self.living) / 1e6
 
     # Links.
 

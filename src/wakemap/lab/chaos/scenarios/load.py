@@ -150,11 +150,10 @@ async def restarts(stage: Stage) -> None:
             stage.kill(craft)
             await stage.restart(craft, "restart")
         status = await stage.trial.readers.visit(steady)
-        disks = [sum(f.stat().st_size for f in stage.data(c).glob("*[!w]")) for c in stage.living]
         sizes.append(
             {
                 "memory": (stage.memory_mb([steady])[0], "MB"),
-                "disk": (max(disks) / 1e6, "MB"),
+                "disk": (stage.fullest_disk_mb("*[!w]"), "MB"),
                 "version vector": (len(status["version"]) if status else float("nan"), "streams"),
             }
         )

@@ -1,7 +1,6 @@
 """Links that fail. Sensors and operators still reach every craft."""
 
 from asyncio import sleep
-from pathlib import Path
 
 from wakemap.admin.authority import Authority
 from wakemap.credentials import Bundle
@@ -61,13 +60,6 @@ async def many_cuts(stage: Stage) -> None:
             await _weigh(stage, f"after {cut} cuts")
 
 
-def _size(file: Path) -> int:
-    try:
-        return file.stat().st_size
-    except FileNotFoundError:  # A running craft replaces its canaries.
-        return 0
-
-
 async def _weigh(stage: Stage, when: str) -> None:
     """What streams cost one craft, from its status and a copy of its disk."""
     craft = stage.living[0]
@@ -76,8 +68,7 @@ async def _weigh(stage: Stage, when: str) -> None:
         stage.figure(f"rounds finished {when}", rounds, "rounds")
         stage.figure(f"version vector {when}", len(status["version"]), "streams")
         stage.figure(f"token {when}", len(status["token"]), "characters", 8000)
-    disks = (sum(map(_size, stage.data(c).iterdir())) for c in stage.living)
-    stage.figure(f"fullest disk {when}", max(disks) / 1e6, "MB")
+    stage.figure(f"fullest disk {when}", stage.fullest_disk_mb(), "MB")
     bundle = Bundle.load(Authority(stage.fleet.folder).bundle_folder(craft))
     with Store(stage.copy_disk(craft), f"{bundle.fleet}/{craft}") as store:
         cards = [len(whole.data) for whole in store.read_checkpoint() if whole.key < ROSTER_KEY]
