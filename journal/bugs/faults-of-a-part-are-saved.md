@@ -19,6 +19,7 @@ An independent model that reviewed 0.7.0 listed most of these as defaults that o
 Four copies with whole knots had 16 to 167 slow rows corrected.
 
 **Live AIS sentences** are mended as single vessels are, once most of the source is borne out. They wait for no trial. Where most miss, the likelier fault is in the times, as in an undated replay, so a lone wrong transponder passes.
+Of 15,000 of New York's reports, sent as sentences, none was changed. A check for every 10 s of their times made that replay take 11.4 s, for 1.5, so there is at most one a second.
 
 **Left.** A wrong target that appears in a source that was already borne out is sent for about 40 s, and so is a fault that creeps in.
 

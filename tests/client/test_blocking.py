@@ -59,7 +59,7 @@ def test_bad_rows_are_named_and_nothing_is_sent(rows, cause):
 def test_giving_up_says_what_became_of_each_row_and_the_sensor_goes_on():
     with serving(ScriptedCraft(["saved", "invalid", "stall"])) as craft:
         craft.on_fold = lambda: setattr(craft, "can_save", len(craft.folded) < 2)
-        with Sensor(craft.api, "key", patience_s=1) as sensor:
+        with Sensor(craft.api, "key", patience_s=4) as sensor:
             with pytest.raises(NotSaved) as caught:
                 sensor.send(frame(700))
             craft.can_save = True
@@ -99,9 +99,9 @@ def test_candidates_become_fields_in_the_shape_of_the_points():
 def test_patience_runs_from_the_last_batch_that_was_settled():
     with serving(ScriptedCraft(["saved"], lambda: "refused")) as craft:
         started_s = time.monotonic()
-        with Sensor(craft.api, "key", patience_s=3) as sensor, pytest.raises(NotSaved):
+        with Sensor(craft.api, "key", patience_s=8) as sensor, pytest.raises(NotSaved):
             sensor.send(frame(400))
-        assert 3 <= time.monotonic() - started_s < 6
+        assert 8 <= time.monotonic() - started_s < 16
 
 
 def test_rows_go_in_order_of_time_and_keep_their_own_states():

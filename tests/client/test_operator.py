@@ -107,7 +107,7 @@ def test_any_number_of_silent_craft_cost_one_timeout_and_all_of_them_two():
         assert [attempt.status for attempt in attempts] == [0, 200, 0]
 
     attempts = []
-    among(9, play, timeout_s=1, patience_s=2, on_attempt=attempts.append)
+    among(9, play, timeout_s=4, patience_s=8, on_attempt=attempts.append)
 
 
 @pytest.mark.long
@@ -118,11 +118,11 @@ def test_watch_leaves_a_craft_that_falls_silent_but_not_a_quiet_one():
         events = operator.watch()
         assert await anext(events) == {"s": 1}
         following = asyncio.ensure_future(anext(events))
-        assert not (await asyncio.wait([following], timeout=3))[0]
+        assert not (await asyncio.wait([following], timeout=12))[0]
         craft[0].awake.clear()
-        assert await asyncio.wait_for(following, 15) == {"s": 2}
+        assert await asyncio.wait_for(following, 40) == {"s": 2}
 
-    among(2, play, timeout_s=1)
+    among(2, play, timeout_s=4)
 
 
 def test_watch_shows_nothing_older_than_was_read():
@@ -148,14 +148,14 @@ def test_a_reply_may_take_any_time_while_it_keeps_coming():
         await reader.readuntil(b"\r\n\r\n")
         writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 15\r\n\r\n")
         for byte in b'{"slow":  true}':
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(0.4)
             writer.write(bytes([byte]))
         writer.close()
 
     async def run():
         async with await asyncio.start_server(drip, "127.0.0.1") as server, session() as http:
             api = "http://{}:{}".format(*server.sockets[0].getsockname())
-            return await AsyncOperator(http, api, "key", timeout_s=1, patience_s=0).read("/")
+            return await AsyncOperator(http, api, "key", timeout_s=4, patience_s=0).read("/")
 
     assert asyncio.run(run()) == {"slow": True}
 

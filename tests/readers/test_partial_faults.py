@@ -2,6 +2,7 @@
 
 import time
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pandas as pd
@@ -167,7 +168,8 @@ def heard_live(courses, seconds_apart=5):
             place = {"lon": -4 + 5 * step * 7.83e-5, "lat": 53.8 + vessel / 500}
             t = T + step * seconds_apart
             line = vdm(mmsi=367000000 + vessel, speed=10, course=course, second=t % 60, **place)
-            source.datagram_received(tagged(line, t).encode(), ("127.0.0.1", 1))
+            with patch.object(time, "monotonic", return_value=t):
+                source.datagram_received(tagged(line, t).encode(), ("127.0.0.1", 1))
     return nmea.to_reports(source.take())
 
 

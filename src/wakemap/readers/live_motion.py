@@ -91,20 +91,21 @@ class _Sentences:
     they wait for no trial, and where most seem wrong, it is their times that are."""
 
     def __init__(self, skipped: Skipped) -> None:
-        self._strays, self._checked_t = _Strays(skipped), 0.0
+        self._strays, self._checked_t, self._next_s = _Strays(skipped), 0.0, -math.inf
         self._recent, self._new = to_reports([]), list[Row]()
 
     def mended(self, row: Row) -> Row:
         self._new.append(row)
-        return self._strays.mended(row)
+        return self._strays.mended(row) if abs(row[0] - self._checked_t) < TRIAL_S else row
 
     def check(self) -> None:
         if not self._new:
             return
         if abs((t := self._new[-1][0]) - self._checked_t) < _EVERY_S and len(self._new) <= 9999:
             return
-        if len(self._new) < len(self._recent) / 100:  # Their times may leap to and fro.
+        if time.monotonic() < self._next_s:  # Or a fast replay's datagrams would overflow.
             return
+        self._next_s = time.monotonic() + 1
         recent = Reports.join([self._recent, to_reports(self._new)])[-_MAX_ROWS:]
         self._recent, self._new = recent[abs(t - recent.t) <= _SPARSE_WINDOW_S], []
         motion, self._checked_t = _motion_of(self._recent, t), t
