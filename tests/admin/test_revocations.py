@@ -1,7 +1,9 @@
 """A restore of a craft's data and bundle lets no stolen craft or dropped key back in."""
 
+import asyncio
 import json
 import shutil
+import threading
 from base64 import b64decode
 
 import pytest
@@ -9,9 +11,11 @@ from admin.test_fleet_life import run
 from calls import Caller, eventually
 from open_bugs import known, require
 
+from wakemap import credentials
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle, key_hash
+from wakemap.node import revocations
 from wakemap.node.bodies import codec_of
 from wakemap.node.revocations import Revocations
 
@@ -80,6 +84,41 @@ def test_a_craft_that_an_earlier_release_shut_out_counts_as_stolen(tmp_path):
     path.write_text(json.dumps(held | {"format": 1, "retired": [3, 4], "handing_over": [3]}))
     (fleet := Authority(tmp_path)).renew_roster()
     assert fleet.roster().revocations().retired == {4}
+
+
+def test_a_key_that_an_early_release_dropped_stays_dropped(tmp_path):
+    fleet = Authority.create(tmp_path, 3, Area())
+    old, held = Bundle.load(fleet.bundle_folder(0)), fleet._held
+    held.keys["sensor"], held.version = ["sensor-random"], 5
+    fleet.revoke_unnamed_keys()
+    Revocations(old).keep(codec_of(old.open_roster).read_roster(fleet.signed_roster()))
+    restored = old.open_roster(Revocations(old).with_bundle())
+    assert restored.sensor_key_hashes == (key_hash(fleet.key("sensor")),)
+    assert restored.operator_key_hashes == (key_hash(fleet.key("operator")),)
+
+
+def test_a_write_that_hangs_stops_nothing_else_and_one_that_fails_is_repeated(changed, monkeypatch):
+    fleet, old = changed
+    held, kept = codec_of(old.open_roster).read_roster(fleet.signed_roster()), Revocations(old)
+    tries, has_gone_on, has_written = [], threading.Event(), threading.Event()
+
+    def write(*_):
+        tries.append(has_gone_on.wait(30))
+        if len(tries) == 1:
+            raise OSError("full")
+        has_written.set()
+
+    async def scenario():
+        following = asyncio.create_task(kept.follow(lambda: held, asyncio.Event()))
+        await asyncio.sleep(0.05)
+        has_gone_on.set()
+        await asyncio.to_thread(has_written.wait, 30)
+        following.cancel()
+
+    monkeypatch.setattr(credentials, "write_private", write)
+    monkeypatch.setattr(revocations, "_RETRY_S", 0.01)
+    asyncio.run(scenario())
+    assert tries == [True, True]
 
 
 def test_a_copy_that_is_damaged_or_cannot_be_written_stops_no_craft(changed, state, caplog):

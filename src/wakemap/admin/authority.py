@@ -346,6 +346,19 @@ class Authority:
             held.checksum = self._checksum()
             self._changed()
 
+    def revoke_unnamed_keys(self) -> None:
+        """Releases before 0.6.0 did not name those that they dropped, so all without a date go.
+        Only a folder that has caught up may do this, or it would date a dropped key."""
+        held = self._held
+        for kind in sorted({*KEY_KINDS} - held.revoked_before_ms.keys()):
+            working = self._hashes(kind)
+            first = credentials.key_hash(api_keys.derived(held.signing_key, kind, "1"))
+            if first not in {*working, *held.dropped_keys}:
+                for ms, key in enumerate(working, 1):
+                    held.makings.setdefault(key, Making(ms, f"early {ms}"))
+                held.new_keys, held.revoked_before_ms[kind] = held.new_keys.union(working), 1
+                self._changed()
+
     def note_silent(self, silent: frozenset[int]) -> None:
         self.silent = silent
         if 2 * len(silent.intersection(self.serving())) < len(self.serving()):

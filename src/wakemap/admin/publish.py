@@ -52,6 +52,8 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
         discarding.reconcile(authority, reached)
         warn_of_lost_hand_overs(authority, reached.values())
         authority.renew_roster()
+        if reached:
+            authority.revoke_unnamed_keys()
         authority.has_public_certificates = bool(calls.public)
         earlier = Calls(authority, Path(shutil.copy(authority.ca, scratch)))
         authority.reached = {api: reply.craft for api, reply in reached.items()}

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -105,6 +105,7 @@ class Driver:
         """Also called, with none, for a new roster."""
         self.on_tick: Callable[[Craft], None] = lambda _: None
         self.on_roster: Callable[[], None] = lambda: None
+        self.keep_revocations: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         self.on_kept: Callable[[], None] = lambda: None
         self._told_of = self.craft.roster, self.kept
         self._checkpoint_needed = asyncio.Event()

@@ -4,13 +4,17 @@ A restore of those must not let a stolen craft or a dropped key back in. A boot 
 from this copy, since all else in a roster belongs with the data of its time.
 """
 
+import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 
 from wakemap import credentials, rivals
 from wakemap.credentials import Bundle
 from wakemap.replication import SignedRoster
 from wakemap.roster import Roster
+
+_RETRY_S = 2.0
 
 log = logging.getLogger(__name__)
 
@@ -19,6 +23,7 @@ class Revocations:
     def __init__(self, bundle: Bundle) -> None:
         self._bundle = bundle
         self._kept: Roster | None = None
+        self._writing, self._has_warned = asyncio.Lock(), False
         self._name = f"revoked/{bundle.fleet}-{bundle.craft}"
 
     def with_bundle(self) -> bytes:
@@ -31,14 +36,39 @@ class Revocations:
             log.warning("ignoring %s: %s", credentials.state_folder() / self._name, error)
         return self._bundle.roster
 
-    def keep(self, held: SignedRoster) -> None:
+    async def follow(self, held: Callable[[], SignedRoster], news: asyncio.Event) -> None:
+        """Keeps each new roster, and tries again after a failure."""
+        while True:
+            news.clear()
+            await self.keep_aside(held)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_RETRY_S if self._is_news(held()) else None):
+                    await news.wait()
+
+    async def keep_aside(self, held: Callable[[], SignedRoster]) -> None:
+        """In a thread, since a disk that hangs must not stop the craft."""
+
+        async def write() -> None:
+            async with self._writing:
+                await asyncio.to_thread(self.keep, held())
+
+        if self._is_news(held()):
+            await asyncio.shield(write())
+
+    def _is_news(self, held: SignedRoster) -> bool:
         revoked = held.roster.revocations()
-        if revoked == self._kept or not (revoked.stolen or revoked.dropped_keys):
+        has_any = revoked.stolen or revoked.dropped_keys or revoked.revoked_before_ms
+        return bool(has_any) and revoked != self._kept
+
+    def keep(self, held: SignedRoster) -> None:
+        if not self._is_news(held):
             return
         try:
             path = credentials.state_folder() / self._name
             credentials.make_private_folder(path.parent)
             credentials.write_private(path, held.signed)
-            self._kept = revoked
+            self._kept = held.roster.revocations()
         except (OSError, RuntimeError) as error:
-            log.warning("a restore would forget what is revoked; set XDG_STATE_HOME: %s", error)
+            if not self._has_warned:
+                log.warning("a restore would forget what is revoked; set XDG_STATE_HOME: %s", error)
+            self._has_warned = True

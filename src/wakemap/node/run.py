@@ -50,7 +50,7 @@ from wakemap.node.writing.adoption import Adoption
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.node.writing.last_discard import LastDiscard
 from wakemap.node.writing.learners import Learners
-from wakemap.replication import Face, Settings, duty_slowness
+from wakemap.replication import Face, Settings, SignedRoster, duty_slowness
 
 _REPORT_EVERY_S = 2.0
 
@@ -226,8 +226,13 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)
-    driver.on_roster = lambda: revocations.keep(driver.craft.signed_roster)
-    driver.on_roster()
+    new_roster = asyncio.Event()
+
+    def held() -> SignedRoster:
+        return driver.craft.signed_roster
+
+    driver.on_roster = new_roster.set
+    driver.keep_revocations = lambda: revocations.keep_aside(held)
 
     def troubles() -> list[str]:
         of_link = link.names.troubles(link.port.trouble) if link else []
@@ -251,6 +256,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     async with asyncio.TaskGroup() as group:
         chores = [driver.run(), driver.checkpoint_regularly(), monitor.run()]
         chores += [driver.watch_the_disk(), newcomers.keep_identity(driver, bundle)]
+        chores.append(revocations.follow(held, new_roster))
         ends = [group.create_task(end) for end in (stop.wait(), _report(driver, link, troubles))]
         if link:
             chores.append(link.names.follow(lambda: not driver.why_alone))

@@ -136,7 +136,9 @@ class Rosters:
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)
         try:
-            await asyncio.wait_for(durable.wait(), _DISK_WAIT_S)
+            async with asyncio.timeout(_DISK_WAIT_S):
+                await durable.wait()
+                await self._driver.keep_revocations()
         except TimeoutError:
             raise Refusal(503, "this craft's disk is slow or full; tell another") from None
         return reply(request, shapes.RosterHeld(held.version, items))
