@@ -3,16 +3,20 @@
 import asyncio
 import gc
 import weakref
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, nullcontext
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, MagicMock
 
 import numpy as np
 import pytest
 import uvloop
+from aiohttp.test_utils import make_mocked_request
 
+from wakemap.area import Area
 from wakemap.model import Candidates, Parts
-from wakemap.node.inputs import MapQuery
+from wakemap.node.api.questions import Questions
+from wakemap.node.api.reads import Reads
+from wakemap.node.inputs import MapQuery, Positions
 from wakemap.node.reading import downloads
 from wakemap.node.reading.points import Points
 from wakemap.node.refusal import Refusal
@@ -134,3 +138,31 @@ def test_large_answers_are_solved_in_turn_and_one_that_waits_too_long_is_refused
 
     uvloop.run(scenario())
     assert begun == ["first", "small", "third"]
+
+
+@pytest.mark.parametrize("call", ["gate", "zone", "density", "flows"])
+def test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one(monkeypatch, call):
+    monkeypatch.setattr(downloads, "_TURN_S", 0.05)
+    has_fused, jobs = set(), []
+
+    async def with_map(work):
+        if (read := asyncio.current_task()) in has_fused:
+            jobs.append(work)
+            await asyncio.Future()
+        has_fused.add(read)
+
+    async def scenario():
+        reads = Reads(Area(), *(MagicMock() for _ in range(8)))
+        reads.turn = lambda *_: nullcontext(SimpleNamespace(with_map=with_map))
+        questions = Questions(Area(), reads)
+        corners = Positions(x=[1000, 2000, 1000], y=[1000, 1000, 2000])
+        questions._given = AsyncMock(return_value=(MapQuery(), corners))
+        handler = getattr(questions, call, None) or getattr(reads, call)
+        request = make_mocked_request("GET", "/?at=1700000000")
+        crowd = asyncio.as_completed([handler(request) for _ in range(20)], timeout=60)
+        for _ in range(18):
+            with pytest.raises(Refusal, match="too many large questions"):
+                await next(crowd)
+        assert 1 <= len(jobs) <= 2
+
+    asyncio.run(scenario())

@@ -1,5 +1,6 @@
 """The calls that ask about vessels, a line or a polygon: their bodies, and their handlers."""
 
+import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -65,6 +66,7 @@ class Questions:
     def __init__(self, area: Area, reads: Reads) -> None:
         self._area, self._reads = area, reads
         self._made = WeakKeyDictionary[FleetMap, dict[type, Any]]()
+        self._counting = asyncio.Lock()
 
     async def forecast(self, request: web.Request) -> web.StreamResponse:
         """Where some vessels will be."""
@@ -105,7 +107,7 @@ class Questions:
             north = self._area.true_north(*shapely.get_coordinates(line.centroid).T).item()
             return replies.Gate(**fields, **questions.gate(fleet_map, line, north))
 
-        return await self._reads.from_map(request, query, answer)
+        return await self._reads.from_map(request, query, answer, self._counting)
 
     async def zone(self, request: web.Request) -> web.Response:
         """How many vessels are under way in a polygon of 3 to 256 corners."""
@@ -116,7 +118,7 @@ class Questions:
         def answer(fields: dict[str, Any], fleet_map: FleetMap, _: object) -> replies.Zone:
             return replies.Zone(**fields, **questions.zone(fleet_map, water))
 
-        return await self._reads.from_map(request, query, answer)
+        return await self._reads.from_map(request, query, answer, self._counting)
 
     async def _given(self, request: web.Request, kind: type[_Body]) -> tuple[MapQuery, _Body]:
         self._reads.require_room(request)

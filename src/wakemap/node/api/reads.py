@@ -19,7 +19,7 @@ from wakemap.node.api.http import read_body, reply
 from wakemap.node.api.watch import EventStream
 from wakemap.node.reading import answers, columns, grids, overview
 from wakemap.node.reading.admission import Admission
-from wakemap.node.reading.downloads import Downloads
+from wakemap.node.reading.downloads import Downloads, in_turn
 from wakemap.node.reading.held import HeldMaps, Maps
 from wakemap.node.reading.points import Points
 from wakemap.node.reading.recall import Recall
@@ -83,6 +83,7 @@ class Reads:
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
         self._drawing, self._gridding = asyncio.Lock(), asyncio.Semaphore(_GRIDS_AT_ONCE)
+        self._drawing_alone = asyncio.Lock()
 
     def require_room(self, request: web.Request) -> None:
         """Also before any costly step, or refusals alone would keep sensors waiting."""
@@ -101,14 +102,32 @@ class Reads:
         finally:
             self._answering[call] -= 1
 
+    @asynccontextmanager
+    async def _in_line(
+        self, line: asyncio.Lock | asyncio.Semaphore, maps: Maps
+    ) -> AsyncIterator[None]:
+        """The wait begins after the fuse, which all share, and which no refusal would spare."""
+        await maps.with_map(lambda *_: None)
+        async with in_turn(line):
+            yield
+
     async def from_map(
-        self, request: web.Request, query: inputs.MapQuery, answer: Answer
+        self,
+        request: web.Request,
+        query: inputs.MapQuery,
+        answer: Answer,
+        line: asyncio.Lock | None = None,
     ) -> web.Response:
+        """A costly answer has a `line`."""
+
         def work(snapshot: Snapshot, fused: model.FleetMap) -> bytes:
             fields = snapshot.fields | query.fields()
             return http.encode(request, answer(fields, query.view(fused), snapshot.roster))
 
         async with self.turn(request, query) as maps:
+            if line:
+                async with self._in_line(line, maps):
+                    return reply(request, await maps.with_map(work))
             kind = (request.match_info.route, query.period) if query.at is None else None
             return reply(request, await maps.with_map(work, kind))
 
@@ -232,7 +251,7 @@ class Reads:
         query = http.query(request, inputs.DensityQuery)
         box = query.box(self._area)
         lon, lat = gis.centres(box, query.columns, query.rows)
-        async with self.turn(request, query) as maps, self._gridding:
+        async with self.turn(request, query) as maps, self._in_line(self._gridding, maps):
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
             found = await self._of_cells(fleet_map, box, lon, lat, query.patterns)
         axes = {"lon": gis.unwrap(lon, 0).round(7).tolist(), "lat": lat.round(7).tolist()}
@@ -298,7 +317,8 @@ class Reads:
         period = query.period or "present"
         async with self.turn(request, query) as maps:
             if query.hold or query.at is not None:
-                _, flows = await self._draw(maps, query)
+                async with self._in_line(self._drawing_alone, maps):
+                    _, flows = await self._draw(maps, query)
             else:
                 needed = self._views.shared().serial
                 async with self._drawing:  # Callers that wait behind one drawing share the next.

@@ -23,6 +23,21 @@ _P = TypeVar("_P")
 _T = TypeVar("_T")
 
 
+@asynccontextmanager
+async def in_turn(line: asyncio.Lock | asyncio.Semaphore) -> AsyncIterator[None]:
+    """For costly work, so that a cheap read waits behind little of it."""
+    try:
+        async with asyncio.timeout(_TURN_S):
+            await line.acquire()
+    except TimeoutError:
+        why = "too many large questions are waiting; retry later, or ask another craft"
+        raise Refusal(429, why) from None
+    try:
+        yield
+    finally:
+        line.release()
+
+
 class Portions(deque[_P]):
     limit: asyncio.Timeout
     due_at = 0.0
@@ -82,17 +97,9 @@ class Downloads:
 
     @asynccontextmanager
     async def _turn(self) -> AsyncIterator[None]:
-        try:
-            async with asyncio.timeout(_TURN_S):
-                await self._solving.acquire()
-        except TimeoutError:
-            why = "too many large questions are waiting; retry later, or ask another craft"
-            raise Refusal(429, why) from None
-        try:
+        async with in_turn(self._solving):
             self._make_room()
             yield
-        finally:
-            self._solving.release()
 
     def _make_room(self) -> None:
         while sum(map(Portions.bytes, self._unsent.values())) > self._share * _MOST_UNSENT_BYTES:
