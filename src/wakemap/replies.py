@@ -227,6 +227,7 @@ class Gate(MapRead):
     margins: Margins
     patterns: list[Crossings]
     watched: Share
+    last_watched: float | None = None
 
 
 class Occupants(Struct):
@@ -242,3 +243,4 @@ class Zone(MapRead):
     margin: Margin
     patterns: list[Occupants]
     watched: Share
+    last_watched: float | None = None

@@ -22,6 +22,7 @@ LAND = 0xEC, 0xE3, 0xC8
 def test_land_is_drawn_where_it_is(tmp_path, west, east, ashore):
     ring = [[west, 50], [east, 50], [east, 60], [west, 60], [west, 50]]
     source = SimpleNamespace(
+        now_t=2e9,
         area=Area(),
         box=bounds(Area()),
         water=lambda _: Densities(*np.ones((3, 2, 2))),

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from datetime import UTC, datetime, timedelta
 from itertools import pairwise, product
+from types import SimpleNamespace
 from urllib.request import Request, urlopen
 
 import numpy as np
@@ -34,6 +35,7 @@ from wakemap import gis
 from wakemap.area import Area
 from wakemap.cli import _wakemap
 from wakemap.export import water
+from wakemap.export.water import bands
 from wakemap.node.reading.answers import box
 
 X, Y = np.transpose([BUSY, EMPTY, STALE, UNWATCHED]).tolist()
@@ -202,6 +204,12 @@ def test_geojson_and_the_picture_have_the_water_by_age(run, tmp_path):
     pixels = (imread(tmp_path / "a.png")[..., :3] * 255).round().reshape(-1, 3)
     for colour in (0xE4, 0xE2, 0xF3), (0xB4, 0xC0, 0xC9):  # The tint of stale water, and hatching.
         assert (np.abs(pixels - colour).max(axis=1) < 4).sum() > 5000
+
+
+def test_a_file_that_is_dated_ahead_makes_no_other_water_old():
+    known = SimpleNamespace(watched_s=np.ones(3), last_watched=np.array([9e6, 99_990, 90_000]))
+    found = {name: cells.tolist() for name, cells in bands(known, 100_000)}
+    assert found == {"fresh": [True, True, False], "over 1 h old": [False, False, True]}
 
 
 def test_water_across_the_date_line_is_cut_there():

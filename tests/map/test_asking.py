@@ -8,7 +8,7 @@ import pytest
 from calls import Caller
 from map_screen import PHONE, alter, cut_off, inked, on_screen, open_map, shows
 from playwright.sync_api import expect
-from watched_water import BUSY, UNWATCHED, WATCHED_S, watched_water
+from watched_water import BUSY, STALE, UNWATCHED, WATCHED_S, watched_water
 
 INK = np.array([0x16, 0x23, 0x2E])
 
@@ -53,6 +53,16 @@ def test_a_gate_counts_each_way_and_goes_with_the_address(page, fleet):
     assert "gate" not in page.url and not shows(page, (4000, 4700), INK, 12)
     page.mouse.click(*on_screen(page, *BUSY))
     expect(page.locator("#probe")).to_contain_text("One vessel")
+
+
+@pytest.mark.long
+def test_a_gate_in_stale_water_gives_its_age(page, fleet):
+    open_map(page, fleet)
+    ask(page, "cross a line", STALE, (STALE[0] + 500, STALE[1]))
+    expect(page.locator("#probe")).to_contain_text("last watched 3 h ago")
+    ask(page, "cross a line", (4000, 5000), (4000, 3200))
+    expect(page.locator("#probe [title=leftward]")).to_be_visible()
+    expect(page.locator("#probe")).not_to_contain_text("last watched")
 
 
 def test_a_zone_can_be_mended_and_says_what_was_not_watched(page, fleet):

@@ -40,6 +40,9 @@ def test_density_is_shaded_on_demand_and_goes_with_the_address(page, fleet):
     assert inked(page, "#water-density", BUSY) > 0.5
     assert inked(page, "#water-density", EMPTY) == 0
     assert pixels(page, *BUSY).mean() < before - 10
+    with page.expect_response(lambda its: "/density" in its.url and "patterns=" in its.url) as only:
+        page.locator("#legend button").first.click()
+    assert only.value.ok
 
 
 def test_water_that_cannot_be_read_is_not_taken_for_watched(page, fleet):

@@ -46,7 +46,7 @@ def write(source: Source, path: Path) -> None:
     def points(line: Floats) -> Floats:
         return np.column_stack([unwrap(line[:, 0], source.area.lon), line[:, 1]])
 
-    shades = _draw_water(axes, source.water(box), box)
+    shades = _draw_water(axes, source.water(box), box, source.now_t)
     if shades:
         figure.legend(handles=shades, loc="outside lower center", ncols=len(shades), frameon=False)
     for rings, filled in outlines(source.coastline()):
@@ -84,11 +84,11 @@ def _dates(source: Source) -> str:
     return f"\nMeasured from {first:%Y-%m-%d %H:%M} to {last:%Y-%m-%d %H:%M} UTC"
 
 
-def _draw_water(axes: Axes, known: Densities, box: Box) -> list[Patch]:
+def _draw_water(axes: Axes, known: Densities, box: Box, now_t: float) -> list[Patch]:
     """Hatches the water that was not watched, and tints the stale. Returns their legend."""
     lon, lat = centres(box, *known.watched_s.shape[::-1])
     entries, tints = [], iter(_STALE)
-    for name, cells in water.bands(known):
+    for name, cells in water.bands(known, now_t):
         if name == water.FRESH:
             continue
         if name == NOT_WATCHED:

@@ -40,6 +40,7 @@ class Source:
         self._when: dict[str, Any] = {"period": period} if at is None else {"at": at}
         status = operator.status()
         self.area = msgspec.convert(status["area"], Area)
+        self.now_t: float = operator.read("/v1/fleet")["now_t"]
         self._hold = "new"
         self._listing = listing = self._read("/v1/patterns", _EVER)
         self._hold = listing["digest"]

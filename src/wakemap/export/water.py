@@ -19,10 +19,11 @@ _AGES_S = {0: "fresh", 300: "over 5 min old", 3600: "over 1 h old", 86_400: "ove
 FRESH = _AGES_S[0]
 
 
-def bands(water: Densities) -> Iterator[tuple[str, NDArray[np.bool_]]]:
-    """The name and the cells of each band that has any."""
+def bands(water: Densities, now_t: float) -> Iterator[tuple[str, NDArray[np.bool_]]]:
+    """The name and the cells of each band that has any. No date counts as after `now_t`."""
     watched = water.watched_s > 0
-    age_s = water.last_watched.max(initial=0, where=watched) - water.last_watched
+    last_t = water.last_watched.clip(max=now_t)
+    age_s = last_t.max(initial=0, where=watched) - last_t
     for least_s, most_s in pairwise([*_AGES_S, np.inf]):
         if (cells := watched & (age_s >= least_s) & (age_s < most_s)).any():
             yield _AGES_S[int(least_s)], cells
@@ -32,7 +33,7 @@ def bands(water: Densities) -> Iterator[tuple[str, NDArray[np.bool_]]]:
 
 def features(source: Source) -> dict[str, Any]:
     water, found = source.water(box := source.box), []
-    for name, cells in bands(water):
+    for name, cells in bands(water, source.now_t):
         properties: dict[str, Any] = {"water": name, "watched_from": None, "watched_to": None}
         if name != NOT_WATCHED:
             last_t = water.last_watched[cells]

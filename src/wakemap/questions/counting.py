@@ -90,6 +90,7 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
         "margins": replies.Margins(right[1], left[1]),
         "patterns": [replies.Crossings(*row) for row in patterns],
         "watched": _rounded(count.watched),
+        "last_watched": count.last_watched,
     }
 
 
@@ -169,6 +170,7 @@ def zone(fleet_map: FleetMap, polygon: shapely.Polygon) -> dict[str, Any]:
         "margin": margin,
         "patterns": [replies.Occupants(*row) for row in count.by_pattern([inside], speed)],
         "watched": _rounded(count.watched),
+        "last_watched": count.last_watched,
     }
 
 
@@ -189,7 +191,10 @@ class _Count:
         own = fleet_map.cells.mean[adds, :2][:: adds.sum() // _PROBES + 1]
         beside = shapely.get_point(shapely.shortest_line(water, shapely.points(own)), 0)
         weights = np.append(weights, np.full(len(own), weights.mean() / 2) / len(own))
-        watched_s = fleet_map.watched(*shapely.get_coordinates([*probes, *beside]).T)[0]
+        watched_s, last_t = fleet_map.watched(*shapely.get_coordinates([*probes, *beside]).T)
+        self.last_watched = min(
+            last_t[(watched_s > 0) & np.isfinite(last_t)].round().tolist(), default=None
+        )
         self._sensors = fleet_map.sensors(*shapely.get_coordinates(beside[:: len(own) // 16 + 1]).T)
         self.watched = float(np.average(watched_s > 0, weights=weights))
         self._watched_s = max(np.average(watched_s, weights=weights) / (self.watched or 1), 1)

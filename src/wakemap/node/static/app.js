@@ -41,7 +41,7 @@ class View {
     this.legend = new Legend(this.map);
     this.flows = new Flows(this.map, this.legend);
     this.fleet = new Fleet(this.map);
-    this.water = new Water(this.map, session, this.fleet);
+    this.water = new Water(this.map, session, this.fleet, this.legend);
     this.probe = new Probe(this.map, session, this.legend, this.fleet);
     this.map.fire("repaint");
     addEventListener("keydown", (event) => event.key === "Escape" && this.#closeTopmost(event));

@@ -6,6 +6,7 @@ import { arrow, button, byId, el, note, patch, row } from "./dom.js";
 import { Sketch } from "./sketch.js";
 import { tallies } from "./tallies.js";
 import { age, course, courseOf, density, knots, margins, moment, near, percent, position, speedMargin } from "./units.js";
+import { isStale } from "./water.js";
 
 const RARE = 0.01;
 const UNKNOWN_PAST_DEG = 60;
@@ -110,7 +111,14 @@ export class Probe {
   async #ofSketch(sketch) {
     if (sketch.hint) return [el("p", "", sketch.hint)];
     const reply = await sketch.read();
-    return reply && tallies[sketch.kind](reply, this.#who, sketch);
+    if (!reply) return reply;
+    const lastT = reply[sketch.kind]?.last_watched ?? Infinity;
+    const stale = isStale(lastT, this.#fleet) ? [el("p", "", el("strong", "", "Not watched lately. "), "Some or all of it was last watched ", this.#since(lastT), " ago.")] : [];
+    return [...stale, ...tallies[sketch.kind](reply, this.#who, sketch)];
+  }
+
+  #since(unixS) {
+    return Object.assign(el("data", "", age(this.#fleet.secondsSince(unixS))), { value: unixS });
   }
 
   #who = (pattern, courseDeg) => {
@@ -123,8 +131,7 @@ export class Probe {
       const why = candidates.length ? "These figures come from the water nearby." : "No sensor has looked here, so it is not known to be empty.";
       return [el("p", "", el("strong", "", "Not watched. "), why), ...(candidates.length ? this.#table(candidates) : [])];
     }
-    const since = Object.assign(el("data", "", age(this.#fleet.secondsSince(lastT))), { value: lastT });
-    const watched = el("p", "", "Last watched ", since, ` ago, and for ${age(watchedS)} in all.`);
+    const watched = el("p", "", "Last watched ", this.#since(lastT), ` ago, and for ${age(watchedS)} in all.`);
     watched.title = moment(lastT);
     if (!candidates.length) return [watched, note(period() === "all" ? "The fleet has seen no moving traffic here." : "By what it saw then, the fleet expects no moving traffic here.")];
     return [watched, ...this.#table(candidates, note(`${perKm2 < 0.01 ? "Under 0.01" : density(perKm2)} moving vessels per km².`))];

@@ -20,7 +20,10 @@ const LABEL_EVERY_PX = 60;
 // A page takes only a thirtieth of its craft's time for this.
 const REST_MS = { least: 3000, most: 30_000, perMsRead: 30 };
 
+export const isStale = (lastT, fleet) => lastT < fleet.newestT - STALE_S;
+
 export class Water {
+  #legend;
   #map;
   #session;
   #fleet;
@@ -32,25 +35,31 @@ export class Water {
   #reading = false;
   #asked = { query: "", nextMs: 0 };
 
-  constructor(map, session, fleet) {
-    [this.#map, this.#session, this.#fleet] = [map, session, fleet];
+  constructor(map, session, fleet, legend) {
+    [this.#map, this.#session, this.#fleet, this.#legend] = [map, session, fleet, legend];
     this.#sheets = [
       new Sheet(map, "water-density", 220, (context, sheet) => this.#drawDensity(context, sheet)),
       new Sheet(map, "water-watched", 120, (context, sheet) => this.#drawWatched(context, sheet)),
       new Sheet(map, "water-labels", 440, (context, sheet) => this.#drawLabels(context, sheet)),
     ];
     map.on("relabel", () => this.#sheets.at(-1).redraw());
-    map.on("moveend", () => this.follow());
+    map.on("moveend pick", () => this.follow());
     byId("density").ariaPressed = isShaded();
     byId("density").onclick = () => {
       address.set("density", isShaded() ? null : "on");
       byId("density").ariaPressed = isShaded();
-      this.#redraw();
+      this.follow();
     };
   }
 
   get #grid() {
     return this.#isCurrent ? this.#last : null;
+  }
+
+  /** The time, and the one pattern that is shaded, as a query. */
+  #wanted(time = when()) {
+    const picked = isShaded() && this.#legend.picked;
+    return picked ? `${time}&patterns=${encodeURIComponent(picked.id)}` : time;
   }
 
   /** The view or the time has changed. */
@@ -66,7 +75,7 @@ export class Water {
     const east = west + Math.min(view.getEast() - view.getWest(), 359);
     const box = { west, east, south: Math.max(view.getSouth(), -90), north: Math.min(view.getNorth(), 90) };
     const [columns, rows] = [size.x, size.y].map((px) => Math.min(MOST_ACROSS, Math.ceil(px / CELL_PX)));
-    const [cells, asked] = [new URLSearchParams({ ...box, columns, rows }), when()];
+    const [cells, asked] = [new URLSearchParams({ ...box, columns, rows }), this.#wanted()];
     const query = `${cells}&${asked}`;
     const read = async (time) => (await this.#session.readAside(`v1/density?${cells}&${time}`, "application/json")).json();
     const beganMs = performance.now();
@@ -74,7 +83,7 @@ export class Water {
     this.#reading = true;
     try {
       // All hours share one scale, or the quietest would be as dark as the busiest.
-      const [grid, usual] = await Promise.all([read(asked), hour() === null ? null : read("period=all")]);
+      const [grid, usual] = await Promise.all([read(asked), hour() === null ? null : read(this.#wanted("period=all"))]);
       this.#last = { ...grid, box, asked, most: (usual ? PEAK : 1) * (usual ?? grid).densities.reduce((a, b) => Math.max(a, b)) };
     } catch {
       this.#last = null; // Or water that has since been watched, or gone stale, would not show it.
@@ -87,7 +96,7 @@ export class Water {
   }
 
   #redraw() {
-    this.#isCurrent = this.#last?.asked === when();
+    this.#isCurrent = this.#last?.asked === this.#wanted();
     for (const sheet of this.#sheets) sheet.redraw();
     const states = new Set(this.#grid?.watched_s.map((_, cell) => this.#state(cell)));
     const entry = (kind, text) => el("li", "", el("i", kind), text);
@@ -105,7 +114,7 @@ export class Water {
   #state(cell) {
     const { watched_s: watchedS, last_watched: lastT } = this.#grid;
     if (!watchedS[cell]) return "unwatched";
-    return lastT[cell] < this.#fleet.newestT - STALE_S ? "stale" : "fresh";
+    return isStale(lastT[cell], this.#fleet) ? "stale" : "fresh";
   }
 
   #mostDense() {
