@@ -2,8 +2,23 @@
 
 import numpy as np
 import pytest
-from passages import Fleet
-from regular_traffic import departures, gate, observe, reports, route, vessels
+from passages import Fleet, cut
+from regular_traffic import (
+    box,
+    departures,
+    disc,
+    ends,
+    gate,
+    observe,
+    reports,
+    route,
+    seen,
+    vessels,
+)
+
+from wakemap.lab.accuracy.timetables import MIDDLE
+
+WEST, NORTH = box(MIDDLE - 2000 + 3000j, 2000 + 7000j), MIDDLE + 8000j
 
 
 def test_ais_does_not_close_a_lane_of_boats_that_have_none():
@@ -24,3 +39,40 @@ def test_a_radar_at_a_rush_shows_only_the_vessels_that_ais_missed_then(hours, on
     fleet = observe(Fleet(), "ais", rows[rows[:, 5] % one_in == 0], (0, 12), 600, ais=True)
     observe(fleet, "radar", rows, hours, 90)
     assert vessels(fleet.map("all")) == pytest.approx(6 + 30 / 4, rel=0.15)
+
+
+@pytest.mark.parametrize("receiver", ["radar", "other"])
+@pytest.mark.parametrize("one_in", [1, 3, 1000])
+def test_ais_does_not_thin_what_a_sensor_without_a_watch_sees(receiver, one_in):
+    rows, fleet = reports(route(departures(range(-1, 3)))), Fleet()
+    heard = rows[(rows[:, 5] + 1) % one_in == 0]
+    observe(fleet, receiver, heard, (0, 1.75), 900, **(ais := {"ais": True, "source": "ais"}))
+    for t in ends(1.75, 2, 60):
+        fleet.fold("radar", *cut(seen(rows, t, 60, None)))
+        fleet.watch(receiver, seen(heard, t, 60, None), t, 60, disc(), **ais)
+    assert [vessels(fleet.map()), vessels(fleet.map("all"))] == pytest.approx([10, 10], rel=0.15)
+
+
+def test_an_old_ais_file_of_half_a_lane_does_not_move_a_radars_vessels_to_the_other_half():
+    rows = reports(route(departures(range(23, 25), 60)))
+    fleet = observe(Fleet(), "craft", rows[:0], (0, 4), 3600, WEST, ais=True, source="file")
+    present = observe(fleet, "craft", rows, (24, 24.1), 30).map()
+    found = [gate(present, MIDDLE + east)["rightward"] for east in (-1500, 1500)]
+    assert found == pytest.approx([60, 60], rel=0.15)
+
+
+@pytest.mark.parametrize(
+    ("an_hour", "length_m", "east_m"), [(60, 6000, 0), (40, 1500, -2000)], ids=["half", "unlisted"]
+)
+def test_new_traffic_in_an_old_files_water_does_not_multiply_a_lane_that_is_not_watched_now(
+    an_hour, length_m, east_m
+):
+    steady, new = (
+        reports(route(departures(range(11, 13), 60))),
+        reports(route(departures(range(23, 25), an_hour), NORTH + east_m, length_m), every_s=5),
+    )
+    fleet = observe(Fleet(), "craft", new[:0], (0, 4), 3600, WEST, ais=True, source="file")
+    observe(fleet, "craft", steady, (12, 12.1), 30, source="replay")
+    observe(fleet, "craft", new, (24, 24.03), 5, box(NORTH, 4000 + 1000j), ais=True, source="ais")
+    cells = fleet.map().cells
+    assert cells.vessels[cells.mean[:, 1] < NORTH.imag - 2000].sum() == pytest.approx(20, rel=0.2)

@@ -22,11 +22,11 @@ from wakemap.lab.worlds import make_world
 from wakemap.node.writing.budget import Budget
 
 
-@known("all callers of a craft that say nothing are one source")
-def test_two_sensors_of_one_craft_that_state_no_watch_count_each_vessel_once():
-    pairs = zip(*(cut(sensed((0, 0.5), seed=seed), 60) for seed in (0, 1)), strict=True)
-    found = vessels(Fleet().fold("craft", *(rows for pair in pairs for rows in pair)).map("all"))
-    require(9 < found < 22)
+@known("the tracker takes their rows of one time for two vessels, and mixes them")
+def test_two_sensors_of_one_craft_without_ids_or_a_watch_count_once_if_they_scan_in_step():
+    pairs = zip(*(cut(sensed((0, 0.25), seed=seed), 1) for seed in (0, 1)), strict=True)
+    fleet = Fleet().fold("craft", *(rows for pair in pairs for rows in pair), ids=False)
+    require(9 < (found := vessels(fleet.map("all"))) < 22)
     assert found < 11
 
 

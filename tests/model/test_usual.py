@@ -195,3 +195,12 @@ def test_a_timetable_that_was_late_for_two_days_comes_back():
     rows = reports(route(left_t, length_m=2000), every_s=60)
     fleet = observe(Fleet(), "craft", rows, (24 * 48, 24 * 76), 3600)
     assert gate(at(fleet, 24 * 79 + 8.5))["rightward"] == pytest.approx(20, abs=3)
+
+
+@pytest.mark.parametrize("hours", [(8 - 50 / 3600, 8.25), (7.75, 8 + 50 / 3600)])
+def test_an_hour_that_was_watched_for_under_a_minute_is_not_empty(hours):
+    fleet = observe(
+        Fleet(), "craft", reports(route(departures(range(7, 9), 120)), every_s=10), hours, 50
+    )
+    found = [vessels(at(fleet, hour)) for hour in (7.5, 7.95, 8.05, 8.5)]
+    assert found == pytest.approx([40] * 4, rel=0.12)

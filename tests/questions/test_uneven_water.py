@@ -3,12 +3,14 @@
 import numpy as np
 import pytest
 import shapely
+from open_bugs import known, require
 from passages import Fleet
-from regular_traffic import at, departures, disc, gate, observe, reports, route
+from regular_traffic import at, box, departures, disc, ends, gate, observe, reports, route, seen
 
 from wakemap import model, questions
 from wakemap.area import Area
 from wakemap.lab.accuracy.timetables import MIDDLE
+from wakemap.questions import counting
 from wakemap.questions.grid import shares
 
 
@@ -67,11 +69,8 @@ def test_a_grid_counts_a_vessel_once_under_a_camera_in_a_radars_water():
     assert found == pytest.approx(59 * 280 / 5 / 3600, rel=0.2)
 
 
-NO_BANKS = pytest.mark.xfail(reason="Cells are straight.", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("has_coast", [True, pytest.param(False, marks=NO_BANKS)])
-def test_a_winding_rivers_vessels_are_counted_between_its_banks(has_coast):
+def winding_river(has_coast):
+    """Its gates from bank to bank, for 11 an hour, and the share of its vessels in its zone."""
     way = np.exp(1.1j * np.sin(np.arange(4000) / 320))
     river, rows = (
         MIDDLE - 1500 + way.cumsum(),
@@ -88,11 +87,23 @@ def test_a_winding_rivers_vessels_are_counted_between_its_banks(has_coast):
     )
     banks = river[500:3500:150, None] + way[500:3500:150, None] * (-28j, 28j)
     gates = [questions.gate(ever, shapely.LineString(np.c_[z.real, z.imag])) for z in banks]
-    if (median := np.median([each["rightward"] for each in gates])) < 11 / 2:
-        pytest.fail(f"{median} is lower than straight cells explain")
+    return gates, questions.zone(ever, water)["vessels"] / (11 * 1330 / 3600)
+
+
+@pytest.mark.parametrize(
+    "has_coast", [True, pytest.param(False, marks=known("a cell's place is rounded to 32 m"))]
+)
+def test_a_winding_rivers_vessels_are_counted_between_its_banks(has_coast):
+    gates, share = winding_river(has_coast)
+    require((median := np.median([each["rightward"] for each in gates])) > 0.8 * 11)
     assert median == pytest.approx(11, rel=0.1)
     assert all(low < 11 < high for low, high in (each["margins"].rightward for each in gates))
-    assert questions.zone(ever, water)["vessels"] == pytest.approx(11 * 1330 / 3600, rel=0.05)
+    assert share == pytest.approx(1, rel=0.05)
+
+
+def test_a_sample_follows_a_rivers_bends():
+    gates, share = winding_river(has_coast=False)
+    assert np.median([each["rightward"] for each in gates]) > 0.8 * 11 and share > 0.9
 
 
 @pytest.mark.long
@@ -129,3 +140,28 @@ def test_unwatched_water_between_sensors_is_no_gap_between_scans(every_s):
     for before_m, range_m in (-1100, 1600), (1400, 280), (2700, 280):
         observe(fleet, str(before_m), rows, (0, 6), 900, disc(berth - before_m, range_m))
     assert gate(fleet.map("all"), berth - 350, 200)["rightward"] == pytest.approx(59, rel=0.15)
+
+
+@pytest.mark.parametrize("stated_s", [0, 1])
+def test_rows_stay_in_water_that_another_craft_has_stated_for_them(stated_s):
+    rows, seam = reports(route(departures(range(-1, 2)))), MIDDLE - 300
+    west, east = rows[rows[:, 1] < seam.real], rows[rows[:, 1] >= seam.real]
+    first, second, rest = (box(seam + off, 3000 + 900j) for off in (-2700, 2700, 3300))
+    fleet = observe(Fleet(), "first", west, (0, 2), 3600, first, source="file")
+    for t in ends(0, 2, 3600):
+        fleet.watch("second", seen(east, t, 3600, None), t, 0, second, source="file")
+        fleet.watch("second", east[:0], t, 3600, rest, source="file")
+    fleet.watch("second", east[:0], t + 1, stated_s, second, source="file")
+    found = [gate(fleet.map("all"), seam + off)["rightward"] for off in range(-200, 800, 200)]
+    assert found == pytest.approx([30] * 5, rel=0.15)
+
+
+def test_a_gate_in_watched_water_asks_for_the_watch_of_few_points(monkeypatch):
+    rows, asked = reports(route(departures(range(-1, 1)))), []
+    ever, watched = observe(Fleet(), "radar", rows, (0, 1), 900).map("all"), model.FleetMap.watched
+    crossings = np.tile([[MIDDLE.real], [MIDDLE.imag], [5], [0]], 100)
+    monkeypatch.setattr(
+        model.FleetMap, "watched", lambda its, x, y: asked.extend(x) or watched(its, x, y)
+    )
+    assert counting._sight(ever, crossings, np.full(100, 60)).min() == 1
+    assert len(asked) <= 600

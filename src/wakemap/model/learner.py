@@ -21,6 +21,7 @@ from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.seating import Seating
 from wakemap.model.learn.tracks import Tracks
+from wakemap.model.learn.twins import Twins
 from wakemap.model.learn.weights import LEAST_S, MOST_STATED_S, Weigher
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses
@@ -72,6 +73,7 @@ class _Memory(msgspec.Struct):
     mixture: Mixture = msgspec.field(default_factory=Mixture)
     settled_vessels: Ints = msgspec.field(default_factory=lambda: np.zeros(_COMPONENTS, np.int64))
     namesakes: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
+    twins: Twins = msgspec.field(default_factory=Twins)
     stamp: bytes = b""
     recounting: int = 0
     """Up to this batch, the vessels in sight may be those that a resumed body has counted."""
@@ -133,7 +135,9 @@ class Learner:
         if not batch:
             return statistics.body(self._movable)
         of_fleet = hint.fleet_t, hint.clock_error_s, hint.outvoted
-        scene = statistics.admit(batch, Outside(*of_fleet, memory.weigher.lag_s(batch)))
+        scene = statistics.admit(
+            batch, Outside(*of_fleet, memory.weigher.lag_s(batch), hint.scattered)
+        )
         if scene.moved:
             start, end, by_s = scene.moved
             for dates in memory.tracks.atoms["first_t"], memory.tracks.atoms["last_t"]:
@@ -182,6 +186,8 @@ class Learner:
             memory.namesakes = np.intersect1d(np.append(memory.namesakes, new), vessels)
             apart = np.isin(vessels[atom], memory.namesakes)
             batch = replace(batch, track=np.where(apart, _UNNAMED + vessels[atom], batch.track))
+        if not batch.watch:
+            batch = replace(batch, track=memory.twins.joined(batch))
         seconds = memory.weigher.weigh(batch, scene.in_sight(pace.again_s), interval_s)
         if seconds.mean() < turn_s:
             at = turns.in_a_crowd(batch) & (scene.sight.limits[1] <= batch.t - turn_s)

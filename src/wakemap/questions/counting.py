@@ -4,6 +4,8 @@ Each cell is replaced by a fixed sample of vessels that has its moments. A zone 
 it. A gate sails each forwards and backwards for about a minute, and counts those that cross:
 reports may be that far apart, so the rows on the line itself would be a matter of chance.
 
+Where traffic follows a bend, so do the sample and its sailing.
+
 So a gate has two counts each way: of those that have just crossed, and of those about to. They
 differ where traffic starts, stops or turns beside the line. A vessel that crosses is in both, so
 the answer is their mean, but at most twice the lesser. Their difference widens the margin.
@@ -22,7 +24,7 @@ from wakemap import replies
 from wakemap.area import Floats
 from wakemap.model import FleetMap, MapCells
 from wakemap.questions.ellipses import Array, dot, length, to_port
-from wakemap.questions.sample import DRAWS_AT_ONCE, InView, evenly, reach, samples
+from wakemap.questions.sample import DRAWS_AT_ONCE, InView, bends, evenly, reach, samples
 from wakemap.tracks import REST_M_S, Ints, speeds
 
 _HOUR_S = 3600
@@ -57,13 +59,12 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
         for at, place, velocity, weight in samples(fleet_map, cells, near, in_all, afloat=False):
             place, within_s = place - start[:, None, None], sail_s[at, None]
             to_left = dot(velocity, to_port(leg))
-            in_s = -dot(place, to_port(leg)) / np.where(to_left == 0, 1e-12, to_left)
-            where = dot(place + in_s * velocity, leg) / dot(leg, leg)
+            in_s, where = _meeting(place, velocity, bends(cells, at)[:, None], leg)
             rate = (where >= 0) * (where < 1) * (1 - abs(in_s) / within_s).clip(0) / within_s
             rate = rate * weight * [to_left < 0, to_left > 0]
             rates[..., at] += 2 * (rate[:, None] * [in_s > 0, in_s <= 0]).mean(axis=3)
             speed[:, at] += (rate * length(velocity)).mean(axis=2)
-            there = start[:, None, None] + place + in_s * velocity
+            there = start[:, None, None] + leg[:, None, None] * where
             view.add(at, there, rate.sum(axis=0))
             crossing[..., at] += (
                 np.einsum("kcd,wcd->kwc", np.vstack([there, velocity]), rate) / rate.shape[2]
@@ -92,6 +93,22 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
         "watched": _rounded(count.watched),
         "last_watched": count.last_watched,
     }
+
+
+def _meeting(place: Floats, velocity: Floats, bend: Floats, leg: Floats) -> tuple[Floats, Floats]:
+    """When draws that hold their bend meet the line of a leg from the origin, and at what share of
+    it. That is -1 if they turn away first."""
+    speed, way = length(velocity).clip(1e-9), leg / length(leg)
+    off_m, along, across = dot(place, to_port(way)), dot(velocity, way), dot(velocity, to_port(way))
+    along, across = along / speed, np.where(across == 0, 1e-12, across / speed)
+    then = along + bend * off_m  # On an arc, the cosine of the course is linear in the offset.
+    turned = np.copysign(np.sqrt((1 - then**2).clip(0)), across)
+    # The chord runs along the sum of both courses.
+    chord = -off_m / (across + turned)
+    where = (dot(place, way) + chord * (along + then)) / length(leg)
+    return chord * np.hypot(along + then, across + turned) / speed, np.where(
+        abs(then) < 1, where, -1
+    )
 
 
 def _across_gaps_s(fleet_map: FleetMap) -> Floats:
@@ -142,7 +159,13 @@ def _sight(fleet_map: FleetMap, crossing: Floats, sail_s: Floats) -> Floats:
     steps = min(max(DRAWS_AT_ONCE // (len(sail_s) + 1), 4), _SIGHT_STEPS)
     after_s = sail_s[:, None, None] * np.outer((-1, 1), 1 - np.sqrt(evenly(steps)))
     x, y = crossing[:2, :, None, None] + crossing[2:, :, None, None] * after_s
-    seen = fleet_map.during("all").watched(x.ravel(), y.ravel())[0].reshape(x.shape) > 0
+
+    def are_seen(x: Floats, y: Floats) -> Array:
+        return fleet_map.during("all").watched(x.ravel(), y.ravel())[0].reshape(x.shape) > 0
+
+    seen, scouts = np.ones(x.shape, bool), [0, steps // 4, -1]
+    doubtful = ~are_seen(x[..., scouts], y[..., scouts]).all(axis=2)
+    seen[doubtful] = are_seen(x[doubtful], y[doubtful])
     # A crossing that is itself out of sight is the tail of a cell, and stands for no others.
     return np.where(seen[..., -1].any(axis=1, keepdims=True), seen.mean(axis=2).clip(1 / steps), 1)
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.model import FleetMap, MapCells
-from wakemap.questions.ellipses import Array, length, to_port
+from wakemap.questions.ellipses import Array, dot, length, to_port
 from wakemap.tracks import Ints
 
 _DRAWS_IN_ALL, DRAWS_AT_ONCE = 1 << 20, 1 << 15
@@ -22,6 +22,10 @@ _LEAST_AFLOAT = 0.1
 _SCOUTS = 32
 """So many draws tell whether a cell reaches land. Fewer have hardly any abreast of them."""
 _SPOTS, _MOST_SPOTS = 16, 2048
+_BOW = math.sqrt(0.8)
+"""The deviation of the square of a uniform draw."""
+_FOLLOWS = 0.5, 0.8
+"""Traffic follows a bend as far as that explains the variance of its courses, between these."""
 
 
 def samples(
@@ -31,8 +35,7 @@ def samples(
     The more cells a question has `in_all`, the fewer draws each needs. Traffic is even along its
     course, so the samples of a lane's cells meet without a gap.
 
-    A cell is straight where a river bends. If `afloat`, the draws on land give their weight to
-    those abreast of them."""
+    If `afloat`, the draws on land give their weight to those abreast of them."""
     count = min(max(_DRAWS_IN_ALL >> in_all.bit_length(), _LEAST_DRAWS), _MOST_DRAWS)
     slice_ = ((_draws()[0, :count] / 12**0.5 + 0.5) * _SLICES).astype(int)
     abreast = np.eye(_SLICES)[slice_]
@@ -40,7 +43,7 @@ def samples(
     shares = _own_shares(fleet_map, some)
     for first in range(0, len(some), step := DRAWS_AT_ONCE // count):
         at, weight = some[first : first + step], shares[first : first + step, slice_]
-        drawn = (cells.mean[at, :, None] + _turned(cells, at) @ _draws()[:, :count]).swapaxes(0, 1)
+        drawn = (cells.mean[at, :, None] + _bent(cells, at, _draws()[:, :count])).swapaxes(0, 1)
         if afloat and count > _SCOUTS:
             wet = np.ones(weight.shape, bool)
             coastal = _ashore(fleet_map, drawn[..., :_SCOUTS]).any(axis=1)
@@ -62,7 +65,9 @@ def _own_shares(fleet_map: FleetMap, some: Ints) -> Floats:
     most = np.argsort(-(cells.usual * reach(cells, 0))[some], kind="stable")[:_MOST_SLICED]
     along = _turned(cells, at := some[most])[:, :2, :1] * (evenly(_SLICES) - 0.5) * 12**0.5
     shares[most] = fleet_map.own_share(at, *(cells.mean[at, :2, None] + along).swapaxes(0, 1))
-    return shares + 1e-6
+    known = np.isfinite(shares)
+    usual = np.nansum(shares, axis=1) / np.count_nonzero(shares > 0, axis=1).clip(1)
+    return np.where(known, shares, usual[:, None]) + 1e-6
 
 
 class InView:
@@ -131,3 +136,23 @@ def _turned(cells: MapCells, at: Ints) -> Floats:
     turn = np.array([ahead, to_port(ahead)]) / length(ahead)
     root[:, :, :2] = root[:, :, :2] @ turn.T
     return root
+
+
+def bends(cells: MapCells, at: Ints) -> Floats:
+    """How fast their traffic turns to port, in radians a metre."""
+    root, velocity = _turned(cells, at), cells.mean[at, 2:].T
+    aside = np.einsum("nij,in->jn", root[:, 2:], to_port(velocity))
+    follows = np.interp(aside[0] ** 2 / ((aside**2).sum(axis=0) + 1e-12), _FOLLOWS, (0, 1))
+    along = dot(root[:, :2, 0].T, velocity) * length(velocity)
+    return np.asarray(follows * aside[0] / along.clip(1))
+
+
+def _bent(cells: MapCells, at: Ints, draws: Floats) -> Floats:
+    """(cells, 4, n): some draws as offsets from each one's mean, with its moments. As much of its
+    breadth as its bend explains becomes the bow of an arc."""
+    root, velocity = _turned(cells, at), cells.mean[at, 2:].T
+    breadth_m = dot(root[:, :2, 1].T, to_port(velocity)) / length(velocity).clip(1e-9) + 1e-9
+    bow_m = bends(cells, at) / 2 * length(root[:, :2, 0].T) ** 2 * _BOW
+    share, own = (bow_m / breadth_m).clip(-1, 1)[:, None], np.tile(draws, (len(at), 1, 1))
+    own[:, 1] = np.sqrt(1 - share**2) * draws[1] + share * (draws[0] ** 2 - 1) / _BOW
+    return np.asarray(root @ own)

@@ -250,10 +250,8 @@ class FleetMap:
 
     def own_share(self, at: Ints, x: Floats, y: Floats) -> Floats:
         """At (n, k) points of some of the `cells`: their own streams' share of the stated watch."""
-        stream = self._joined.census.stream[self.cells.piece[at]].repeat(x.shape[1])
-        return self._joined.present.exposure.own_share(stream, x.ravel(), y.ravel()).reshape(
-            x.shape
-        )
+        stream = self._joined.census.stream[self.cells.piece[at]]
+        return self._joined.present.exposure.own_share(stream, x, y)
 
     def sensors(self, x: ArrayLike, y: ArrayLike) -> float:
         """How many have watched some points at once, on average."""

@@ -31,6 +31,8 @@ class Outside(NamedTuple):
     outvoted: bool = False
     tracked_s: float = np.nan
     """`Weigher.lag_s`."""
+    scattered: bool = False
+    """As in a `Hint`."""
 
 
 class Move(NamedTuple):

@@ -3,7 +3,8 @@
 A source's second counts once in each water, however often it is stated. Each square of AIS has
 stays of its own.
 
-A source that has sent only empty batches lends its watch to the rows that come without one.
+A source that has sent only empty batches lends its watch to the rows that come without one, unless
+it is of AIS, which may just have heard no vessel.
 """
 
 import math
@@ -75,7 +76,7 @@ class Stated(msgspec.Struct):
     def lent(self, batch: Batch) -> Watch | None:
         """For rows without a watch: that of a source which sends no rows, carried on up to them."""
         for own in reversed(self.sources.values()):
-            if own.last and not own.has_rows:
+            if own.last and not (own.has_rows or own.last.ais):
                 since_s = float(batch.t.max()) - own.last.t
                 soon = abs(since_s) <= settings.PAUSE_S + own.last.seconds
                 if soon and _holds(own.last.water, batch).mean() > 0.5:
@@ -83,16 +84,17 @@ class Stated(msgspec.Struct):
                     return structs.replace(own.last, t=own.last.t + since_s, seconds=since_s)
         return None
 
-    def add(self, watch: Watch, batch: Batch) -> tuple[NDArray[np.bool_], Spans]:
-        """Returns which rows lie in its water, and when its source has watched."""
+    def add(self, watch: Watch, batch: Batch, slack_s: float) -> tuple[NDArray[np.bool_], Spans]:
+        """Returns which rows lie in its water, and when its source has watched. A gap of under
+        `slack_s` to another of its watches was watched too."""
         number, water = stays.source_number(watch.source), watch.water
         own = recalled(self.sources, number, _Source)
         span, sensor = (watch.t - watch.seconds, watch.t), stays.AIS if watch.ais else stays.RADAR
         spans = own.spans
-        new = spans.add(*span, settings.JITTER_S) if watch.seconds else []
+        new = spans.add(*span, slack_s) if watch.seconds else []
         if stays.is_file(number):
             spans = own.spans_of(water)
-            new = spans.add(*span, settings.JITTER_S) if watch.seconds else []
+            new = spans.add(*span, slack_s) if watch.seconds else []
         inside = _holds(water, batch)
         if isinstance(water, Squares):
             self._add_squares(stays.one(*span, sensor=sensor, source=number), water, own.heard)

@@ -68,7 +68,10 @@ class Watching(msgspec.Struct):
         else:
             if moves := self.stated.is_moving(watch) and not watch.ais:
                 limits[0, self.stated.swept(watch, batch)] = watch.t - watch.seconds + 1e-3
-            inside, spans = self.stated.add(watch, batch)
+            # The gaps between scattered batches are stated by those that other craft fold.
+            inside, spans = self.stated.add(
+                watch, batch, 0 if outside.scattered else settings.JITTER_S
+            )
             limits[1:] = spans.around(batch.t)
             inside, batch = inside | (batch.watch is None), replace(batch, watch=watch)
         if not inside.all():

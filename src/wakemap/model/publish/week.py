@@ -37,12 +37,24 @@ class Timetables:
         """(HOURS,): the shares of its vessel time. That of a watch whose hours it does not have, as
         from before format 4, lies evenly over its stays."""
         (watched_s, seconds), table = self.week.T, self._stays
-        known = watched_s.sum() / self._watched_s
+        known, seconds = watched_s.sum() / self._watched_s, seconds + self._glimpsed
         if known > settings.UNBROKEN**2 and seconds.any():
             return hours.shares(seconds)
         evenly = table["seconds"] @ hours.shares(hours.spread(table["start"], table["end"]))
         lacking = (hours.shares(evenly) * self._watched_s - watched_s).clip(0)
         return hours.shares(known * hours.shares(seconds) + (1 - known) * hours.shares(lacking))
+
+    @property
+    def _glimpsed(self) -> Floats:
+        """(HOURS,): vessel time for those that were watched too briefly to have a row. They are
+        taken for as busy as the hours beside them."""
+        table = self._stays
+        table = table[table["seconds"] >= settings.UNBROKEN * (table["end"] - table["start"])]
+        spans = np.unique(table[["start", "end"]])
+        watched_s = hours.spread(spans["start"], spans["end"]).max(axis=0, initial=0)
+        watched_s *= (self.week[:, 0] == 0) & (watched_s < 2 * _LEAST_WATCH_S)
+        beside_s, seconds = (np.roll(self.week, 1, axis=0) + np.roll(self.week, -1, axis=0)).T
+        return np.asarray(watched_s * seconds / beside_s.clip(1))
 
     @cached_property
     def components(self) -> Floats:

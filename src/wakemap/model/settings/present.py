@@ -130,10 +130,14 @@ PLACE_M = 2048
 """The side of the squares that are a pattern's places."""
 LEAST_WATCH = 0.02
 """A glimpse says no more than a watch of this share of a pulse's memory would."""
+LEAST_HARBOUR = 0.5
+"""And a corner of the harbour says no more of it than if it held this share of the traffic."""
 LEAST_SIGHT = 0.2
 """A cell's rows lie where its stream watched for this share of the most that it did there."""
 SAMPLES = 12
 """Of a pattern's cells, by which its silence is judged."""
+UNEVEN_LIFE = 2.0
+"""If its life's share of their watch differs by this factor, each of its cells has its own."""
 LOOKED_S = 60
 """Where stated watches have so much exposure, a caller that says nothing and moves has none."""
 LEAST_WORTH = 0.1

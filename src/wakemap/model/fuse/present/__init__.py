@@ -37,8 +37,9 @@ When = Period | float
 class _Lives(NamedTuple):
     """By group, in the time for which its water was watched."""
 
+    began_t: Floats
     age_s: Floats
-    """Since it began."""
+    """Since then."""
     share: Floats
     """Of all the watch there."""
     usual_share: Floats
@@ -266,7 +267,7 @@ class Present:
             np.where(is_new, share, usual_share),
             np.where(is_new[:, None], since, 1),
         )
-        return _Lives(age_s, share, usual_share, weeks_share, opened, away_s, dormant)
+        return _Lives(began_t, age_s, share, usual_share, weeks_share, opened, away_s, dormant)
 
     @cached_property
     def _gone(self) -> NDArray[np.bool_]:
@@ -291,9 +292,28 @@ class Present:
     @cached_property
     def _running(self) -> Floats:
         """Those of the traffic that still runs. A new lane's are those of its own life."""
-        cells, share = self.cells, np.r_[self._lives.share.clip(1e-9, 1), 1]
-        running = cells.awake & ~self._gone[cells.component]
-        return self._usual * running / share[self._labels[cells.component]]
+        running = self.cells.awake & ~self._gone[self.cells.component]
+        return self._usual * running / self._lived(running)
+
+    def _lived(self, running: NDArray[np.bool_]) -> Floats:
+        """By cell: the share of its watch that came since its pattern began. A sample tells that,
+        unless some of the pattern's water had been watched for much longer than the rest."""
+        cells, exposure, lives = self.cells, self.exposure, self._lives
+        label = self._labels[cells.component]
+        lived = np.r_[lives.share.clip(1e-9, 1), 1][label]
+
+        def shares(at: Ints) -> Floats:
+            begun_t = np.minimum(lives.began_t[label[at]], exposure.now[at] - settings.MEMORY_S[1])
+            since_s, all_s = exposure.since(at, np.array([begun_t, np.full(len(at), -1)]))
+            # At the rim of a watch, a cell's middle may have had less of it than its rows.
+            least = exposure.fleet[1, at] / exposure.fleet[0, at]
+            return np.where(since_s > 0, np.maximum((since_s + 1) / (all_s + 1), least), lived[at])
+
+        at = cells.sample(self._labels, cells.seconds * running, settings.SAMPLES)
+        uneven = label[at[abs(np.log(shares(at) / lived[at])) > np.log(settings.UNEVEN_LIFE)]]
+        if len(at := np.flatnonzero(np.isin(label, uneven) & running)):
+            lived[at] = shares(at)
+        return np.asarray(lived)
 
     @cached_property
     def _habitual(self) -> Floats:
@@ -341,6 +361,9 @@ class Present:
             due = np.bincount(groups, expected * watched_s, 1)
             n = (seen + np.maximum(due, usual)) * once / usual / memory_s
             least = settings.LEAST_WATCH * memory_s * whole
+            if level == "harbour":
+                in_sight = (self._seen[pulse] / watched_s.clip(1)).sum() + 1e-6
+                least = np.maximum(least, settings.LEAST_HARBOUR * whole * seen / in_sight)
             expected *= (1 + (seen - due) / np.maximum(due, least) * n / (n + credible))[groups]
         return expected
 

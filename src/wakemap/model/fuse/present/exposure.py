@@ -2,7 +2,8 @@
 
 Sensors that state their watch add up, since each sends every vessel that it sees. Where radar and
 AIS both watch, the kind that sees fewer of a pattern's vessels counts for as much less. A caller
-that says nothing and moves counts only where none of them has looked.
+that says nothing may be of either kind, so it is weighed against them only if they watched while it
+saw the pattern. One that moves counts only where none of them has looked.
 
 Each place has its own present: the latest time of the streams that have watched it.
 """
@@ -26,6 +27,8 @@ from wakemap.model.settings import present as settings
 
 _MEMORY_S = pulses.MEMORY_S[:, None]
 _FRINGE = 0.4
+_STANDING = 3
+"""Beside the sensors of drawn stays: the callers that say nothing and stand."""
 _GLIMPSE, _AROUND_M = 0.05, 2.5 * settings.NOISE_M * 1j ** np.arange(4)
 
 
@@ -58,12 +61,12 @@ class Exposure:
         drawn, stream = watches.drawn
         roves = np.isin(cells.stream, stream[drawn.table["sensor"] == ASSUMED])
         by_sensor, sheets_t, own, stated = self._sampled(tiles, roves)
-        if len(missed := np.flatnonzero((own[0] <= 0) & (assumed.own < 0))):
+        if len(missed := np.flatnonzero(~own[:, 0].any(axis=0) & (assumed.own < 0))):
             exact = self._exact(missed)
             found = exact[0][:, 0].any(axis=0)  # Rounding leaves cracks between two craft's waters.
             for sampled, its in zip((by_sensor, sheets_t, own), exact, strict=True):
                 sampled[..., missed[found]] = its[..., found]
-        own[:, self._in_cracks(own[0])] = 0
+        own[..., self._in_cracks(own[:, 0].sum(axis=0))] = 0
         own_t = watches.now[cells.stream]
         self.now: Floats = np.maximum(np.maximum(own_t, sheets_t), assumed.now)
         self.left = np.exp((own_t - self.now) / _MEMORY_S)
@@ -73,12 +76,18 @@ class Exposure:
         shares = pulses.shares(census.records)[:, cells.component]
         self.counted: Floats = (1 - roves * stated * (1 - shares.sum(axis=0))).clip(1e-4, 1)
         """The share of its vessel time that counts."""
-        self._worth = np.ones((3, len(labels)))
+        self._worth = np.ones((4, len(labels)))
         """What a second of each sensor counts for."""
-        self._weigh_kinds(by_sensor[:2, 0], cells.seconds * shares)
-        fleet = (by_sensor * self._worth[:, None]).sum(axis=0)
-        fleet[0] += assumed.seconds
-        fleet[1:] += assumed.faded * np.exp((assumed.now - self.now) / _MEMORY_S)
+        self._weigh(([RADAR], [AIS]), by_sensor[:2, 0], cells.seconds * shares)
+        stated_s, said = (by_sensor[:2, 0] * self._worth[:2]).sum(axis=0), shares.sum(axis=0)
+        watched_s = np.array([assumed.seconds, stated_s])
+        watched_s *= self._watched_together(watched_s.all(axis=0) * (1 - said).clip(0))
+        self._weigh(([_STANDING], [RADAR, AIS]), watched_s, cells.seconds * [1 - said, said])
+        faded = assumed.faded * np.exp((assumed.now - self.now) / _MEMORY_S)
+        standing = np.vstack([assumed.seconds, faded]) * self._worth[_STANDING]
+        fleet, own = ((each * self._worth[:3, None]).sum(axis=0) for each in (by_sensor, own))
+        fleet += standing
+        own += standing * ((assumed.own >= 0) & np.isin(cells.stream, stream))
 
         # A cell has rows all the same where its own stream's water was rounded away.
         unseen = (own[0] <= 0) & (assumed.own < 0)
@@ -98,7 +107,7 @@ class Exposure:
         drawn, stream = self._watches.drawn
         point, stay, share = self._covering(at)
         own, now = drawn.table[stay], self._watches.now[stream[stay]]
-        seconds = [self._assumed.union.since(at, since_t) for since_t in t]
+        seconds = [self._assumed.union.since(at, own) * self._worth[_STANDING, at] for own in t]
         for total, since_t in zip(seconds, t, strict=True):
             part = (stays.share_since(own, since_t[point]) - stays.share_since(own, now)).clip(0)
             total += np.bincount(point, share * part * own["seconds"], len(at))
@@ -123,6 +132,7 @@ class Exposure:
         (point, stay, share), table = self._covering(at), self._watches.drawn[0].table
         seconds, assumed = (
             its.hourly(at, np.eye(hours.HOURS), self._watches.boxed_duty)
+            * self._worth[_STANDING, at, None]
             for its in (self._assumed.union, self._assumed.once)
         )
         for timetables, own, places in self._watches.by_stream(stay):
@@ -137,6 +147,7 @@ class Exposure:
         watch, seconds = self._watches.each[stream], np.zeros((len(at), hours.HOURS))
         if watch.boxed.any():
             seconds = self._assumed.alone.hourly(at, np.eye(hours.HOURS), self._watches.boxed_duty)
+            seconds *= self._worth[_STANDING, at, None]
         drawn = watch.stays.take(places := np.flatnonzero(~watch.boxed))
         point, stay, share = self._covering(at, drawn)
         _add_hours(seconds, watch.timetables, point, places[stay], share)
@@ -164,16 +175,21 @@ class Exposure:
         return seconds, np.where(seconds > 0, last_t, np.nan)
 
     def own_share(self, stream: Ints, x: Floats, y: Floats) -> Floats:
-        """Of the watches of some points that add up, the share of a stream each."""
-        (drawn, owner), (own, every) = self._watches.drawn, np.zeros((2, len(x)))
+        """Of the watches that add up at (n, k) points of some cells, each one's stream's share.
+        It is NaN where that has stated next to none: a file's rows may lie in water that another
+        craft has stated."""
+        shape, stream, x, y = x.shape, stream.repeat(x.shape[1]), x.ravel(), y.ravel()
+        (drawn, owner), (own_s, every) = self._watches.drawn, np.zeros((2, len(x)))
         for point, stay, share in drawn.covering_in_parts(x, y):
             seconds = share * (drawn.table["seconds"] * (drawn.table["sensor"] != ASSUMED))[stay]
-            np.add.at(own, point, seconds * (owner[stay] == stream[point]))
+            np.add.at(own_s, point, seconds * (owner[stay] == stream[point]))
             np.add.at(every, point, seconds)
-        own /= every.clip(1e-9)
+        own = own_s / every.clip(1e-9)
         if (at := self._assumed.is_repeated(stream) & (own == 0)).any():
             own[at] = np.nan_to_num(self._assumed.shares(x[at], y[at])[0])
-        return np.asarray(own)
+        most_s = own_s.reshape(shape).max(axis=1).repeat(shape[1])
+        own[(own_s <= _GLIMPSE * most_s) & (own_s < every / 2) & ~at] = np.nan
+        return np.asarray(own.reshape(shape))
 
     def sensors(self, x: Floats, y: Floats) -> float:
         """How many have watched some points at once, on average."""
@@ -190,29 +206,50 @@ class Exposure:
         point, stay, share = some.covering(self._cells.x[at], self._cells.y[at])
         return point, stay, share * self._worth[some.table["sensor"][stay].astype(int), at[point]]
 
-    def _weigh_kinds(self, watched_s: Floats, seconds: Floats) -> None:
-        """From (2, n) exposures and vessel times, of RADAR and AIS."""
+    def _weigh(
+        self, sides: tuple[list[int], list[int]], watched_s: Floats, seconds: Floats
+    ) -> None:
+        """Some sensors against others, from (2, n) exposures and vessel times."""
         cells, groups = self._cells, self._labels + 1
         if not (both := watched_s.all(axis=0)).any():
             return
         ratio = kinds.ratios(watched_s, seconds, group := groups[cells.component])
         if self.has_hours:
-            point, stay, share = self._covering(
-                at := cells.sample(groups, cells.seconds * both, settings.SAMPLES)
-            )
-            sensor = self._watches.drawn[0].table["sensor"][stay].astype(int)
-            daily_s, seen = (
-                np.zeros((3, len(ratio), hours.DAY)),
-                np.zeros((groups.max() + 1, hours.DAY)),
-            )
-            for timetables, own, places in self._watches.by_stream(stay):
-                where = sensor[own], group[at[point[own]]]
-                np.add.at(daily_s, where, timetables.daily_s[places] * share[own, None])
+            at = cells.sample(groups, cells.seconds * both, settings.SAMPLES)
+            daily_s = self._daily(at, group[at], len(ratio))
             shared = np.bincount(cells.component, cells.stated_s * both, len(groups))
             shared = shared / self._census.sums[:, 0].clip(1e-9)
+            seen = np.zeros((groups.max() + 1, hours.DAY))
             np.add.at(seen, groups, self.slots[:, : hours.DAY] * shared[:, None])
-            ratio = kinds.in_the_same_hours(ratio, daily_s[:2], seen[: len(ratio)])
-        self._worth[:2, both] = np.minimum([1 / ratio, ratio], 1)[:, group[both]]
+            daily_s = np.array([daily_s[side].sum(axis=0) for side in sides])
+            ratio = kinds.in_the_same_hours(ratio, daily_s, seen[: len(ratio)])
+        for side, worth in zip(sides, np.minimum([1 / ratio, ratio], 1), strict=True):
+            self._worth[side] *= np.where(both, worth[group], 1)
+
+    def _daily(self, at: Ints, group: Ints, groups: int) -> Floats:
+        """(sensors, groups, DAY): the exposure of some cells, each of a group."""
+        (point, stay, share), daily_s = self._covering(at), np.zeros((4, groups, hours.DAY))
+        sensor = self._watches.drawn[0].table["sensor"][stay].astype(int)
+        for timetables, own, places in self._watches.by_stream(stay):
+            where = sensor[own], group[point[own]]
+            np.add.at(daily_s, where, timetables.daily_s[places] * share[own, None])
+        columns, duty = hours.IN_SLOTS[:, : hours.DAY], self._watches.boxed_duty
+        np.add.at(daily_s[_STANDING], group, self._assumed.union.hourly(at, columns, duty))
+        return daily_s
+
+    def _watched_together(self, unsaid: Floats) -> NDArray[np.bool_]:
+        """Whether each cell's pattern was under a stated watch while a caller that says nothing saw
+        it. `unsaid` is that caller's share of the cells which both have watched."""
+        cells, groups = self._cells, self._labels + 1
+        if not unsaid.any():
+            return np.zeros(len(unsaid), bool)
+        at = cells.sample(groups, cells.seconds * unsaid, settings.SAMPLES)
+        point, stay, _ = self._covering(at)
+        at, its = at[point], self._watches.drawn[0].table[stay]
+        edges = np.clip([its["start"], its["end"]], *cells.life[:, at])
+        since_s, after_s = (self._assumed.union.since(at, t) for t in edges)
+        met = at[(since_s - after_s > settings.PAUSE_S) & (its["sensor"] != ASSUMED)]
+        return np.isin(groups, groups[cells.component[met]])[cells.component]
 
     def _in_cracks(self, own_s: Floats) -> Ints:
         """The cells that seem only glimpsed, but lie just outside water that their stream has long
@@ -232,23 +269,24 @@ class Exposure:
         point, stay, share = drawn.covering(cells.x[at], cells.y[at])
         own, now = drawn.table[stay], self._watches.now[stream[stay]]
         np.maximum.at(latest := np.full(len(at), -np.inf), point, now)
-        seconds, sums = share * exposures(own, now), np.zeros((len(at), 4, 3))
-        np.add.at(sums[:, 3], point, (seconds * (stream[stay] == cells.stream[at][point])).T)
+        seconds, sums = share * exposures(own, now), np.zeros((2, len(at), 3, 3))
+        where = point, own["sensor"].astype(np.int64)
+        np.add.at(sums[1], where, (seconds * (stream[stay] == cells.stream[at][point])).T)
         seconds[1:] *= np.exp((now - latest[point]) / _MEMORY_S)
-        np.add.at(sums, (point, own["sensor"].astype(np.int64)), seconds.T)
-        return sums[:, :3].transpose(1, 2, 0), latest, sums[:, 3].T
+        np.add.at(sums[0], where, seconds.T)
+        return sums[0].transpose(1, 2, 0), latest, sums[1].transpose(1, 2, 0)
 
     def _sampled(
         self, tiles: Tiles, roves: NDArray[np.bool_]
     ) -> tuple[Floats, Floats, Floats, Floats]:
-        """(sensors, 3, n) the fleet's exposure in the streams' sheets, and as of when. Then (3, n)
-        that of each cell's own stream, and the share of it in which only stated watches count.
+        """(sensors, 3, n) the fleet's exposure in the streams' sheets, and as of when. Then that
+        of each cell's own stream, and the share of it in which only stated watches count.
 
         A cell's own stream is taken exactly, and not at the pixel's centre."""
         cells, now, count = self._cells, self._watches.now, len(self._cells.x)
         by_sensor, latest = np.zeros((3, 3, count)), np.full(count, -np.inf)
         if not len(self._watches.drawn[1]):
-            return by_sensor, latest, np.zeros((3, count)), np.zeros(count)
+            return by_sensor, latest, by_sensor.copy(), np.zeros(count)
         x, y = cells.probes.real, cells.probes.imag
         column, row = np.floor(np.array([x, y]) / PIXEL_M).astype(np.int64) & PIXELS - 1
         wanted, tile = tiles.distinct(stays.tiles_of(x, y))
@@ -287,7 +325,7 @@ class Exposure:
         for sensor, each in fleet.items():
             each[1:] *= left
             by_sensor[sensor] = np.einsum("kpn,pn->kn", each, weights)
-        return by_sensor, latest, np.einsum("skpn,pn->kn", own, weights), stated.mean(axis=0)
+        return by_sensor, latest, np.einsum("skpn,pn->skn", own, weights), stated.mean(axis=0)
 
 
 def _pixels(sheets: Floats, tile: Ints, pixel: Ints) -> Floats:
