@@ -178,8 +178,8 @@ class Learner:
             return seconds, float(seconds.mean())
         pace, interval_s, turn_s = memory.weigher.pace(batch), 0.0, 0.0
         if batch.track is None:
-            batch = replace(batch, track=_UNNAMED + memory.tracks.atoms["vessel"][atom])
             sensor = memory.tracks.sensor_of(batch)
+            batch = replace(batch, track=_UNNAMED + memory.tracks.atoms["vessel"][atom])
             interval_s, turn_s = sensor.interval_s, sensor.turn_s
         elif len(memory.namesakes) + len(new := namesakes.among(memory.tracks.atoms)):
             vessels = memory.tracks.atoms["vessel"]
