@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from passages import Fleet, cut, in_order
+from passages import START_T, Fleet, cut, in_order, lane
 from regular_traffic import at, departures, disc, ends, gate, reports, route, seen, vessels
 
 from wakemap import model
@@ -133,3 +133,12 @@ def test_a_tug_and_its_barge_are_two_vessels_to_two_sensors():
     tows = [sensed((0, 0.2), seed=k) for k in (0, 1)]
     tows = [in_order(own, np.add(own, (0, 60, 0, 0, 0, 100_000))) for own in tows]
     assert vessels(in_turn(*tows).map("all")) == pytest.approx(20, rel=0.1)
+
+
+@pytest.mark.parametrize("breadth", [0.02, 1])
+def test_neighbours_that_one_sensor_reports_in_turn_are_no_twins(breadth):
+    rows = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (-0.2, 0.1), 10, an_hour=400))
+    rows = rows[(rows[:, 0] >= START_T) & (rows[:, 0] < START_T + 300)]
+    rows[:, 2] += (breadth - 1) * (rows[:, 2] - MIDDLE.imag)
+    found = vessels(Fleet().fold("craft", *cut(rows, 2)).map("all"))
+    assert found == pytest.approx(len(rows) / 30, rel=0.03)

@@ -1,9 +1,9 @@
 """Two sensors of one craft that state no watch may see a vessel under two ids: *twins*.
 
-Tracks that have come in one batch are of one *caller*. A track is judged once, when another
-caller's has been heard near it between two of its own rows. Twins then lie together, and apart from
-their neighbours. While that is the rule, the younger twin is weighed under the id of the older, so
-each second of their vessel is paid for once.
+Tracks that have come in one batch are of one *caller*. Twins are of different callers, and lie
+together, well apart from all others. That may be chance, so each new track is judged once, if
+another caller has been heard near it between two of its own rows. While twins are the rule, the
+younger is weighed under the id of the older, so each second of their vessel is paid for once.
 """
 
 import msgspec
@@ -15,6 +15,7 @@ from wakemap.batch import Batch
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish.stays import matches
 
+_Mask = NDArray[np.bool_]
 _TRACK = np.dtype(
     [
         *((name, "<i8") for name in ("id", "number", "caller")),  # Callers may use the same ids.
@@ -29,8 +30,9 @@ _MOST_TRACKS, _LONGEST_S = 1024, 180
 _SAME_M, _NEAR_M, _CLEARER = 80, 400, 3
 _SAIL_S, _ASTRAY_M_S = 15.0, 1.0
 """Velocities differ by the way that they make in this time. A reckoning errs at this rate."""
-_SURE, _SUREST = 5, 20
-"""The verdicts for twins, less those against."""
+_MOST_TWINS = 3
+_SURE, _SUREST, _AGAINST = 8, 24, 2
+"""The verdicts for twins, less so many times those against."""
 
 
 class Twins(msgspec.Struct):
@@ -48,9 +50,13 @@ class Twins(msgspec.Struct):
         near = near[abs(near["t"] - batch.t.max()) < _LONGEST_S + np.ptp(batch.t)]
         if len(near):
             off_m = _off_m(own[:, None], near)
-            self._judge(own, near, off_m)
+            twins = _twins(off_m, near["caller"])
+            if (
+                len(own) > 1 or own["caller"][0] in others["caller"]
+            ):  # Else it may be just a vessel.
+                self._judge(own, near["heard"] > own["before"][:, None], off_m < _NEAR_M, twins)
             if self.evidence >= _SURE:
-                _pair(own, near, off_m)
+                _pair(own, near, np.where(twins, off_m, np.inf))
         self.tracks = np.concatenate([others, own])[-_MOST_TRACKS:]
         keys, (row, at) = ids.copy(), matches(own["id"], ids)
         keys[row] = own["key"][at]
@@ -80,17 +86,22 @@ class Twins(msgspec.Struct):
         own["caller"] = own["heard"] = self.batches
         return own, np.delete(tracks, known)
 
-    def _judge(self, own: NDArray[np.void], others: NDArray[np.void], off_m: Floats) -> None:
-        off_m = np.where(others["heard"] > own["before"][:, None], off_m, np.inf)
-        at = np.flatnonzero(~own["judged"] & (off_m.min(axis=1) < _NEAR_M))
-        nearest = off_m[at].argmin(axis=1)[:, None]
-        rivals = (others["caller"] == others["caller"][nearest]) & (
-            np.arange(len(others)) != nearest
-        )
-        next_m = off_m[at].min(axis=1, where=rivals, initial=np.inf)
-        twins = np.count_nonzero(off_m[at].min(axis=1) < np.minimum(_SAME_M, next_m / _CLEARER))
-        own["judged"][at] = True
-        self.evidence = min(max(self.evidence + 2 * int(twins) - len(at), 0), _SUREST)
+    def _judge(self, own: NDArray[np.void], between: _Mask, near: _Mask, twins: _Mask) -> None:
+        due = ~own["judged"] & (between & near).any(axis=1)
+        verdicts = np.where((between & twins).any(axis=1), 1, -_AGAINST)[due]
+        self.evidence = min(max(self.evidence + int(verdicts.sum()), 0), _SUREST)
+        own["judged"] |= between.any(axis=1)
+
+
+def _twins(off_m: Floats, callers: Ints) -> _Mask:
+    """For each track, its few nearest, if no two are of one caller and the next is much farther."""
+    order, reach_m = off_m.argsort(axis=1)[:, : _MOST_TWINS + 1], np.full(len(off_m), -1.0)
+    nearest_m = np.c_[np.take_along_axis(off_m, order, axis=1), np.full(len(off_m), np.inf)]
+    for k in range(min(_MOST_TWINS, order.shape[1])):
+        apart = nearest_m[:, k] < np.minimum(_SAME_M, nearest_m[:, k + 1] / _CLEARER)
+        apart &= np.diff(np.sort(callers[order[:, : k + 1]])).all(axis=1)
+        reach_m[apart] = nearest_m[apart, k]
+    return np.less_equal(off_m, reach_m[:, None])
 
 
 def _pair(own: NDArray[np.void], others: NDArray[np.void], off_m: Floats) -> None:
