@@ -6,5 +6,15 @@ Totals and tokens stayed exact, but `finished` rose from 859 to 889 at the heal.
 A lost disk must save among any two craft, and can only guess how far its rounds have gone. It skipped 1,024, as a moved folder does, so one move or two months were enough to outrun it.
 It now skips 32,768, which is five years or 31 moves. `test_a_lost_disk_saves_in_no_finished_round_beside_craft_that_were_laid_up` shows it.
 
-**Open:** a disk that is lost twice, beside craft that have heard of no save between. Both times it has the same disk and the same news, so no rule makes the second round the greater.
-A clock is too coarse for four million rounds, and may be wrong. A kind of stream that no round finishes would change what `finished` means to clients. `tests/replication/test_open_bugs.py` shows it.
+## Two skips to one round
+
+That left a disk that is lost twice, beside craft that have heard of no save between. We had written that no rule could help, since both disks hear the same news.
+Storm 203297 then showed it with one bad disk: a folder was moved, and a copy from before the move was put back.
+
+The argument overlooked the roll call. A disk in doubt finishes no round until every craft has answered, so every craft has seen its card by then.
+That card now *reserves* the round to which the disk will skip, and all later cards repeat it. The next disk in doubt skips from there.
+The other idea was to keep the round beside the file of revocations, which a lost disk takes along as a rule.
+
+**Cost.** About six bytes in the whole card of a craft that was ever in doubt. Each doubt now uses up a skip, even if no batch came during it.
+
+**Test.** `test_nor_does_one_that_would_skip_no_further_than_the_disk_before` in `tests/replication/test_bad_disks.py`.

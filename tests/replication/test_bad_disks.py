@@ -134,9 +134,10 @@ def test_an_old_disk_calls_a_batch_saved_only_once_it_holds_it():
     s.end(batches=2)
 
 
-def lost_beside_laid_up_craft(first_fault):
+def lost_beside_laid_up_craft(first_fault, is_restored=False):
     """They have missed a skip. Returns the rounds that the rest call finished, and the new one."""
     s = Script(6)
+    backup = s.backup(s.origin)
     s.stop(*(laid_up := s.hosts[4:]))
     first_fault(s, s.origin)
     feed = s.open()
@@ -146,7 +147,10 @@ def lost_beside_laid_up_craft(first_fault):
     assert s.decide(feed, 1) == "saved"
     s.fly(3, 1)
     s.partition([s.origin, *laid_up])
-    s.lose_disks(s.origin)
+    if is_restored:
+        s.put_back({s.origin: backup})
+    else:
+        s.lose_disks(s.origin)
     feed, before = s.fresh(), s.hosts[1].craft.face.readings[0].before
     assert before > 1000
     s.end(batches=6)
@@ -155,4 +159,13 @@ def lost_beside_laid_up_craft(first_fault):
 
 def test_a_lost_disk_saves_in_no_finished_round_beside_craft_that_were_laid_up():
     before, round_ = lost_beside_laid_up_craft(Script.move_folders)
+    assert before <= round_
+
+
+@pytest.mark.parametrize(
+    ("first_fault", "is_restored"),
+    [(Script.lose_disks, False), (Script.lose_disks, True), (Script.move_folders, True)],
+)
+def test_nor_does_one_that_would_skip_no_further_than_the_disk_before(first_fault, is_restored):
+    before, round_ = lost_beside_laid_up_craft(first_fault, is_restored)
     assert before <= round_

@@ -3,7 +3,6 @@
 import pytest
 from replication.script import Script
 from replication.test_admission import offer_a_batch
-from replication.test_bad_disks import lost_beside_laid_up_craft
 from replication.test_links import (
     forget,
     forked_for_good,
@@ -29,12 +28,6 @@ def known(reason):
 def expect(holds):
     if not holds:
         raise StillOpen
-
-
-@known("two empty disks of one craft that hear the same news skip to the same round")
-def test_a_disk_that_is_lost_twice_saves_in_no_finished_round_beside_craft_that_were_laid_up():
-    before, round_ = lost_beside_laid_up_craft(Script.lose_disks)
-    expect(before <= round_)
 
 
 @known("a page may be needed by a disk that is off, so its last copies are never deleted")

@@ -279,6 +279,7 @@ class Craft:
         self._fetching.tick(self._card.is_beside_a_copy)
         if self._recovery.caught_up:
             self._keeper.tick()
+            self._origin.reserve()
             self._card.tick()
             self._recovery.tick()
             self._settling.tick()
@@ -438,6 +439,7 @@ class Craft:
             self._settling.on_card(register)
             if register.key == self.me:
                 self._recovery.on_own_card(register)
+                self._origin.on_own_card(register)
         else:
             self._recovery.on_own_tips(register.tips)
             self._keeper.on_own_published(register)

@@ -60,6 +60,10 @@ class Standing(Struct, frozen=True):
     accounted: frozenset[int] = frozenset()
     """The craft since whose retirement it has heard all others."""
     sweep: Sweep = Sweep()
+    reserved: int = 0
+    """The round that its card shows as `Reserved`."""
+    has_reserved: bool = False
+    """It has raised that since the doubt began."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,7 +2,8 @@
 
 A boot asks nobody. It only gives gossip a moment, since a head that it hears of spares it a fork.
 A disk in doubt waits for that, and then takes a round far ahead: its craft may have finished rounds
-that it has not heard of.
+that it has not heard of. Its card *reserves* that round along with its roll call. So every craft
+knows of the skip before it finishes any round, and can tell the next bad disk to skip further.
 
 A retired craft's calls in doubt are folded here too, as a second copy of that craft would. That
 skips rounds too, since the craft may still run, unaware.
@@ -26,6 +27,7 @@ from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing
 from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.links import FIRST_OLD_SERIAL, Call, FeedId, Link
+from wakemap.replication.state.registers import Card, Reserved
 from wakemap.replication.state.streams import new_stream, owner, round_of
 
 _MOMENT_S = 1.0
@@ -36,6 +38,12 @@ _LOST_ROUNDS = 1 << 15
 _LAST_SKIP = 3 << 20
 """That takes 60 lost disks and 1,000 more that are lost or moved, and leaves a million boots."""
 _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
+
+
+def _skipped(round_: int, is_lost: bool) -> int:
+    if is_lost and round_ < _LAST_SKIP * 2 // 3:
+        return round_ + _LOST_ROUNDS
+    return round_ + _UNHEARD_ROUNDS * (round_ < _LAST_SKIP)
 
 
 class Origin(Part):
@@ -65,15 +73,34 @@ class Origin(Part):
             self._writers[craft] = Writer(self._shared, craft, *parts, self._mending.try_for)
         return self._writers[craft]
 
-    def _new_stream(self, craft: int) -> int:
+    def _last_round(self, craft: int) -> int:
         known = *self._replica.heads(craft), *(held.head for held in self._ledger.of(craft))
-        above = max([self._rounds.get(craft, 0), *(round_of(head.stream) for head in known)])
+        return max([self._rounds.get(craft, 0), *(round_of(head.stream) for head in known)])
+
+    def on_own_card(self, card: Card) -> None:
+        state, rounds = self._ledger.state, range(_LAST_SKIP + _UNHEARD_ROUNDS)
+        for note in card.presence.notes:
+            if isinstance(note, Reserved) and note.round in rounds[state.reserved + 1 :]:
+                self._ledger.put_state(replace(state, reserved=note.round))
+
+    def reserve(self) -> None:
+        """Once it has caught up, and before its card shows a roll call."""
+        state, members = self._ledger.state, self._members
+        if state.call is not None and not state.has_reserved:
+            round_ = _skipped(max(self._last_round(members.me), state.reserved), state.is_blank)
+            self._ledger.put_state(state := replace(state, reserved=round_, has_reserved=True))
+        if state.reserved:
+            members.pin(self, [Reserved(state.reserved)])
+
+    def _new_stream(self, craft: int) -> int:
+        self.reserve()
+        above = self._last_round(craft)
         state, is_own = self._ledger.state, craft == self._members.me
         is_doubted = is_own and state.call is not None
-        skips = (is_doubted and not state.has_skipped) or craft in self._members.roster.retired
-        if skips and above < _LAST_SKIP:
-            is_lost = is_own and state.is_blank and above < _LAST_SKIP * 2 // 3
-            above += _LOST_ROUNDS if is_lost else _UNHEARD_ROUNDS
+        if is_doubted and not state.has_skipped:
+            above = max(_skipped(above, state.is_blank), state.reserved)
+        elif craft in self._members.roster.retired:
+            above = _skipped(above, False)
         self._rounds[craft] = above + 1
         if is_own:
             last_round = max(state.last_round, above + 1)

@@ -233,9 +233,15 @@ class SlowDisk(_Note, frozen=True, tag=21):
     """This craft's disk works, but others would make better keepers."""
 
 
+class Reserved(_Note, frozen=True, tag=22):
+    """Some disk of this craft may have skipped to this round. See `origin`."""
+
+    round: Count
+
+
 Pinned = (
     Health | Site | HandedOver | RollCall | Answer | Wanted | Found | Order | Unwritten
-    | SlowDisk | Lacked
+    | SlowDisk | Lacked | Reserved
 )  # fmt: skip
 
 
