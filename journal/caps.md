@@ -9,7 +9,7 @@ Times are calculated for a batch a second and 18 boots a day. `lab/dst/caps.py` 
 |---|---|---|
 | A head's links weigh 432 | 48 boots | The oldest are sealed into a page |
 | A link weighs 288 | 17 minutes on an old feed; 280 feeds of uneven lengths | The boot takes a new name. Its feeds keep their order |
-| 4,800 spare pages | A month among 300 | Spare copies go. Wards and the save's disks keep theirs |
+| 4,800 spare pages | A month among 300 | The oldest move to [the shelf](a-shelf-for-old-pages.md). Wards and the save's disks keep theirs in the ledger |
 | 1,024 pieces | A week | The oldest go, but none that is [awaited](what-a-disk-awaits.md), or of a craft that has two heads, calls the roll, or is retired and not accounted for |
 | 4,096 awaited pieces of boots | A month with a craft gone and not retired, or a hand-over open | All older pieces are awaited no longer |
 | 1,024 single guests, shared among feeds | 17 minutes on an old feed | The same. Their blocks stay |
@@ -38,7 +38,7 @@ One of these can still keep rows off the map: the awaited pieces of boots, after
 |---|---|
 | 64 steps and 48 landmarks of a stream; 8 saves that a keeper has missed | The whole head is sent |
 | 32 saves of a head, 512 batches of a learner, 65,536 logged steps, 16 MiB of a journal file | They are written whole, to a checkpoint or to the database |
-| 32 names in a question, 512 on a card, 16 kB in a reply | The rest take their turn |
+| 32 names in a question, 512 pieces and 512 other names on a card, 16 kB in a reply | The rest take their turn |
 | 4,096 looked-up links or dropped versions; 1,024 calls vouched for; 256 keepers' counts; 64 bequests | One more round trip or write |
 | Parcels, parts of letters, neighbours, paths and askers | The sender repeats |
 | 4,096 places of calls, names of a boot, and feeds that were told to move | A reply has no `n`; an old feed's order is not enforced; one more `pending` |

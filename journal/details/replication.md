@@ -43,7 +43,8 @@ card. Meanwhile its reads *stand* at the head that they have shown. They wait if
 | What | Who keeps it | At 18 boots a day |
 |---|---|---|
 | Every page | The disks of the save that sealed it, their heirs, and the craft's *wards*: itself and the next four that serve | For good |
-| The newest 4,800 pages of the fleet, in equal shares | Every craft | A month among 300, and over a year among 16 |
+| The newest 4,800 pages of the fleet, in equal shares | Every craft, in memory | A month among 300, and over a year among 16 |
+| All older pages | Every craft, on its *shelf*, `DATA/shelf.db` | For good |
 | Every piece of a craft that has two heads, calls the roll, or is retired and not accounted for | The disks that were given it | Until a minute after that has ended |
 | Every piece since all craft were last heard for 30 s, and no hand-over was open | The same | Up to 4,096 pieces of boots: a month |
 | The last 1,024 other pieces, and 1,024 of the first guests of old feeds | The same | About a week |

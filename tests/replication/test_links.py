@@ -13,7 +13,7 @@ from replication.script import LINKS, Script, all_in_range
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk
 from wakemap.replication import Effects, Summary, joined, round_of, wire
-from wakemap.replication.saving import origin, pages, writer
+from wakemap.replication.saving import fetching, origin, pages, writer
 from wakemap.replication.state import cold as cold_module
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, Missing
@@ -470,7 +470,8 @@ def forget(s, kind, hosts):
         records = host.disk.records.items()
         prefixes = tuple(f"cold/{letter:x}" for letter in kind.encode())
         kept = {key: data for key, data in records if not key.startswith(prefixes)}
-        s.restore(host, replace(host.disk, records=kept, kept=0))
+        shelf = {} if "p" in kind else host.disk.shelf
+        s.restore(host, replace(host.disk, records=kept, kept=0, shelf=shelf))
     s.start(*hosts)
 
 
@@ -513,6 +514,11 @@ def test_a_fork_that_cannot_be_mended_leaves_version_bounded(monkeypatch):
     for _ in range(20):
         s.fly(1, 1)
         assert len(s.origin.craft.face.readings[0].version) <= 10
+
+
+def test_pieces_that_no_craft_has_do_not_keep_a_fine_body_off_the_card(monkeypatch):
+    monkeypatch.setattr(fetching, "_MOST_NAMES_SHOWN", 1)
+    test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended()
 
 
 def test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended():

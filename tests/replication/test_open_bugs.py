@@ -42,8 +42,8 @@ def test_a_craft_s_pages_level_off(monkeypatch):
 
 
 @known("reads stand at an older head while no craft in reach has the pages since")
-def test_two_craft_agree_although_one_has_missed_more_than_the_spare_pages(monkeypatch):
-    s = beside_a_newcomer(with_few_copies(monkeypatch, 6))
+def test_two_craft_agree_although_a_cut_has_parted_a_head_from_its_pages(monkeypatch):
+    s = beside_a_newcomer(with_few_copies(monkeypatch, 6), may_fetch=False)
     counts = {s.counted(s.laid_up), s.counted(s.newcomer)}
     s.end(batches=11)
     expect(len(counts) == 1)

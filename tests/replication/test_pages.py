@@ -4,8 +4,10 @@ import pytest
 from replication.script import LINKS, all_in_range
 from replication.test_links import forget, with_short_window
 
-from wakemap.replication.saving import pages, writer
-from wakemap.replication.state.registers import RollCall
+from wakemap.lab.dst.answers import pages_in
+from wakemap.replication import wire
+from wakemap.replication.saving import fetching, pages, writer
+from wakemap.replication.state.registers import RollCall, Wanted
 
 
 def with_few_copies(monkeypatch, size, wards=1, in_range=None):
@@ -51,14 +53,20 @@ def test_a_history_whose_rounds_all_follow_another_s_needs_none_of_its_pages():
     s.end(batches=15)
 
 
-def beside_a_newcomer(s):
+def asks_for_pages(message):
+    return isinstance(message, wire.Notes) and isinstance(message.notes[0], Wanted)
+
+
+def beside_a_newcomer(s, may_fetch=True):
     """One craft was laid up for many boots. It meets only one that got the newest head whole."""
     s.laid_up, s.newcomer = s.hosts[-2:]
     s.reader = s.read(s.laid_up)
     s.stop(s.laid_up, s.newcomer)
     s.fly(10, 1)
     s.lose_disks(s.newcomer)
+    s.network.drops = lambda _, __, message: asks_for_pages(message) and not may_fetch
     s.wait(12)
+    s.mend()
     s.partition([s.laid_up, s.newcomer])
     s.start(s.laid_up)
     s.wait(20)
@@ -74,10 +82,48 @@ def test_a_craft_that_passes_a_head_on_has_fetched_its_pages(in_range, monkeypat
 
 
 @LINKS
-def test_without_them_reads_stand_also_through_a_restart_but_never_again_later(
+def test_two_craft_agree_although_one_has_missed_more_pages_than_memory_keeps(
     in_range, monkeypatch
 ):
     s = beside_a_newcomer(with_few_copies(monkeypatch, 6, in_range=in_range))
+    assert s.counted(s.laid_up) == s.counted(s.newcomer) == 11
+    s.end(batches=11)
+
+
+@LINKS
+def test_the_only_disk_with_a_late_head_explains_it_to_a_fleet_of_old_backups(
+    in_range, monkeypatch
+):
+    s = with_few_copies(monkeypatch, 6, in_range=in_range)
+    backups = s.copies()
+    s.fly(10, 1)
+    s.copies()
+    s.wait(35)
+    bystander = min(s.hosts, key=lambda host: len(pages_in(host.disk.records)))
+    assert len(pages_in(bystander.disk.records)) < len(pages_in(s.origin.disk.records))
+    s.put_back(backups, off=[bystander])
+    s.fresh()
+    s.start(bystander)
+    s.end(batches=12)
+
+
+def test_a_shelf_is_filled_also_through_restarts(monkeypatch):
+    monkeypatch.setattr(fetching, "_MOST_BYTES", 1)
+    s = with_few_copies(monkeypatch, 6)
+    s.fly(16, 1)
+    s.lose_disks(newcomer := s.others[0])
+    for _ in range(12):
+        s.wait(5)
+        s.restart(newcomer)
+    held = {*newcomer.disk.shelf, *newcomer.craft.replica.cold.spare}
+    assert len(held) == len(pages_in(s.origin.disk.records)) > 5
+
+
+@LINKS
+def test_without_them_reads_stand_also_through_a_restart_but_never_again_later(
+    in_range, monkeypatch
+):
+    s = beside_a_newcomer(with_few_copies(monkeypatch, 6, in_range=in_range), may_fetch=False)
     s.laid_up.write_checkpoint()
     s.laid_up.checkpoint_every_s = 1000.0
     s.restart(s.laid_up)
@@ -151,7 +197,7 @@ def test_on_radios_the_pages_of_a_fork_are_fetched_while_its_craft_seals_more(mo
 
 
 def test_an_answer_to_a_roll_call_names_a_head_that_waits_for_a_page(monkeypatch):
-    s = beside_a_newcomer(with_few_copies(monkeypatch, 6))
+    s = beside_a_newcomer(with_few_copies(monkeypatch, 6), may_fetch=False)
     craft = s.laid_up.craft
     (aside,) = craft.replica.aside[0]
     monkeypatch.setattr(craft._ledger, "held", {})  # As when it has only heard of that head.

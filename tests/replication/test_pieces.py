@@ -8,6 +8,7 @@ from replication.script import LINKS, Script, all_in_range
 from replication.test_links import keep_only, with_short_window
 
 from wakemap.lab.dst.answers import has_lost_a_page, pieces_in
+from wakemap.lab.dst.hosts import pages_at
 from wakemap.replication import Effects, joined
 from wakemap.replication.saving import calls, guests, retention, saves
 from wakemap.replication.saving.keeper import Keeper
@@ -162,7 +163,7 @@ def test_a_mend_is_saved_although_its_pages_exceed_the_longest_message(in_range,
     s.lose_disks(s.origin)
     s.fly(18, 1)
     s.end(batches=21)
-    assert not has_lost_a_page(s.hosts[1].craft, 0, [host.craft for host in s.hosts[1:]])
+    assert not has_lost_a_page(s.hosts[1].craft, 0, pages_at(s.hosts[1:]))
 
 
 def test_no_fresh_batch_waits_for_those_pages(monkeypatch):

@@ -1,5 +1,7 @@
 """What a craft says of a call is true, and holds up nothing without need."""
 
+from dataclasses import replace
+
 import pytest
 from replication.script import Script
 
@@ -123,3 +125,19 @@ def test_a_feed_keeps_its_order_when_its_boot_takes_a_new_name(monkeypatch):
     assert early.outcome == OUT_OF_TURN
     assert s.decide(s.feed, 2) == s.put(s.feed, 3) == "saved"
     s.end(batches=9)
+
+
+def test_on_radios_a_retired_craft_s_call_is_answered_in_two_seconds_and_saved_later():
+    s = Script(12, lambda a, b: True)
+    s.retire_all([s.origin])
+    s.settle()
+    stand_in, *rest = s.serving
+    for host in rest:
+        host.fsync_s = 20.0
+    stand_in.settings = replace(stand_in.settings, radio_kbit=20)
+    s.restart(stand_in)
+    calls = [s.send(s.feed, number, stand_in) for number in (2, 2, 3)]
+    assert s.clock.run_until(lambda: all(call.outcome for call in calls), 2.5)
+    for host in rest:
+        host.fsync_s = 0.002
+    assert s.decide(s.feed, 2, stand_in, within_s=90) == "saved"

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import sqlite3
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -29,6 +29,7 @@ from wakemap.replication import (
     Fold,
     Folded,
     Settings,
+    Shelved,
     Whole,
 )
 
@@ -68,6 +69,7 @@ class Driver:
         self._io = Effects(self.clock.now(), Random())
         self._io.age_s = self.clock.age_s
         self._io.real_clock = kernel.uptime
+        self._io.recall, self._recaller = self._recall, ThreadPoolExecutor(1, "shelf")
         checkpoint = store.read_checkpoint()
         settings = replace(settings, copied=settings.copied or store.lost_checkpoint)
         self.with_ids: Callable[[bytes], bytes] = bytes
@@ -286,6 +288,10 @@ class Driver:
             self._radio.tend(time.monotonic())
         self.on_tick(self._core)
         self._core.tick()
+
+    def _recall(self, names: Sequence[bytes], count: int, then: Callable[[Shelved], None]) -> None:
+        found = self._loop.run_in_executor(self._recaller, self._store.shelf.recall, names, count)
+        found.add_done_callback(lambda _: self._advance(lambda: then(found.result())))
 
     def _commit_forever(self) -> None:
         reread_at = time.monotonic() + _REREAD_EVERY_S * Random().uniform(0.5, 1)

@@ -1,6 +1,6 @@
 from wakemap.replication import migrate
 from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.effects import Effects, Fold, Folded
+from wakemap.replication.effects import SHELF, Effects, Fold, Folded, Shelved
 from wakemap.replication.face import Face
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.bequest import HEIRS
@@ -16,6 +16,7 @@ from wakemap.replication.saving.ledger import provisioned
 from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.spread.duty import duty_slowness
 from wakemap.replication.spread.pace import TICK_S
+from wakemap.replication.state.cold import is_true_page
 from wakemap.replication.state.heads import Reading
 from wakemap.replication.state.links import Call, FeedId
 from wakemap.replication.state.registers import (
@@ -51,6 +52,7 @@ __all__ = [
     "OVERLOADED",
     "QUORUM",
     "ROSTER_KEY",
+    "SHELF",
     "TICK_S",
     "VERSION",
     "Call",
@@ -67,6 +69,7 @@ __all__ = [
     "Reading",
     "Register",
     "Settings",
+    "Shelved",
     "SignedRoster",
     "Site",
     "State",
@@ -75,6 +78,7 @@ __all__ = [
     "craft_name",
     "duty_slowness",
     "home",
+    "is_true_page",
     "joined",
     "migrate",
     "owner",

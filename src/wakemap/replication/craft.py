@@ -425,8 +425,8 @@ class Craft:
             elif isinstance(note, Answer):
                 self.peers.answered(craft)
                 self._recovery.on_answer(craft, note)
-            elif isinstance(note, Wanted) and (found := (*self._fetching.found(note.names),)):
-                reply(wire.Notes(found))
+            elif isinstance(note, Wanted):
+                self._fetching.on_wanted(note.names, reply)
 
     def _on_change(self, register: Register) -> None:
         if isinstance(register, SignedRoster):

@@ -5,7 +5,7 @@ is in flight at a time, and whatever must follow an fsync waits in `when_durable
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from statistics import median
@@ -16,6 +16,12 @@ from wakemap.replication.state.links import Call
 SLOW_DISK_S = 1.0  # An fsync takes milliseconds, and a sensor sends a batch a second.
 _LATE = 3.0
 """A disk that is always slow is still used, until a commit takes this many times its usual."""
+
+SHELF = "shelf/"
+"""Begins the key of a record that belongs on the shelf, by its name in hex. No boot is given it."""
+Shelved = dict[bytes, bytes]
+Recall = Callable[[Sequence[bytes], int, Callable[[Shelved], None]], None]
+"""Gives those of the pages that the shelf has, each in a run of up to so many, back in time."""
 
 Rewrite = Callable[
     [int, Callable[[Call], bool], Callable[[bytes], bytes | None]], list[bytes] | None
@@ -69,6 +75,7 @@ class Effects:
         """The real seconds since one of those times."""
         self.real_clock: Callable[[], float] = lambda: self.now
         """For ages that come from elsewhere. It goes on while the craft is starved or suspended."""
+        self.recall: Recall = lambda names, count, then: then({})
         self.random = random
         self.datagrams: list[tuple[str, bytes]] = []
         self.frames: list[bytes] = []

@@ -4,7 +4,6 @@ That includes its one limit: after many bad disks, a page that lists old boots m
 """
 
 import zlib
-from collections import ChainMap
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
@@ -14,6 +13,7 @@ from wakemap.replication import Craft
 from wakemap.replication.state.links import Leaves
 
 Token = Mapping[int, int]
+Pages = Mapping[bytes, bytes]
 
 
 @dataclass(slots=True)
@@ -34,19 +34,18 @@ class Answer:
     digest: tuple[tuple[int, int, int], ...] = ()
 
 
-def beyond_comparing(craft: Craft, fleet: Collection[Craft]) -> list[bytes]:
+def beyond_comparing(craft: Craft, pages: Pages) -> list[bytes]:
     """The bodies of the heads that it has set aside, if a page of their craft is on no disk."""
     return [
         head.body
         for origin, heads in craft.replica.aside.items()
-        if has_lost_a_page(craft, origin, fleet)
+        if has_lost_a_page(craft, origin, pages)
         for head in heads
     ]
 
 
-def has_lost_a_page(craft: Craft, origin: int, fleet: Collection[Craft]) -> bool:
+def has_lost_a_page(craft: Craft, origin: int, pages: Pages) -> bool:
     """Of one of the origin's heads at that craft."""
-    pages = ChainMap(*(other.replica.cold.items for other in fleet))
     for head in (*craft.replica.heads(origin), *craft.replica.aside.get(origin, ())):
         page = head.chain.page
         while page and page.name in pages:
@@ -56,13 +55,13 @@ def has_lost_a_page(craft: Craft, origin: int, fleet: Collection[Craft]) -> bool
     return False
 
 
-def held_up(crafts: Collection[Craft]) -> set[int]:
+def held_up(crafts: Collection[Craft], pages: Pages) -> set[int]:
     """The origins for which some of these stand or refuse, with a page that none of them has."""
     return {
         origin
         for craft in crafts
         for origin in (craft.replica.standing | craft.replica.withheld) & craft.replica.aside.keys()
-        if has_lost_a_page(craft, origin, crafts)
+        if has_lost_a_page(craft, origin, pages)
     }
 
 

@@ -13,7 +13,7 @@ from operator import or_
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import Answer, answer, beyond_comparing, has_lost_a_page, pieces_in
-from wakemap.lab.dst.hosts import Disk, Host
+from wakemap.lab.dst.hosts import Disk, Host, pages_at
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication import Craft, FeedId, Outcome, State, owner, round_of, stream_name
 
@@ -171,8 +171,8 @@ class Checker:
         """Whether many bad disks have taken a page that it needs for that craft."""
         if self.bad_disks <= SURVIVED or (craft := host.craft) is None:
             return False
-        fleet = [o.craft for o in self._hosts if o.craft and o.me not in self.retired]
-        return has_lost_a_page(craft, origin, fleet)
+        pages = pages_at(other for other in self._hosts if other.me not in self.retired)
+        return has_lost_a_page(craft, origin, pages)
 
     def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
         origin, bit = owner(call.feed.stream), 1 << call.batch
@@ -337,8 +337,9 @@ class Checker:
         is_whole = self.bad_disks <= SURVIVED
         if not is_whole:
             owed &= reduce(or_, (host.disk.held for host in back), 0)
-            fleet = [host.craft for host in back if host.craft and host.me not in self.retired]
-            for body in (body for craft in fleet for body in beyond_comparing(craft, fleet)):
+            serving = [host for host in back if host.me not in self.retired]
+            fleet, pages = [host.craft for host in serving if host.craft], pages_at(serving)
+            for body in (body for craft in fleet for body in beyond_comparing(craft, pages)):
                 owed &= ~toy.batches(body)
         if lost := owed & ~counted(read):
             return f"lost: batches {toy.listed(lost)}"

@@ -1,6 +1,7 @@
 """One machine: a disk that outlives crashes, and the process that drives a `Craft` on it."""
 
-from collections.abc import Callable
+from collections import ChainMap
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import filterfalse
@@ -9,9 +10,20 @@ from random import Random
 from typing import Protocol
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import Answer, Token, answer, heard_in
+from wakemap.lab.dst.answers import Answer, Pages, Token, answer, heard_in
 from wakemap.lab.dst.world import Clock, Network
-from wakemap.replication import ON_AIR, Codec, Craft, Effects, Fold, Folded, Settings, Whole
+from wakemap.replication import (
+    ON_AIR,
+    SHELF,
+    Codec,
+    Craft,
+    Effects,
+    Fold,
+    Folded,
+    Settings,
+    Shelved,
+    Whole,
+)
 
 _MAX_HELD_EVENTS = 256
 _RETRY_COMMIT_S = 0.25
@@ -31,6 +43,8 @@ class Disk:
     """Likewise: those of which it was one of the first three disks."""
     vouched: int = 0
     """Likewise: those that a craft on it has called saved, or counted in an answer."""
+    shelf: Shelved = field(default_factory=dict)
+    """It is never changed in place, so copies may share it."""
 
     def copy(self) -> "Disk":
         return replace(self, records=dict(self.records))
@@ -95,6 +109,7 @@ class Host:
         self.booted_at, self.paused_until, self.steps_to_live = self._clock.now, 0.0, inf
         self._zero, self._held = random.uniform(0, 1e5), 0
         io = Effects(self._local_time(), Random(random.getrandbits(64)))
+        io.recall = self._recall
         settings = replace(self.settings, copied=self.disk.copied)
         self.craft = Craft(settings, io, self.codec, self.disk.records, self.disk.checkpoint)
         self._network.receivers[self.address] = self._receive
@@ -198,6 +213,16 @@ class Host:
             self._observer.on_durable(self, [whole.data for whole in self.disk.checkpoint])
             on_written()
 
+    def _recall(self, names: Sequence[bytes], count: int, then: Callable[[Shelved], None]) -> None:
+        shelf = self.disk.shelf
+        runs = (
+            sorted(its for its in shelf if name[:3] <= its <= name)[: -count - 1 : -1]
+            for name in names
+            if name in shelf
+        )
+        found = {name: shelf[name] for run in runs for name in run}
+        self._later(self._write_s(), lambda _: then(found))
+
     def _write_s(self) -> float:
         return self.fsync_s * self._clock.random.uniform(0.2, 1.8)
 
@@ -271,6 +296,15 @@ class Host:
         after = self.disk.records | records
         for key in filterfalse(records.get, records):
             del after[key]
+        if moved := [key for key in records if key.startswith(SHELF)]:
+            pages = {bytes.fromhex(key.removeprefix(SHELF)): after.pop(key) for key in moved}
+            self.disk.shelf = self.disk.shelf | pages
         self.disk.records, self.disk.copied = after, False
         heard = heard_in(records) if self.settings.short_range else []  # Else its log has gaps.
         self._observer.on_durable(self, [*records.values()], heard)
+
+
+def pages_at(hosts: Iterable[Host]) -> Pages:
+    """Those that run."""
+    stores = ((host.craft.replica.cold.items, host.disk.shelf) for host in hosts if host.craft)
+    return ChainMap(*(store for both in stores for store in both))

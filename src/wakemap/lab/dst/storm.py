@@ -19,7 +19,7 @@ from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.faults import RECHARGE_S, Faults
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.footprint import footprint_bytes
-from wakemap.lab.dst.hosts import Host
+from wakemap.lab.dst.hosts import Host, pages_at
 from wakemap.lab.dst.world import InRange, Trace
 from wakemap.replication import MOST_IN_FLIGHT, owner
 from wakemap.replication.state import cold
@@ -142,7 +142,7 @@ class Storm:
         """So they have decided every call, and agree on all other craft."""
         crafts = [host.craft for host in group if host.craft]
         undecided = {batch for host in group for batch in self.fleet.sensors[host.me].undecided}
-        origins = held_up(crafts)
+        origins = held_up(crafts, pages_at(group))
         digests = (answer(craft).digest for craft in crafts)
         rest = {tuple(its for its in digest if owner(its[0]) not in origins) for digest in digests}
         is_decided = undecided <= self._unlisted(group)
@@ -151,7 +151,7 @@ class Storm:
     def _is_whole_but_for_refusals(self, finely: bool) -> bool:
         fleet = self.fleet
         crafts = [host.craft for host in fleet.serving if host.craft]
-        origins = held_up(crafts)
+        origins = held_up(crafts, pages_at(fleet.serving))
         refusing = [craft for craft in crafts if set() < craft.replica.withheld <= origins]
         return bool(refusing) and not fleet.unsettled(finely, leaving_out=refusing)
 
@@ -168,7 +168,7 @@ class Storm:
     def _unlisted(self, group: list[Host]) -> set[int]:
         """The calls that were told to wait for a page, if indeed none of these craft has it."""
         crafts = [host.craft for host in group if host.craft]
-        lacking = (craft for craft in crafts if has_lost_a_page(craft, craft.me, crafts))
+        lacking = (craft for craft in crafts if has_lost_a_page(craft, craft.me, pages_at(group)))
         return {batch for craft in lacking for batch in self.fleet.sensors[craft.me].unlisted}
 
     def _groups(self) -> list[list[Host]]:

@@ -61,14 +61,14 @@ class Year:
         for host in fleet.hosts:
             host.write_checkpoint()
         disks = [host.disk for host in fleet.hosts]
-        pages = [pages_in(disk.records) for disk in disks]
+        pages = [[*pages_in(disk.records).values(), *disk.shelf.values()] for disk in disks]
         ledgers = [dict(d.records.items() - pages_in(d.records).items()) for d in disks]
         return {
             "entries in the version": max(len(answer(craft).version) for craft in crafts),
             "entries in a token": max(len(answer(craft).token) for craft in crafts),
             "records in a ledger": max(map(len, ledgers)),
             "bytes of ledger": max(sum(map(len, its.values())) for its in ledgers),
-            "bytes of pages": max(sum(map(len, its.values())) for its in pages),
+            "bytes of pages": max(sum(map(len, its)) for its in pages),
             "bytes of checkpoint": max(sum(len(w.data) for w in d.checkpoint) for d in disks),
             "bytes of memory": max(map(footprint_bytes, crafts)),
         }

@@ -57,7 +57,7 @@ class _Lap(Struct, array_like=True):
 
 
 @contextmanager
-def _noticing_damage() -> Iterator[None]:
+def noticing_damage() -> Iterator[None]:
     try:
         yield
     except UnicodeDecodeError as error:
@@ -128,7 +128,7 @@ class Database:
         """If not, the journal is damaged, and `records` are as an old copy would have them."""
         self.is_mended = False
         """The journal is damaged, but its twin has made up for that."""
-        with ExitStack() as opened, _noticing_damage():
+        with ExitStack() as opened, noticing_damage():
             # It stays open: closing any descriptor of the file would drop SQLite's lock.
             descriptor = os.open(path := folder / NAME, os.O_RDWR | os.O_CREAT, 0o600)
             opened.callback(os.close, descriptor)
@@ -189,7 +189,7 @@ class Database:
     def _require_sound(self, seal: bytes) -> None:
         """A page that the transaction did not touch may have rotted since it was last read."""
         left = {key for lap in self._laps for key in lap.left}
-        with _noticing_damage():
+        with noticing_damage():
             self._db.execute("PRAGMA shrink_memory")
             rows = _rows(self._db)
         records = self.records | {_SEAL: seal}
@@ -273,7 +273,7 @@ class Database:
         for lap in laps:
             lap.checksum = sum(checksums[key] for key in lap.left)
         seal = checked((self.format, self._holder, sum(checksums.values()), *laps))
-        with ExitStack() as after, _noticing_damage(), self._db:
+        with ExitStack() as after, noticing_damage(), self._db:
             after.callback(self._stamp.renew)
             self._db.execute("BEGIN")
             self._db.executemany(

@@ -25,8 +25,9 @@ from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.node.storage import database, migrate
 from wakemap.node.storage.database import Damaged, Database, checked, unchecked
+from wakemap.node.storage.shelf import ShelfFile
 from wakemap.node.storage.stamps import Fate
-from wakemap.replication import Whole
+from wakemap.replication import SHELF, Whole
 
 FORMAT = 7
 CHECKPOINTED = "place/checkpointed"
@@ -57,6 +58,7 @@ class Store:
     def __init__(self, folder: Path, holder: str) -> None:
         self._folder = folder
         self._holder = holder
+        self.shelf = ShelfFile(folder)
         self.lost_checkpoint = False
         """It could not be read, so the craft may know less than it has answered."""
         self.renewals = 0
@@ -158,9 +160,12 @@ class Store:
     def commit(self, records: Mapping[str, bytes]) -> None:
         """Writes all or nothing, and returns after the fsync. Repeat it after an I/O error.
 
-        An empty record is deleted.
+        An empty record is deleted. Those of the shelf go there first.
         """
         self.check(thoroughly=False)
+        if moved := {key for key in records if key.startswith(SHELF)}:
+            self.shelf.put({bytes.fromhex(key.removeprefix(SHELF)): records[key] for key in moved})
+            records = {key: value for key, value in records.items() if key not in moved}
         try:
             self._database.commit(records)
         except Damaged as damage:

@@ -1,8 +1,8 @@
 """Finds the pages, pieces and fine bodies that a comparison or a mend lacks.
 
-It asks neighbours first, and then the whole fleet by its card. Whoever has a page or piece shows it
-on its own card for as long as it is wanted. Many have the same page, so each waits a random time
-first. Whoever has a fine body settles it.
+It asks its shelf and neighbours first, and then the whole fleet by its card. Whoever has a page or
+piece shows it on its own card for as long as it is wanted. Many have the same page, so each waits
+a random time first. Whoever has a fine body settles it.
 
 A page or fine body is *lost* once every craft's card says that it lacks it. No time is long enough:
 a craft that is heard may yet hear nothing. It stays wanted, since an old disk may bring it back.
@@ -11,14 +11,16 @@ A craft that was laid up only needs to know that its old heads are outdated. So 
 asks neighbours for just the links of their tips.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from itertools import chain, filterfalse, takewhile
+from itertools import chain, filterfalse, starmap, takewhile
 from math import inf
 
 from wakemap.replication import wire
+from wakemap.replication.effects import Shelved
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.pages import Pages
+from wakemap.replication.saving.shelf import Shelf
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import (
     craft_of,
@@ -26,6 +28,7 @@ from wakemap.replication.state.cold import (
     is_fine,
     is_link,
     is_page,
+    is_piece,
     is_tip,
     link_name,
     tip_of,
@@ -37,6 +40,7 @@ _REVIEW_EVERY_S = 0.3
 _MOST_NAMES = 32  # Of one question to a neighbour.
 _MOST_NAMES_SHOWN = 512
 _SHOWN_S = 25.0  # Long enough for 300 craft to say that they lack one.
+_PIECES_SHOWN = 2.5  # Spans of patience. No craft says that of a piece.
 _MOST_BYTES = 16_000  # Of one reply, or one card. The first always goes.
 _LOOKED_FOR_S = 30.0  # A reader that got 503 has asked again by then.
 _LACKED_AFTER_S = 5.0  # After the last turn. Most wants have ended by then, and need no answer.
@@ -48,7 +52,8 @@ _LONGEST_LEISURE_S = 30.0  # Between questions for spare pages that no neighbour
 class Fetching(Part):
     def __init__(self, shared: Shared, heard: Heard) -> None:
         super().__init__(shared)
-        self._heard, self._pages = heard, Pages(shared)
+        self._heard, self._shelf = heard, Shelf(shared)
+        self._pages = Pages(shared, self._shelf)
         self.for_mends: set[bytes] = set()
         self.for_folds: set[bytes] = set()
         self._changes: dict[bytes, int] = {}
@@ -79,13 +84,27 @@ class Fetching(Part):
             self._review_at = self._ask_at = -inf
             self._leisure_s = self._reach.patience_s
 
-    def found(self, names: Sequence[bytes]) -> Iterator[Found]:
+    def on_wanted(self, names: Sequence[bytes], reply: Callable[[wire.Notes], object]) -> None:
+        def give(shelved: Shelved) -> None:
+            if found := (*self._found(names, shelved),):
+                reply(wire.Notes(found))
+
+        if any(map(self._find, names)):
+            give({})
+        else:
+            self._shelf.serve([*filter(is_page, names)], give)
+
+    def _shelved(self, names: Iterable[bytes]) -> Shelved:
+        return dict(page for name in names for page in self._shelf.wanted.found(name).items())
+
+    def _found(self, names: Sequence[bytes], shelved: Shelved) -> Iterator[Found]:
         """With the pages before those, which are often needed next."""
         room = _MOST_BYTES // (4 if self._reach.short_range else 1)
-        for name in chain(names, *map(self._ledger.cold.earlier, names)):
+        rest = (name for name in shelved if name not in names)
+        for name in chain(names, *map(self._ledger.cold.earlier, names), rest):
             if room <= 0:
                 return
-            if (data := self._find(name)) is not None:
+            if (data := shelved.get(name) or self._find(name)) is not None:
                 room -= len(data)
                 yield Found(name, data)
 
@@ -107,19 +126,29 @@ class Fetching(Part):
         near = {name for name, at in self._since.items() if is_page(name) and at > late}
         near.update(filter(is_link, self._since))
         self._ask_a_neighbour(sorted(near or self._spares_due()))
-        shown = self._in_turn([name for name in self._since if name not in near])
+        far = [name for name in self._since if name not in near]
+        shown = self._in_turn([*filterfalse(is_piece, far)], _SHOWN_S)
+        shown += self._in_turn([*filter(is_piece, far)], _PIECES_SHOWN * self._reach.patience_s)
         asking = (its for its in members.noted(Wanted) if its[0] in members.others)
         asked = (note.names for craft, note in asking if not members.is_silent(craft))
         self.turns = {name: self.turns.get(name) or self._turn(name) for name in chain(*asked)}
         due = [name for name, (at, _) in self.turns.items() if at <= now]
         lacked = [name for name, (_, at) in self.turns.items() if at <= now and self._lacks(name)]
         lists = Wanted(tuple(shown)), Lacked(tuple(sorted(lacked)))
-        members.pin(self, [*(note for note in lists if note.names), *self.found(due)])
+        found = self._found(due, self._shelved(due))
+        members.pin(self, [*(note for note in lists if note.names), *found])
+        self._ask_the_shelf()
 
-    def _in_turn(self, names: list[bytes]) -> list[bytes]:
+    def _ask_the_shelf(self) -> None:
+        own, items = [*self._since, *sorted(self._pages.spares_lacked)], self._ledger.cold.items
+        pages = filter(is_page, chain(own, self.turns))
+        self._shelf.wanted.renew(filterfalse(items.__contains__, pages))
+        self.on_found(starmap(Found, self._shelved(own).items()))
+
+    def _in_turn(self, names: list[bytes], turn_s: float) -> list[bytes]:
         """As many as a card takes. Those that no craft has must not hide the others for ever."""
         first = range(0, len(names) or 1, _MOST_NAMES_SHOWN)
-        return names[first[int(self._io.now / _SHOWN_S) % len(first)] :][:_MOST_NAMES_SHOWN]
+        return names[first[int(self._io.now / turn_s) % len(first)] :][:_MOST_NAMES_SHOWN]
 
     def _spares_due(self) -> set[bytes]:
         lacked, now = self._pages.spares_lacked, self._io.now
@@ -143,7 +172,8 @@ class Fetching(Part):
     def _lacks(self, name: bytes) -> bool:
         """No piece is given up. Nor is a fine body, while a craft has yet to hand over."""
         may_be_lost = is_fine(name) and not (self._members.yet_to_hand_over or self._went_on(name))
-        return (may_be_lost or is_page(name) or is_tip(name)) and not self._has(name)
+        may_be_lost = may_be_lost or is_tip(name) or self._shelf.wanted.lacks(name)
+        return may_be_lost and not self._has(name)
 
     def _went_on(self, name: bytes) -> bool:
         """Into a later head, whose keepers may have got it after they said that they lacked it."""

@@ -9,6 +9,7 @@
     tips        those of format 5 that an earlier release had published itself
     cold/N      pages, and all other pieces: see `cold`
     inherited   the names of those pieces that retired craft have handed over
+    gaps        the names of pages that the `shelf` may lack
     heard/I     the replica's steps since the checkpoint: see `heard`
 
 An empty record is deleted, and any other key is the driver's. A ledger without `state` is a lost

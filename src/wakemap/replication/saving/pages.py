@@ -1,16 +1,18 @@
 """Says which pages this craft keeps. They are needed to compare a head with another history.
 
-No craft can know that no such history is hidden on a disk that is off. So a page is never deleted
-by the disks of the save that sealed it, by their heirs, or by its craft's *wards*: that craft and
+No craft can know that no such history is hidden on a disk that is off. So a page never leaves the
+ledgers of the save that sealed it, of their heirs, or of its craft's *wards*: that craft and
 the next few that serve. A ward fetches all that it lacks, which makes up for lost disks.
 
 Any other copy is *spare*. Every craft keeps the newest pages of all heads as far as it has room,
-and asks its neighbours for them at leisure, so that whoever passes a head on can explain it.
+and the rest on its `shelf`. It asks its neighbours for them at leisure, so that whoever passes a
+head on can explain it.
 """
 
 from math import inf
 
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.shelf import Shelf
 from wakemap.replication.state.cold import craft_of
 from wakemap.replication.state.links import depth_in
 
@@ -22,11 +24,12 @@ _TURN_S = 60.0
 
 
 class Pages(Part):
-    def __init__(self, shared: Shared) -> None:
+    def __init__(self, shared: Shared, shelf: Shelf) -> None:
         super().__init__(shared)
+        self._shelf = shelf
         self.spares_lacked: set[bytes] = set()
         self._lacked: dict[tuple[bytes, int], bytes | None] = {}
-        """By a head's page and the depth that is kept: the newest of those that is not at hand."""
+        """By a head's page and the depth that memory keeps: the newest that is not at hand."""
         self._reviewed = -inf, -1
 
     def tick(self) -> None:
@@ -54,8 +57,7 @@ class Pages(Part):
             *map(craft_of, cold.looked_for),
         ):
             floors.pop(craft, None)
-        for name in sorted(n for n in cold.spare if depth_in(n) < floors.get(craft_of(n), 0)):
-            cold.drop(name)
+        self._shelf.put(sorted(n for n in cold.spare if depth_in(n) < floors.get(craft_of(n), 0)))
 
     def _charges(self, crafts: dict[int, int]) -> list[int]:
         """Those of them whose ward this craft is."""
@@ -66,7 +68,7 @@ class Pages(Part):
 
     def _first_lacked(self, name: bytes | None, floor: int) -> bytes | None:
         cold = self._ledger.cold
-        while name and depth_in(name) >= floor:
+        while name:
             if name not in cold.items:
                 return name
             if not floor:
@@ -75,8 +77,9 @@ class Pages(Part):
         return None
 
     def _want(self, names: list[bytes], floors: dict[int, int]) -> None:
-        self.spares_lacked = {name for name in names if floors[craft_of(name)]}
-        due = [name for name in names if name not in self.spares_lacked]
+        older = self._shelf.lacked(n for n in names if depth_in(n) < floors[craft_of(n)])
+        self.spares_lacked = older.union(n for n in names if depth_in(n) >= floors[craft_of(n)] > 0)
+        due = [name for name in names if not floors[craft_of(name)]]
         if due and self._reach.short_range:
             due = [due[int(self._io.now / _TURN_S) % len(due)]]
         self._ledger.cold.looked_for |= dict.fromkeys(due, self._io.now)

@@ -41,7 +41,8 @@ _MOST_SHARES = 16  # Of the room for single guests. With more feeds, the oldest 
 BLOCK, LEVELS = 8, 6
 """So many blocks of guests make the next, up to three days of them."""
 _MOST_LINKS = 4096  # Only a bound on memory.
-_RECORD, _INHERITED = "cold/", "inherited"
+_RECORD, _INHERITED, _GAPS = "cold/", "inherited", "gaps"
+_NO_NAMES = msgpack.encode(())
 _read_page: Callable[[bytes], Leaves] = lru_cache(64)(msgpack.Decoder(Leaves).decode)
 
 
@@ -104,6 +105,14 @@ def is_page(name: bytes) -> bool:
     return name.startswith(b"p")
 
 
+def is_true_page(name: bytes, data: bytes) -> bool:
+    return name == name_of(b"p", craft_of(name), data, depth_in(name))
+
+
+def is_piece(name: bytes) -> bool:
+    return name.startswith((b"o", b"g", b"h"))
+
+
 def _is_guest(name: bytes) -> bool:
     return name.startswith(b"g")
 
@@ -126,14 +135,16 @@ class Cold:
         self.items = {name: data for _, name, data in found}
         """The oldest first."""
         self.spare = {name for serial, name, _ in found if not serial}
-        """The pages that this disk may drop. Their records have no serial."""
+        """The pages that this disk may shelve. Their records have no serial."""
         self.serial = found[-1][0] if found else 0
         """Rises with each that is added."""
         self.looked_for: dict[bytes, float] = {}
         """Pages that a call, a token or an answer has needed, and when it last did."""
         self.links: dict[bytes, Link] = {}
-        self.inherited: set[bytes] = {*msgpack.decode(records.get(_INHERITED, msgpack.encode(())))}
+        self.inherited: set[bytes] = {*msgpack.decode(records.get(_INHERITED, _NO_NAMES))}
         """The pieces that retired craft have handed over. They take no room from the others."""
+        self.gaps: frozenset[bytes] = frozenset(msgpack.decode(records.get(_GAPS, _NO_NAMES)))
+        """See `saving.shelf`."""
         self.unsure: set[int] = set()
         """The craft that are known to have another history, or may well have one out of reach."""
         self._awaited = {name: serial for serial, name, _ in found if not is_page(name)}
@@ -154,7 +165,7 @@ class Cold:
         if name in self and (is_spare or name not in self.spare):
             return
         if is_page(name):
-            if name != name_of(b"p", craft_of(name), data, depth_in(name)):
+            if not is_true_page(name, data):
                 raise ValueError("a page under another's name")
             _read_page(data)
         self.items[name], self.serial = data, self.serial + 1
@@ -187,6 +198,11 @@ class Cold:
 
     def write_inherited(self) -> None:
         self._io.write(_INHERITED, msgpack.encode(sorted(self.inherited)))
+
+    def put_gaps(self, gaps: frozenset[bytes]) -> None:
+        if gaps != self.gaps:
+            self.gaps = gaps
+            self._io.write(_GAPS, msgpack.encode(sorted(gaps)) if gaps else b"")
 
     def named(self, names: Iterable[bytes]) -> tuple[tuple[bytes, bytes], ...]:
         """Those of them that it still has."""
