@@ -107,6 +107,7 @@ class OwnCard(Part):
 
     def _show_speed(self) -> None:
         self._is_slow = self._io.commit_s > (_SLOW_UNTIL_S if self._is_slow else _SLOW_FROM_S)
+        self._is_slow |= self._io.overdue_s > _TRY_DISK_EVERY_S
         self._members.pin(SlowDisk, [SlowDisk()] * self._is_slow)
         if self._is_slow and self._io.now >= self._try_disk_at:
             self._try_disk_at = self._io.now + _TRY_DISK_EVERY_S

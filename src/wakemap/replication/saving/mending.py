@@ -5,7 +5,7 @@
    alone. It opens pages until one of these could do. Else it waits, perhaps for ever.
 2. It is saved like any head, under a new name.
 3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does, and then
-   the next two that are heard. It waits for all other writers to be quiet.
+   the next two that are heard. Slow disks come last. It waits for all other writers to be quiet.
 4. A coarse body takes the place of a fine one only if that is lost: see `fetching`. If the whole
    cannot be made, or another head is still being written, such a head is mended alone.
 """
@@ -97,6 +97,7 @@ class Mending(Part):
             return False
         heard = (other for other in members.others if not members.is_silent(other))
         order = sorted((members.me, *heard), key=lambda other: (other < craft, other))
+        order.sort(key=self._reach.is_slow)
         turn, quiet_s = order.index(members.me), min(map(self._quiet_s, found))
         return turn < _MENDERS and quiet_s >= turn * _TURN_S
 
@@ -119,7 +120,7 @@ class Mending(Part):
         if state == tried:
             return
         self._tried[craft], self.wanted[craft] = (now, state), set()
-        with suppress(ValueError):
+        with suppress(ValueError):  # A piece is not read until now, and may be malformed.
             if are_quiet and self._mend(craft, found, usable):
                 return
             for head in coarse:

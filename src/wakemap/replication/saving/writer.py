@@ -387,10 +387,10 @@ class Writer(Part):
         self._saves.start(held)
         self._began_at = self._io.now
 
-    @property
-    def _patience_s(self) -> float:
-        """A longer wait spares a sensor a change of feed, which a retired craft's makes anyway."""
-        return self._reach.patience_s if self._craft == self._members.me else _TURN_S
+    def _is_overdue(self, batch: Submission) -> bool:
+        """A longer wait spares a sensor a change of feed, which an old feed needs anyway."""
+        patience_s = self._reach.patience_s if batch.call.stream in self.opened else _TURN_S
+        return self._io.now - batch.since > patience_s
 
     def answer(self) -> None:
         """Those whose save is over."""
@@ -398,7 +398,7 @@ class Writer(Part):
         for batch in awaiting:
             if verdict := self.verdict(batch.call, not batch.instead):
                 batch.done(verdict)
-            elif self._io.now - batch.since > self._patience_s or self._members.retired:
+            elif self._is_overdue(batch) or self._members.retired:
                 batch.done(calls.PENDING)
             else:
                 self._awaiting.append(batch)
@@ -413,7 +413,7 @@ class Writer(Part):
         )
         late = [batch for batch in self._queue if self._io.now - batch.since > _TURN_S]
         for batch, is_in_turn in [(batch, self._is_in_turn(batch.call)) for batch in late]:
-            if not is_in_turn or self._io.now - batch.since > self._patience_s:
+            if not is_in_turn or self._is_overdue(batch):
                 self._queue.remove(batch)
                 batch.done(self.verdict(batch.call) or (why if is_in_turn else calls.OUT_OF_TURN))
 

@@ -230,7 +230,7 @@ class Unwritten(_Note, frozen=True, tag=20):
 
 
 class SlowDisk(_Note, frozen=True, tag=21):
-    """This craft's disk works, but others would make better keepers."""
+    """Others would make better keepers and menders."""
 
 
 class Reserved(_Note, frozen=True, tag=22):
