@@ -5,6 +5,7 @@ from replication.script import LINKS, all_in_range
 from replication.test_links import forget, with_short_window
 
 from wakemap.lab.dst.answers import pages_in
+from wakemap.lab.dst.hosts import Host
 from wakemap.replication import wire
 from wakemap.replication.saving import fetching, pages, writer
 from wakemap.replication.state.registers import RollCall, Wanted
@@ -16,7 +17,13 @@ def with_few_copies(monkeypatch, size, wards=1, in_range=None):
     return with_short_window(size, in_range)
 
 
+def without_shelves(monkeypatch):
+    """As on disks that are nearly full."""
+    monkeypatch.setattr(Host, "_recall", lambda _, names, count, then: then({}))
+
+
 def test_keepers_that_are_no_wards_keep_the_pages_of_an_island(monkeypatch):
+    without_shelves(monkeypatch)
     s = with_few_copies(monkeypatch, 7)
     s.partition([s.origin, *(keepers := s.hosts[5:])])
     s.fly(12, 1)
@@ -30,6 +37,7 @@ def test_keepers_that_are_no_wards_keep_the_pages_of_an_island(monkeypatch):
 
 def test_pages_outlive_any_number_of_disks_that_are_lost_in_turn(monkeypatch):
     """The craft that follow the origin by number are retired, and so are no wards."""
+    without_shelves(monkeypatch)
     s = with_few_copies(monkeypatch, 7, wards=2)
     s.retire_all(s.hosts[1:3], stolen=True)
     s.fly(8, 1)

@@ -201,9 +201,6 @@ class Storm:
             fleet.boot(host)
         fleet.announce_roster(random.choice(fleet.serving))
         self._settle()
-        for host in fleet.serving:
-            if fleet.checker.cannot_compare(host, host.me):  # Its old feeds may get `unknown`.
-                fleet.sensors[host.me].leave_feeds()
         fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
         self._settle(finely=True)
         self._check_tokens()
