@@ -13,6 +13,7 @@ Storm 203297 then showed it with one bad disk: a folder was moved, and a copy fr
 
 The argument overlooked the roll call. A disk in doubt finishes no round until every craft has answered, so every craft has seen its card by then.
 That card now *reserves* the round to which the disk will skip, and all later cards repeat it. The next disk in doubt skips from there.
+The storm still failed, since its copy was taken during the doubt, and believed that it had reserved already. So each boot that finds a cause for doubt begins anew.
 The other idea was to keep the round beside the file of revocations, which a lost disk takes along as a rule.
 
 **Cost.** About six bytes in the whole card of a craft that was ever in doubt. Each doubt now uses up a skip, even if no batch came during it.

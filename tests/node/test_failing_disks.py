@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -251,6 +252,23 @@ def test_nothing_is_confirmed_after_a_move_to_another_disk(store, folder, folder
             store.commit(LATER)
     store.__exit__()
     assert boot(moved) == (joined(*COMMITS), True)
+
+
+@pytest.mark.parametrize("disk", ["noatime", "relatime"])
+def test_nor_after_a_move_whose_reads_the_disk_would_not_date(folder, monkeypatch, disk):
+    """With `relatime`, that was so of all that the craft had read since it last wrote."""
+    if disk == "noatime":
+        monkeypatch.setattr(os, "preadv", lambda *_: 1)
+    with PlacedStore(folder, "me") as store:
+        store.commit(COMMITS[0])
+        time.sleep(0.05)  # Files are dated by a coarse clock.
+        store.check(thoroughly=True)
+        for path in folder.iterdir():
+            if disk == "relatime":
+                path.read_bytes()
+            path.unlink()
+        with pytest.raises(OSError, match="moved to another disk"):
+            store.commit(LATER)
 
 
 @pytest.mark.parametrize("then", ["commit", "stop"])

@@ -134,21 +134,22 @@ def test_an_old_disk_calls_a_batch_saved_only_once_it_holds_it():
     s.end(batches=2)
 
 
-def lost_beside_laid_up_craft(first_fault, is_restored=False):
+def lost_beside_laid_up_craft(first_fault, restored=None):
     """They have missed a skip. Returns the rounds that the rest call finished, and the new one."""
     s = Script(6)
-    backup = s.backup(s.origin)
+    backups = {"from before": s.backup(s.origin)}
     s.stop(*(laid_up := s.hosts[4:]))
     first_fault(s, s.origin)
     feed = s.open()
+    backups["in doubt"] = s.backup(s.origin)
     s.start(*laid_up)
     s.settle(finely=True)
     s.partition(laid_up)
     assert s.decide(feed, 1) == "saved"
     s.fly(3, 1)
     s.partition([s.origin, *laid_up])
-    if is_restored:
-        s.put_back({s.origin: backup})
+    if restored:
+        s.put_back({s.origin: backups[restored]})
     else:
         s.lose_disks(s.origin)
     feed, before = s.fresh(), s.hosts[1].craft.face.readings[0].before
@@ -163,9 +164,28 @@ def test_a_lost_disk_saves_in_no_finished_round_beside_craft_that_were_laid_up()
 
 
 @pytest.mark.parametrize(
-    ("first_fault", "is_restored"),
-    [(Script.lose_disks, False), (Script.lose_disks, True), (Script.move_folders, True)],
+    ("first_fault", "restored"),
+    [
+        (Script.lose_disks, None),
+        (Script.lose_disks, "from before"),
+        (Script.move_folders, "from before"),
+        (Script.move_folders, "in doubt"),
+    ],
 )
-def test_nor_does_one_that_would_skip_no_further_than_the_disk_before(first_fault, is_restored):
-    before, round_ = lost_beside_laid_up_craft(first_fault, is_restored)
+def test_nor_does_one_that_would_skip_no_further_than_the_disk_before(first_fault, restored):
+    before, round_ = lost_beside_laid_up_craft(first_fault, restored)
     assert before <= round_
+
+
+def test_a_fork_is_mended_although_the_first_three_menders_have_full_disks():
+    s = Script(7)
+    image, full = s.backup(s.origin), s.hosts[:3]
+    s.partition([s.origin, *s.hosts[3:5]])
+    assert s.decide(s.feed, 2) == "saved"
+    s.partition(s.hosts[3:5])
+    s.put_back({s.origin: image}, as_images=True)
+    s.fresh()
+    for host in full:
+        host.disk_full = True
+        s.restart(host)
+    s.end(batches=3)

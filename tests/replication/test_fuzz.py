@@ -1,6 +1,8 @@
 """Malformed input from a craft that holds valid credentials."""
 
 import os
+import pkgutil
+import traceback
 from array import array
 from contextlib import suppress
 from functools import partial
@@ -213,3 +215,23 @@ def test_one_stream_whose_steps_do_not_fit_does_not_block_the_others():
     s.save(*s.hosts[1:])
     s.wait(3)
     assert len(victim.craft.replica.summaries) == 7
+
+
+@pytest.mark.parametrize(
+    "place",
+    ["saving.ledger.Ledger._write", "state.heads.sort_out", "members.members.Members.on_card"],
+)
+def test_a_value_error_of_the_core_does_not_pass_for_a_malformed_message(place, monkeypatch):
+    s = Script()
+    garble(s, None, Random(0))
+    s.restart(s.origin)
+    sound = pkgutil.resolve_name(place := f"wakemap.replication.{place}")
+
+    def faulty(*given):
+        if any(frame.name == "receive" for frame in traceback.extract_stack()):
+            raise ValueError("a planted fault")
+        return sound(*given)
+
+    monkeypatch.setattr(place, faulty)
+    with pytest.raises(RuntimeError, match="half changed"):
+        s.fresh()

@@ -12,7 +12,7 @@ from wakemap.replication.saving.calls import (
     Outcome,
     State,
 )
-from wakemap.replication.saving.ledger import provisioned
+from wakemap.replication.saving.ledger import provisioned, salvaged
 from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.spread.duty import duty_slowness
 from wakemap.replication.spread.pace import TICK_S
@@ -85,6 +85,7 @@ __all__ = [
     "provisioned",
     "remember",
     "round_of",
+    "salvaged",
     "split",
     "stream_name",
     "stream_named",

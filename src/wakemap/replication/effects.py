@@ -7,9 +7,10 @@ is in flight at a time, and whatever must follow an fsync waits in `when_durable
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import wraps
 from random import Random
 from statistics import median
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar, cast
 
 from wakemap.replication.state.links import Call
 
@@ -26,6 +27,22 @@ Recall = Callable[[Sequence[bytes], int, Callable[[Shelved], None]], None]
 Rewrite = Callable[
     [int, Callable[[Call], bool], Callable[[bytes], bytes | None]], list[bytes] | None
 ]
+_Method = TypeVar("_Method", bound=Callable[..., Any])
+
+
+def unfailing(method: _Method) -> _Method:
+    """It changes the core by input that has been checked, so any error is a fault. That ends the
+    craft at the next draining, even if a caller has taken it for a malformed message."""
+
+    @wraps(method)
+    def guarded(part: Any, *args: Any, **options: Any) -> Any:
+        try:
+            return method(part, *args, **options)
+        except Exception as error:
+            part._io.fault = error
+            raise
+
+    return cast(_Method, guarded)
 
 
 class Folded(NamedTuple):
@@ -77,6 +94,7 @@ class Effects:
         """For ages that come from elsewhere. It goes on while the craft is starved or suspended."""
         self.recall: Recall = lambda names, count, then: then({})
         self.random = random
+        self.fault: Exception | None = None
         self.datagrams: list[tuple[str, bytes]] = []
         self.frames: list[bytes] = []
         """To broadcast."""
@@ -112,16 +130,23 @@ class Effects:
     def disk_is_slow(self) -> bool:
         return self.overdue_s > 0
 
+    def _require_no_fault(self) -> None:
+        if self.fault:
+            raise RuntimeError("a fault has left the core half changed") from self.fault
+
     def take_datagrams(self) -> list[tuple[str, bytes]]:
+        self._require_no_fault()
         datagrams, self.datagrams = self.datagrams, []
         return datagrams
 
     def take_frames(self) -> list[bytes]:
+        self._require_no_fault()
         frames, self.frames = self.frames, []
         return frames
 
     def take_commit(self) -> dict[str, bytes] | None:
         """Records to write atomically and fsync, after which the driver calls `committed`."""
+        self._require_no_fault()
         if self._flight is not None or self._next is None:
             return None
         self.before_commit()

@@ -118,6 +118,23 @@ def mend(folder: Path) -> None:
     write_private(path, mended)
 
 
+def _journals_in(folder: Path) -> list[Path]:
+    return [folder / f"{JOURNALS}{file or ''}" for file in range(_EARLIER_LAPS + 1)]
+
+
+def last_laps(folder: Path) -> Iterator[dict[str, bytes]]:
+    """What each journal has, without the database that says which of them count."""
+    for path in filter(Path.exists, _journals_in(folder)):
+        with closing(Journal(path)) as journal:
+            yield journal.read(None).records
+
+
+def names(folder: Path, holder: str) -> bool:
+    """Whether a damaged database still shows that it is that craft's."""
+    with open(folder / NAME, "rb") as file:
+        return msgpack.encode(holder) in sectors.read(file.fileno(), folder).data
+
+
 class Database:
     """Holds a lock on the folder until it is closed. It reads its files only as it opens them."""
 
@@ -140,10 +157,11 @@ class Database:
             )
             opened.callback(self._db.close)
             self._db.text_factory = bytes
-            paths = [folder / f"{JOURNALS}{file or ''}" for file in range(_EARLIER_LAPS + 1)]
+            paths = _journals_in(folder)
             self._journals = [opened.enter_context(closing(Journal(its))) for its in paths]
             self._read()
             self._descriptor, self._stamp = descriptor, Stamp(path, descriptor)
+            self._dates_reads = self._stamp.dates_reads()
             self._write_parity()
             sync(folder)
             self.close = opened.pop_all().close
@@ -246,6 +264,8 @@ class Database:
         stamps = *(journal.stamp for journal in self._journals), self._stamp
         found = {stamp.fate(): stamp.path.name for stamp in stamps}
         found.pop(Fate.UNTOUCHED, None)
+        if Fate.REMOVED in found and not self._dates_reads:
+            found[Fate.CARRIED_OFF] = found.pop(Fate.REMOVED)
         return found
 
     @property

@@ -59,13 +59,18 @@ class Journal:
         # The cache holds earlier laps in blocks of several pages, each of which is dirtied whole.
         sectors.forget(self._file.fileno())
 
-    def read(self, lap: bytes) -> Commits:
-        """Only a lap's last commit may be torn: each waits for the one before."""
+    def read(self, lap: bytes | None) -> Commits:
+        """Only a lap's last commit may be torn: each waits for the one before.
+
+        None stands for whichever lap used this file last.
+        """
         data, bad = sectors.read(self._file.fileno(), self.path.parent)
         self.stamp.note_own_read()
         twin, commits, are_mended = b"", list[bytes](), False
         with suppress(OSError):
             twin = os.pread(self._twin.fileno(), _MOST_BYTES, 0)
+        if lap is None:
+            lap = (_commit_at(data, 0, data[:8]) or _commit_at(twin, 0, twin[:8]))[:8]
         self.begin(lap)
         while True:
             own, copy = _commit_at(data, self._end, lap), _commit_at(twin, self._twin_end, lap)

@@ -1,8 +1,11 @@
 """Tells what others have done to a file that this craft has open. It would take writes even so."""
 
 import os
+from contextlib import suppress
 from enum import Enum
 from pathlib import Path
+
+_LONG_AGO_NS = 10**18
 
 
 class Fate(Enum):
@@ -21,7 +24,15 @@ class Stamp:
         self.note_own_read()
 
     def note_own_read(self) -> None:
+        """Most disks date only the first read after a write, or after a day without one."""
+        with suppress(OSError):
+            os.utime(self._descriptor, ns=(_LONG_AGO_NS, os.fstat(self._descriptor).st_mtime_ns))
         self._read_ns = os.fstat(self._descriptor).st_atime_ns
+
+    def dates_reads(self) -> bool:
+        with suppress(OSError):
+            os.preadv(self._descriptor, [bytearray(1)], 0)
+        return os.fstat(self._descriptor).st_atime_ns != self._read_ns
 
     def renew(self) -> None:
         """After this craft's own write."""
@@ -38,7 +49,7 @@ class Stamp:
         return Fate.UNTOUCHED if is_same else Fate.CHANGED
 
     def _fate_without_its_name(self) -> Fate:
-        """A move to another disk reads a file, and removes it. Not every disk dates a read."""
+        """A move to another disk reads a file, and removes it."""
         if (now := os.fstat(self._descriptor)).st_nlink:
             return Fate.MOVED
         is_only_emptied = now.st_atime_ns == self._read_ns and self.path.parent.exists()

@@ -8,7 +8,8 @@ whole new database is written beside them, and once it is on the disk they are s
 - But it displaces no other ledger, and goes on in no second one. If its files are replaced, or may
   have been moved, nobody can tell which the next boot will find. So it confirms nothing more.
 - A boot has what the disk gives, and mends that by the journal's twin and the database's parity.
-  Beyond that, a damaged journal is an old copy, and a damaged database a lost disk.
+  Beyond that, a damaged journal is an old copy, and a damaged database a lost disk that still has
+  the heads in its journals.
 """
 
 import errno
@@ -27,7 +28,7 @@ from wakemap.node.storage import database, migrate
 from wakemap.node.storage.database import Damaged, Database, checked, unchecked
 from wakemap.node.storage.shelf import ShelfFile
 from wakemap.node.storage.stamps import Fate
-from wakemap.replication import SHELF, Whole
+from wakemap.replication import SHELF, Whole, salvaged
 
 FORMAT = 7
 CHECKPOINTED = "place/checkpointed"
@@ -59,6 +60,7 @@ class Store:
         self._folder = folder
         self._holder = holder
         self.shelf = ShelfFile(folder)
+        self.records: dict[str, bytes] = {}
         self.lost_checkpoint = False
         """It could not be read, so the craft may know less than it has answered."""
         self.renewals = 0
@@ -85,7 +87,7 @@ class Store:
             self._database = self._open_or_mend()
         except Damaged as damage:
             log.error("the ledger is damaged (%s); catching up from the fleet", damage)
-            self._write_next(FORMAT, {})
+            self._write_next(FORMAT, self._salvaged())
             self._database, self._is_sound = self._open(), True
         if not self._database.is_whole:
             log.error("the ledger's journal is damaged; going on from what came before the damage")
@@ -95,6 +97,11 @@ class Store:
             log.error("the ledger's journal is damaged; mending it from its twin")
             self._renew(self._database.format, self._database.records)
             self.renewals += 1
+
+    def _salvaged(self) -> dict[str, bytes]:
+        """A journal does not say whose it is, and another fleet's batches must not count."""
+        is_own = self._checkpoint()[1] or database.names(self._folder, self._holder)
+        return salvaged(database.last_laps(self._folder)) if is_own else {}
 
     def _open_or_mend(self) -> Database:
         try:

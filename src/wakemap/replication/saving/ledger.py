@@ -17,7 +17,8 @@ disk. Heads that it does not hold are in the checkpoint instead.
 """
 
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
@@ -25,7 +26,7 @@ from typing import NamedTuple
 from msgspec import Struct, msgpack
 
 from wakemap.replication import wire
-from wakemap.replication.effects import Effects
+from wakemap.replication.effects import Effects, unfailing
 from wakemap.replication.state.cold import Cold, craft_of, head_name, own_name
 from wakemap.replication.state.links import Call, Link, Tip
 from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Version, Whole
@@ -137,6 +138,23 @@ def provisioned() -> dict[str, bytes]:
     return {"state": msgpack.encode(Standing())}
 
 
+def salvaged(runs: Iterable[Mapping[str, bytes]]) -> dict[str, bytes]:
+    """A lost disk's records, with the heads and pieces that these runs of commits wrote whole."""
+    records: dict[str, bytes] = {}
+    heads = []
+    for run in runs:
+        records |= {key: data for key, data in run.items() if key.startswith("cold/") and data}
+        for key, data in run.items():
+            kind, _, stream = key.partition("/")
+            if kind == "held" and stream.isdecimal() and data:
+                keys = (k for k in run if k in (key, f"saved/{stream}") or k.startswith(f"{key}/"))
+                its = {k: run[k] for k in keys if run[k]}
+                with suppress(ValueError):  # It is of a newer release.
+                    heads.append((stream, msgpack.decode(data, type=_Whole).whole.n, len(its), its))
+    latest = {head[0]: head[3] for head in sorted(heads, key=lambda head: head[:3])}
+    return records | dict(record for its in latest.values() for record in its.items())
+
+
 def packed(codec: Codec, piece: bytes | None) -> bytes | None:
     return None if piece is None else codec.diff(b"", piece)
 
@@ -235,6 +253,7 @@ class Ledger:
         self.roster = roster
         self._io.write("roster", roster.signed)
 
+    @unfailing
     def hold(self, new: Held) -> None:
         """In place of an earlier head of its stream. It writes only the last save, if it can."""
         self.cold.keep(new.pieces)
@@ -260,6 +279,7 @@ class Ledger:
         for index in range(self._advances.pop(stream, 0)):
             self._io.write(f"held/{stream}/{index:02}", b"")
 
+    @unfailing
     def put_published(self, head: Summary) -> None:
         """Unless it lies within a save that this disk holds all of."""
         held, known = self.held.get(head.stream), self.published.get(head.stream)
@@ -277,6 +297,7 @@ class Ledger:
         else:
             self.floors.pop(stream, None)
 
+    @unfailing
     def release(self, stream: int, keep_pieces: bool) -> None:
         """Once this disk has a published head that contains it."""
         held = self.held.pop(stream)

@@ -18,7 +18,10 @@ disk may just have left a number out, and they get until it fills that gap or sk
 from collections.abc import Iterable
 from math import inf
 
+from msgspec.structs import replace
+
 from wakemap.replication import wire
+from wakemap.replication.effects import unfailing
 from wakemap.replication.members.members import HEARTBEAT_S
 from wakemap.replication.members.own_card import OwnCard
 from wakemap.replication.part import Part, Shared
@@ -97,6 +100,7 @@ class Recovery(Part):
         if self._card.is_rival(card):
             self._call_roll()
 
+    @unfailing
     def on_own_tips(self, tips: Iterable[Tip]) -> None:
         """From another craft, before this disk is given them."""
         if not self._roll.is_open and not all(map(self._is_on_disk, tips)):
@@ -144,6 +148,7 @@ class Recovery(Part):
         self._is_overtaken = bool(unheard) and any(map(self._lacks, self._gaps.values()))
         return unheard if self._is_overtaken or self._io.now < self._keepers_due_at else []
 
+    @unfailing
     def on_answer(self, craft: int, answer: Answer) -> None:
         if answer.nonce == self._inquiry.nonce and craft not in self._testified:
             self._testified.add(craft)
@@ -159,6 +164,9 @@ class Recovery(Part):
             return True
 
     def _call_roll(self) -> None:
+        if not self._called:  # The disk may be a copy from within an earlier doubt.
+            state = self._ledger.state
+            self._ledger.put_state(replace(state, has_skipped=False, has_reserved=False))
         self._called = True
         self._roll.call()
 

@@ -50,8 +50,7 @@ class Roll(Part):
 
     def end_if_all_are_heard(self) -> None:
         if self.is_open and not self.absent:
-            state = replace(self._ledger.state, call=None, is_blank=False)
-            self._ledger.put_state(replace(state, has_skipped=False, has_reserved=False))
+            self._ledger.put_state(replace(self._ledger.state, call=None, is_blank=False))
 
     def _countable(self, answer: Answer) -> tuple[Tip, ...]:
         return tuple(filterfalse(self._replica.is_given_up, answer.tips))

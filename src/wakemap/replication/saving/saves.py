@@ -20,6 +20,7 @@ from math import inf
 from msgspec.structs import replace
 
 from wakemap.replication import wire
+from wakemap.replication.effects import unfailing
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.ledger import Held, packed
@@ -78,6 +79,7 @@ class Saves(Part):
         self._parcels: dict[int, tuple[int, int]] = {}
         """By keeper: the stream and parcel of its last long message, until it answers."""
 
+    @unfailing
     def start(self, held: Held, after_s: float = 0.0) -> None:
         """The ledger has been given it."""
         if self._replica.knows(held.head):
@@ -133,6 +135,7 @@ class Saves(Part):
             del self.tails[stream]
         return self.tails.get(stream) is not tail
 
+    @unfailing
     def _go_on(self, tail: _Tail) -> None:
         now, origin = self._io.now, owner(tail.held.head.key)
         self._schedule(tail)
@@ -279,6 +282,7 @@ class Saves(Part):
         end = bisect(ends, ends[taken] + share)
         return tuple(pages[taken:end]) if end < len(pages) else ()
 
+    @unfailing
     def on_taken(self, craft: int, taken: wire.Taken) -> None:
         last = self._taken.get(key := (owner(taken.stream), craft))
         if not (tail := self._current(taken)):
@@ -306,6 +310,7 @@ class Saves(Part):
             tail.holders.add(craft)
             self._go_on(tail)
 
+    @unfailing
     def on_need_whole(self, craft: int, need: wire.NeedWhole) -> None:
         """On a radio it first gets what the coarse body lacks: a round trip, for fewer bytes."""
         key, tail = (need.stream, craft), self._current(need)
@@ -317,6 +322,7 @@ class Saves(Part):
             if tail:
                 self._ask(tail, craft)
 
+    @unfailing
     def on_published(self, craft: int, published: wire.Published) -> None:
         if self._peers.cannot_keep(craft):  # It has only relayed, and so says no more than this.
             self._on_answered(craft, published.stream)

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 
 from wakemap.kernels import scans
 from wakemap.replication import wire
-from wakemap.replication.effects import Effects
+from wakemap.replication.effects import Effects, unfailing
 from wakemap.replication.recent import remember
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, Missing, tip_name
@@ -293,6 +293,7 @@ class Replica:
                 return
             self.offer(summary := self._codec.after(summary, step))
 
+    @unfailing
     def compare_again(self) -> None:
         """Once more pages have come."""
         self.lost -= self.cold.items.keys()
@@ -318,6 +319,7 @@ class Replica:
                     return True
         return False
 
+    @unfailing
     def _place(self, new: Summary, came: tuple[Summary, bytes] | None = None) -> None:
         """`came`: the head and the step that led to it."""
         craft = owner(new.key)
@@ -510,6 +512,7 @@ class Replica:
         self.advanced.add(key)
         self._vacant.append(slot)
 
+    @unfailing
     def _set(self, entry: Entry[Any], register: Any, step: bytes | None, tell: bool = True) -> None:
         if self.on_step:
             new = register is entry.register or not (step or entry.is_stream)
