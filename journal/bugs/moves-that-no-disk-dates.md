@@ -1,9 +1,8 @@
 # A move off a `noatime` disk passed for emptying
 
 It was found by reading. A running craft tells a move of its files from their removal by the time of their last read. Without that, it went on confirming batches into the old folder, which the next boot would not use.
-A test then showed the same under the usual `relatime`, for an idle craft after its daily reading.
 
-**Fix.** After each reading, the craft sets that time back. It also tries whether the disk dates reads at all, and if not, takes every removal for a move.
+**Fix.** After each reading, the craft sets that time back, since `relatime` dates only some reads. It also tries whether the disk dates reads at all, and if not, takes every removal for a move.
 
 **Cost.** On such a disk, a craft whose ledger is removed writes it anew, but saves nothing until it is started again. Its log says so.
 

@@ -11,6 +11,7 @@ import pytest
 
 from wakemap.errors import WakemapError
 from wakemap.node.storage.place import PlacedStore
+from wakemap.node.storage.stamps import Stamp
 
 COMMITS = [{f"held/{i}": bytes([i + 1])} for i in range(6)]
 """Each takes one page of the journal."""
@@ -41,6 +42,7 @@ def folder(tmp_path):
 @pytest.fixture
 def store(folder, monkeypatch):
     monkeypatch.setattr("time.sleep", lambda _: None)
+    monkeypatch.setattr(Stamp, "dates_reads", lambda _: True)  # However this disk is mounted.
     store = PlacedStore(folder, "me")
     for records in {"state": b"new"}, *COMMITS:
         store.commit(records)
@@ -256,7 +258,7 @@ def test_nothing_is_confirmed_after_a_move_to_another_disk(store, folder, folder
 
 @pytest.mark.parametrize("disk", ["noatime", "relatime"])
 def test_nor_after_a_move_whose_reads_the_disk_would_not_date(folder, monkeypatch, disk):
-    """With `relatime`, that was so of all that the craft had read since it last wrote."""
+    """`relatime` dates none of what the craft has read since it last wrote."""
     if disk == "noatime":
         monkeypatch.setattr(os, "preadv", lambda *_: 1)
     with PlacedStore(folder, "me") as store:
