@@ -1,5 +1,6 @@
 """No cap on pieces takes a row off the map."""
 
+from dataclasses import replace
 from itertools import chain
 from random import Random
 
@@ -7,10 +8,11 @@ import pytest
 from replication.script import LINKS, Script, all_in_range
 from replication.test_links import keep_only, with_short_window
 
+from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import has_lost_a_page, pieces_in
 from wakemap.lab.dst.hosts import pages_at
 from wakemap.replication import Effects, joined
-from wakemap.replication.saving import calls, guests, retention, saves
+from wakemap.replication.saving import adding, calls, guests, retention, saves
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.state import cold
 from wakemap.replication.state.links import Call
@@ -180,3 +182,24 @@ def test_no_fresh_batch_waits_for_those_pages(monkeypatch):
         assert s.clock.run_until(lambda: sent, 30)
         s.fresh(3)
     s.end(batches=23)
+
+
+def test_a_mend_of_many_pieces_adds_a_share_at_a_time_while_batches_flow(monkeypatch):
+    monkeypatch.setattr(adding, "_SHARE", 8)
+    sizes = []
+    codec = replace(toy.CODEC, add=lambda bodies: sizes.append(len(bodies)) or b"".join(bodies))
+    s = Script(5, codec=codec)
+    s.partition(s.hosts[:3])
+    feeds = [s.fresh() for _ in range(70)]
+    s.partition(s.hosts[1:3])
+    s.lose_disks(s.origin)
+    for feed, number in (feeds[0], 1), *((feed, 2) for feed in feeds[:50]):
+        assert s.decide(feed, number) == "saved"
+    s.mend()
+    feed = s.open()
+    for number in range(1, 16):
+        assert s.decide(feed, number) == "saved"
+        s.wait(1)
+    assert not s.origin.craft.face.readings[0].unmapped_rows
+    assert sum(sizes) > 50 and max(sizes) < 25
+    s.end(batches=136)

@@ -27,6 +27,7 @@ _SMALL = {
     "saving.recovery._MOST_GAPS": (2,),
     "saving.saves._MOST_REMEMBERED": (16,),
     "saving.ledger._MOST_ADVANCES": (2,),
+    "saving.adding._SHARE": (16,),
     "saving.estate._MOST_AT_ONCE": (4,),
 }
 

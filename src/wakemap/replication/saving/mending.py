@@ -10,14 +10,16 @@
    cannot be made, or another head is still being written, such a head is mended alone.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 from math import inf
 
 from msgspec import msgpack, structs
 
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.adding import Adder
 from wakemap.replication.saving.fetching import Fetching
 from wakemap.replication.saving.guests import cover
 from wakemap.replication.saving.ledger import Held, unpacked
@@ -54,6 +56,18 @@ class _Sum:
         return not any(map(part.overlaps, self.calls))
 
 
+@dataclass
+class _Start:
+    head: Summary
+    calls: Calls
+    whole: Calls
+
+    @cached_property
+    def is_within(self) -> bool:
+        whole, part = self.whole, self.calls
+        return union([whole, part]).places == whole.places and whole.keeps_all_of(part)
+
+
 class Mending(Part):
     def __init__(
         self, shared: Shared, saves: Saves, fetching: Fetching, new_stream: Callable[[int], int]
@@ -64,9 +78,12 @@ class Mending(Part):
         """By craft, the pieces and pages that might make the whole."""
         self._tried: dict[int, tuple[float, object]] = {}
         """By craft: when, and with what."""
+        self._adders: dict[int, Adder] = {}
         self._tick_at = -inf
 
     def tick(self) -> None:
+        for adder in self._adders.values():
+            adder.go_on()
         if self._io.now < self._tick_at:
             return
         self._tick_at = self._io.now + _TRY_EVERY_S / 2
@@ -74,6 +91,7 @@ class Mending(Part):
         mine = {craft for craft in due if self._is_its_turn(craft)}
         self.wanted = {craft: names for craft, names in self.wanted.items() if craft in mine}
         self._tried = {craft: its for craft, its in self._tried.items() if craft in mine}
+        self._adders = {c: its for c, its in self._adders.items() if self._is_due(c)}
         fine = set[bytes]()
         for craft in sorted(mine):
             self.try_for(craft)
@@ -106,6 +124,8 @@ class Mending(Part):
         tried_at, tried = self._tried.get(craft, (-inf, None))
         if not self._is_due(craft) or now - tried_at < _TRY_EVERY_S or self._saves.is_busy(craft):
             return
+        if (adder := self._adders.get(craft)) and adder.is_busy:
+            return
         usable = [head for head in map(self._with_fine, found) if self._is_usable(head)]
         coarse = [h for h in usable if h.exact is None and self._quiet_s(h) >= _QUIET_S]
         are_quiet = min(map(self._quiet_s, found)) >= _QUIET_S
@@ -116,6 +136,7 @@ class Mending(Part):
             self._ledger.cold.serial,
             self._has_waited(found),
             are_quiet,
+            adder.rounds if adder else 0,
         )
         if state == tried:
             return
@@ -154,16 +175,11 @@ class Mending(Part):
         starts = [*map(Summary.settle, usable), *map(self._codec.read_summary, wholes)]
         starts.sort(key=lambda head: -head.counts.batches)
         wanted = set[bytes]()
-        for start in (*starts, None):
-            try:
-                total = self._sum(chains, [start, *starts] if start else [], depth)
-            except Missing as page:
-                wanted.add(page.name)
-                continue
-            if total is None:
-                continue
+        for total in filter(None, self._sums(chains, starts, depth, wanted)):
             if not total.lacking:
-                self._save(craft, found, whole, heads.totals(chains, parts, whole), total)
+                adder = self._adders.setdefault(craft, Adder(self._codec))
+                if (body := adder.total(total.bodies)) is not None:
+                    self._save(craft, found, whole, heads.totals(chains, parts, whole), body)
                 return True
             wanted |= total.lacking | total.blocks
         self.wanted[craft] |= wanted
@@ -179,17 +195,32 @@ class Mending(Part):
     def _has_waited(self, found: tuple[Summary, ...]) -> bool:
         return min(map(self._quiet_s, found)) > _TURN_S
 
-    def _sum(self, chains: list[Chain], usable: list[Summary], depth: float) -> _Sum | None:
+    def _sums(
+        self, chains: list[Chain], starts: list[Summary], depth: float, wanted: set[bytes]
+    ) -> Iterator[_Sum | None]:
+        """From each of those heads on, and then from pieces alone."""
+        cold = self._ledger.cold
+        try:
+            parts = heads.opened(cold, [*chains, *map(self._codec.chain, starts)], depth)
+        except Missing as page:
+            wanted.add(page.name)
+        else:
+            whole = union(parts[: len(chains)])
+            usable = [_Start(*its, whole) for its in zip(starts, parts[len(chains) :], strict=True)]
+            for start in usable:
+                yield self._sum(whole, [start, *usable])
+        yield self._sum(union(heads.opened(cold, chains, depth)), [])
+
+    def _sum(self, whole: Calls, usable: list[_Start]) -> _Sum | None:
         """From the first head on. None if no piece could make it whole."""
-        parts = heads.opened(self._ledger.cold, [*chains, *map(self._codec.chain, usable)], depth)
-        whole, total = union(parts[: len(chains)]), _Sum()
-        for head, part in zip(usable, parts[len(chains) :], strict=True):
-            is_within = union([whole, part]).places == whole.places and whole.keeps_all_of(part)
+        total = _Sum()
+        for start in usable:
+            head, part = start.head, start.calls
             is_complete = all(
                 link.own in (0, whole.links.get(stream, link).own)
                 for stream, link in part.links.items()
             )
-            if is_within and (is_complete or not total.calls) and total.fits(part):
+            if (is_complete or not total.calls) and total.fits(part) and start.is_within:
                 total.calls.append(part)
                 total.bodies.append(head.body)
         for link in whole.links.values():
@@ -219,10 +250,9 @@ class Mending(Part):
         found: tuple[Summary, ...],
         whole: Calls,
         counts: tuple[int, int],
-        total: _Sum,
+        body: bytes,
     ) -> None:
         codec, n = self._codec, found[0].n
-        body = total.bodies[0] if len(total.bodies) == 1 else codec.add(total.bodies)
         tips = {tip.stream: tip for tip in sorted(tip for head in found for tip in head.tips)}
         before, stream = max(head.chain.before for head in found), self._new_stream(craft)
         chain = Chain(stream, (*whole.links.values(),), n, codec.rows(body), *counts, before)
