@@ -210,3 +210,35 @@ def test_an_answer_to_a_roll_call_names_a_head_that_waits_for_a_page(monkeypatch
     (aside,) = craft.replica.aside[0]
     monkeypatch.setattr(craft._ledger, "held", {})  # As when it has only heard of that head.
     assert {*aside.tips} <= {*craft._roll.answer(0, RollCall(1)).tips}
+
+
+def test_a_retired_craft_s_repeat_is_not_folded_again_while_reads_stand_at_its_head(monkeypatch):
+    s = with_few_copies(monkeypatch, 7)
+    s.stop(third := s.hosts[4])
+    beside_a_newcomer(s, may_fetch=False)
+    s.partition([s.laid_up, s.newcomer, third])
+    s.start(third)
+    s.retire_all([s.origin], told=s.laid_up)
+    s.wait(5)
+    s.fresh(host=third)  # So the reply must wait for the disk.
+    s.wait(0.5)
+    assert s.decide(s.feed, 1, s.laid_up) == "saved"
+    s.end(batches=12)
+
+
+def test_a_lost_disk_that_has_said_saved_answers_no_read_without_that_batch():
+    s = with_short_window(6)
+    image, side = s.backup(s.origin), s.hosts[1:3]
+    feed = s.on_island(side)
+    s.partition(side)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(6, 1)
+    s.wait(20)
+    s.partition([s.origin, *side])
+    forget(s, "p", s.hosts[3:])
+    s.lose_disks(s.origin)
+    s.wait(3)
+    assert s.decide(feed, 1) == "saved"
+    s.mend()
+    s.wait(30)
+    assert not s.read(s.origin)

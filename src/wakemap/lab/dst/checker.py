@@ -27,6 +27,10 @@ class Violation(Exception):
     """A promise was broken."""
 
 
+class Stall(Violation):
+    """The fleet has not settled in time."""
+
+
 class OpenBug(Violation):
     """It is listed among the known issues."""
 

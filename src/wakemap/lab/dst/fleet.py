@@ -8,7 +8,7 @@ from msgspec import structs
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer
-from wakemap.lab.dst.checker import Checker, Violation
+from wakemap.lab.dst.checker import Checker, Stall, Violation
 from wakemap.lab.dst.clients import Sensor
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, Clock, InRange, Network, Trace
@@ -244,7 +244,7 @@ class Fleet:
             self.settle(within_s)
             next(host for host in self.serving if host.craft).step(Craft.settle)
         if not self.clock.run_until(lambda: not self.unsettled(finely), within_s):
-            raise Violation(f"no progress in {within_s:g} s: " + "; ".join(self.unsettled(finely)))
+            raise Stall(f"no progress in {within_s:g} s: " + "; ".join(self.unsettled(finely)))
 
     def save(self, *hosts: Host, within_s: float = 3.0) -> None:
         """Has one fresh batch saved at each."""

@@ -14,7 +14,7 @@ from unittest.mock import patch
 
 from wakemap.lab.dst import caps, toy
 from wakemap.lab.dst.answers import answer, has_lost_a_page, held_up
-from wakemap.lab.dst.checker import SURVIVED, Violation, WantOfPage, counted, mapped
+from wakemap.lab.dst.checker import SURVIVED, Stall, Violation, WantOfPage, counted, mapped
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.faults import RECHARGE_S, Faults
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
@@ -158,7 +158,7 @@ class Storm:
     def _settle(self, finely: bool = False) -> None:
         try:
             self.fleet.settle(finely=finely)
-        except Violation as error:
+        except Stall as error:
             is_beyond = self.fleet.checker.bad_disks > SURVIVED
             is_all = is_beyond and self._is_whole_but_for_refusals(finely)
             if is_all and self._wants_only_a_page(self.fleet.serving):

@@ -155,7 +155,7 @@ class Origin(Part):
         craft = owner(call.stream)
         if craft == self._members.me or craft in self._members.roster.retired:
             return self._recalled(call) or self._writer(craft).verdict(call)
-        for head in self._replica.shown(craft):
+        for head in () if self._replica.is_unread(craft) else self._replica.shown(craft):
             with suppress(Missing, heads.Forgotten, heads.Ended):
                 link = heads.find(self._ledger.cold, head, call)
                 if link and link.stream not in {tip.stream for tip in head.tips}:

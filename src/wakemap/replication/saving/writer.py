@@ -217,7 +217,9 @@ class Writer(Part):
         return None
 
     def _is_held(self, call: Call, for_good: bool = False) -> bool:
-        return self._find(self._heads(), call, for_good) is not None
+        """Also by a head at which reads stand, though the writer's may hide it in a page."""
+        standing = self._replica.shown(self._craft) if self._craft in self._replica.standing else ()
+        return self._find([*self._heads(), *standing], call, for_good) is not None
 
     def _base(self) -> Held:
         """What the next save goes on from, once there is no tail. It may take another name."""
