@@ -146,7 +146,7 @@ class Craft:
         replica.offer(roster)
         self._stirred_at = io.now
         replica.on_change = self._on_change
-        replica.is_unread = lambda of: ledger.state.is_blank and of in members.others
+        replica.is_unread = partial(ledger.is_unread, me=me)
         replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
         keeper.start()
         io.before_commit = heard.ride

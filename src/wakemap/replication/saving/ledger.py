@@ -23,14 +23,14 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects, unfailing
 from wakemap.replication.state.cold import Cold, craft_of, head_name, own_name
 from wakemap.replication.state.links import Call, Link, Tip
 from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Version, Whole
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import owner, round_of
 
 _MOST_ADVANCES = 32
 """Between two whole heads on disk. A whole is 30 times the bytes, and 3 times the work."""
@@ -66,6 +66,8 @@ class Standing(Struct, frozen=True):
     """The round that its card shows as `Reserved`."""
     has_reserved: bool = False
     """It has raised that since the doubt began."""
+    has_replied: bool = False
+    """While blank, it has called a batch saved whose feed another process had opened."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -244,6 +246,18 @@ class Ledger:
         if head.exact is not None and last.stream == head.stream:
             pieces[head_name(last.tip)] = lambda: msgpack.encode(codec.whole(head.settle()))
         return pieces
+
+    def is_unread(self, head: Summary, me: int) -> bool:
+        """A blank disk owes only what it has written itself, until it `has_replied`."""
+        state = self.state
+        is_own = (
+            owner(head.key) == me and 0 < state.reserved < round_of(head.stream) <= state.last_round
+        )
+        return state.is_blank and not (state.has_replied or is_own)
+
+    def note_reply(self) -> None:
+        if self.state.is_blank and not self.state.has_replied:
+            self.put_state(structs.replace(self.state, has_replied=True))
 
     def put_state(self, state: Standing) -> None:
         self.state = state

@@ -155,10 +155,11 @@ class Origin(Part):
         craft = owner(call.stream)
         if craft == self._members.me or craft in self._members.roster.retired:
             return self._recalled(call) or self._writer(craft).verdict(call)
-        for head in () if self._replica.is_unread(craft) else self._replica.shown(craft):
+        for head in self._replica.shown(craft):
             with suppress(Missing, heads.Forgotten, heads.Ended):
                 link = heads.find(self._ledger.cold, head, call)
                 if link and link.stream not in {tip.stream for tip in head.tips}:
+                    self._ledger.note_reply()
                     is_sure = self._ledger.is_for_good(link, call)
                     is_sure = is_sure and self._heard.vouches(call, self._is_in_ledger(link))
                     return saved(link, call) if is_sure else None

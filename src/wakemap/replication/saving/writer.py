@@ -167,9 +167,13 @@ class Writer(Part):
         published: Iterable[Summary] = self._replica.shown(self._craft)
         if is_own:
             published = [h for s, h in self._ledger.floors.items() if owner(s) == self._craft]
+            if self._craft in self._replica.aside:
+                published = [*filterfalse(self._replica.is_aside, published)]
         if link := self._find(published, call, for_good):
             if not (is_own or self._heard.vouches(call)):
                 return None
+            if call.stream not in self.opened:
+                self._ledger.note_reply()
             return saved(
                 self._old_link(published, call) or link, call, self._ledger.places.get(call)
             )

@@ -15,7 +15,7 @@ A card or roster replaces the one that is held if its `(epoch, mark)` is greater
 from array import array
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from itertools import chain
+from itertools import chain, filterfalse
 from math import inf
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
@@ -140,8 +140,8 @@ class Replica:
         self.standing: set[int] = set()
         """The craft of which reads have shown exactly those, and go on doing so."""
         self._is_restored = False
-        self.is_unread: Callable[[int], bool] = lambda craft: False
-        """Whether no read or reply from this disk can have counted a batch of that craft."""
+        self.is_unread: Callable[[Summary], bool] = lambda head: False
+        """Whether no read or reply from this disk can have counted it."""
         self.lost: set[bytes] = set()
         """Those that it has given up."""
         self._readings: dict[int, Reading] = {}
@@ -357,7 +357,7 @@ class Replica:
 
     def _note_owed(self, craft: int, result: Sorted, before: tuple[Summary, ...]) -> None:
         stood, owed = craft in self.standing, self._owed.pop(craft, ())
-        shown = owed if stood or self.is_unread(craft) else (*owed, *before)
+        shown = owed if stood else (*owed, *filterfalse(self.is_unread, before))
         if lacked := tuple(head for head in shown if not self._is_among(head, result.placed)):
             if self._is_restored and craft not in self.withheld and craft != self._me:
                 self.standing.add(craft)
