@@ -121,6 +121,7 @@ def reborn(since_s=8.5, batches=3):
 
 
 HARMLESS = {
+    "no batch is offered beside a slow craft": {"x": Mark("slow", 1, ["b"], "", 4)},
     "an image saves into a round that was finished": reborn(),
     "a call is never told its place": UNPLACED,
     "two histories hold one call": REPEATED,
@@ -153,6 +154,7 @@ DOCTORED = [
     ("exact counts", ending(END, ROWS, repeats=1)),
     ("exact counts", UNPLACED | ending({"A": 2, "B": 1}, ROWS - 20)),
     ("saved once", REPEATED | {"fork": None}),
+    ("progress", {"x": Mark("slow", 6.8, ["b"], "", 6.9)}),  # Its next batch is refused.
     ("never backwards", EARLY),
     ("never backwards", reborn() | {"image": None}),
     ("never backwards", reborn(since_s=9.5)),

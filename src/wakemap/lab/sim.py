@@ -12,9 +12,10 @@ import math
 import pickle
 import threading
 import time
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing.connection import Connection
 from typing import Any, Self
 
@@ -57,6 +58,9 @@ class Pace:
     """Of the world. To go on from an earlier simulation, give `start` its `start_t` too."""
     prepared_seconds: int = 0
     """How many of the world's seconds are made before the start, at 10 kB a batch."""
+    unsummed: int = 0
+    """How many of each craft's batches are summed only after the end. The sums take most of the
+    sensors' processor time, so on a busy machine they make the sensors late."""
 
     def load_at(self, second: int) -> int:
         return self.load if self.load_from_s <= second < self.load_until_s else 1
@@ -234,8 +238,9 @@ async def _sensors(link: Link, share: _Share) -> None:
 class _Adder:
     """Sums one craft's batches in the order of their folds, whatever that of their receipts."""
 
-    def __init__(self) -> None:
-        self.sums = RowSums()
+    def __init__(self, unsummed: int) -> None:
+        self._sums, self._unsummed = RowSums(), unsummed
+        self._later: deque[Callable[[], None]] = deque()
         self.awaited = 0
         self._saved: list[tuple[int, int, Batch]] = []
         self._places = itertools.count(1)
@@ -245,11 +250,17 @@ class _Adder:
         if receipt.state == "saved":
             self._saved.append((round_of(stream_named(receipt.stream) or 0), receipt.n, batch))
         elif receipt.state in ("pending", "unknown"):
-            self.sums.doubt(batch)
-        if not self.awaited:
+            self._later.append(partial(self._sums.doubt, batch))
+        if not self.awaited:  # One learner goes through all boots, so they count as one stream.
             for *_, saved in sorted(self._saved, key=lambda saved: saved[:2]):
-                self.sums.add("", next(self._places), saved)  # One learner goes through all boots.
+                self._later.append(partial(self._sums.add, "", next(self._places), saved))
             self._saved.clear()
+        self.sums(but=self._unsummed)
+
+    def sums(self, but: int = 0) -> RowSums:
+        while len(self._later) > but:
+            self._later.popleft()()
+        return self._sums
 
 
 class _Sensors:
@@ -258,7 +269,7 @@ class _Sensors:
         self._sensors: dict[int, AsyncSensor] = {}
         self._refusals: Counter[Any] = Counter()
         self._held: set[int] = set()
-        self._adders = defaultdict[int, _Adder](_Adder)
+        self._adders = defaultdict[int, _Adder](partial(_Adder, share.pace.unsummed))
         self._upcoming = self._fetch()
 
     async def run(self) -> None:
@@ -281,7 +292,7 @@ class _Sensors:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._drain(), pace.drain_s)
         await asyncio.sleep(0)  # The receipts of closed sensors.
-        self._link.send({craft: adder.sums for craft, adder in self._adders.items()})
+        self._link.send({craft: adder.sums() for craft, adder in self._adders.items()})
 
     async def _obey(self) -> None:
         while (order := await self._link.receive()) is not None:

@@ -35,9 +35,13 @@ def _until_caught_up(history: History, mark: Mark) -> Waits:
 
 
 def _longest_save(history: History, mark: Mark) -> Waits:
+    """A craft that was offered no batch within the span is timed by its next."""
+
     def longest_s(craft: str) -> float:
-        saves = history.saves_at[craft]
-        during = (s for s in saves if s.saved_s >= mark.at_s and s.offer.at_s <= mark.until_s)
+        saves, offers = history.saves_at[craft], history.offers.values()
+        later = (o.at_s for o in offers if o.craft == craft and o.valid and o.at_s >= mark.at_s)
+        until_s = max(mark.until_s, min(later, default=0))
+        during = (s for s in saves if s.saved_s >= mark.at_s and s.offer.at_s <= until_s)
         return max((save.saved_s - save.offer.at_s for save in during), default=inf)
 
     return {craft: longest_s(craft) for craft in mark.craft}

@@ -12,10 +12,10 @@ from wakemap.lab.chaos.scenarios._registry import USUAL_PACE, scenario
 from wakemap.lab.chaos.stage import Craft, Stage
 from wakemap.lab.worker import sleep_until
 
-_TENFOLD = replace(USUAL_PACE, load=10, load_from_s=8, load_until_s=28)
+_TENFOLD = replace(USUAL_PACE, load=10, load_from_s=8, load_until_s=28, unsummed=0)
 _STARVED_DRAIN_S = 900
 """A sensor holds 64 batches, and one is let in each 10 s at the worst."""
-_STARVED = replace(USUAL_PACE, load=10, load_from_s=20, load_until_s=80, drain_s=_STARVED_DRAIN_S)
+_STARVED = replace(_TENFOLD, load_from_s=20, load_until_s=80, drain_s=_STARVED_DRAIN_S)
 _STARVED_CRAFT_PER_CORE = 50
 _FLOODING_SENSORS = 48
 _FLOOD_S = 12
