@@ -168,13 +168,14 @@ class Trial:
         """After others' faults: abandons the retired craft, and up to so many that are silent."""
         latest: dict[int, Reply] = {}
         polling = self.spawn(self.readers.poll(self.living, latest.__setitem__))
-        until_s = self.witness.clock() + _LOST_AFTER_S
+        since_s = self.witness.clock()
         while True:
             await asyncio.sleep(0.2)
             names = {name for status in latest.values() for name in status["retired"]}
             retired = [c for c in self.living if self.witness.running.craft[c].name in names]
             silent = [c for c in self.living if c not in latest and c not in retired]
-            if not silent or self.witness.clock() > until_s:
+            patience_s = _LOST_AFTER_S if len(silent) <= may_be_lost else PROGRESS_S  # Some boot.
+            if not silent or self.witness.clock() > since_s + patience_s:
                 break
         polling.cancel()
         await self.abandon(retired)
