@@ -10,7 +10,7 @@ from feeder.test_ownership import vessels_of
 from model.test_repeats import sensed
 from open_bugs import known, require
 from passages import Fleet, cut
-from regular_traffic import gate, vessels
+from regular_traffic import at, departures, gate, observe, reports, route, vessels
 
 from wakemap import model
 from wakemap.area import Area
@@ -66,16 +66,6 @@ def test_the_failure_of_a_sensor_that_states_no_watch_does_not_thin_its_traffic(
     assert share > 0.9
 
 
-@known("a short pause counts as watched, but a resumed learner has no track to pay for it")
-def test_a_short_pause_for_an_upgrade_costs_no_vessels():
-    scans = cut(sensed((0, 0.03), every_s=1), 1)
-    fleet = Fleet().fold("craft", *scans[:48])
-    fleet.learners["craft"] = model.Learner.resume(fleet.fine["craft"])
-    share = vessels(fleet.fold("craft", *scans[58:]).map("all")) / np.mean(list(map(len, scans)))
-    require(0.85 < share < 1.03)
-    assert share > 0.97
-
-
 @known("velocities that are taken from sparse positions cut the corners")
 def test_a_gate_counts_vessels_whose_velocities_come_from_sparse_positions():
     turn, t = np.arange(8)[:, None] * np.pi / 4, np.arange(0, 4 * 3600, 171.0)
@@ -113,3 +103,42 @@ def test_a_new_fleet_on_a_narrow_radio_learns_as_fast_as_on_a_wide_one():
     )
     require(narrow < 4 * wide)
     assert narrow < 1.1 * wide
+
+
+@pytest.mark.long
+@known("a mover that says nothing is taken to have watched a disc around its rows")
+def test_patrols_density_is_as_good_if_half_of_them_state_no_watch():
+    errors = [
+        run_offline(
+            make_world("patrol", 0, Area(width_m=5600, height_m=5600), 6, scan_s=10, silent=share),
+            [3000],
+        )
+        .scores[0]
+        .counts.error
+        for share in (0, 0.5)
+    ]
+    require(errors[1] < 3 * errors[0])
+    assert errors[1] < 1.1 * errors[0]
+
+
+@known("a timetable moves only once two whole days show it")
+def test_a_timetable_is_right_on_the_day_after_the_clocks_change():
+    left_t = departures([24 * day + 8 - (day == 62) for day in range(57, 63)], 20)
+    fleet = observe(
+        Fleet(),
+        "craft",
+        reports(route(left_t, length_m=2000), every_s=60),
+        (24 * 57, 24 * 63),
+        3600,
+    )
+    found = gate(at(fleet, 24 * 63 + 7.5))
+    require(found["margins"].rightward[1] > 20)
+    assert found["rightward"] == pytest.approx(20, rel=0.25)
+
+
+@known("an hour is one figure, and is blended with those beside it")
+def test_at_finds_a_rush_of_half_an_hour():
+    left_t = departures([24 * day + 8 for day in range(3)], 60).reshape(3, -1)[:, :30].ravel()
+    fleet = observe(Fleet(), "craft", reports(route(left_t, length_m=2000)), (0, 72), 3600)
+    require(20 < (found := gate(at(fleet, 80.3))["rightward"]) < 75)
+    assert found > 45

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 from passages import Fleet
 from regular_traffic import box, departures, disc, ends, gate, reports, route, seen, vessels
 
@@ -51,8 +52,8 @@ def test_a_craft_that_has_no_room_for_more_pieces_keeps_the_vessels_of_the_oldes
     assert fleet.map("all").cells.seconds.sum() == pytest.approx(40 * 2 * len(rows), rel=0.05)
 
 
-@pytest.mark.long
-def test_a_patrols_merged_stays_do_not_date_all_their_water_by_their_last_visit():
+def misdated():
+    """The shares of a patrol's water whose `last_watched` is over an hour late, and early."""
     rng, fleet, times = np.random.default_rng(1), Fleet(), np.array(ends(0, 12, 60))
     goals = MIDDLE + rng.uniform(-8000, 8000, (60, 2)) @ (1, 1j)
     path = np.interp(8 * (times - MONDAY_T), abs(np.diff(goals, prepend=goals[0])).cumsum(), goals)
@@ -61,5 +62,17 @@ def test_a_patrols_merged_stays_do_not_date_all_their_water_by_their_last_visit(
     points = rng.choice(path, 2000) + 1400 * np.exp(2j * np.pi * rng.random(2000))
     last_t = fleet.map().watched(points.real, points.imag)[1]
     surely_t, perhaps_t = ((times * (abs(points[:, None] - path) < m)).max(1) for m in (1450, 2150))
-    assert np.mean(last_t > perhaps_t + HOUR_S) < 0.015
-    assert np.mean(last_t < surely_t - HOUR_S) < 0.025
+    return np.mean(last_t > perhaps_t + HOUR_S), np.mean(last_t < surely_t - HOUR_S)
+
+
+@pytest.mark.long
+def test_a_patrols_merged_stays_do_not_date_all_their_water_by_their_last_visit():
+    late, early = misdated()
+    assert late < 0.015 and early < 0.025
+
+
+@pytest.mark.long
+@known("a stream's stays cannot hold every visit")
+def test_a_patrol_dates_all_its_water_to_within_an_hour():
+    require((share := sum(misdated())) < 0.04)
+    assert share == 0

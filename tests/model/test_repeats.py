@@ -142,3 +142,11 @@ def test_neighbours_that_one_sensor_reports_in_turn_are_no_twins(breadth):
     rows[:, 2] += (breadth - 1) * (rows[:, 2] - MIDDLE.imag)
     found = vessels(Fleet().fold("craft", *cut(rows, 2)).map("all"))
     assert found == pytest.approx(len(rows) / 30, rel=0.03)
+
+
+def test_a_sensor_without_a_watch_counts_beside_an_unnamed_one_with_the_same_ids():
+    rows, fleet = sensed((0, 0.25)), Fleet()
+    for t in ends(0, 0.25, 60):
+        own = seen(rows, t, 60, None)
+        fleet.watch("craft", own, t, 60, disc()).fold("craft", own)
+    assert vessels(fleet.map("all")) == pytest.approx(10, rel=0.1)

@@ -29,6 +29,8 @@ from wakemap.tracks import REST_M_S, Ints, speeds
 
 _HOUR_S = 3600
 _SAIL_S, _SAIL_CELLS = 50.0, 0.07
+_BEND_M = 100
+"""A draw holds its cell's bend for so far."""
 _PROBES, _SIGHT_STEPS, _LEAST_SIGHT = 400, 32, 0.15
 _LEAST_COVERED, _GAPS, _LONGEST_SAIL_S = 0.7, 3, 300
 _BANK_M, _INLAND_M = 15, 150
@@ -59,7 +61,9 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
         for at, place, velocity, weight in samples(fleet_map, cells, near, in_all, afloat=False):
             place, within_s = place - start[:, None, None], sail_s[at, None]
             to_left = dot(velocity, to_port(leg))
-            in_s, where = _meeting(place, velocity, bends(cells, at)[:, None], leg)
+            in_s = -dot(place, to_port(leg)) / np.where(to_left == 0, 1e-12, to_left)
+            place += _aside(velocity, in_s, bends(cells, at)[:, None])
+            where = dot(place + in_s * velocity, leg) / dot(leg, leg)
             rate = (where >= 0) * (where < 1) * (1 - abs(in_s) / within_s).clip(0) / within_s
             rate = rate * weight * [to_left < 0, to_left > 0]
             rates[..., at] += 2 * (rate[:, None] * [in_s > 0, in_s <= 0]).mean(axis=3)
@@ -95,20 +99,11 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
     }
 
 
-def _meeting(place: Floats, velocity: Floats, bend: Floats, leg: Floats) -> tuple[Floats, Floats]:
-    """When draws that hold their bend meet the line of a leg from the origin, and at what share of
-    it. That is -1 if they turn away first."""
-    speed, way = length(velocity).clip(1e-9), leg / length(leg)
-    off_m, along, across = dot(place, to_port(way)), dot(velocity, way), dot(velocity, to_port(way))
-    along, across = along / speed, np.where(across == 0, 1e-12, across / speed)
-    then = along + bend * off_m  # On an arc, the cosine of the course is linear in the offset.
-    turned = np.copysign(np.sqrt((1 - then**2).clip(0)), across)
-    # The chord runs along the sum of both courses.
-    chord = -off_m / (across + turned)
-    where = (dot(place, way) + chord * (along + then)) / length(leg)
-    return chord * np.hypot(along + then, across + turned) / speed, np.where(
-        abs(then) < 1, where, -1
-    )
+def _aside(velocity: Floats, in_s: Floats, bend: Floats) -> Floats:
+    """How far a bend takes draws off their straight way in these times."""
+    speed = length(velocity).clip(1e-9)
+    turning_m = (sailed_m := abs(in_s) * speed).clip(max=_BEND_M)
+    return np.asarray(bend * turning_m * (sailed_m - turning_m / 2) / speed * to_port(velocity))
 
 
 def _across_gaps_s(fleet_map: FleetMap) -> Floats:

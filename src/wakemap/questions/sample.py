@@ -17,6 +17,8 @@ _MOST_DRAWS, _LEAST_DRAWS = 2048, 16
 _WIDEST = 3.7
 """Of the draws, in standard deviations."""
 _SLICES, _MOST_SLICED = 16, 256
+_SLICES_A_SCOUT, _EVEN = 3, 0.9
+"""A cell is not sliced if a few of its slices are watched so evenly."""
 _LEAST_AFLOAT = 0.1
 """If less of a slice is afloat, the coastline is what errs."""
 _SCOUTS = 32
@@ -64,7 +66,10 @@ def _own_shares(fleet_map: FleetMap, some: Ints) -> Floats:
     cells, shares = fleet_map.cells, np.ones((len(some), _SLICES))
     most = np.argsort(-(cells.usual * reach(cells, 0))[some], kind="stable")[:_MOST_SLICED]
     along = _turned(cells, at := some[most])[:, :2, :1] * (evenly(_SLICES) - 0.5) * 12**0.5
-    shares[most] = fleet_map.own_share(at, *(cells.mean[at, :2, None] + along).swapaxes(0, 1))
+    places = (cells.mean[at, :2, None] + along).swapaxes(0, 1)
+    scouted = fleet_map.own_share(at, *places[..., ::_SLICES_A_SCOUT])
+    uneven = np.fmin.reduce(scouted, axis=1) < _EVEN * np.fmax.reduce(scouted, axis=1)
+    shares[most[uneven]] = fleet_map.own_share(at[uneven], *places[:, uneven])
     known = np.isfinite(shares)
     usual = np.nansum(shares, axis=1) / np.count_nonzero(shares > 0, axis=1).clip(1)
     return np.where(known, shares, usual[:, None]) + 1e-6

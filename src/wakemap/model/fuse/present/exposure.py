@@ -2,8 +2,8 @@
 
 Sensors that state their watch add up, since each sends every vessel that it sees. Where radar and
 AIS both watch, the kind that sees fewer of a pattern's vessels counts for as much less. A caller
-that says nothing may be of either kind, so it is weighed against them only if they watched while it
-saw the pattern. One that moves counts only where none of them has looked.
+that says nothing may be of either kind, so it is weighed against them only if they have watched at
+the same time. One that moves counts only where none of them has looked.
 
 Each place has its own present: the latest time of the streams that have watched it.
 """
@@ -81,7 +81,7 @@ class Exposure:
         self._weigh(([RADAR], [AIS]), by_sensor[:2, 0], cells.seconds * shares)
         stated_s, said = (by_sensor[:2, 0] * self._worth[:2]).sum(axis=0), shares.sum(axis=0)
         watched_s = np.array([assumed.seconds, stated_s])
-        watched_s *= self._watched_together(watched_s.all(axis=0) * (1 - said).clip(0))
+        watched_s *= self._watched_together(watched_s.min(axis=0) > 0)
         self._weigh(([_STANDING], [RADAR, AIS]), watched_s, cells.seconds * [1 - said, said])
         faded = assumed.faded * np.exp((assumed.now - self.now) / _MEMORY_S)
         standing = np.vstack([assumed.seconds, faded]) * self._worth[_STANDING]
@@ -237,13 +237,13 @@ class Exposure:
         np.add.at(daily_s[_STANDING], group, self._assumed.union.hourly(at, columns, duty))
         return daily_s
 
-    def _watched_together(self, unsaid: Floats) -> NDArray[np.bool_]:
-        """Whether each cell's pattern was under a stated watch while a caller that says nothing saw
-        it. `unsaid` is that caller's share of the cells which both have watched."""
+    def _watched_together(self, both: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Whether each cell's pattern has sailed under a stated watch and that of a caller that
+        says nothing at once. Only the cells that `both` have watched can tell."""
         cells, groups = self._cells, self._labels + 1
-        if not unsaid.any():
-            return np.zeros(len(unsaid), bool)
-        at = cells.sample(groups, cells.seconds * unsaid, settings.SAMPLES)
+        if not both.any():
+            return both
+        at = cells.sample(groups, cells.seconds * both, settings.SAMPLES)
         point, stay, _ = self._covering(at)
         at, its = at[point], self._watches.drawn[0].table[stay]
         edges = np.clip([its["start"], its["end"]], *cells.life[:, at])
