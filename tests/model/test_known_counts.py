@@ -9,17 +9,21 @@ from feeder.receivers import Receivers, lanes, run
 from feeder.test_ownership import vessels_of
 from model.test_repeats import sensed
 from open_bugs import known, require
-from passages import Fleet, cut
+from passages import Fleet, batch_of, cut
 from regular_traffic import at, departures, gate, observe, reports, route, vessels
 
-from wakemap import model
+from wakemap import model, questions
 from wakemap.area import Area
+from wakemap.lab.accuracy import oddness
 from wakemap.lab.accuracy.answers import from_map
+from wakemap.lab.accuracy.holdout import share_out
 from wakemap.lab.accuracy.scoring import Exam
 from wakemap.lab.accuracy.timetables import MIDDLE, MONDAY_T
 from wakemap.lab.accuracy.trial import run_offline
 from wakemap.lab.worlds import make_world
+from wakemap.lab.worlds.estuary import Estuary
 from wakemap.node.writing.budget import Budget
+from wakemap.tracks import Tracks
 
 
 @known("the tracker takes their rows of one time for two vessels, and mixes them")
@@ -142,3 +146,41 @@ def test_at_finds_a_rush_of_half_an_hour():
     fleet = observe(Fleet(), "craft", reports(route(left_t, length_m=2000)), (0, 72), 3600)
     require(20 < (found := gate(at(fleet, 80.3))["rightward"]) < 75)
     assert found > 45
+
+
+def estuary(rows, swapped=False):
+    fine = {}
+    for craft, batches in enumerate(share_out(rows, 3)):
+        if swapped:
+            batches[2:4] = batches[3:1:-1]
+        *_, fine[str(craft)] = map(model.Learner().fold, batches)
+    return model.Fuser().fuse(fine).during("all")
+
+
+@pytest.mark.long
+@known("seating is greedy, so any change moves a near tie")
+def test_the_same_rows_give_as_many_patterns_if_two_batches_change_places():
+    days = [Estuary(seed).reports(1) for seed in range(2)]
+    counts = np.array([[len(estuary(rows, own).patterns) for own in (0, 1)] for rows in days])
+    require((counts.max(axis=1) < 2 * counts.min(axis=1)).all())
+    assert not np.diff(counts).any()
+
+
+@pytest.mark.long
+@known("a harbour's water carries traffic both ways")
+def test_match_finds_vessels_that_sail_backwards_in_a_harbour():
+    ever = estuary(rows := Estuary(0).reports(1))
+    backwards = oddness.planted(Tracks(rows), 100)[0]
+    found = questions.match(ever, questions.Passes(ever.cells), range(100), backwards)
+    require(len(found) == 100 and ever.patterns)
+    assert np.mean([each.rarity < oddness.ALARM for each in found]) > 0.5
+
+
+@known("a log is taken to have watched 300 m beyond its rows")
+def test_a_lane_keeps_its_vessels_where_two_radar_logs_adjoin():
+    rows, fleet = batch_of(sensed((0, 1))), Fleet()
+    for side in 1, -1:
+        for batch in share_out(rows[side * (rows.x - MIDDLE.real) > 0], 1)[0]:
+            fleet.add(str(side), batch)
+    require(12 < (found := gate(fleet.map("all"))["rightward"]) < 36)
+    assert found > 24
