@@ -88,9 +88,12 @@ class Line:
             raise TimeoutError
         return self.clock.now - began
 
+    def open_feed(self, boat):
+        return self._repeat(boat.craft.open_feed, bool)
+
     def seconds_to_save(self, boat):
         began, self.batches = self.clock.now, self.batches + 1
-        feed = self._repeat(boat.craft.open_feed, bool)
+        feed = self.open_feed(boat)
         submit = partial(boat.craft.submit, feed, 1, self.batches)
         self._repeat(submit, lambda outcome: outcome.state == State.SAVED)
         return self.clock.now - began
@@ -108,10 +111,11 @@ class Line:
         self.seconds_until(is_answered)
         return answers[0]
 
-    def retire(self, craft, told, stolen=True):
+    def retire(self, craft, *told, stolen=True):
         self.fleet.retire(craft)
         self.fleet.shut_out({craft} if stolen else set())
-        told.craft.offer_roster(self.fleet.signed_roster())
+        for boat in told:
+            boat.craft.offer_roster(self.fleet.signed_roster())
 
     def agrees(self, boats):
         held = [(its.craft.face.roster, its.craft.replica.summaries) for its in boats]

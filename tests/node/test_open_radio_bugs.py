@@ -2,7 +2,7 @@
 
 import pytest
 from node.test_group import Air, End, seed_secrets
-from open_bugs import known
+from open_bugs import known, require
 
 
 @pytest.fixture
@@ -26,3 +26,15 @@ def test_a_bundle_opens_no_recording(air):
     scrapped = End(air, air.bundle(4)).group
     packet = scrapped._mask.take_off(air.sent[0][1])
     assert scrapped._ring.keys[0].open(packet[:10], packet[11:]) is None
+
+
+@known("until it answers, a boot that has ended looks like one that has just begun")
+def test_a_recording_under_the_present_key_draws_no_greeting(air):
+    air.shout(air.ends.pop())
+    recorded = air.sent.copy()
+    air.ends[0].boot()
+    air.meet()
+    require(air.replay(recorded) == ([], []))
+    air.shout(air.ends[0], b"")
+    require(len(air.sent[-1][1]) <= 30 + 7)
+    assert len(air.sent[-1][1]) <= 30

@@ -1,0 +1,77 @@
+"""What still takes too long on a narrow radio. All runs in simulated time."""
+
+from functools import partial
+
+import pytest
+from node.radio_line import Line
+from node.test_group import seed_secrets
+from open_bugs import known, require
+
+from wakemap import model
+from wakemap.lab.air import area_for
+from wakemap.lab.bench import ageing
+from wakemap.lab.dst import toy
+from wakemap.lab.worlds import make_world
+from wakemap.replication import State
+
+pytestmark = pytest.mark.long
+
+
+@pytest.fixture(autouse=True)
+def _seeded(monkeypatch):
+    seed_secrets(monkeypatch)
+
+
+@known("each repeat has a piece, which the relay must send again within its share of the air")
+def test_repeated_calls_through_one_relay_are_saved_in_two_minutes(tmp_path):
+    line = Line(tmp_path, 9, 0, 64, None, codec=toy.bulky(2000))
+    line.channel.near, leaves = [range(9)] + [[0]] * 8, line.boats[1:]
+    feeds = {boat: line.open_feed(boat) for boat in leaves}
+    for boat in leaves:
+        boat.boot()
+    saved = set()
+
+    def submit(boat, number, outcome=None):
+        if outcome and outcome.state == State.SAVED:
+            saved.add((boat, number))
+        else:
+            call = feeds[boat], number, 100 * boat.me + number, partial(submit, boat, number)
+            line.clock.after(0.25, partial(boat.craft.submit, *call))
+
+    for boat in leaves:
+        for number in range(1, 33):
+            submit(boat, number)
+    line.clock.run(120)
+    require(len(saved) >= 32)
+    assert len(saved) == 8 * 32
+
+
+@known("each draws a key, and the greatest then passes from craft to craft")
+def test_36_craft_that_all_hear_of_a_retirement_at_once_have_one_key_in_30_s(tmp_path):
+    def seconds(seed):
+        line, places = Line(tmp_path / str(seed), 36, seed, 64, None, loss=0.1), range(36)
+        line.channel.near = [
+            [j for j in places if (i // 6 - j // 6) ** 2 + (i % 6 - j % 6) ** 2 <= 5]
+            for i in places
+        ]
+        line.clock.run(45)
+        line.retire(35, *(members := line.boats[:35]))
+        line.clock.run(10)
+        return 10 + line.seconds_until(lambda: len({b.group._ring.mark for b in members}) == 1)
+
+    worst_s = max(map(seconds, range(6)))
+    require(worst_s < 90)
+    assert worst_s <= 30
+
+
+@known("a stream keeps cells for all the water that it has seen")
+def test_a_craft_that_roams_has_at_most_twice_the_detail_of_one_that_patrols():
+    def whole_bytes(motion):
+        aged = ageing.age_here(
+            make_world("fields12", 0, area_for(48), 48, motion=motion), 6 * 3600, [20]
+        )
+        return len(model.diff(b"", aged[20].coarse))
+
+    roams, patrols = whole_bytes("roam"), whole_bytes("patrol")
+    require(roams < 34_000)
+    assert roams <= 2 * patrols
