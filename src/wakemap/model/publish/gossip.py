@@ -28,10 +28,11 @@ _TRAFFIC = "usual", "now", "recent", "radar", "ais"
 _COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1", "live", "quiet"
 
 
-def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf) -> bytes:
+def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf, slack: float = 1) -> bytes:
     """The coarse body that follows `coarse`, once the stream has reached `fine`.
 
     A review sends only its `most_cells` most urgent cells. With none it waits, but for a discard.
+    A cell that was sent goes again once it is off by `slack` times the usual dead-band.
     """
     if not fine:
         return fine
@@ -47,7 +48,8 @@ def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf) -> bytes:
     news = pulse or _has_news(coarse, fine)
     if not (news or _is_due(was, head, settings.REVIEW_S)):
         return counted
-    rows = _review(bodies.rows(coarse), bodies.rows(fine), math.inf if forced else most_cells)
+    most_cells = math.inf if forced else most_cells
+    rows = _review(bodies.rows(coarse), bodies.rows(fine), most_cells, 1 if forced else slack)
     if not (news or rows.tobytes() != bodies.rows(coarse).tobytes() or _owns_water(fine)):
         return counted
     return _reviewed(counted, fine, rows, pulse)
@@ -228,7 +230,7 @@ def _sketched(old: rounding.Rows, new: rounding.Rows, most: float) -> rounding.R
     return rows[rounding.addresses(rows).argsort()]
 
 
-def _review(old: rounding.Rows, new: rounding.Rows, most: float) -> rounding.Rows:
+def _review(old: rounding.Rows, new: rounding.Rows, most: float, slack: float) -> rounding.Rows:
     """The fine cells, but with the old row where it will do, and without those that can wait."""
     if len(new) > most:
         new = _sketched(old, new, most / 2)
@@ -247,7 +249,7 @@ def _review(old: rounding.Rows, new: rounding.Rows, most: float) -> rounding.Row
     if changed.any():
         band = min(max(len(new) / settings.FULL_BAND_CELLS, settings.LEAST_BAND), 1)
         stale = significance.staleness(Cells.of(rows[changed]), Cells.of(new[changed]))
-        send[changed], urgency[changed] = stale > band, stale
+        send[changed], urgency[changed] = stale > slack * band, stale
     if send.sum() > most:
         send[np.argsort(-np.where(send, urgency, 0), kind="stable")[int(most) :]] = False
     values, grain = new[send, rounding.VALUES], significance.grains(cells)[send]

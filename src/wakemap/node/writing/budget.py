@@ -18,12 +18,15 @@ _LOADS, _PACES = (0.4, 0.5), (1, 0.1)
 _SAVED_S = 240.0  # Of credit, so that a quiet stream can tell of a new lane in several reviews.
 _CELLS_PER_BYTE_S, _LEAST_CELLS = 16, 24
 """Of a review. The least make about 230 bytes, of which the rest of the shape is a quarter."""
+_AMPLE_BYTES_S, _MOST_SLACK = 6.0, 4.0
+"""With less, cells go again less readily. A heal must carry each cell that has changed, once, and
+so no rate bounds it."""
 
 
 class Budget:
     def __init__(self, bytes_s: float, now: float, random: Random) -> None:
         self._bytes_s, self._at, self._deposit = bytes_s, now, random.random()
-        self._credit = 0.0
+        self._credit, self._slack = 0.0, min(max(_AMPLE_BYTES_S / bytes_s, 1), _MOST_SLACK)
 
     def publish(self, coarse: bytes, fine: bytes, now: float, load: float = 0) -> bytes:
         """`load` is the share of the time for which the fullest channel nearby is in use."""
@@ -32,7 +35,8 @@ class Budget:
         counted = model.publish(coarse, fine, 0)
         if self._credit < 0:
             return counted
-        body = model.publish(coarse, fine, max(_CELLS_PER_BYTE_S * self._bytes_s, _LEAST_CELLS))
+        most_cells = max(_CELLS_PER_BYTE_S * self._bytes_s, _LEAST_CELLS)
+        body = model.publish(coarse, fine, most_cells, self._slack)
         if body == counted:
             return counted
         cost = len(model.diff(counted, body, 0))
