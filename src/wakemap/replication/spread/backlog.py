@@ -37,6 +37,7 @@ OFFERS, _MOST_OFFERS = 2, 64
 _SPARED_BYTES = 550  # Of a frame, among other tutors. Shorter frames collide less.
 _DEFLATED = 1.2  # Short wholes shrink by more than this.
 _MOST_CUT = 32
+_FEW_CRAFT = 48  # Their streams fit one ask.
 
 
 class Urge(IntEnum):
@@ -85,6 +86,11 @@ def steps_from(entry: Entry, start: int) -> Record | None:
     if epoch is None:
         return None
     return Record(entry.key, epoch, start, entry.steps_from(epoch, start) or ())
+
+
+def turn(tutor: int, key: int, fleet: int) -> int:
+    """Each tutor has its own order. Else all links over a border would bring the same leaps."""
+    return hash((tutor, key)) % 1009 if fleet > _FEW_CRAFT else 0
 
 
 class Backlog(Part):
@@ -239,7 +245,9 @@ class Backlog(Part):
         self._outbox.fill(draft, self._io.now, with_letters=False)
         may_wait = self._airtime.may_borrow(self._io.now)
         least = _SPARED_BYTES if self._airtime.other_tutors else _LEAP_BYTES
-        for entry, asks in sorted(self._asked.items(), key=lambda its: -len(its[1])):
+        me, fleet = self._members.me, len(self._members.others)
+        asked = sorted(self._asked.items(), key=lambda its: turn(me, its[0].key, fleet))
+        for entry, asks in sorted(asked, key=lambda its: -len(its[1])):
             if draft.room < least:
                 return
             base = min(ask.base for ask in asks.values())

@@ -18,7 +18,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import since
 from wakemap.replication.spread import frames, versions
 from wakemap.replication.spread.airtime import Airtime
-from wakemap.replication.spread.backlog import Ask, Urge
+from wakemap.replication.spread.backlog import Ask, Urge, turn
 from wakemap.replication.spread.frames import Draft, Version
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.records import Record
@@ -231,7 +231,9 @@ class Wants(Part):
             offers = [(holder, amount * _rested(holder)) for holder, amount in offers]
         if not counts or not (helper := self.best(offers)):
             return None, {}
-        return helper, dict.fromkeys([key for key in keys if helper in holders[key]][:most], helper)
+        held, fleet = [key for key in keys if helper in holders[key]], len(self._members.others)
+        held.sort(key=lambda key: self._is_far(key) * turn(helper.craft, key, fleet))
+        return helper, dict.fromkeys(held[:most], helper)
 
     def _is_old_news(self, lack: _Lack) -> bool:
         """The fleet had it before this craft came. Asks in vain cast doubt on that."""
