@@ -21,6 +21,7 @@ from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
 from wakemap.node import health
 from wakemap.node.links.ciphers import Window
+from wakemap.node.links.group import FRAME_OVERHEAD_BYTES
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.replication import Codec, Craft, Effects, Folded, Settings, Site, provisioned, wire
 from wakemap.replication.spread import frames, records, versions
@@ -167,6 +168,7 @@ class Air:
         self.age_s, size = round(o["age"] * 3600), o["craft"]
         self.settings = Settings(0, "", 0, b"", short_range=True, direct=False, duty=o["duty"])
         self.settings = replace(self.settings, radio_kbit=o["radio_kbit"] or o["kbit"] or 300)
+        self.settings = replace(self.settings, frame_overhead_bytes=FRAME_OVERHEAD_BYTES)
         self.detail = o["detail"] or FLEET_BYTES_PER_KBIT * self.settings.radio_kbit / size
         bodies = o["world"], o["bodies"] or o["motion"]
         recorded = partial(tapes, o["tape_s"], *bodies, self.detail, o["cache"])

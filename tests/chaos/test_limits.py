@@ -6,10 +6,10 @@ import sys
 from pathlib import Path
 
 import pytest
+from open_bugs import known, require
 
 from wakemap.lab.chaos import runs, text
 from wakemap.lab.chaos.trial import Plan
-from wakemap.lab.dst.tangles import Late
 
 BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
 PATROLS = (
@@ -39,22 +39,17 @@ def test_radios_whose_frames_collide_catch_up_in_30_s(scenario, tmp_path):
 
 def within_30_s(pattern, said, at_worst_s):
     took = re.search(pattern, said)
-    assert took and float(took[1]) <= at_worst_s, said
-    if float(took[1]) > 30:
-        raise Late(said)
-
-
-def may_be_late(reason):
-    """Any change of timing moves these by a few seconds."""
-    return pytest.mark.xfail(reason=reason, raises=Late, strict=False)
+    print(said)
+    require(took and float(took[1]) <= at_worst_s)
+    assert float(took[1]) <= 30
 
 
 @pytest.mark.parametrize(
     "scenario",
     [
         "cut --duty 0.028",
-        pytest.param("heal", marks=may_be_late("the border carries each leap seven times")),
-        pytest.param("back", marks=may_be_late("each dock needs every leap and settling")),
+        pytest.param("heal", marks=known("the border carries each leap seven times")),
+        pytest.param("back", marks=known("each dock needs every leap and settling")),
     ],
 )
 def test_300_patrols_on_300_kbit_agree_in_30_s(scenario, tmp_path):
@@ -62,11 +57,16 @@ def test_300_patrols_on_300_kbit_agree_in_30_s(scenario, tmp_path):
     within_30_s(r"identical after (\d+) s", said, at_worst_s=55)
 
 
-@may_be_late("the last few craft wait for neighbours that are full")
-@pytest.mark.parametrize(("craft", "kbit", "at_worst_s"), [("50", "40", 45), ("120", "60", 55)])
-def test_direct_links_that_are_nearly_full_heal_in_30_s(craft, kbit, at_worst_s):
+@pytest.mark.parametrize(
+    ("craft", "kbit"),
+    [
+        ("50", "40"),
+        pytest.param("120", "60", marks=known("the last few wait for neighbours that are full")),
+    ],
+)
+def test_direct_links_that_are_nearly_full_heal_in_30_s(craft, kbit):
     said = run("radio_model.py", "--craft", craft, "--kbit", kbit, "--fault", "split")
-    within_30_s(r"healed in ([\d.]+) s", said, at_worst_s)
+    within_30_s(r"healed in ([\d.]+) s", said, at_worst_s=55)
 
 
 def test_a_restore_on_radios_keeps_all_vessel_time(tmp_path):
