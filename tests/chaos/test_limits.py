@@ -16,6 +16,11 @@ PATROLS = (
     "--kbit 300 --loss 0.1 --motion patrol --world mixed --age 3 --boot 10 --warm-up 25"
     " --kbit-from 25 --up-s 1500 --stay 4 --seed 13"
 )
+AT_THE_LIMIT = pytest.mark.xfail(
+    reason="it takes about 30 s, and any change of the model or of timing moves that by 2",
+    raises=AssertionError,
+    strict=False,
+)
 pytestmark = pytest.mark.long
 
 
@@ -48,13 +53,13 @@ def within_30_s(pattern, said, at_worst_s):
     "scenario",
     [
         "cut --duty 0.028",
-        pytest.param("heal", marks=known("the border carries each leap seven times")),
-        pytest.param("back", marks=known("each dock needs every leap and settling")),
+        pytest.param("heal", marks=AT_THE_LIMIT),
+        pytest.param("back", marks=AT_THE_LIMIT),
     ],
 )
 def test_300_patrols_on_300_kbit_agree_in_30_s(scenario, tmp_path):
     said = run("air_model.py", *scenario.split(), *PATROLS.split(), "--cache", tmp_path)
-    within_30_s(r"identical after (\d+) s", said, at_worst_s=55)
+    within_30_s(r"identical after (\d+) s", said, at_worst_s=42)
 
 
 @pytest.mark.parametrize(
