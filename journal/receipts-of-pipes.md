@@ -37,7 +37,15 @@ Three more rules came later:
   To add up all recordings would double the vessels that two receivers date differently.
 - **Another ledger's file.** A recording asks what a file does. It cannot be refused whole, since it may go on live, so it skips those rows and exits 1.
 
+An independent model broke each of them at once:
+
+| How it showed | Fix |
+|---|---|
+| A live radar's pipe began with held-up rows, and lost 1,049 of 2,400 to another ledger's AIS file | Only AIS is skipped, and it is written to a file beside the ledger |
+| Two pipes of other vessels at once read 91 to 97 for 120 | Recordings of AIS claim their hours too |
+| A discard of one craft took the watch on which another's rows relied: 15,543 for 60 | Such rows go to the craft that has the watch, if the feeder was given it |
+
 **Cost.** 8 bytes a row, 5 a vessel and a few hundred a batch, up to 256 MB. A pipe's saved batches share one more synced commit, and write one small file. A recording makes one more call for each stretch that it reads. None was timed.
 
-**Left.** These still count twice: rows that another ledger has piped, since a craft cannot tell a recording from a live sensor; rows that a pipe left to an owner;
+**Left.** These still count twice: rows that another ledger has piped, since a craft cannot tell a recording from a live sensor; a pipe of another ledger's radar file; rows that a pipe left to an owner;
 held fixes of a table without velocities, which a file moves and a pipe does not; a pipe's lost batch if a newer disk turns up after it was sent anew; and a file's lost batch of which a pipe has since saved a part.

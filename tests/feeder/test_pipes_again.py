@@ -12,6 +12,7 @@ import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import HEADER, ais_rows, finish, report
 from feeder.test_no_row_lost import says
+from feeder.test_restores import change_ledger
 from feeder.test_watching import accepted
 from open_bugs import known, require
 from readers.eight_rows import until
@@ -19,6 +20,7 @@ from readers.sentences import T
 
 from wakemap import model
 from wakemap.feeder import receipts
+from wakemap.readers import read_file
 
 TEXT, TIMES = HEADER + ais_rows(range(0, 1000, 10)), sorted([*range(T, T + 1000, 10)] * 5)
 
@@ -166,6 +168,23 @@ def test_a_slow_pipe_of_another_ledgers_rows_counts_once(
         pass
     assert ("--as-new" in finish(process, code)["stderr"]) == code
     assert craft.rows() == sorted(TIMES * copies)
+    kept = [read_file(path, craft.area).reports for path in tmp_path.glob("wakemap/skipped-*.csv")]
+    assert [(its.t.tolist(), all(its.ais)) for its in kept] == [(TIMES, True)] * code
+
+
+@pytest.mark.long
+def test_a_radars_pipe_loses_no_row_to_another_ledgers_file(fed, craft):
+    craft.covered = range(500)
+    assert fed("pipe", TEXT.replace("MMSI", "track").replace(",36700000", ",1"))["saved"] == 500
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("ways", ["pipe file", "file pipe"])
+def test_rows_go_to_the_craft_that_has_their_watch(fed, craft, ways):
+    with serving(ScriptedCraft()) as other:
+        for way, text in zip(ways.split(), [TEXT, TEXT.replace(",367", ",368")], strict=True):
+            fed(way, text, "--api", other.api)
+    assert sum(watches_over_rows(one)[1] for one in (craft, other) if one.rows()) >= 990
 
 
 @pytest.mark.long
@@ -194,14 +213,28 @@ def test_ais_that_is_fed_again_stands_for_no_more_time(fed, craft, way):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("hours", [(0, 1, 2), (2, 0, 1)])
-@pytest.mark.parametrize(("vessels", "watches"), [(1, 1), (5, 0)])
+@pytest.mark.parametrize(
+    ("hours", "vessels", "ids", "watches"),
+    [
+        ((0, 1, 2), 1, "MMSI", 1),
+        ((2, 0, 1), 1, "MMSI", 1),
+        ((0, 1, 2), 5, "MMSI", 0),
+        ((0, 2), 1, "MMSI", 0),
+        pytest.param((0, 1, 2), 1, "track", 1, marks=known("a radar's files may be of several")),
+    ],
+)
 def test_the_time_between_files_is_watched_unless_it_is_an_outage(
-    fed, craft, hours, vessels, watches
+    fed, craft, hours, vessels, ids, watches
 ):
     for hour in hours:
-        lines = [line.split(",", 1) for line in ais_rows(range(0, 600, 10), vessels).splitlines()]
-        fed("file", HEADER + "".join(f"{np.datetime64(t) + 3600 * hour},{it}\n" for t, it in lines))
+        text = ais_rows(range(0, 600, 10), vessels)
+        text = text if ids == "MMSI" else text.replace(",36700000", ",1")
+        lines = [line.split(",", 1) for line in text.splitlines()]
+        fed(
+            "file",
+            HEADER.replace("MMSI", ids)
+            + "".join(f"{np.datetime64(t) + 3600 * hour},{it}\n" for t, it in lines),
+        )
     t = T + np.r_[700:3500:100, 4300:7100:100]
     x, y = (np.full(len(t), np.median(craft.rows(name))) for name in "xy")
     assert watches_over_rows(craft, (t, x, y)) == {watches: len(t)}
@@ -219,16 +252,18 @@ def test_two_feeds_of_standard_input_are_two_sensors(feed, craft):
 
 @pytest.mark.long
 @pytest.mark.parametrize("ways", ["pipe file", "file pipe", "pipe pipe"])
-def test_rows_that_two_feeders_have_at_once_count_once(feeding, craft, ways):
+@pytest.mark.parametrize(("vessels", "copies"), [(",367", 1), (",368", 2)])
+def test_rows_that_two_feeders_have_at_once_count_once(feeding, craft, ways, vessels, copies):
     first, second = ways.split()
     craft.chance = lambda: "refused"
     with feeding(first) as one:
         until(lambda: craft.calls)
-        with feeding(second) as other:
+        with feeding(second, TEXT.replace(",367", vessels)) as other:
             says(other, "Waiting")
             craft.chance = lambda: "saved"
-    assert finish(one)["saved"] + finish(other)["saved"] == 500
-    assert craft.rows() == TIMES
+    assert finish(one)["saved"] + finish(other)["saved"] == 500 * copies
+    assert craft.rows() == sorted(TIMES * copies)
+    assert watches_over_rows(craft).keys() == {1}
 
 
 @pytest.mark.long
@@ -250,6 +285,16 @@ def test_a_file_counts_once_from_two_ledgers_that_reach_no_craft_in_common(feed,
             feed(table, one, "--state-dir", tmp_path / str(one.port)).communicate(timeout=60)
     require(craft.rows() == TIMES)
     assert not other.rows()
+
+
+@pytest.mark.long
+@known("release 0.7.0 made it a second sensor, with which later files are averaged")
+def test_a_file_joins_every_sensor_that_an_earlier_release_made_of_its_ledger(fed, craft, tmp_path):
+    fed("file")
+    change_ledger(tmp_path, "UPDATE batches SET source = replace(source, 'ais 0', 'ais 1')")
+    fed("file", TEXT.replace(",367", ",368"))
+    require(watches_over_rows(craft).keys() <= {1, 2})
+    assert watches_over_rows(craft) == {1: 1000}
 
 
 def test_the_oldest_receipts_make_room(tmp_path, monkeypatch):

@@ -12,7 +12,7 @@
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
@@ -35,7 +35,7 @@ from wakemap.feeder.fleet import TIMEOUT_S, Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.parcel import Parcel
-from wakemap.feeder.receipts import Sent, names_of, vessels_of
+from wakemap.feeder.receipts import Sent, hours_of, names_of, vessels_of
 from wakemap.feeder.turn import Turn
 from wakemap.readers.files import Reading
 from wakemap.readers.reports import Mask
@@ -91,7 +91,7 @@ class FileDelivery:
         async def hold_turn() -> None:
             async with holding:
                 if turn.has_lapsed and not (self.again or self.as_new or refusals):
-                    past.during = await ledger.in_thread(ledger.during, reading)
+                    await ledger.in_thread(ledger.bring_up_to_date, past, reading)
                     try:
                         await self._patiently(take_turn)
                     except WakemapError as error:
@@ -141,8 +141,10 @@ class FileDelivery:
         """With the batches that it is to finish, by their backlogs, which it has `held`."""
         names = names_of(rows.columns(), np.asarray(reading.reports.ais))
         if not self.again:
-            (claim := held.enter_context(closing(Claim(self.state_dir, fleet.id)))).hold([names])
-            await self._patiently(partial(asyncio.to_thread, claim.check, names))
+            hours = hours_of(rows.t[0], rows.t[-1]) if np.any(reading.reports.ais) else names[:0]
+            claim = held.enter_context(closing(Claim(self.state_dir, fleet.id)))
+            claim.hold([names, hours])
+            await self._patiently(partial(asyncio.to_thread, claim.check, np.r_[names, hours]))
         left, carried, notes = dict[Outbox, list[Parcel]](), list[Sent](), reading.skipped.notes
         heir = Label(self.source, frozenset(fleet.target.apis), fleet.id)
         ended = Backlog.ended(self.state_dir, heir, notes, only_pipes=True)
@@ -194,7 +196,7 @@ class FileDelivery:
         """`others` is what was stated outside the ledger's watches, by whether it is AIS."""
         # Cut on all the rows, so that a second run gives each craft the same water.
         craft, sectors = list(fleet.target.craft), Sectors.balanced(rows, len(fleet.target.craft))
-        t, lon, lat = reading.positions.T
+        (t, lon, lat), watchers = reading.positions.T, repeats.Watchers(kin)
         fixes, kinds = np.c_[t, *fleet.area.to_xy(lon, lat)], np.asarray(reading.reports.ais)
         for is_ais in np.unique(kinds).tolist():
             its = rows[among := np.flatnonzero(kinds == is_ais)]
@@ -203,7 +205,7 @@ class FileDelivery:
             before = ledger.rows_before(source, its.t[0])
             fresh_t = its.t[past.fresh[among]].min(initial=np.inf)
             watched = watches.stretches(its, fixes, range_m, fleet.area, near, before, fresh_t)
-            if not len(fixes):  # These show when it was on.
+            if is_ais and not len(fixes):  # These show when it was on.
                 watched += [*watches.gaps(its, watched, near, partial(ledger.rows_between, source))]
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             own += [call for call in past.during if call.source == source]
@@ -219,7 +221,9 @@ class FileDelivery:
             for sector, chosen, batch in made:
                 names = reading.fingerprints[among[chosen]], reading.keys[among[chosen]]
                 prints, keys = (each.astype("<u8").tobytes() for each in names)
-                yield Parcel(craft[sector], body_of(batch), prints, keys, ledger.version)
+                beside = Counter(watchers.of(body := body_of(batch)))
+                home = max(beside, key=beside.__getitem__, default="") or craft[sector]
+                yield Parcel(home, body, prints, keys, ledger.version)
 
     def _source(self, kind: str, past: History) -> str:
         """A ledger's AIS files are one sensor's, each with some of the vessels. A radar of the same

@@ -231,7 +231,7 @@ class Ledger(Outbox):
         whole = [its for its, is_held in kindred if is_held]
         names = [(every, reading.keys), (every, reading.fingerprints)]
         names.append(reading.lines.keys_when_cut(reading.places, [its.ending for its in whole]))
-        during, (first_t, last_t) = self.during(reading), reading.reports.t[[0, -1]]
+        during, (first_t, last_t) = self._during(reading), reading.reports.t[[0, -1]]
         proved = _saved_in(reading, [its for its in whole if its.saved and not again])
         if not again:
             keyed = proved | np.isin(reading.keys, _joined(call.places for call in calls))
@@ -256,7 +256,13 @@ class Ledger(Outbox):
                 rows[~proved[rows]] = -1
         return replace(past, calls=held)
 
-    def during(self, reading: Reading) -> list[Call]:
+    def bring_up_to_date(self, past: History, reading: Reading) -> None:
+        """With what this run has sent."""
+        past.during = self._during(reading)
+        saved = (c for c in past.during if (c.claim, c.state) == (self.version, "saved"))
+        past.proved = past.proved | np.isin(reading.keys, _joined(call.places for call in saved))
+
+    def _during(self, reading: Reading) -> list[Call]:
         """Fingerprints round the time, so an equal row's may differ a little."""
         first_t, last_t = reading.reports.t[[0, -1]]
         return self._calls(_DURING, first_t - 1, last_t + 1)

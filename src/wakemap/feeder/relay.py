@@ -277,7 +277,7 @@ class Relay:
 
     def _hold_claim(self, more: list[Sent]) -> None:
         held = [*more, *(sent for its, sent in self._carried.items() if not its.is_settled)]
-        self._claim.hold([its.names for its in held], all("age_s" in its.watch for its in held))
+        self._claim.hold([its.claimed for its in held], all("age_s" in its.watch for its in held))
 
     async def _without_repeats(
         self, fleet: Fleet, backlog: Backlog, parcels: list[Parcel], stop: Stop
@@ -290,7 +290,7 @@ class Relay:
         carried = [sent for sent in self._carried.values() if sent.run != run]
         own = [Sent.of(run, its) for its in parcels]
         names, is_live = (
-            np.hstack([its.names for its in own]),
+            np.hstack([its.claimed for its in own]),
             all("age_s" in its.watch for its in own),
         )
 
@@ -337,7 +337,6 @@ class Relay:
                 if skipped := self._repeats[backlog].elsewhere:
                     self._tally.total -= skipped
                     self._source.skipped.add(FED_ELSEWHERE, count=skipped)
-                    self._source.skipped.notes["elsewhere"] = f"Rows {FED_ELSEWHERE} are skipped."
                 self._tally.earlier += sum(map(len, parcels)) - sum(map(len, fresh)) - skipped
                 parcels = fresh
             backlog.plan(parcels, lookout.ownership.kept)

@@ -7,11 +7,13 @@ A download may be slow, and `tail -n +1 -f` begins anew at each start.
 2. A sensor that has saved any of a run's rows is its *kin*. The hours and water that it stated are
    not stated again, unless they were discarded.
 3. Recordings of AIS that have no vessel in common are kin too, so their vessels add up.
-4. A recording's other rows are skipped where another ledger has fed a file (see `coverage`).
+   Rows in water that kin has stated go to the same craft, so that a discard takes both.
+4. Their other rows are set aside where another ledger has fed a file (see `coverage`).
 5. Live feeds that run together share their water out instead (see `ownership`).
 """
 
 import asyncio
+import os
 import re
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -26,7 +28,7 @@ import msgspec
 import numpy as np
 import shapely
 
-from wakemap.area import KNOT_M_S
+from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import SQUARE_M, Batch, Watch
 from wakemap.client import body_of, repeat
 from wakemap.errors import WakemapError
@@ -34,7 +36,7 @@ from wakemap.feeder import coverage, shapes
 from wakemap.feeder.fleet import TIMEOUT_S, Fleet
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.parcel import Parcel, encoded, unpacked
-from wakemap.feeder.receipts import Receipts, Sent
+from wakemap.feeder.receipts import VESSELS, Receipts, Sent
 from wakemap.feeder.watches import Stated, Stretch
 from wakemap.readers._mixing import Keys
 from wakemap.readers.reports import Mask
@@ -44,6 +46,7 @@ _JITTER_S = 10.0
 """Between the ends of a live sensor's watches, by its source's clock."""
 _THINNED_S = 600.0
 _SOURCE = re.compile(r"file [0-9a-f]{1,16} (ais|radar) \d+")
+_COLUMNS = "t", "x", "y", "vx", "vy", "track"
 _WATER = "polygon", "squares", "x", "y", "range_m"
 
 
@@ -118,9 +121,10 @@ class Repeats:
         vessels = {*self._heard_t} if any(its.is_recorded_ais for its in own) else set()
         telling = np.concatenate(list(map(_telling, parcels)))
         known, kin = await self.find(names, telling, saved, carried, vessels)
-        elsewhere = await self._fed_elsewhere(parcels, ~known)
+        elsewhere = await self._fed_elsewhere(parcels, own, ~known)
         self.elsewhere = int(elsewhere.sum())
         stated, left = cache(lambda is_ais: Stated(stretches(kin, is_ais))), list[Parcel]()
+        watchers = Watchers(kin)
         for parcel, its in zip(parcels, own, strict=True):
             fresh, known = ~known[: len(parcel)], known[len(parcel) :]
             skipped, elsewhere = elsewhere[: len(parcel)], elsewhere[len(parcel) :]
@@ -134,18 +138,38 @@ class Repeats:
             self._known_t = {k: t for k, t in self._known_t.items() if t > its.first_t - _THINNED_S}
             self._unweigh(parcel.body, fresh, stated(its.watch["ais"]) if fresh.any() else None)
             if fresh.any():
-                left += _rest(parcel, fresh, stated(its.watch["ais"]))
+                craft = watchers.of(parcel.body)
+                for name in sorted({*craft[fresh]}):
+                    left.append(
+                        replace(_only(parcel, fresh & (craft == name), seconds=0), craft=name)
+                    )
+                left += _unstated(parcel, stated(its.watch["ais"]))
         return left
 
-    async def _fed_elsewhere(self, parcels: list[Parcel], fresh: Mask) -> Mask:
-        is_recorded = ["age_s" not in parcel.body["watch"] for parcel in parcels]
+    async def _fed_elsewhere(self, parcels: list[Parcel], own: list[Sent], fresh: Mask) -> Mask:
+        is_recorded = [its.is_recorded_ais for its in own]
         found: Mask = fresh & np.repeat(is_recorded, [*map(len, parcels)]) & (not self.as_new)
         if found.any():
             query = "SELECT DISTINCT source FROM batches WHERE source GLOB 'file * * *'"
-            own = [name for (name,) in await self._of_ledger(query) if _SOURCE.fullmatch(name)]
-            rows = {name: np.hstack([its.body[name] for its in parcels])[found] for name in "txy"}
-            found[found] = await coverage.fed_by_others(self.fleet, rows, own)
+            sources = [name for (name,) in await self._of_ledger(query) if _SOURCE.fullmatch(name)]
+            rows = {
+                name: np.hstack([its.body[name] for its in parcels])[found] for name in _COLUMNS
+            }
+            found[found] = theirs = await coverage.fed_by_others(self.fleet, rows, sources)
+            if theirs.any():
+                await asyncio.to_thread(self._set_aside, np.transpose([*rows.values()])[theirs])
         return found
+
+    def _set_aside(self, rows: Floats) -> None:
+        """A pipe may not be able to give them again."""
+        path = (self.folder / self.run.replace("live", "skipped")).with_suffix(".csv")
+        rows[:, -1] %= VESSELS
+        with explained(path), path.open("a") as file:
+            header = "" if file.tell() else "t,x,y,vx,vy,mmsi"
+            np.savetxt(file, rows, "%.3f," * 5 + "%d", header=header, comments="")
+            file.flush()
+            os.fsync(file)
+        self.notes[path.name] = f"Rows {FED_ELSEWHERE} are not sent, but written to {path}."
 
     def _unweigh(self, body: dict[str, Any], fresh: Mask, stated: Stated | None) -> None:
         """A known row stands for its vessel's time in the stated water, for their usual gap."""
@@ -171,7 +195,7 @@ class Repeats:
             return said.token if said.state == "saved" else None
 
         found = {
-            call[:5]: Sent.of("", Parcel("", unpacked(call[6]), token=call[5]))
+            call[:5]: Sent.of("", Parcel(call[1], unpacked(call[6]), token=call[5]))
             for call in await self._of_ledger(query, first_t, last_t)
         }
         if doubted := [
@@ -202,6 +226,25 @@ class Repeats:
                 raise
             self.notes["repeats"] = f"Rows that were fed before may count twice: {error}"
             return []
+
+
+class Watchers:
+    """The craft at which some batches stated their hours and water."""
+
+    def __init__(self, batches: list[Sent]) -> None:
+        self._batches = [its for its in batches if its.watch.get("seconds")]
+        self._hours = np.reshape([(its.first_t, its.last_t) for its in self._batches], (-1, 2))
+        self._water = cache(lambda its: stretches([its], its.watch["ais"])[0].water)
+
+    def of(self, body: dict[str, Any]) -> np.ndarray:
+        """For each of its rows. Empty where there is none."""
+        t, x, y = (np.asarray(body[name], float) for name in "txy")
+        craft, (from_t, until_t) = np.full(len(t), "", object), self._hours.T
+        for at in np.flatnonzero((from_t <= t.max(initial=0)) & (t.min(initial=np.inf) <= until_t)):
+            if (its := self._batches[at]).watch["ais"] == body["watch"]["ais"]:
+                then = (its.first_t <= t) & (t <= its.last_t)
+                craft[then & shapely.contains_xy(self._water(its), x, y)] = its.craft
+        return craft
 
 
 def stretches(batches: Iterable[Sent], is_ais: bool) -> list[Stretch]:
@@ -269,10 +312,9 @@ def _telling(parcel: Parcel) -> Mask:
     return np.logical_or(moves, "age_s" not in parcel.body["watch"])
 
 
-def _rest(parcel: Parcel, fresh: Mask, stated: Stated) -> Iterator[Parcel]:
-    """Its fresh rows, and apart from them the hours and water that are new."""
+def _unstated(parcel: Parcel, stated: Stated) -> Iterator[Parcel]:
+    """Its hours and water that are new."""
     body, watch = parcel.body, parcel.body["watch"]
-    yield _only(parcel, fresh, seconds=0)
     for whole in stretches([Sent.of("", parcel)], watch["ais"]):
         for from_t, until_t, new, *_ in stated.unstated(whole):
             age_s = watch["age_s"] + watch["t"] - until_t if "age_s" in watch else None

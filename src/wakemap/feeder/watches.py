@@ -17,7 +17,8 @@
    the next if that is less.
 6. A file that has no vessel twice takes its interval from the rows that were saved just before it,
    and goes on from them. Failing those it is one scan, which watched only its last second.
-7. The time between two files of a sensor that stands is judged as a silence within one is.
+7. Between two AIS files of successive hours, the time is judged as a silence within one is. A
+   whole hour of the clock that is in neither may be in a file that went another way.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -38,7 +39,7 @@ from wakemap.readers.sectors import Rows, Sectors
 
 BUSY_VESSELS, EMPTY_S = 3, 12 * 3600.0
 _OUTAGE_S, _LATELY_S, _FIX_S = 300.0, 180.0, 60.0
-_LONGEST_S = 6 * 3600.0
+_HOUR_S, _LONGEST_S = 3600.0, 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
 """Of the range: how far a craft goes that moves, and that one disc stands for."""
 _SOON_S, _ENOUGH_VESSELS, _BEYOND_M = 1e-3, 50, 1000.0
@@ -124,7 +125,9 @@ def gaps(
     for own in (its for its in watched if its.from_t == began_t and usual_s and _repeat(rows)):
         before_t, after_t = stated.beside(own.water, began_t, ended_t)
         for from_t, until_t, edge_t in (before_t, began_t, before_t), (ended_t, after_t, after_t):
-            if not _OUTAGE_S < until_t - from_t <= EMPTY_S:
+            if not _OUTAGE_S < until_t - from_t < 2 * _HOUR_S:
+                continue
+            if (until_t + usual_s + 1) // _HOUR_S > (from_t - 1) // _HOUR_S + 1:
                 continue
             parts = rows, *sent(edge_t - _SLOWEST_S, edge_t + _SLOWEST_S)
             both = Batch.joined([part.columns() for part in parts])
