@@ -6,5 +6,6 @@ An independent model that tested the operator's tools found it. After an upgrade
 
 **Fix.** A command that reaches such a fleet gives its working keys an early date, and revokes every key that has none. A folder that has not caught up does nothing, since it could revive a key that was dropped after its copy was made.
 I first named every key that those releases could have derived. The tester's script still failed, since the keys of 0.2.0 were random.
+A second model then revived the key with an old folder that reached only a laid-up craft. So most craft must now be heard, and the date is the roster's version.
 
 **Test.** `test_a_key_that_an_early_release_dropped_stays_dropped`, in `tests/admin/test_revocations.py`.

@@ -11,7 +11,7 @@ from admin.test_fleet_life import run
 from calls import Caller, eventually
 from open_bugs import known, require
 
-from wakemap import credentials
+from wakemap import credentials, rivals
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle, key_hash
@@ -95,6 +95,19 @@ def test_a_key_that_an_early_release_dropped_stays_dropped(tmp_path):
     restored = old.open_roster(Revocations(old).with_bundle())
     assert restored.sensor_key_hashes == (key_hash(fleet.key("sensor")),)
     assert restored.operator_key_hashes == (key_hash(fleet.key("operator")),)
+
+
+@pytest.mark.parametrize("silent", [(), (1, 2)])
+def test_an_old_folder_revives_no_key_that_an_early_release_dropped(tmp_path, silent):
+    good = Authority.create(tmp_path, 3, Area())
+    old = Authority(tmp_path)
+    old._held.keys["sensor"] = ["sensor-leaked"]
+    good._held.keys["sensor"], good._held.version = ["sensor-random"], 5
+    old.note_silent(frozenset(silent))
+    for folder in [old] if silent else [old, good]:
+        folder.revoke_unnamed_keys()
+    both = rivals.join(good.roster(), old.roster())
+    assert both.sensor_key_hashes == (key_hash("sensor-random"),)
 
 
 def test_a_write_that_hangs_stops_nothing_else_and_one_that_fails_is_repeated(changed, monkeypatch):

@@ -348,21 +348,28 @@ class Authority:
 
     def revoke_unnamed_keys(self) -> None:
         """Releases before 0.6.0 did not name those that they dropped, so all without a date go.
-        Only a folder that has caught up may do this, or it would date a dropped key."""
+        Only a folder that has caught up with most craft may do this, or it would date a dropped
+        key. The date is the roster's version, so that a newer copy's prevails."""
         held = self._held
+        if not self._hears_most():
+            return
         for kind in sorted({*KEY_KINDS} - held.revoked_before_ms.keys()):
             working = self._hashes(kind)
             first = credentials.key_hash(api_keys.derived(held.signing_key, kind, "1"))
             if first not in {*working, *held.dropped_keys}:
-                for ms, key in enumerate(working, 1):
+                for ms, key in enumerate(working, held.version):
                     held.makings.setdefault(key, Making(ms, f"early {ms}"))
-                held.new_keys, held.revoked_before_ms[kind] = held.new_keys.union(working), 1
+                held.new_keys = held.new_keys.union(working)
+                held.revoked_before_ms[kind] = held.version
                 self._changed()
 
     def note_silent(self, silent: frozenset[int]) -> None:
         self.silent = silent
-        if 2 * len(silent.intersection(self.serving())) < len(self.serving()):
+        if self._hears_most():
             self._may_be_old = False
+
+    def _hears_most(self) -> bool:
+        return 2 * len(self.silent.intersection(self.serving())) < len(self.serving())
 
     def _changed(self) -> None:
         held = self._held
