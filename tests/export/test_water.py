@@ -34,6 +34,7 @@ import wakemap
 from wakemap import gis
 from wakemap.area import Area
 from wakemap.cli import _wakemap
+from wakemap.client import Operator
 from wakemap.export import water
 from wakemap.export.water import bands
 from wakemap.node.reading.answers import box
@@ -210,6 +211,15 @@ def test_a_file_that_is_dated_ahead_makes_no_other_water_old():
     known = SimpleNamespace(watched_s=np.ones(3), last_watched=np.array([9e6, 99_990, 90_000]))
     found = {name: cells.tolist() for name, cells in bands(known, 100_000)}
     assert found == {"fresh": [True, True, False], "over 1 h old": [False, False, True]}
+
+
+def test_a_crafts_slow_clock_makes_no_old_water_fresh(run, tmp_path, monkeypatch):
+    def slow(operator, path, *more, read=Operator.read):
+        return read(operator, path, *more) | ({"now_t": 0} if path == "/v1/fleet" else {})
+
+    monkeypatch.setattr(Operator, "read", slow)
+    run("export", path := tmp_path / "water.geojson", "--layer", "water")
+    assert "over 1 h old" in path.read_text()
 
 
 def test_water_across_the_date_line_is_cut_there():

@@ -1,5 +1,6 @@
 """What an export asks of a craft. All of it comes from one map, which the craft holds."""
 
+import time
 from dataclasses import astuple, fields, replace
 from datetime import UTC, datetime
 from itertools import pairwise
@@ -40,7 +41,8 @@ class Source:
         self._when: dict[str, Any] = {"period": period} if at is None else {"at": at}
         status = operator.status()
         self.area = msgspec.convert(status["area"], Area)
-        self.now_t: float = operator.read("/v1/fleet")["now_t"]
+        self.now_t: float = max(operator.read("/v1/fleet")["now_t"], time.time())
+        """By the later clock, since a slow one would make old water fresh."""
         self._hold = "new"
         self._listing = listing = self._read("/v1/patterns", _EVER)
         self._hold = listing["digest"]

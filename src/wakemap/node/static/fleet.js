@@ -78,7 +78,7 @@ export class Fleet {
     );
     const newest = Math.max(...craft.map(({ last_t: t }) => t ?? -Infinity));
     this.#clockT = clockT;
-    this.newestT = Math.min(Math.max(...craft.map(({ last_watched: t }) => t ?? -Infinity)), clockT);
+    this.newestT = Math.min(Math.max(...craft.map(({ last_watched: t }) => t ?? -Infinity)), Math.max(clockT, Date.now() / 1000));
     patch(byId("newest"), Number.isFinite(newest) ? `The newest is of ${moment(newest)}.` : "");
     this.refresh();
   }
