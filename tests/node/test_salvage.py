@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from open_bugs import known, require
 from replication.script import Script
 
 from wakemap.lab.dst.hosts import Disk, Host
@@ -55,3 +56,12 @@ def test_nothing_is_taken_from_another_fleet_s_folder(stores, tmp_path):
     s = Script(3)
     stores[0].write_checkpoint(s.copies()[s.origin].checkpoint)
     assert not after_damage(tmp_path / "0", "another/0")
+
+
+@known("a head is written whole only every 32 saves, and a transaction takes that from the journal")
+def test_the_journal_has_a_head_just_after_a_transaction(stores, tmp_path):
+    s = Script(3)
+    stores[0].write_checkpoint(s.copies()[s.origin].checkpoint)
+    stores[0].commit({"large": bytes(300_000)})
+    require(s.put(s.feed, 2) == "saved")
+    assert after_damage(tmp_path / "0", "fleet/0")

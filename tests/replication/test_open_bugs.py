@@ -1,7 +1,7 @@
 """What saving still gets wrong. Each test first checks how wrong, and then fails as expected."""
 
 import pytest
-from replication.script import Script
+from replication.script import Script, all_in_range
 from replication.test_admission import offer_a_batch
 from replication.test_links import (
     forget,
@@ -13,6 +13,7 @@ from replication.test_pages import beside_a_newcomer, with_few_copies
 from replication.test_pieces import after_a_hidden_history
 
 from wakemap.lab.dst.answers import pages_in
+from wakemap.lab.dst.checker import Violation
 from wakemap.replication.saving import pages
 from wakemap.replication.state import cold
 
@@ -177,3 +178,48 @@ def test_after_a_power_cut_a_craft_answers_without_awaiting_its_keepers():
     has_answered = s.ready(s.origin, 5)
     assert s.ready(s.origin, 5)
     expect(has_answered)
+
+
+@known("the caller hears the same as if that keeper had been restored, and must then answer")
+def test_a_keeper_s_second_copy_does_not_end_a_roll_call_in_its_place():
+    s = Script(5)
+    keeper, other = s.hosts[1:3]
+    image = s.backup(keeper)
+    s.on_island([keeper, other])
+    s.stop(keeper)
+    s.lose_disks(s.origin, other)
+    s.mend()
+    twin = s.clone(keeper, image)
+    try:
+        s.wait(10)
+    except Violation as violation:
+        assert "lacks own saved batches: [1] " in str(violation)
+    lacks_it = s.origin.craft.ready and s.counted(s.origin) == 1
+    s.stop(s.origin)
+    s.sink(twin)
+    s.start(keeper)
+    s.end(batches=2)
+    expect(not lacks_it)
+
+
+@known("no craft can tell a fresh call on such a feed from a repeat")
+def test_a_fresh_call_is_saved_on_a_feed_whose_page_is_on_no_disk():
+    s = with_short_window(4)
+    s.fly(6, 1)
+    forget(s, "p", s.hosts)
+    state = s.decide(s.feed, 2, within_s=30)
+    s.fresh()
+    s.end(batches=8 + (state == "saved"))
+    expect(state == "saved")
+
+
+@known("each save waits for a beat, so a storm's sensors on radios widen their window at its end")
+def test_on_radios_a_backlog_that_is_sent_one_by_one_is_saved_within_30_s():
+    s = Script(12, all_in_range)
+    for sensor in s.sensors:
+        for _ in range(100):
+            sensor.submit()
+    s.wait(30)
+    left = max(len(sensor.undecided) for sensor in s.sensors)
+    assert left < 70
+    expect(not left)

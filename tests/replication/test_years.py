@@ -1,6 +1,7 @@
 """What a fleet keeps levels off, however often its craft boot. See also benchmarks/years.py."""
 
 import pytest
+from open_bugs import known, require
 
 from wakemap.lab.dst.flights import Flights
 from wakemap.lab.dst.toy import CODEC
@@ -12,10 +13,8 @@ SMALL_WINDOW = CODEC.window // 16
 """Three boots, and two in a page."""
 
 
-@pytest.mark.long
-@pytest.mark.parametrize("days", [1, pytest.param(8, marks=pytest.mark.long)])
-def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
-    """With limits that a day reaches. Only the lists of boots grow, by a few bytes a boot."""
+def early_and_late(days, monkeypatch):
+    """With limits that a day reaches."""
     monkeypatch.setattr(cold, "MOST_PIECES", 32)
     monkeypatch.setattr(cold, "MOST_AWAITED", 32)
     monkeypatch.setattr(pages, "_SPARE_PAGES", 28)
@@ -25,12 +24,31 @@ def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
     early = life.sizes()
     for _ in range(2 * days):
         life.day()
-    late = life.sizes()
+    return early, life.sizes()
+
+
+def grown(early, late):
+    return {what: (early[what], n) for what, n in late.items() if n > 1.1 * early[what]}
+
+
+@pytest.mark.long
+@known("the lists of boots grow for ever")
+def test_all_that_a_craft_keeps_levels_off(monkeypatch):
+    found = grown(*early_and_late(1, monkeypatch))
+    require(found.keys() <= {"bytes of pages", "bytes of memory"})
+    assert not found
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("days", [1, pytest.param(8, marks=pytest.mark.long)])
+def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
+    """Only the lists of boots grow, by a few bytes a boot."""
+    early, late = early_and_late(days, monkeypatch)
     assert late["entries in a token"] == 7
     boots = 6 * BOOTS_A_DAY * 2 * days
     assert late.pop("bytes of pages") - early["bytes of pages"] < 40 * boots
     assert late.pop("bytes of memory") - 1.1 * early["bytes of memory"] < 100 * boots
-    assert not {what: (early[what], n) for what, n in late.items() if n > 1.1 * early[what]}
+    assert not grown(early, late)
 
 
 @pytest.mark.long
