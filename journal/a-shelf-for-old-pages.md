@@ -29,7 +29,7 @@ Its ledger notes where it has got to.
 
 By calculation, among 300 craft that boot 18 times a day, each disk grows by about 55 MB a year, for 1.2. Among 16 it is 3 MB, after the first year and a half.
 A new craft among those 300 fetches a year of pages in under two hours on direct links. On a radio it takes about a day of flight, at under 1 kB/s. It answers and saves meanwhile.
-A disk with less than 128 MiB free shelves nothing, and so behaves as before.
+A disk with less than 128 MiB free shelves nothing, and fetches no old pages. At first it fetched them in vain at every boot, as an independent model saw by reading.
 
 ## What is left
 

@@ -16,6 +16,8 @@ That card now *reserves* the round to which the disk will skip, and all later ca
 The storm still failed, since its copy was taken during the doubt, and believed that it had reserved already. So each boot that finds a cause for doubt begins anew.
 The other idea was to keep the round beside the file of revocations, which a lost disk takes along as a rule.
 
+**Left.** An independent model showed that craft on direct links forget that card if they lose power before their next checkpoint. They could write the round before they answer. `tests/replication/test_open_bugs.py` shows it.
+
 **Cost.** About six bytes in the whole card of a craft that was ever in doubt. Each doubt now uses up a skip, even if no batch came during it.
 
 **Test.** `test_nor_does_one_that_would_skip_no_further_than_the_disk_before` in `tests/replication/test_bad_disks.py`.

@@ -27,11 +27,11 @@ def stores(tmp_path, monkeypatch):
         store._close()
 
 
-def after_damage(folder, holder):
+def after_damage(folder, holder, junk=b"?" * 20_000):
     """The records that a boot finds in a copy of that folder."""
     copy = shutil.copytree(folder, folder.with_suffix(".damaged"))
     for name in "ledger.db", "ledger.parity":
-        (copy / name).write_bytes(b"?" * 20_000)
+        (copy / name).write_bytes(junk)
     with Store(copy, holder) as store:
         return store.records
 
@@ -50,6 +50,13 @@ def test_the_journals_still_have_every_batch_since_the_checkpoint(stores, tmp_pa
         s.restore(host, Disk(records, old[host].checkpoint))
     s.start(*s.hosts)
     s.end(batches=1 + 2 * batches)
+
+
+def test_an_empty_database_takes_no_journal_along_either(stores, tmp_path):
+    s = Script(3)
+    stores[0].write_checkpoint(s.copies()[s.origin].checkpoint)
+    found = after_damage(tmp_path / "0", "fleet/0", junk=b"")
+    assert found and found.items() <= s.origin.disk.records.items()
 
 
 def test_nothing_is_taken_from_another_fleet_s_folder(stores, tmp_path):

@@ -47,7 +47,7 @@ def test_damage_gives_no_false_page_and_is_made_good_by_fetching_again(tmp_path,
         assert store.shelf.recall([*pages], 1).items() <= pages.items()
         for _ in range(2):
             shelve(store, pages)
-        assert store.shelf.recall([*pages], 1) == pages
+        assert store.shelf.recall([*pages], 1) == pages and store.shelf.takes_pages
 
 
 def test_it_leaves_a_disk_s_last_room_to_the_ledger(tmp_path, monkeypatch):
@@ -55,6 +55,7 @@ def test_it_leaves_a_disk_s_last_room_to_the_ledger(tmp_path, monkeypatch):
     monkeypatch.setattr(shutil, "disk_usage", lambda _: nearly_full)
     with Store(tmp_path, "a") as store:
         shelve(store, pages_of(1))
+        assert not store.shelf.takes_pages
     assert not (tmp_path / "shelf.db").exists()
 
 

@@ -134,7 +134,7 @@ def test_an_old_disk_calls_a_batch_saved_only_once_it_holds_it():
     s.end(batches=2)
 
 
-def lost_beside_laid_up_craft(first_fault, restored=None):
+def lost_beside_laid_up_craft(first_fault, restored=None, lose_power=False):
     """They have missed a skip. Returns the rounds that the rest call finished, and the new one."""
     s = Script(6)
     backups = {"from before": s.backup(s.origin)}
@@ -145,6 +145,8 @@ def lost_beside_laid_up_craft(first_fault, restored=None):
     s.start(*laid_up)
     s.settle(finely=True)
     s.partition(laid_up)
+    for host in laid_up if lose_power else ():
+        s.restart(host)
     assert s.decide(feed, 1) == "saved"
     s.fly(3, 1)
     s.partition([s.origin, *laid_up])

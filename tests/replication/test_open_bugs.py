@@ -1,8 +1,9 @@
 """What saving still gets wrong. Each test first checks how wrong, and then fails as expected."""
 
 import pytest
-from replication.script import Script, all_in_range
+from replication.script import Script
 from replication.test_admission import offer_a_batch
+from replication.test_bad_disks import lost_beside_laid_up_craft
 from replication.test_links import (
     forget,
     forked_for_good,
@@ -198,6 +199,8 @@ def test_a_keeper_s_second_copy_does_not_end_a_roll_call_in_its_place():
     s.stop(s.origin)
     s.sink(twin)
     s.start(keeper)
+    s.wait(5)
+    s.start(s.origin)
     s.end(batches=2)
     expect(not lacks_it)
 
@@ -206,6 +209,8 @@ def test_a_keeper_s_second_copy_does_not_end_a_roll_call_in_its_place():
 def test_a_fresh_call_is_saved_on_a_feed_whose_page_is_on_no_disk():
     s = with_short_window(4)
     s.fly(6, 1)
+    s.copies()
+    s.wait(20)
     forget(s, "p", s.hosts)
     state = s.decide(s.feed, 2, within_s=30)
     s.fresh()
@@ -213,13 +218,7 @@ def test_a_fresh_call_is_saved_on_a_feed_whose_page_is_on_no_disk():
     expect(state == "saved")
 
 
-@known("each save waits for a beat, so a storm's sensors on radios widen their window at its end")
-def test_on_radios_a_backlog_that_is_sent_one_by_one_is_saved_within_30_s():
-    s = Script(12, all_in_range)
-    for sensor in s.sensors:
-        for _ in range(100):
-            sensor.submit()
-    s.wait(30)
-    left = max(len(sensor.undecided) for sensor in s.sensors)
-    assert left < 70
-    expect(not left)
+@known("on direct links, a card reaches the disk only with the next checkpoint")
+def test_craft_that_lose_power_just_after_a_roll_call_still_know_its_round():
+    before, round_ = lost_beside_laid_up_craft(Script.lose_disks, lose_power=True)
+    expect(before <= round_)

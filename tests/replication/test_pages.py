@@ -242,3 +242,13 @@ def test_a_lost_disk_that_has_said_saved_answers_no_read_without_that_batch():
     s.mend()
     s.wait(30)
     assert not s.read(s.origin)
+
+
+def test_no_old_page_is_fetched_for_a_shelf_that_takes_none(monkeypatch):
+    s, asked = with_few_copies(monkeypatch, 6), []
+    s.fly(8, 1)
+    s.lose_disks(newcomer := s.others[0])
+    newcomer.craft.io.shelf_takes_pages = lambda: False
+    s.network.drops = lambda _, __, message: asked.append(asks_for_pages(message))
+    s.wait(10)
+    assert not any(asked)

@@ -70,6 +70,7 @@ class Driver:
         self._io.age_s = self.clock.age_s
         self._io.real_clock = kernel.uptime
         self._io.recall, self._recaller = self._recall, ThreadPoolExecutor(1, "shelf")
+        self._io.shelf_takes_pages = lambda: store.shelf.takes_pages
         checkpoint = store.read_checkpoint()
         settings = replace(settings, copied=settings.copied or store.lost_checkpoint)
         self.with_ids: Callable[[bytes], bytes] = bytes

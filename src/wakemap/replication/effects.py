@@ -93,6 +93,7 @@ class Effects:
         self.real_clock: Callable[[], float] = lambda: self.now
         """For ages that come from elsewhere. It goes on while the craft is starved or suspended."""
         self.recall: Recall = lambda names, count, then: then({})
+        self.shelf_takes_pages: Callable[[], bool] = lambda: True
         self.random = random
         self.fault: Exception | None = None
         self.datagrams: list[tuple[str, bytes]] = []

@@ -25,19 +25,35 @@ _LEAST_FREE_BYTES = 128 << 20  # The ledger's journals may need so many.
 log = logging.getLogger(__name__)
 
 
+def _run(db: sqlite3.Connection, name: bytes, count: int) -> dict[bytes, bytes]:
+    run = dict(db.execute(_RUN, (name[:_CRAFT_BYTES], name, count)))
+    if not all(all(page) and is_true_page(*page) for page in run.items()):
+        raise Damaged("a page does not match its name")
+    return run if name in run else {}
+
+
 class ShelfFile:
     """For any thread."""
 
     def __init__(self, folder: Path) -> None:
         self._path, self._lock = folder / _NAME, Lock()
+        self._has_room, self._has_failed = True, False
+
+    @property
+    def takes_pages(self) -> bool:
+        return self._has_room and not self._has_failed
 
     def put(self, pages: Mapping[bytes, bytes]) -> None:
         with self._trying():
-            if shutil.disk_usage(self._path.parent).free > _LEAST_FREE_BYTES:
+            self._has_failed = True
+            if self._has_room:
                 self._path.touch(0o600)
                 with closing(sqlite3.connect(self._path)) as db, db:
                     db.execute(_TABLE)
                     db.executemany("REPLACE INTO pages VALUES (?, ?)", pages.items())
+                    if not all(_run(db, name, 1) for name in pages):
+                        raise Damaged("it does not find a page that it has taken")
+            self._has_failed = False
 
     def recall(self, names: Sequence[bytes], count: int) -> dict[bytes, bytes]:
         found: dict[bytes, bytes] = {}
@@ -45,16 +61,14 @@ class ShelfFile:
             if self._path.exists():
                 with closing(sqlite3.connect(self._path)) as db:
                     for name in names:
-                        run = dict(db.execute(_RUN, (name[:_CRAFT_BYTES], name, count)))
-                        if not all(all(page) and is_true_page(*page) for page in run.items()):
-                            raise Damaged("a page does not match its name")
-                        found |= run if name in run else {}
+                        found |= _run(db, name, count)
         return found
 
     @contextmanager
     def _trying(self) -> Iterator[None]:
         with self._lock:
             try:
+                self._has_room = shutil.disk_usage(self._path.parent).free > _LEAST_FREE_BYTES
                 with noticing_damage():
                     yield
             except (OSError, sqlite3.Error) as error:
@@ -63,3 +77,4 @@ class ShelfFile:
                 log.error("%s is damaged (%s); fetching its pages again", _NAME, damage)
                 with suppress(OSError):  # A bad sector must not be handed out again.
                     self._path.replace(self._path.with_suffix(".damaged"))
+                    self._has_failed = False

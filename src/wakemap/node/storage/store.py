@@ -87,8 +87,11 @@ class Store:
             self._database = self._open_or_mend()
         except Damaged as damage:
             log.error("the ledger is damaged (%s); catching up from the fleet", damage)
-            self._write_next(FORMAT, self._salvaged())
+            self._write_next(FORMAT, self._salvaged(database.names(self._folder, self._holder)))
             self._database, self._is_sound = self._open(), True
+        if not (self._database.lap or self._database.records) and (found := self._salvaged(False)):
+            log.error("the ledger's database is empty; keeping what its journals have")
+            self._renew(FORMAT, found)
         if not self._database.is_whole:
             log.error("the ledger's journal is damaged; going on from what came before the damage")
             write_private(self._folder / RESTORED, b"")
@@ -98,10 +101,10 @@ class Store:
             self._renew(self._database.format, self._database.records)
             self.renewals += 1
 
-    def _salvaged(self) -> dict[str, bytes]:
+    def _salvaged(self, is_own: bool) -> dict[str, bytes]:
         """A journal does not say whose it is, and another fleet's batches must not count."""
-        is_own = self._checkpoint()[1] or database.names(self._folder, self._holder)
-        return salvaged(database.last_laps(self._folder)) if is_own else {}
+        found = salvaged(database.last_laps(self._folder))
+        return found if found and (is_own or self._checkpoint()[1]) else {}
 
     def _open_or_mend(self) -> Database:
         try:
@@ -170,7 +173,7 @@ class Store:
         An empty record is deleted. Those of the shelf go there first.
         """
         self.check(thoroughly=False)
-        if moved := {key for key in records if key.startswith(SHELF)}:
+        if moved := dict.fromkeys(key for key in records if key.startswith(SHELF)):
             self.shelf.put({bytes.fromhex(key.removeprefix(SHELF)): records[key] for key in moved})
             records = {key: value for key, value in records.items() if key not in moved}
         try:

@@ -85,4 +85,4 @@ class Shelf(Part):
         gaps = frozenset(end for end in ends if end not in cold)
         self._probed.renew(names := sorted(gaps.union(edges)))
         cold.put_gaps(frozenset(gap for gap in gaps if gap not in self._probed.found(gap)))
-        return {*filter(self._probed.lacks, names)}
+        return {*filter(self._probed.lacks, names)} if self._io.shelf_takes_pages() else set()
