@@ -87,7 +87,9 @@ class Mutant(NamedTuple):
         in_class = "class Holder:\n" + textwrap.indent(source.replace(self.old, self.new), "    ")
         exec(in_class, vars(sys.modules[self.function.__module__]), made)  # So that super() works.
         mutated = getattr(made["Holder"], self.function.__name__)
-        monkeypatch.setattr(inspect.unwrap(self.function), "__code__", mutated.__code__)
+        monkeypatch.setattr(
+            inspect.unwrap(self.function), "__code__", inspect.unwrap(mutated).__code__
+        )
 
 
 def value(constant):

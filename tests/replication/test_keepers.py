@@ -8,7 +8,7 @@ from replication.script import LINKS, Script
 
 from wakemap.lab.dst import toy
 from wakemap.replication import wire
-from wakemap.replication.saving import saves
+from wakemap.replication.saving import saves, writer
 
 
 def behind(s, relay):
@@ -89,3 +89,23 @@ def test_a_keeper_that_is_behind_is_not_spared_for_one_that_never_answers(monkey
         target == mute.address and isinstance(message, wire.Append | wire.Keep)
     )
     assert s.decide(s.feed, 2) == "saved"
+
+
+def test_a_long_message_that_was_lost_holds_up_no_save_of_another_stream(monkeypatch):
+    monkeypatch.setattr(writer, "_HEAVIEST_LINK", 9)
+    s = Script(4, codec=toy.bulky(3000))
+    s.restart(s.origin)
+    s.fresh()
+
+    def guests(numbers):
+        for number in numbers:
+            s.send(s.feed, number)
+        return s.clock.run_until(lambda: s.counted(s.origin) == numbers[-1] + 1, 2)
+
+    s.network.drops = lambda _, target, message: (
+        target == s.keepers[0].address and isinstance(message, wire.Fragment)
+    )
+    assert guests(range(2, 14))
+    s.mend()
+    s.stop(s.keepers[1])
+    assert guests(range(14, 26))

@@ -219,7 +219,7 @@ class Saves(Part):
         is_long = len(wire.encode(message)) > (
             wire.FRAGMENT_BYTES if is_linked else wire.LONG_BYTES
         )
-        if is_long and its_stream != stream and parcels.is_held(address, parcel):
+        if is_long and its_stream != stream and is_awaited(address, parcel):
             return
         is_due = self._io.now > self._long_at.get(keeper, -inf) + _SPARE_S
         is_due = is_due and self._peers.air_load < _FULL
