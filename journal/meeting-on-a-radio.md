@@ -66,7 +66,7 @@ Running ahead is dangerous behind a radio that holds packets back: each question
 ## Under a tight duty
 
 An independent model rebooted real craft on 64 kbit/s at 1%, once each. The first save after that took 5 to 13 s longer than before the meetings: 12 s for 6 after a relay's reboot, and 38 s for 25 after a lost disk.
-Greetings await a beat, which is long there. Sending the first at once, as with the first questions for a key, was not tried.
+Greetings await a beat, which is long there. [That is mended](bugs/greetings-wait-under-a-duty.md).
 
 ## Not run
 

@@ -60,5 +60,47 @@ That takes 25 s, and it grows with the bodies. The leaps of `fields12` are nearl
 | Idea | Why it was not built |
 |---|---|
 | Publish no detail while much of the fleet is silent | One review is already most of a leap, so the map would have to stand still for the whole partition |
-| Neighbours keep silent after an ask, as after "clear to send" | Real craft read their radios every 0.13 s, and a frame takes 0.036 |
-| Send the sum of two leaps that go opposite ways | It would turn six sendings at the border into four. It is the best lead |
+
+## A second attempt
+
+A patrol has nine neighbours. Each sending of a leap was new to 1.7 of them, and 40 craft sent each leap. We forked `heal` on seed 11 again, with the longer cipher. Each row is one run of a draft.
+
+| Rule | Seconds |
+|---|---|
+| Before | 36 |
+| A tutor sends the XOR of leaps, if each asker has offered the others | 38 |
+| The same, if it knew what every neighbour holds | 35 |
+| Each tutor has its own order of leaps, so that a border's links bring different ones | 34 |
+| That, and the rarest first; or more asks between beats; or fewer tutors | 35; 35; 35 |
+| That, and neighbours keep silent for 0.35 s after an ask | 35 |
+| That, and a fuller channel, with full frames or with slower tutors | 38; 38 |
+| Leaps of half the size, by a trick of the model | **24** |
+
+The XOR had been our best lead, but only one sending in twenty found a partner, or one in eight with perfect knowledge. No schedule matters much: a heal takes 12 s, and one more for each 11 bytes of a leap.
+
+| Ten minutes of a patrol's body, mean of 16 | Bytes |
+|---|---|
+| Before. About 115 are cells, and 40 the table of hours | 239 |
+| Half the budget of detail; a quarter of it | 229; 200 |
+| Reviews of a third of the size | 237 |
+| Rows of that table never go again | 215 |
+| A cell goes again only when it is off by 2, 3 or **4** dead-bands | 177, 162, **154** |
+
+So a rate does not bound a leap, which has each changed cell once. The dead-band now widens as a craft's budget falls below 6 B/s, up to four times at the 1.5 B/s of 300 craft on 300 kbit/s.
+
+| Seed 13, s | Before | Wider band | And each tutor's own order |
+|---|---|---|---|
+| `heal` | 36 | 30 | 30 |
+| `back` | 32 | 32 | 30 |
+
+The order also took `back` from 33 s to 30 on seed 11. **Both now lie at the limit, with no margin.** A return is mostly settlings, which no band shortens. Nor does it shorten a young stream's leaps, which are mostly new cells.
+[Asking for settlings once nearby saves have ended](patches/settlings-await-only-nearby-saves.patch) moved most of `back` 5 s earlier, but the last few pairs then took until 31 s.
+
+The price is the RMSE with the wider band over that without, from `benchmarks/budget.py KIND 160101 --craft 24`. Settled answers do not change. No older fleet was scored.
+
+| World | 180 s | 300 s | 600 s | 900 s |
+|---|---|---|---|---|
+| `patrol` | 0.87 | 0.86 | 0.97 | 1.05 |
+| `harbour` | 0.92 | 1.09 | 0.73 | 1.11 |
+| `fields12` | 1.04 | 0.97 | 1.03 | 1.07, and one pattern too many |
+| `mixed` | 1.02 | 1.02 | 1.13 | 1.11 |

@@ -30,7 +30,8 @@ All craft seal their frames under one *fleet key*. Every packet is a broadcast.
 |---|---|---|
 | Craft | 2 | The sender. The first 16 bytes are masked by all the rest, so a damaged or foreign packet has a random name, and is ignored |
 | Counter | 8 | Each boot starts it at random, and no disk holds it. With the craft, it is the nonce |
-| Text and tag | The frame's, and 8 | SIV of keyed BLAKE2s and AES-256-CTR, under keys from HKDF-SHA-256. Every eighth frame has 3 bytes more, which report a lossy link |
+| Era | 1 | The number of retired craft. A frame of an earlier era draws no hello |
+| Text and tag | The frame's, and 16 | AES-256-GCM-SIV, under keys from HKDF-SHA-256. Every eighth frame has 3 bytes more, which report a lossy link |
 
 A nonce that repeats shows only whether two packets are the same.
 
@@ -57,7 +58,7 @@ under the pair's secret, in at most a twelfth of the channel.
 | Who | Can | Cannot |
 |---|---|---|
 | An outsider | See the sizes of packets. Jam, and so delay any news | Read or forge |
-| One who replays | Deliver late the frames that a craft has missed, from a boot that it has met. With a recording from between two retirements, provoke a hello every 5 s from each craft that has booted since | Have a batch counted twice, or a craft believe that it has caught up |
+| One who replays | Deliver late the frames that a craft has missed, from a boot that it has met. Draw greetings of 6 bytes. With a recording under a rival key that lost, provoke a hello every 5 s from each craft that lacks it; added craft also answer older keys | Have a batch counted twice, or a craft believe that it has caught up |
 | A retired craft | Read the roster, and talk to craft that have not heard of its retirement. **Open recordings from before its retirement** | Read, write or get a key at any craft that has heard |
 
 Radios thus have no forward secrecy between retirements, and any bundle opens what was recorded before the first. A recording adds

@@ -1,7 +1,11 @@
+from itertools import chain, count, islice
 from random import Random
+
+import pytest
 
 from wakemap import model
 from wakemap.lab.air import area_for
+from wakemap.lab.bench import ageing
 from wakemap.lab.worlds import make_world
 from wakemap.node.writing.budget import Budget
 
@@ -48,3 +52,19 @@ def test_a_discard_does_not_wait_for_credit():
     budget, body = Budget(1e-6, 0, Random(1)), b""
     for second, fine in fines(4, lambda second: second // 2):
         assert model.generation(body := budget.publish(body, fine, second)) == second // 2
+
+
+@pytest.mark.long
+def test_on_a_narrow_radio_less_of_an_old_stream_changes_during_a_partition():
+    world, age_s = make_world("patrol", 1, area_for(48), 48), 3 * 3600
+    leaps = dict.fromkeys((1.5, 6), 0)
+    for sector, aged in ageing.age_here(world, age_s, [10, 20, 30]).items():
+        learner = model.Learner.restore(aged.learner)
+        scans = chain.from_iterable(world.traffic([sector], ageing.START_T, count(age_s)))
+        made = [learner.fold(batch) for _, batch, _ in islice(scans, 600)]
+        for bytes_s in leaps:
+            budget, body = Budget(bytes_s, 0, Random(1)), aged.coarse
+            for second, fine in enumerate(made):
+                body = budget.publish(body, fine, 100 * second)  # Neither lacks credit.
+            leaps[bytes_s] += len(model.diff(aged.coarse, body))
+    assert leaps[1.5] < 0.85 * leaps[6]

@@ -1,15 +1,16 @@
 """Radios of short range: what reaches whom, at what cost, and what a neighbour cannot do."""
 
 from dataclasses import replace
+from math import inf
 from random import Random
 from unittest.mock import patch
 
 import pytest
+from open_bugs import known, require
 from replication import heads
 from replication.test_fleet_life import load
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.flights import sectors
 from wakemap.lab.dst.world import Weather
@@ -87,12 +88,15 @@ def with_backlog():
     return fleet
 
 
-@pytest.mark.xfail(reason="acknowledgements wait for a beat, to spare frames", raises=Violation)
+@known("acknowledgements wait for a beat, to spare frames")
 def test_every_save_beside_a_backlog_takes_at_most_200_ms():
-    fleet = with_backlog()
+    fleet, took_s = with_backlog(), []
     for _ in range(10):
-        fleet.save(*fleet.hosts, within_s=0.2)
-        fleet.clock.run(0.95)
+        began, fresh = fleet.clock.now, [(sensor, sensor.submit()) for sensor in fleet.sensors]
+        fleet.clock.run(1.15)
+        took_s += [sensor.saved_at.get(batch, inf) - began for sensor, batch in fresh]
+    require(max(took_s) < 1)
+    assert max(took_s) <= 0.2
 
 
 @pytest.mark.long
