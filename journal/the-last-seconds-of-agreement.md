@@ -93,7 +93,7 @@ So a rate does not bound a leap, which has each changed cell once. The dead-band
 | `heal` | 36 | 30 | 30 |
 | `back` | 32 | 32 | 30 |
 
-The order also took `back` from 33 s to 30 on seed 11. **Both now lie at the limit, with no margin.** A return is mostly settlings, which no band shortens. Nor does it shorten a young stream's leaps, which are mostly new cells.
+The order also took `back` from 33 s to 30 on seed 11. **Both now lie at the limit, with no margin.** A return is mostly settlings, which no band shortens. Nor does it shorten a young stream's leaps, which are mostly new cells: a new fleet took 52 s.
 [Asking for settlings once nearby saves have ended](patches/settlings-await-only-nearby-saves.patch) moved most of `back` 5 s earlier, but the last few pairs then took until 31 s.
 
 The price is the RMSE with the wider band over that without, from `benchmarks/budget.py KIND 160101 --craft 24`. Settled answers do not change. No older fleet was scored.

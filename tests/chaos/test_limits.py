@@ -62,6 +62,13 @@ def test_300_patrols_on_300_kbit_agree_in_30_s(scenario, tmp_path):
     within_30_s(r"identical after (\d+) s", said, at_worst_s=42)
 
 
+@known("a young stream's leap is mostly new cells, and the border carries each seven times")
+def test_300_new_patrols_on_300_kbit_heal_in_30_s(tmp_path):
+    young = f"heal {PATROLS} --age 0 --up-s 1 --tape-s 800"
+    said = run("air_model.py", *young.split(), "--cache", tmp_path)
+    within_30_s(r"identical after (\d+) s", said, at_worst_s=70)
+
+
 @pytest.mark.parametrize(
     ("craft", "kbit"),
     [
