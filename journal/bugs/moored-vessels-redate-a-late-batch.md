@@ -14,8 +14,9 @@ So in water with many moored vessels, any batch over a minute late showed a step
 | Replays of one starved craft's dating, with late batches | Runs | With a batch moved |
 |---|---|---|
 | Before | 158 | 49 |
-| After | 145 | 0 |
+| After | 3,145 | 1 |
 
+In that one, three batches of the fast sensor happened to keep step 70 s ahead of the clock, which is the rule for a wrong clock. Two batches were moved. `lab/sums.py` does not follow such a move, and a batch weighs about 50 s of a tolerance of 500 to 1,000.
 The four logged craft now weigh every batch as `lab/sums.py` does. CI's own record was not kept, so that run is explained by likeness only.
 
 **Cost.** A sensor that sees only moored vessels no longer shows a true step in one batch. Its pace must show it.
