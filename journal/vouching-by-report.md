@@ -31,7 +31,8 @@ That covers partitions that outlast the disk (a shorter one could be waited out,
 | 24 stand | 0.90 | 1.00 | 1.15 | 1.11 | 169 s | 298 s |
 
 Vessels moved by at most 3%. **It fails for K6:** a takeover still doubles 15 s of rows, for 62, where K90 asks for 3. That is the time that news takes, so the names would have to travel in the saved step itself.
-**For K7 it works in this model, and was not built.** The model's news is never lost. Real craft would need a register for the names, about 60 bytes a second at 20 reports, and for the squares that each feed hears, on a channel that is already full at 300 craft.
+Like the first attempt, it fails four cases of `test_ownership.py`, as an independent model found: a half-deaf owner's lane reads 0.88 to 0.90. It also keeps the missed reports only in memory.
+**For K7 it sends every report in this model, and was not built. That is a choice, and no proof.** The model's news is never lost. Real craft would need a register for the names, about 60 bytes a second at 20 reports, and for the squares that each feed hears, on a channel that is already full at 300 craft.
 Nothing less than news of single reports can serve: an owner that missed one report of a square, and one that missed the next, say the same today, and their neighbour must act differently.
 
 **Tests.** `tests/feeder/test_open_faults.py`, and the takeover in `tests/feeder/test_shared_water.py`, which has 0.6.0's limits again. All are expected to fail.

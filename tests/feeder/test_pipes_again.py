@@ -297,6 +297,14 @@ def test_a_file_joins_every_sensor_that_an_earlier_release_made_of_its_ledger(fe
     assert watches_over_rows(craft) == {1: 1000}
 
 
+@pytest.mark.long
+def test_a_files_call_in_doubt_holds_up_no_pipe_of_its_other_rows(feeding, fed, craft):
+    craft.script.append("stall")
+    with feeding("file"):
+        until(lambda: craft.rows() == TIMES)
+        assert fed("pipe", HEADER + ais_rows(range(900, 2000, 10)))["saved"] == 500
+
+
 def test_the_oldest_receipts_make_room(tmp_path, monkeypatch):
     monkeypatch.setattr(receipts, "_MOST_PAGES", 50)
     kept, rng = receipts.Receipts(tmp_path, "ours"), np.random.default_rng(0)

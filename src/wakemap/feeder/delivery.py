@@ -105,7 +105,8 @@ class FileDelivery:
             past = ledger.history(reading, rows, Path(self.source).name, self.again, self.as_new)
         unsent = {c for c in past.during if c.state == "planned" and c not in past.calls}
         past = past.without(unsent)
-        piped, left = await self._piped(fleet, reading, rows, held)
+        claim = held.enter_context(closing(Claim(self.state_dir, fleet.id)))
+        piped, left = await self._piped(fleet, reading, rows, held, claim)
         past.proved = past.proved | piped.known
         relied_on = [c for c in past.relied_on(rows.t) if c.watch or c in past.calls]
         doubted = await self._in_doubt(fleet, ledger, past, relied_on, piped.known)
@@ -129,20 +130,19 @@ class FileDelivery:
         to_send = sum(len(parcel) for some in loads.values() for parcel in some)
         tally.total = tally.earlier + tally.outcomes["unknown"] + to_send
         ledger.begin(reading, self.again)
-        if await self._send(fleet, loads, hold_turn):
+        if await self._send(fleet, loads, hold_turn, claim):
             await ledger.flush()
             is_whole = not (tally.outcomes["unknown"] or tally.outcomes["invalid"])
             # A restore may yet take a pipe's rows, so the ledger does not vouch for them.
             ledger.finish(reading, self.again, is_whole and not piped.known.any())
 
     async def _piped(
-        self, fleet: Fleet, reading: Reading, rows: Batch, held: ExitStack
+        self, fleet: Fleet, reading: Reading, rows: Batch, held: ExitStack, claim: Claim
     ) -> tuple[repeats.Found, dict[Outbox, list[Parcel]]]:
         """With the batches that it is to finish, by their backlogs, which it has `held`."""
         names = names_of(rows.columns(), np.asarray(reading.reports.ais))
         if not self.again:
             hours = hours_of(rows.t[0], rows.t[-1]) if np.any(reading.reports.ais) else names[:0]
-            claim = held.enter_context(closing(Claim(self.state_dir, fleet.id)))
             claim.hold([names, hours])
             await self._patiently(partial(asyncio.to_thread, claim.check, np.r_[names, hours]))
         left, carried, notes = dict[Outbox, list[Parcel]](), list[Sent](), reading.skipped.notes
@@ -232,7 +232,9 @@ class FileDelivery:
         taken = {call.source for call in past.during if is_apart and call not in past.calls}
         return next(name for layer in count() if (name := f"{kind} {layer}") not in taken)
 
-    async def _send(self, fleet: Fleet, loads: dict[Outbox, list[Parcel]], gate: Gate) -> bool:
+    async def _send(
+        self, fleet: Fleet, loads: dict[Outbox, list[Parcel]], gate: Gate, claim: Claim
+    ) -> bool:
         async with Courier(fleet, self.tally, gate=gate) as courier:
             for outbox, parcels in loads.items():
                 courier.send(outbox, parcels)
@@ -241,6 +243,9 @@ class FileDelivery:
                 await asyncio.sleep(0.05)
                 courier.check()
                 self.on_tick()
+                if courier.batches and not courier.on_their_way:  # A doubt may last long.
+                    doubted = (its for some in loads.values() for its in some if not its.is_settled)
+                    claim.hold([Sent.of("", its).names for its in doubted])
                 if courier.batches != waiting:
                     waiting, moved_s = courier.batches, time.monotonic()
             self.tally.gave_up = bool(waiting)
