@@ -44,7 +44,7 @@ An independent model broke each of them at once:
 | A live radar's pipe began with held-up rows, and lost 1,049 of 2,400 to another ledger's AIS file | Only AIS is skipped, and it is written to a file beside the ledger |
 | Two pipes of other vessels at once read 91 to 97 for 120 | Recordings of AIS claim their hours too |
 | A file with one call in doubt held up a live pipe of its last lines | Once only such calls are left, it claims only their rows |
-| A discard of one craft took the watch on which another's rows relied: 15,543 for 60 | Such rows go to the craft that has the watch, if the feeder was given it |
+| A discard of one craft took the watch on which another's rows relied: 15,543 for 60 | Such rows go to the craft that has the watch, and a feeder that cannot reach it states its own, so they are averaged |
 
 **Cost.** 8 bytes a row, 5 a vessel and a few hundred a batch, up to 256 MB. A pipe's saved batches share one more synced commit, and write one small file. A recording makes one more call for each stretch that it reads. None was timed.
 

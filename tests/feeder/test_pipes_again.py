@@ -216,8 +216,7 @@ def test_ais_that_is_fed_again_stands_for_no_more_time(fed, craft, way):
 @pytest.mark.parametrize(
     ("hours", "vessels", "ids", "watches"),
     [
-        ((0, 1, 2), 1, "MMSI", 1),
-        ((2, 0, 1), 1, "MMSI", 1),
+        pytest.param((0, 1, 2), 1, "MMSI", 1, marks=known("its sensor may have been off")),
         ((0, 1, 2), 5, "MMSI", 0),
         ((0, 2), 1, "MMSI", 0),
         pytest.param((0, 1, 2), 1, "track", 1, marks=known("a radar's files may be of several")),
@@ -303,6 +302,20 @@ def test_a_files_call_in_doubt_holds_up_no_pipe_of_its_other_rows(feeding, fed, 
     with feeding("file"):
         until(lambda: craft.rows() == TIMES)
         assert fed("pipe", HEADER + ais_rows(range(900, 2000, 10)))["saved"] == 500
+
+
+@pytest.mark.long
+@known("a discard of one craft would part the rows from their watch")
+def test_recordings_of_other_vessels_add_up_though_they_go_to_different_craft(
+    fed, feed, craft, tmp_path
+):
+    fed("pipe")
+    (table := tmp_path / "b.csv").write_text(TEXT.replace(",367", ",368"))
+    with serving(ScriptedCraft()) as other:
+        feed(table, other).communicate(timeout=60)
+    craft.folded += other.folded
+    require(len(craft.rows()) == 1000)
+    assert watches_over_rows(craft) == {1: 1000}
 
 
 def test_the_oldest_receipts_make_room(tmp_path, monkeypatch):

@@ -205,8 +205,6 @@ class FileDelivery:
             before = ledger.rows_before(source, its.t[0])
             fresh_t = its.t[past.fresh[among]].min(initial=np.inf)
             watched = watches.stretches(its, fixes, range_m, fleet.area, near, before, fresh_t)
-            if is_ais and not len(fixes):  # These show when it was on.
-                watched += [*watches.gaps(its, watched, near, partial(ledger.rows_between, source))]
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             own += [call for call in past.during if call.source == source]
             stated = stated_by(own, others[is_ais])

@@ -168,14 +168,11 @@ class Ledger(Outbox):
         return stated_by(self._calls(f"id IN (SELECT id FROM batches {nearest})", source, t))
 
     def rows_before(self, source: str, t: float) -> Iterator[Batch]:
-        return self.rows_between(source, t - _LATELY_S, t)
-
-    def rows_between(self, source: str, from_t: float, until_t: float) -> Iterator[Batch]:
-        """Those with ids that a source has sent."""
-        for call in self._calls(f"source = ? AND {_DURING}", source, from_t, until_t):
+        """Those with ids that a source has sent of the last minutes before a time."""
+        for call in self._calls(f"source = ? AND {_DURING}", source, t - _LATELY_S, t):
             if "track" in (body := self._body(call)):
                 rows = Batch.joined([{name: body[name] for name in _COLUMNS}])
-                yield rows[(from_t <= rows.t) & (rows.t < until_t)]
+                yield rows[(t - _LATELY_S <= rows.t) & (rows.t < t)]
 
     def other_rows(self, source: str, past: History) -> Iterator[Batch]:
         """Those that a source has sent in a file's hours, and that the file lacks."""

@@ -6,7 +6,7 @@ A download may be slow, and `tail -n +1 -f` begins anew at each start.
    is itself carrying such a batch. In any doubt it is sent.
 2. A sensor that has saved any of a run's rows is its *kin*. The hours and water that it stated are
    not stated again, unless they were discarded.
-3. Recordings of AIS that have no vessel in common are kin too, so their vessels add up.
+3. Recordings of AIS with no vessel in common are kin too, at the craft that both reach.
    Rows in water that kin has stated go to the same craft, so that a discard takes both.
 4. Their other rows are set aside where another ledger has fed a file (see `coverage`).
 5. Live feeds that run together share their water out instead (see `ownership`).
@@ -93,6 +93,7 @@ class Repeats:
         holders = {its for its in (*saved, *carried) if _has_any(ordered, its.names)}
         likely = self._kin | {its.sensor for its in holders}
         apart = _of_other_vessels([*saved, *carried], vessels)
+        apart = {its for its in apart if its.craft in self.fleet.reached}
         saved = [its for its in saved if (its.sensor in likely or its in apart) and its.token]
         counted = await coverage.counted(self.fleet, {its.token or "" for its in saved})
         saved = [its for its in saved if its.token in counted]

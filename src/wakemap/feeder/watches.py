@@ -17,11 +17,9 @@
    the next if that is less.
 6. A file that has no vessel twice takes its interval from the rows that were saved just before it,
    and goes on from them. Failing those it is one scan, which watched only its last second.
-7. Between two AIS files of successive hours, the time is judged as a silence within one is. A
-   whole hour of the clock that is in neither may be in a file that went another way.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cache
 from itertools import pairwise, product
@@ -39,7 +37,7 @@ from wakemap.readers.sectors import Rows, Sectors
 
 BUSY_VESSELS, EMPTY_S = 3, 12 * 3600.0
 _OUTAGE_S, _LATELY_S, _FIX_S = 300.0, 180.0, 60.0
-_HOUR_S, _LONGEST_S = 3600.0, 6 * 3600.0
+_LONGEST_S = 6 * 3600.0
 _MOVES, _STEP = 0.25, 0.1
 """Of the range: how far a craft goes that moves, and that one disc stands for."""
 _SOON_S, _ENOUGH_VESSELS, _BEYOND_M = 1e-3, 50, 1000.0
@@ -112,29 +110,6 @@ def stretches(
         for (start_t, end_t), (water, its) in product(pairwise(cuts), waters):
             found.append(Stretch(start_t, end_t, water, is_watched, its, usual_s))
     return found
-
-
-def gaps(
-    rows: Batch,
-    watched: list[Stretch],
-    stated: "Stated",
-    sent: Callable[[float, float], Iterable[Batch]],
-) -> Iterator[Stretch]:
-    """Those of rule 7. `sent` gives the sensor's earlier rows between two times."""
-    began_t, ended_t, usual_s = watched[0].from_t, watched[-1].until_t, watched[0].usual_s
-    for own in (its for its in watched if its.from_t == began_t and usual_s and _repeat(rows)):
-        before_t, after_t = stated.beside(own.water, began_t, ended_t)
-        for from_t, until_t, edge_t in (before_t, began_t, before_t), (ended_t, after_t, after_t):
-            if not _OUTAGE_S < until_t - from_t < 2 * _HOUR_S:
-                continue
-            if (until_t + usual_s + 1) // _HOUR_S > (from_t - 1) // _HOUR_S + 1:
-                continue
-            parts = rows, *sent(edge_t - _SLOWEST_S, edge_t + _SLOWEST_S)
-            both = Batch.joined([part.columns() for part in parts])
-            lost_t, found_t = _outages(both[both.t.argsort()], usual_s).T
-            if len(parts) > 1 and not ((lost_t < until_t) & (from_t < found_t)).any():
-                water = (stated.nearest(own.water, edge_t) & own.water).convex_hull
-                yield Stretch(from_t, until_t, water)
 
 
 def replayed(rows: Batch, before: Batch) -> Iterator[tuple[Batch, float]]:
@@ -313,12 +288,6 @@ class Stated:
         """When the watch of some water in these times began. A file that grows keeps that start."""
         from_t, until_t = self._spans[shapely.intersects(self._waters, water)].T
         return float(min(from_t[(from_t <= last_t) & (first_t < until_t)], default=-np.inf))
-
-    def beside(self, water: shapely.Geometry, first_t: float, last_t: float) -> tuple[float, float]:
-        """Until when any of this water was watched before one time, and from when after another."""
-        from_t, until_t = self._spans[shapely.intersects(self._waters, water)].T
-        before_t = until_t[from_t < first_t - 1].max(initial=-np.inf)
-        return float(before_t), float(from_t[until_t > last_t + 1].min(initial=np.inf))
 
     def unstated(self, stretch: Stretch) -> list[Stretch]:
         """Times whose new water is alike stay together, or a file that grows would state it once
