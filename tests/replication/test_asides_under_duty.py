@@ -29,6 +29,10 @@ def test_a_hand_over_uses_saved_airtime():
     assert kilobytes_sent(30, echo_after_s=0.2) >= 55
 
 
+def test_letters_that_nobody_answers_do_not_fill_the_radios_queue():
+    assert kilobytes_sent(30) < 55
+
+
 def test_a_roster_and_a_few_keys_need_no_echo():
     assert kilobytes_sent(2, 0.001) == 2
     assert kilobytes_sent(2, 0.001, is_urgent=True) in range(5, 8)
