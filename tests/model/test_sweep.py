@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 
 from wakemap.lab.accuracy import sweep
 
@@ -19,3 +20,11 @@ def test_few_answers_are_a_quarter_off_and_margins_hold(first):
 def test_ais_that_listens_only_in_a_lanes_quiet_hours_does_not_discount_its_radar():
     found = [each.is_off for each in sweep.answers(120006) if each.when == "all"]
     assert found and not any(found)
+
+
+@pytest.mark.long
+@known("untraced: the worst of 200 seeds for the present")
+def test_the_present_of_a_harbour_under_two_receivers_is_within_a_quarter():
+    found = [each for each in sweep.answers(160164) if each.when == "present"]
+    require(found and all(0.5 < each.found / each.truth < 1.5 for each in found))
+    assert not any(each.is_off for each in found)
