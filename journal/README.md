@@ -40,7 +40,7 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [What a disk awaits](what-a-disk-awaits.md) | A piece stays until every craft has been heard since. |
 | [Meeting on a radio](meeting-on-a-radio.md) | A neighbour is heeded once it has answered. |
 | [What no key can do](what-no-key-can-do.md) | Some holes stay, for these reasons. |
-| [Twin tracks](twin-tracks.md) | Two sensors of one craft that state no watch count a vessel once. |
+| [Twin tracks](twin-tracks.md) | A failed attempt to count a vessel once that two sensors of one craft see. |
 | [Telling repeats from shares](telling-repeats-from-shares.md) | A few sightings show which sensors see the same vessels. |
 | [Receipts of pipes](receipts-of-pipes.md) | A row is skipped only if the fleet confirms its receipt. |
 | [Vouching by report](vouching-by-report.md) | An attempt at shared AIS that doubled more than it saved. |

@@ -35,6 +35,6 @@ A lane along the border of two sectors that overlap by 40 m reads 44, and read 8
 **Costs.** Only streams without a watch pay: 32 rows of two 40-bit numbers, of which at most one changes in a minute.
 
 **Left.** Two streams that share under about a tenth of their water or time have too few sightings in common, and that part still counts twice. So do sensors whose clocks differ by over about ten seconds, unless they share ids.
-Two sensors of *one* craft that see the same vessels under different ids, and state no watch, are one stream. [Their tracks tell](twin-tracks.md).
+Two sensors of *one* craft that see the same vessels under different ids, and state no watch, are one stream, and still add up. [An attempt](twin-tracks.md) failed.
 
 **Tests.** `tests/model/test_repeats.py`.

@@ -96,8 +96,8 @@ the merged one keeps the spread of their centres. Each square of AIS has up to f
 | A row outside its water | It is only counted, unless it is within 20 m |
 | A range that is stated too long | It is cut, by up to 35%, if the rows end at one distance on two sides and go no farther on any |
 | A polygon that moves | It keeps its outline, and each turn of 6° begins a stay |
-| Rows without a watch, beside empty batches with one | They take that watch, if they lie in its water and it is not of AIS |
-| A caller without a watch beside one with | As radar beside AIS, if they have watched at the same time |
+| Rows without a watch, beside empty batches with one | They take that watch, if they lie in its water |
+| A caller without a watch beside AIS | AIS counts for less, if it heard plainly fewer vessels at the same time |
 | Radar beside AIS | Each pattern has the vessels of the kind that sees more of them in the same hours. The other's seconds count for as much less, also as silence |
 
 A caller that states no watch is *assumed* to stand still. All such callers are one source, so their

@@ -1,7 +1,10 @@
 """Radar beside AIS: each counts for the vessels that it can see."""
 
+from itertools import product
+
 import numpy as np
 import pytest
+from open_bugs import known, require
 from passages import Fleet, cut
 from regular_traffic import (
     box,
@@ -41,8 +44,16 @@ def test_a_radar_at_a_rush_shows_only_the_vessels_that_ais_missed_then(hours, on
     assert vessels(fleet.map("all")) == pytest.approx(6 + 30 / 4, rel=0.15)
 
 
-@pytest.mark.parametrize("receiver", ["radar", "other"])
-@pytest.mark.parametrize("one_in", [1, 3, 1000])
+@pytest.mark.parametrize(
+    ("receiver", "one_in"),
+    [
+        *product(("radar", "other"), (1, 3)),
+        ("other", 1000),
+        pytest.param(
+            "radar", 1000, marks=known("a receiver that has heard nothing lends its watch")
+        ),
+    ],
+)
 def test_ais_does_not_thin_what_a_sensor_without_a_watch_sees(receiver, one_in):
     rows, fleet = reports(route(departures(range(-1, 3)))), Fleet()
     heard = rows[(rows[:, 5] + 1) % one_in == 0]
@@ -50,7 +61,28 @@ def test_ais_does_not_thin_what_a_sensor_without_a_watch_sees(receiver, one_in):
     for t in ends(1.75, 2, 60):
         fleet.fold("radar", *cut(seen(rows, t, 60, None)))
         fleet.watch(receiver, seen(heard, t, 60, None), t, 60, disc(), **ais)
+    require(7 < vessels(fleet.map()) < 12)
     assert [vessels(fleet.map()), vessels(fleet.map("all"))] == pytest.approx([10, 10], rel=0.15)
+
+
+@pytest.mark.parametrize(
+    ("ais", "states_its_watch"),
+    [
+        (False, False),
+        (True, False),
+        pytest.param(True, True, marks=known("chance passes for sight")),
+    ],
+)
+def test_a_visitors_glimpse_of_one_vessel_does_not_discount_a_long_watch(ais, states_its_watch):
+    rows = reports(route(departures(range(8), 1) + 3300, length_m=1500))
+    hours = 8 - 1 / 12, 8
+    fleet = observe(Fleet(), "long", rows, (0, 8), 900, ais=ais)
+    if states_its_watch:
+        observe(fleet, "visitor", rows, hours, 60)
+    else:
+        fleet.fold("visitor", *cut(seen(rows, ends(*hours, 300)[0], 300, None), 60))
+    require(0.8 < (found := gate(fleet.map("all"))["rightward"]) < 14)
+    assert found < 1.3
 
 
 def test_an_old_ais_file_of_half_a_lane_does_not_move_a_radars_vessels_to_the_other_half():

@@ -10,7 +10,7 @@ from feeder.test_ownership import vessels_of
 from model.test_repeats import sensed
 from open_bugs import known, require
 from passages import Fleet, batch_of, cut
-from regular_traffic import at, departures, gate, observe, reports, route, vessels
+from regular_traffic import at, departures, disc, ends, gate, observe, reports, route, seen, vessels
 
 from wakemap import model, questions
 from wakemap.area import Area
@@ -26,12 +26,22 @@ from wakemap.node.writing.budget import Budget
 from wakemap.tracks import Tracks
 
 
-@known("the tracker takes their rows of one time for two vessels, and mixes them")
-def test_two_sensors_of_one_craft_without_ids_or_a_watch_count_once_if_they_scan_in_step():
-    pairs = zip(*(cut(sensed((0, 0.25), seed=seed), 1) for seed in (0, 1)), strict=True)
-    fleet = Fleet().fold("craft", *(rows for pair in pairs for rows in pair), ids=False)
-    require(9 < (found := vessels(fleet.map("all"))) < 22)
+@known("all callers of a craft that say nothing are one source")
+def test_two_sensors_of_one_craft_that_state_no_watch_count_each_vessel_once():
+    pairs = zip(*(cut(sensed((0, 0.5), seed=seed), 60) for seed in (0, 1)), strict=True)
+    found = vessels(Fleet().fold("craft", *(rows for pair in pairs for rows in pair)).map("all"))
+    require(9 < found < 22)
     assert found < 11
+
+
+@known("callers that name no source share their tracks, but not their watch")
+def test_a_sensor_without_a_watch_counts_beside_an_unnamed_one_with_the_same_ids():
+    rows, fleet = sensed((0, 0.25)), Fleet()
+    for t in ends(0, 0.25, 60):
+        own = seen(rows, t, 60, None)
+        fleet.watch("craft", own, t, 60, disc()).fold("craft", own)
+    require(4 < (found := vessels(fleet.map("all"))) < 11)
+    assert found > 9
 
 
 @known("sectors that overlap a little along a lane pass for overlapping across it")

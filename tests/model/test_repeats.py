@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from passages import START_T, Fleet, cut, in_order, lane
+from passages import Fleet, cut, in_order
 from regular_traffic import at, departures, disc, ends, gate, reports, route, seen, vessels
 
 from wakemap import model
@@ -94,59 +94,7 @@ def test_ten_minutes_of_repeats_do_not_halve_the_hours_that_were_shared_out():
     assert vessels(fleet.map("all")) == pytest.approx(30, rel=0.1)
 
 
-def in_turn(*sensors, ids=(True, True, True)):
-    """One craft's, as their rows come."""
-    sent = [(rows[-1, 0], k, rows) for k, own in enumerate(sensors) for rows in cut(own, 10)]
-    fleet = Fleet()
-    for _, k, rows in sorted(sent, key=lambda each: each[:2]):
-        fleet.fold("craft", rows, ids=ids[k])
-    return fleet
-
-
-@pytest.mark.parametrize(
-    ("paces_s", "numbers", "ids"),
-    [
-        ((20, 20), 0, (1, 1)),
-        ((10, 15, 20), 0, (1, 1, 1)),
-        ((7, 20), 7774, (1, 1)),
-        ((7, 20), 0, (1, 0)),
-    ],
-    ids=["in step", "three", "ids that clash", "one without ids"],
-)
-def test_sensors_of_one_craft_that_state_no_watch_count_each_vessel_once(paces_s, numbers, ids):
-    sensors = [
-        sensed((0, 0.2), own, seed=k) - k * numbers * np.eye(6)[5] for k, own in enumerate(paces_s)
-    ]
-    fleet = in_turn(*sensors, ids=ids)
-    assert [vessels(fleet.map()), vessels(fleet.map("all"))] == pytest.approx([10, 10], rel=0.12)
-    assert model.Learner.restore(state := fleet.learners["craft"].state()).state() == state
-
-
-@pytest.mark.parametrize("an_hour", [60, 600])
-def test_sensors_of_one_craft_that_see_other_vessels_add_up(an_hour):
-    rows = sensed((0, 0.15), an_hour=an_hour)
-    fleet = in_turn(*(rows[rows[:, 5] % 2 == half] for half in (0, 1)))
-    assert vessels(fleet.map("all")) == pytest.approx(an_hour / 3, rel=0.05)
-
-
-def test_a_tug_and_its_barge_are_two_vessels_to_two_sensors():
-    tows = [sensed((0, 0.2), seed=k) for k in (0, 1)]
-    tows = [in_order(own, np.add(own, (0, 60, 0, 0, 0, 100_000))) for own in tows]
-    assert vessels(in_turn(*tows).map("all")) == pytest.approx(20, rel=0.1)
-
-
-@pytest.mark.parametrize("breadth", [0.02, 1])
-def test_neighbours_that_one_sensor_reports_in_turn_are_no_twins(breadth):
-    rows = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (-0.2, 0.1), 10, an_hour=400))
-    rows = rows[(rows[:, 0] >= START_T) & (rows[:, 0] < START_T + 300)]
-    rows[:, 2] += (breadth - 1) * (rows[:, 2] - MIDDLE.imag)
-    found = vessels(Fleet().fold("craft", *cut(rows, 2)).map("all"))
-    assert found == pytest.approx(len(rows) / 30, rel=0.03)
-
-
-def test_a_sensor_without_a_watch_counts_beside_an_unnamed_one_with_the_same_ids():
-    rows, fleet = sensed((0, 0.25)), Fleet()
-    for t in ends(0, 0.25, 60):
-        own = seen(rows, t, 60, None)
-        fleet.watch("craft", own, t, 60, disc()).fold("craft", own)
-    assert vessels(fleet.map("all")) == pytest.approx(10, rel=0.1)
+def test_a_tug_and_its_barge_that_one_sensor_reports_in_turn_are_two_vessels():
+    tugs = sensed((0, 0.2), every_s=10)
+    rows = in_order(tugs, np.add(tugs, (5, -35, 0, 0, 0, 100_000)))
+    assert vessels(Fleet().fold("craft", *cut(rows, 2)).map("all")) == pytest.approx(20, rel=0.1)

@@ -21,7 +21,6 @@ from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.seating import Seating
 from wakemap.model.learn.tracks import Tracks
-from wakemap.model.learn.twins import Twins
 from wakemap.model.learn.weights import LEAST_S, MOST_STATED_S, Weigher
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses
@@ -73,7 +72,6 @@ class _Memory(msgspec.Struct):
     mixture: Mixture = msgspec.field(default_factory=Mixture)
     settled_vessels: Ints = msgspec.field(default_factory=lambda: np.zeros(_COMPONENTS, np.int64))
     namesakes: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
-    twins: Twins = msgspec.field(default_factory=Twins)
     stamp: bytes = b""
     recounting: int = 0
     """Up to this batch, the vessels in sight may be those that a resumed body has counted."""
@@ -187,8 +185,6 @@ class Learner:
             memory.namesakes = np.intersect1d(np.append(memory.namesakes, new), vessels)
             apart = np.isin(vessels[atom], memory.namesakes)
             batch = replace(batch, track=np.where(apart, _UNNAMED + vessels[atom], batch.track))
-        if not batch.watch:
-            batch = replace(batch, track=memory.twins.joined(batch))
         seconds = memory.weigher.weigh(batch, scene.in_sight(pace.again_s), interval_s)
         if seconds.mean() < turn_s:
             at = turns.in_a_crowd(batch) & (scene.sight.limits[1] <= batch.t - turn_s)

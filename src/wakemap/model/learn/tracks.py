@@ -127,7 +127,7 @@ class Tracks(msgspec.Struct):
     vessels: int = 0
 
     def sensor_of(self, batch: Batch) -> Sensor:
-        return recalled(self.sensors, _source(batch), Sensor)
+        return recalled(self.sensors, batch.watch.source if batch.watch else "", Sensor)
 
     def follow(self, batch: Batch) -> Followed:
         size, order = len(batch), batch.t.argsort(kind="stable")
@@ -141,8 +141,8 @@ class Tracks(msgspec.Struct):
         room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
         atom, steps = np.zeros(size, np.int64), np.zeros((size, 9))
         gates = Gates(*(sensor := self.sensor_of(batch)).expected())
-        if ids is None:
-            gates = gates._replace(source=zlib.crc32(_source(batch).encode()))
+        if ids is None and batch.watch:
+            gates = gates._replace(source=zlib.crc32(batch.watch.source.encode()))
         if sensor.is_slow:
             gates = gates._replace(id_s=np.inf)
         rows = np.ascontiguousarray(rows)
@@ -254,10 +254,3 @@ class Tracks(msgspec.Struct):
         false = ~self._confirmed() & (ago_s > 0) & (ago_s < _CLUTTER_S)
         intensity = clutter.log_intensity(rows[:, 1:5], self.atoms["last"][false], _SECTOR_M2)
         return intensity - np.log(ago_s[false].max(initial=1))
-
-
-def _source(batch: Batch) -> str:
-    """Of the callers that say nothing, those without ids are another sensor than those with."""
-    if batch.watch:
-        return batch.watch.source
-    return "\0" if batch.track is None else ""

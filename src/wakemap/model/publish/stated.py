@@ -3,8 +3,7 @@
 A source's second counts once in each water, however often it is stated. Each square of AIS has
 stays of its own.
 
-A source that has sent only empty batches lends its watch to the rows that come without one, unless
-it is of AIS, which may just have heard no vessel.
+A source that has sent only empty batches lends its watch to the rows that come without one.
 """
 
 import math
@@ -76,7 +75,7 @@ class Stated(msgspec.Struct):
     def lent(self, batch: Batch) -> Watch | None:
         """For rows without a watch: that of a source which sends no rows, carried on up to them."""
         for own in reversed(self.sources.values()):
-            if own.last and not (own.has_rows or own.last.ais):
+            if own.last and not own.has_rows:
                 since_s = float(batch.t.max()) - own.last.t
                 soon = abs(since_s) <= settings.PAUSE_S + own.last.seconds
                 if soon and _holds(own.last.water, batch).mean() > 0.5:

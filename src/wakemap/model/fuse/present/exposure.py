@@ -1,9 +1,9 @@
 """For how long the fleet has watched each cell: the *exposure* that divides its vessel time.
 
 Sensors that state their watch add up, since each sends every vessel that it sees. Where radar and
-AIS both watch, the kind that sees fewer of a pattern's vessels counts for as much less. A caller
-that says nothing may be of either kind, so it is weighed against them only if they have watched at
-the same time. One that moves counts only where none of them has looked.
+AIS both watch, the kind that sees fewer of a pattern's vessels counts for as much less. So does AIS
+beside a caller that says nothing, if that has plainly seen more at the same time. Such a caller
+that moves counts only where no other has looked.
 
 Each place has its own present: the latest time of the streams that have watched it.
 """
@@ -26,7 +26,7 @@ from wakemap.model.publish.week import Timetables
 from wakemap.model.settings import present as settings
 
 _MEMORY_S = pulses.MEMORY_S[:, None]
-_FRINGE = 0.4
+_FRINGE, _SIGMAS = 0.4, 2
 _STANDING = 3
 """Beside the sensors of drawn stays: the callers that say nothing and stand."""
 _GLIMPSE, _AROUND_M = 0.05, 2.5 * settings.NOISE_M * 1j ** np.arange(4)
@@ -78,11 +78,11 @@ class Exposure:
         """The share of its vessel time that counts."""
         self._worth = np.ones((4, len(labels)))
         """What a second of each sensor counts for."""
-        self._weigh(([RADAR], [AIS]), by_sensor[:2, 0], cells.seconds * shares)
-        stated_s, said = (by_sensor[:2, 0] * self._worth[:2]).sum(axis=0), shares.sum(axis=0)
-        watched_s = np.array([assumed.seconds, stated_s])
-        watched_s *= self._watched_together(watched_s.min(axis=0) > 0)
-        self._weigh(([_STANDING], [RADAR, AIS]), watched_s, cells.seconds * [1 - said, said])
+        self._weigh_kinds(by_sensor[:2, 0], cells.seconds * shares)
+        unsaid = (1 - shares.sum(axis=0)).clip(0)
+        self._discount_ais(
+            np.array([assumed.seconds, by_sensor[AIS, 0]]), cells.seconds * [unsaid, shares[AIS]]
+        )
         faded = assumed.faded * np.exp((assumed.now - self.now) / _MEMORY_S)
         standing = np.vstack([assumed.seconds, faded]) * self._worth[_STANDING]
         fleet, own = ((each * self._worth[:3, None]).sum(axis=0) for each in (by_sensor, own))
@@ -206,13 +206,27 @@ class Exposure:
         point, stay, share = some.covering(self._cells.x[at], self._cells.y[at])
         return point, stay, share * self._worth[some.table["sensor"][stay].astype(int), at[point]]
 
-    def _weigh(
-        self, sides: tuple[list[int], list[int]], watched_s: Floats, seconds: Floats
-    ) -> None:
-        """Some sensors against others, from (2, n) exposures and vessel times."""
-        cells, groups = self._cells, self._labels + 1
-        if not (both := watched_s.all(axis=0)).any():
+    def _weigh_kinds(self, watched_s: Floats, seconds: Floats) -> None:
+        """From (2, n) exposures and vessel times, of RADAR and AIS."""
+        if (both := watched_s.all(axis=0)).any():
+            ratio = self._ratios(RADAR, watched_s, seconds)[both]
+            self._worth[:2, both] = np.minimum([1 / ratio, ratio], 1)
+
+    def _discount_ais(self, watched_s: Floats, seconds: Floats) -> None:
+        """The same of _STANDING and AIS. That caller may be a receiver too, so it must have seen so
+        many more vessels that chance cannot explain it."""
+        cells, both = self._cells, watched_s.all(axis=0)
+        if not (unsaid_s := seconds[0] * both).any():
             return
+        group = self._labels[cells.component] + 1
+        ratio = self._ratios(_STANDING, watched_s, seconds)
+        vessels = np.bincount(group, unsaid_s / watched_s[0].clip(1, settings.MEMORY_S[1]))[group]
+        at = both & ((1 - ratio) * np.sqrt(vessels) > _SIGMAS) & self._heard_meanwhile(unsaid_s)
+        self._worth[AIS, at] = np.minimum(self._worth[AIS], ratio)[at]
+
+    def _ratios(self, sensor: int, watched_s: Floats, seconds: Floats) -> Floats:
+        """By cell: its pattern's density by AIS, over that by this sensor."""
+        cells, groups, both = self._cells, self._labels + 1, watched_s.all(axis=0)
         ratio = kinds.ratios(watched_s, seconds, group := groups[cells.component])
         if self.has_hours:
             at = cells.sample(groups, cells.seconds * both, settings.SAMPLES)
@@ -221,10 +235,8 @@ class Exposure:
             shared = shared / self._census.sums[:, 0].clip(1e-9)
             seen = np.zeros((groups.max() + 1, hours.DAY))
             np.add.at(seen, groups, self.slots[:, : hours.DAY] * shared[:, None])
-            daily_s = np.array([daily_s[side].sum(axis=0) for side in sides])
-            ratio = kinds.in_the_same_hours(ratio, daily_s, seen[: len(ratio)])
-        for side, worth in zip(sides, np.minimum([1 / ratio, ratio], 1), strict=True):
-            self._worth[side] *= np.where(both, worth[group], 1)
+            ratio = kinds.in_the_same_hours(ratio, daily_s[[sensor, AIS]], seen[: len(ratio)])
+        return np.asarray(ratio[group])
 
     def _daily(self, at: Ints, group: Ints, groups: int) -> Floats:
         """(sensors, groups, DAY): the exposure of some cells, each of a group."""
@@ -237,18 +249,16 @@ class Exposure:
         np.add.at(daily_s[_STANDING], group, self._assumed.union.hourly(at, columns, duty))
         return daily_s
 
-    def _watched_together(self, both: NDArray[np.bool_]) -> NDArray[np.bool_]:
-        """Whether each cell's pattern has sailed under a stated watch and that of a caller that
-        says nothing at once. Only the cells that `both` have watched can tell."""
+    def _heard_meanwhile(self, unsaid_s: Floats) -> NDArray[np.bool_]:
+        """Whether AIS has listened while a caller that says nothing saw each cell's pattern, from
+        that caller's vessel times."""
         cells, groups = self._cells, self._labels + 1
-        if not both.any():
-            return both
-        at = cells.sample(groups, cells.seconds * both, settings.SAMPLES)
+        at = cells.sample(groups, unsaid_s, settings.SAMPLES)
         point, stay, _ = self._covering(at)
         at, its = at[point], self._watches.drawn[0].table[stay]
         edges = np.clip([its["start"], its["end"]], *cells.life[:, at])
         since_s, after_s = (self._assumed.union.since(at, t) for t in edges)
-        met = at[(since_s - after_s > settings.PAUSE_S) & (its["sensor"] != ASSUMED)]
+        met = at[(since_s - after_s > settings.PAUSE_S) & (its["sensor"] == AIS)]
         return np.isin(groups, groups[cells.component[met]])[cells.component]
 
     def _in_cracks(self, own_s: Floats) -> Ints:
