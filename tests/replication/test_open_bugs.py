@@ -222,3 +222,18 @@ def test_a_fresh_call_is_saved_on_a_feed_whose_page_is_on_no_disk():
 def test_craft_that_lose_power_just_after_a_roll_call_still_know_its_round():
     before, round_ = lost_beside_laid_up_craft(Script.lose_disks, lose_power=True)
     expect(before <= round_)
+
+
+@known("it remembers having found the page before the next one that it shelves")
+def test_a_shelf_that_is_lost_under_a_running_craft_is_filled_again(monkeypatch):
+    s = with_few_copies(monkeypatch, 6)
+    s.fly(8, 1)
+    s.lose_disks(host := s.others[0])
+    s.wait(20)
+    s.cut([(s.origin, host), (host, s.origin)])
+    lost, host.disk.shelf = host.disk.shelf, {}
+    s.fly(4, 1)
+    s.wait(40)
+    s.end(batches=13)
+    assert lost
+    expect(lost.keys() <= host.disk.shelf.keys())

@@ -7,7 +7,7 @@ import sys
 import pytest
 from sizes import FULL
 
-from wakemap.lab.dst.checker import OpenBug
+from wakemap.lab.dst.checker import Stall, WantOfPage
 from wakemap.lab.dst.storm import Storm
 
 
@@ -19,15 +19,17 @@ def simulate(seeds, **environment):
 ONCE_FAILED = 76695, 76829, 76854, 77054, 77174, 77353, 77819, 80714, 80774, 81554, 82434, 82977
 ONCE_FAILED += 84539, 90567, 92253
 STILL_FAIL = {
-    267: "joined craft differ while none of them has a page",
-    90567: "a page is on no disk, so a restored craft answers without the head that needs it",
+    98: (WantOfPage, "joined craft differ while none of them has a page"),
+    315: (WantOfPage, "a page is on no disk, so a craft refuses reads"),
+    80774: (Stall, "on radios, a mend and its pages take over 30 s to reach all"),
 }
 
 
 @pytest.mark.parametrize("seed", [*range(510), *ONCE_FAILED] if FULL else range(8))
 def test_every_promise_holds_in_every_storm(seed, request):
     if seed in STILL_FAIL:
-        request.applymarker(pytest.mark.xfail(reason=STILL_FAIL[seed], raises=OpenBug, strict=True))
+        kind, reason = STILL_FAIL[seed]
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=kind, strict=True))
     Storm(seed).run()
 
 

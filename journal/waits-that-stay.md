@@ -1,0 +1,27 @@
+# Waits and limits of saving that stay
+
+Each has an expected failure in `tests/replication/`.
+
+## Attempts that failed
+
+| Bug | Attempt | Result |
+|---|---|---|
+| Two founders beside added craft save nothing | [Let added craft sponsor each other](patches/added-craft-sponsor-each-other.patch) | Both cases of `test_no_batch_is_kept_by_craft_that_a_lost_disk_would_not_await` fail. [The proof](details/promises.md#the-waits) says why, and [has been read](reports/last-fixes.md) |
+| K18: reads lack own batches that only retired craft hold | [Let a roll call await every hand-over](patches/reads-await-a-hand-over.patch) | Two of 17 related scenarios fail, in which a craft that has sunk is retired. Every later lost or moved disk would await it, until somebody added `--stolen` |
+
+A retired craft that has sunk and one that is off send the same: nothing. So K18 stays for as long as `retire` ends the wait.
+
+## Old feeds beside a craft that is off
+
+A sensor that ignores `pending` is refused after about an hour, while some craft is unheard. Accepting it, bounded disks, and every row on the map exclude each other.
+
+Let O take calls 1 to n of an old feed while Z is off. For each k, O cannot tell this run from one in which it is an image, and had already saved calls 1 to k and one other batch with Z and a craft that has lost its disk since.
+Those are two bad disks. Z then holds one sum of these k + 1 batches, so the whole is that plus calls k + 1 to n. Sums cannot be parted, so the running craft must keep n sums.
+Release 0.7.0 dropped them, and left rows off the map. A refusal loses nothing, and a new feed ends it. No second reader has checked this.
+
+## Not attempted
+
+- **K3.** A mend could count a lost piece's rows alone in `other`. That needs a body of bare counts from the model, and would give the piece up for good, though an old backup may bring it.
+- **K62 and K64** need a roll call for each read, and a provisional map.
+- **K102.** No model in Spin was written.
+- **The storms' wider window on radios** stays. It is part of K66.
