@@ -1,4 +1,4 @@
-# Six ways in which a fault test could fail by chance
+# Seven ways in which a fault test could fail by chance
 
 **Found** by running the scenarios on overloaded cores, and by reading them for fixed sleeps and races. In each case the product had kept its promises.
 
@@ -10,6 +10,7 @@
 | "Longest save beside a slow craft: never", in `full-disk`, and the same beside a death in `tour` | The simulated sensors had stalled, and offered those craft nothing within the span. The shortest span is 3 s, and on busy cores offers were up to 2.6 s apart | A craft that was offered nothing is timed by its next batch |
 | Under a load of 250 on 32 cores, sensors offered nothing for up to 97 s | Their process also summed the saved rows for the checker. That took 0.17 of a core, where a craft takes 0.05, so it was the likeliest to starve. A first guess, that the recorder held them up, was wrong: it never trailed by over 0.4 s | Each craft's last 100 batches are summed after the end. `overload` and `starved` are as before, since there it would raise the load. This was not run again under such a load |
 | Not seen: with `--lost 1`, a slow boot beside a lost craft would fail the run | After 10 s two craft were silent, so neither was written off. Boots took up to 8 s on busy cores | While too many are silent, it waits for the usual minute |
+| In the whole suite on a full machine, `quarter-off` "did not agree within 30 s", but after 44.6 | Its clock began when the sensors were held. One craft, whose reads took 1 to 4 s, saved its backlog until 37.8 s. All agreed 6.8 s after that | A pause counts from the last save, as the promise and the end of every run do. A backlog gets at most a minute. This is later than before by the backlog's time, which no promise had put within the 30 s |
 
 No tolerance or seed changed, nor the limit of any promise. The sleeps are still there, after the wait.
 

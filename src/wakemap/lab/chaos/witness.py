@@ -20,6 +20,8 @@ class Witness:
         self.add = recorder.add
         self.saved: Version = {}
         """The newest saved batch of each stream."""
+        self.saved_s = 0.0
+        """When one of those last advanced."""
         self.fresh_s: dict[str, float] = {}
         """By craft, when the last call that saved a batch was first made."""
         self._zero_s = time.monotonic()
@@ -58,6 +60,7 @@ class Witness:
         call = attempt.path.partition("?")[0]
         self.add(Write(str(attempt.tag), craft, call, *times_s, state, stream, n))
         if state == "saved":
+            self.saved_s = times_s[1] if n > self.saved.get(stream, 0) else self.saved_s
             self.saved[stream] = max(n, self.saved.get(stream, 0))
         if repeat:
             return

@@ -4,7 +4,7 @@ from asyncio import sleep
 from collections import deque
 from collections.abc import Callable
 
-from wakemap.lab.chaos.checker import CONVERGENCE_S
+from wakemap.lab.chaos.checker import CONVERGENCE_S, PROGRESS_S
 from wakemap.lab.chaos.groups import is_connected
 from wakemap.lab.chaos.means import CannotRun
 from wakemap.lab.chaos.readers import Reply
@@ -19,7 +19,9 @@ _MOST_DRAWS = 100
 
 
 async def _pause(stage: Stage, after: str, may_refuse: set[int]) -> None:
-    """No batch comes, until all running craft have shown one digest for a while."""
+    """No batch comes, until all running craft have shown one digest for a while.
+
+    The input has stopped with the last save of the sensors' backlogs, as at the end of a run."""
     trial, clock = stage.trial, stage.trial.witness.clock
     running = stage.others(list(stage.down))
     trial.hold_inputs(stage.living)
@@ -32,16 +34,20 @@ async def _pause(stage: Stage, after: str, may_refuse: set[int]) -> None:
         if digests.get(craft) != status["digest"]:
             digests[craft], changed_s, latest = status["digest"], clock(), status
 
+    def stopped_s() -> float:
+        return min(max(paused_s, trial.witness.saved_s), paused_s + PROGRESS_S)
+
     polling = trial.spawn(trial.readers.poll(running, note))
     while clock() - changed_s < _STEADY_S or (
-        len({*digests.values()}) > 1 and clock() - paused_s < CONVERGENCE_S
+        len({*digests.values()}) > 1 and clock() - stopped_s() < CONVERGENCE_S
     ):
         await sleep(0.2)
     polling.cancel()
-    if len({*digests.values()}) > 1 or not latest or changed_s - paused_s > CONVERGENCE_S:
+    took_s = max(changed_s - stopped_s(), 0)
+    if len({*digests.values()}) > 1 or not latest or took_s > CONVERGENCE_S:
         apart = [craft for craft, digest in digests.items() if digest != latest.get("digest")]
         stage.mark("failure", apart or running, f"did not agree within 30 s, {after}")
-    stage.figure(f"identical {after}", changed_s - paused_s, "s", CONVERGENCE_S)
+    stage.figure(f"identical {after}", took_s, "s", CONVERGENCE_S)
     streams = len(latest.get("version", ())) / len(stage.living)
     stage.figure(f"streams a craft {after}", streams, "streams", _STREAMS_A_CRAFT)
     trial.hold_inputs(list(stage.down))
