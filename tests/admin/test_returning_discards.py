@@ -204,7 +204,8 @@ def test_a_feed_is_not_told_that_the_hours_which_stay_were_discarded(make_fleet,
 
 
 @pytest.mark.long
-def test_new_rows_outlast_a_forgotten_late_discard_on_a_disk_that_was_copied(make_fleet, tmp_path):
+@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=known("it names no round"))])
+def test_new_rows_outlast_a_forgotten_late_discard_on_another_disk(make_fleet, tmp_path, is_lost):
     fleet = make_fleet(3)
     craft = Caller(fleet.running, 0)
     copy_while_off(fleet, fleet.folder, tmp_path / "old")
@@ -213,4 +214,9 @@ def test_new_rows_outlast_a_forgotten_late_discard_on_a_disk_that_was_copied(mak
     save_lane(craft, 9000.0)
     copy_while_off(fleet, fleet.folder, tmp_path / "moved")
     copy_while_off(fleet, tmp_path / "moved", fleet.folder)
+    if is_lost:
+        fleet.kill(0)
+        shutil.rmtree(fleet.running.craft[0].data)
+        fleet.start(0)
+        craft.status()
     assert other_once_it_returns(fleet, craft) < 100
