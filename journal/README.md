@@ -38,6 +38,9 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [A discard that returns](a-discard-that-returns.md) | A restored craft puts its later boots back. |
 | [A boot mends its ledger](mending-a-ledger.md) | A twin and a parity beat a ledger with holes. |
 | [What a disk awaits](what-a-disk-awaits.md) | A piece stays until every craft has been heard since. |
+| [A shelf for old pages](a-shelf-for-old-pages.md) | No craft deletes a list of boots. |
+| [Waits that stay](waits-that-stay.md) | Two failed attempts, and one proof. |
+| [Counts that stay wrong](counts-that-stay-wrong.md) | The state of each, and its test. |
 | [Meeting on a radio](meeting-on-a-radio.md) | A neighbour is heeded once it has answered. |
 | [What no key can do](what-no-key-can-do.md) | Some holes stay, for these reasons. |
 | [Twin tracks](twin-tracks.md) | A failed attempt to count a vessel once that two sensors of one craft see. |
@@ -253,6 +256,7 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 - [A review of 0.3.0 by someone who wrote none of it](review.md)
 - [Where the manual promised less than the brief](promises-and-the-brief.md)
 - [Tests that became less strict in 0.7.0](eased-tests-of-0.7.0.md)
+- [Eased tests, read again](eased-tests-read-again.md)
 - [The eased tests of spreading](eased-tests-of-spreading.md)
 - [The model's eased tests, put back](eased-tests-of-the-model.md)
 

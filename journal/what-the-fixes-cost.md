@@ -66,3 +66,16 @@ That commit lacks [the last changes for agreement](the-last-seconds-of-agreement
 |Memory of all craft, GB|11.2|11.9|11.9|12.5|
 
 The duty is a share of an hour, so 80 s may exceed it. The new code agreed later in both runs, and missed the 30 s after the partition.
+
+Commit fd7ce601 then ran once in each case, with no run of 0.7.0 beside it. The power cut was `--world ragged --seed 113102 --seconds 90 --warm-up 60 --ending power-cut`. All three counted exactly.
+
+||Partition|Power cut|Duty|
+|---|---|---|---|
+|Agreement, s|24.4|22.5|6.8|
+|Busiest channel, kbit/s|93.1|46.9|69.7|
+|Busiest craft's share of the air while measured, %|8.78|1.75|3.57|
+|Delay, 99th percentile s|9 of 654 batches did not arrive in time|24.2|10.3|
+|Save, median s|2.51|2.47|2.52|
+|Largest craft, MB|312|147|463|
+
+So 300 real craft agree within 30 s in all three. The delays before the partition and before the power cut are not traced.
