@@ -1,0 +1,34 @@
+# Fresh storms
+
+The aim was that 2,000 fresh storms pass. It is not met.
+
+| Code | First seed | Storms | Failed | For want of a page |
+|---|---|---|---|---|
+| 30935baa | 203000 | 980 | 11 | 7 |
+| With [the shelf](a-shelf-for-old-pages.md) | 203000 | 1,330 | 7 | 3 |
+| Two later drafts | 205000, 207000 | 1,930 | 10 | 7 |
+| cc453ea0 | 209000 | 1,750 | 8 | 7 |
+
+Each run was stopped for want of time. Fresh seeds begin at 211000.
+
+## What they found
+
+These are mended, each with a scenario: [a double](bugs/standing-stand-in-doubles.md), [a read that went back](bugs/blank-disk-forgets-its-word.md), [a save in a finished round](bugs/lost-disk-saves-in-a-finished-round.md),
+[a stalled mend](bugs/lost-parcel-holds-up-a-mend.md), [a late settling](bugs/pieces-hide-a-fine-body.md) and [late answers](bugs/old-feeds-answered-late.md). Storm 202049 already passed at 30935baa.
+
+| Still failing | Storms | Cause |
+|---|---|---|
+| A craft refuses reads for good, after three or more bad disks | 315, 209423 | A head outlived every disk with its pages, before others had fetched them |
+| Craft differ in a lull | 98, 209309 | A cut came between a head and its pages. Where all of them stand, they could pass on the heads at which they do |
+| Reads lack own batches, after three or more bad disks | 202802, 206334 | A keeper's second copy answered the roll call |
+| Radios agree late after a mend | 80774 | Two rounds of fetching pages, the mend's save, and its new pages took over 30 s together |
+| Too much memory | 203216, 205535, 210595 | In the first two, hundreds of heads, mostly kept as pieces. Their number has a cap, but a simulated head grows with its batches. The third is untraced |
+
+No rule can mend the third. The caller hears the same as if that keeper had been restored and moved, and must then answer. The checker excuses a copy only if it ran when the caller booted, and we have left it so.
+
+We had expected the shelf to end the failures for want of a page, since all seven had a small cap. It halved them. In a storm a page is sealed every second, so the seconds before it is fetched matter; a drone seals one every two days.
+
+## A storm is deterministic
+
+We compared every datagram, frame, commit and line of the trace between two processes with different hash seeds, for 45 storms at 30935baa and 23 at cc453ea0. All were equal, but for the order of the records within a commit.
+Any use of a real clock, `os.urandom` or an unseeded generator would have ended those runs. Only one machine was tried.
