@@ -59,7 +59,7 @@ class Pace:
     prepared_seconds: int = 0
     """How many of the world's seconds are made before the start, at 10 kB a batch."""
     unsummed: int = 0
-    """How many of each craft's batches are summed only after the end. The sums take most of the
+    """How many of the fleet's batches are summed only after the end. The sums take most of the
     sensors' processor time, so on a busy machine they make the sensors late."""
 
     def load_at(self, second: int) -> int:
@@ -269,7 +269,8 @@ class _Sensors:
         self._sensors: dict[int, AsyncSensor] = {}
         self._refusals: Counter[Any] = Counter()
         self._held: set[int] = set()
-        self._adders = defaultdict[int, _Adder](partial(_Adder, share.pace.unsummed))
+        unsummed = share.pace.unsummed // len(share.running.craft)
+        self._adders = defaultdict[int, _Adder](partial(_Adder, unsummed))
         self._upcoming = self._fetch()
 
     async def run(self) -> None:

@@ -9,7 +9,7 @@ from wakemap.lab.sim import Pace
 Play = Callable[[Stage], Awaitable[None]]
 Need = Callable[[Means], object]
 
-USUAL_PACE = Pace(drain_s=PROGRESS_S, unsummed=100)
+USUAL_PACE = Pace(drain_s=PROGRESS_S, unsummed=20_000)
 FEWEST_CRAFT = 7
 """Two sides of three, and one between them."""
 
