@@ -33,7 +33,7 @@ These are the wrong answers of the model that 0.7.0 was known to give. *Failed* 
 | K46, sensors that misstate their watch | The coverage did not repeat. The density failed, below. The noisy rows' margin [failed](speeds-and-noise.md), and has no expected failure | `model/test_known_counts.py` |
 | K47, a thin flow is not listed | Failed, below. Its other cases were not tried | `model/test_known_bugs.py` |
 | K48, a flow line on an island | [Failed](following-the-guide.md). Nothing was tried for its high speeds, which may be true | `model/test_open_faults.py` |
-| K49, an upgrade costs vessels | [Fixed](bugs/a-resumed-learner-misjudges-its-watch.md). Its change of states did not repeat | `model/test_lost_tracks.py` |
+| K49, an upgrade costs vessels | Failed, below. Its change of states did not repeat | `model/test_lost_tracks.py` |
 | K72, `score --ahead` is slow | Failed, below | None, since only a timing shows it |
 | K103, entries that call a bug open | Stale text. See the last table | There |
 
@@ -77,6 +77,9 @@ More stays cost bytes and do not cure it. A threshold would deny every true glim
 
 **`match` misses reversed tracks in New York.** At 2% of false alarms for that reason alone, it finds 2.5%. A narrower cone of courses finds 0.3% or none, and places blurred over 30 m, for 90, find 2.0%.
 A count of all the raw rows within 60 or 150 m, with no cells, finds 1.0 to 2.2%. So the map loses nothing that a count by place and course could use.
+
+**An upgrade's pause lowers a young lane.** A pause of 5 s after a minute's traffic gives 30.7 for 32, and after half an hour's 32.0. It counts as watched, but a resumed learner has no track to pay for it.
+[A patch](patches/an-unwatched-pause.patch) leaves such a pause unwatched, and passes the test. But it also drops ten seconds of truly empty water, which `test_resume.py` caught. A body does not say whether its last vessels had just left.
 
 **Half of the patrols state no watch.** Density errs by 0.32, for 0.16 if all state one. The discs that are guessed around their rows were made 15% smaller and larger, which gave 0.47 and 0.35.
 

@@ -108,7 +108,6 @@ class Learner:
         if fine := migrate.current(fine):
             learner._statistics, learner._memory.recounting = Statistics(fine), _RECOUNTING_BATCHES
             learner._take(fine)
-            learner._statistics.lose_tracks()
         return learner
 
     def absorb(self, fine: bytes, hint: Hint = Hint()) -> bytes:  # noqa: B008

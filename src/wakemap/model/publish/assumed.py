@@ -49,8 +49,6 @@ class _Spell(msgspec.Struct, array_like=True):
     """Whether it is the first, whose first rows tell little."""
     closed: bool = False
     """Whether a body has said that an outage followed it."""
-    untracked: bool = False
-    """Whether it ended a body, amid vessels. No track is left to pay for a pause after it."""
 
     @property
     def start(self) -> float:
@@ -81,8 +79,6 @@ class _Spell(msgspec.Struct, array_like=True):
         """Whether it did, if its next rows come then."""
         if self.closed or self.duty < 1:
             return t - self.end <= settings.SLACK_S
-        if self.untracked:
-            return t - self.end <= 2 * FIRST_S
         glimpse = self.opening and self.end - self.first_t < settings.STEP_S
         if self.saw_them_leave and not glimpse:
             return t - self.end <= settings.QUIET_S
@@ -105,7 +101,7 @@ class _Spell(msgspec.Struct, array_like=True):
             own = self.faded[0] * math.exp((self.end - end) / self.memory_s[0])
             share = later.faded[0] / (own + later.faded[0]) if own else 1
             self.usual_s += share * (later.usual_s - self.usual_s)
-            self.closed, self.untracked = later.closed, later.untracked
+            self.closed = later.closed
         fast, slow = (
             own * math.exp((self.end - end) / m) + its * math.exp((later.end - end) / m)
             for own, its, m in zip(self.faded, later.faded, self.memory_s, strict=True)
@@ -176,10 +172,6 @@ class Assumed(msgspec.Struct):
             spell.set_vessels(0.0 if quiet else settings.FEW_VESSELS + own, own)
             watched.append(self._insert(spell))
         return watched
-
-    def lose_tracks(self) -> None:
-        for spell in self.spells[-1:]:
-            spell.untracked = not spell.saw_them_leave
 
     def goes_on(self, t: float) -> bool:
         """Whether the water that it watched then is that of its latest rows."""

@@ -138,10 +138,6 @@ class Statistics:
         state.tree.guess_fading(self._fading(state.tree.ids[new]), speeds, new)
         state.uncut_m = _RECUT_M
 
-    def lose_tracks(self) -> None:
-        """The next rows follow none that came before."""
-        self._state.watching.assumed.lose_tracks()
-
     def adjoins(self, fine: bytes) -> bool:
         """Whether a body has watched just before this stream, or just after."""
         table, edges = bodies.watched(fine).table, self._state.watching.spans.edges
