@@ -4,6 +4,24 @@ Testers found some sixty ways in which 0.7.0 miscounted traffic with no fault at
 
 ## The latest scores
 
+**The sweep misses its aim of 3% on 200 fresh seeds from 160000.** Over a quarter off are 1.4% of 2,110 answers for all time, 3.6% of 1,003 for the present, and 3.1% of 5,076 with `at`. Margins hold 98.5% or more.
+Its 16 worst seeds are as bad when the same bodies are fused by the code of the next section, so that section's figures were partly luck. Most of those seeds have a patrol. They were not traced.
+
+| Beside 0.7.0, once each | 0.7.0 | Now |
+|---|---|---|
+| 29 standing kinds, seeds 160000 to 160002: exact worlds of 87; RMSE; a step | 79; 0.141; 3.3 B | **78**; 0.141; 3.3 B |
+| RMSE of `radar`, the only kind that is over 0.002 worse; of `untracked` | 0.156; 0.110 | **0.178**; 0.104 |
+| `harbour`: exact worlds; RMSE | 3; 0.322 | 2; 0.324 |
+| Worlds whose `vessels` is within a tenth, of 75 | 71 | 73 |
+| `patrol`, `overlap` and `roam`, 12 craft, all exact: density's error over the counter's | 1.63, 1.65, 1.76 | 1.47, 1.50, 1.37 |
+| New York, split 160000. Gates: median error; bias; margins that hold | 10.2%; -6.1%; 87% | 10.6%; -6.4%; 87% |
+| Zones: the same | 3.3%; +2.7%; 99% | 2.8%; +2.5%; 99% |
+| Forecasts at 10 and 20 minutes | 644 and 1,446 m | 615 and 1,468 m |
+
+All were scored at 083c38e0, so before [twin tracks](twin-tracks.md) and two other rules for sensors without a watch were taken back or narrowed. The sweep's bodies were learned at b8c5def5. The error of `radar` was not traced either.
+
+## The second sweep
+
 These follow [the mends for `at`](each-routes-hours.md#bringing-at-under-3). The sweep is `python benchmarks/counting.py 121000 200`, and nothing was tuned on those seeds. Its bodies were learned before the mend for late scans, and before turns were kept to crowds.
 
 | When | Fair answers | Over a quarter off | Median error | Margins that hold |

@@ -18,7 +18,7 @@ These are the wrong answers of the model that 0.7.0 was known to give. *Failed* 
 | K29, a flow in parts | [Failed](split-fields.md) | `model/test_grouping.py` |
 | K30, a narrow radio learns slowly | [Failed](a-budget-of-detail.md) | `model/test_known_counts.py` |
 | K31, a patrol's density | Failed, below | `model/test_known_counts.py` |
-| K32, `hub` and `opposed` | Traced to K19, below | That of K19 |
+| K32, `hub` and `opposed` | Probably K19, below. It had no attempt of its own | That of K19 |
 | K33, roaming receivers | Failed, below | `model/test_known_counts.py` |
 | K34, young receivers | [Failed](owned-water.md) | `feeder/test_ownership.py` |
 | K35, a spinning camera | [Failed](measured-watching.md) | `model/test_stated.py` |
@@ -98,6 +98,7 @@ An attempt bore that out. Letting the streams that are ahead vote at the first l
 
 **`hub` and `opposed` erred more than in 0.6.0.** On three fresh seeds, `hub` errs by 0.116, 0.137 and 0.133, for 0.122, 0.277 and 0.126 in 0.6.0. `opposed` errs by 0.086, 0.089 and 0.105, for 0.079, 0.089 and 0.120.
 The one large error is of the one world with a wrong pattern, and this time 0.6.0 has it. So this looks like [that bug](two-lanes-in-one-piece.md), falling by chance.
+On three more seeds from 160000 they err by 0.149 and 0.134, for 0.132 and 0.117, and each now has one wrong world, for none. So a small loss is not ruled out.
 
 **A range that is stated a fifth too short** did not lower the coverage again. On three seeds, from fine bodies, it is 0.95 to 0.96 either way. The two other figures of that entry were not run again.
 
