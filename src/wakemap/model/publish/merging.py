@@ -53,12 +53,16 @@ class Kept(msgspec.Struct):
         moves: bool = False,
         slots: Floats | None = None,
         rests: bool = False,
+        overlaps: bool = False,
     ) -> None:
         """Adds one disc, or polygon, to the latest stay that it continues if there is one. Only a
         polygon that `moves` may differ from that by more than a body's rounding.
 
         A stay dates all its water alike. So a sensor begins another when it leaves the place where
-        it has long been, and when it `rests` at a new one."""
+        it has long been, and when it `rests` at a new one.
+
+        One that `overlaps` may have seconds that the other has too. Which they are is not known,
+        but together they have no more than their span."""
         leeway = (_AT_REST if rests else 1.0) if moves or outline is None else _ROUNDED
         if outline is not None:
             stay[["shape", "mark"]] = POLYGON, self._mark(outline, leeway * settings.TURNED)
@@ -76,6 +80,8 @@ class Kept(msgspec.Struct):
         near &= np.abs([table[k] - new[k] for k in _SPREAD]).max(axis=0) <= 2 * reach_m**2
         if near.any() and slots is None:
             at = np.flatnonzero(near)[table["end"][near].argmax()]
+            if overlaps:
+                new["seconds"] -= _twice_s(table[at], new)
             table[at] = _merged(table[at].item(), new.item())
             self.gain(np.array([at]), new["start"], new["end"], stay["seconds"])
         else:
@@ -90,7 +96,7 @@ class Kept(msgspec.Struct):
             number, turn = stays.outlines_of(stay)
             x, y = its.corners[its.corners[:, 0] == number, 1:].T
             outline = (x + 1j * y) * turn if stay["shape"] == POLYGON else None
-            self.extend(stay, outline, slots=own if own.any() else None)
+            self.extend(stay, outline, slots=own if own.any() else None, overlaps=True)
         self._append(squares, slots[~drawn] if slots[~drawn].any() else None)
         self.bound(squares if had_any else None)
 
@@ -209,6 +215,13 @@ def has_gaps(table: Table) -> NDArray[np.bool_]:
 def continues(table: Table, start: float, end: float) -> NDArray[np.bool_]:
     """Whether a span follows or precedes each stay with no more than a pause."""
     return (table["end"] + settings.PAUSE_S >= start) & (table["start"] - settings.PAUSE_S <= end)
+
+
+def _twice_s(a: np.void, b: np.void) -> float:
+    """The fewest seconds that two stays of one source have in common."""
+    (first, began), (ended, last) = (sorted([a[edge], b[edge]]) for edge in ("start", "end"))
+    excess_s = a["seconds"] + b["seconds"] - (last - first)
+    return float(max(min(excess_s, ended - began, b["seconds"]), 0))
 
 
 def _evenly(start: float, end: float) -> Floats:
