@@ -63,6 +63,27 @@ def test_a_stream_goes_on_from_one_and_any_version_leads_to_any_other(fleet):
     assert model.measurements(model.only_counted(old, 7)) == model.measurements(old) + 7
 
 
+def moved():
+    """A file of two hours, with a lane and a vessel that is moored far from it. Six weeks later,
+    a quarter of an hour of a lane in other water. Returns the body, and 0.6.0's vessels by id."""
+    stored = json.loads(Path(__file__).with_name("moved-0.6.0.json").read_text())
+    return model.patch(b"", b64decode(stored["fine"])), stored["vessels"]
+
+
+@pytest.mark.parametrize("resumed", [False, True])
+def test_the_hours_of_one_water_thin_no_lane_in_another(resumed):
+    fleet, (fine, old) = Fleet(), moved()
+    fleet.fine["craft"] = model.Learner().absorb(fine) if resumed else fine
+    assert {p.id: p.vessels for p in fleet.map("all").patterns} == pytest.approx(old, rel=0.05)
+
+
+@pytest.mark.parametrize("resumed", [False, True])
+def test_a_file_s_rows_far_from_its_lanes_are_still_known_as_counted(resumed):
+    fine = model.Learner().absorb(moved()[0]) if resumed else moved()[0]
+    found = model.filed_in(fine, *np.array([[START_T + 1800.0], [34_000], [6000]]))
+    assert [rows for _, rows in found] == [[0]]
+
+
 def test_a_body_without_timetables_keeps_its_bytes_and_its_hours_and_a_stream_goes_on_from_it():
     stored, fleet = json.loads(Path(__file__).with_name("bodies-0.7.0.json").read_text()), Fleet()
     whole, finer = map(b64decode, stored["bodies"]["craft"])

@@ -1,9 +1,10 @@
 """Reads the bodies of releases 0.3.0 to 0.6.0. They have today's layout, with no stays.
 
-Their watch becomes stays over the box of their rows. The record of REST held its outages.
+Their watch becomes stays over the box of their rows, or over one for each water if it moved during
+an outage. The record of REST held its outages.
 """
 
-from functools import cache, lru_cache
+from functools import cache, lru_cache, reduce
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from wakemap.batch import SQUARE_M
 from wakemap.kernels import codec
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding, stays
+from wakemap.model.publish.assumed import Box, are_near, united
 from wakemap.model.publish.body import REST, STRAY
 from wakemap.model.settings import present as settings
 
@@ -149,8 +151,35 @@ def _stays(body: bytes) -> list[stays.Table]:
         [sector[:2], np.subtract(sector[2:4], 1), bodies.read(body).cells.mean[:, :2]]
     )
     box = np.append(places.min(axis=0), places.max(axis=0)) // SQUARE_M
+    boxes = _boxes(body, tuple(box.astype(int).tolist()), starts, ends)
     return [
-        stays.boxed(start, end, box.tolist(), shape=shape, source=stays.MIGRATED, mark=mark)
+        stays.boxed(start, end, own, shape=shape, source=stays.MIGRATED, mark=mark)
         for shape, start, end, mark in spans
+        for own in [boxes[sum(resumed_t <= start for resumed_t in starts[1:])]]
         if start < end
     ]
+
+
+def _boxes(body: bytes, whole: Box, starts: list[int], ends: list[int]) -> list[Box]:
+    """For each time between outages, the box of the pieces that lived then. Those that lie near
+    each other are one, as in `assumed`. Together they reach the edges of the `whole`."""
+    records, cells = bodies.components(body), bodies.read(body).cells
+    pieces, squares = records[records["id"] > REST], (cells.mean[:, :2] // SQUARE_M).astype(int)
+    found: dict[int, Box] = {}
+    for at, (start, end) in enumerate(zip([-1, *starts[1:]], ends, strict=True)):
+        alive = pieces["id"][(pieces["first_t"] <= end) & (pieces["last_t"] > start)]
+        if len(own := squares[np.isin(cells.component, alive)]):
+            box = found[at] = *own.min(axis=0).tolist(), *own.max(axis=0).tolist()
+            while len(near := {each for each in found.values() if are_near(each, box)}) > 1:
+                box = reduce(united, near)
+                found = {k: box if each in near else each for k, each in found.items()}
+    if len(waters := sorted(set(found.values()))) < 2:
+        return [whole] * len(starts)
+    edges = np.array(waters)
+    apart = np.maximum(edges[:, None, :2] - squares, squares - edges[:, None, 2:]).max(axis=2)
+    np.minimum.at(edges[:, :2], nearest := apart.argmin(axis=0), squares)  # For stray traffic.
+    np.maximum.at(edges[:, 2:], nearest, squares)
+    edges[(edges * (-1, -1, 1, 1)).argmax(axis=0), range(4)] = whole
+    # A time without pieces was in the water of the nearest that has some.
+    known = (found[min((abs(k - at), k) for k in found)[1]] for at in range(len(starts)))
+    return [tuple(edges[waters.index(box)].tolist()) for box in known]

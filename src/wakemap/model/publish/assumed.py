@@ -106,7 +106,7 @@ class _Spell(msgspec.Struct, array_like=True):
             own * math.exp((self.end - end) / m) + its * math.exp((later.end - end) / m)
             for own, its, m in zip(self.faded, later.faded, self.memory_s, strict=True)
         )
-        self.end, self.faded, self.box = end, (fast, slow), _union(self.box, later.box)
+        self.end, self.faded, self.box = end, (fast, slow), united(self.box, later.box)
 
 
 class Assumed(msgspec.Struct):
@@ -214,11 +214,11 @@ class Assumed(msgspec.Struct):
             spells[at].take(spells.pop(at + 1))
         own, start = spells[at], spells[at].start
         if at and spells[at - 1].watches_until(own.first_t):
-            own.box, start = _union(own.box, spells[at - 1].box), min(spells[at - 1].end, start)
+            own.box, start = united(own.box, spells[at - 1].box), min(spells[at - 1].end, start)
         if own.box != was:
-            near = [each for each in spells if _are_near(each.box, own.box)]
+            near = [each for each in spells if are_near(each.box, own.box)]
             for each in near:
-                own.box = _union(own.box, each.box)
+                own.box = united(own.box, each.box)
             for each in near:
                 each.box = own.box
         if len(spells) > _MOST_SPELLS:
@@ -250,9 +250,9 @@ def _joins(spell: _Spell, later: _Spell, filed: bool = False) -> bool:
     return spell.watches_until(later.first_t) and not lull
 
 
-def _union(a: Box, b: Box) -> Box:
+def united(a: Box, b: Box) -> Box:
     return min(a[0], b[0]), min(a[1], b[1]), max(a[2], b[2]), max(a[3], b[3])
 
 
-def _are_near(a: Box, b: Box) -> bool:
+def are_near(a: Box, b: Box) -> bool:
     return max(a[0] - b[2], a[1] - b[3], b[0] - a[2], b[1] - a[3]) <= settings.NEAR_SQUARES

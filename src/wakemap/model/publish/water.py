@@ -8,7 +8,7 @@ from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Squares
 from wakemap.model import migrate
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish.stays import ASSUMED, BOX, DISC, LULL, is_file
+from wakemap.model.publish.stays import ASSUMED, BOX, DISC, LULL, MIGRATED, is_file
 from wakemap.model.settings import present as settings
 
 
@@ -40,8 +40,17 @@ def owned_until(body: bytes, source: int) -> tuple[int, bool]:
 
 def filed_in(body: bytes, t: Floats, x: Floats, y: Floats) -> list[tuple[Any, list[int]]]:
     """Each stay of a file that holds any of these times and places, with those that it holds. Its
-    times are rounded down, and it began before its first row. A lull had no rows."""
+    times are rounded down, and it began before its first row. A lull had no rows.
+
+    An old body does not say when its moored vessels were seen, so its stays share one box here."""
     every = bodies.watched(migrate.current(body))
+    if (old := (table := every.table)["source"] == MIGRATED).any():
+        for middle, half in ("x", "rx"), ("y", "ry"):
+            edges = table[middle][old] + np.outer((-1, 1), table[half][old])
+            table[middle][old], table[half][old] = (
+                (edges.min() + edges.max()) / 2,
+                np.ptp(edges) / 2,
+            )
     point, stay, share = every.covering(x, y)
     own = every.table[stay]
     held = (share > 0.5) & (t[point] >= own["start"] + 1) & (t[point] < own["end"] + 1)
