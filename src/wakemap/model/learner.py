@@ -187,6 +187,8 @@ class Learner:
         seconds = memory.weigher.weigh(batch, scene.in_sight(pace.again_s), interval_s)
         if seconds.mean() < turn_s:
             at = turns.in_a_crowd(batch) & (scene.sight.limits[1] <= batch.t - turn_s)
+            # A later turn that came first has paid for this one.
+            at &= (seconds > LEAST_S) | (memory.weigher.paid_t(batch) < batch.t.max() + turn_s / 2)
             seconds[at] = turns.made_up(seconds[at], turn_s)
         return seconds, pace.usual_s
 

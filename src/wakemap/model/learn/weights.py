@@ -141,6 +141,11 @@ class Weigher(msgspec.Struct):
         seconds, waits_s = np.reshape(found, (-1, 2))[order.argsort()].T
         return seconds, waits_s, firsts
 
+    def paid_t(self, rows: Batch) -> Floats:
+        """Up to when each row's track has paid."""
+        keys = np.asarray(rows.track).tolist()
+        return np.array([(self.known.get(key) or self.once.get(key) or [0.0])[-1] for key in keys])
+
     def drop(self, keys: Iterable[int]) -> None:
         """Of tracks that will have no more rows."""
         for key in keys:
