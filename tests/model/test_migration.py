@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 from regular_traffic import at, departures, observe, reports, route, vessels
 
@@ -82,6 +83,16 @@ def test_a_file_s_rows_far_from_its_lanes_are_still_known_as_counted(resumed):
     fine = model.Learner().absorb(moved()[0]) if resumed else moved()[0]
     found = model.filed_in(fine, *np.array([[START_T + 1800.0], [34_000], [6000]]))
     assert [rows for _, rows in found] == [[0]]
+
+
+@known("0.7.0 gave all the hours of such a body one box, and its streams have kept that.")
+def test_other_water_s_hours_thin_no_lane_in_a_stream_that_has_gone_on_under_0_7_0():
+    stored = json.loads(Path(__file__).with_name("moved-0.6.0.json").read_text())
+    fleet = Fleet()
+    fleet.fine["craft"] = model.patch(b"", b64decode(stored["after 0.7.0"]))
+    shares = [p.vessels / stored["vessels"][p.id] for p in fleet.map("all").patterns]
+    require(len(shares) == 2 and 0.1 < min(shares) <= max(shares) < 1.05)
+    assert min(shares) > 0.95
 
 
 def test_a_body_without_timetables_keeps_its_bytes_and_its_hours_and_a_stream_goes_on_from_it():

@@ -3,8 +3,8 @@
 A row with an age is dated by that and the craft's clock. Any other keeps its `t`, unless its
 caller has one of the `lags`, its clock stands still, or it lies far from the rest of its batch.
 
-An empty batch has only its arrival to go by. If its source's rows give no ages, it is dated on their
-clock, so that the watches of both follow one another.
+An empty batch has only its arrival to go by. If its source's rows give no ages, it is dated on
+their clock, so that the watches of both follow one another.
 """
 
 from collections import Counter
