@@ -72,10 +72,11 @@ def moved():
 
 
 @pytest.mark.parametrize("resumed", [False, True])
-def test_the_hours_of_one_water_thin_no_lane_in_another(resumed):
+@pytest.mark.parametrize(("period", "share"), [("all", 0.05), ("present", 0.15)])
+def test_the_hours_of_one_water_thin_no_lane_in_another(period, share, resumed):
     fleet, (fine, old) = Fleet(), moved()
     fleet.fine["craft"] = model.Learner().absorb(fine) if resumed else fine
-    assert {p.id: p.vessels for p in fleet.map("all").patterns} == pytest.approx(old, rel=0.05)
+    assert {p.id: p.vessels for p in fleet.map(period).patterns} == pytest.approx(old, rel=share)
 
 
 @pytest.mark.parametrize("resumed", [False, True])

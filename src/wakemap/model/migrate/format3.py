@@ -8,6 +8,7 @@ from functools import cache, lru_cache, reduce
 
 import numpy as np
 
+from wakemap.area import Floats
 from wakemap.batch import SQUARE_M
 from wakemap.kernels import codec
 from wakemap.model.publish import body as bodies
@@ -110,7 +111,7 @@ def upgraded(body: bytes) -> bytes:
     lags = held_s < 0.99 * usual * (now_t - int(head["since_t"]) + 1)
     # It was rounded down. Cells that are up to date say better by how much.
     records["usual"] = (2 * records["usual"] + lags) * (records["usual"] > 0)
-    for name, vessels in ("now", now), ("recent", recent):
+    for name, vessels in zip(("now", "recent"), _dated(body, table, now, recent), strict=True):
         records[name] = np.rint(pulses.ROOT_STEPS * np.sqrt(vessels)).clip(*bodies.FIELDS[name])
     records["drift"] %= 64
     unnamed = records["id"] <= REST
@@ -120,6 +121,25 @@ def upgraded(body: bytes) -> bytes:
     held = bodies.tables(body)._replace(stays=stays.Stays(table, np.zeros((0, 3))).rounded()[0])
     extras = {"format": bodies.FORMAT, "review_t": now_t, "quiet": int(quiet and len(table) > 0)}
     return bodies.write(body, records, rows, held, **extras)
+
+
+def _dated(body: bytes, table: stays.Table, now: Floats, recent: Floats) -> tuple[Floats, Floats]:
+    """The pulses of a body with several waters, as they would have faded by date. `recent` faded by
+    watched time, and `now` was of the last moments alone."""
+    waters = stays.columns(table)[:, 6:10]
+    if (waters == waters[:1]).all():
+        return now, recent
+    cells, seconds, memory_s = bodies.read(body).cells, table["seconds"], pulses.MEMORY_S[:, None]
+    cell, stay, _ = stays.Stays(table, np.zeros((0, 3))).covering(*cells.mean[:, :2].T)
+    own_s = np.zeros((len(table), len(now)))
+    own_s[stay, bodies.components(body)["id"].searchsorted(cells.component[cell])] = seconds[stay]
+    upto_s = seconds.cumsum()
+    dated_s = stays.share_faded(table["start"], table["end"], table["end"][-1], memory_s) @ own_s
+    was_s = stays.share_faded(upto_s - seconds, upto_s, upto_s[-1], memory_s[1]) @ own_s
+    whole_s = pulses.faded_watch_s(upto_s[-1])
+    recent = recent * whole_s[1] / (was_s + 1e-9)
+    now, recent = [np.where(own_s[-1] > 0, now, recent), recent] * dated_s / whole_s
+    return now, recent
 
 
 def _stays(body: bytes) -> list[stays.Table]:
