@@ -138,7 +138,7 @@ def _dated(body: bytes, table: stays.Table, now: Floats, recent: Floats) -> tupl
     was_s = stays.share_faded(upto_s - seconds, upto_s, upto_s[-1], memory_s[1]) @ own_s
     whole_s = pulses.faded_watch_s(upto_s[-1])
     recent = recent * whole_s[1] / (was_s + 1e-9)
-    now, recent = [np.where(own_s[-1] > 0, now, recent), recent] * dated_s / whole_s
+    now, recent = np.array([np.where(own_s[-1] > 0, now, recent), recent]) * dated_s / whole_s
     return now, recent
 
 
