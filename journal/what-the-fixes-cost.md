@@ -79,3 +79,18 @@ Commit fd7ce601 then ran once in each case, with no run of 0.7.0 beside it. The 
 |Largest craft, MB|312|147|463|
 
 So 300 real craft agree within 30 s in all three. The delays before the partition and before the power cut are not traced.
+
+## The main job
+
+An independent model wrote it as a script. Sixteen craft take New York's week and a sensor that opens a feed for each batch, through five kills, a partition and a lost disk.
+Release 0.7.0 and 0.8.0 ran in turn, three times each. That was commit 966dd235 with the last fixes of dates and merges. In every run all craft counted exactly 175,756 rows, and gave the same answers.
+
+||0.7.0|0.8.0|
+|---|---|---|
+|Whole job, s|57.8, 61.7, 61.7|59.8, 64.4, 63.3|
+|Feeding, s|31.0, 33.8, 33.8|33.8, 37.9, 36.1|
+|Comparing the answers, s|14.6, 15.9, 16.5|13.9, 14.1, 14.8|
+|Save, median ms|33.0, 37.9, 36.7|37.4, 44.7, 40.0|
+|Longest save, s|1.5, 1.3, 2.5|2.0, 2.2, 1.8|
+|Processor time, s|143, 146, 147|144, 162, 160|
+|Largest process, MB|374, 376, 366|370, 376, 373|
