@@ -39,6 +39,7 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [A boot mends its ledger](mending-a-ledger.md) | A twin and a parity beat a ledger with holes. |
 | [What a disk awaits](what-a-disk-awaits.md) | A piece stays until every craft has been heard since. |
 | [A shelf for old pages](a-shelf-for-old-pages.md) | No craft deletes a list of boots. |
+| [Fresh storms](fresh-storms.md) | What they found, and what still fails. |
 | [Waits that stay](waits-that-stay.md) | Two failed attempts, and one proof. |
 | [Counts that stay wrong](counts-that-stay-wrong.md) | The state of each, and its test. |
 | [Meeting on a radio](meeting-on-a-radio.md) | A neighbour is heeded once it has answered. |

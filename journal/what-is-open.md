@@ -7,9 +7,10 @@ and what has not been run. K numbers are those of the list of 0.7.0's known bugs
 
 | What | Lead |
 |---|---|
-| Lists of boots grow for ever. About one fresh storm in 200 fails, most for want of a page | [The shelf](a-shelf-for-old-pages.md) halved those. Pass on the heads at which reads stand |
-| A clock's step is missed at first if all vessels make under about 3 knots | `Lags._sailed` could tell moored vessels by their places |
+| Lists of boots grow for ever. [Eight of 1,750 fresh storms](fresh-storms.md) fail, seven for want of a page | [The shelf](a-shelf-for-old-pages.md) halved those. Pass on the heads at which reads stand |
+| A clock's step is missed if all vessels make under about 3 knots | `Lags._sailed` could tell moored vessels by their places |
 | A gate where two radar logs adjoin reads 16 for 30, where 0.7.0 read 20. A sensor without a `watch` that a radar relieves reads 5.4 for 8.9, where it read 6.7 | The feeder's shore of 300 m; probably K39 |
+| `radar` errs 0.178 m/s, for 0.156, and 78 of 87 worlds are exact, for 79 | Both were scored before two late changes were taken back |
 | Under a duty of 1%, a young line's retirement takes 12 s, for 3 | `node/test_tight_duty.py` |
 | Forecasts and gates take three to four times as long, and a warm fuse among patrols twice. All were timed once, on busy cores | `Stays._in_polygons`, for gates |
 | An old feed is refused after about 3,600 calls while a craft is off | [A proof](waits-that-stay.md) that has had no reader |
@@ -18,7 +19,7 @@ and what has not been run. K numbers are those of the list of 0.7.0's known bugs
 
 - **Saving:** K3, where a mend could count only the lost piece's rows. K18 had [one attempt](waits-that-stay.md). Write a caller's `Reserved` before answering its roll call. Checksums on records would let a database itself be salvaged.
 - **Discards:** K12 can be narrowed by sparing later boots. [More](a-discard-that-returns.md#what-is-left). That simulation has no radios, retirements or wrong clocks, and its seed 140 fails.
-- **`feed`:** [two attempts](vouching-by-report.md) at K6 and K7 failed, and K90 waits on them. K7 needs a new gossiped register. Progress that is kept in the sums would close what seals leave open. [Smaller doubles](receipts-of-pipes.md).
+- **`feed`:** [two attempts](vouching-by-report.md) at K6 and K7 failed, and K90 waits on them. K7 needs a new gossiped register. Progress that is kept in the sums would close what seals leave open. [Smaller doubles](receipts-of-pipes.md) include `skipped-*.csv` and then its original, both with `--as-new`.
 - **Untraced:** two lanes of retired craft lacked 60 and 40 rows ([report](reports/salvage-shelves-and-reserved-rounds.md)), and a merge unlisted a lane of 1,090 ([report](reports/the-core-with-failing-disks.md)). Totals were exact.
 
 ## Security
@@ -29,10 +30,10 @@ API keys work after `--stolen` until they are replaced. A command could refuse t
 ## Wrong answers
 
 - **The sweep misses its 3%** on seeds 160000 to 160199: 3.6% for the present, 3.1% with `at`, and 1.4% for all time. The worst are 160164, 160154, 160049 and 160194.
-- [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number. Parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41, K42 and K44 no reader.
+- [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number. K32 and parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41, K42 and K44 no reader.
 - By reading: two AIS files that go to different craft read far too high once only the first craft is discarded. `Weigher.lag_s` lets noisy moored vessels vote. Readers add the pieces' watches before a merge.
 - A pipe with `--again` is averaged with other vessels' files. A retired craft's scattered calls read 0.73 once. A revoked key zeroes the backlog's gauges, though its alert fires.
-- Watching the time between hourly files, and [twin tracks](twin-tracks.md), were built and taken back.
+- Watching the time between hourly files, [twin tracks](twin-tracks.md) and a fix of K49 were built and taken back.
 
 ## Waits
 

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 
 from wakemap import model
 from wakemap.batch import Batch, Disc, Watch
@@ -15,9 +16,9 @@ BACKLOG += [each for s in range(125, 140) for each in ((s - 115, s), (s, s))]
 """The second of each scan, and that of its arrival."""
 
 
-def scan(second, arrived_s, under_way, noise_m_s, has_ids=True, clock_s=0):
+def scan(second, arrived_s, under_way, noise_m_s, has_ids=True, clock_s=0, speed_m_s=6.0):
     rng, count = np.random.default_rng(second), MOORED + under_way
-    speed = 6.0 * (np.arange(count) < under_way)
+    speed = speed_m_s * (np.arange(count) < under_way)
     x, y = np.random.default_rng(0).uniform(2000, 6000, (2, count)) + rng.normal(0, 1, (2, count))
     vx, vy = rng.normal(0, noise_m_s, (2, count))
     t = START_T + second + clock_s
@@ -45,6 +46,16 @@ def test_a_few_vessels_under_way_among_them_show_a_true_step_at_once(noise_m_s):
     for second in range(12):
         batch = scan(second, second, 8, noise_m_s, clock_s=-300 * (second >= 10))
         assert clock.date(batch, Outside(), 1).t == pytest.approx(START_T + second, abs=0.5)
+
+
+@known("slow vessels pass for moored ones")
+def test_slow_vessels_show_a_true_step_too():
+    clock = Clock()
+    for second in range(12):
+        batch = scan(second, second, 20, 0.35, True, -300 * (second >= 10), speed_m_s=1.3)
+        dated = clock.date(batch[np.arange(20)], Outside(), 1)
+    require((off_s := abs(dated.t - START_T - second).max()) <= 300)
+    assert off_s < 0.5
 
 
 def test_a_backlog_beside_fresh_batches_has_all_its_vessel_time():
