@@ -29,7 +29,7 @@ from wakemap.node.run import assemble
 
 
 async def unserved():
-    options = MagicMock(bundle=Path("no bundle"), duty_share=None)
+    options = MagicMock(bundle=Path("no bundle"), duty_share=None, radio=None)
     return assemble(options, MagicMock(), MagicMock(take_records=dict), MagicMock(), copied=True)
 
 
