@@ -13,7 +13,7 @@ and what has not been run. K numbers are those of the list of 0.7.0's known bugs
 | `radar` errs 0.178 m/s, for 0.156, and 78 of 87 worlds are exact, for 79 | Both were scored before two late changes were taken back |
 | Under a duty of 1%, a young line's retirement takes 12 s, for 3 | `node/test_tight_duty.py` |
 | Forecasts and gates take three to four times as long, and a warm fuse among patrols twice. All were timed once, on busy cores | `Stays._in_polygons`, for gates |
-| An old feed is refused after about 3,600 calls while a craft is off | [A proof](waits-that-stay.md) that has had no reader |
+| An old feed is refused after about 3,600 calls while a craft is off | [A proof](waits-that-stay.md) that holds only for this design, by [its reader](reports/fixes-of-dates-and-old-bodies.md) |
 
 ## Losses and doubles that have a fix left to try
 
@@ -24,14 +24,15 @@ and what has not been run. K numbers are those of the list of 0.7.0's known bugs
 
 ## Security
 
-[What is left](what-no-key-can-do.md): K78, a save that is gossiped back, K80 and K85, each after one attempt; that at K78 only modelled the airtime. The proof for K82 under the present key has had no reader.
+[What is left](what-no-key-can-do.md): K78, a save that is gossiped back, K80 and K85, each after one attempt; that at K78 only modelled the airtime. The proof for K82 under the present key holds only for a first answer.
 API keys work after `--stolen` until they are replaced. A command could refuse to date a key while clocks disagree.
 
 ## Wrong answers
 
 - **The sweep misses its 3%** on seeds 160000 to 160199: 3.6% for the present, 3.1% with `at`, and 1.4% for all time. The worst are 160164, 160154, 160049 and 160194.
-- [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number. K32 and parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41, K42 and K44 no reader.
+- [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number. K32 and parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41 and K42 no reader. That for K44 holds only for creeping faults.
 - By reading: two AIS files that go to different craft read far too high once only the first craft is discarded. `Weigher.lag_s` lets noisy moored vessels vote. Readers add the pieces' watches before a merge.
+- [Empty batches beside a clock that is seconds off](bugs/empty-batches-on-another-clock.md) had one fix, which was taken back. An upgraded craft with two waters once read 27.7 for 10, where 0.7.0 read 22.8.
 - A pipe with `--again` is averaged with other vessels' files. A retired craft's scattered calls read 0.73 once. A revoked key zeroes the backlog's gauges, though its alert fires.
 - Watching the time between hourly files, [twin tracks](twin-tracks.md) and a fix of K49 were built and taken back.
 
@@ -45,10 +46,11 @@ API keys work after `--stolen` until they are replaced. A command could refuse t
 
 - **No expected failure yet:** K70, K72, K74 and K76; the row of known issues that says "None"; the untraced and smaller items above; and storms 203216 and 205535, which exceed their memory. `added_craft_never_keep` has only the outside script.
 - **Still weaker:** the storms' wider window on radios, and their excuse of a lost page (K96); no scenario demands a read of an image during its cut (K95). `test_duty.py` demands 79% of the share, for 85%, which is the cost of K86.
-  Two expected failures of `chaos/test_limits.py` are not strict, since they lie at exactly 30 s.
+  Two expected failures of `chaos/test_limits.py` are not strict, since they lie at exactly 30 s. Storm 80774 is an expected stall with no bound.
 - **Any change of replication reshuffles the storms,** and any change of it or of the model moves `chaos/test_limits.py` by 2 s. Run both after the last such change.
 - Scenarios miss their 60 s of progress at a load of 150 on 32 cores, so run nothing beside the suite.
 - `full_keeper_blocks_anothers_reads` passes only [as adapted](patches/adapted-bug-scripts-0.8.0.patch). The outside scripts that made pages by a feed for each batch no longer reach the rules of pages.
+- The suite took 50 minutes on a busy machine, and three cases of `chaos/test_limits.py` 18 each.
 - K99, K102 and K104 are untouched. Most of `docs/benchmarks.md`, and the flash's daily writes, are still 0.7.0's.
 
 ## Not run on this code

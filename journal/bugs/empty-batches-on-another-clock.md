@@ -10,3 +10,6 @@ Moving the rows instead would misdate those that are only delayed. On real craft
 **Cost.** `last_watched` is as far off as that sensor's clock. If a slow sensor begins with empty batches, its first rows overlap them once, by its lag. A backlog that drains at nearly real time passes for a slow clock until its next prompt rows.
 
 **Test.** `tests/model/test_empty_batches.py`.
+
+**That fix was taken back, so the bug is open.** A second model saw that calls which are steadily late pass for a slow clock. With a right clock and 10 s of delay, four vessels read eight, where 0.7.0 is right.
+[The patch](../patches/empty-batches-on-the-rows-clock.patch) is kept. An empty batch's own `age_s` could tell the two apart.

@@ -2,9 +2,6 @@
 
 A row with an age is dated by that and the craft's clock. Any other keeps its `t`, unless its
 caller has one of the `lags`, its clock stands still, or it lies far from the rest of its batch.
-
-An empty batch has only its arrival to go by. If its source's rows give no ages, it is dated on
-their clock, so that the watches of both follow one another.
 """
 
 from collections import Counter
@@ -33,19 +30,6 @@ class _Sensor(msgspec.Struct, array_like=True):
     """Between a vessel's reports, while it last ran."""
     repeats: dict[int, int] = {}
     """How often each track has been measured at `last_t`, until that is too often."""
-    lead_s: float = 0.0
-    """By how much its rows' dates are steadily ahead of the craft's clock, if they give no ages."""
-    tried: tuple[float, float] = 0.0, 0.0
-    """Their latest lead, and since when by that clock they have kept it."""
-
-    def leads(self, by_s: float, clock: float) -> None:
-        """Takes note of a batch's lead. That of a late call or a backlog does not last."""
-        if not settings.JITTER_S < abs(by_s) < settings.TRAILING_S:
-            self.lead_s, self.tried = 0.0, (0.0, clock)
-        elif abs(by_s - self.tried[0]) > settings.JITTER_S:
-            self.tried = by_s, clock
-        elif clock - self.tried[1] > settings.JITTER_S / settings.UNSTEADY:
-            self.lead_s = self.tried[0]
 
     def stands(self, batch: Batch, t: Floats, usual_s: float) -> bool:
         """Whether its clock does."""
@@ -94,10 +78,6 @@ class Clock(StreamTime):
             dates = max(self.now, outside.fleet_t) + sensor.pace_s * (1 + turns)
         else:
             dates = every + self.lags.of(batch, every, self, clock, outside, usual_s)
-        if watch and clock and len(batch):
-            sensor.leads(0.0 if live else float(dates[-1]) - clock, clock)
-        elif live and sensor.lead_s:
-            dates, live = dates + sensor.lead_s, False
         dates = dates.clip(0, settings.LATEST_T)
         dated = watch and structs.replace(watch, t=float(dates[-1]))
         batch = replace(batch, t=dates[: len(t)], watch=dated)
