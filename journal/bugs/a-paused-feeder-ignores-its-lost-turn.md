@@ -10,4 +10,6 @@ An independent model that read the turns found it.
 
 **Left.** A pause between that check and the socket's write still lets those calls through.
 
+**A fault of that fix,** which another independent model found: it also asked about the rows that this run had saved. So it exited 1 if another ledger had added to their hours with `--as-new`. It now leaves those out.
+
 **Test.** `tests/feeder/test_turns.py`.

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 from collections import Counter
 from contextlib import contextmanager
 from itertools import count
@@ -11,18 +12,22 @@ import pytest
 import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import HEADER, ais_rows, finish, report
-from feeder.test_no_row_lost import says
+from feeder.test_no_row_lost import owner_of_all, says
 from feeder.test_restores import change_ledger
 from feeder.test_watching import accepted
 from open_bugs import known, require
 from readers.eight_rows import until
-from readers.sentences import T
+from readers.sentences import T, tagged, vdm
+from readers.test_coarse_tracks import bare
+from readers.traffic import held, sailing
 
 from wakemap import model
+from wakemap.area import Area
 from wakemap.feeder import receipts
 from wakemap.readers import read_file
 
 TEXT, TIMES = HEADER + ais_rows(range(0, 1000, 10)), sorted([*range(T, T + 1000, 10)] * 5)
+RADARS = TEXT.replace("MMSI", "track").replace(",36700000", ",1")
 
 
 @pytest.fixture
@@ -173,9 +178,21 @@ def test_a_slow_pipe_of_another_ledgers_rows_counts_once(
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("way", ["file", "pipe"])
+def test_rows_that_were_set_aside_and_their_original_count_once(feeding, fed, craft, tmp_path, way):
+    craft.covered = range(500)
+    with feeding("pipe") as process:
+        pass
+    finish(process, 1)
+    [skipped] = tmp_path.glob("wakemap/skipped-*.csv")
+    assert fed("file", skipped.read_text(), "--as-new")["saved"] == 500
+    assert fed(way, TEXT, "--as-new")["saved"] == 0
+
+
+@pytest.mark.long
 def test_a_radars_pipe_loses_no_row_to_another_ledgers_file(fed, craft):
     craft.covered = range(500)
-    assert fed("pipe", TEXT.replace("MMSI", "track").replace(",36700000", ",1"))["saved"] == 500
+    assert fed("pipe", RADARS)["saved"] == 500
 
 
 @pytest.mark.long
@@ -316,6 +333,90 @@ def test_recordings_of_other_vessels_add_up_though_they_go_to_different_craft(
     craft.folded += other.folded
     require(len(craft.rows()) == 1000)
     assert watches_over_rows(craft) == {1: 1000}
+
+
+@pytest.mark.long
+@known("a pipe that is fed again is not compared with what was saved")
+def test_a_pipe_that_is_fed_again_adds_to_a_file_of_other_vessels(fed, craft):
+    fed("file")
+    fed("pipe", TEXT.replace(",367", ",368"), "--again")
+    require(len(craft.rows()) == 1000 and watches_over_rows(craft).keys() <= {1, 2})
+    assert watches_over_rows(craft) == {1: 1000}
+
+
+@pytest.mark.long
+@known("a ledger states each water once, at whichever craft")
+def test_a_files_rows_keep_their_watch_if_an_earlier_files_craft_is_discarded(
+    fed, feed, craft, tmp_path
+):
+    fed("file")
+    (table := tmp_path / "b.csv").write_text(TEXT.replace(",367", ",368"))
+    with serving(ScriptedCraft()) as other:
+        feed(table, other).communicate(timeout=60)
+    require(craft.rows() == other.rows() == TIMES)
+    assert watches_over_rows(other) == {1: 500}
+
+
+@pytest.mark.long
+@known("a live radar that catches up passes for a recording, and may lose no row")
+def test_a_radars_pipe_of_another_ledgers_file_counts_once(feeding, fed, craft, tmp_path):
+    fed("file", RADARS, "--state-dir", tmp_path / "other")
+    craft.covered = range(500)
+    with feeding("pipe", RADARS) as process:
+        pass
+    process.communicate(timeout=60)
+    require(craft.rows() in (TIMES, sorted(TIMES * 2)))
+    assert len(craft.rows()) == 500
+
+
+@pytest.mark.long
+@known("a file moves them, and a pipe's receipts know rows by their places")
+def test_held_fixes_count_once_from_a_pipe_and_a_file(fed, craft):
+    frame = bare(held(sailing([90], every_s=10, for_s=900), 40))
+    craft.area, text = Area(*frame[["lon", "lat"]].mean().tolist()), frame.to_csv(index=False)
+    rows = sum(fed(way, text)["saved"] for way in ("pipe", "file"))
+    require(80 <= rows <= 160)
+    assert len(set(craft.rows())) == rows
+
+
+@pytest.mark.long
+@known("a receipt has no body, so the rows go under new calls")
+@pytest.mark.parametrize("ways", ["pipe file", "file pipe"])
+def test_rows_that_a_restore_took_count_once_if_a_newer_disk_turns_up(fed, craft, ways):
+    first, second = ways.split()
+    fed(first)
+    craft.lacks = lambda token: True
+    fed(second)
+    require(craft.rows() in (TIMES, sorted(TIMES * 2)))
+    assert len(craft.rows()) == 500
+
+
+@pytest.mark.long
+@known("a lost call is repeated whole")
+def test_a_lost_batch_of_which_a_pipe_has_saved_a_part_counts_once(fed, craft):
+    fed("file")
+    lost, craft.feeds = len(craft.folded), dict.fromkeys(craft.feeds, 0)
+    craft.lacks = lambda token: int(token[2:]) <= lost
+    fed("pipe", HEADER + ais_rows(range(0, 500, 10)))
+    fed("file")
+    del craft.folded[:lost]
+    require(Counter(TIMES) <= Counter(craft.rows()) and len(craft.rows()) <= 550)
+    assert len(craft.rows()) == 500
+
+
+@pytest.mark.long
+@known("only a row that the pipe has saved gets a receipt")
+def test_a_row_that_a_pipe_left_to_an_owner_is_not_sent_from_its_log(feeding, fed, craft):
+    owner_of_all(craft)
+    text = tagged(vdm(second=60), int(time.time())) + "\n"
+    with feeding("pipe", text) as process:
+        for _ in range(3):
+            craft.news = {}
+            until(lambda: craft.news)
+    finish(process)
+    fed("file", text)
+    require(len(craft.rows()) <= 1)
+    assert not craft.rows()
 
 
 def test_the_oldest_receipts_make_room(tmp_path, monkeypatch):

@@ -162,12 +162,13 @@ class Repeats:
         return found
 
     def _set_aside(self, rows: Floats) -> None:
-        """A pipe may not be able to give them again."""
+        """A pipe may not be able to give them again. In degrees, a ledger knows them for its own."""
         path = (self.folder / self.run.replace("live", "skipped")).with_suffix(".csv")
         rows[:, -1] %= VESSELS
+        rows[:, 1], rows[:, 2] = self.fleet.area.to_lonlat(rows[:, 1], rows[:, 2])
         with explained(path), path.open("a") as file:
-            header = "" if file.tell() else "t,x,y,vx,vy,mmsi"
-            np.savetxt(file, rows, "%.3f," * 5 + "%d", header=header, comments="")
+            header = "" if file.tell() else "t,lon,lat,vx,vy,mmsi"
+            np.savetxt(file, rows, "%.3f,%.13f,%.13f,%.3f,%.3f,%d", header=header, comments="")
             file.flush()
             os.fsync(file)
         self.notes[path.name] = f"Rows {FED_ELSEWHERE} are not sent, but written to {path}."
