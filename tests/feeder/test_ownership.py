@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from feeder.receivers import Feed, Receivers, Totals, lanes, run
+from open_bugs import require
 
 from wakemap.feeder.hearing import squares_of
 
@@ -174,7 +175,8 @@ BUSY_SQUARES_FIRST = pytest.mark.xfail(
 def test_receivers_that_start_in_sparse_traffic_give_the_right_vessels_after_ten_minutes(seed):
     rows = lanes(seed, 600, an_hour=(4, 6, 8), every_s=5)
     sent = run(rows, Receivers(seed, 12, motion="roam", ranges=(0.3, 0.6)), step_s=5)
-    assert vessels_of(sent) == pytest.approx(len(rows) * 5 / 600, rel=0.1)
+    require(0.9 <= (share := vessels_of(sent) / (len(rows) * 5 / 600)) < 1.2)
+    assert share == pytest.approx(1, rel=0.1)
 
 
 @pytest.mark.parametrize("off_s", [250, 280, 320, 2000])

@@ -9,6 +9,7 @@ import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import finish, write_table
 from msgspec import msgpack
+from open_bugs import require
 from readers.sentences import T
 
 from wakemap import model
@@ -395,7 +396,9 @@ def test_ferries_that_are_thinned_to_ten_minutes_do_not_sail_while_at_their_bert
     tracks = (np.flatnonzero(rows.track == vessel) for vessel in np.unique(rows.track))
     thinned = rows[np.sort(np.concatenate([its[kept(rows.t[its])] for its in tracks]))]
     sailed_s = sum(b.seconds @ (np.hypot(b.vx, b.vy) > 0.5) for b in filed(thinned) if len(b))
-    assert sailed_s == pytest.approx(60 * np.sum(np.hypot(rows.vx, rows.vy) > 0.5), rel=0.15)
+    share = sailed_s / (60 * np.sum(np.hypot(rows.vx, rows.vy) > 0.5))
+    require(0.85 <= share < 1.4)
+    assert share == pytest.approx(1, rel=0.15)
 
 
 @pytest.mark.parametrize(("scans", "every_s"), [(1, 1), (2, 180), (6, 600), (40, 360)])

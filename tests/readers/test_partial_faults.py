@@ -200,6 +200,16 @@ def test_a_live_fault_that_creeps_in_sends_no_wrong_row(recorded):
     assert misses(reports, 90).max() < 0.2
 
 
+@known("a trial ends when its targets have gone, though it has shown nothing")
+def test_wrong_targets_that_vanish_during_their_trial_send_no_wrong_row(recorded):
+    moored = sailing([90], first_id=99, for_s=100).assign(sog=0, lon=-4.0, lat=53.8)
+    reports, _ = recorded(
+        pd.concat([sailing([90] * 3, every_s=2, for_s=8).assign(cog=270), moored])
+    )
+    require((wrong := np.sum(reports.vx < 0)) <= 12)
+    assert not wrong
+
+
 @known("its times might be what is wrong")
 def test_a_lone_live_transponder_with_a_stuck_course_goes_by_its_positions():
     reports = heard_live([0])

@@ -162,7 +162,7 @@ class Repeats:
         return found
 
     def _set_aside(self, rows: Floats) -> None:
-        """A pipe may not be able to give them again. In degrees, a ledger knows them for its own."""
+        """A pipe may not be able to give them again. A ledger knows a row by its degrees."""
         path = (self.folder / self.run.replace("live", "skipped")).with_suffix(".csv")
         rows[:, -1] %= VESSELS
         rows[:, 1], rows[:, 2] = self.fleet.area.to_lonlat(rows[:, 1], rows[:, 2])
