@@ -109,20 +109,24 @@ def early(measurements):
     return finishing(2, measurements=measurements + 7) | IMAGE
 
 
-def reborn(since_s=8.5, batches=3):
+def reborn(since_s=8.5, batches=3, measurements=ROWS):
     """Craft A has finished a round, and its image then saves a new stream of that round."""
     finished = {"A": {"before": 1, "batches": 4}}
     return (
-        finishing(batches, at_s=8.2)
+        finishing(batches, measurements=measurements, at_s=8.2)
         | ending({"B": 1}, ROWS + 5, finished=finished)
         | {"a3": Offer("a3", "a", 5, 9), "a3 saved": write("a3", "i/1", 9, "saved", "A-2", 1)}
         | {"image": Mark("image", since_s, ["a", "craft-A"], "", 9.8)}
     )
 
 
+REPEAT = {"x": write("a3", "i/1", 6, "")}
+
 HARMLESS = {
     "no batch is offered beside a slow craft": {"x": Mark("slow", 1, ["b"], "", 4)},
     "an image saves into a round that was finished": reborn(),
+    "it saves only a repeat there": reborn() | REPEAT,
+    "an older boot had saved that": reborn(batches=4, measurements=ROWS + 5) | REPEAT,
     "a call is never told its place": UNPLACED,
     "two histories hold one call": REPEATED,
     "and both were named": REPEATED | {"x": write("a1", "f/1", 9, "saved", "C", 1)},
@@ -159,6 +163,8 @@ DOCTORED = [
     ("never backwards", reborn() | {"image": None}),
     ("never backwards", reborn(since_s=9.5)),
     ("never backwards", reborn(batches=2)),
+    ("exact counts", reborn(batches=4, measurements=ROWS + 5)),  # A double, as large as that batch.
+    ("never backwards", reborn(batches=2) | REPEAT),
     ("own batches", IMAGE | {"x": read("a", 4.5, {"A": 1}, 1000)}),  # It had heard better.
     ("never backwards", early(1010)),  # A token is exact even then.
     ("exact counts", UNSEEN | early(1030)),

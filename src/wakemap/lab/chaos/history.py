@@ -2,7 +2,7 @@
 
 A finished stream gets the greatest count that the record ever names for it. What is then left of
 its craft's finished batches goes into one more entry, which is below 0 if some were lost.
-An image may begin a stream in a round that is finished. No earlier answer names that one.
+An image may begin a stream in a round that is finished. An earlier answer has none of that one.
 """
 
 from collections import defaultdict
@@ -92,9 +92,9 @@ class History:
         for line in lines:
             self._add(line)
         self.answers.sort(key=lambda answer: answer.read.started_s)
-        self._unfinish()
         if unoffered := self.calls.keys() - self.offers.keys():
             raise WakemapError(f"the record does not give the size of batch {min(unoffered)}")
+        self._unfinish()
 
     def _add(self, line: record.Line) -> None:
         match line:
@@ -146,26 +146,45 @@ class History:
         for answer in self.answers:
             for craft, its in answer.read.finished.items():
                 at = columns(craft, its["before"])
+                if (image_s := self._next_image_s(answer, f"craft-{craft}")) < inf:
+                    at = self._begun_before(image_s, at, last, its["batches"])
                 answer.vector[at] += last[at]  # It shows if they are still in its version too.
                 rest = its["batches"] - last[at].sum()
-                if rest < 0:
-                    for column in reversed(self._finished_early(answer, f"craft-{craft}", at)):
-                        lacking = min(-rest, answer.vector[column])
+                if self.image_since_s(answer, f"craft-{craft}") is not None:
+                    for column in reversed(at):  # An image has called them finished early.
+                        lacking = min(max(-rest, 0), answer.vector[column])
                         answer.vector[column] -= lacking
                         rest += lacking
                 answer.vector[self.streams[f"{craft}-finished"]] = rest
 
-    def _finished_early(self, answer: Answer, craft: str, columns: list[int]) -> list[int]:
-        """Those of a craft's finished streams that an image of it lets the answer lack."""
-        if self.image_since_s(answer, craft) is not None:
-            return columns
-        images_s = (mark.at_s for mark in self.marked("image") if craft in mark.craft)
-        next_s = min((at_s for at_s in images_s if answer.read.ended_s < at_s), default=inf)
-        return [column for column in columns if self._known_s[column] > next_s]
+    def _next_image_s(self, answer: Answer, craft: str) -> float:
+        images_s = (mark.at_s for mark in self._images if craft in mark.craft)
+        return min((at_s for at_s in images_s if answer.read.ended_s < at_s), default=inf)
+
+    def _begun_before(
+        self, image_s: float, columns: list[int], last: Vector, batches: int
+    ) -> list[int]:
+        """Earlier boots had died by then, so a stream with a later call is the image's. One that
+        has only repeats, and was named only later, may be either's: the `batches` decide."""
+        older = [column for column in columns if self._last_sent_s.get(column, 0) <= image_s]
+        for column in older[::-1]:
+            if self._known_s[column] > image_s and last[older].sum() - last[column] >= batches:
+                older.remove(column)
+        return older
+
+    @cached_property
+    def _images(self) -> list[Mark]:
+        return self.marked("image")
+
+    @cached_property
+    def _last_sent_s(self) -> dict[int, float]:
+        """By stream, when the latest of its calls was first made."""
+        saves = sorted(self.saves, key=lambda save: save.sent_s)
+        return {self.streams[save.stream]: save.sent_s for save in saves}
 
     def image_since_s(self, answer: Answer, craft: str) -> float | None:
         """When that craft was put back, if the answer came before the fleet had caught up."""
-        for mark in self.marked("image"):
+        for mark in self._images:
             began, ended = answer.read.started_s, answer.read.ended_s
             if craft in mark.craft and mark.at_s <= ended and began <= mark.until_s:
                 return mark.at_s
