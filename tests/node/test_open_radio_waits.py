@@ -75,3 +75,31 @@ def test_a_craft_that_roams_has_at_most_twice_the_detail_of_one_that_patrols():
     roams, patrols = whole_bytes("roam"), whole_bytes("patrol")
     require(roams < 34_000)
     assert roams <= 2 * patrols
+
+
+@known("answers to craft that lack wholes may borrow airtime, and then jam the channel")
+def test_answers_stay_fresh_while_a_third_of_the_fleet_catches_up(tmp_path):
+    line = Line(tmp_path, 12, 0, 64, None, reach=5, loss=0.1, codec=toy.bulky(12_000, 4000))
+    away, near = line.boats[1::3], line.channel.near
+    others = [boat for boat in line.boats if boat not in away]
+
+    def seconds_to_spread(origin):
+        def agree():
+            heads = ([head.n for head in its.craft.replica.heads(origin.me)] for its in others)
+            return len({*map(tuple, heads)}) == 1
+
+        return line.seconds_to_save(origin) + line.seconds_until(agree)
+
+    line.clock.run(10)
+    line.channel.near = [[j for j in its if 1 not in (i % 3, j % 3)] for i, its in enumerate(near)]
+    for boat in others * 3:
+        line.seconds_to_save(boat)
+    line.seconds_until(lambda: line.agrees(others))
+    require(max(map(seconds_to_spread, others)) <= 10)
+    line.channel.near = near
+    for boat in away:
+        boat.boot()
+    worst_s = max(map(seconds_to_spread, others))
+    require(worst_s <= 60)
+    line.seconds_until(lambda: line.agrees(line.boats))
+    assert worst_s <= 10

@@ -15,6 +15,7 @@ from replication.test_pieces import after_a_hidden_history
 
 from wakemap.lab.dst.answers import pages_in
 from wakemap.lab.dst.checker import Violation
+from wakemap.replication import MOST_IN_FLIGHT
 from wakemap.replication.saving import pages
 from wakemap.replication.state import cold
 
@@ -150,9 +151,10 @@ def test_two_founders_save_with_added_craft_of_which_the_third_has_not_heard():
     for _ in range(3):
         s.add()
     s.wait(5)
-    has_saved = offer_a_batch(s)
+    s.save(*s.hosts[3:], within_s=8)
+    has_saved = offer_a_batch(s) or s.clock.run_until(lambda: not s.sensors[0].undecided, 45)
     s.start(off)
-    s.end(batches=2)
+    s.end(batches=5)
     expect(has_saved)
 
 
@@ -240,3 +242,40 @@ def test_a_shelf_that_is_lost_under_a_running_craft_is_filled_again(monkeypatch)
     s.end(batches=11)
     assert lost
     expect(lost.keys() <= host.disk.shelf.keys())
+
+
+@pytest.mark.long
+@known("a save awaits several commits in turn, and calls that queue meanwhile are refused")
+def test_saves_trail_a_sensor_by_at_most_five_commits_of_slow_disks():
+    s = Script(3)
+    for host in s.hosts:
+        host.fsync_s = 2.0
+    sensor, offered_at = s.sensors[s.origin.me], {}
+    sensor.in_flight, sensor.is_loyal = MOST_IN_FLIGHT, True
+    for _ in range(60):
+        offered_at[sensor.submit()] = s.clock.now
+        s.wait(1)
+    assert s.clock.run_until(lambda: not sensor.undecided, 45)
+    worst_s = max(sensor.saved_at[batch] - at for batch, at in offered_at.items())
+    assert worst_s <= 45
+    expect(worst_s <= 10)
+
+
+@known("its timeouts grow with its own delays, and each exchange awaits its next turn")
+def test_a_starved_craft_saves_within_three_seconds_of_its_keepers_deaths():
+    """It runs for 4 ms in 0.8 s, on the slowest clock. Its work is free, as a real one's is not."""
+    s = Script(7)
+    s.origin._rate /= 20
+    s.restart(s.origin)
+    s.settle(60)
+
+    def starve():
+        s.origin.paused_until = s.clock.now + 0.796
+        s.clock.after(0.8, starve)
+
+    starve()
+    s.save(s.origin, within_s=60)
+    s.stop(*s.keepers)
+    began = s.clock.now
+    s.save(s.origin, within_s=60)
+    expect(s.clock.now - began <= 3)

@@ -107,10 +107,10 @@ CODEC = Codec(
 )
 
 
-def bulky(most_bytes: int) -> Codec:
-    """Its wholes grow by 200 bytes a batch, up to that size. `CODEC` reads them too."""
+def bulky(most_bytes: int, each_bytes: int = 200) -> Codec:
+    """Its wholes grow by `each_bytes` a batch, up to that size. `CODEC` reads them too."""
 
     def diff(old: bytes, new: bytes, apart: int = 1) -> bytes:
-        return _diff(old, new, apart, padding=0 if old else min(200 * size(new), most_bytes))
+        return _diff(old, new, apart, padding=0 if old else min(each_bytes * size(new), most_bytes))
 
     return replace(CODEC, diff=diff)
