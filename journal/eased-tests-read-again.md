@@ -27,4 +27,41 @@ There are four of 16 MiB at most, each with a smaller twin. `tests/node/test_sto
 
 ## K70: slow saves on starved cores and slow disks
 
-Nothing was tried. [A boot takes a second of processor time](starved-fleets.md), which is minutes on a two-hundredth of a core. The manual asks for a twentieth. A test of either figure would assert a timing of real processes, and so fail by chance.
+No fix was tried. [A boot takes a second of processor time](starved-fleets.md), which is minutes on a two-hundredth of a core. The manual asks for a twentieth. Real processes would make a test of either figure fail by chance, so `tests/replication/test_open_bugs.py` has both in simulated time.
+
+| Case | Simulated | Real |
+|---|---|---|
+| Every `fsync` takes 2 s, and a batch comes each second | Saves trail by up to 38 s | 20 to 45 s |
+| A craft runs for 4 ms in every 0.8 s, on its slowest clock, and its keepers die | It saves after 9.6 s | [26 to 60 s](bugs/crowded-craft-saves-late.md) |
+
+The second test shows only the part of the wait that is turns and timeouts. Most of a real craft's is its work divided by its share, which the simulation does not count.
+
+## K74: 32 batches lacking among 300 craft
+
+It was seen once, at 1c6cad4, on a protocol that has since been replaced, and was never traced. [Seven later runs of 300 real craft](what-the-fixes-cost.md#300-patrols), five of them on drafts of 0.8.0, all agreed and counted exactly.
+But none had that run's day-old `fields12`, which filled a third of the channel. So it is neither shown to be fixed nor known to be open. As with K76, there is nothing that a test could be expected to fail on.
+
+## An image's later stream, in the checker of `chaos`
+
+Commit 0d5e563c let an answer from before an image's return lack a stream that the image began. **That corrects the checker.** The record gives only a sum for finished rounds, and the checker spread it over every stream of those rounds, even one that did not exist yet.
+No lasting loss could hide there, since the last answers come after the image, and a shortfall beyond that stream's batches still showed.
+
+But the rule was too wide. The answer *might* lack *any part* of the stream, so a batch that it counted twice passed for the stream's first, if the two had as many rows. A planted double did pass.
+
+| The stream | An earlier answer now holds |
+|---|---|
+| Has a call that was first made after the image, so no earlier boot can have begun it | None of it |
+| Has only repeated calls, and was first named after the image | All or none. The record cannot tell which boot began it |
+| Any other | All of it |
+
+I first left out the second row. But an image whose first save fails takes a new stream, so its first may hold only repeats, and a correct run would then fail now and then.
+`tests/lab/test_chaos_checker.py` has the planted double, and both readings of the second row. `image` and `images-of-most` each passed three times on eight real craft.
+
+## The second bad disk in the simulation of discards
+
+Commit 59d9f5b1 only adds a fault. The checker, its two rules and the 30 seeds are as they were, and the rest moves two pieces of code into methods. **It eases nothing.**
+
+- After a `--late` discard, the second fault can only be a moved folder. A lost disk there is a known issue, with an expected failure in `tests/admin/test_returning_discards.py`.
+- The new draw reshuffles each seed from there on. The three planted faults are still caught within the 30 seeds.
+- `restored_at` keeps the first bad disk, so the second widens the excuse only where the first was a mere reboot. The disk may then really have forgotten the discard. A moved folder gets that excuse too, though it forgets nothing; but its craft cannot tell it from a restore.
+- Seed 140 fails, and is now an expected failure. One row is taken, and the test holds every other to the rules.

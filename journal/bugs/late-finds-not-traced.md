@@ -1,4 +1,6 @@
-# Finds that have not been traced (open)
+# Finds that have not been traced
+
+These were in the protocol that [chained boots](../chained-boots.md) replaced, and their test went with it. Every storm still demands a fresh save within 5 s, though on radios with a wider window.
 
 | Found by | What showed | Test |
 |---|---|---|

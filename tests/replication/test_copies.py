@@ -4,6 +4,7 @@ from dataclasses import replace
 from itertools import permutations
 
 import pytest
+from open_bugs import known, require
 from replication.script import LINKS, Script
 
 from wakemap.lab.dst.answers import answer
@@ -178,7 +179,7 @@ def test_craft_find_each_other_again_after_copies_have_taken_all_their_cards_els
     s.fresh()
 
 
-@pytest.mark.xfail(reason="each read would have to ask every craft first", strict=True)
+@known("each read would have to ask every craft first")
 def test_two_running_copies_both_answer_most_reads_in_a_whole_fleet():
     s = twice()
     s.wait(10)
@@ -186,4 +187,6 @@ def test_two_running_copies_both_answer_most_reads_in_a_whole_fleet():
     for _ in range(100):
         s.wait(0.25)
         answered = [answered[0] + s.origin.craft.ready, answered[1] + s.twin.craft.ready]
+    s.sink(s.twin)
+    require(s.ready(s.origin, 30))
     assert min(answered) > 75

@@ -1,6 +1,6 @@
 """What the retirement of stolen craft still gets wrong."""
 
-from open_bugs import known
+from open_bugs import known, require
 from replication.script import Script
 
 
@@ -15,7 +15,9 @@ def test_a_batch_is_counted_although_all_its_copies_were_retired_as_stolen():
         s.retire(host.me, honest, stolen=True)
     s.clock.run_until(lambda: False, 10)
     s.mend()
-    assert s.clock.run_until(lambda: s.counted(honest) > before, 60)
+    s.clock.run_until(lambda: s.counted(honest) > before, 60)
+    require(s.counted(honest) >= before)
+    assert s.counted(honest) > before
 
 
 @known("summaries are not signed, so a craft that has not heard passes them on")
@@ -28,4 +30,6 @@ def test_what_a_stolen_craft_says_after_its_retirement_reaches_no_craft_that_has
     s.save(stolen, within_s=30)
     s.clock.run_until(lambda: False, 10)
     s.mend()
-    assert not s.clock.run_until(lambda: s.counted(told) > before, 60)
+    s.wait(60)
+    require(before <= s.counted(told) <= before + 1)
+    assert s.counted(told) == before

@@ -3,6 +3,7 @@
 from itertools import product
 
 import pytest
+from open_bugs import known, require
 from replication.script import LINKS, Script
 from replication.test_tails import interrupted
 
@@ -313,10 +314,10 @@ def test_the_one_exception_loses_nothing_and_fools_no_token():
     assert s.read(s.origin, s.reader)
 
 
-@pytest.mark.xfail(reason="an image is the disk as it was, bit for bit", strict=True)
+@known("an image is the disk as it was, bit for bit")
 def test_a_craft_that_boots_from_an_image_answers_no_read_without_its_own_batches():
     s = rolled_back_with_nothing_to_tell()
-    s.ready(s.origin)
+    require(not s.ready(s.origin) or s.counted(s.origin) >= 1)
     assert not s.checker.excused_reads
 
 

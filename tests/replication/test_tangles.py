@@ -3,11 +3,11 @@
 from itertools import pairwise
 
 import pytest
+from open_bugs import known
 from replication.heads import versions
 from sizes import FULL
 
 from wakemap.lab.dst import tangles
-from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.tangles import Tangle, both, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
@@ -289,8 +289,10 @@ def test_many_deaf_radios_do_not_starve_a_bridge(seed):
     fleet.spreads(30, among=live)
 
 
-@pytest.mark.xfail(reason="a stream settles after 6 s of quiet", raises=Violation)
+@known("a stream settles after 6 s of quiet")
 def test_all_keep_one_digest_from_5_s_after_the_last_batch():
     fleet = Tangle("dddd")
     fleet.save(*fleet.hosts)
-    fleet.settle(5, finely=True)
+    began = fleet.clock.now
+    fleet.settle(8, finely=True)
+    assert fleet.clock.now - began <= 5
