@@ -19,9 +19,14 @@ Let O take calls 1 to n of an old feed while Z is off. For each k, O cannot tell
 Those are two bad disks. Z then holds one sum of these k + 1 batches, so the whole is that plus calls k + 1 to n. Sums cannot be parted, so the running craft must keep n sums.
 Release 0.7.0 dropped them, and left rows off the map. A refusal loses nothing, and a new feed ends it. No second reader has checked this.
 
+## A model of chained boots (K102)
+
+`tests/replication/models/chains.pml` has rules 1 to 4 and 6 of [saving](../docs/replication.md#the-rules-of-saving), for two calls, four heads and three disks. Spin finds no fault in its 845,551 states, and finds one with any of six rules removed.
+A first draft had four disks, of which two went bad at any time, and had not ended after three million states. Now no disk is spoiled: each saved call must always be on three, and boots begin from whatever a bad disk could leave.
+It was written from the rules, and shows nothing about the code. Pieces and pages are always at hand in it, so it leaves out just where the losses of 0.7.0 lay. No second reader has checked it.
+
 ## Not attempted
 
 - **K3.** A mend could count a lost piece's rows alone in `other`. That needs a body of bare counts from the model, and would give the piece up for good, though an old backup may bring it.
 - **K62 and K64** need a roll call for each read, and a provisional map.
-- **K102.** No model in Spin was written.
 - **The storms' wider window on radios** stays. It is part of K66.

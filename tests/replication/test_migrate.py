@@ -1,7 +1,7 @@
 """Fleets of release 0.6.0 are upgraded in the middle of a storm, and all calls are repeated."""
 
 import lzma
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from msgspec import msgpack
+from open_bugs import known, require
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk, Host
@@ -60,8 +61,8 @@ def upgraded(storm, clock):
     return {craft: host for craft, host in hosts.items() if not host.craft.face.retired}
 
 
-@pytest.mark.parametrize("seed", STORMS)
-def test_an_upgrade_loses_and_doubles_nothing(seed, repeats_all=False):
+def doubled_by_upgrade(seed, repeats_all):
+    """The batches that count twice. Each must have had a call that was told `absent`."""
     storm, clock = STORMS[seed], Clock(seed)
     hosts, batch_of = upgraded(storm, clock), [call[0] for call in storm["calls"]]
     attempts, told, outcomes, ended = {}, defaultdict(set), {}, set()
@@ -96,21 +97,33 @@ def test_an_upgrade_loses_and_doubles_nothing(seed, repeats_all=False):
     assert "saved" in outcomes.values()
     assert {*outcomes.values()} <= {"saved", "unknown"}
     saved = {batch_of[attempts[c]] for c in told if "saved" in {outcomes.get(c), *told[c]}}
+    absent, doubled = {batch_of[attempts[c]] for c in told if "absent" in told[c]}, set()
     for host in hosts.values():
         readings = host.craft.face.readings.values()
         mapped = [batch_of[i] for its in readings for h in its.mapped for i in attempts_in(h.body)]
         assert host.craft.ready
-        assert len(mapped) == len({*mapped}) == sum(its.batches for its in readings)
+        assert len(mapped) == sum(its.batches for its in readings)
+        doubled |= {batch for batch, times in Counter(mapped).items() if times > 1}
         assert saved <= {*mapped}
         counted = {i for its in readings for h in its.heads for i in attempts_in(h.body)}
         assert not ended & {call_of[attempt] for attempt in counted}
+    assert doubled <= absent
+    return doubled
+
+
+@pytest.mark.parametrize("seed", STORMS)
+def test_an_upgrade_loses_and_doubles_nothing(seed):
+    assert not doubled_by_upgrade(seed, repeats_all=False)
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="that answer was only in memory", raises=AssertionError, strict=True)
+@known("that answer was only in memory")
 def test_a_call_that_format_5_called_absent_on_a_feed_that_stayed_open_doubles_nothing():
-    for seed in STORMS:
-        test_an_upgrade_loses_and_doubles_nothing(seed, repeats_all=True)
+    try:
+        doubled = [doubled_by_upgrade(seed, repeats_all=True) for seed in STORMS]
+    except AssertionError:
+        require(False)
+    assert not any(doubled)
 
 
 STREAM, LATER = joined(0, 1, 7), joined(0, 2, 9)

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 MODELS = Path(__file__).parent / "models"
-SOUND = ["reads", "heard"]
+SOUND = ["reads", "heard", "chains"]
 REMOVALS = [
     f"{model} {rule}"
     for model in SOUND
