@@ -186,11 +186,9 @@ def test_match_finds_vessels_that_sail_backwards_in_a_harbour():
     assert np.mean([each.rarity < oddness.ALARM for each in found]) > 0.5
 
 
-@known("a log is taken to have watched 300 m beyond its rows")
 def test_a_lane_keeps_its_vessels_where_two_radar_logs_adjoin():
     rows, fleet = batch_of(sensed((0, 1))), Fleet()
     for side in 1, -1:
         for batch in share_out(rows[side * (rows.x - MIDDLE.real) > 0], 1)[0]:
             fleet.add(str(side), batch)
-    require(12 < (found := gate(fleet.map("all"))["rightward"]) < 36)
-    assert found > 24
+    assert 24 < gate(fleet.map("all"))["rightward"] < 36

@@ -204,7 +204,9 @@ class FileDelivery:
             near, range_m = ledger.near(source, its.t[0]), None if is_ais else self.range_m
             before = ledger.rows_before(source, its.t[0])
             fresh_t = its.t[past.fresh[among]].min(initial=np.inf)
-            watched = watches.stretches(its, fixes, range_m, fleet.area, near, before, fresh_t)
+            watched = watches.stretches(
+                its, fixes, range_m, fleet.area, near, before, fresh_t, not is_ais
+            )
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             own += [call for call in past.during if call.source == source]
             stated = stated_by(own, others[is_ais])

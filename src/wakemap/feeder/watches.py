@@ -5,7 +5,7 @@
    together; and any silence of twelve hours.
 2. It watched the hull of each group of rows that lie near each other. If the log's own positions
    show that its craft moved, it watched a disc about each, of the stated range or else as far as
-   its rows show.
+   its rows show. A radar's hull has no rim where its vessels sail out of sight, or into it.
 3. A few vessels show little of a sensor's water. So where a file has under fifty under way in water
    that the ledger has stated for the nearest hours, it watched all of that too, unless it is
    *cropped*: over a quarter of them come from or sail into the rest unreported.
@@ -70,6 +70,7 @@ def stretches(
     stated: "Stated",
     before: Iterable[Batch] = (),
     fresh_t: float = 0,
+    is_radar: bool = False,
 ) -> list[Stretch]:
     """Of one sensor. `fixes` are the craft's own t, x and y. Rows before `fresh_t` are saved."""
     at, known = fixes[:, 1] + 1j * fixes[:, 2], []
@@ -78,7 +79,9 @@ def stretches(
         is_quiet = len(there) and _vessels(_under_way(there)) < _ENOUGH_VESSELS
         if is_quiet and not _is_cropped(there, water):
             known.append(water)
-    waters = list(shapes.groups(rows.x, rows.y, area, known))
+    usual_s, since_s = _pace(rows, before)
+    exits = _exits(rows, usual_s) if is_radar else rows[:0]
+    waters = list(shapes.groups(rows.x, rows.y, area, known, exits, _MOST_INTERVALS * usual_s))
     t, steps, longest_s = rows.t, np.zeros(0), EMPTY_S
     if len(fixes):
         if range_m:
@@ -91,7 +94,6 @@ def stretches(
             sailed = np.cumsum(abs(np.diff(at, prepend=at[0]))) // (_STEP * range_m)
             t, longest_s = np.union1d(t, fixes[:, 0]), _FIX_S
             steps = fixes[1:, 0][np.diff(sailed) > 0]
-    usual_s, since_s = _pace(rows, before)
     unwatched, found = np.r_[_outages(rows, usual_s), _silences(t, np.diff(t) > longest_s)], []
     watched_gaps_s = np.diff(t)[~np.isin(t[1:], unwatched[:, 1])]
     scan_s = min(usual_s or _LONE_S, watched_gaps_s.max(initial=since_s))
@@ -146,20 +148,26 @@ def _repeat(rows: Batch) -> bool:
     return _vessels(rows) < len(rows)
 
 
-def _is_cropped(rows: Batch, water: shapely.Geometry) -> bool:
-    """Whether their vessels appear or vanish under way at an edge that is well within the water."""
+def _exits(rows: Batch, usual_s: float) -> Batch:
+    """Where vessels vanish under way; and where they appear, with their velocities reversed."""
     if rows.track is None:
-        return False
-    rest, cut = water.buffer(-_BEYOND_M) - shapes.hull(rows.x, rows.y).buffer(_BEYOND_M / 3), set()
-    away_s = max(_MOST_INTERVALS * usual_interval_s(rows), _MOST_S)
+        return rows[:0]
+    away_s, found = max(_MOST_INTERVALS * usual_s, _MOST_S), []
     for way in 1, -1:
         order = np.arange(len(rows))[::-way]
         ends = _under_way(rows[order[np.unique(rows.track[order], return_index=True)[1]]])
         ends = ends[abs(ends.t - rows.t[order[0]]) > away_s]
-        sail_s = way * _BEYOND_M / np.hypot(ends.vx, ends.vy)
-        beyond = shapely.contains_xy(rest, ends.x + sail_s * ends.vx, ends.y + sail_s * ends.vy)
-        cut |= set(np.asarray(ends.track)[beyond])
-    return len(cut) > _vessels(_under_way(rows)) / 4
+        found.append(replace(ends, vx=way * ends.vx, vy=way * ends.vy).columns())
+    return Batch.joined(found)
+
+
+def _is_cropped(rows: Batch, water: shapely.Geometry) -> bool:
+    """Whether their vessels appear or vanish under way at an edge that is well within the water."""
+    rest = water.buffer(-_BEYOND_M) - shapes.hull(rows.x, rows.y).buffer(_BEYOND_M / 3)
+    ends = _exits(rows, usual_interval_s(rows))
+    sail_s = _BEYOND_M / np.hypot(ends.vx, ends.vy)
+    beyond = shapely.contains_xy(rest, ends.x + sail_s * ends.vx, ends.y + sail_s * ends.vy)
+    return _vessels(ends[beyond]) > _vessels(_under_way(rows)) / 4
 
 
 def _outages(rows: Batch, usual_s: float) -> Floats:

@@ -21,7 +21,9 @@ def share_out(
         mmsis = Reports(rows.t, rows.x, rows.y, rows.vx, rows.vy, rows.track).mmsis()
         sensor = Watch(0, 0, Disc(0, 0, 1), "file", ais=bool(np.median(mmsis)))
         sectors, stated = Sectors.balanced(rows, craft), watches.Stated(ledger)
-        watched = watches.stretches(rows, np.zeros((0, 3)), None, area, stated)
+        watched = watches.stretches(
+            rows, np.zeros((0, 3)), None, area, stated, is_radar=not sensor.ais
+        )
         ledger += [stretch for stretch in watched if stretch.is_watched]
         every = np.ones(len(rows), bool)
         for sector, _, batch in watches.batches(rows, every, watched, sectors, stated, sensor):
