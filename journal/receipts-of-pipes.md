@@ -50,3 +50,5 @@ An independent model broke each of them at once:
 
 **Left.** These still count twice: rows that another ledger has piped, since a craft cannot tell a recording from a live sensor; a pipe of another ledger's radar file; rows that a pipe left to an owner;
 held fixes of a table without velocities, which a file moves and a pipe does not; a pipe's lost batch if a newer disk turns up after it was sent anew; and a file's lost batch of which a pipe has since saved a part.
+A pipe with `--again` is averaged with files of other vessels. Sifting it as a file is would rest on which hours a discard has taken, while that very run states them anew, so it was not built.
+And an AIS file's rows lose their watch if the craft that an earlier file of those hours went to is discarded alone. Each has an expected failure in `feeder/test_pipes_again.py`.

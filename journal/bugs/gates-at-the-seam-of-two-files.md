@@ -6,6 +6,6 @@ An independent model that tested `feed` found it. Release 0.7.0 was right.
 
 **Fix.** Where only other streams have watched, a slice of a cell keeps its usual share. The script's gates then read 28 to 31.
 
-**Left.** Two radar logs are two sources, so the rim that both state counts twice, and reads 16 for 30.
+Two radar logs had [another cause](gates-where-two-radar-logs-adjoin.md).
 
 **Test.** `test_rows_stay_in_water_that_another_craft_has_stated_for_them`, in `tests/questions/test_uneven_water.py`.

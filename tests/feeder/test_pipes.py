@@ -70,6 +70,19 @@ def test_a_feed_that_is_stopping_leaves_the_rest_in_the_pipe(feed, pipe):
         until(lambda: craft.rows() == list(range(T, T + 8)))
 
 
+@pytest.mark.parametrize("writer", ["goes on", "starts anew"])
+@pytest.mark.parametrize(("head", "line"), [(HEADER, ais_rows([0], 1)), ("", lines([0]).decode())])
+def test_a_line_that_one_feeder_began_is_finished_by_the_next(pipe, tmp_path, head, line, writer):
+    def times_of(text):
+        source = LiveSource(str(pipe.name), FileOptions(), (), False, tmp_path / "state")
+        source._receive(text.encode())
+        return [row[0] for row in source.take()]
+
+    first = ais_rows([-10], 1) if head else lines([-10]).decode()
+    assert times_of(head + first + line[:30]) == [T - 10]
+    assert times_of(line[30:] if writer == "goes on" else head + line) == [T]
+
+
 @pytest.mark.long
 def test_a_large_table_is_saved_from_a_pipe_that_stays_open(feed, pipe):
     data = (HEADER + ais_rows(range(12_000))).encode()

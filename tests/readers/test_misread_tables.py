@@ -49,6 +49,11 @@ def read(tmp_path, content, name="a.csv", form=None):
         (written("%Y%m%d,%H%M"), "date,time"),
         (written("%d%m%y,%H%M%S"), "date,time"),
         (without_zeros("%H%M%S"), "date,time"),
+        (lambda t: written("%Y-%m-%d %H:%M:%S EST-0500")(t - 18_000), "time"),
+        (lambda t: written("%d-%b-%Y %I:%M %p CET+01:00")(t + 3600), "time"),
+        (written("%H:%M:%S %d-%b-%Y"), "time"),
+        (written("%d-%b-%y %H:%M"), "time"),
+        (written("%Y-%m-%d,%H:%M,%p"), "date,time,shift"),
     ],
 )
 def test_times_are_read(tmp_path, spell, head):
@@ -67,12 +72,43 @@ def test_times_are_read(tmp_path, spell, head):
         (written("%y/%m/%d %H:%M"), "time", "%y/%m/%d %H:%M", [T - 86_400 * d for d in (12, 11)]),
         (written("%y%m%d,%H:%M"), "date,time", "%y%m%d %H:%M", [T - 86_400 * 12]),
         (without_zeros("%H%M"), "date,time", "%Y%m%d %H%M", TIMES),
+        (written("%y-%b-%d %H:%M"), "time", "%y-%b-%d %H:%M", [T - 86_400 * d for d in (12, 11)]),
     ],
 )
 def test_times_in_doubt_are_refused_and_then_read_as_told(tmp_path, spell, head, form, times):
     with pytest.raises(SourceError, match="--time-format"):
         read(tmp_path, table(spell, times, head))
     assert read(tmp_path, table(spell, times, head), form=form) == times
+
+
+@pytest.mark.parametrize(
+    ("form", "head", "cause"),
+    [
+        ("%Y-%m-%d,1970-01-01 %H:%M:%S", "date,time", "placeholder"),
+        ("%Y-%m-%d %I:%M:%S,%p", "time,half", "AM or PM"),
+        ("%Y-%m-%d %H:%M:%S CET+1", "time", "unreadable"),
+    ],
+)
+def test_times_that_lack_a_part_are_refused(tmp_path, form, head, cause):
+    with pytest.raises(SourceError, match=cause):
+        read(tmp_path, table(written(form), head=head))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("hour", ["%H", "%I"])
+def test_a_clock_of_twelve_hours_is_refused_where_a_vessel_shows_it(tmp_path, hour, order):
+    times, spell = range(MIDNIGHT + 45_000, MIDNIGHT + 48_000, 60), written(f"%F {hour}:%M:%S")
+    rows = [f"367000001,{spell(t)},{53.8 + (t - times[0]) * 4.62e-5},-4,10,0\n" for t in times]
+    with pytest.raises(SourceError, match="AM or PM") if hour == "%I" else nullcontext():
+        assert read(tmp_path, [table(str)[0], *rows[::order]]) == [*times]
+
+
+@pytest.mark.parametrize("form", ["{:.2f}", "{:.6f}", "{:.18e}"])
+def test_ids_that_are_written_as_floats_are_whole_numbers(tmp_path, form):
+    rows = [f"{form.format(track)},{T},53.8,-4,10,90\n" for track in (367_000_001, -1)]
+    (path := tmp_path / "a.csv").write_text("".join(["track,time,lat,lon,sog,cog\n", *rows]))
+    reports = read_file(path).reports
+    assert (reports.track.tolist(), reports.ais.tolist()) == ([367_000_001], [True])
 
 
 def test_a_first_row_without_values_is_no_row_of_units(tmp_path):

@@ -17,6 +17,8 @@ NO_TRACK = np.iinfo(np.int64).min
 _EMPTY = {"", "-", "na", "n/a", "#n/a", "nan", "nat", "null", "none", "unknown", "\\n"}
 _GROUPED = re.compile(r"[+-]?[1-9]\d{0,2}([ ,.'])\d{3}(\1\d{3})*")
 _ROUNDED = re.compile(r"\d(?:[.,](\d{1,5}))?e\+(\d+)")
+_EXACT = re.compile(r"\d\.\d{8,}e\+\d+")
+_NO_TRACK_YET = re.compile(r"-1(\.0+(e\+0+)?)?")
 _ANGLE = re.compile(
     r"([nsew]?) ?(-?)([\d.]+) ?"
     r"(?:[°o ] ?(?:([\d.]+) ?['\u2032 ]? ?(?:([\d.]+) ?[\"'\u2032]*)?)?)? ?([nsew]?)"
@@ -109,11 +111,12 @@ def tracks(cells: Sequence[str], numeric: bool) -> Ids:
 
     def parse(cell: str) -> int:
         text = plain(cell)
-        if text in _EMPTY or text in ("-1", "-1.0"):  # Trackers write that for no track yet.
+        if text in _EMPTY or _NO_TRACK_YET.fullmatch(text):
             return NO_TRACK
-        if whole := re.fullmatch(r"(-?\d{1,18})([.,]0)?", text):
+        is_grouped = _GROUPED.fullmatch(text)
+        if not is_grouped and (whole := re.fullmatch(r"(-?\d{1,18})([.,]0+)?", text)):
             return int(whole[1])
-        if numeric or (len(text) > 8 and _GROUPED.fullmatch(text)):
+        if numeric or (len(text) > 8 and is_grouped) or _EXACT.fullmatch(text):
             value = _number(text, "." if text.count(".") > 1 else ",", "")
             if abs(value) < 1e15 and value.is_integer():
                 return int(value)

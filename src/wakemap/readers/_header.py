@@ -92,6 +92,14 @@ class Header:
                 return f"column {name.strip()!r}"
         return ""
 
+    def half_of_day(self) -> str:
+        """A column with AM or PM, beside the time or by that name."""
+        for at, (name, cell) in enumerate(zip(self.cells, self.first_row, strict=False)):
+            is_of_time = abs(at - self.index["t"]) == 1 or re.search("ampm|meridi", word(name))
+            if is_of_time and word(cell) in ("am", "pm"):
+                return f"column {name.strip()!r}"
+        return ""
+
     def speed_unit(self, field: str) -> str | None:
         """The unit that the table itself gives."""
         name, below = self.name(field), "".join(self.units[self.index[field] :][:1])

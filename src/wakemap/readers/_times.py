@@ -42,6 +42,11 @@ _DATE = re.compile(
     r"\d{1,4}([-/.])(\d\d?|[A-Za-z]{3,9})\1\d{1,4}"
     r"|(\d\d? [A-Za-z]{3,9}|[A-Za-z]{3,9} +\d\d?),? +\d{4}"
 )
+_NAMED_OFFSET = re.compile(r":[\d.,]+(?: ?[AP]M)? ?([A-Z]{3,5})([+-][\d:]+)$")
+_NAMED_MONTH = re.compile(r"(?<![\d:])(\d\d)([-/. ]?)[A-Za-z]{3}\2(\d\d)(?![\d:])")
+_PLACEHOLDER = re.compile(
+    r"\b(1899|190[04]|1970)[-/.]\d\d?[-/.]|[-/.]\d\d?[-/.](1899|190[04]|1970)"
+)
 _DIGITS_OF_DAY = re.compile(r"(\d{1,6})(\.\d+)?")
 _DIGITS = re.compile(r"(?<![\w.])(?:(20\d{6}[T _]?\d{6})|\d{13}|\d{10}(?:\.\d+)?)Z?(?![\w.])")
 
@@ -187,6 +192,31 @@ def _end_with_years(dates: set[tuple[str, str, str, str]]) -> bool:
     return usual and len({date[1:] for date in dates}) < len(dates) == len({d[:3] for d in dates})
 
 
+def has_named_month(texts: Iterable[str]) -> bool:
+    return any(map(_NAMED_MONTH.search, texts))
+
+
+def check_named_months(texts: Iterable[str]) -> None:
+    """A date like 26-Jan-14 begins with its day, unless that gives more years than days."""
+    dates = {date[0]: (date[1], date[3]) for date in map(_NAMED_MONTH.search, texts) if date}
+    if len({day for day, _ in dates.values()}) < len({year for _, year in dates.values()}):
+        raise SourceError(
+            f"the date {min(dates)!r} may have its year first: give --time-format day-first, or a "
+            "pattern such as '%y-%b-%d %H:%M:%S'"
+        )
+
+
+def has_placeholder(texts: Iterable[str]) -> bool:
+    """Programs put such a date before a time of day."""
+    return any(map(_PLACEHOLDER.search, texts))
+
+
+def may_lack_half(texts: Sequence[str]) -> bool:
+    """Whether they may be of a clock of twelve hours, and do not say AM or PM."""
+    hours = {int(found[1]) for text in texts if (found := re.search(r"(\d\d?):\d\d", text))}
+    return {*range(1, 13)} >= hours != set() and not re.search(r"(?i)[ap]\.? ?m\b", " ".join(texts))
+
+
 def has_year_last(texts: Iterable[str]) -> bool:
     return any(map(_YEAR_LAST.search, texts))
 
@@ -224,6 +254,10 @@ def _written(text: str, form: str) -> datetime:
     text = re.sub(r"(?<=\d[ T])(\d\d?)\.(\d\d)\.(\d\d)", r"\1:\2:\3", _cells.plain(text).upper())
     text = re.sub(r"([AP])\. ?M\.?", r"\1M", text)
     text = re.sub(r"(UTC|GMT) ?(?=[+-])", "", text)  # dateutil gives UTC+2 the sign of POSIX.
+    if zone := _NAMED_OFFSET.search(text):
+        if len(zone[2]) < 5:
+            raise ValueError("in CET+1 the sign may be that of POSIX")
+        text = text[: zone.start(1)] + zone[2]
     text = re.sub(r"(?<= [+-]\d{4}) \S+$", "", text)  # Go writes the offset, and then its name.
     date = _YEAR_LAST.search(text)
     day_first = bool(date) and form == "day-first"

@@ -24,6 +24,7 @@ from wakemap.readers.own import Position
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import Skipped, SourceError, track_number
 from wakemap.readers.streams import MAX_SENDERS, Streams
+from wakemap.readers.unfinished import UnfinishedLine
 
 DEFAULT_PORT = 10110
 SENT_BY_ANOTHER = "radar target that another feed sends"
@@ -109,11 +110,12 @@ class LiveSource(asyncio.DatagramProtocol):
         self._joined = joined
         self._named = {name: _networks(name) for name in senders}
         self._own = _own_addresses()
-        header_file = None
+        header_file = unfinished = None
         if state_dir and self.is_pipe and (name := ports.name_of(url)):
             header_file = state_dir / f"{track_number(name)}.header"
+            unfinished = UnfinishedLine(header_file.with_suffix(".line"), self.skipped)
         table = LiveTable(options.table, self.skipped, header_file) if self.is_pipe else None
-        self._streams = Streams(url, options, self.skipped, table)
+        self._streams = Streams(url, options, self.skipped, table, unfinished)
         self.motion, self.fixes = self._streams.motion, self._streams.fixes
         self._rows: list[Row] = []
         self._error: BaseException | None = None

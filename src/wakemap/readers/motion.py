@@ -6,10 +6,10 @@ from typing import Any
 
 import numpy as np
 
-from wakemap.area import KNOT_M_S
+from wakemap.area import KNOT_M_S, Floats
 from wakemap.readers import legs, strays, untracked
 from wakemap.readers.legs import LEG_M, LEG_S, Legs
-from wakemap.readers.reports import Reports, Skipped, SourceError
+from wakemap.readers.reports import Mask, Reports, Skipped, SourceError
 from wakemap.readers.tracks import Fix
 
 SPEED_UNITS_M_S = {
@@ -46,6 +46,17 @@ _MISTAKES: dict[str, Callable[[Any], Any]] = {
 """Each with what would undo it."""
 
 
+def _steps_of(by_s: float, reports: Reports, order: Any) -> tuple[Any, Fix, Floats, Mask, Mask]:
+    """Where in that `order` a vessel's time steps by about so much, with the fix before and the
+    time that is left over; whether it is under way; and whether it sailed for only that time."""
+    dt, is_same = np.diff(reports.t[order]), np.diff(np.asarray(reports.track)[order]) == 0
+    at = np.flatnonzero((abs(abs(dt) - by_s) < LEG_S[1]) & is_same)
+    a, b = Fix.of(reports[order[at]]), Fix.of(reports[order[at + 1]])
+    said, true_s = (a.vx + b.vx + 1j * (a.vy + b.vy)) / 2, dt[at] - np.sign(dt[at]) * by_s
+    miss_m, under_way = abs(np.dot([1, 1j], b.moved_m(a)) - said * true_s), abs(said) > 1
+    return at, a, true_s, under_way, under_way & (miss_m < LEG_M + 0.3 * abs(said * true_s))
+
+
 class Motion:
     """`unit` is what the speeds are taken to be in, if an option can change that. A `doubt` about
     the times is a refusal, unless the legs bear them out."""
@@ -67,6 +78,8 @@ class Motion:
         self._partial_fault = ""
         self.strays, self._stray_legs = strays.Strays(), stray_legs
         self._moves = self._timeless_moves = 0
+        self._has_24_hours = self._has_12_hours = False
+        """Whether a time is not from 1:00 to 12:59; and whether a vessel sails on through 13:00."""
         self._hours, self._leaps = Counter[float](), Counter[float]()
         """Legs of about an hour; and those that took an hour more or less than they say. By the
         full hour that is nearest to their start."""
@@ -144,13 +157,12 @@ class Motion:
         """In the order in which they were written."""
         order = np.argsort(track := np.asarray(reports.track), kind="stable")
         dt = np.diff(reports.t[order])
-        at = np.flatnonzero((abs(abs(dt) - _HOUR_S) < LEG_S[1]) & (np.diff(track[order]) == 0))
-        a, b = Fix.of(reports[order[at]]), Fix.of(reports[order[at + 1]])
-        said, true_s = (a.vx + b.vx + 1j * (a.vy + b.vy)) / 2, dt[at] - np.sign(dt[at]) * _HOUR_S
-        miss_m = abs(np.dot([1, 1j], b.moved_m(a)) - said * true_s)
-        under_way, hour = abs(said) > 1, np.rint(a.t / _HOUR_S)
+        self._has_24_hours |= bool(((reports.t // _HOUR_S - 1) % 24 >= 12).any())
+        *_, leaps = _steps_of(12 * _HOUR_S, reports, order)
+        self._has_12_hours |= bool(leaps.any())
+        at, a, true_s, under_way, leaps = _steps_of(_HOUR_S, reports, order)
+        hour = np.rint(a.t / _HOUR_S)
         self._hours.update(hour[under_way].tolist())
-        leaps = under_way & (miss_m < LEG_M + 0.3 * abs(said * true_s))
         self._leaps.update(hour[leaps].tolist())
         steps_s = np.pad(np.where(np.diff(track[order]), np.nan, dt), 1, constant_values=np.nan)
         for step_s in steps_s[at], steps_s[at + 2]:
@@ -163,6 +175,11 @@ class Motion:
             self._crossing[float(np.rint(t / _HOUR_S))] += len(both)
 
     def _check_hours(self, skipped: Skipped) -> None:
+        if self._has_12_hours and not self._has_24_hours:
+            raise SourceError(
+                "the clock goes from 12:59 to 1:00 while the vessels sail on: write each time with "
+                "AM or PM"
+            )
         has_short_legs = len(self._legs) > self._leaps.total()
         for hour, leaps in self._leaps.items():
             is_lone = self._seamless[hour] == self._leaps.total() and not self._crossing[hour]

@@ -9,7 +9,7 @@ import time
 from itertools import compress
 from typing import Any
 
-from wakemap.readers import mavlink, nmea
+from wakemap.readers import _header, mavlink, nmea
 from wakemap.readers._clock import Clock
 from wakemap.readers.live_motion import LiveMotion
 from wakemap.readers.live_table import LiveTable
@@ -17,6 +17,7 @@ from wakemap.readers.options import FileOptions
 from wakemap.readers.own import CONTRADICTED, GEOD, Position
 from wakemap.readers.radar import Radar, Row
 from wakemap.readers.reports import Skipped
+from wakemap.readers.unfinished import UnfinishedLine
 
 MAX_SENDERS = 256
 _GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
@@ -27,9 +28,15 @@ _LONGEST_ROW = 1 << 16
 
 class Streams:
     def __init__(
-        self, url: str, options: FileOptions, skipped: Skipped, table: LiveTable | None
+        self,
+        url: str,
+        options: FileOptions,
+        skipped: Skipped,
+        table: LiveTable | None,
+        unfinished: UnfinishedLine | None = None,
     ) -> None:
-        """`table` is for a source that may be one."""
+        """`table` is for a source that may be one, and `unfinished` for a named pipe."""
+        self._unfinished = unfinished
         self.heard_s = -math.inf
         """When the last line came."""
         self.framed_s = -math.inf
@@ -134,6 +141,8 @@ class Streams:
         return found + text
 
     def _text(self, origin: Any, data: bytes, is_datagram: bool) -> list[str]:
+        if self._unfinished and origin not in self._tails and not self._begins_anew(data):
+            self._tails[origin] = self._unfinished.kept
         *lines, tail = re.split(rb"[\r\n]+", self._tails.pop(origin, b"") + data)
         ends = [found.end() for found in nmea.SENTENCE.finditer(tail.decode("ascii", "replace"))]
         if ends and is_datagram:  # Many put no line end on one.
@@ -143,4 +152,12 @@ class Streams:
             end = ends[-1] if ends and len(tail) - ends[-1] <= nmea.MAX_LINE else len(tail)
             lines, tail = [*lines, tail[:end]], tail[end:]
         self._tails[origin] = tail
+        if self._unfinished:
+            self._unfinished.keep(tail)
         return [line.decode("utf-8-sig", "replace") for line in lines if line]
+
+    def _begins_anew(self, data: bytes) -> bool:
+        """With a header, or a whole sentence."""
+        line = re.split(rb"[\r\n]", data)[0][: nmea.MAX_LINE].decode("utf-8-sig", "replace")
+        is_header = _header.names_fields(line, self._options.table.columns)
+        return is_header or bool(nmea.SENTENCE.search(line))

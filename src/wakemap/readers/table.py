@@ -59,7 +59,17 @@ class Table:
             first = next(self._chunks(Skipped()))
         sample, self.header_lines = first.cells, header.line
         if "date" in sample and any(map(_WITH_DATE.search, sample["t"][:20])):
+            if _times.has_placeholder(sample["t"][:20]) > _times.has_placeholder(sample["date"]):
+                raise SourceError(
+                    f"the date in {sample['t'][0]!r} may be a placeholder: keep only the time of "
+                    f"day in column {header.name('t')!r}, or take out {header.name('date')!r}"
+                )
             del self._index["date"]  # The time column has the date too.
+        if (half := header.half_of_day()) and _times.may_lack_half(sample["t"]):
+            raise SourceError(
+                f"{half} says AM or PM, but the times do not: write it in their cells. If they "
+                "have 24 hours, take out that column"
+            )
         self.doubt = ""
         """Why it is refused, unless its vessels' positions bear out its times."""
         if "date" in self._index:
@@ -157,9 +167,11 @@ class Table:
         danish = "kind" in self._index and all(
             _DANISH.match(t) for t in sample if re.search(r"\d", t)
         )
-        if form or danish or not _times.has_year_last(sample):
-            return form or "day-first"
         times = (t for chunk in self._chunks(Skipped()) for t in self._times(chunk))
+        if form or danish or not _times.has_year_last(sample):
+            if _times.has_named_month(sample[:20]):
+                _times.check_named_months(times)
+            return form or "day-first"
         return _times.day_order(times, are_all=not self._is_live)
 
     def __str__(self) -> str:
