@@ -4,11 +4,13 @@ import asyncio
 import os
 import time
 from contextlib import closing
+from pathlib import Path
 from threading import Thread
 
 import pytest
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import HEADER, ais_rows, finish, report, spooled
+from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T
 
@@ -70,17 +72,27 @@ def test_a_feed_that_is_stopping_leaves_the_rest_in_the_pipe(feed, pipe):
         until(lambda: craft.rows() == list(range(T, T + 8)))
 
 
-@pytest.mark.parametrize("writer", ["goes on", "starts anew"])
-@pytest.mark.parametrize(("head", "line"), [(HEADER, ais_rows([0], 1)), ("", lines([0]).decode())])
-def test_a_line_that_one_feeder_began_is_finished_by_the_next(pipe, tmp_path, head, line, writer):
-    def times_of(text):
-        source = LiveSource(str(pipe.name), FileOptions(), (), False, tmp_path / "state")
-        source._receive(text.encode())
-        return [row[0] for row in source.take()]
+def times_of(text, pipe):
+    """As one run of a feeder reads it."""
+    source = LiveSource(str(pipe.name), FileOptions(), (), False, Path(pipe.name).parent / "state")
+    source._receive(text.encode())
+    return [row[0] for row in source.take()]
 
-    first = ais_rows([-10], 1) if head else lines([-10]).decode()
-    assert times_of(head + first + line[:30]) == [T - 10]
-    assert times_of(line[30:] if writer == "goes on" else head + line) == [T]
+
+@pytest.mark.parametrize("writer", ["goes on", "starts anew"])
+@pytest.mark.parametrize("head", [HEADER, ""], ids=["table", "sentences"])
+def test_a_line_that_one_feeder_began_is_finished_by_the_next(pipe, head, writer):
+    first, line = (ais_rows([s], 1) if head else lines([s]).decode() for s in (-10, 0))
+    assert times_of(head + first + line[:30], pipe) == [T - 10]
+    assert times_of(line[30:] if writer == "goes on" else head + line, pipe) == [T]
+
+
+@known("a whole sentence passes for a new writer's")
+def test_a_sentence_keeps_its_time_if_a_restart_cuts_its_tag(pipe):
+    first, line = lines([-10]).decode(), lines([0, 1]).decode()
+    require(times_of(first + line[:15], pipe) == [T - 10])
+    require(T + 1 in (times := times_of(line[15:], pipe)))
+    assert times == [T, T + 1]
 
 
 @pytest.mark.long
