@@ -10,7 +10,7 @@ import pytest
 from readers.sentences import T, framed, vdm
 from sizes import FULL
 
-from wakemap.readers import Skipped, nmea, read_file
+from wakemap.readers import Skipped, SourceError, nmea, read_file
 from wakemap.readers._clock import Clock
 from wakemap.readers.radar import Radar
 
@@ -119,11 +119,38 @@ def test_a_base_stations_decoded_time_is_not_the_receivers(tmp_path):
         "%Y-%m-%d %H:%M:%S {} +3",
         "%Y-%m-%d %H:%M:%S -101 {}",
         "%Y-%m-%d %H:%M:%S.000000000 {}",
+        "%Y-%m-%d %H:%M:%S -12 dBm {}",
+        "10.1.1.20 %Y-%m-%d %H:%M:%S {}",
+        "%H:%M:%S 10.1.1.20:10110 %Y-%m-%d {}",
+        "%Y-%m-%d %H:%M:%S [EAST] {}",
+        "logger 1.2.13 %Y-%m-%d %H:%M:%S {}",
     ],
 )
 def test_a_loggers_time_is_read_whatever_stands_beside_it(tmp_path, form):
     lines = [at(T + s, form).format(vdm(second=s)) for s in (0, 10)]
     assert times_in(tmp_path, lines) == [0, 10]
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "%Y%m%dT%H%M%S-0500",
+        "%Y%m%dT%H%M%S-05:00",
+        "%F %T EST-0500",
+        "%F %T (UTC-5)",
+        "%F %T [-0500]",
+        "%F,%T,-05:00,",
+    ],
+)
+def test_a_loggers_offset_is_read(tmp_path, form):
+    lines = [f"{at(T + s - 18_000, form)} {vdm(second=s)}" for s in (0, 10)]
+    assert times_in(tmp_path, lines) == [0, 10]
+
+
+@pytest.mark.parametrize("zone", ["MSK", "HKT", "(CET)"])
+def test_a_zones_letters_do_not_pass_for_utc(tmp_path, zone):
+    with pytest.raises(SourceError, match="time"):
+        times_in(tmp_path, [f"{at(T + s, '%F %T')} {zone} {vdm(second=s)}" for s in (0, 10)])
 
 
 def test_every_sentence_is_read_where_line_ends_were_lost(tmp_path):

@@ -33,9 +33,13 @@ _COMPACT = {
 }
 """By their length, the ways to write a date and time in digits alone."""
 _YEAR_LAST = re.compile(r"(?<![\d./-])(\d\d?)([./-])(\d\d?)\2(\d{4}|\d\d)(?![\d./-])")
+_ZONES = "Z|UTC|GMT|[A-Z]{1,2}[ESD]T|[CEW]AT|ART|BRT|HKT|ICT|MSK|MYT|PHT|PKT|SGT|WIB|WITA?"
+_OFFSET = r"[+-](?:0\d|1[0-4]):?(?:00|30|45)"
+_ADDRESS = re.compile(r"(?<![\d.])\d{1,3}(\.\d{1,3}){3}(:\d{3,5})?(?![.:]?\d)")
 _OF_DAY = re.compile(
     r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+|,(?!\d{9}[,.])(\d{3}){1,3}(?!\d))?( ?[APap](\. ?)?[Mm]\b\.?)?"
-    r"( ?(Z|UTC|GMT|[A-Z]{1,2}[ESD]T)\b)?( ?[+-](0?\d|1[0-4])(:?(00|30|45))?\b(?!\.))?"
+    rf"( ?\(?({_ZONES})\b| ?\[(UTC|GMT))?"
+    rf"( ?[(\[,;]?{_OFFSET}\b(?!\.)| ?[+-](0?\d|1[0-4])(:?(00|30|45))?\b(?!\.| dB))?"
 )
 """Nine digits in a cell of their own are an MMSI, and no fraction."""
 _DATE = re.compile(
@@ -48,7 +52,9 @@ _PLACEHOLDER = re.compile(
     r"\b(1899|190[04]|1970)[-/.]\d\d?[-/.]|[-/.]\d\d?[-/.](1899|190[04]|1970)"
 )
 _DIGITS_OF_DAY = re.compile(r"(\d{1,6})(\.\d+)?")
-_DIGITS = re.compile(r"(?<![\w.])(?:(20\d{6}[T _]?\d{6})|\d{13}|\d{10}(?:\.\d+)?)Z?(?![\w.])")
+_DIGITS = re.compile(
+    rf"(?<![\w.])(?:(20\d{{6}}[T _]?\d{{6}}(?:{_OFFSET})?)|\d{{13}}|\d{{10}}(?:\.\d+)?)Z?(?![\w.])"
+)
 
 
 def numeric_format(name: str, sample: Sequence[str]) -> str | None:
@@ -275,9 +281,11 @@ def _zone(name: str | None, offset_s: int | None) -> int | None:
 
 def find(text: str) -> str:
     """The date and time among other text, such as a logger writes around a sentence."""
-    text = " ".join(text.split())
-    if (of_day := _OF_DAY.search(text)) and (date := _DATE.search(text.replace(of_day[0], " "))):
-        return f"{date[0]} {of_day[0]}"
+    text = " ".join(_ADDRESS.sub("|", text).split())
+    if of_day := _OF_DAY.search(text):
+        dates, at = _DATE.finditer(text.replace(of_day[0], " ")), of_day.start()
+        if date := min(dates, key=lambda it: max(at - it.end(), it.start() - at), default=None):
+            return f"{date[0]} " + re.sub(r" ?([(\[;]|,(?=[+-]))", " ", of_day[0])
     digits = _DIGITS.search(text)
     return (digits[1] or digits[0].rstrip("Z")) if digits else ""
 
@@ -287,7 +295,7 @@ def parse_within(sides: Sequence[str], form: str | None) -> tuple[float, float]:
     if form and form not in ("day-first", "month-first"):
         return float(parse([" ".join(sides).strip(' \t\r\n,;"')], form)[0]), math.nan
     text = " | ".join(sides)  # A number on the far side of the sentence is no zone.
-    found, digits = find(text), find(text.replace(":", " "))
+    found, digits = find(text), find(re.sub(r"(?<![+-]\d\d):", " ", text))
     return _parse_found(found, form), _parse_found(digits * (digits != found), form)
 
 
