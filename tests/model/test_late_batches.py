@@ -1,8 +1,11 @@
 """A batch that is merely late keeps its date, though most of its vessels lie where they did."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from open_bugs import known, require
+from passages import batch_of
 
 from wakemap import model
 from wakemap.batch import Batch, Disc, Watch
@@ -48,14 +51,29 @@ def test_a_few_vessels_under_way_among_them_show_a_true_step_at_once(noise_m_s):
         assert clock.date(batch, Outside(), 1).t == pytest.approx(START_T + second, abs=0.5)
 
 
-@known("slow vessels pass for moored ones")
-def test_slow_vessels_show_a_true_step_too():
+FEW = known("slow vessels pass for moored ones, unless many with ids keep their courses")
+
+
+@pytest.mark.parametrize(
+    ("vessels", "has_ids"),
+    [(20, True), pytest.param(5, True, marks=FEW), pytest.param(20, False, marks=FEW)],
+)
+def test_slow_vessels_show_a_true_step_too(vessels, has_ids):
     clock = Clock()
     for second in range(12):
-        batch = scan(second, second, 20, 0.35, True, -300 * (second >= 10), speed_m_s=1.3)
-        dated = clock.date(batch[np.arange(20)], Outside(), 1)
+        batch = scan(second, second, vessels, 0.35, has_ids, -300 * (second >= 10), speed_m_s=1.3)
+        dated = clock.date(batch[np.arange(vessels)], Outside(), 1)
     require((off_s := abs(dated.t - START_T - second).max()) <= 300)
     assert off_s < 0.5
+
+
+@pytest.mark.parametrize("speed_m_s", [0.15, 0.3, 0.6, 1.3])
+@pytest.mark.parametrize("noise_m_s", [0.25, 0.5, 1.0])
+def test_slow_vessels_show_no_step_of_a_right_clock(noise_m_s, speed_m_s):
+    clock = Clock()
+    for times in BACKLOG:
+        batch = scan(*times, 100, noise_m_s, speed_m_s=speed_m_s)[np.arange(100)]
+        assert clock.date(batch, Outside(), 1).watch == batch.watch
 
 
 def test_a_backlog_beside_fresh_batches_has_all_its_vessel_time():
@@ -65,3 +83,21 @@ def test_a_backlog_beside_fresh_batches_has_all_its_vessel_time():
         totals = model.totals(learner.fold(batch))
     assert sums.expected().problems(totals) == []
     assert totals.cells[0] == pytest.approx((MOORED + 8) * len(BACKLOG), rel=0.01)
+
+
+@pytest.mark.parametrize(
+    "noise_m_s",
+    [0.05, pytest.param(0.35, marks=known("moored vessels outvote those whose tracks it resumes"))],
+)
+def test_so_has_one_without_a_watch_whose_gap_another_sensor_has_filled(noise_m_s):
+    sent = [(s, s) for s in (*range(0, 600, 20), *range(2400, 3200, 20))]
+    sent += [(s, s + 2005) for s in range(600, 1200, 20)]
+    batches = [replace(scan(*times, 8, noise_m_s, speed_m_s=3), watch=None) for times in sent]
+    for s in range(1, 3200, 20):
+        boats = np.array(
+            [[START_T + s, 30_000 + 200 * k + s, 30_000, 1, 0, 900 + k] for k in range(5)]
+        )
+        batches.append(replace(batch_of(boats), arrived_t=START_T + s))
+    *_, fine = map(model.Learner().fold, sorted(batches, key=lambda batch: batch.arrived_t))
+    require(0.7 < (share := model.totals(fine).cells[0] / (20 * sum(map(len, batches)))) < 1.02)
+    assert share > 0.98

@@ -15,12 +15,15 @@ import numpy as np
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import Batch
+from wakemap.model.publish.stays import Places
 from wakemap.model.publish.stream_time import StreamTime, is_filed
 from wakemap.model.settings import present as settings
 
 MOST_LAGS, _FEWEST_VESSELS = 8, 3
 _NOISE_STEPS = 2
 """Noise exceeds so many of its median steps in one row of 256."""
+_KEPT_COURSES = 4
+"""Random turns' cosines, each less a half, sum to this under twice in 100,000, however many."""
 
 
 class Outside(NamedTuple):
@@ -223,29 +226,36 @@ class Lags(msgspec.Struct):
         Without ids, they are those that keep their line and their speed, and agree on the step.
 
         A moored vessel is where it was, however much time has passed. So only those count that
-        make a knot by more than their noise, which shows in their changes of velocity."""
+        make a knot by more than their noise, which shows in their changes of velocity. Noise has no
+        course, so a knot is enough if many with ids have kept theirs."""
         new = _motion(batch[np.hypot(batch.vx, batch.vy) > KNOT_M_S])
         other, later_s, x, y, vx, vy = new[:, :, None] - self.sailing[:, None]
         velocity = self.sailing[4] + 1j * self.sailing[5] + 1e-9
         took_s = (x + 1j * y) / velocity
-        on = (other == 0) & (np.abs(took_s - settings.THIN_S / 2) < settings.THIN_S)
+        near = (other == 0) & (np.abs(took_s - settings.THIN_S / 2) < settings.THIN_S)
         lags_s, vessel, fewest = took_s.real - later_s, new[0], _FEWEST_VESSELS
         if batch.track is None:
-            on &= np.abs(took_s.imag * velocity) < settings.NOISE_M
-            on &= np.hypot(vx, vy) < KNOT_M_S
-        if not on.any():
-            return None
-        least_m_s = KNOT_M_S + _NOISE_STEPS * np.median(np.hypot(vx[on], vy[on]))
-        under_way = np.hypot(*new[4:]) > least_m_s
-        on &= under_way[:, None] & (np.abs(velocity) > least_m_s)
-        if batch.track is None:
-            on &= np.abs(lags_s - _commonest(lags_s[on])) < settings.SLACK_S / 4
+            near &= np.abs(took_s.imag * velocity) < settings.NOISE_M
+            near &= np.hypot(vx, vy) < KNOT_M_S
             places = new[2:4] - new[4:] * (new[1] - new[1, :1])
             vessel, fewest = (1, 1j) @ (places // settings.BESIDE_M), 2 * fewest
-        if len(set(vessel[on.any(axis=1)])) < max(fewest, len(set(vessel[under_way])) / 2):
+        if not near.any():
             return None
-        move = Move(float(batch.t.min()), float(batch.t.max()), float(np.median(lags_s[on])))
-        return move if abs(move.by_s) > settings.THIN_S else None
+        floors_m_s = [KNOT_M_S + _NOISE_STEPS * np.median(np.hypot(vx[near], vy[near]))]
+        if batch.track is not None:
+            row, was = near.nonzero()
+            if _keep_course(vessel[row], velocity[was], new[4, row] + 1j * new[5, row]):
+                floors_m_s.append(KNOT_M_S)
+        for least_m_s in floors_m_s:
+            under_way = np.hypot(*new[4:]) > least_m_s
+            on = near & under_way[:, None] & (np.abs(velocity) > least_m_s)
+            if batch.track is None:
+                on &= np.abs(lags_s - _commonest(lags_s[on])) < settings.SLACK_S / 4
+            if len(set(vessel[on.any(axis=1)])) >= max(fewest, len(set(vessel[under_way])) / 2):
+                by_s = float(np.median(lags_s[on]))
+                move = Move(float(batch.t.min()), float(batch.t.max()), by_s)
+                return move if abs(by_s) > settings.THIN_S else None
+        return None
 
     def _tried(
         self, t: float, present_t: float, may_begin: bool, resumes: bool = False
@@ -277,6 +287,13 @@ def _is_small(batch: Batch) -> bool:
 def _motion(batch: Batch) -> Floats:
     track = np.zeros(len(batch)) if batch.track is None else batch.track
     return np.array([track, batch.t, batch.x, batch.y, batch.vx, batch.vy], float)
+
+
+def _keep_course(vessel: Floats, was: Places, velocity: Places) -> bool:
+    """Whether so many have hardly turned that it is no chance, from complex velocities. Each counts
+    once, and as if it had turned about if it was at rest."""
+    kept = np.where(np.abs(was) > KNOT_M_S, np.cos(np.angle(velocity / was)), -1)
+    return bool((kept[np.unique(vessel, return_index=True)[1]] - 0.5).sum() > _KEPT_COURSES)
 
 
 def _commonest(seconds: Floats) -> float:
