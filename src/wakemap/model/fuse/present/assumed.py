@@ -50,6 +50,7 @@ class Assumed:
         self.own[cell[inside]] = station[inside]
         self._plots = self._sailed()
         pairs = self._beside(cells.x, cells.y, settings.BESIDE_M)
+        self._end_relieved(labels, *pairs)
         self._pairs = np.hstack([pairs, self._in_turn(labels, *pairs)])
         self._repeats, spans = repeats.among([watch.sighted for watch in watches.each])
         if self._repeats:
@@ -133,6 +134,23 @@ class Assumed:
         t, spans = its.t[seen[own][at]], self._table[quiet[lull]]
         during = (spans["start"] + settings.GAP_S < t) & (t < spans["end"] - settings.GAP_S)
         self._table["seconds"][quiet[lull[during]]] = 0
+
+    def _end_relieved(self, labels: Ints, cell: Ints, station: Ints) -> None:
+        """So was a station's last, if a sensor of another kind has long since seen a piece of its
+        own pattern, which lies mostly in its water. The arguments are as for `_in_turn`."""
+        cells, table = self._cells, self._table
+        silent_t = self._watches.now[self._stream]
+        other = (self.own[cell] < 0) & (cells.life[1, cell] > silent_t[station] + settings.LATE_S)
+        if not other.any():
+            return
+        sailed = (labels << 24 | self.own)[(labels >= 0) & (self.own >= 0)]
+        other &= np.isin(labels[cell] << 24 | station, sailed)
+        cell, station = cell[other], station[other]
+        keys, pair = np.unique(cells.component[cell] << 24 | station, return_inverse=True)
+        whole_s = np.bincount(cells.component, cells.seconds)[keys >> 24]
+        relieved = keys[np.bincount(pair, cells.seconds[cell]) > whole_s / 2] & (1 << 24) - 1
+        last = (table["shape"] == stays.LULL) & (table["start"] >= silent_t[self._station])
+        table["seconds"][last & np.isin(self._station, relieved)] = 0
 
     @cached_property
     def _twice(self) -> list[int]:

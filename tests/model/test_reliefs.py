@@ -1,0 +1,57 @@
+"""A sensor without a watch saw its last vessels leave. It may watch on, or have been relieved."""
+
+import numpy as np
+import pytest
+from open_bugs import known, require
+from passages import Fleet, cut
+from regular_traffic import departures, disc, observe, reports, route, vessels, watched_s
+
+from wakemap.lab.accuracy.timetables import HOUR_S, MIDDLE, MONDAY_T
+
+NORTH = MIDDLE + 3000j
+
+
+def between(rows, first_hour, last_hour):
+    hours = (rows[:, 0] - MONDAY_T) / HOUR_S
+    return rows[(first_hour < hours) & (hours <= last_hour)]
+
+
+def thin(last_hour, middle=MIDDLE):
+    return route(departures(range(-1, last_hour), 3), middle)
+
+
+@pytest.fixture(scope="module")
+def rush():
+    left_t = np.sort(np.r_[thin(12).left_t, departures(range(4, 8)) + 60])
+    return reports(route(left_t), every_s=60)
+
+
+def relieved(rows, **said):
+    fleet = Fleet().fold("night", *cut(between(rows, 0, 4), 600))
+    return observe(fleet, "day", rows, (4, 8), 600, **said)
+
+
+@pytest.mark.parametrize("ais", [False, True])
+def test_it_has_stopped_if_a_stated_one_sees_its_lane_go_on(rush, ais):
+    fleet = relieved(rush, ais=ais)
+    assert watched_s(fleet.map("all")) == pytest.approx(8 * HOUR_S, rel=0.02)
+    assert vessels(fleet.map("all")) == pytest.approx(len(between(rush, 0, 8)) / 480, rel=0.05)
+    assert vessels(fleet.map()) == pytest.approx(11, rel=0.1)
+
+
+@pytest.mark.parametrize("beside_it", [False, True])
+def test_it_watches_on_if_its_lane_has_closed_and_a_stated_one_sees_another(beside_it):
+    closed, other = reports(thin(4), every_s=60), reports(thin(8, NORTH), every_s=60)
+    both = np.vstack([closed, other + 1000 * np.eye(6)[5]])
+    fleet = Fleet().fold("night", *cut(between(closed, 0, 8), 600))
+    water = disc() if beside_it else disc(NORTH, 2000)
+    observe(fleet, "day", both[both[:, 0].argsort(kind="stable")], (0, 8), 600, water)
+    assert watched_s(fleet.map("all")) == pytest.approx(8 * HOUR_S * (1 + beside_it), rel=0.02)
+
+
+@known("a piece's first and last dates do not show that it sailed during a lull")
+def test_it_had_stopped_meanwhile_if_it_comes_back(rush):
+    fleet = relieved(rush).fold("night", *cut(between(rush, 8, 12), 600))
+    share = vessels(fleet.map("all")) / (len(between(rush, 0, 12)) / 720)
+    require(0.5 < share < 1.1)
+    assert share > 0.9
