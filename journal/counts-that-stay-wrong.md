@@ -30,11 +30,11 @@ These are the wrong answers of the model that 0.7.0 was known to give. *Failed* 
 | K41, a merged id gives 404 | [Argued impossible](bugs/ids-stop-resolving.md) in a bounded body | `model/test_known_bugs.py` |
 | K42, a young map errs more | [Argued impossible](details/model.md) without more radio bytes | `model/test_known_bugs.py` |
 | K45, the first batch after a boot | Failed, below | `model/test_known_bugs.py` |
-| K46, sensors that misstate their watch | The coverage did not repeat. The density failed, below. The noisy rows' margin [failed](speeds-and-noise.md), and has no expected failure | `model/test_known_counts.py` |
+| K46, sensors that misstate their watch | The coverage did not repeat. The density failed, below. The noisy rows' margin [failed](speeds-and-noise.md) | `model/test_known_counts.py`, `model/test_noisy_sensors.py` |
 | K47, a thin flow is not listed | Failed, below. Its other cases were not tried | `model/test_known_bugs.py` |
 | K48, a flow line on an island | [Failed](following-the-guide.md). Nothing was tried for its high speeds, which may be true | `model/test_open_faults.py` |
 | K49, an upgrade costs vessels | Failed, below. Its change of states did not repeat | `model/test_lost_tracks.py` |
-| K72, `score --ahead` is slow | Failed, below | None, since only a timing shows it |
+| K72, `score --ahead` is slow | Failed, below | `lab/test_ahead_work.py`, for the half that is asking |
 | K103, entries that call a bug open | Stale text. See the last table | There |
 
 ## Tried
@@ -87,10 +87,28 @@ A count of all the raw rows within 60 or 150 m, with no cells, finds 1.0 to 2.2%
 
 **Scoring New York's next half hour is slow, and does not hang.** It took 18 minutes of processor time. About half is learning, and half is asking for density all over the water.
 Points that are twice and four times as far apart take a fifth of that half, or less. But for the same area they sum to 8.7 and 7.3 vessels, for 7.8, which would swamp what is scored.
+The test counts those points. No count of work shows why 0.6.0 was faster: on an invented estuary it makes 8,700 calls of functions for a batch, for 8,500 now, and eight times as many for the points.
 
 **The first batch after a boot with a wrong clock.** At its first look, a craft has only its clock and the streams' times. If those are an hour behind, its clock may be fast, or the fleet may have been off for an hour.
 If they are ahead, its clock may be slow, or the fleet's may have been fast until this restart. So no rule can date that batch rightly as it comes. It could be moved afterwards, but stated stays cannot yet be moved, and that was not tried.
 An attempt bore that out. Letting the streams that are ahead vote at the first look passes the test. It also dates a right clock's batch 3,599 s late, after a fleet whose clocks were an hour fast is restarted with right ones.
+
+**A second AIS file, once only the first one's craft is discarded.** A ledger states each water and hour once. If the second file's rows go to a craft that has stated nothing, their watch is discarded with the first file, and their hour passes for a second.
+Ten vessels then read 36,775. [A patch](patches/a-life-for-a-lost-watch.patch) lets a piece's own life stand for its watch, if it would else have more vessels at once than it ever had.
+All time and `at` then read 10.6, but the present reads 2.1 and a gate 0. With 20 s of another watch on that craft it still read 1,871. So it was not taken. A stream would have to keep the hours that it leaves to another to state.
+The test is `model/test_discarded_watches.py`.
+
+## Shown by a test, with no attempt
+
+| Bug | Figure | Cause | Test in `model/` |
+|---|---|---|---|
+| Noisy moored vessels redate the backlog of a sensor without a watch, if another sensor of its craft has filled the gap | 11.0 vessels for 10, and a quarter of the vessel time is lost | They outvote the vessels under way in `Weigher.lag_s`, as in 0.7.0. It keeps no velocities to [compare courses](bugs/slow-vessels-hid-a-clocks-step.md) by | `test_late_batches.py` |
+| A water that 0.6.0 watched a minute at a time | The present reads 32.5 for 10, and 7.9 in 0.6.0 | Untraced. From the same body, 0.7.0 also reads 32.5 | `test_migration.py` |
+| A retired craft's scattered scans of 5 s, whose rows precede the watch's end | 0.73 of the vessels | A resumed learner's first such scan weighs a second, and its piece's later ones are scaled to that | `test_retried_scans.py` |
+| Several craft's pieces of one watch, before their merge | 72 watched seconds for 60, and 9.8 vessels for 12 | A reader takes each stream for a sensor | `test_retried_scans.py` |
+| Lanes of retired craft lack some rows | Up to the rows of the calls in doubt | Probably [tracks that no craft can confirm](bugs/merge-sums-a-watch-twice.md) | `test_retried_scans.py` |
+
+**A merge that unlisted a lane without ids did not repeat.** Twelve merges of its 1,090 rows, scattered over two to five learners from the 5th, 20th or 97th scan on, all listed it, with 9.8 to 10.0 vessels for 10. Three lacked 20 rows.
 
 ## Traced
 
@@ -102,7 +120,7 @@ On three more seeds from 160000 they err by 0.149 and 0.134, for 0.132 and 0.117
 
 **A range that is stated a fifth too short** did not lower the coverage again. On three seeds, from fine bodies, it is 0.95 to 0.96 either way. The two other figures of that entry were not run again.
 
-**Sweep seed 121162** reads a lane 1.6 to 1.8 times too high for all time. Radar and AIS see all of its vessels, yet one kind's seconds count for a quarter or less. It was not traced further, and has no test.
+**Sweep seed 121162** reads a lane 1.6 to 1.8 times too high for all time. Radar and AIS see all of its vessels, yet one kind's seconds count for a quarter or less. It was not traced further. Its test is in `model/test_sweep.py`.
 
 ## Old entries that call a bug open
 

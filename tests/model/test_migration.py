@@ -96,6 +96,17 @@ def test_other_water_s_hours_thin_no_lane_in_a_stream_that_has_gone_on_under_0_7
     assert min(shares) > 0.95
 
 
+@known("untraced: 0.6.0 read 7.9, and 0.7.0 reads as this release does")
+def test_the_present_of_a_second_water_that_0_6_0_watched_a_minute_at_a_time():
+    """Two lanes of ten vessels, 10 km apart. One was watched for 400 s. Ten minutes later the
+    other was for 200 s, and after ten more for twelve single minutes, 400 s apart."""
+    stored, fleet = json.loads(Path(__file__).with_name("moved-0.6.0.json").read_text()), Fleet()
+    fleet.fine["craft"] = model.patch(b"", b64decode(stored["glimpsed"]))
+    second = max(fleet.map().patterns, key=lambda each: each.last_seen)
+    require(7 < second.vessels < 35)
+    assert second.vessels < 12.5
+
+
 def test_a_body_without_timetables_keeps_its_bytes_and_its_hours_and_a_stream_goes_on_from_it():
     stored, fleet = json.loads(Path(__file__).with_name("bodies-0.7.0.json").read_text()), Fleet()
     whole, finer = map(b64decode, stored["bodies"]["craft"])

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 from passages import Fleet, cut, in_order, lane
 
 
@@ -27,3 +28,18 @@ def test_a_noisy_sensor_beside_a_good_one_widens_the_answer_far_less_than_its_ro
     found = fleet.map("all").velocity([20_000], [5000])
     np.testing.assert_allclose(found.mean[0], (5, 0), atol=0.2)
     assert np.sqrt(found.cov[0, 0, 0]) < 0.7, "the rows scatter by 1.45 m/s"
+
+
+@known("the filter's own error is left in the noisy vessels' rows")
+def test_it_widens_the_answer_by_at_most_a_quarter():
+    good, mixed = (
+        Fleet()
+        .fold("craft", *noisy_lane(np.random.default_rng(0), 5000, noises))
+        .map("all")
+        .velocity([20_000], [5000])
+        .cov[0, 0, 0]
+        ** 0.5
+        for noises in ([0.1], [0.1, 2])
+    )
+    require(good < 0.35 and mixed < 2 * good)
+    assert mixed < 1.25 * good

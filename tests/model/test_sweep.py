@@ -28,3 +28,11 @@ def test_the_present_of_a_harbour_under_two_receivers_is_within_a_quarter():
     found = [each for each in sweep.answers(160164) if each.when == "present"]
     require(found and all(0.5 < each.found / each.truth < 1.5 for each in found))
     assert not any(each.is_off for each in found)
+
+
+@pytest.mark.long
+@known("untraced: one of two kinds of sensor counts for too little, though both see every vessel")
+def test_all_time_of_a_lane_under_radar_and_ais_is_within_a_quarter():
+    found = [each for each in sweep.answers(121162) if each.when == "all"]
+    require(found and all(0.9 < each.found / each.truth < 2 for each in found))
+    assert not any(each.is_off for each in found)
