@@ -8,4 +8,4 @@ An independent model that tested the reading side found it. Twenty operators ask
 
 **Cost.** Such a read takes one more hop to that thread, and a gate is no longer solved ahead on the next map. One gate of 32 points is still one job, of some seconds.
 
-**Test.** `test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one`, in `tests/node/test_downloads.py`.
+**Test.** `test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one`, in `tests/node/test_downloads.py`. [More reads have since been put in line](small-reads-skipped-every-line.md).

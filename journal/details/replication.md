@@ -122,6 +122,7 @@ bundle, and a peer of another release.
 | Feeds remembered | All whose links the craft has. A boot takes a new name after a thousand guests, or 280 feeds. Consecutive feeds with equally many batches count as one | 410 `unknown` |
 | Wait for the disk | 1 s, and three times its usual | New batches are refused, and the craft stops acting as a keeper |
 | Reads waiting for a fuse, or being sent | 64 of each call | 429 |
+| Costly reads at once | One gate or zone, hour's flows, CSV grid's layout or large answer; two densities; three each of an hour's patterns, 21 to 500 points, and up to ten vessels. Eight of each line await the fuse | 429 after 2 s at either step |
 | Time that a map is kept unread | 20 s | Its memory is freed, and the next read fuses from nothing |
 | Watchers, and reads waiting for a token | 512 | 429 |
 | Request body, once decompressed | 1 MiB | 413 |

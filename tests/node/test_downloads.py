@@ -2,8 +2,10 @@
 
 import asyncio
 import gc
+import tracemalloc
 import weakref
 from contextlib import AsyncExitStack, nullcontext
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
@@ -14,7 +16,7 @@ from aiohttp.test_utils import make_mocked_request
 
 from wakemap.area import Area
 from wakemap.model import Candidates, Parts
-from wakemap.node.api.questions import Questions
+from wakemap.node.api.questions import Outlook, Questions
 from wakemap.node.api.reads import Reads
 from wakemap.node.inputs import MapQuery, Positions
 from wakemap.node.reading import downloads
@@ -29,6 +31,8 @@ class Map:
 
     def during(self, period):
         return self
+
+    at = during
 
     def watched(self, x, y):
         return x, y
@@ -140,29 +144,92 @@ def test_large_answers_are_solved_in_turn_and_one_that_waits_too_long_is_refused
     assert begun == ["first", "small", "third"]
 
 
-@pytest.mark.parametrize("call", ["gate", "zone", "density", "flows"])
+CORNERS = {"x": [1000, 2000, 1000], "y": [1000, 1000, 2000]}
+FEW = Outlook(**CORNERS, vx=[1] * 3, vy=[1] * 3)
+BODIES = {"forecast": FEW, "match": FEW, "velocities": Positions(x=[1] * 500, y=[1] * 500)}
+AT_ONCE = {"gate": 1, "zone": 1, "flows": 1, "grid": 1, "density": 2}
+AT_ONCE |= dict.fromkeys(["patterns", *BODIES], 3)
+
+
+def handler_of(monkeypatch, call, with_map, make_body=None):
+    async def read_body(*_):
+        return make_body() if make_body else BODIES.get(call, Positions(**CORNERS))
+
+    for module in "reads", "questions":
+        monkeypatch.setattr(f"wakemap.node.api.{module}.read_body", read_body)
+    reads = Reads(Area(), *(MagicMock() for _ in range(6)), downloads.Downloads(), MagicMock())
+    reads.turn = lambda *_: nullcontext(SimpleNamespace(with_map=with_map))
+    reads.in_worker = Views().in_worker
+    handler = getattr(Questions(Area(), reads), call, None) or getattr(reads, call)
+    return partial(handler, make_mocked_request("GET", "/?at=1700000000"))
+
+
+async def require_refusals(handler, callers, refused):
+    crowd = asyncio.as_completed([handler() for _ in range(callers)], timeout=60)
+    for _ in range(refused):
+        with pytest.raises(Refusal, match="too many large questions"):
+            await next(crowd)
+
+
+@pytest.mark.parametrize("call", AT_ONCE)
 def test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one(monkeypatch, call):
     monkeypatch.setattr(downloads, "_TURN_S", 0.05)
     has_fused, jobs = set(), []
 
-    async def with_map(work):
+    async def with_map(work, kind=None):
         if (read := asyncio.current_task()) in has_fused:
             jobs.append(work)
             await asyncio.Future()
         has_fused.add(read)
 
-    async def scenario():
-        reads = Reads(Area(), *(MagicMock() for _ in range(8)))
-        reads.turn = lambda *_: nullcontext(SimpleNamespace(with_map=with_map))
-        questions = Questions(Area(), reads)
-        corners = Positions(x=[1000, 2000, 1000], y=[1000, 1000, 2000])
-        questions._given = AsyncMock(return_value=(MapQuery(), corners))
-        handler = getattr(questions, call, None) or getattr(reads, call)
-        request = make_mocked_request("GET", "/?at=1700000000")
-        crowd = asyncio.as_completed([handler(request) for _ in range(20)], timeout=60)
-        for _ in range(18):
-            with pytest.raises(Refusal, match="too many large questions"):
-                await next(crowd)
-        assert 1 <= len(jobs) <= 2
+    asyncio.run(require_refusals(handler_of(monkeypatch, call, with_map), 20, 20 - AT_ONCE[call]))
+    assert len(jobs) == AT_ONCE[call]
 
-    asyncio.run(scenario())
+
+@pytest.mark.parametrize("call", AT_ONCE)
+def test_a_crowd_is_refused_although_the_fuse_lies_behind_other_jobs(monkeypatch, call):
+    monkeypatch.setattr(downloads, "_TURN_S", 0.05)
+    handler = handler_of(monkeypatch, call, lambda *_: asyncio.Future())
+    asyncio.run(require_refusals(handler, 64, 56))
+
+
+def most_vessels():
+    row = np.arange(10_000)
+    columns = {name: (row / 1000).tolist() for name in ("x", "y", "vx", "vy", "t")}
+    return Outlook(**columns, track=(row % 1000).tolist(), seconds=tuple(range(60, 1201, 60)))
+
+
+@pytest.mark.parametrize("call", ["forecast", "match"])
+def test_a_waiting_question_keeps_only_its_vessels_last_reports(monkeypatch, call):
+    monkeypatch.setattr(downloads, "_TURN_S", 600)
+    handler = handler_of(monkeypatch, call, lambda _: asyncio.Future(), most_vessels)
+
+    async def held_bytes():
+        crowd = [asyncio.create_task(handler())]  # The first also loads libraries.
+        await asyncio.sleep(0)
+        tracemalloc.start()
+        try:
+            crowd += (asyncio.create_task(handler()) for _ in range(4))
+            await asyncio.sleep(0)
+            assert not any(read.done() for read in crowd)
+            return tracemalloc.get_traced_memory()[0]
+        finally:
+            tracemalloc.stop()
+
+    assert asyncio.run(held_bytes()) < 4 * 500_000
+
+
+def test_a_forecast_for_many_times_is_made_for_few_vessels_at_once(monkeypatch):
+    parts = []
+
+    def forecast(sea, area, names, tracks, seconds):
+        assert len(names) * len(seconds) <= 500
+        parts.append(names)
+        return names
+
+    monkeypatch.setattr("wakemap.questions.forecast", forecast)
+    monkeypatch.setattr(Questions, "_once", MagicMock())
+    monkeypatch.setattr("wakemap.node.api.http.reply_in_parts", AsyncMock())
+    monkeypatch.setattr("wakemap.replies.Forecasts", MagicMock())
+    asyncio.run(handler_of(monkeypatch, "forecast", Views().with_map, most_vessels)())
+    assert [name for part in parts for name in part] == [*range(1000)]

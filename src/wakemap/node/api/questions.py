@@ -1,8 +1,7 @@
 """The calls that ask about vessels, a line or a polygon: their bodies, and their handlers."""
 
-import asyncio
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from itertools import pairwise
 from typing import Any, TypeVar
@@ -21,6 +20,7 @@ from wakemap.node.api.http import read_body
 from wakemap.node.api.reads import Reads
 from wakemap.node.inputs import MapQuery, Positions
 from wakemap.node.reading.downloads import Portions
+from wakemap.node.reading.lines import SHORT_JOBS, Line
 from wakemap.node.refusal import Refusal
 from wakemap.node.writing import batches
 from wakemap.tracks import FARTHEST_S, MAX_TIMES, MAX_VESSELS, SECONDS, Tracks
@@ -29,6 +29,8 @@ from wakemap.velocities import MAX_POINTS
 _MAX_LINE_POINTS, _MAX_CORNERS = 32, 256
 _VESSELS_AT_ONCE = 100
 """Other reads get their turn in between."""
+_PLACES_AT_ONCE = 500
+"""A forecast takes 50 kB for each vessel and time, while it is made."""
 _FEW_VESSELS = 10
 """So many wait for no large answer, and are sent at a time."""
 
@@ -66,28 +68,32 @@ class Questions:
     def __init__(self, area: Area, reads: Reads) -> None:
         self._area, self._reads = area, reads
         self._made = WeakKeyDictionary[FleetMap, dict[type, Any]]()
-        self._counting = asyncio.Lock()
+        self._counting, self._of_few = Line(), Line(SHORT_JOBS)
 
     async def forecast(self, request: web.Request) -> web.StreamResponse:
         """Where some vessels will be."""
         query, body = await self._given(request, Outlook)
-        rising = all(a < b <= FARTHEST_S for a, b in pairwise([0, *body.seconds]))
-        if not (rising and 1 <= len(body.seconds) <= MAX_TIMES):
+        seconds = body.seconds
+        rising = all(a < b <= FARTHEST_S for a, b in pairwise([0, *seconds]))
+        if not (rising and 1 <= len(seconds) <= MAX_TIMES):
             why = f"give 1 to {MAX_TIMES} rising `seconds`, above 0 and up to {FARTHEST_S}"
             raise Refusal(400, why)
         names, tracks = self._tracks(request, body)
+        del body  # Its lists take 2 MB, and a crowd may wait.
 
         def answer(fleet_map: FleetMap, some: slice) -> list[replies.Forecast]:
             sea = self._once(questions.Sea, fleet_map)
-            return questions.forecast(sea, self._area, names[some], tracks[some], body.seconds)
+            return questions.forecast(sea, self._area, names[some], tracks[some], seconds)
 
-        whole = partial(replies.Forecasts, seconds=list(body.seconds))
-        return await self._in_parts(request, query, len(names), answer, whole)
+        whole = partial(replies.Forecasts, seconds=list(seconds))
+        at_once = min(_VESSELS_AT_ONCE, _PLACES_AT_ONCE // len(seconds))
+        return await self._in_parts(request, query, len(names), answer, whole, at_once)
 
     async def match(self, request: web.Request) -> web.StreamResponse:
         """Which pattern each of some vessels follows, and how odd it is."""
         query, body = await self._given(request, Vessels)
         names, tracks = self._tracks(request, body)
+        del body
 
         def answer(fleet_map: FleetMap, some: slice) -> list[replies.Match]:
             passes = self._once(questions.Passes, fleet_map)
@@ -138,8 +144,8 @@ class Questions:
         tracks = Tracks(batches.checked(batches.Rows(**columns), self._area, MAX_POINTS))
         if len(first := tracks.first_rows.tolist()) > MAX_VESSELS:
             raise Refusal(413, f"{len(first):,} vessels; send at most {MAX_VESSELS:,} in one call")
-        _require_echo(request, body.track or [])
         names = [body.track[row] for row in first] if body.track else first
+        _require_echo(request, first, names)
         return names, tracks.up_to(tracks.last_rows)
 
     def _once(self, kind: type, fleet_map: FleetMap) -> Any:
@@ -154,23 +160,29 @@ class Questions:
         count: int,
         answer: Callable[[FleetMap, slice], list[Any]],
         whole: Callable[..., replies.MapRead],
+        at_once: int = _VESSELS_AT_ONCE,
     ) -> web.StreamResponse:
         def encoded(fleet_map: FleetMap, some: slice) -> list[Raw]:
             return [Raw(http.encode(request, each)) for each in answer(fleet_map, some)]
 
+        async def solve_in_turn(parts: Portions[list[Raw]]) -> dict[str, Any]:
+            async with nullcontext() if is_large else self._of_few.turn(maps):
+                return await solve(parts)
+
         async def solve(parts: Portions[list[Raw]]) -> dict[str, Any]:
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
-            for first in range(0, count, _VESSELS_AT_ONCE):
-                some = slice(first, first + _VESSELS_AT_ONCE)
+            for first in range(0, count, at_once):
+                some = slice(first, first + at_once)
                 found = await self._reads.in_worker(partial(encoded, fleet_map, some))
                 parts += (
                     found[at : at + _FEW_VESSELS] for at in range(0, len(found), _FEW_VESSELS)
                 )
             return snapshot.fields | query.fields()
 
+        is_large = count > _FEW_VESSELS
         async with (
             self._reads.turn(request, query) as maps,
-            self._reads.downloads.solved(solve, _bytes, count > _FEW_VESSELS) as (fields, parts),
+            self._reads.downloads.solved(solve_in_turn, _bytes, is_large) as (fields, parts),
         ):
             lists, empty = (parts.popleft() for _ in range(len(parts))), whole(**fields, vessels=[])
             return await http.reply_in_parts(request, empty, "vessels", count, lists)
@@ -180,8 +192,8 @@ def _bytes(vessels: list[Raw]) -> int:
     return sum(map(len, vessels))
 
 
-def _require_echo(request: web.Request, tracks: Names) -> None:
-    for row, track in enumerate(tracks):
+def _require_echo(request: web.Request, rows: list[int], tracks: Names) -> None:
+    for row, track in zip(rows, tracks, strict=True):
         try:
             http.encode(request, track)
         except (UnicodeError, OverflowError):

@@ -19,8 +19,9 @@ from wakemap.node.api.http import read_body, reply
 from wakemap.node.api.watch import EventStream
 from wakemap.node.reading import answers, columns, grids, overview
 from wakemap.node.reading.admission import Admission
-from wakemap.node.reading.downloads import Downloads, in_turn
+from wakemap.node.reading.downloads import Downloads
 from wakemap.node.reading.held import HeldMaps, Maps
+from wakemap.node.reading.lines import SHORT_JOBS, Line
 from wakemap.node.reading.points import Points
 from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.sensing import Sensing
@@ -82,8 +83,8 @@ class Reads:
         self.sensing = Sensing(craft)
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
-        self._drawing, self._gridding = asyncio.Lock(), asyncio.Semaphore(_GRIDS_AT_ONCE)
-        self._drawing_alone = asyncio.Lock()
+        self._drawing, self._gridding = asyncio.Lock(), Line(_GRIDS_AT_ONCE)
+        self._drawing_alone, self._laying_out, self._listing = Line(), Line(), Line(SHORT_JOBS)
 
     def require_room(self, request: web.Request) -> None:
         """Also before any costly step, or refusals alone would keep sensors waiting."""
@@ -102,21 +103,12 @@ class Reads:
         finally:
             self._answering[call] -= 1
 
-    @asynccontextmanager
-    async def _in_line(
-        self, line: asyncio.Lock | asyncio.Semaphore, maps: Maps
-    ) -> AsyncIterator[None]:
-        """The wait begins after the fuse, which all share, and which no refusal would spare."""
-        await maps.with_map(lambda *_: None)
-        async with in_turn(line):
-            yield
-
     async def from_map(
         self,
         request: web.Request,
         query: inputs.MapQuery,
         answer: Answer,
-        line: asyncio.Lock | None = None,
+        line: Line | None = None,
     ) -> web.Response:
         """A costly answer has a `line`."""
 
@@ -126,7 +118,7 @@ class Reads:
 
         async with self.turn(request, query) as maps:
             if line:
-                async with self._in_line(line, maps):
+                async with line.turn(maps):
                     return reply(request, await maps.with_map(work))
             kind = (request.match_info.route, query.period) if query.at is None else None
             return reply(request, await maps.with_map(work, kind))
@@ -188,7 +180,9 @@ class Reads:
             total = other + sum(pattern["measurements"] for pattern in listed)
             return shapes.Patterns(**fields, patterns=listed, other=other, measurements=total)
 
-        return await self.from_map(request, http.query(request, inputs.MapQuery), answer)
+        query = http.query(request, inputs.MapQuery)
+        line = None if query.at is None else self._listing  # Each hour's is made anew.
+        return await self.from_map(request, query, answer, line)
 
     async def pattern(self, request: web.Request) -> web.Response:
         """One pattern, also by an id that was merged into it."""
@@ -251,7 +245,7 @@ class Reads:
         query = http.query(request, inputs.DensityQuery)
         box = query.box(self._area)
         lon, lat = gis.centres(box, query.columns, query.rows)
-        async with self.turn(request, query) as maps, self._in_line(self._gridding, maps):
+        async with self.turn(request, query) as maps, self._gridding.turn(maps):
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
             found = await self._of_cells(fleet_map, box, lon, lat, query.patterns)
         axes = {"lon": gis.unwrap(lon, 0).round(7).tolist(), "lat": lat.round(7).tolist()}
@@ -294,8 +288,9 @@ class Reads:
             return gis.Grid(lon, lat[row : row + 1], arrays).csv(self._area, header)
 
         async with self.turn(request, query) as maps, AsyncExitStack() as stack:
-            lon, lat = await maps.with_map(axes)
-            x, y = grids.centres(self._area, lon, lat)
+            async with self._laying_out.turn(maps):
+                lon, lat = await maps.with_map(axes)
+                x, y = await self.in_worker(partial(grids.centres, self._area, lon, lat))
             of_cells = partial(self._of_cells, box=gis.around(lon, lat), lon=lon, lat=lat)
             solved = self._points.solved(maps, query, x, y, len(lon), of_cells)
             (fields, water), parts = await stack.enter_async_context(solved)
@@ -317,7 +312,7 @@ class Reads:
         period = query.period or "present"
         async with self.turn(request, query) as maps:
             if query.hold or query.at is not None:
-                async with self._in_line(self._drawing_alone, maps):
+                async with self._drawing_alone.turn(maps):
                     _, flows = await self._draw(maps, query)
             else:
                 needed = self._views.shared().serial

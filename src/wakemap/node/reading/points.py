@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, nullcontext
 from functools import partial
 from typing import Any
 
@@ -12,8 +12,11 @@ from wakemap.node.inputs import MapQuery
 from wakemap.node.reading import answers
 from wakemap.node.reading.downloads import Downloads, Portions
 from wakemap.node.reading.held import Maps
+from wakemap.node.reading.lines import SHORT_JOBS, Line
 from wakemap.node.reading.views import Snapshot, Views
 
+_CHEAP_POINTS = 20
+"""So many wait in no line."""
 _FEW_POINTS = 500
 """So many are one job."""
 _GAUSSIANS_AT_ONCE = 20_000
@@ -28,6 +31,7 @@ _Portions = Portions[answers.Rounded]
 class Points:
     def __init__(self, views: Views, downloads: Downloads) -> None:
         self._views, self._downloads = views, downloads
+        self._of_few = Line(SHORT_JOBS)
 
     def solved(
         self,
@@ -57,7 +61,9 @@ class Points:
             return snapshot, fused
 
         async def solve(portions: _Portions) -> _Whole:
-            snapshot, fused = await maps.with_map(partial(solve_some, portions))
+            is_modest = _CHEAP_POINTS < len(x) <= _FEW_POINTS
+            async with self._of_few.turn(maps) if is_modest else nullcontext():
+                snapshot, fused = await maps.with_map(partial(solve_some, portions))
             while step * len(portions) < len(x):  # Other reads get their turn in between.
                 await self._views.in_worker(partial(solve_some, portions, snapshot, fused))
             if of_cells:
