@@ -8,4 +8,4 @@ An independent model that tested the main job had 750 rows waiting, while both m
 
 **Cost.** Any other caller that keeps trying a wrong key there raises it too.
 
-**Test.** The case "a refused feed" in `tests/node/test_prometheus.py`.
+**Test.** The case "a refused feed" in `tests/node/test_prometheus.py`. The gauge has an expected failure in `tests/node/test_known_bugs.py`.

@@ -9,5 +9,6 @@ At first it could be earlier too, and an independent model showed two slow craft
 Counting restores in place of time was rejected: a second restore from one backup would lose to the first, even with right clocks.
 
 **Open.** If the administrator's clock and most of the craft's are slow, or the leaked key was dated by fast ones, [nothing orders the two keys](../what-no-key-can-do.md).
+A command could refuse while the clocks in its reach disagree. That was not built: one craft with an unset clock would then keep a leaked key from being revoked, and clocks that agree can all be wrong.
 
-**Tests.** `test_the_crafts_clocks_date_a_key_if_the_administrators_is_wrong`, and the expected failure `test_a_key_outlasts_an_earlier_revocation_though_all_clocks_in_reach_are_slow`.
+**Tests.** `test_the_crafts_clocks_date_a_key_if_the_administrators_is_wrong`, and the expected failure `test_a_key_outlasts_an_earlier_revocation_whatever_the_clocks_say`.

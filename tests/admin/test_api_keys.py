@@ -6,6 +6,7 @@ import time
 from base64 import b64encode
 
 import pytest
+from open_bugs import known, require
 
 from wakemap import rivals
 from wakemap.admin import publish
@@ -108,17 +109,31 @@ def test_a_folder_whose_slow_clock_lost_its_key_does_not_settle_for_the_leaked_o
     assert met(lost, restored).roster.sensor_key_hashes == (key_hash(newest),)
 
 
+def replace_key(make, folder, hour, of_craft):
+    roster = b64encode(folder.signed_roster()).decode()
+    publish._catch_up(folder, [Reply(roster, t=time.time() + 3600 * (h - hour)) for h in of_craft])
+    return make(folder, hour, drop=True)
+
+
 @pytest.mark.parametrize(("own", "of_craft"), [(7, [31]), (7, [31, 31, 0]), (31, [7, 7])])
 def test_slow_clocks_on_either_side_do_not_keep_the_older_key(copies, make, own, of_craft):
-    for folder, hour, hours in (copies[0], 30, [30, 30, 900]), (copies[1], own, of_craft):
-        roster = b64encode(folder.signed_roster()).decode()
-        publish._catch_up(folder, [Reply(roster, t=time.time() + 3600 * (h - hour)) for h in hours])
-        last = make(folder, hour, drop=True)
+    replace_key(make, copies[0], 30, [30, 30, 900])
+    last = replace_key(make, copies[1], own, of_craft)
     assert met(*copies).roster.sensor_key_hashes == (key_hash(last),)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only clocks order the two copies")
-def test_a_key_outlasts_an_earlier_revocation_though_all_clocks_in_reach_are_slow(copies, make):
+@known("only clocks order the two copies")
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [((30, [30]), (7, [7])), ((30, [30]), (7, [7, 7, 31])), ((30, [900, 900]), (31, [31, 31]))],
+    ids=["all slow", "most slow", "fast ones dated the leaked key"],
+)
+def test_a_key_outlasts_an_earlier_revocation_whatever_the_clocks_say(copies, make, first, second):
+    """The bound: once the copies have met, a key that is made by the same clock prevails."""
     lost, restored, _ = copies
-    make(lost, 30, drop=True)
-    assert key_hash(make(restored, 7, drop=True)) in met(lost, restored).roster.sensor_key_hashes
+    replace_key(make, lost, *first)
+    fresh = replace_key(make, restored, *second)
+    restored.catch_up([(both := met(lost, restored)).signed])
+    newest = make(restored, second[0], drop=True)
+    require(met(lost, restored).roster.sensor_key_hashes == (key_hash(newest),))
+    assert both.roster.sensor_key_hashes == (key_hash(fresh),)

@@ -102,7 +102,7 @@ def test_java_that_is_given_ca_pem_refuses_a_retired_craft(served, tmp_path):
     assert said[3:] == ["no"] * 2
 
 
-ONLY_A_SUBJECT = pytest.mark.xfail(strict=True, reason="only its subject tells it from its heir")
+ONLY_A_SUBJECT = known("only its subject tells it from its heir")
 
 
 @pytest.mark.parametrize("file", ["ca.pem", "browser.pem"])
@@ -121,8 +121,15 @@ def test_only_the_heir_is_trusted_at_the_host_that_a_retired_craft_was_named_aft
         fleet._held.with_mailbox = frozenset()
     fleet.retire(retired)
     fleet.provision(heir := fleet.add(None, "localhost"))
-    with ExitStack() as stack:
-        ports = [serve(stack, fleet.bundle_folder(craft)) for craft in (heir, retired)]
-        fleet.save()
-        asked = [[*command.split(), tmp_path / file, f"https://localhost:{port}"] for port in ports]
-        assert [subprocess.call(words) == 0 for words in asked] == [True, False]
+    fleet.provision(other := fleet.add(None, "127.0.0.1"))
+
+    def is_trusted(craft, host):
+        with ExitStack() as stack:
+            url = f"https://{host}:{serve(stack, fleet.bundle_folder(craft))}"
+            return subprocess.call([*command.split(), tmp_path / file, url]) == 0
+
+    fleet.save()
+    require(not is_trusted(retired, "localhost"))
+    trusts_heir = is_trusted(heir, "localhost")
+    require(is_trusted(other, "127.0.0.1") == trusts_heir)
+    assert trusts_heir

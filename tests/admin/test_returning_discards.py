@@ -65,7 +65,7 @@ def test_discarded_calls_stay_so_when_they_are_repeated_after_a_restore(make_fle
 
 def discard_through_another(fleet):
     other = fleet.running.craft[1].api
-    assert run("discard", fleet.folder, "craft-000", "--late", "--api", other).exit_code == 0
+    require(run("discard", fleet.folder, "craft-000", "--late", "--api", other).exit_code == 0)
     eventually(lambda: generation_at(fleet, 0, 0))
 
 

@@ -55,17 +55,29 @@ def test_only_stolen_craft_and_keys_outlast_any_number_of_restores(changed):
 
 @known("it has the same bits as a craft that was only off")
 def test_an_image_of_the_whole_machine_remembers_a_stolen_craft(changed, state):
-    _, old = changed
+    """The bound: it learns again from the first craft that knows."""
+    fleet, old = changed
     shutil.rmtree(state / "wakemap")
-    assert old.open_roster(Revocations(old).with_bundle()).shuts_out(4)
+    held = Revocations(old).with_bundle()
+    require(old.join_rosters(held, fleet.signed_roster()).roster.shuts_out(4))
+    assert old.open_roster(held).shuts_out(4)
 
 
 @known("dropping them at once would stop every sensor of the fleet")
-def test_the_api_keys_that_a_stolen_craft_carried_stop_working(tmp_path):
-    fleet = Authority.create(tmp_path, 4, Area())
-    carried = key_hash(fleet.key("sensor"))
-    require("Replace them" in run("retire", tmp_path, "craft-003", "--stolen").output)
-    assert carried not in Authority(tmp_path).roster().sensor_key_hashes
+@pytest.mark.parametrize("kind", ["sensor", "operator"])
+def test_the_api_keys_that_a_stolen_craft_carried_stop_working(tmp_path, kind):
+    """The bound: the command says so, and its advice ends it."""
+    carried = key_hash(Authority.create(tmp_path, 4, Area()).key(kind))
+
+    def works():
+        return carried in getattr(Authority(tmp_path).roster(), f"{kind}_key_hashes")
+
+    require("still work. Replace them" in run("retire", tmp_path, "craft-003", "--stolen").output)
+    worked = works()
+    for option in "--new", "--drop-old":
+        require(run("keys", tmp_path, option, kind).exit_code == 0)
+    require(not works())
+    assert not worked
 
 
 def test_a_folder_that_was_restored_too_learns_them_from_the_craft(changed):

@@ -18,7 +18,7 @@ from calls import eventually
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, pkcs12
 from machines import WAKEMAP, Machines
-from open_bugs import known
+from open_bugs import known, require
 
 from wakemap.admin import certificates
 from wakemap.admin.authority import Authority
@@ -371,5 +371,25 @@ def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch, 
             return [await its.call("GET", "/v1/status", 30) for its in every]
 
     *serving, retired = asyncio.run(scenario())
-    assert [its.status for its in serving] == [200, 200]
+    require([its.status for its in serving] == [200, 200])
     assert "retired" in retired.error
+
+
+@known("it gets the same bytes as before the theft")
+def test_a_client_with_an_old_ca_pem_refuses_a_stolen_craft_that_alone_it_knows(
+    tmp_path, monkeypatch
+):
+    """The bound: with the new file it does."""
+    monkeypatch.setattr(_trust, "_FIRST_WAIT_S", 30)
+    fleet = Authority.create(tmp_path, 4, Area(), ["127.0.0.1"] * 4)
+    old_ca = shutil.copy(fleet.ca, tmp_path / "old.pem")
+    fleet.retire(3)
+    fleet.save()
+
+    async def is_trusted(ca):
+        async with AsyncExitStack() as stack, session(ca) as http:
+            api = await stand_in(stack, fleet.bundle_folder(3) / "api.pem", host="127.0.0.1")
+            return (await Endpoint(http, api, "key").call("GET", "/v1/status", 30)).status == 200
+
+    require(not asyncio.run(is_trusted(fleet.ca)))
+    assert not asyncio.run(is_trusted(old_ca))

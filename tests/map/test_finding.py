@@ -150,6 +150,15 @@ def test_the_grid_is_compressed(fleet):
 
 
 @pytest.mark.long
+def test_a_download_that_fails_says_so(page, fleet):
+    page.route("**/v1/grid.csv*", lambda route: route.abort())
+    open_map(page, fleet)
+    page.get_by_role("button", name="Files").click()
+    page.get_by_role("button", name="as CSV").click()
+    expect(page.locator("#events")).to_contain_text("csv cannot be made")
+
+
+@pytest.mark.long
 def test_a_download_lasts_for_as_long_as_data_arrives(page, fleet):
     more = threading.Semaphore(0)
 

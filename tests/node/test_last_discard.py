@@ -11,6 +11,7 @@ import pytest
 from calls import rows
 from feeder.test_watching import AREA, HERE, ships
 from msgspec import msgpack
+from open_bugs import known, require
 
 from wakemap import model
 from wakemap.area import Area
@@ -258,11 +259,13 @@ def test_the_later_rows_of_a_batch_without_tracks_are_learned_as_if_alone(machin
     assert model.measurements(bodies[0]) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no clock spans the reboot")
+@known("no clock spans the reboot")
 def test_a_backlog_goes_though_both_machines_lost_the_time_before_its_first_call(machine):
     machine.hear(by_command=True)
     machine.reboot(by_wall_s=-1e9)
-    assert machine.taken(900) == [True]
+    before, since_the_boot = machine.taken(900, 30)
+    require(not since_the_boot)
+    assert before
 
 
 def test_an_administrators_fast_clock_takes_no_good_backlog_from_a_new_disk(machine):
