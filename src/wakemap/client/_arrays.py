@@ -171,7 +171,7 @@ def _numbers(name: str, values: Any) -> Floats:
     if array.dtype.kind in "mMc":
         raise ClientError(f"column {name} must hold numbers, not {array.dtype}")
     try:
-        if name == "t" and array.dtype == object and array.size and isinstance(array[0], datetime):
+        if name == "t" and array.dtype == object and isinstance(next(array.flat, 0), datetime):
             return np.array([(t if t.tzinfo else t.replace(tzinfo=UTC)).timestamp() for t in array])
         return array.astype(float)
     except (TypeError, ValueError, AttributeError) as error:
@@ -182,11 +182,12 @@ def _tracks(values: Any) -> NDArray[Any]:
     array = np.asarray(values)
     if array.dtype.kind == "f" and (abs(array) >= 1 << 53).any():
         array = np.array(values, object)  # Or integers of both sides of 2**63 lose digits.
-    if array.dtype.kind in "iuU":
+    if array.dtype.kind in "iu":
         return array
     if array.dtype.kind == "f":
         _refuse(~np.isfinite(array) | (array != np.round(array)), "track is missing or a fraction")
         return array.astype(np.int64)
-    whole = np.array([isinstance(value, str | int | np.integer) for value in array.flat], bool)
+    given = np.array(values, object)  # Among names, numpy makes a name of NaN.
+    whole = np.array([isinstance(value, str | int | np.integer) for value in given.flat], bool)
     _refuse(~whole, "track is neither an integer nor a string")
     return array
