@@ -95,3 +95,16 @@ def test_at_night_a_lost_crafts_hatching_differs_from_that_of_unwatched_water(pa
     assert (pixels(page, *UNWATCHED, 24) @ (1, 0, -1)).max() <= 0  # No red.
     alter(page, "fleet", losing)
     eventually(lambda: (pixels(page, *UNWATCHED, 24) @ (1, 0, -1)).max() > 15)
+
+
+@pytest.mark.long
+def test_the_last_water_goes_while_the_next_read_hangs(page, fleet):
+    page.clock.install()
+    open_map(page, fleet)
+    expect(page.locator("#water-key")).to_contain_text("Not watched")
+    hung = []
+    page.route("**/v1/density*", lambda route: hung.append(route))
+    page.clock.fast_forward(30_000)
+    eventually(lambda: page.evaluate("0") or hung)
+    page.clock.fast_forward(20_000)
+    expect(page.locator("#water-key")).to_have_text("Not read yet")

@@ -16,6 +16,7 @@ from aiohttp.test_utils import make_mocked_request
 
 from wakemap.area import Area
 from wakemap.model import Candidates, Parts
+from wakemap.node.api import http
 from wakemap.node.api.questions import Outlook, Questions
 from wakemap.node.api.reads import Reads
 from wakemap.node.inputs import MapQuery, Positions
@@ -115,6 +116,21 @@ def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not(monkeypa
         assert isinstance(callers[2].exception(), TimeoutError)
 
     uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("is_slow", [True, False])
+def test_a_caller_that_is_cut_off_is_no_failure_in_the_log(caplog, is_slow):
+    async def handler(request):
+        async with downloads.Downloads().solved(AsyncMock(), len, False) as (_, parts):
+            if not is_slow:
+                raise TimeoutError
+            parts.limit.reschedule(0)
+            await asyncio.Future()
+
+    with pytest.raises(TimeoutError):
+        request = make_mocked_request("GET", "/", writer=MagicMock(output_size=1))
+        asyncio.run(http.errors_and_timing(MagicMock())(request, handler))
+    assert ("failed" in caplog.text) != is_slow
 
 
 def test_large_answers_are_solved_in_turn_and_one_that_waits_too_long_is_refused(monkeypatch):

@@ -19,9 +19,15 @@ def command(target: _ask.Target, as_json: bool) -> None:
     """
     health = asyncio.run(_poll(target))
     recovering = {n: who for n, a in health.items() if (who := a.reply.get("waiting_for"))}
+    refusing = {
+        name: attempt.reply.get("error", "")
+        for name, attempt in health.items()
+        if attempt.status == 503 and name not in recovering
+    }
+    troubles = [*_recovery(recovering), *(("Not ready", f"{n}: {e}") for n, e in refusing.items())]
     silent = [name for name, attempt in health.items() if not attempt.status]
     healthy = [name for name, attempt in health.items() if attempt.status == 200]
-    local = {"recovering": recovering, "no_answer": silent}
+    local = {"recovering": recovering, "not_ready": refusing, "no_answer": silent}
     try:
         with target.only(healthy or health).operator(patience_s=0) as operator:
             status, members = operator.status(), operator.read("/v1/fleet")["craft"]
@@ -29,12 +35,12 @@ def command(target: _ask.Target, as_json: bool) -> None:
         if as_json:
             _ask.print_json(error.reply | local)
         else:
-            _print(_recovery(recovering))
+            _print(troubles)
         raise
     if as_json:
         _ask.print_json(status | local | {"members": members})
     else:
-        _print([*_summary(status).items(), *_recovery(recovering)])
+        _print([*_summary(status).items(), *troubles])
         _print([("No answer", _names(silent))] if silent else [])
         _print([("Warning", doubt) for doubt in _health.warnings(members)])
         _health.print_table(members)

@@ -15,6 +15,7 @@ from aiohttp import web
 from wakemap.credentials import key_hash
 from wakemap.model import Period
 from wakemap.node.inputs import Positions, Query
+from wakemap.node.reading.downloads import CutOffError
 from wakemap.node.refusal import Refusal
 from wakemap.roster import Roster
 
@@ -235,6 +236,8 @@ def errors_and_timing(observe: Callable[[str, int, float], None]) -> Any:
                 response.headers["Allow"] = error.headers["Allow"]
         except ConnectionError:
             response = web.Response(status=499)  # The caller left; nobody will see this.
+        except CutOffError:
+            raise  # The connection must break.
         except Exception:
             log.exception("%s %.200s failed", request.method, request.path)
             if request.writer.output_size:  # Too late for an error: the connection must break.

@@ -38,6 +38,10 @@ async def in_turn(line: asyncio.Lock | asyncio.Semaphore) -> AsyncIterator[None]
         line.release()
 
 
+class CutOffError(TimeoutError):
+    """A caller took its answer too slowly. That is no fault of the craft's."""
+
+
 class Portions(deque[_P]):
     limit: asyncio.Timeout
     due_at = 0.0
@@ -92,6 +96,10 @@ class Downloads:
                 portions.due_at = asyncio.get_running_loop().time() + portions.share_s
                 self._unsent[id(portions)] = portions
                 yield result, portions
+        except TimeoutError:
+            if portions.share_s and portions.limit.expired():
+                raise CutOffError from None
+            raise
         finally:
             self._unsent.pop(id(portions), None)
 

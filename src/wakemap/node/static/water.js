@@ -19,6 +19,7 @@ const PEAK = 2; // About the busiest hour's traffic, over the long run's.
 const LABEL_EVERY_PX = 60;
 // A page takes only a thirtieth of its craft's time for this.
 const REST_MS = { least: 3000, most: 30_000, perMsRead: 30 };
+const LATE_MS = 20_000; // A read may hang for minutes, while the rest of the page stays live.
 
 export const isStale = (lastT, fleet) => lastT < fleet.newestT - STALE_S;
 
@@ -81,6 +82,10 @@ export class Water {
     const beganMs = performance.now();
     if (this.#reading || !(columns * rows) || (query === this.#asked.query && beganMs < this.#asked.nextMs)) return;
     this.#reading = true;
+    const late = setTimeout(() => {
+      this.#last = null;
+      this.#redraw();
+    }, LATE_MS);
     try {
       // All hours share one scale, or the quietest would be as dark as the busiest.
       const [grid, usual] = await Promise.all([read(asked), hour() === null ? null : read(this.#wanted("period=all"))]);
@@ -88,6 +93,7 @@ export class Water {
     } catch {
       this.#last = null; // Or water that has since been watched, or gone stale, would not show it.
     }
+    clearTimeout(late);
     const restMs = Math.min(REST_MS.most, Math.max(REST_MS.least, (performance.now() - beganMs) * REST_MS.perMsRead));
     this.#asked = { query, nextMs: performance.now() + restMs };
     this.#hasFailed = !this.#last;
