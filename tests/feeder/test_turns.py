@@ -2,13 +2,15 @@
 
 import asyncio
 from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
-from client.scripted import ScriptedCraft
+from client.scripted import ScriptedCraft, reply
 from feeder.feeding import write_table
 from readers.sentences import T
 
 from wakemap import WakemapError, client
+from wakemap.area import Area
 from wakemap.feeder import turn
 from wakemap.feeder.courier import Tally
 from wakemap.feeder.delivery import FileDelivery
@@ -60,3 +62,40 @@ def test_it_does_not_ask_about_the_rows_that_it_had_saved(tmp_path, monkeypatch)
     monkeypatch.setattr(turn, "uptime_s", lambda: 0)
     deliver(craft, write_table(tmp_path / "a.csv", 600), tally)
     assert craft.rows() == [*range(T, T + 600)]
+
+
+def test_no_row_goes_out_under_a_turn_that_no_craft_has_given(tmp_path):
+    class Overloaded(ScriptedCraft):
+        async def _covered(self, request):
+            if b"turn" in await request.read() and len(asked) < 3:
+                asked.append(len(self.folded))
+                return reply(503, error="busy")
+            return await super()._covered(request)
+
+    craft, asked = Overloaded(), []
+    deliver(craft, write_table(tmp_path / "a.csv", 100), Tally())
+    assert (asked, len(craft.rows())) == ([0, 0, 0], 100)
+
+
+def test_a_turn_is_kept_though_one_craft_hangs(tmp_path, monkeypatch):
+    async def sleep(seconds):
+        times.append(times[-1] + seconds)
+        if times[-1] > 100:
+            raise TimeoutError
+
+    async def poll(_craft, _path, _body, timeout_s):
+        times.append(times[-1] + timeout_s)
+        return {"sound": SimpleNamespace(status=200, reply={}), "hung": SimpleNamespace(status=0)}
+
+    async def keep():
+        assert await its.take()
+        await its._keeping
+
+    times, rows = [0], read_file(write_table(tmp_path / "a.csv", 9)).reports.in_area(Area())
+    fleet, ledger = SimpleNamespace(reached=[], poll=poll), SimpleNamespace(name="", path=tmp_path)
+    its = turn.Turn(fleet, ledger, rows, Tally())
+    monkeypatch.setattr(turn, "uptime_s", lambda: times[-1])
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    with pytest.raises(TimeoutError):
+        asyncio.run(keep())
+    assert not its.has_lapsed

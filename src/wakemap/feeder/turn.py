@@ -20,7 +20,7 @@ from wakemap.readers.reports import track_number
 
 _HELD_S = 30.0
 """A turn outlasts the review of its last batch, also if its feeder is killed."""
-_RENEW_S, _TIMEOUT_S, _RENEWAL_S = 5.0, 5.0, 15.0
+_RENEW_S, _TIMEOUT_S, _SLOW_S = 5.0, 5.0, 15.0
 
 
 class Turn:
@@ -50,8 +50,10 @@ class Turn:
 
     async def take(self) -> bool:
         """Two that each get only some of the craft both give way."""
-        asked_s = uptime_s()
-        if await self._is_busy(_HELD_S):
+        asked_s, is_busy = await self._ask()
+        if is_busy is None:
+            return False
+        if is_busy:
             self._until_s = -math.inf
             await self._is_busy(0)
             await asyncio.sleep(random.random())
@@ -64,9 +66,17 @@ class Turn:
         while True:
             await asyncio.sleep(_RENEW_S)
             if not self.has_lapsed:
-                asked_s, is_busy = uptime_s(), await self._is_busy(_HELD_S, _RENEWAL_S)
+                asked_s, is_busy = await self._ask()
                 if is_busy is not None and not self.has_lapsed:
                     self._until_s = -math.inf if is_busy else asked_s + _HELD_S
+
+    async def _ask(self) -> tuple[float, bool | None]:
+        """With when it asked. It waits long only if no craft answers soon, since one may hang."""
+        for timeout_s in _TIMEOUT_S, _SLOW_S:
+            asked_s = uptime_s()
+            if (is_busy := await self._is_busy(_HELD_S, timeout_s)) is not None:
+                break
+        return asked_s, is_busy
 
     async def _is_busy(self, seconds: float, timeout_s: float = _TIMEOUT_S) -> bool | None:
         """None if no craft answers."""
