@@ -1,0 +1,42 @@
+"""An old file of other water changes nothing in the present of its craft's live sensor."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from model.test_repeats import sensed
+from open_bugs import known, require
+from passages import Fleet, batch_of
+from regular_traffic import box
+
+from wakemap.lab.accuracy.shares import share_out
+from wakemap.lab.accuracy.timetables import MONDAY_T
+
+LIVE_T, VESSELS = MONDAY_T + 30 * 86_400, 20
+
+
+def watch(fleet, second):
+    ids, t = np.arange(VESSELS), LIVE_T + second
+    lap, along_m = np.divmod(5.0 * second + 400 * ids, 8000)
+    vx, vy = np.random.default_rng(second).normal([[5], [0]], 0.1, (2, VESSELS))
+    columns = t, 1000 + along_m, 4000 + ids % 5 * 20, vx, vy, 100 * lap + ids
+    rows = np.transpose(np.broadcast_arrays(*columns))
+    return fleet.watch("craft", rows, t, 1, box(5000 + 4000j, 4200 + 1000j), arrived_t=t)
+
+
+@pytest.mark.parametrize(
+    "has_file", [False, pytest.param(True, marks=known("untraced: only coarse bodies are wrong"))]
+)
+def test_a_young_lane_keeps_its_vessels(has_file):
+    fleet, found = Fleet(), []
+    for second in range(5):
+        watch(fleet, second)
+    rows = sensed((0, 5.5), every_s=60, an_hour=90) + 367_000_000 * np.eye(6)[5]
+    for batch in share_out(batch_of(rows), 1)[0] * has_file:
+        fleet.add("craft", replace(batch, arrived_t=LIVE_T + 5))
+    for second in range(5, 100):
+        watch(fleet, second)
+        if second % 10 == 0:
+            found += [p.vessels for p in fleet.map(settled=False).patterns if p.last_seen > LIVE_T]
+    require(len(found) == 9 and min(found) > 13 and max(found) < 23)
+    assert min(found) > 18
