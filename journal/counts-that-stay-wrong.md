@@ -93,10 +93,7 @@ The test counts those points. No count of work shows why 0.6.0 was faster: on an
 If they are ahead, its clock may be slow, or the fleet's may have been fast until this restart. So no rule can date that batch rightly as it comes. It could be moved afterwards, but stated stays cannot yet be moved, and that was not tried.
 An attempt bore that out. Letting the streams that are ahead vote at the first look passes the test. It also dates a right clock's batch 3,599 s late, after a fleet whose clocks were an hour fast is restarted with right ones.
 
-**A second AIS file, once only the first one's craft is discarded.** A ledger states each water and hour once. If the second file's rows go to a craft that has stated nothing, their watch is discarded with the first file, and their hour passes for a second.
-Ten vessels then read 36,775. [A patch](patches/a-life-for-a-lost-watch.patch) lets a piece's own life stand for its watch, if it would else have more vessels at once than it ever had.
-All time and `at` then read 10.6, but the present reads 2.1 and a gate 0. With 20 s of another watch on that craft it still read 1,871. So it was not taken. A stream would have to keep the hours that it leaves to another to state.
-The test is `model/test_discarded_watches.py`.
+**A second AIS file, once only the first one's craft is discarded,** is [mended in part](bugs/a-discard-took-another-files-watch.md).
 
 ## Shown by a test, with no attempt
 

@@ -92,6 +92,8 @@ class Exposure:
         # A cell has rows all the same where its own stream's water was rounded away.
         unseen = (own[0] <= 0) & (assumed.own < 0)
         unbroken = np.vstack([watches.seconds, pulses.faded_watch_s(watches.seconds)])
+        if (lost := unseen & (fleet[0] <= 0)).any():
+            self.counted[lost] *= self._share_of_life()[cells.component[lost]]
         self.own: Floats = np.where(own[0] > 0, own, unbroken[:, cells.stream])
         """Its own stream's, as of that stream's time."""
         least = self.own * np.vstack([np.ones(len(own_t)), self.left])
@@ -260,6 +262,15 @@ class Exposure:
         since_s, after_s = (self._assumed.union.since(at, t) for t in edges)
         met = at[(since_s - after_s > settings.PAUSE_S) & (its["sensor"] == AIS)]
         return np.isin(groups, groups[cells.component[met]])[cells.component]
+
+    def _share_of_life(self) -> Floats:
+        """By component: its stream's watch over its life, if in that watch it would have more
+        vessels at once than it has ever had. Its own was then stated by a craft that has been
+        discarded. Otherwise 1."""
+        records, watched_s = self._census.records, self._watches.seconds[self._census.stream]
+        too_many = self._census.sums[:, 0] > 2 * records["vessels"].clip(1) * watched_s
+        life_s = np.maximum(records["last_t"].astype(float) - records["first_t"], watched_s)
+        return np.where(too_many, watched_s / life_s, 1)
 
     def _in_cracks(self, own_s: Floats) -> Ints:
         """The cells that seem only glimpsed, but lie just outside water that their stream has long
