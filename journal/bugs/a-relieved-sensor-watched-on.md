@@ -16,6 +16,9 @@ Their presents had been halved, and now equal the control's too. Seeds 1 and 3 w
 
 **Not built.** Dropping every lull in water that a radar states is simpler. But two sensors that watch thin traffic together would then have their vessels added, and not all of their hours.
 
+**Cost.** An independent model that tested the fix found it. A radar runs on, but misses all the boats that AIS hears on one lane by night. It then passes for relieved in all its water, so another lane of its own, which had closed, reads 9.5 for 4.3, where it read 4.4.
+The rows are the same as if it had been switched off, and that seemed the commoner case.
+
 **Left.** The lull counts for those 40 minutes. It also counts if the first sensor comes back, since a piece has only a first and a last date. That case reads 2.7 for 4.5.
 
-**Tests.** `tests/model/test_reliefs.py`. The last is an expected failure.
+**Tests.** `tests/model/test_reliefs.py`. The last two are expected failures.

@@ -1,24 +1,59 @@
-"""A ledger states each water and hour once, though a later file's rows may go to another craft."""
+"""A discard takes a craft's watch, and other rows may have relied on that."""
 
+import numpy as np
 import pytest
 from model.test_repeats import sensed
 from open_bugs import known, require
-from passages import Fleet, batch_of
-from regular_traffic import vessels
+from passages import Fleet, batch_of, cut
+from regular_traffic import disc, gate, vessels
 
 from wakemap import model
 from wakemap.lab.accuracy.shares import share_out
+from wakemap.lab.accuracy.timetables import HOUR_S, MIDDLE, MONDAY_T
 
 
-@known("the watch of the second file's rows was discarded with the first file")
-def test_a_second_ais_file_keeps_its_vessels_once_only_the_first_ones_craft_is_discarded():
+def second_file(other_watch_s):
+    """Two AIS files of one hour go to two craft, and the first is discarded. Their ledger stated
+    the water only to that one. The other has since watched other water."""
     rows, fleet, ledger = sensed((0, 1), every_s=60, an_hour=60), Fleet(), []
     rows[:, 5] += 367_000_000
     for half in 0, 1:
         (batches,) = share_out(batch_of(rows[rows[:, 5] % 2 == half]), 1, ledger=ledger)
         for batch in batches:
             fleet.add(str(half), batch)
+    if other_watch_s:
+        end_t = MONDAY_T + HOUR_S + other_watch_s
+        fleet.watch("1", rows[:0], end_t, other_watch_s, disc(MIDDLE + 12_000j))
     require(vessels(fleet.map("all")) == pytest.approx(20, rel=0.1))
     fleet.fine["0"] = fleet.learners["0"].absorb(b"", model.Hint(generation=1))
-    require(9 < (found := vessels(fleet.map("all"))) < 11 * 3600)  # Its hour passes for a second.
-    assert found < 11
+    return fleet
+
+
+@pytest.mark.parametrize("other_watch_s", [0, 20])
+def test_a_second_ais_file_keeps_its_vessels_and_its_gates_are_not_watched(other_watch_s):
+    fleet = second_file(other_watch_s)
+    for its in fleet.map(), fleet.map("all"):
+        assert vessels(its) == pytest.approx(10, rel=0.15)
+        assert gate(its)["watched"] == 0
+
+
+@known("its craft's watch of other water stands for the lost one")
+@pytest.mark.parametrize(("other_watch_s", "period"), [(300, "present"), (1200, "all")])
+def test_it_keeps_them_too_if_its_craft_has_watched_other_water_for_long(other_watch_s, period):
+    require(2 < (found := vessels(second_file(other_watch_s).map(period))) < 35)
+    assert found == pytest.approx(10, rel=0.15)
+
+
+@pytest.mark.parametrize("pause_s", [0, 60, 110])
+def test_a_sensor_without_a_watch_does_not_pay_for_a_pause_around_a_discard(pause_s):
+    rows = sensed((0, 0.1), every_s=2)
+    seconds, learner = rows[:, 0] - MONDAY_T, model.Learner()
+    for own in cut(rows[seconds < 60], 2):
+        learner.fold(batch_of(own))
+    later = rows[(seconds >= 60 + pause_s) & (seconds < 100 + pause_s)]
+    for own in cut(later, 2):
+        for half in np.array_split(own, 2):
+            fine = learner.fold(batch_of(half), model.Hint(generation=1))
+    found = vessels(model.Fuser().fuse({"craft": fine}).during("all"))
+    require(9 < found < 40)
+    assert found == pytest.approx(len(later) / 20, rel=0.1)

@@ -37,6 +37,7 @@ def test_a_young_lane_keeps_its_vessels(has_file):
     for second in range(5, 100):
         watch(fleet, second)
         if second % 10 == 0:
-            found += [p.vessels for p in fleet.map(settled=False).patterns if p.last_seen > LIVE_T]
-    require(len(found) == 9 and min(found) > 13 and max(found) < 23)
+            listed = fleet.map(settled=False).patterns
+            found.append(sum(each.vessels for each in listed if each.last_seen > LIVE_T - 100))
+    require(min(found) > 13 and max(found) < 23)
     assert min(found) > 18

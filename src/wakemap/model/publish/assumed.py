@@ -113,14 +113,17 @@ class Assumed(msgspec.Struct):
     spells: list[_Spell] = []
     """In order."""
     roving: Roving = msgspec.field(default_factory=Roving)
+    discarded: bool = False
+    """Whether earlier spells were. Their tracks go on, so the first begins as after an outage."""
 
     def resumed_t(self, t: Floats) -> Floats:
         """For each row, the end of the outage that its spell began with, or minus infinity."""
         spells, first_t = self.spells, float(t.min())
         at = bisect_right(spells, first_t, key=lambda spell: spell.first_t) - 1
-        if at >= 0 and not spells[at].watches_until(first_t):
+        if (self.discarded and not spells) or (at >= 0 and not spells[at].watches_until(first_t)):
             return np.full(len(t), first_t)
         broke = at > 0 and not spells[at - 1].watches_until(spells[at].first_t)
+        broke |= at == 0 and self.discarded
         return np.full(len(t), spells[at].first_t if broke else -np.inf)
 
     def add(self, batch: Batch, seconds: Floats, usual_s: float) -> list[Span]:

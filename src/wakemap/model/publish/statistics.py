@@ -18,6 +18,7 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import hours, pulses, rounding, sightings
+from wakemap.model.publish.assumed import Assumed
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
 from wakemap.model.publish.lags import Outside
 from wakemap.model.publish.spans import Span
@@ -286,7 +287,8 @@ class Statistics:
             self.components[REST].vessels = 0
         self._file()
         state = self._state
-        state.generation, state.box, state.watching = generation, _no_box(), Watching()
+        state.generation, state.box = generation, _no_box()
+        state.watching = Watching(assumed=Assumed(discarded=True))
         state.pulse, state.week, state.sighted = pulses.Pulses(), Week(), sightings.none()
 
     def body(self, movable: Callable[[], Entries] = paths.no_entries) -> bytes:
