@@ -1,0 +1,31 @@
+"""Several craft watch one disc, which hardly holds its lane."""
+
+import numpy as np
+import pytest
+from open_bugs import known, require
+from passages import Fleet
+from regular_traffic import disc, vessels
+
+from wakemap.lab.accuracy.timetables import MONDAY_T
+
+CENTRE, IDS = 20_100 + 6900j, np.arange(50)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [0, pytest.param(31, marks=known("others' watches are read at the centre of a cell's pixel"))],
+)
+def test_a_young_lane_counts_once_under_five_of_them(seed):
+    """Two of the first 70 seeds are over a tenth off."""
+    rng, fleet = np.random.default_rng(seed), Fleet()
+    speed, start_m = rng.uniform((7, 0), (9, 2000), (len(IDS), 2)).T
+    way = np.exp(1j * rng.uniform(0, 7))
+    for craft in "abcde":
+        for second in rng.uniform(0, 10) + 10 * np.arange(15):
+            lap, along_m = np.divmod(speed * second + start_m, 2000)
+            z = CENTRE + way * (along_m - 1000 + 60j * np.sin(5 * IDS + lap))
+            v, t = speed * way + rng.normal(0, 0.1, (len(IDS), 2)) @ (1, 1j), MONDAY_T + second
+            columns = np.broadcast_arrays(t, z.real, z.imag, v.real, v.imag, 1000 * lap + IDS)
+            fleet.watch(craft, np.transpose(columns), t, 10, disc(CENTRE, 1100))
+    require(48 < (found := vessels(fleet.map("all"))) < 58)
+    assert found < 52.5
