@@ -44,9 +44,9 @@ def test_it_keeps_them_too_if_its_craft_has_watched_other_water_for_long(other_w
     assert found == pytest.approx(10, rel=0.15)
 
 
-@pytest.mark.parametrize("pause_s", [0, 60, 110])
+@pytest.mark.parametrize("pause_s", [0, 60, 110, 300])
 def test_a_sensor_without_a_watch_does_not_pay_for_a_pause_around_a_discard(pause_s):
-    rows = sensed((0, 0.1), every_s=2)
+    rows = sensed((0, 0.15), every_s=2)
     seconds, learner = rows[:, 0] - MONDAY_T, model.Learner()
     for own in cut(rows[seconds < 60], 2):
         learner.fold(batch_of(own))
