@@ -4,7 +4,7 @@ An independent model that tested `feed` found it, with a writer that fills block
 
 **Cause.** The part that had been read was only in memory.
 
-**Fix.** It is kept beside the pipe's header. The next feeder goes on from it, unless its first line is a header or a whole sentence, which shows a new writer.
+**Fix.** It is kept beside the pipe's header. The next feeder goes on from it, unless its first line is a header, or a whole sentence or row, which shows a new writer.
 
 **Cost.** One small write, with no sync, for each read that ends within a line.
 

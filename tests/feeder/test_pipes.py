@@ -79,12 +79,14 @@ def times_of(text, pipe):
     return [row[0] for row in source.take()]
 
 
-@pytest.mark.parametrize("writer", ["goes on", "starts anew"])
+@pytest.mark.parametrize("writer", ["goes on", "starts anew", "has no header"])
 @pytest.mark.parametrize("head", [HEADER, ""], ids=["table", "sentences"])
 def test_a_line_that_one_feeder_began_is_finished_by_the_next(pipe, head, writer):
     first, line = (ais_rows([s], 1) if head else lines([s]).decode() for s in (-10, 0))
     assert times_of(head + first + line[:30], pipe) == [T - 10]
-    assert times_of(line[30:] if writer == "goes on" else head + line, pipe) == [T]
+    assert times_of(
+        line[30:] if writer == "goes on" else head * (writer == "starts anew") + line, pipe
+    ) == [T]
 
 
 @known("a whole sentence passes for a new writer's")

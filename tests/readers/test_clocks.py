@@ -123,6 +123,10 @@ def test_a_base_stations_decoded_time_is_not_the_receivers(tmp_path):
         "10.1.1.20 %Y-%m-%d %H:%M:%S {}",
         "%H:%M:%S 10.1.1.20:10110 %Y-%m-%d {}",
         "%Y-%m-%d %H:%M:%S [EAST] {}",
+        "%Y-%m-%d %H:%M:%S (MAST) {}",
+        "%Y-%m-%d %H:%M:%S PKT {}",
+        "%Y-%m-%d,%H:%M:%S,-1000,{}",
+        "%Y-%m-%d - %H:%M:%S 1.2.13 {}",
         "logger 1.2.13 %Y-%m-%d %H:%M:%S {}",
     ],
 )

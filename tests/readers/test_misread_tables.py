@@ -11,6 +11,7 @@ import pytest
 from readers.sentences import T, framed, vdm
 
 from wakemap.readers import FileOptions, SourceError, TableOptions, read_file
+from wakemap.readers.reports import track_number
 
 MIDNIGHT = T - T % 86_400
 TIMES = [MIDNIGHT + 600 + 1860 * i for i in range(40)]
@@ -104,11 +105,12 @@ def test_a_clock_of_twelve_hours_is_refused_where_a_vessel_shows_it(tmp_path, ho
 
 
 @pytest.mark.parametrize("form", ["{:.2f}", "{:.6f}", "{:.18e}"])
-def test_ids_that_are_written_as_floats_are_whole_numbers(tmp_path, form):
+def test_ids_that_are_written_as_floats_show_ais_and_keep_their_fingerprints(tmp_path, form):
     rows = [f"{form.format(track)},{T},53.8,-4,10,90\n" for track in (367_000_001, -1)]
     (path := tmp_path / "a.csv").write_text("".join(["track,time,lat,lon,sog,cog\n", *rows]))
     reports = read_file(path).reports
-    assert (reports.track.tolist(), reports.ais.tolist()) == ([367_000_001], [True])
+    assert reports.ais.tolist() == [True]
+    assert reports.track.tolist() == [track_number(form.format(367_000_001))]
 
 
 def test_a_first_row_without_values_is_no_row_of_units(tmp_path):

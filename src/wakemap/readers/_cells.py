@@ -17,7 +17,6 @@ NO_TRACK = np.iinfo(np.int64).min
 _EMPTY = {"", "-", "na", "n/a", "#n/a", "nan", "nat", "null", "none", "unknown", "\\n"}
 _GROUPED = re.compile(r"[+-]?[1-9]\d{0,2}([ ,.'])\d{3}(\1\d{3})*")
 _ROUNDED = re.compile(r"\d(?:[.,](\d{1,5}))?e\+(\d+)")
-_EXACT = re.compile(r"\d\.\d{8,}e\+\d+")
 _NO_TRACK_YET = re.compile(r"-1(\.0+(e\+0+)?)?")
 _ANGLE = re.compile(
     r"([nsew]?) ?(-?)([\d.]+) ?"
@@ -107,16 +106,16 @@ def tracks(cells: Sequence[str], numeric: bool) -> Ids:
     """Whole numbers stand for themselves and names are hashed; `NO_TRACK` where there is neither.
 
     Digits may be grouped in a `numeric` column, such as an MMSI, and in any number of millions.
+    Elsewhere 367000001.00 is a name, since ledgers hold fingerprints of it as one.
     """
 
     def parse(cell: str) -> int:
         text = plain(cell)
         if text in _EMPTY or _NO_TRACK_YET.fullmatch(text):
             return NO_TRACK
-        is_grouped = _GROUPED.fullmatch(text)
-        if not is_grouped and (whole := re.fullmatch(r"(-?\d{1,18})([.,]0+)?", text)):
+        if whole := re.fullmatch(r"(-?\d{1,18})([.,]0)?", text):
             return int(whole[1])
-        if numeric or (len(text) > 8 and is_grouped) or _EXACT.fullmatch(text):
+        if numeric or (len(text) > 8 and _GROUPED.fullmatch(text)):
             value = _number(text, "." if text.count(".") > 1 else ",", "")
             if abs(value) < 1e15 and value.is_integer():
                 return int(value)

@@ -33,13 +33,13 @@ _COMPACT = {
 }
 """By their length, the ways to write a date and time in digits alone."""
 _YEAR_LAST = re.compile(r"(?<![\d./-])(\d\d?)([./-])(\d\d?)\2(\d{4}|\d\d)(?![\d./-])")
-_ZONES = "Z|UTC|GMT|[A-Z]{1,2}[ESD]T|[CEW]AT|ART|BRT|HKT|ICT|MSK|MYT|PHT|PKT|SGT|WIB|WITA?"
+_ZONES = "UTC|GMT|[CE]ES?T|[CEMP][SD]T|[BIJK]ST|[CEW]AT|ART|BRT|HKT|ICT|MSK|MYT|PHT|SGT|WIB|WITA?"
 _OFFSET = r"[+-](?:0\d|1[0-4]):?(?:00|30|45)"
 _ADDRESS = re.compile(r"(?<![\d.])\d{1,3}(\.\d{1,3}){3}(:\d{3,5})?(?![.:]?\d)")
 _OF_DAY = re.compile(
     r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+|,(?!\d{9}[,.])(\d{3}){1,3}(?!\d))?( ?[APap](\. ?)?[Mm]\b\.?)?"
-    rf"( ?\(?({_ZONES})\b| ?\[(UTC|GMT))?"
-    rf"( ?[(\[,;]?{_OFFSET}\b(?!\.)| ?[+-](0?\d|1[0-4])(:?(00|30|45))?\b(?!\.| dB))?"
+    rf"( ?[(\[]?({_ZONES})\b| ?(Z|[A-Z]{{1,2}}[ESD]T)\b)?"
+    rf"( ?([(\[]|[,;](?=.0|...:))?{_OFFSET}\b(?!\.)| ?[+-](0?\d|1[0-4])(:?(00|30|45))?\b(?!\.| dB))?"
 )
 """Nine digits in a cell of their own are an MMSI, and no fraction."""
 _DATE = re.compile(
@@ -283,7 +283,8 @@ def find(text: str) -> str:
     """The date and time among other text, such as a logger writes around a sentence."""
     text = " ".join(_ADDRESS.sub("|", text).split())
     if of_day := _OF_DAY.search(text):
-        dates, at = _DATE.finditer(text.replace(of_day[0], " ")), of_day.start()
+        dates, at = [*_DATE.finditer(text.replace(of_day[0], " "))], of_day.start()
+        dates = [date for date in dates if re.search(r"\d{4}", date[0])] or dates
         if date := min(dates, key=lambda it: max(at - it.end(), it.start() - at), default=None):
             return f"{date[0]} " + re.sub(r" ?([(\[;]|,(?=[+-]))", " ", of_day[0])
     digits = _DIGITS.search(text)

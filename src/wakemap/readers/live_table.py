@@ -59,7 +59,7 @@ class LiveTable:
             raise SourceError(advice)
         elif self._is_header(line):
             self.has_header = True
-        elif self._last_header and self._goes_on(line):
+        elif self._last_header and self.goes_on(line):
             self.has_header, self._block = True, (1, self._last_header)
         elif not self._has_sentences and _ROW.search(line) and not {*"!${"} & {*line}:
             self._headless += 1
@@ -79,7 +79,7 @@ class LiveTable:
         except SourceError:
             return not self._has_sentences
 
-    def _goes_on(self, line: str) -> bool:
+    def goes_on(self, line: str) -> bool:
         """Whether it is a sound row under the last header."""
         lines = [*self._last_header, line]
         try:

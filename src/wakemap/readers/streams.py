@@ -141,8 +141,9 @@ class Streams:
         return found + text
 
     def _text(self, origin: Any, data: bytes, is_datagram: bool) -> list[str]:
-        if self._unfinished and origin not in self._tails and not self._begins_anew(data):
-            self._tails[origin] = self._unfinished.kept
+        if self._unfinished and origin not in self._tails:
+            begun = self._unfinished.kept
+            self._tails[origin] = b"" if self._begins_anew(data, begun) else begun
         *lines, tail = re.split(rb"[\r\n]+", self._tails.pop(origin, b"") + data)
         ends = [found.end() for found in nmea.SENTENCE.finditer(tail.decode("ascii", "replace"))]
         if ends and is_datagram:  # Many put no line end on one.
@@ -156,8 +157,10 @@ class Streams:
             self._unfinished.keep(tail)
         return [line.decode("utf-8-sig", "replace") for line in lines if line]
 
-    def _begins_anew(self, data: bytes) -> bool:
-        """With a header, or a whole sentence."""
+    def _begins_anew(self, data: bytes, begun: bytes) -> bool:
+        """With a header, a whole sentence, or a whole row though some cells were `begun`."""
         line = re.split(rb"[\r\n]", data)[0][: nmea.MAX_LINE].decode("utf-8-sig", "replace")
+        if self._table and re.search(rb"[,;\t|]", begun) and self._table.goes_on(line):
+            return True
         is_header = _header.names_fields(line, self._options.table.columns)
         return is_header or bool(nmea.SENTENCE.search(line))

@@ -16,7 +16,6 @@ from wakemap.readers.reports import (
     NAMED_TRACKS,
     NOT_A_VESSEL,
     ROWS_IN_LINE,
-    Ids,
     Mask,
     Reports,
     Skipped,
@@ -245,7 +244,7 @@ class Table:
             other = _cells.each(cells["kind"], _is_other_station, bool)
             skipped.sift(keep, other, NOT_A_VESSEL, chunk.example("kind"))
         track = _cells.tracks(cells["track"], self._has_mmsi) if "track" in cells else None
-        by_ais = self._by_ais(track, len(t))
+        by_ais = self._by_ais(cells.get("track"), len(t))
         if track is not None:
             self._check_ids(chunk)
             example = chunk.example("track")
@@ -284,9 +283,10 @@ class Table:
         place = np.array(chunk.lines, np.int64) * ROWS_IN_LINE
         return Reports(t, east, north, vx, vy, track, "lon" in cells, place, by_ais)[keep]
 
-    def _by_ais(self, track: Ids | None, count: int) -> Mask:
+    def _by_ais(self, ids: Sequence[str] | None, count: int) -> Mask:
         """Radars too name their columns SOG and COG, so only an MMSI tells."""
-        if self._is_ais is None and track is not None:
+        if self._is_ais is None and ids is not None:
+            track = _cells.tracks(ids, numeric=True)
             if not ((track >> ais.MMSI_BITS > 0) & (track < NAMED_TRACKS)).any():
                 return ais.is_ship(track)
             self._is_ais = False  # Of such long numbers, some are like an MMSI by chance.
