@@ -2,10 +2,15 @@ from itertools import combinations
 
 import numpy as np
 import pytest
+import shapely
+from open_bugs import known, require
 
+from wakemap import model, questions
 from wakemap.area import Area
+from wakemap.batch import Batch
 from wakemap.lab.accuracy.shares import share_out
 from wakemap.readers import Reports
+from wakemap.readers.sectors import Sectors
 from wakemap.readers.tracks import Tracker
 
 
@@ -63,3 +68,30 @@ def test_each_row_goes_to_one_craft_in_time_order_and_sectors_do_not_overlap(cra
 def test_more_craft_than_places_loses_no_row():
     rows = eastbound([1, 1], 0, 7).in_area(Area())
     assert sum(len(batch) for share in share_out(rows, 9) for batch in share) == 2
+
+
+def lane(first_id=0):
+    """A vessel a minute sails 2 km east. Its reports are 10 s apart, and 5 m off."""
+    rng, (vessel, s) = np.random.default_rng(0), np.mgrid[:60, :400:10].reshape(2, -1)
+    y, one = 9000 + rng.normal(0, 5, len(s)), np.ones(len(s))
+    rows = Batch(1.7e9 + 60 * vessel + s, 9000.0 + 5 * s, y, 5 * one, 0 * one, first_id + vessel)
+    return rows[rows.t.argsort(kind="stable")]
+
+
+def test_a_lane_that_sectors_cut_lengthwise_stands_for_its_time_once(monkeypatch):
+    halves = Sectors(2, 1, 9000.0, (Sectors(1), Sectors(1)))
+    monkeypatch.setattr(Sectors, "balanced", lambda *_: halves)
+    bodies = [[*map(model.Learner().fold, share)][-1] for share in share_out(lane(), 2)]
+    patterns = model.Fuser().fuse(dict(zip("ab", bodies, strict=True))).during("all").patterns
+    assert sum(its.vessels for its in patterns) == pytest.approx(60 * 400 / 3930, rel=0.05)
+
+
+@known("a file of AIS is taken to have watched 300 m beyond its rows")
+def test_a_lane_keeps_its_vessels_where_a_radars_log_adjoins_ais():
+    radar, ais, fine = lane(), lane(367_000_000), {}
+    for name, rows in ("radar", radar[radar.x < 10_000]), ("ais", ais[ais.x >= 10_000]):
+        *_, fine[name] = map(model.Learner().fold, share_out(rows, 1)[0])
+    line = shapely.LineString([(9850, 8800), (9850, 9200)])
+    found = questions.gate(model.Fuser().fuse(fine).during("all"), line)["rightward"]
+    require(20 < found < 66)
+    assert found > 48

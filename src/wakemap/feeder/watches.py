@@ -11,10 +11,10 @@
    *cropped*: over a quarter of them come from or sail into the rest unreported.
 4. Hours and water that the ledger has already stated are not stated again.
 5. A craft knows only its own rows, and lets each stand for two minutes at most. So where reports
-   are thinned to more, or their hours have saved rows, each row says how long it stands for: the
-   time since its vessel's last, or none if a saved row of any file stands for that time. The first
-   of a voyage stands for a usual interval, its vessel's if that is longer, or for the time until
-   the next if that is less.
+   are thinned to more, or their hours have saved rows, or vessels weave between sectors, each row
+   says how long it stands for: the time since its vessel's last, or none if a saved row of any file
+   stands for that time. The first of a voyage stands for a usual interval, its vessel's if that is
+   longer, or for the time until the next if that is less.
 6. A file that has no vessel twice takes its interval from the rows that were saved just before it,
    and goes on from them. Failing those it is one scan, which watched only its last second.
 """
@@ -44,7 +44,7 @@ _SOON_S, _ENOUGH_VESSELS, _BEYOND_M = 1e-3, 50, 1000.0
 _ROUNDED_M = 100.0
 _THINNED_S, _MOST_S, _LATE_INTERVALS, _MOST_INTERVALS = 90.0, 120.0, 1.2, 2.5
 """A late row begins a voyage. But a vessel that holds its velocity may have missed one report."""
-_SLOWEST_S = 600.0
+_SLOWEST_S, _WOVEN = 600.0, 0.05
 _LONE_S = 1.0
 """What a scan takes, where no vessel is reported twice."""
 
@@ -191,10 +191,21 @@ def _silences(t: Floats, gaps: Mask) -> Floats:
     return np.c_[t[:-1][gaps] + _SOON_S, t[1:][gaps]]
 
 
-def _weighed(rows: Batch, fresh: Mask, usual_s: float) -> Batch:
+def _weave(rows: Batch, shares: list[Rows]) -> bool:
+    """Whether craft would count much time twice: a vessel's short absence passes for a gap."""
+    turn = np.lexsort((rows.t, np.asarray(rows.track))).argsort()
+    for share in shares:
+        its = share[turn[share].argsort()]
+        gaps_s, was_away = _gaps_s(rows[its])[1:], np.diff(turn[its]) > 1
+        if gaps_s[was_away & (gaps_s <= _MOST_S)].sum() > _WOVEN * gaps_s[gaps_s <= _MOST_S].sum():
+            return True
+    return False
+
+
+def _weighed(rows: Batch, fresh: Mask, usual_s: float, shares: list[Rows]) -> Batch:
     follow = rows.t[~fresh].max(initial=0) <= rows.t[fresh].min(initial=np.inf)
     is_plain = usual_s < _THINNED_S and _repeat(_under_way(rows[fresh]) if usual_s else rows[fresh])
-    if rows.track is None or (follow and is_plain):
+    if rows.track is None or (follow and is_plain and not _weave(rows, shares)):
         return rows
     by_track = rows[order := np.lexsort((rows.t, rows.track))]
     seconds, is_paid = _seconds(by_track, usual_s), np.zeros(len(rows), bool)
@@ -329,8 +340,8 @@ def batches(
 ) -> Iterator[tuple[int, Rows, Batch]]:
     """Each with its sector, and the indices of its rows. `its` names the sensor. Rows that are not
     `fresh` are saved, and may be in any order."""
-    rows = _weighed(rows, fresh, watched[0].usual_s)
     shares = sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
+    rows = _weighed(rows, fresh, watched[0].usual_s, shares)
     for sector, (share, box) in enumerate(zip(shares, sectors.boxes(), strict=True)):
         t, cut = rows.t[share], cache(shapely.box(*box).intersection)
         there = stated.within(shapely.box(*box))  # A small sector's hours may be its own.
