@@ -10,6 +10,8 @@ An independent model that fed tables as programs save them found these.
 | A time with the date 1970-01-01, beside a `date` column, was saved as 1970 | The time seemed to have its own date | It is refused |
 | `26-Jan-14` and `26-Jan-15` were two days a year apart | A date with a month's name begins with its day | It is refused if that gives more years than days |
 
+The same model then found that `T11-30-00` kept a few misdated rows, and `Etc/GMT-1` was two hours off. The first is now read, and the second is unreadable.
+
 **Left.** One such date alone still begins with its day, as spreadsheets and databases write it. A refusal would hit every such export of one day. An afternoon's times without PM anywhere cannot be told from a morning's.
 
 **Cost.** A table with dates like `14-Jan-26` is read once more.

@@ -54,6 +54,7 @@ def read(tmp_path, content, name="a.csv", form=None):
         (lambda t: written("%d-%b-%Y %I:%M %p CET+01:00")(t + 3600), "time"),
         (written("%H:%M:%S %d-%b-%Y"), "time"),
         (written("%d-%b-%y %H:%M"), "time"),
+        (written("%Y-%m-%dT%H-%M-%S"), "time"),
         (written("%Y-%m-%d,%H:%M,%p"), "date,time,shift"),
     ],
 )
@@ -88,6 +89,7 @@ def test_times_in_doubt_are_refused_and_then_read_as_told(tmp_path, spell, head,
         ("%Y-%m-%d,1970-01-01 %H:%M:%S", "date,time", "placeholder"),
         ("%Y-%m-%d %I:%M:%S,%p", "time,half", "AM or PM"),
         ("%Y-%m-%d %H:%M:%S CET+1", "time", "unreadable"),
+        ("%Y-%m-%d %H:%M:%S Etc/GMT-1", "time", "unreadable"),
     ],
 )
 def test_times_that_lack_a_part_are_refused(tmp_path, form, head, cause):

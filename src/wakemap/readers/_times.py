@@ -39,7 +39,8 @@ _ADDRESS = re.compile(r"(?<![\d.])\d{1,3}(\.\d{1,3}){3}(:\d{3,5})?(?![.:]?\d)")
 _OF_DAY = re.compile(
     r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+|,(?!\d{9}[,.])(\d{3}){1,3}(?!\d))?( ?[APap](\. ?)?[Mm]\b\.?)?"
     rf"( ?[(\[]?({_ZONES})\b| ?(Z|[A-Z]{{1,2}}[ESD]T)\b)?"
-    rf"( ?([(\[]|[,;](?=.0|...:))?{_OFFSET}\b(?!\.)| ?[+-](0?\d|1[0-4])(:?(00|30|45))?\b(?!\.| dB))?"
+    rf"( ?([(\[]|[,;](?=.0|...:))?{_OFFSET}\b(?!\.)"
+    r"| ?[+-](0?\d|1[0-4])(:?(00|30|45))?\b(?!\.| dB))?"
 )
 """Nine digits in a cell of their own are an MMSI, and no fraction."""
 _DATE = re.compile(
@@ -259,6 +260,9 @@ def _written(text: str, form: str) -> datetime:
         return datetime.fromisoformat(text)  # Thirty times as fast.
     text = re.sub(r"(?<=\d[ T])(\d\d?)\.(\d\d)\.(\d\d)", r"\1:\2:\3", _cells.plain(text).upper())
     text = re.sub(r"([AP])\. ?M\.?", r"\1M", text)
+    text = re.sub(r"^(\d{4}-\d\d-\d\d[ T]\d\d)-(\d\d)-(\d\d)", r"\1:\2:\3", text)
+    if re.search(r"ETC/GMT[+-]0*[1-9]", text):
+        raise ValueError("such a zone has the sign of POSIX")
     text = re.sub(r"(UTC|GMT) ?(?=[+-])", "", text)  # dateutil gives UTC+2 the sign of POSIX.
     if zone := _NAMED_OFFSET.search(text):
         if len(zone[2]) < 5:
