@@ -16,7 +16,12 @@ That card now *reserves* the round to which the disk will skip, and all later ca
 The storm still failed, since its copy was taken during the doubt, and believed that it had reserved already. So each boot that finds a cause for doubt begins anew.
 The other idea was to keep the round beside the file of revocations, which a lost disk takes along as a rule.
 
-**Left.** An independent model showed that craft on direct links forget that card if they lose power before their next checkpoint. They could write the round before they answer. `tests/replication/test_open_bugs.py` shows it.
+**Left.** An independent model showed that craft on direct links forget that card if they lose power before their next checkpoint. `tests/replication/test_open_bugs.py` shows it.
+
+[A patch](../patches/write-a-callers-card.patch) has them write the caller's card before they answer. That test then passes, and so do the quick scenarios of bad disks and reads, and storms 0 to 149.
+It is not in the code: its commits reshuffle the storms, so that 98 passes by chance, and there was no time to run the rest, real craft or a second reader.
+It costs each craft a commit for each roll call, and a card on disk for each craft that has ever called one. A slow or full disk still answers without writing, since it must not hold up another's reads.
+I first meant to await the log of what a craft has heard, but that does not count cards.
 
 **Cost.** About six bytes in the whole card of a craft that was ever in doubt. Each doubt now uses up a skip, even if no batch came during it.
 
