@@ -11,4 +11,6 @@ The single point then took at most 1.3 s, and a 429 at most 3.4 s (one run).
 **Cost.** While a fuse takes over 2 s, the ninth caller of one line gets a 429, where it used to wait. The first eight can still get theirs late.
 Taking the fuse's own time off one deadline would end that. It was not built, since two reads of one page would then be refused behind any long job.
 
+**Open.** A gate of 32 points is still one job of 2.5 to 6 s, and a crowd with three of those held a single point for up to 10 s. That has an expected failure.
+
 **Tests.** `test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one` and `test_a_crowd_is_refused_although_the_fuse_lies_behind_other_jobs`, in `tests/node/test_downloads.py`.
