@@ -55,7 +55,7 @@ But the rule was too wide. The answer *might* lack *any part* of the stream, so 
 | Any other | All of it |
 
 I first left out the second row. But an image whose first save fails takes a new stream, so its first may hold only repeats, and a correct run would then fail now and then.
-`tests/lab/test_chaos_checker.py` has the planted double, and both readings of the second row. On 30 real craft, `image` passed five times of five, and `images-of-most` seven of seven.
+`tests/lab/test_chaos_checker.py` has the planted double, and both readings of the second row. On 30 real craft, `image` passed five times of five, and `images-of-most` eight of eight.
 Such runs seldom reach the rule: it applied in none of the nine records that were examined. With two more restarts before the rollback, on seven craft, it applied 7,321 times, and that run passed too.
 
 ## The second bad disk in the simulation of discards
