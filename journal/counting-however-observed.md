@@ -4,6 +4,31 @@ Testers found some sixty ways in which 0.7.0 miscounted traffic with no fault at
 
 ## The latest scores
 
+Nothing was tuned on these seeds. **The sweep meets its aim on the 200 from 161000, but no change since the next section's miss was aimed at it.** So the difference is the seeds'.
+
+| When | Fair answers | Over a quarter off | Median error | Margins that hold | Over a quarter off, of both sets of seeds |
+|---|---|---|---|---|---|
+| All time | 2,207 | 0.4% | 2.6% | 99.6% | 0.9% |
+| The present | 1,029 | 1.4% | 5.8% | 100% | 2.5% |
+| `at` | 5,196 | 2.1% | 3.8% | 99.8% | 2.6% |
+
+The worst seeds are 161042 and 161124, with six such answers each.
+
+| Beside 0.7.0, once each | 0.7.0 | Now |
+|---|---|---|
+| 29 standing kinds, seeds 161000 to 161002: exact worlds of 87; RMSE; a step | 79; 0.133; 3.2 B | 79; 0.133; 3.2 B |
+| `radar`, the only kind that is over 0.001 worse: exact worlds; RMSE | 2; 0.122 | 3; **0.125** |
+| Its worst world, 161002: RMSE; `vessels` | 0.126; 0.74 | **0.164**; 0.80 |
+| `harbour`: exact worlds; RMSE | 2; 0.485 | **1**; 0.476 |
+| Worlds whose `vessels` is within a tenth, of 75 | 72 | 73 |
+| `patrol`, `overlap` and `roam`, all exact: density's error over the counter's | 1.47, 1.19, 1.77 | **1.55**, **1.22**, 1.40 |
+| Their RMSE | 0.155, 0.096, 0.130 | 0.154, 0.096, 0.132 |
+
+The last two rows are of six craft for 3,000 s, on seed 161000. `harbour` has now lost an exact world on both sets of seeds, though it gained one on twelve earlier seeds. Neither it nor `radar` was traced. New York was not scored again.
+The sweep and 52 of the standing worlds ran before the two last fixes, which are of discards. Six of those worlds and twelve of the sweep's seeds were run again after them, and gave the same figures.
+
+## The third sweep
+
 **The sweep misses its aim of 3% on 200 fresh seeds from 160000.** Over a quarter off are 1.4% of 2,110 answers for all time, 3.6% of 1,003 for the present, and 3.1% of 5,076 with `at`. Margins hold 98.5% or more.
 Its 16 worst seeds are as bad when the same bodies are fused by the code of the next section, so that section's figures were partly luck. Most of those seeds have a patrol. They were not traced.
 
