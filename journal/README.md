@@ -51,6 +51,7 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [The unsafe defaults of `feed`](unsafe-defaults-of-feed.md) | What became of each. |
 | [A duty spent evenly](a-duty-spent-evenly.md) | Keys and hand-overs await their turn. |
 | [What the fixes cost](what-the-fixes-cost.md) | Old and new, timed in turn. |
+| [The last check of 0.8.0](the-last-check-of-0.8.0.md) | What ran on which commit, and what failed. |
 
 `reports/` has the reports of the independent models that tested this release and its fixes, with their leads and their verdicts on changed tests. Their scripts are not kept.
 
@@ -269,15 +270,36 @@ Each file in [bugs/](bugs/) says who found one bug, how it showed, its cause, it
 
 These were built and are not in the code. Search the entries for a patch's name to learn why.
 
-- [adapted-bug-scripts.patch](patches/adapted-bug-scripts.patch)
+- [a-deaf-owners-last-reports.patch](patches/a-deaf-owners-last-reports.patch)
+- [a-first-key-that-is-drawn.patch](patches/a-first-key-that-is-drawn.patch)
+- [a-life-for-a-lost-watch.patch](patches/a-life-for-a-lost-watch.patch)
 - [a-test-of-crowded-lanes.patch](patches/a-test-of-crowded-lanes.patch)
+- [adapted-bug-scripts-0.8.0.patch](patches/adapted-bug-scripts-0.8.0.patch)
+- [adapted-bug-scripts.patch](patches/adapted-bug-scripts.patch)
+- [added-craft-sponsor-each-other.patch](patches/added-craft-sponsor-each-other.patch)
+- [an-origin-awaits-its-marks.patch](patches/an-origin-awaits-its-marks.patch)
+- [an-unwatched-pause.patch](patches/an-unwatched-pause.patch)
+- [claims-of-pipes.patch](patches/claims-of-pipes.patch)
 - [clients-among-patrols.patch](patches/clients-among-patrols.patch)
+- [copied-backlogs-by-time.patch](patches/copied-backlogs-by-time.patch)
 - [early-rows-lose-the-choice.patch](patches/early-rows-lose-the-choice.patch)
+- [empty-batches-on-the-rows-clock.patch](patches/empty-batches-on-the-rows-clock.patch)
 - [fewer-rules-of-saving.patch](patches/fewer-rules-of-saving.patch)
-- [patrols-and-power-cuts.patch](patches/patrols-and-power-cuts.patch)
 - [frames-on-direct-links.patch](patches/frames-on-direct-links.patch)
+- [gaps-between-files.patch](patches/gaps-between-files.patch)
+- [greetings-in-empty-frames.patch](patches/greetings-in-empty-frames.patch)
+- [hours-that-look-alike-help-each-other.patch](patches/hours-that-look-alike-help-each-other.patch)
 - [ids-that-steady-the-join.patch](patches/ids-that-steady-the-join.patch)
 - [join-fitted-to-lanes.patch](patches/join-fitted-to-lanes.patch)
 - [longer-logs.patch](patches/longer-logs.patch)
+- [missed-reports-in-turn.patch](patches/missed-reports-in-turn.patch)
+- [one-row-a-scan.patch](patches/one-row-a-scan.patch)
+- [patrols-and-power-cuts.patch](patches/patrols-and-power-cuts.patch)
+- [pay-a-crossing-by-its-distance.patch](patches/pay-a-crossing-by-its-distance.patch)
+- [reads-await-a-hand-over.patch](patches/reads-await-a-hand-over.patch)
+- [settlings-await-only-nearby-saves.patch](patches/settlings-await-only-nearby-saves.patch)
 - [successors.patch](patches/successors.patch)
+- [twin-tracks.patch](patches/twin-tracks.patch)
+- [vouching-by-report.patch](patches/vouching-by-report.patch)
 - [weighing-whole-tracks.patch](patches/weighing-whole-tracks.patch)
+- [write-a-callers-card.patch](patches/write-a-callers-card.patch)

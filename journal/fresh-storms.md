@@ -1,6 +1,6 @@
 # Fresh storms
 
-The aim was that 2,000 fresh storms pass. It is not met.
+The aim was that 2,000 fresh storms pass. It is not met: on the final rules, nine of 2,000 fail.
 
 | Code | First seed | Storms | Failed | For want of a page |
 |---|---|---|---|---|
@@ -8,8 +8,9 @@ The aim was that 2,000 fresh storms pass. It is not met.
 | With [the shelf](a-shelf-for-old-pages.md) | 203000 | 1,330 | 7 | 3 |
 | Two later drafts | 205000, 207000 | 1,930 | 10 | 7 |
 | cc453ea0 | 209000 | 1,750 | 8 | 7 |
+| 3b49ca0c, with the same replication | 211000 | 250 | 1 | 0 |
 
-Each run was stopped for want of time. Fresh seeds begin at 211000.
+The first four runs were stopped for want of time. Fresh seeds begin at 212000.
 
 ## What they found
 
@@ -22,7 +23,7 @@ These are mended, each with a scenario: [a double](bugs/standing-stand-in-double
 | Craft differ in a lull | 98, 209309 | A cut came between a head and its pages. Where all of them stand, they could pass on the heads at which they do |
 | Reads lack own batches, after three or more bad disks | 202802, 206334 | A keeper's second copy answered the roll call |
 | Radios agree late after a mend | 80774 | Two rounds of fetching pages, the mend's save, and its new pages took over 30 s together |
-| Too much memory | 203216, 205535, 210595 | Hundreds of heads, mostly kept as pieces. Their number has a cap, but a simulated head grows with its batches. The first two now pass, probably only because later changes reshuffled them |
+| Too much memory | 203216, 205535, 210595; perhaps 211142 | Hundreds of heads, mostly kept as pieces. Their number has a cap, but a simulated head grows with its batches. The first two now pass, probably only because later changes reshuffled them |
 
 Storm 80774 is 1.1 s late. In 210595, after 32 bad disks, a craft holds 2.54 MB: 1.03 in 629 old heads, and 0.44 in parcels on their way out. A minute later it holds 1.82 MB, so that is no leak.
 Both are expected failures with a bound. The second counts the heads' bytes, since the whole footprint is within 3% of its limit, and depends on Python's version.

@@ -80,6 +80,25 @@ Commit fd7ce601 then ran once in each case, with no run of 0.7.0 beside it. The 
 
 So 300 real craft agree within 30 s in all three. The delays before the partition and before the power cut are not traced.
 
+Release 0.7.0 and commit 3b49ca0c, which has the final rules of replication, then ran in turn, three times each. The partition was `--seed 100002 --seconds 90 --warm-up 45 --partition 60 --ending heal`, and the power cut as above.
+All of this release's runs passed the check of exact counts. One of 0.7.0's failed it, by agreeing too late.
+
+||Partition, 0.7.0|Partition, 0.8.0|Power cut, 0.7.0|Power cut, 0.8.0|
+|---|---|---|---|---|
+|Agreement, s|23.6, 29.9, 39.3|25.1, 22.3, 26.1|51.4, 52.5, 44.4|20.2, 21.3, 26.5|
+|Busiest channel, kbit/s|82.3, 84.1, 90.4|82.3, 84.7, 82.2|48.6, 41.9, 43.2|46.8, 47.0, 49.0|
+|Busiest craft's share of the air, %|5.85, 5.53, 5.39|3.77, 3.97, 3.76|1.73, 1.48, 1.59|1.62, 1.70, 1.86|
+|Delay, 99th percentile s|11.2, 10.9, 11.4|11.3, 10.8, 11.1|Over 1% missed|23.2, 25.8, 22.8|
+|Save, median s|2.50, 2.48, 2.50|2.51, 2.51, 2.51|2.39, 2.38, 2.37|2.49, 2.47, 2.41|
+|Save, longest s|15.1, 19.8, 16.3|13.5, 21.9, 22.4|6.5, 14.0, 17.9|6.5, 5.7, 6.8|
+|10,000 points, median s|3.6, 3.3, 3.3|5.3, 4.5, 4.5|1.5, 1.2, 1.4|1.3, 1.2, 1.2|
+|Cores|7.3, 7.4, 7.0|9.1, 8.7, 8.7|10.7, 9.8, 10.3|13.3, 12.7, 12.3|
+|Largest craft, MB|354, 347, 357|416, 339, 367|168, 162, 162|148, 148, 147|
+|Memory of all craft, GB|11.8, 11.9, 11.8|12.7, 12.7, 12.6|11.5, 11.6, 11.6|12.6, 12.6, 12.7|
+
+So this release agreed within 30 s in six runs of six, and 0.7.0 in two. It takes 18 to 30% more processor time and 3 MB more for each craft, and 10,000 points among patrols take over a third longer.
+Those costs are not traced to single fixes. The delay before a power cut probably includes batches that the cut overtook. In both releases the slowest take-off was current only after 60 s, which is the length of the partition.
+
 ## The main job
 
 An independent model wrote it as a script. Sixteen craft take New York's week and a sensor that opens a feed for each batch, through five kills, a partition and a lost disk.
