@@ -11,6 +11,9 @@ The single point then took at most 1.3 s, and a 429 at most 3.4 s (one run).
 **Cost.** While a fuse takes over 2 s, the ninth caller of one line gets a 429, where it used to wait. The first eight can still get theirs late.
 Taking the fuse's own time off one deadline would end that. It was not built, since two reads of one page would then be refused behind any long job.
 
-**Open.** A gate of 32 points is still one job of 2.5 to 6 s, and a crowd with three of those held a single point for up to 10 s. That has an expected failure.
+**A long gate.** The same tester then showed that a gate of 32 points was still one job, of 2 to 6 s. A crowd with three of those held a single point for up to 10 s.
+It is now counted in steps, with the same arithmetic, and a job takes no further step after a quarter of a second. The longest step, which finds what is in sight, takes a third of the whole.
+In that crowd, a single point then took at most 2.4 s, and a 429 4.1 s. The cost is the gate's own: 9.5 s there (one run, on a busy machine).
+We first made each leg a job. The gate then waited 33 times behind the crowd, took 17 s, and kept every zone out of its line meanwhile.
 
-**Tests.** `test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one` and `test_a_crowd_is_refused_although_the_fuse_lies_behind_other_jobs`, in `tests/node/test_downloads.py`.
+**Tests.** `test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one` and `test_a_crowd_is_refused_although_the_fuse_lies_behind_other_jobs`, and `test_other_reads_get_a_turn_during_a_long_gate`, in `tests/node/test_downloads.py`.

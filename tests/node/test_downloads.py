@@ -13,7 +13,6 @@ import numpy as np
 import pytest
 import uvloop
 from aiohttp.test_utils import make_mocked_request
-from open_bugs import known, require
 
 from wakemap.area import Area
 from wakemap.model import Candidates, Parts
@@ -210,22 +209,19 @@ def test_a_crowd_is_refused_although_the_fuse_lies_behind_other_jobs(monkeypatch
     asyncio.run(require_refusals(handler, 64, 56))
 
 
-@known("a gate is counted in one job, which takes seconds for 31 legs in a harbour")
-def test_other_reads_get_a_turn_during_a_long_gate(monkeypatch):
-    """The bound: one such gate at once, as the crowds above show."""
-    legs = []
-    monkeypatch.setattr(
-        "wakemap.questions.gate", lambda _, line, __: legs.append(len(line.coords) - 1) or {}
-    )
+@pytest.mark.parametrize(("job_s", "jobs"), [(0, 32), (3600, 1)])
+def test_other_reads_get_a_turn_during_a_long_gate(monkeypatch, job_s, jobs):
+    monkeypatch.setattr("wakemap.node.api.questions._JOB_S", job_s)
+    monkeypatch.setattr("wakemap.questions.gate_in_steps", lambda *_: iter([{}] * 31 + [{"n": 1}]))
     monkeypatch.setattr("wakemap.replies.Gate", dict)
 
     async def with_map(work):
-        return work(SimpleNamespace(fields={}, roster=None), Map())
+        return work(SimpleNamespace(fields={}), Map())
 
-    zigzag = partial(Positions, x=[1000, 30_000] * 16, y=[*range(1000, 33_000, 1000)])
-    asyncio.run(handler_of(monkeypatch, "gate", with_map, zigzag)())
-    require(sum(legs) == 31)
-    assert max(legs) < 31
+    in_worker = AsyncMock(side_effect=lambda work: work())
+    monkeypatch.setattr(Views, "in_worker", in_worker)
+    assert b'"n":1' in asyncio.run(handler_of(monkeypatch, "gate", with_map)()).body
+    assert in_worker.call_count == jobs
 
 
 def most_vessels():

@@ -6,7 +6,7 @@ from ordered_traffic import EAST, SPAN_S, START_T, WEST, watched_batches
 from shapely import LineString, Polygon, box
 
 from wakemap import model
-from wakemap.questions import gate, zone
+from wakemap.questions import gate, gate_in_steps, zone
 
 X, Y, TRACK = np.hstack([(batch.x, batch.y, batch.track) for batch in watched_batches()])
 ACROSS_BOTH = [(5100, 4000), (5100, 1000)]
@@ -59,6 +59,14 @@ UNFORESEEN = pytest.mark.xfail(reason="It suits usual days.", raises=AssertionEr
 def test_the_margin_for_another_day_holds_a_share_of_the_usual_traffic(lanes, share):
     low, high = gate(lanes.at(START_T + 25 * 3600), LineString(ACROSS_BOTH))["margins"].leftward
     assert low < share * crossings_an_hour(EAST) < high
+
+
+def test_a_gate_pauses_after_each_of_its_legs(lanes):
+    plain = gate(lanes, LineString(ACROSS_BOTH))
+    *pauses, fields = gate_in_steps(lanes, LineString(np.linspace(*ACROSS_BOTH, 32)), 0)
+    assert len(pauses) >= 31
+    assert not any(pauses)
+    assert fields["rightward"] == pytest.approx(plain["rightward"], rel=0.06)
 
 
 def test_a_gate_has_the_same_traffic_if_it_is_bent_and_the_reverse_if_it_is_turned(lanes):

@@ -44,6 +44,14 @@ _UNEVEN = 0.35
 
 def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dict[str, Any]:
     """The fields of a `replies.Gate`. `north` is the area's `true_north` there."""
+    *_, fields = gate_in_steps(fleet_map, line, north)
+    return fields
+
+
+def gate_in_steps(
+    fleet_map: FleetMap, line: shapely.LineString, north: float
+) -> Iterator[dict[str, Any]]:
+    """Gives no fields after each step of the work, and all of them at the end."""
     cells, view = _sailing(fleet_map, north), InView(fleet_map)
     legs = [leg for leg in pairwise(shapely.get_coordinates(line)) if math.dist(*leg) > 1e-6]
     legs[0] = _inland(fleet_map, legs[0][1], legs[0][0]), legs[0][1]
@@ -73,10 +81,12 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
             crossing[..., at] += (
                 np.einsum("kcd,wcd->kwc", np.vstack([there, velocity]), rate) / rate.shape[2]
             )
+        yield {}
 
     sight, (way, cell) = np.ones(rates.shape), rates.sum(axis=1).nonzero()
     crossing = crossing[:, way, cell] / rates.mean(axis=1)[way, cell]
     sight[way, :, cell] = _sight(fleet_map, crossing, sail_s[cell])
+    yield {}
     flow = rates.mean(axis=1, keepdims=True) * cells.vessels + 1e-300
     counts = _HOUR_S * (rates / sight) @ cells.vessels
     blind = ((sight * flow).sum(axis=2) < _LEAST_SIGHT * flow.sum(axis=2)).any(axis=1)
@@ -89,7 +99,7 @@ def gate(fleet_map: FleetMap, line: shapely.LineString, north: float = 0) -> dic
         count.total(_HOUR_S * passes[k], passes[k], _HOUR_S, _SAIL_S, doubts[k]) for k in (0, 1)
     )
     patterns = count.by_pattern(list(_HOUR_S * passes), _HOUR_S * (through * speed).sum(axis=0))
-    return {
+    yield {
         "rightward": right[0],
         "leftward": left[0],
         "margins": replies.Margins(right[1], left[1]),

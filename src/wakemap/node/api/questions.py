@@ -1,5 +1,6 @@
 """The calls that ask about vessels, a line or a polygon: their bodies, and their handlers."""
 
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from functools import partial
@@ -33,6 +34,8 @@ _PLACES_AT_ONCE = 500
 """A forecast takes 50 kB for each vessel and time, while it is made."""
 _FEW_VESSELS = 10
 """So many wait for no large answer, and are sent at a time."""
+_JOB_S = 0.25
+"""After so long, a gate's job takes no further step."""
 
 Names = list[int | str]
 _Body = TypeVar("_Body")
@@ -109,11 +112,13 @@ class Questions:
         if (line := shapely.LineString(points)).length < 1:
             raise Refusal(400, "the line is under a metre long; give points that differ")
 
-        def answer(fields: dict[str, Any], fleet_map: FleetMap, _: object) -> replies.Gate:
-            north = self._area.true_north(*shapely.get_coordinates(line.centroid).T).item()
-            return replies.Gate(**fields, **questions.gate(fleet_map, line, north))
-
-        return await self._reads.from_map(request, query, answer, self._counting)
+        north = self._area.true_north(*shapely.get_coordinates(line.centroid).T).item()
+        async with self._reads.turn(request, query) as maps, self._counting.turn(maps):
+            snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
+            steps = questions.gate_in_steps(fleet_map, line, north)
+            while not (found := await self._reads.in_worker(partial(_some_of, steps))):
+                pass  # Other reads get their turn in between.
+        return http.reply(request, replies.Gate(**snapshot.fields | query.fields(), **found))
 
     async def zone(self, request: web.Request) -> web.Response:
         """How many vessels are under way in a polygon of 3 to 256 corners."""
@@ -186,6 +191,11 @@ class Questions:
         ):
             lists, empty = (parts.popleft() for _ in range(len(parts))), whole(**fields, vessels=[])
             return await http.reply_in_parts(request, empty, "vessels", count, lists)
+
+
+def _some_of(steps: Iterator[dict[str, Any]]) -> dict[str, Any]:
+    until_s = time.monotonic() + _JOB_S
+    return next(found for found in steps if found or time.monotonic() >= until_s)
 
 
 def _bytes(vessels: list[Raw]) -> int:
