@@ -72,10 +72,10 @@ def test_a_feed_that_is_stopping_leaves_the_rest_in_the_pipe(feed, pipe):
         until(lambda: craft.rows() == list(range(T, T + 8)))
 
 
-def times_of(text, pipe):
+def times_of(data, pipe):
     """As one run of a feeder reads it."""
     source = LiveSource(str(pipe.name), FileOptions(), (), False, Path(pipe.name).parent / "state")
-    source._receive(text.encode())
+    source._receive(data.encode() if isinstance(data, str) else data)
     return [row[0] for row in source.take()]
 
 
@@ -95,6 +95,18 @@ def test_a_sentence_keeps_its_time_if_a_restart_cuts_its_tag(pipe):
     require(times_of(first + line[:15], pipe) == [T - 10])
     require(T + 1 in (times := times_of(line[15:], pipe)))
     assert times == [T, T + 1]
+
+
+@pytest.mark.parametrize(
+    "read_bytes", [0, pytest.param(20, marks=known("only an unfinished line is kept on disk"))]
+)
+def test_a_frame_of_mavlink_that_one_feeder_began_is_finished_by_the_next(pipe, read_bytes):
+    from readers.test_mavlink import clock, frame, vessel  # It skips without the extra.
+
+    first, cut, last = (frame(vessel(367_000_001 + n)) for n in range(3))
+    require(len(times_of(frame(clock(0)) + first + cut[:read_bytes], pipe)) == 1)
+    require((rows := len(times_of(cut[read_bytes:] + frame(clock(1)) + last, pipe))) in (1, 2))
+    assert rows == 2
 
 
 @pytest.mark.long

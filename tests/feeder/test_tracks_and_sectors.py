@@ -1,3 +1,4 @@
+from dataclasses import replace
 from itertools import combinations
 
 import numpy as np
@@ -86,12 +87,25 @@ def test_a_lane_that_sectors_cut_lengthwise_stands_for_its_time_once(monkeypatch
     assert sum(its.vessels for its in patterns) == pytest.approx(60 * 400 / 3930, rel=0.05)
 
 
-@known("a file of AIS is taken to have watched 300 m beyond its rows")
-def test_a_lane_keeps_its_vessels_where_a_radars_log_adjoins_ais():
-    radar, ais, fine = lane(), lane(367_000_000), {}
-    for name, rows in ("radar", radar[radar.x < 10_000]), ("ais", ais[ais.x >= 10_000]):
+def crossing_near_the_seam(west, east):
+    """The vessels an hour, from two files of which each has its half of the lane."""
+    fine = {}
+    for name, rows in ("west", west[west.x < 10_000]), ("east", east[east.x >= 10_000]):
         *_, fine[name] = map(model.Learner().fold, share_out(rows, 1)[0])
     line = shapely.LineString([(9850, 8800), (9850, 9200)])
-    found = questions.gate(model.Fuser().fuse(fine).during("all"), line)["rightward"]
-    require(20 < found < 66)
+    return questions.gate(model.Fuser().fuse(fine).during("all"), line)["rightward"]
+
+
+@known("a file of AIS is taken to have watched 300 m beyond its rows")
+def test_a_lane_keeps_its_vessels_where_a_radars_log_adjoins_ais():
+    require(20 < (found := crossing_near_the_seam(lane(), lane(367_000_000))) < 66)
+    assert found > 48
+
+
+@pytest.mark.parametrize(
+    "has_ids", [True, pytest.param(False, marks=known("only ids show where vessels leave a log"))]
+)
+def test_a_lane_keeps_its_vessels_where_a_radars_log_adjoins_another(has_ids):
+    rows = lane() if has_ids else replace(lane(), track=None)
+    require(25 < (found := crossing_near_the_seam(rows, rows)) < 66)
     assert found > 48

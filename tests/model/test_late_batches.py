@@ -76,6 +76,22 @@ def test_slow_vessels_show_no_step_of_a_right_clock(noise_m_s, speed_m_s):
         assert clock.date(batch, Outside(), 1).watch == batch.watch
 
 
+STEADY = known("moored vessels whose courses are steady pass for slow ones")
+
+
+@pytest.mark.parametrize("noise_m_s", [0.5, pytest.param(2.0, marks=STEADY)])
+def test_nor_do_moored_vessels_whose_noise_is_all_in_their_speeds(noise_m_s):
+    clock, course = Clock(), np.linspace(0, 2 * np.pi, MOORED)
+    off_s = []
+    for second, arrived_s in BACKLOG:
+        batch = scan(second, arrived_s, 0, noise_m_s)
+        speed = abs(batch.vx)
+        batch = replace(batch, vx=speed * np.sin(course), vy=speed * np.cos(course))
+        off_s.append(abs(clock.date(batch, Outside(), 1).t - batch.t).max())
+        require(off_s[-1] <= arrived_s - second + 1)
+    assert max(off_s) < 0.5
+
+
 def test_a_backlog_beside_fresh_batches_has_all_its_vessel_time():
     sums, learner = RowSums(), model.Learner()
     for n, times in enumerate(BACKLOG, 1):

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import json
 import tracemalloc
 import weakref
 from contextlib import AsyncExitStack, nullcontext
@@ -222,6 +223,29 @@ def test_other_reads_get_a_turn_during_a_long_gate(monkeypatch, job_s, jobs):
     monkeypatch.setattr(Views, "in_worker", in_worker)
     assert b'"n":1' in asyncio.run(handler_of(monkeypatch, "gate", with_map)()).body
     assert in_worker.call_count == jobs
+
+
+@known("there is room for each until its body has come, and it is then decoded before all else")
+def test_a_crowd_of_large_reads_is_refused_before_its_bodies_are_decoded(monkeypatch):
+    """Decoding holds the loop, and so every save and every other refusal."""
+    body = json.dumps({"x": [1000] * 10_000, "y": [1000] * 10_000})
+    loads = MagicMock(side_effect=json.loads)
+    monkeypatch.setattr(http, "json", SimpleNamespace(loads=loads))
+    monkeypatch.setattr(http, "_body", lambda _: asyncio.sleep(0, body))
+    monkeypatch.setattr(downloads, "_TURN_S", 600)
+    maps = SimpleNamespace(with_map=lambda *_: asyncio.Future())
+    held, mock = SimpleNamespace(maps=lambda *_: nullcontext(maps)), MagicMock()
+    reads = Reads(Area(), mock, mock, AsyncMock(), mock, mock, held, downloads.Downloads(), mock)
+    request = make_mocked_request("POST", "/")
+
+    async def refusals():
+        crowd = [asyncio.create_task(reads.velocities(request)) for _ in range(300)]
+        for _ in range(100):
+            await asyncio.sleep(0)
+        return [read.exception().status for read in crowd if read.done()]
+
+    require(asyncio.run(refusals()) == [429] * (300 - 64) and loads.call_count <= 300)
+    assert loads.call_count <= 64
 
 
 def most_vessels():

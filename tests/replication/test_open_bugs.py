@@ -13,7 +13,8 @@ from replication.test_links import (
 from replication.test_pages import beside_a_newcomer, with_few_copies
 from replication.test_pieces import after_a_hidden_history
 
-from wakemap.lab.dst.answers import pages_in
+from wakemap.lab.dst import toy
+from wakemap.lab.dst.answers import answer, pages_in
 from wakemap.lab.dst.checker import Violation
 from wakemap.replication import MOST_IN_FLIGHT
 from wakemap.replication.saving import pages
@@ -73,6 +74,27 @@ def test_a_history_is_counted_although_many_bad_disks_have_taken_a_page():
 def test_all_rows_reach_the_map_although_many_bad_disks_have_taken_their_pieces():
     forked_for_good(s := Script(5))
     expect(not s.origin.craft.face.readings[0].unmapped_rows)
+
+
+@pytest.mark.parametrize(
+    "after_s", [0, pytest.param(60, marks=known("a craft's word that it lacks one never expires"))]
+)
+def test_a_backup_brings_back_the_fine_body_that_three_lost_disks_had(after_s):
+    s = Script(5)
+    keepers, witness = s.hosts[1:3], s.hosts[3]
+    s.on_island(keepers)
+    s.stop(s.origin)
+    s.partition([*keepers, witness])
+    assert s.clock.run_until(lambda: s.counted(witness) == 2, 5)
+    s.stop(*keepers)
+    backup = s.backup(keepers[0])
+    s.mend()
+    s.lose_disks(s.origin, *keepers)
+    s.wait(after_s)
+    s.put_back({keepers[0]: backup})
+    s.wait(60)
+    s.end(batches=2)
+    expect(not any(toy.is_rough(body) for host in s.hosts for body in answer(host.craft).mapped))
 
 
 @pytest.mark.long
