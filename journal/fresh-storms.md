@@ -23,10 +23,11 @@ These are mended, each with a scenario: [a double](bugs/standing-stand-in-double
 | Craft differ in a lull | 98, 209309 | A cut came between a head and its pages. Where all of them stand, they could pass on the heads at which they do |
 | Reads lack own batches, after three or more bad disks | 202802, 206334 | A keeper's second copy answered the roll call |
 | Radios agree late after a mend | 80774 | Two rounds of fetching pages, the mend's save, and its new pages took over 30 s together |
-| Too much memory | 203216, 205535, 210595; perhaps 211142 | Hundreds of heads, mostly kept as pieces. Their number has a cap, but a simulated head grows with its batches. The first two now pass, probably only because later changes reshuffled them |
+| Too much memory | 203216, 205535, 210595, 211142 | Hundreds of heads, mostly kept as pieces. Their number has a cap, but a simulated head grows with its batches. The first two now pass, probably only because later changes reshuffled them |
 
 Storm 80774 is 1.1 s late. In 210595, after 32 bad disks, a craft holds 2.54 MB: 1.03 in 629 old heads, and 0.44 in parcels on their way out. A minute later it holds 1.82 MB, so that is no leak.
 Both are expected failures with a bound. The second counts the heads' bytes, since the whole footprint is within 3% of its limit, and depends on Python's version.
+Storm 211142 is like the second, so it has no test of its own: after 35 bad disks a craft holds 1.39 MB, for a limit of 1.32, and 0.68 of that is in 325 old heads.
 
 No rule can mend the third row. The caller hears the same as if that keeper had been restored and moved, and must then answer. The checker excuses a copy only if it ran when the caller booted, and we have left it so.
 

@@ -29,4 +29,5 @@ It was written from the rules, and shows nothing about the code. Pieces and page
 
 - **K3.** A mend could count a lost piece's rows alone in `other`. That needs a body of bare counts from the model, and would give the piece up for good, though an old backup may bring it.
 - **K62 and K64** need a roll call for each read, and a provisional map.
-- **The storms' wider window on radios** stays. It is part of K66.
+- **The storms' wider window on radios** stays. It is part of K66. No test shows a need for it: 38 of 38 storms on radios, with seeds under 150, passed without it. The storms again give an answer 2.5 s and a fresh save 5 s, so that is all that is left of K91.
+- **A cold start's first saves** (K66) have an expected failure in `tests/node/test_open_radio_waits.py`. Among 24 craft on 64 kbit/s, with padded toy bodies, the last takes 62 s, and 20 to 31 s on three other seeds. The 40 s at the edge of contact have no test: they were seen only in the model of 300 patrols.

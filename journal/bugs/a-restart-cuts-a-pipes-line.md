@@ -8,6 +8,6 @@ An independent model that tested `feed` found it, with a writer that fills block
 
 **Cost.** One small write, with no sync, for each read that ends within a line.
 
-**Left.** A line that is cut before its sentence begins is dated by what is left of it, and a frame of MAVLink is lost.
+**Left.** A line that is cut before its sentence begins is dated by what is left of it, and a frame of MAVLink is lost. Each has an expected failure beside the test below.
 
 **Test.** `test_a_line_that_one_feeder_began_is_finished_by_the_next`, in `tests/feeder/test_pipes.py`.

@@ -15,6 +15,6 @@ At 10 km, rounding leaves the outermost row 30 m outside its watch. AIS is uncha
 
 **Cost.** A lane's water tapers at its ends, so a wide gate there is partly unwatched, and has wider margins.
 
-**Left.** Logs without ids keep the whole rim, as do sides by which fewer than three vessels leave. So does AIS, so a gate where a radar's log adjoins an AIS file reads 39 for 60, which has an expected failure in `tests/feeder/test_tracks_and_sectors.py`.
+**Left.** Logs without ids keep the whole rim, as do sides by which fewer than three vessels leave. So does AIS, so a gate where a radar's log adjoins an AIS file reads 39 for 60, and one between two logs without ids 34, where they read 58 with ids. Both have expected failures in `tests/feeder/test_tracks_and_sectors.py`.
 
 **Test.** `test_a_lane_keeps_its_vessels_where_two_radar_logs_adjoin`, in `tests/model/test_known_counts.py`.

@@ -40,6 +40,7 @@ In those ten seeds the settled head outran the card, so none lost anything.
 No. With a third of the fleet always off, all craft are never heard at once. Nothing could then be given up, and a read that awaits a lost page would wait for ever.
 The price is that a craft may get the thing after it has spoken, out of reach, as from an old disk. For a page, old feeds get `unknown` until that craft returns, and are then decided
 exactly: a scenario shows that. For a fine body, a mend may use the coarse one, so the counts are exact and the detail that was held back is gone.
+`test_a_backup_brings_back_the_fine_body_that_three_lost_disks_had` shows it as an expected failure: a backup that returns at once brings the detail back, and one that returns after a minute does not.
 
 ## Two storms that failed once
 

@@ -23,4 +23,4 @@ At 0.5 m/s and less nothing changed. A first draft had 187 at 1 m/s, so a vessel
 
 **Left.** Fewer than about ten slow vessels, or any number without ids, still hide a step.
 
-**Tests.** `tests/model/test_late_batches.py`, the two of slow vessels. What is left is an expected failure.
+**Tests.** `tests/model/test_late_batches.py`, the two of slow vessels. What is left is an expected failure, and so is the cost: with 2 m/s of noise in their speeds, 150 moored vessels move a late batch by 114 s.

@@ -16,4 +16,7 @@ It is now counted in steps, with the same arithmetic, and a job takes no further
 In that crowd, a single point then took at most 2.4 s, and a 429 4.1 s. The cost is the gate's own: 9.5 s there (one run, on a busy machine).
 We first made each leg a job. The gate then waited 33 times behind the crowd, took 17 s, and kept every zone out of its line meanwhile.
 
+**Open.** Under hundreds of large reads, a 429 or a save can still take 20 s. A read has room until its body has come, and that is then decoded on the loop before the room is checked again.
+Of 300 reads of 10,000 points that begin together, 236 are refused, but all 300 are decoded. `test_a_crowd_of_large_reads_is_refused_before_its_bodies_are_decoded` counts that, as an expected failure.
+
 **Tests.** `test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one` and `test_a_crowd_is_refused_although_the_fuse_lies_behind_other_jobs`, and `test_other_reads_get_a_turn_during_a_long_gate`, in `tests/node/test_downloads.py`.

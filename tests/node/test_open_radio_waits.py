@@ -22,13 +22,8 @@ def _seeded(monkeypatch):
     seed_secrets(monkeypatch)
 
 
-@known("each repeat has a piece, which the relay must send again within its share of the air")
-def test_repeated_calls_through_one_relay_are_saved_in_two_minutes(tmp_path):
-    line = Line(tmp_path, 9, 0, 64, None, codec=toy.bulky(2000))
-    line.channel.near, leaves = [range(9)] + [[0]] * 8, line.boats[1:]
-    feeds = {boat: line.open_feed(boat) for boat in leaves}
-    for boat in leaves:
-        boat.boot()
+def offer(line, feeds, numbers):
+    """Repeats those calls at each boat. Returns a set that gains each once it is saved."""
     saved = set()
 
     def submit(boat, number, outcome=None):
@@ -38,12 +33,32 @@ def test_repeated_calls_through_one_relay_are_saved_in_two_minutes(tmp_path):
             call = feeds[boat], number, 100 * boat.me + number, partial(submit, boat, number)
             line.clock.after(0.25, partial(boat.craft.submit, *call))
 
-    for boat in leaves:
-        for number in range(1, 33):
+    for boat in feeds:
+        for number in numbers:
             submit(boat, number)
+    return saved
+
+
+@known("each repeat has a piece, which the relay must send again within its share of the air")
+def test_repeated_calls_through_one_relay_are_saved_in_two_minutes(tmp_path):
+    line = Line(tmp_path, 9, 0, 64, None, codec=toy.bulky(2000))
+    line.channel.near, leaves = [range(9)] + [[0]] * 8, line.boats[1:]
+    feeds = {boat: line.open_feed(boat) for boat in leaves}
+    for boat in leaves:
+        boat.boot()
+    saved = offer(line, feeds, range(1, 33))
     line.clock.run(120)
     require(len(saved) >= 32)
     assert len(saved) == 8 * 32
+
+
+@known("a first save is a long letter, which meets the flood of new heads")
+def test_a_new_fleet_s_first_batches_are_saved_in_ten_seconds(tmp_path):
+    line = Line(tmp_path, 24, 0, 64, None, reach=12, loss=0.1, codec=toy.bulky(550, 550))
+    saved = offer(line, {boat: line.open_feed(boat) for boat in line.boats}, [1])
+    took_s = line.seconds_until(lambda: len(saved) == 24)
+    require(took_s <= 120)
+    assert took_s <= 10
 
 
 @known("each draws a key, and the greatest then passes from craft to craft")
