@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 import uvloop
 from aiohttp.test_utils import make_mocked_request
+from open_bugs import known, require
 
 from wakemap.area import Area
 from wakemap.model import Candidates, Parts
