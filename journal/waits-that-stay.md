@@ -21,7 +21,7 @@ Release 0.7.0 dropped them, and left rows off the map. A refusal loses nothing, 
 
 ## A model of chained boots (K102)
 
-`tests/replication/models/chains.pml` has rules 1 to 4 and 6 of [saving](../docs/replication.md#the-rules-of-saving), for two calls, four heads and three disks. Spin finds no fault in its 845,551 states, and finds one with any of six rules removed.
+`tests/replication/models/chains.pml` has rules 1 to 3 of [saving](../docs/replication.md#the-rules-of-saving), and rule 4 without its reads, for two calls, four heads and three disks. It assumes the result of rule 6, as [its reader](reports/the-last-fixes.md#verdicts) noted. Spin finds no fault in its 845,551 states, and finds one with any of six rules removed.
 A first draft had four disks, of which two went bad at any time, and had not ended after three million states. Now no disk is spoiled: each saved call must always be on three, and boots begin from whatever a bad disk could leave.
 It was written from the rules, and shows nothing about the code. Pieces and pages are always at hand in it, so it leaves out just where the losses of 0.7.0 lay. No second reader has checked it.
 

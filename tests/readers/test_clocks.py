@@ -151,7 +151,7 @@ def test_a_loggers_offset_is_read(tmp_path, form):
     assert times_in(tmp_path, lines) == [0, 10]
 
 
-@pytest.mark.parametrize("zone", ["MSK", "HKT", "(CET)"])
+@pytest.mark.parametrize("zone", ["MSK", "HKT", "(CET)", "(AEST)", "(NZDT)", "[HST]", "(AKST)"])
 def test_a_zones_letters_do_not_pass_for_utc(tmp_path, zone):
     with pytest.raises(SourceError, match="time"):
         times_in(tmp_path, [f"{at(T + s, '%F %T')} {zone} {vdm(second=s)}" for s in (0, 10)])

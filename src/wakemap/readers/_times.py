@@ -33,7 +33,10 @@ _COMPACT = {
 }
 """By their length, the ways to write a date and time in digits alone."""
 _YEAR_LAST = re.compile(r"(?<![\d./-])(\d\d?)([./-])(\d\d?)\2(\d{4}|\d\d)(?![\d./-])")
-_ZONES = "UTC|GMT|[CE]ES?T|[CEMP][SD]T|[BIJK]ST|[CEW]AT|ART|BRT|HKT|ICT|MSK|MYT|PHT|SGT|WIB|WITA?"
+_ZONES = (
+    "UTC|GMT|[CE]ES?T|(?:[ACEHMNP]|A[CEKW]|NZ)[SD]T|[BIJK]ST|SAST|[CEW]AT"
+    "|ART|BRT|HKT|ICT|MSK|MYT|PHT|SGT|WIB|WITA?"
+)
 _OFFSET = r"[+-](?:0\d|1[0-4]):?(?:00|30|45)"
 _ADDRESS = re.compile(r"(?<![\d.])\d{1,3}(\.\d{1,3}){3}(:\d{3,5})?(?![.:]?\d)")
 _OF_DAY = re.compile(
