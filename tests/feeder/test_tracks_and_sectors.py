@@ -5,10 +5,12 @@ import numpy as np
 import pytest
 import shapely
 from open_bugs import known, require
+from passages import START_T, Fleet, batch_of, in_order
 
 from wakemap import model, questions
 from wakemap.area import Area
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Disc, Watch
+from wakemap.feeder import watches
 from wakemap.lab.accuracy.shares import share_out
 from wakemap.readers import Reports
 from wakemap.readers.sectors import Sectors
@@ -85,6 +87,77 @@ def test_a_lane_that_sectors_cut_lengthwise_stands_for_its_time_once(monkeypatch
     bodies = [[*map(model.Learner().fold, share)][-1] for share in share_out(lane(), 2)]
     patterns = model.Fuser().fuse(dict(zip("ab", bodies, strict=True))).during("all").patterns
     assert sum(its.vessels for its in patterns) == pytest.approx(60 * 400 / 3930, rel=0.05)
+
+
+def three_lanes(y):
+    """An hour of AIS, every 10 s. Two craft's cut runs along the busy lane at `y`, which is only as
+    wide as the noise and holds 13.3 vessels. A short lane on either side holds one."""
+    rng, lanes = np.random.default_rng(0), []
+    routes = (-1000, 1, 400, 30, 0), (-3500j, 1j, 200, 200, 30), (1500j, 1j, 200, 200, 30)
+    for k, (start, way, sail_s, headway_s, wide_m) in enumerate(routes):
+        left_s = np.arange(-sail_s, 3600.0, headway_s)
+        left_s += rng.uniform(0, 30, len(left_s))
+        vessel, s = np.mgrid[: len(left_s), :3600:10].reshape(2, -1)
+        age_s, aside_m = s - left_s[vessel], rng.normal(0, wide_m, len(left_s))[vessel]
+        at = 20_110 + 1j * y + start + way * (5 * age_s + 1j * aside_m)
+        mmsi = 367_000_001 + 1000 * k + vessel
+        columns = np.broadcast_arrays(
+            START_T + s, at.real, at.imag, 5 * way.real, 5 * way.imag, mmsi
+        )
+        rows = np.column_stack(columns)[(age_s >= 0) & (age_s < sail_s)]
+        lanes.append(rows + rng.normal(0, (0, 3, 3, 0.05, 0.05, 0), rows.shape))
+    return in_order(*lanes)
+
+
+def fed_to_two(rows, minutes=(60,)):
+    """A file that is fed each time that it has grown to so many minutes."""
+    fleet, ledger, saved = Fleet(), [], 0
+    sensor = Watch(0, 0, Disc(0, 0, 1), "file", ais=True)
+    for minute in minutes:
+        file, stated = batch_of(rows[rows[:, 0] < START_T + 60 * minute]), watches.Stated(ledger)
+        watched = watches.stretches(file, np.zeros((0, 3)), None, Area(), stated, (), file.t[saved])
+        fresh, sectors = np.arange(len(file)) >= saved, Sectors.balanced(file, 2)
+        for sector, _, batch in watches.batches(file, fresh, watched, sectors, stated, sensor):
+            fleet.add(str(sector), batch)
+        ledger, saved = ledger + watched, len(file)
+    return fleet
+
+
+def vessels_near(y, fleet_map):
+    return questions.zone(fleet_map, shapely.box(18_900, y - 1200, 21_300, y + 1200))["vessels"]
+
+
+BOTH_WATCHED = known("one craft's half of the lane is divided by both craft's watches")
+CUT_MOVED = known(
+    "the cut moves by inches, so a cell lies in its craft's water for only some steps"
+)
+
+
+@pytest.mark.parametrize(
+    ("y", "minutes", "period", "least", "most"),
+    [
+        (21_570, (60,), "all", 12, 15),
+        (21_570, (18, 36, 60), "all", 12, 15),
+        (21_570, (18, 36, 60), "present", 12, 15),
+        pytest.param(7630, (60,), "all", 9, 15, marks=BOTH_WATCHED),
+        pytest.param(21_600, (18, 36, 60), "all", 12, 35, marks=CUT_MOVED),
+        pytest.param(21_600, (18, 36, 60), "present", 12, 800, marks=CUT_MOVED),
+    ],
+)
+def test_a_narrow_lane_on_a_cut_keeps_its_vessels_wherever_it_lies(y, minutes, period, least, most):
+    found = vessels_near(y, fed_to_two(three_lanes(y), minutes).map(period))
+    require(least < found < most)
+    assert found == pytest.approx(400 / 30, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    "heard", [1, pytest.param(0.5, marks=known("weighed rows leave out a voyage's unheard ends"))]
+)
+def test_a_short_lane_keeps_its_vessels_in_a_file_that_is_weighed_for_another(heard):
+    rows = three_lanes(21_570)
+    rows = rows[np.random.default_rng(0).random(len(rows)) < heard]
+    require(0.8 < (found := vessels_near(18_570, fed_to_two(rows).map("all"))) < 1.08)
+    assert found == pytest.approx(1, rel=0.08)
 
 
 def crossing_near_the_seam(west, east):

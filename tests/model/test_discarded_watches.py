@@ -12,10 +12,12 @@ from wakemap.lab.accuracy.shares import share_out
 from wakemap.lab.accuracy.timetables import HOUR_S, MIDDLE, MONDAY_T
 
 
-def second_file(other_watch_s):
-    """Two AIS files of one hour go to two craft, and the first is discarded. Their ledger stated
-    the water only to that one. The other has since watched other water."""
+def second_file(other_watch_s, days=1):
+    """Two AIS files of an hour a day go to two craft, and the first is discarded. Their ledger
+    stated the water only to that one. The other has since watched other water."""
     rows, fleet, ledger = sensed((0, 1), every_s=60, an_hour=60), Fleet(), []
+    a_day_on = np.array([24 * HOUR_S, 0, 0, 0, 0, 1000])
+    rows = np.vstack([rows + day * a_day_on for day in range(days)])
     rows[:, 5] += 367_000_000
     for half in 0, 1:
         (batches,) = share_out(batch_of(rows[rows[:, 5] % 2 == half]), 1, ledger=ledger)
@@ -41,6 +43,13 @@ def test_a_second_ais_file_keeps_its_vessels_and_its_gates_are_not_watched(other
 @pytest.mark.parametrize(("other_watch_s", "period"), [(300, "present"), (1200, "all")])
 def test_it_keeps_them_too_if_its_craft_has_watched_other_water_for_long(other_watch_s, period):
     require(2 < (found := vessels(second_file(other_watch_s).map(period))) < 35)
+    assert found == pytest.approx(10, rel=0.15)
+
+
+@known("a piece's life stands for the lost watch, and includes the day between")
+@pytest.mark.parametrize("period", ["present", "all"])
+def test_it_keeps_them_too_if_its_two_hours_lie_a_day_apart(period):
+    require(0.6 < (found := vessels(second_file(0, days=2).map(period))) < 11.5)
     assert found == pytest.approx(10, rel=0.15)
 
 
