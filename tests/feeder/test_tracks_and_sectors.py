@@ -128,9 +128,6 @@ def vessels_near(y, fleet_map):
 
 
 BOTH_WATCHED = known("one craft's half of the lane is divided by both craft's watches")
-CUT_MOVED = known(
-    "the cut moves by inches, so a cell lies in its craft's water for only some steps"
-)
 
 
 @pytest.mark.parametrize(
@@ -140,8 +137,9 @@ CUT_MOVED = known(
         (21_570, (18, 36, 60), "all", 12, 15),
         (21_570, (18, 36, 60), "present", 12, 15),
         pytest.param(7630, (60,), "all", 9, 15, marks=BOTH_WATCHED),
-        pytest.param(21_600, (18, 36, 60), "all", 12, 35, marks=CUT_MOVED),
-        pytest.param(21_600, (18, 36, 60), "present", 12, 800, marks=CUT_MOVED),
+        (21_600, (18, 36, 60), "all", 12, 15),
+        (21_600, (18, 36, 60), "present", 12, 15),
+        pytest.param(30_333, (18, 36, 60), "present", 6, 15, marks=BOTH_WATCHED),
     ],
 )
 def test_a_narrow_lane_on_a_cut_keeps_its_vessels_wherever_it_lies(y, minutes, period, least, most):

@@ -30,6 +30,7 @@ _FRINGE, _SIGMAS = 0.4, 2
 _STANDING = 3
 """Beside the sensors of drawn stays: the callers that say nothing and stand."""
 _GLIMPSE, _AROUND_M = 0.05, 2.5 * settings.NOISE_M * 1j ** np.arange(4)
+_THROUGHOUT = 0.9
 
 
 class Tiles:
@@ -274,15 +275,24 @@ class Exposure:
 
     def _in_cracks(self, own_s: Floats) -> Ints:
         """The cells that seem only glimpsed, but lie just outside water that their stream has long
-        watched. Their rows are of that watch."""
+        watched. Their rows are of that watch. The edge of a file's sector moves a little as the
+        file grows, so beside water that it has watched throughout, any less is a glimpse."""
         cells, (drawn, stream) = self._cells, self._watches.drawn
-        glimpsed = (own_s > 0) & (own_s < _GLIMPSE * self._watches.seconds[cells.stream])
+        of_file = np.array([*map(stays.is_file, drawn.table["source"].astype(int))], bool)
+        of_file &= drawn.table["shape"] == stays.POLYGON
+        filed, whole_s = (
+            ~np.isin(cells.stream, stream[~of_file]),
+            self._watches.seconds[cells.stream],
+        )
+        glimpsed = (own_s > 0) & (own_s < np.where(filed, _THROUGHOUT, _GLIMPSE) * whole_s)
         at = np.flatnonzero(glimpsed & (cells.seconds > _GLIMPSE * own_s))
         around = ((cells.x + 1j * cells.y)[at, None] + _AROUND_M).ravel()
         point, stay, share = drawn.covering(around.real, around.imag)
         share = share * (stream[stay] == cells.stream[at[point // len(_AROUND_M)]])
         near_s = np.bincount(point, share * drawn.table["seconds"][stay], len(around))
-        return np.asarray(at[own_s[at] < _GLIMPSE * near_s.reshape(-1, len(_AROUND_M)).max(axis=1)])
+        near_s = near_s.reshape(-1, len(_AROUND_M)).max(axis=1)
+        at_edge = filed[at] & (near_s >= _THROUGHOUT * whole_s[at])
+        return np.asarray(at[at_edge | (own_s[at] < _GLIMPSE * near_s)])
 
     def _exact(self, at: Ints) -> tuple[Floats, Floats, Floats]:
         """As `_sampled`, for cells whose water is so narrow that no pixel's centre lies in it."""
