@@ -24,20 +24,34 @@ def watch(fleet, second):
     return fleet.watch("craft", rows, t, 1, box(5000 + 4000j, 4200 + 1000j), arrived_t=t)
 
 
-@pytest.mark.parametrize(
-    "has_file", [False, pytest.param(True, marks=known("untraced: only coarse bodies are wrong"))]
-)
+def present(fleet, seconds):
+    """The live lane's vessels by the coarse bodies, at every tenth of some further scans."""
+    found = []
+    for second in seconds:
+        watch(fleet, second)
+        if second % 10 == 0:
+            listed = fleet.map(settled=False).patterns
+            found.append(sum(each.vessels for each in listed if each.last_seen > LIVE_T - 100))
+    return found
+
+
+@pytest.mark.parametrize("has_file", [False, True])
 def test_a_young_lane_keeps_its_vessels(has_file):
-    fleet, found = Fleet(), []
+    fleet = Fleet()
     for second in range(5):
         watch(fleet, second)
     rows = sensed((0, 5.5), every_s=60, an_hour=90) + 367_000_000 * np.eye(6)[5]
     for batch in share_out(batch_of(rows), 1)[0] * has_file:
         fleet.add("craft", replace(batch, arrived_t=LIVE_T + 5))
-    for second in range(5, 100):
+    found = present(fleet, range(5, 100))
+    assert min(found) > 18 and max(found) < 23
+
+
+@known("a pulse waits while the stay by which it is divided grows")
+def test_so_does_a_lane_that_is_watched_again_after_a_night():
+    fleet = Fleet()
+    for second in range(900):
         watch(fleet, second)
-        if second % 10 == 0:
-            listed = fleet.map(settled=False).patterns
-            found.append(sum(each.vessels for each in listed if each.last_seen > LIVE_T - 100))
-    require(min(found) > 13 and max(found) < 23)
+    found = present(fleet, range(36_901, 37_101))
+    require(min(found) > 15 and max(found) < 23)
     assert min(found) > 18

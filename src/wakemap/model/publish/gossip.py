@@ -72,7 +72,8 @@ def _reviewed(counted: bytes, fine: bytes, rows: rounding.Rows, pulse: bool) -> 
     if pulse:
         new = _rebased(new, bodies.rows(fine), rows)
     records = _records(bodies.components(guessed), new, pulse, head)
-    if _owns_water(fine):  # Hand-overs would leave all streams stale the same way.
+    # Hand-overs would leave all streams stale the same way.
+    if _owns_water(fine) or _is_young_beside_a_file(fine):
         records[list(_TRAFFIC)] = new[list(_TRAFFIC)]
     held, week = bodies.tables(fine), bodies.tables(guessed).hours
     if len(week) <= len(held.hours):
@@ -87,6 +88,15 @@ def _reviewed(counted: bytes, fine: bytes, rows: rounding.Rows, pulse: bool) -> 
 def _owns_water(body: bytes) -> bool:
     table = bodies.watched(body).table
     return bool(((table["shape"] == stays.BOX) & (table["sensor"] != stays.ASSUMED)).any())
+
+
+def _is_young_beside_a_file(body: bytes) -> bool:
+    """Pulses are shares of the stream's whole watch. After a file's hours, they grow as fast as a
+    new sensor's own watch does, by which a reader divides them."""
+    table = bodies.watched(body).table
+    table = table[table["source"] != stays.MIGRATED]
+    filed = np.array([stays.is_file(int(source)) for source in table["source"]], bool)
+    return bool(filed.any() and 0 < table["seconds"][~filed].sum() < present.MEMORY_S[0])
 
 
 def _rebased(
