@@ -95,6 +95,8 @@ An attempt bore that out. Letting the streams that are ahead vote at the first l
 
 **A second AIS file, once only the first one's craft is discarded,** is [mended in part](bugs/a-discard-took-another-files-watch.md).
 
+**A clock that is a little slow at a boot** is [mended in part](bugs/a-slow-clock-at-boot-counted-twice.md), and so is [a young lane beside an old file](bugs/a-pulse-waited-while-its-watch-grew.md). **A young lane at a common rim** has [a patch](bugs/a-young-lane-at-a-rim-reads-high.md).
+
 ## Shown by a test, with no attempt
 
 | Bug | Figure | Cause | Test in `model/` |
@@ -103,9 +105,6 @@ An attempt bore that out. Letting the streams that are ahead vote at the first l
 | A water that 0.6.0 watched a minute at a time | The present reads 32.5 for 10, and 7.9 in 0.6.0 | Untraced. From the same body, 0.7.0 also reads 32.5 | `test_migration.py` |
 | A retired craft's scattered scans of 5 s, whose rows precede the watch's end | 0.73 of the vessels | A resumed learner's first such scan weighs a second, and its piece's later ones are scaled to that | `test_retried_scans.py` |
 | Several craft's pieces of one watch, before their merge | 72 watched seconds for 60, and 9.8 vessels for 12 | A reader takes each stream for a sensor | `test_retried_scans.py` |
-| An old file of other water, fed to a craft whose sensor has just begun | For a minute or two the present reads 15 for 20, as in 0.7.0. An independent model found it | Untraced. Fine bodies are right, so a `settle` mends it | `test_file_beside_a_sensor.py` |
-| Five craft watch one disc that hardly holds its young lane | 56 for 50, in two of 70 draws, and as in 0.7.0. An independent model found it | Other streams' watches are read at the centre of a pixel, which may lie outside their rim | `test_rims.py` |
-| A craft restarts with its clock 10 to 120 s slow, and its sensor gives ages | After 95 s, a step of 40 s gives 1.7 times the vessels without ids, as in 0.7.0. An independent model found it | `FleetTime` corrects nothing under `STEP_S`, and `_by_age` follows any shift over `SLACK_S`. So dates step back into watched seconds | `test_slow_boot.py` |
 | Lanes of retired craft lack some rows | Up to the rows of the calls in doubt | Probably [tracks that no craft can confirm](bugs/merge-sums-a-watch-twice.md) | `test_retried_scans.py` |
 
 **A merge that unlisted a lane without ids did not repeat.** Twelve merges of its 1,090 rows, scattered over two to five learners from the 5th, 20th or 97th scan on, all listed it, with 9.8 to 10.0 vessels for 10. Three lacked 20 rows.

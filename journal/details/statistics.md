@@ -141,7 +141,7 @@ When each day of that week is held out in turn, `?at=` misses the vessels of its
 
 A row is dated when it comes.
 
-1. A live row has an `age_s`. Its date is the craft's clock less that age, so its sensor's clock may be wrong. A clock that runs on is taken to have fallen behind only after ten seconds, since a call may have waited.
+1. A live row has an `age_s`. Its date is the craft's clock less that age, so its sensor's clock may be wrong. A clock that runs on is taken to have fallen behind only after ten seconds, since a call may have waited. One that agreed with the craft's keeps its times if the craft's is set back by under two minutes.
 2. A craft whose clock is unset, or two minutes off the median of the live streams, goes by that median. A stream whose newest rows came over 90 s late has no vote. A tie goes to the time that it went by before. With no such streams, an unset one leaves each row its `t`.
 3. A caller that gives no ages is live on a wrong clock if it has a *lag*, which is then added to its times.
 4. Any other row keeps its `t`. If that is behind, the row is history: it adds traffic and watched time, and ages nothing.
