@@ -284,6 +284,7 @@ These were built and are not in the code. Search the entries for a patch's name 
 - [copied-backlogs-by-time.patch](patches/copied-backlogs-by-time.patch)
 - [early-rows-lose-the-choice.patch](patches/early-rows-lose-the-choice.patch)
 - [empty-batches-on-the-rows-clock.patch](patches/empty-batches-on-the-rows-clock.patch)
+- [exact-watches-at-rims.patch](patches/exact-watches-at-rims.patch)
 - [fewer-rules-of-saving.patch](patches/fewer-rules-of-saving.patch)
 - [frames-on-direct-links.patch](patches/frames-on-direct-links.patch)
 - [gaps-between-files.patch](patches/gaps-between-files.patch)
@@ -296,6 +297,7 @@ These were built and are not in the code. Search the entries for a patch's name 
 - [one-row-a-scan.patch](patches/one-row-a-scan.patch)
 - [patrols-and-power-cuts.patch](patches/patrols-and-power-cuts.patch)
 - [pay-a-crossing-by-its-distance.patch](patches/pay-a-crossing-by-its-distance.patch)
+- [pulses-that-keep-up-after-a-break.patch](patches/pulses-that-keep-up-after-a-break.patch)
 - [reads-await-a-hand-over.patch](patches/reads-await-a-hand-over.patch)
 - [settlings-await-only-nearby-saves.patch](patches/settlings-await-only-nearby-saves.patch)
 - [successors.patch](patches/successors.patch)

@@ -35,7 +35,8 @@ K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they
 - [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number, and of the later finds. K32 and parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41 and K42 no reader. That for K44 holds only for creeping faults.
 - [Empty batches beside a clock that is seconds off](bugs/empty-batches-on-another-clock.md) had one fix, which was taken back. So were watching the time between hourly files, [twin tracks](twin-tracks.md) and a fix of K49.
 - [Exact watches at rims](patches/exact-watches-at-rims.patch) mends its case, but changes ordinary maps, and has not been scored.
-- **[A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) read 659 for 13** in a grown file, offline. The cut moves as the file grows, and `_in_cracks` mends only shares under 5%. That has had no attempt, nor have a radar's log beside an AIS file, and logs without ids that adjoin.
+- [A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) can read low, probably for the cause that the patch for rims mends. A radar's log beside an AIS file, and logs without ids that adjoin, have had no attempt.
+- [A clock that is set back a little](bugs/a-slow-clock-at-boot-counted-twice.md) is mended only for a sensor with a right clock of its own. [Pulses after a break](bugs/a-pulse-waited-while-its-watch-grew.md) have a patch that changes ordinary bodies.
 
 ## Waits
 

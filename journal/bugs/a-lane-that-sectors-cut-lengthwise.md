@@ -9,10 +9,14 @@ To weigh every file was [tried before](../gates-and-zones.md), and moved a harbo
 
 **Cost.** One more sort of a file's rows, which was not timed, and 8 bytes a row where it applies.
 
+**A file that grows.** The tester of this fix found that a lane a few metres wide on the cut still read high, and a test then gave 30 for 13.3, and 659 for the present. The cut moves by 0.1 m between steps, so a cell's own watch covered only some of them.
+`Exposure._in_cracks` mended only shares under 5%. Raising that to 90% for every stream mended this, but spoiled the density of patrols that state no watch.
+So it is 90% only where a stream has nothing but files' outlines, and the cell lies within 50 m of water that they watched throughout. Of 16 fresh places, five had been over a fifth too high, and all now read 13.4.
+The cost is that traffic within 50 m of such water, which was really watched for less, reads low.
+
 **Left.** A sector can still count up to 5% of its time twice. An independent model that tested this fix found more, and each is an expected failure in the same file of tests:
 
-- A lane a few metres wide on the cut reads 10.0 for 13.3 at some places, when fed whole. One craft's cells are divided by 7,200 s for 3,600. The likely cause is that `Exposure._sampled` takes their own watch exactly, and the other craft's at a pixel's centre across the cut.
-- In a file that grows, that lane reads 30 for 13.3 at one place, and 659 for the present. The cut moves by 0.1 m between steps, and a cell's own watch then covers only some of them: 1,080 s of 3,600, and almost none of the present. `Exposure._in_cracks` mends only shares under 5%. Of 15 places, four were wrong.
+- A lane a few metres wide on the cut reads 10.0 for 13.3 at some places, and 7.2 for the present at one. One craft's cells are divided by 7,200 s for 3,600. The likely cause is that `Exposure._sampled` takes their own watch exactly, and the other craft's at a pixel's centre across the cut.
 - A short lane in a weighed file, with half of its reports missing, reads 0.86 for 1.00, and 0.96 unweighed. One craft alone reads 0.89, so only part of the loss comes from the weighing. The times from each first report to the last, plus one interval, come to 0.84: the ends of voyages are what is lost.
 
-**Test.** `test_a_lane_that_sectors_cut_lengthwise_stands_for_its_time_once`, in `tests/feeder/test_tracks_and_sectors.py`. It reads 12.2 for 6.1 without the fix.
+**Test.** `test_a_lane_that_sectors_cut_lengthwise_stands_for_its_time_once`, in `tests/feeder/test_tracks_and_sectors.py`. It reads 12.2 for 6.1 without the fix. `test_a_narrow_lane_on_a_cut_keeps_its_vessels_wherever_it_lies` has the file that grows.

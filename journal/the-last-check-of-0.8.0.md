@@ -1,0 +1,1 @@
+# The last check of 0.8.0
