@@ -11,6 +11,7 @@ This is the working list for whoever carries on. [Known issues](../docs/known-is
 | A clock's step is missed among fewer than about ten slow vessels, or without ids | [A history of places](bugs/slow-vessels-hid-a-clocks-step.md) |
 | A radar without a `watch` that misses one lane's boats passes for relieved: 9.5 for 4.3 | [The fix](bugs/a-relieved-sensor-watched-on.md) stays, since a true relief is commoner. Their rows are the same |
 | Where a file's vessels weave between sectors, a short lane with half its reports missing reads 0.84 for 1.00, and New York on 300 craft may read 4 to 9% lower | [The weighing](bugs/a-lane-that-sectors-cut-lengthwise.md) could take only the vessels that weave |
+| A lane 300 to 350 m outside another file's outline reads 15 for 60, as nearer ones always did | The cost of mending [a sector's moving edge](bugs/a-lane-that-sectors-cut-lengthwise.md) |
 | `radar` errs 0.125 m/s, for 0.122, and a patrol's density 1.55 times a central counter's, for 1.47 | [Three seeds each](counting-however-observed.md#the-latest-scores), so perhaps chance |
 | Under a duty of 1%, a young line's retirement takes 12 s, for 3 | `node/test_tight_duty.py` |
 | 300 craft take a fifth more processor time. Forecasts and gates take three to four times as long, as timed once on busy cores | [The costs](what-the-fixes-cost.md); `Stays._in_polygons`, for gates |
@@ -35,7 +36,7 @@ K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they
 - [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number, and of the later finds. K32 and parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41 and K42 no reader. That for K44 holds only for creeping faults.
 - [Empty batches beside a clock that is seconds off](bugs/empty-batches-on-another-clock.md) had one fix, which was taken back. So were watching the time between hourly files, [twin tracks](twin-tracks.md) and a fix of K49.
 - [Exact watches at rims](patches/exact-watches-at-rims.patch) mends its case, but changes ordinary maps, and has not been scored.
-- [A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) can read low, probably for the cause that the patch for rims mends. A radar's log beside an AIS file, and logs without ids that adjoin, have had no attempt.
+- [A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) can read low, probably for the cause that the patch for rims mends. In a grown file it reads high again once its craft watch other water; a ledger could keep its cuts. A radar's log beside an AIS file, and logs without ids that adjoin, have had no attempt.
 - [A clock that is set back a little](bugs/a-slow-clock-at-boot-counted-twice.md) is mended only for a sensor with a right clock of its own. [Pulses after a break](bugs/a-pulse-waited-while-its-watch-grew.md) have a patch that changes ordinary bodies.
 
 ## Waits

@@ -12,7 +12,8 @@ To weigh every file was [tried before](../gates-and-zones.md), and moved a harbo
 **A file that grows.** The tester of this fix found that a lane a few metres wide on the cut still read high, and a test then gave 30 for 13.3, and 659 for the present. The cut moves by 0.1 m between steps, so a cell's own watch covered only some of them.
 `Exposure._in_cracks` mended only shares under 5%. Raising that to 90% for every stream mended this, but spoiled the density of patrols that state no watch.
 So it is 90% only where a stream has nothing but files' outlines, and the cell lies within 50 m of water that they watched throughout. Of 16 fresh places, five had been over a fifth too high, and all now read 13.4.
-The cost is that traffic within 50 m of such water, which was really watched for less, reads low.
+The cost is that traffic within 50 m of such water, which was really watched for less, reads low: [its tester](../reports/the-moving-edge-of-a-files-sector.md) saw 14.8 for 60. A file's margin of 300 m already did that.
+The fix also lapses once the craft has watched other water for a ninth as long. Both have expected failures. Cuts that stay where a ledger first put them would end the cause.
 
 **Left.** A sector can still count up to 5% of its time twice. An independent model that tested this fix found more, and each is an expected failure in the same file of tests:
 

@@ -148,6 +148,15 @@ def test_a_narrow_lane_on_a_cut_keeps_its_vessels_wherever_it_lies(y, minutes, p
     assert found == pytest.approx(400 / 30, rel=0.05)
 
 
+@known("a sector's edge is mended only beside water that its craft has watched all the time")
+def test_it_keeps_them_when_its_craft_have_since_watched_other_water():
+    fleet = fed_to_two(rows := three_lanes(21_600), (18, 36, 60))
+    for craft in "01":
+        fleet.watch(craft, rows[:0], START_T + 7200, 3600, Disc(5000, 5000, 1000))
+    require(12 < (found := vessels_near(21_600, fleet.map("all"))) < 35)
+    assert found == pytest.approx(400 / 30, rel=0.05)
+
+
 @pytest.mark.parametrize(
     "heard", [1, pytest.param(0.5, marks=known("weighed rows leave out a voyage's unheard ends"))]
 )
@@ -179,4 +188,20 @@ def test_a_lane_keeps_its_vessels_where_a_radars_log_adjoins_ais():
 def test_a_lane_keeps_its_vessels_where_a_radars_log_adjoins_another(has_ids):
     rows = lane() if has_ids else replace(lane(), track=None)
     require(25 < (found := crossing_near_the_seam(rows, rows)) < 66)
+    assert found > 48
+
+
+BESIDE = known("a file is taken to have watched 300 m beyond its rows, and 50 m more at an edge")
+
+
+@pytest.mark.parametrize("aside_m", [600, pytest.param(330, marks=BESIDE)])
+def test_a_lane_beside_another_files_outline_is_divided_by_its_own_hours(aside_m):
+    learner, ledger = model.Learner(), []
+    for hour in range(4):
+        rows = lane(367_000_000 + 100 * hour)
+        rows = replace(rows, t=rows.t + 4000 * hour, y=rows.y + aside_m * (hour == 3))
+        *_, fine = map(learner.fold, share_out(rows, 1, ledger=ledger)[0])
+    line = shapely.LineString([(10_000, 8900 + aside_m), (10_000, 9100 + aside_m)])
+    found = questions.gate(model.Fuser().fuse({"craft": fine}).during("all"), line)["rightward"]
+    require(10 < found < 66)
     assert found > 48

@@ -137,9 +137,11 @@ async def background() -> AsyncIterator[
 
 
 async def sleep_until(due_s: float) -> float:
-    """Returns the time to measure from: `due_s`, or now if the timer fired early, as it may."""
+    """Returns `due_s`, and never before it, although a timer may fire early."""
     await asyncio.sleep(due_s - time.monotonic())
-    return min(due_s, time.monotonic())
+    while time.monotonic() < due_s:
+        await asyncio.sleep(0)
+    return due_s
 
 
 def _main(
