@@ -1,1 +1,33 @@
 # The last check of 0.8.0
+
+The aim was to run every check on one commit, after the last fix. That was not met. Commit 3e336cfb has the final code of the craft, the feeder and the clients; only [a timer of the lab](bugs/an-early-timer-lost-a-benchmarks-query.md) changed after it.
+Replication has not changed since cc453ea0. The model, the readers and the queues of reads had small fixes after 3b49ca0c.
+
+| Check | Commit | Result |
+|---|---|---|
+| The whole of `.ci/run`, in a fresh clone | 3d3559df | It passed, in 41 minutes |
+| The same | 3e336cfb | 6,242 passed and **one failed**, by that timer |
+| All 355 outside scripts of earlier bugs | 3b49ca0c, 3d3559df and 3e336cfb | **Three fail** at each, as below |
+| Their eleven races, five times | 3d3559df | All passed |
+| 2,000 fresh storms | cc453ea0 and 3b49ca0c | **[Nine fail](fresh-storms.md)** |
+| 29 kinds of standing world, on three fresh seeds | 3e336cfb | 79 of 87 are exact, and velocities err 0.133 m/s, [both as in 0.7.0](counting-however-observed.md#the-latest-scores). Moving worlds and the sweep were scored a few fixes earlier |
+| [An independent check of clients' records](reports/the-core-among-300-craft.md), with three runs of 300 craft | 3b49ca0c | No loss, no double, and no read that went back. **Two wrong numbers of vessels.** The machine bore only 80 batches a second, and was too busy to settle the promises of time |
+| Fleets and ledgers of every format | 3e336cfb | `tests/released` opens them whole |
+| [An upgrade from 0.7.0 under load](reports/the-readme-and-a-hurried-operator.md) | 3b49ca0c and cc700a8e | Exact |
+| The README's two commands on two cores | 3b49ca0c | Both passed. `make test` took 30 minutes, where the manual had said under ten |
+| The main job from a wheel, and from a git URL | 3b49ca0c | Exact |
+| [Old and new, timed in turn](what-the-fixes-cost.md), three times each | 3b49ca0c for 300 craft; a draft for the main job | 300 craft agree within 27 s after a partition or a power cut |
+
+| Outside script that fails | Why | Our expected failure |
+|---|---|---|
+| `added_craft_never_keep` | Two founders beside added craft save nothing | `replication/test_open_bugs.py` |
+| `lost_disk_awaits_sunk_craft` | K60: a lost disk awaits a craft that is off | `replication/test_open_bugs.py` |
+| `full_keeper_blocks_anothers_reads` | Its set-up no longer reaches its trigger. [An adapted copy](patches/adapted-bug-scripts-0.8.0.patch) passes | |
+
+**Not run:** the outside scripts' controls; timings of `feed`; New York's scores since the last changes of the feeder; and `--duty` among 300 real craft more than once on a late draft.
+
+## What it taught
+
+Every tester still found a new bug, and most finds were wrong numbers of vessels. None found a lost or doubled batch.
+Most fixes of such numbers moved an error to a rarer input, which the next tester then found. They share a cause: a reader divides vessel time by watched time that it has to infer near edges, from outlines that are rounded and that move.
+We think that a cell which carried its own watched time would end that family, at a cost in radio bytes. That was not tried.

@@ -53,7 +53,7 @@ K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they
   Two expected failures of `chaos/test_limits.py` are not strict, since they lie at exactly 30 s.
 - `chains.pml` has no reads, pieces, pages or hand-overs (K102). Its boots could also begin from an unsaved head, in which its reader found no fault.
 - **Any change of replication reshuffles the storms,** and any change of it or of the model moves `chaos/test_limits.py` by 2 s. Run both after the last such change.
-- Scenarios miss their 60 s of progress at a load of 150 on 32 cores, so run nothing heavy beside the suite. It takes 50 minutes, for an aim of 30.
+- Scenarios miss their 60 s of progress at a load of 150 on 32 cores, so run nothing heavy beside the suite. It takes 40 to 50 minutes, for an aim of 30.
 - The outside scripts that made pages by a feed for each batch no longer reach the rules of pages.
 - What flatters the figures (K99) is stated in the benchmarks, and is not mended. Their figures with a dagger, and the flash's daily writes, are still 0.7.0's. Nothing of K104's real hardware has been tried.
 
