@@ -7,6 +7,7 @@ Replication has not changed since cc453ea0. The model, the readers and the queue
 |---|---|---|
 | The whole of `.ci/run`, in a fresh clone | 3d3559df | It passed, in 41 minutes |
 | The same | 3e336cfb | 6,242 passed and **one failed**, by that timer |
+| The same with that timer mended, but without `chaos/test_limits.py` and the folders `replication`, `model`, `readers` and `questions` | a4799740 | It passed |
 | All 355 outside scripts of earlier bugs | 3b49ca0c, 3d3559df and 3e336cfb | **Three fail** at each, as below |
 | Their eleven races, five times | 3d3559df | All passed |
 | 2,000 fresh storms | cc453ea0 and 3b49ca0c | **[Nine fail](fresh-storms.md)** |
