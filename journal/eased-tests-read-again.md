@@ -66,3 +66,8 @@ Commit 59d9f5b1 only adds a fault. The checker, its two rules and the 30 seeds a
 - The new draw reshuffles each seed from there on. The three planted faults are still caught within the 30 seeds.
 - `restored_at` keeps the first bad disk, so the second widens the excuse only where the first was a mere reboot. The disk may then really have forgotten the discard. A moved folder gets that excuse too, though it forgets nothing; but its craft cannot tell it from a restore.
 - Seed 140 fails, and is now an expected failure. One row is taken, and the test holds every other to the rules.
+
+## The last changes of the simulation's tests
+
+An independent model read these, and ran none. `lab/dst/toy.py` gained an argument whose default is the old value, so no workload changed. The expected failures of `test_copies.py`, `test_migrate.py`, `test_reads.py`, `test_tangles.py` and storm 80774 are stricter than they were.
+It found no caller that the lab's new `sleep_until` could hang or break.
