@@ -9,6 +9,7 @@ from scenes import EAST, NORTH, SCENES, START_T, WEST, Fleet, clutter, fuse, lan
 from sizes import FULL
 
 from wakemap import model
+from wakemap.batch import Batch, Disc, Watch
 
 
 @pytest.mark.long
@@ -142,3 +143,24 @@ def test_a_few_lone_rows_of_another_stream_do_not_join_parallel_lanes(seed):
     fleet = Fleet(1)
     next(scenes.lone_rows(fleet, np.random.default_rng(seed)))
     assert len(fuse(fleet.bodies).patterns) == 8
+
+
+@pytest.mark.parametrize("scans", [1, 2, 3, 10])
+@pytest.mark.parametrize("busy_s", [10, 45])
+def test_a_young_lane_keeps_its_listing_when_a_busy_stream_glimpses_it(scans, busy_s):
+    """As when a feed's backlog is saved at two craft."""
+    fleet, ids = Fleet(), np.arange(8)
+
+    def see(stream, way, second):
+        at = 10_000 + 10_000j + way * (3000 + 170 * ids + 1.5 * second)
+        z = at.real, at.imag, *np.outer([way.real, way.imag], np.full(8, 1.5))
+        t = START_T + second
+        watch = Watch(t, 1, Disc(10_000, 10_000, 6000), stream, ais=True)
+        fleet.fold(stream, Batch(np.full(8, t), *z, ids + 8 * (way == -1), watch=watch))
+
+    for second in range(busy_s):
+        see("busy", 1j, second)
+    for second in range(busy_s, busy_s + 20):
+        see("busy" if second < busy_s + scans else "other", -1 + 0j, second)
+    listed = {round(its.course_deg): its.measurements for its in fuse(fleet.bodies).patterns}
+    assert listed == {0: 8 * busy_s, 270: 160}

@@ -54,7 +54,10 @@ def _is_sailed(pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     _, x, y, _, _, xx, _, yy = pieces.shape[:8]
     n, most = pieces.flow.n, settings.PASSES * (1 + pieces.disorder)
     needed = np.minimum(pieces.travel_m / settings.HEADWAY_M, most)
-    x, y, squares, needed, n = _means(groups, n, x, y, xx + yy, needed, n)
+    # A scrap does not show how long its way has been open, if any other piece does.
+    is_telling = ~pieces.scrap | (np.bincount(groups, ~pieces.scrap) == 0)[groups]
+    [needed] = _means(groups, n * is_telling, needed)
+    x, y, squares, n = _means(groups, n, x, y, xx + yy, n)
     length_m = np.sqrt(12 * np.maximum(squares - x * x - y * y, 0))
     # Half a pass is allowed for what coarse cells hold back.
     passes = np.bincount(groups, pieces.track_m) / (length_m + 1) + 0.5

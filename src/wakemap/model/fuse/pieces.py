@@ -32,6 +32,7 @@ class Pieces(NamedTuple):
     ago_s: Ints  # (2, n) how long its stream has watched since it was first, and last, seen
     life_t: Ints  # (2, n) when that was, in whole RIVAL_S
     travel_m: Floats  # (n,) how far one could have sailed since it began, to a power of two
+    scrap: NDArray[np.bool_]  # (n,) whether it has so few rows that `travel_m` is only presumed
     ripeness: Floats  # (n,) from 0, where only scattered vessels are known, to 1
     disorder: Floats  # (n,) from 0, where its stream's vessels sail alike, to 1
     false: NDArray[np.bool_]  # (n,) whether it holds only chains of false returns
@@ -111,7 +112,8 @@ def of(census: Census) -> Pieces:
     content = np.vstack([shape, n, travel_m, census.noise_m_s[at], disorder]).T.copy()
     return Pieces(
         *(at, stream, flow, shape, speed, rows, track_m),
-        *(ago_s, life_t // settings.RIVAL_S, travel_m, ripeness, disorder, false, alike),
+        *(ago_s, life_t // settings.RIVAL_S, travel_m, is_scrap),
+        *(ripeness, disorder, false, alike),
         *(np.sqrt(along2), reach, size2, area, vessels, least, blur2),
         *(adopted, key + records["id"][at], content),
     )
