@@ -164,3 +164,21 @@ def test_a_young_lane_keeps_its_listing_when_a_busy_stream_glimpses_it(scans, bu
         see("busy" if second < busy_s + scans else "other", -1 + 0j, second)
     listed = {round(its.course_deg): its.measurements for its in fuse(fleet.bodies).patterns}
     assert listed == {0: 8 * busy_s, 270: 160}
+
+
+@pytest.mark.parametrize("rows", [2, 6, 30])
+def test_one_fresh_vessel_does_not_make_a_pattern_of_a_few_old_glimpses(rows):
+    fleet, ids = Fleet(), np.arange(8)
+
+    def see(stream, second, x, y, vx, track):
+        x, y, vx, track = map(np.ravel, np.broadcast_arrays(x, y, vx, track))
+        fleet.fold(stream, Batch(0 * x + START_T + second, x, y, vx, 0 * vx, track))
+
+    for second in range(0, 2400, 10):
+        see("busy", second, 19_000 - 400.0 * ids - 5 * second, 15_000.0, -5.0, ids)
+        if (age_s := second % 300) < 20:
+            vessel = second // 300
+            see("busy", second, 3000 + 200.0 * vessel + 6 * age_s, 3000.0, 6.0, 100 + vessel)
+    for age_s in range(0, 10 * rows, 10):
+        see("fresh", 2400 + age_s, 4500.0 + 6 * age_s, 3000.0, 6.0, 200)
+    assert [its.course_deg for its in fuse(fleet.bodies).patterns] == [270]

@@ -38,29 +38,30 @@ def is_pattern(census: Census, pieces: Pieces, groups: Ints) -> NDArray[np.bool_
     share = volume / (_area(*water, settings.VAGUE_M**2) * np.pi * (usual2 + speed2 + 0.01))
     strays = n * volume * _stray_density(census, pieces, area)
 
-    able, counted = _is_sailed(pieces, groups), (n - 1) * (has_course & ~pieces.false)
-    listed, chance = np.zeros(len(able), bool), 1 + settings.CHANCE * pieces.disorder
+    # A scrap's way is only presumed to be old, so it never unlists what passes without it.
+    readings = np.ones_like(pieces.scrap), ~pieces.scrap
+    able = np.array([_is_sailed(pieces, groups, heeded) for heeded in readings])
+    counted = (n - 1) * (has_course & ~pieces.false)
+    listed, chance = np.zeros(able.shape[1], bool), 1 + settings.CHANCE * pieces.disorder
     for _ in range(_ROUNDS):
         crowd = n * ~listed[groups]
         expected = (np.bincount(stream, crowd)[stream] - crowd + 0.01) * share + strays
-        listed = able & (
-            np.bincount(groups, counted * soft_log(n / (chance * expected))) > settings.EVIDENCE
-        )
+        evidence = counted * soft_log(n / (chance * expected))
+        totals = np.array([np.bincount(groups, evidence * heeded) for heeded in readings])
+        listed = np.logical_or.reduce(able & (totals > settings.EVIDENCE))
     return listed
 
 
-def _is_sailed(pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
-    """For each group, whether it is a way of some length that is busy, or was often sailed."""
+def _is_sailed(pieces: Pieces, groups: Ints, heeded: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """For each group, whether its `heeded` pieces are a way of some length that is busy, or was
+    often sailed."""
     _, x, y, _, _, xx, _, yy = pieces.shape[:8]
     n, most = pieces.flow.n, settings.PASSES * (1 + pieces.disorder)
     needed = np.minimum(pieces.travel_m / settings.HEADWAY_M, most)
-    # A scrap does not show how long its way has been open, if any other piece does.
-    is_telling = ~pieces.scrap | (np.bincount(groups, ~pieces.scrap) == 0)[groups]
-    [needed] = _means(groups, n * is_telling, needed)
-    x, y, squares, n = _means(groups, n, x, y, xx + yy, n)
+    x, y, squares, needed, n = _means(groups, n * heeded, x, y, xx + yy, needed, n)
     length_m = np.sqrt(12 * np.maximum(squares - x * x - y * y, 0))
     # Half a pass is allowed for what coarse cells hold back.
-    passes = np.bincount(groups, pieces.track_m) / (length_m + 1) + 0.5
+    passes = np.bincount(groups, pieces.track_m * heeded) / (length_m + 1) + 0.5
     often = (passes > needed) | (n > 4 * settings.PASSES)
     return often & (length_m > settings.SHORTEST_M)
 
