@@ -116,7 +116,8 @@ it no preferred course; up to 2.5 times that in disorder. A group is listed if
     sum over its pieces of (n - 1) log(n / E)  >  22
 
 which in empty water takes about six vessels, or passes of one ferry. It must also be 1 km long,
-and have been sailed 4 times (8 in disorder), or have 16 vessels a piece, or one in every 8 km. All other rows count as `other`.
+and have been sailed 4 times (8 in disorder), or have 16 vessels a piece, or one in every 8 km.
+A *scrap*, a piece of a few rows in a busy stream, is presumed to be old, so a group that passes without its scraps is listed too. All other rows count as `other`.
 
 In a shower, a radar's false returns form short tracks that agree roughly. So in tidy water, a piece is neither joined nor listed if its courses spread by over 9 degrees,
 and its tracks have under a third of the rows that are usual at its craft.

@@ -192,3 +192,20 @@ def test_a_lane_keeps_its_vessels_where_two_radar_logs_adjoin():
         for batch in share_out(rows[side * (rows.x - MIDDLE.real) > 0], 1)[0]:
             fleet.add(str(side), batch)
     assert 24 < gate(fleet.map("all"))["rightward"] < 36
+
+
+@pytest.mark.long
+@known("the harbour's trend multiplies a long run that is itself only the present")
+def test_a_rush_hour_far_away_leaves_a_young_lane_as_it_was_seen():
+    far, near = MIDDLE - 12_000, MIDDLE + 12_000
+
+    def found(last_hour):
+        left_t = np.r_[departures(range(-1, 3)), departures([3], last_hour)]
+        fleet = observe(Fleet(), "far", reports(route(left_t, far)), (0, 4), 30, disc(far))
+        rows = reports(route(departures(range(3, 5)), near), every_s=5)
+        cells = observe(fleet, "near", rows, (4 - 1 / 24, 4), 5, disc(near)).map().cells
+        return cells.vessels[cells.mean[:, 0] > MIDDLE.real].sum()
+
+    beside_a_rush = found(90)
+    require(found(30) == pytest.approx(10, rel=0.1) and beside_a_rush < 14)
+    assert beside_a_rush < 11
