@@ -1,0 +1,45 @@
+# Six ways in which `feed` gave a wrong map without a word
+
+An independent model that tested `feed` on real fleets found them. Each ended with status 0 and no warning. The figures here are from `tests/feeder/test_blind_sensors.py`, which repeats them without a fleet on a lane of 60 vessels an hour.
+
+## A plotter repeats a radar's targets
+
+A plotter that passes `$RATTM` on as `$IITTM` doubled the rows, and the gate read 124. `Heard.check` knew a repeat by its whole sentence and its track, and both hold the talker.
+
+**Open.**
+
+## A live radar whose targets are skipped
+
+Once its heading was lost, or it was set to relative vectors, the feeder skipped every target, but went on stating its disc: 470 s were watched for 200. Any `TTM` counted as a sign that the radar runs, and a radar that runs is believed to see empty water after two minutes.
+
+**Open.**
+
+## A live radar in standby
+
+The same happens if it sends only `OSD`.
+
+**Open.**
+
+## A patrol's log that begins or ends with fixes alone
+
+With the sensor off for the first or last hour of an hour and a half, the gate read 20. The same hour in the log's middle is an outage. A moving log's watch spans its fixes, but `_outages` looked only between its first row and its last.
+
+**Open.**
+
+## Outages of two to five minutes in a file
+
+With 270 s missing in each 370, the gate read 22. Gaps of 60 s and of 360 s give 60. A craft lets a row stand for two minutes at most, and a file's outage takes five, so the time between is watched and no row stands for it.
+
+**Open.**
+
+## A tracker that names some vessels by MMSI
+
+A table that lists each vessel once, by MMSI if it has one, gave 30 when half had one. `Table._by_ais` goes by row, so the file is two sensors, and where AIS and a radar watch the same water the larger density stands. `--no-ais` gives the right map.
+
+**Open.**
+
+## A patrol whose fixes are two minutes apart
+
+On a lane of two vessels an hour the gate read 5.8. In a moving log, a minute without a fix or a row is not watched, so only the time with vessels counts.
+
+**Open.**

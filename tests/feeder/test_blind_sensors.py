@@ -1,0 +1,202 @@
+"""A boat's sensors and one lane, from their sentences to the vessels an hour that cross a gate."""
+
+import time
+from dataclasses import replace
+
+import numpy as np
+import pytest
+import shapely
+from feeder.test_watching import AREA, accepted
+from open_bugs import known, require
+from passages import Fleet
+from readers.sentences import T, framed, tagged, vdm
+from readers.test_own_motion import clock
+
+from wakemap import questions
+from wakemap.area import KNOT_M_S
+from wakemap.batch import Disc, Watch
+from wakemap.feeder import watches
+from wakemap.feeder.backlog import Entry
+from wakemap.feeder.lookout import Lookout
+from wakemap.readers import FileOptions, Skipped, read_file
+from wakemap.readers.live import LiveSource
+from wakemap.readers.own import GEOD
+from wakemap.readers.sectors import Sectors
+
+MIDDLE, BERTH = 20_000 + 20_000j, 20_000 + 20_600j
+SAIL_S, SPEED_M_S = 400, 5
+
+
+def lonlat(at):
+    return tuple(map(float, AREA.to_lonlat(at.real, at.imag)))
+
+
+def vessels(s, headway_s=60):
+    """Each with its number. They sail east."""
+    left = range((s - SAIL_S) // headway_s + 1, s // headway_s + 1)
+    sailed_m = {n: SPEED_M_S * (s - n * headway_s - SAIL_S / 2) for n in left}
+    return [(n % 99 + 1, MIDDLE + m + 20j * (n % 3 - 1)) for n, m in sailed_m.items()]
+
+
+def patrol(s):
+    return BERTH + 900 * np.sin(s / 200)
+
+
+def fix(s, at):
+    (lon, lat), day = lonlat(at), time.strftime("%d%m%y", time.gmtime(T + s))
+    north, east = (f"{abs(d) // 1 * 100 + abs(d) % 1 * 60:011.5f}" for d in (lat, lon))
+    place = f"{north[1:]},{'NS'[lat < 0]},{east},{'EW'[lon < 0]}"
+    return framed(f"GPRMC,{clock(s)},A,{place},,,{day},,,A")
+
+
+def targets(s, at, talker="RA", bearings="T", vectors="T"):
+    """The boat heads north."""
+    seen = ((n, *GEOD.inv(*lonlat(at), *lonlat(its))) for n, its in vessels(s))
+    motion = f"{SPEED_M_S / KNOT_M_S:.1f},90.0,{vectors}"
+    return [
+        framed(
+            f"{talker}TTM,{n:02},{away_m / 1852:.3f},{deg % 360:.1f},{bearings},{motion},,,N,,T,,"
+            f"{clock(s)},A"
+        )
+        for n, deg, _, away_m in seen
+    ]
+
+
+def reports(s, headway_s=60):
+    places = ((367_000_000 + n, *lonlat(at)) for n, at in vessels(s, headway_s))
+    return [
+        tagged(vdm(mmsi=mmsi, lon=lon, lat=lat, speed=SPEED_M_S / KNOT_M_S), T + s)
+        for mmsi, lon, lat in places
+    ]
+
+
+def table(seconds, has_mmsi=lambda n: False):
+    return ["track,time,lat,lon,speed_kn,course"] + [
+        "{0},{1},{3:.6f},{2:.6f},9.7,90".format(n + 367_000_000 * has_mmsi(n), T + s, *lonlat(at))
+        for s in seconds
+        for n, at in vessels(s)
+    ]
+
+
+def an_hour(batches):
+    fleet = Fleet()
+    for batch in batches:
+        fleet.add("craft", batch)
+    line = shapely.LineString([(MIDDLE.real, MIDDLE.imag + aside_m) for aside_m in (-300, 300)])
+    return questions.gate(fleet.map("all"), line)["rightward"]
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(lines):
+        (tmp_path / "file").write_text("\n".join([*lines, ""]))
+        return read_file(tmp_path / "file", AREA)
+
+    return read
+
+
+def fed(reading):
+    (t, lon, lat), kinds = reading.positions.T, reading.reports.ais
+    fixes, none = np.c_[t, *AREA.to_xy(lon, lat)], watches.Stated([])
+    for is_ais in np.unique(kinds).tolist():
+        rows = reading.reports[kinds == is_ais].in_area(AREA)
+        watched = watches.stretches(rows, fixes, None, AREA, none, is_radar=not is_ais)
+        sensor, sectors = Watch(0, 0, Disc(0, 0, 1), str(is_ais), is_ais), Sectors(1)
+        for *_, batch in watches.batches(rows, rows.t > 0, watched, sectors, none, sensor):
+            yield batch
+
+
+ECHO = known("a repeat is known by its talker too")
+
+
+@pytest.mark.parametrize("talker", ["RA", pytest.param("II", marks=ECHO)])
+def test_targets_that_a_plotter_repeats_count_once(read, talker):
+    sweeps = range(0, 1800, 5)
+    lines = ([fix(s, BERTH), *targets(s, BERTH), *targets(s, BERTH, talker)] for s in sweeps)
+    reading = read(line for some in lines for line in some)
+    require(54 < (found := an_hour(fed(reading))) < 130)
+    assert (len(reading.reports), found < 66) == (sum(len(vessels(s)) for s in sweeps), True)
+
+
+ENDS = known("an outage is looked for only between two rows")
+
+
+@pytest.mark.parametrize("sees", [targets, lambda s, at: reports(s)], ids=["radar", "AIS"])
+@pytest.mark.parametrize(
+    "off_s", [900, pytest.param(0, marks=ENDS), pytest.param(1800, marks=ENDS)]
+)
+def test_a_patrol_watches_nothing_while_its_log_has_only_fixes(read, sees, off_s):
+    lines = []
+    for s in range(0, 5400, 10):
+        lines += [fix(s, patrol(s)), *([] if off_s <= s < off_s + 3600 else sees(s, patrol(s)))]
+    require(15 < (found := an_hour(fed(read(lines)))) < 69)
+    assert found > 51
+
+
+@pytest.mark.parametrize(
+    "off_s", [60, pytest.param(270, marks=known("no row stands for it, yet it is watched")), 360]
+)
+def test_a_files_short_outages_do_not_thin_its_lane(read, off_s):
+    seconds = [s for s in range(0, 7200, 10) if s % (off_s + 100) < 100]
+    require(12 < (found := an_hour(fed(read(table(seconds))))) < 69)
+    assert found > 51
+
+
+FUSED = known("rows with an MMSI pass for another sensor's, and the larger density stands")
+
+
+@pytest.mark.parametrize("every", [1, pytest.param(2, marks=FUSED)])
+def test_a_tracker_that_names_some_vessels_by_mmsi_is_one_sensor(read, every):
+    reading = read(table(range(0, 3600, 10), lambda n: n % every == 0))
+    require(25 < (found := an_hour(fed(reading))) < 69)
+    assert found > 51
+
+
+SPARSE = known("a minute without a fix or a row is not watched")
+
+
+@pytest.mark.parametrize("every_s", [20, pytest.param(120, marks=SPARSE)])
+def test_a_patrol_with_sparse_fixes_watches_its_quiet_water(read, every_s):
+    lines = []
+    for s in range(0, 6 * 3600, 20):
+        lines += [tagged(fix(s, patrol(s)), T + s)] * (s % every_s == 0) + reports(s, 1800)
+    require(1.5 < (found := an_hour(fed(read(lines)))) < 10)
+    assert found < 2.5
+
+
+def live(monkeypatch, lines_at, seconds):
+    """The batches of a source that sends every other second, on a clock that does not wait."""
+    s, parcels = 0, []
+    monkeypatch.setattr(time, "monotonic", lambda: float(s))
+    source = LiveSource("udp://:10110", FileOptions(), (), False)
+    lookout = Lookout(AREA, "x", None, Skipped())
+    for s in range(0, seconds, 2):
+        source.datagram_received("\n".join(lines_at(s)).encode(), ("127.0.0.1", 1))
+        entry = Entry((0, 0, 0), source.take(), lonlat(BERTH), 0, source.radar_runs)
+        parcels += lookout.take([(s, entry)], [], False)
+    return [replace(accepted(parcel.to_send()), arrived_t=0) for parcel in parcels]
+
+
+HEADING, OWN_SHIP = framed("HEHDT,0.0,T"), framed("RAOSD,0.0,A,0.0,P,0.0,P,,,N")
+SKIPPED = known("a target that is skipped shows that its radar runs")
+FAULTS = [
+    pytest.param(lambda s: [HEADING], id="off"),
+    pytest.param(lambda s: targets(s, BERTH, bearings="R"), id="no heading", marks=SKIPPED),
+    pytest.param(
+        lambda s: [HEADING, *targets(s, BERTH, bearings="R", vectors="R")],
+        id="relative vectors",
+        marks=SKIPPED,
+    ),
+    pytest.param(lambda s: [OWN_SHIP], id="standby", marks=known("OSD passes for a running radar")),
+]
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_live_radar_that_gives_no_more_rows_of_a_busy_lane_watches_nothing(monkeypatch, fault):
+    def lines_at(s):
+        well = [HEADING, *targets(s, BERTH, bearings="R")]
+        return [fix(s, BERTH), *(well if s < 200 else fault(s))]
+
+    watched_s = sum(batch.watch.seconds for batch in live(monkeypatch, lines_at, 600))
+    require(190 < watched_s < 610)
+    assert watched_s < 220
