@@ -6,7 +6,11 @@ An independent model that tested `feed` on real fleets found them. Each ended wi
 
 A plotter that passes `$RATTM` on as `$IITTM` doubled the rows, and the gate read 124. `Heard.check` knew a repeat by its whole sentence and its track, and both hold the talker.
 
-**Open.**
+**Fix.** A target whose every field has just come from another talker of the same sender takes that talker's track, and is then a repeat like any other. It keeps that track until it is lost, since a second track of only the sentences that the radar's own line dropped would stand for the time between them. The first talker's tracks, and so its fingerprints, are as before. Two real radars differ in some field, and keep their rows.
+
+**Cost.** Each sender's last 4,096 sentences are kept.
+
+**Open.** A plotter that rewrites a field passes for a second radar. So does one whose sentences have no time and come over a second late, though only its rows then count twice, and not its vessels. Comparing places instead could drop a real radar's rows.
 
 ## A live radar whose targets are skipped
 

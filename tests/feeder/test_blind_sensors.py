@@ -10,7 +10,7 @@ from feeder.test_watching import AREA, accepted
 from open_bugs import known, require
 from passages import Fleet
 from readers.sentences import T, framed, tagged, vdm
-from readers.test_own_motion import clock
+from readers.test_own_motion import clock, heard
 
 from wakemap import questions
 from wakemap.area import KNOT_M_S
@@ -106,16 +106,56 @@ def fed(reading):
             yield batch
 
 
-ECHO = known("a repeat is known by its talker too")
+def reworded(lines):
+    return [framed(line[1:-3].replace(",90.0,", ",90.00,")) for line in lines]
 
 
-@pytest.mark.parametrize("talker", ["RA", pytest.param("II", marks=ECHO)])
-def test_targets_that_a_plotter_repeats_count_once(read, talker):
-    sweeps = range(0, 1800, 5)
-    lines = ([fix(s, BERTH), *targets(s, BERTH), *targets(s, BERTH, talker)] for s in sweeps)
-    reading = read(line for some in lines for line in some)
+SWEEPS = range(0, 1800, 5)
+PLOTTERS = {
+    "same talker": lambda s: targets(s, BERTH) * 2,
+    "after": lambda s: targets(s, BERTH) + targets(s, BERTH, "II"),
+    "a sweep late": lambda s: targets(s, BERTH) + targets(s - 5, BERTH, "II") * (s > 0),
+    "in any order": lambda s: (targets(s, BERTH) + targets(s, BERTH, "II"))[:: s % 2 * 2 - 1],
+    "some are lost": lambda s: targets(s, BERTH) * (s % 60 != 30) + targets(s, BERTH, "II"),
+}
+
+
+@pytest.mark.parametrize(
+    "sweep",
+    [
+        *(pytest.param(sweep, id=name) for name, sweep in PLOTTERS.items()),
+        pytest.param(
+            lambda s: targets(s, BERTH) + reworded(targets(s, BERTH, "II")),
+            id="reworded",
+            marks=known("it passes for a second radar, and a source's radars add up"),
+        ),
+    ],
+)
+def test_targets_that_a_plotter_repeats_count_once(read, sweep):
+    reading = read(line for s in SWEEPS for line in [fix(s, BERTH), *sweep(s)])
     require(54 < (found := an_hour(fed(reading))) < 130)
-    assert (len(reading.reports), found < 66) == (sum(len(vessels(s)) for s in sweeps), True)
+    assert (len(reading.reports), found < 66) == (sum(len(vessels(s)) for s in SWEEPS), True)
+
+
+def test_a_repeated_radars_rows_are_those_of_the_radar_alone(read):
+    """So a ledger that has them still knows them."""
+
+    def rows(*talkers):
+        lines = []
+        for s in range(0, 300, 5):
+            lines.append(fix(s, BERTH))
+            for talker in talkers:
+                lost = [framed(f"{talker}TTM,01,,,,,,,,,N,,L,,,A")] * (s == 100)
+                lines += lost + targets(s, BERTH, talker)
+        return read(lines).fingerprints.tolist(), [row[5] for row in heard(lines).take()]
+
+    assert rows("RA", "II") == rows("RA")
+
+
+def test_two_radars_that_number_their_targets_alike_keep_their_rows_and_tracks(read):
+    sweeps = ([fix(s, BERTH), *targets(s, BERTH), *targets(s, BERTH + 20, "RB")] for s in (0, 5))
+    tracks = read(line for sweep in sweeps for line in sweep).reports.track
+    assert np.unique(tracks, return_counts=True)[1].tolist() == [2] * 2 * len(vessels(0))
 
 
 ENDS = known("an outage is looked for only between two rows")

@@ -283,7 +283,7 @@ class Decoder:
             self._clock.read(body[:5], Rank.RADAR, own_t := self._clock.nearest(ttm.timestamp))
             t = own_t if abs(own_t - self._now()) <= 5 else self._now()
         row = self._radar.target(t, ttm)
-        self._heard.check((body, row[5]), t, dated, self._clock)
+        self._heard.check((body[2:], row[5]), t, dated, self._clock)
         return self._heard.echoes.target(row)
 
     def _own(self, sentence: Any, name: str) -> None:

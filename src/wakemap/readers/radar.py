@@ -1,6 +1,7 @@
 """Radar targets (`TTM`). They are given from the radar, so they need the craft's own motion."""
 
 import math
+from collections import OrderedDict
 
 import pynmea2
 
@@ -30,6 +31,9 @@ class Radar:
         self._at = at
         self._reference = (reference or " ")[0].upper()
         self._lives: dict[tuple[str, int], int] = {}
+        self._said: OrderedDict[tuple[str, ...], tuple[str, int]] = OrderedDict()
+        """The last sentences, each with the talker that said it first, and its track."""
+        self._borrowed: dict[tuple[str, int], int] = {}
 
     def target(self, t: float, ttm: pynmea2.TTM) -> Row:
         if not isinstance(ttm.target_number, int):
@@ -40,6 +44,7 @@ class Radar:
             if len(self._lives) >= _MAX_TARGETS:
                 self._lives.clear()
             self._lives[key] = self._lives.get(key, 0) + 1
+            self._borrowed.pop(key, None)
             raise Skip("radar target not tracked")
         if ttm.reference == "R":
             raise Skip(NOT_A_VESSEL)
@@ -73,5 +78,19 @@ class Radar:
             own = self.craft.at(t, "motion")
             vx, vy = vx + own.real, vy + own.imag
         lon, lat, _ = GEOD.fwd(*(self._at or self.craft.position(t)), bearing, distance * unit_m)
-        track = track_number(f"{self._name} {key} {self._lives.get(key, 0)}")
-        return t, lon, lat, vx, vy, track, False
+        return t, lon, lat, vx, vy, self._track(key, tuple(ttm.data)), False
+
+    def _track(self, key: tuple[str, int], fields: tuple[str, ...]) -> int:
+        """A plotter may repeat a radar under its own talker. A target of which it has repeated
+        every field keeps the radar's track, also where the radar's own sentence is lost."""
+        talker, first = self._said.get(fields, (key[0], 0))
+        if talker != key[0]:
+            if key not in self._borrowed and len(self._borrowed) >= _MAX_TARGETS:
+                self._borrowed.clear()
+            self._borrowed[key] = first
+            return first
+        own = track_number(f"{self._name} {key} {self._lives.get(key, 0)}")
+        self._said[fields] = talker, (track := self._borrowed.get(key, own))
+        if len(self._said) > _MAX_TARGETS:
+            self._said.popitem(last=False)
+        return track
