@@ -16,13 +16,17 @@ A plotter that passes `$RATTM` on as `$IITTM` doubled the rows, and the gate rea
 
 Once its heading was lost, or it was set to relative vectors, the feeder skipped every target, but went on stating its disc: 470 s were watched for 200. Any `TTM` counted as a sign that the radar runs, and a radar that runs is believed to see empty water after two minutes.
 
-**Open.**
+**Fix.** A radar whose target cannot be placed, ten seconds after the last that could, states no watch until one is placed again. That is what already happened when its velocities were contradicted. It lasts through the quiet time between vessels, or a thin lane would be watched only while it is empty. A target that merely lacks a range, speed or course says nothing of the others.
+
+**Cost.** If the fault ends in empty water, that is not watched until the next target.
+
+**Open.** A source says once for all its hosts whether a radar runs. So beside a host that has given good targets, one whose targets are skipped still watches.
 
 ## A live radar in standby
 
 The same happens if it sends only `OSD`.
 
-**Open.**
+**Open.** No sentence says that a radar is in standby, so these are also the lines of one that runs and has no target. Taking `OSD` out of `_OF_RADAR` mends this case, but a running radar would then watch nothing from when three vessels leave together until the next comes, and nothing after twelve quiet hours. That trades one wrong map for another, and was not done.
 
 ## A patrol's log that begins or ends with fixes alone
 

@@ -204,28 +204,28 @@ def test_a_patrol_with_sparse_fixes_watches_its_quiet_water(read, every_s):
     assert found < 2.5
 
 
-def live(monkeypatch, lines_at, seconds):
+def live(monkeypatch, seconds, *hosts):
     """The batches of a source that sends every other second, on a clock that does not wait."""
     s, parcels = 0, []
     monkeypatch.setattr(time, "monotonic", lambda: float(s))
     source = LiveSource("udp://:10110", FileOptions(), (), False)
     lookout = Lookout(AREA, "x", None, Skipped())
     for s in range(0, seconds, 2):
-        source.datagram_received("\n".join(lines_at(s)).encode(), ("127.0.0.1", 1))
-        entry = Entry((0, 0, 0), source.take(), lonlat(BERTH), 0, source.radar_runs)
-        parcels += lookout.take([(s, entry)], [], False)
+        for number, lines_at in enumerate(hosts):
+            source.datagram_received("\n".join(lines_at(s)).encode(), (f"127.0.0.{number + 1}", 1))
+            entry = Entry((0, 0, 0), source.take(), lonlat(BERTH), 0, source.radar_runs)
+            entry.radars, entry.radar = [(entry.position, 0)] * len(hosts), number
+            parcels += lookout.take([(s, entry)], [], False)
     return [replace(accepted(parcel.to_send()), arrived_t=0) for parcel in parcels]
 
 
 HEADING, OWN_SHIP = framed("HEHDT,0.0,T"), framed("RAOSD,0.0,A,0.0,P,0.0,P,,,N")
-SKIPPED = known("a target that is skipped shows that its radar runs")
 FAULTS = [
     pytest.param(lambda s: [HEADING], id="off"),
-    pytest.param(lambda s: targets(s, BERTH, bearings="R"), id="no heading", marks=SKIPPED),
+    pytest.param(lambda s: targets(s, BERTH, bearings="R"), id="no heading"),
     pytest.param(
         lambda s: [HEADING, *targets(s, BERTH, bearings="R", vectors="R")],
         id="relative vectors",
-        marks=SKIPPED,
     ),
     pytest.param(lambda s: [OWN_SHIP], id="standby", marks=known("OSD passes for a running radar")),
 ]
@@ -237,6 +237,47 @@ def test_a_live_radar_that_gives_no_more_rows_of_a_busy_lane_watches_nothing(mon
         well = [HEADING, *targets(s, BERTH, bearings="R")]
         return [fix(s, BERTH), *(well if s < 200 else fault(s))]
 
-    watched_s = sum(batch.watch.seconds for batch in live(monkeypatch, lines_at, 600))
+    watched_s = sum(batch.watch.seconds for batch in live(monkeypatch, 600, lines_at))
     require(190 < watched_s < 610)
     assert watched_s < 220
+
+
+def lone(s, **how):
+    """One vessel, for a minute in each five."""
+    return targets(s, BERTH, **how)[:1] * (s % 300 < 60)
+
+
+@pytest.mark.parametrize(
+    "others",
+    [
+        lambda s: [],
+        lambda s: lone(s, talker="II", bearings="R", vectors="R"),
+        lambda s: [framed(f"RATTM,90,1.0,10.0,T,,,T,,,N,,T,,{clock(s)},A")],
+    ],
+    ids=["alone", "a plotter's relative vectors", "a target without a speed"],
+)
+def test_a_live_radar_whose_targets_are_placed_watches_its_quiet_water(monkeypatch, others):
+    found = live(monkeypatch, 900, lambda s: [fix(s, BERTH), *lone(s), *others(s)])
+    assert sum(batch.watch.seconds for batch in found) == pytest.approx(900, abs=15)
+
+
+def test_a_live_radar_watches_no_quiet_water_until_its_heading_is_back(monkeypatch):
+    def lines_at(s):
+        return [fix(s, BERTH), *[HEADING] * (not 200 < s < 800), *lone(s, bearings="R")]
+
+    found = live(monkeypatch, 1200, lines_at)
+    assert sum(batch.watch.seconds for batch in found) == pytest.approx(600, abs=15)
+
+
+@pytest.mark.parametrize(
+    ("sensor", "seconds"),
+    [("radar x", 900), pytest.param("radar1 x", 300, marks=known("a source runs for all hosts"))],
+)
+def test_of_two_hosts_only_the_one_whose_targets_are_skipped_stops(monkeypatch, sensor, seconds):
+    def failing(s):
+        return [fix(s, BERTH), *[HEADING] * (s < 200), *lone(s, bearings="R")]
+
+    found = live(monkeypatch, 900, lambda s: [fix(s, BERTH), *lone(s)], failing)
+    watched_s = sum(batch.watch.seconds for batch in found if batch.watch.source == sensor)
+    require(285 < watched_s < 915)
+    assert watched_s == pytest.approx(seconds, abs=15)

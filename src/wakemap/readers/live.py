@@ -132,7 +132,7 @@ class LiveSource(asyncio.DatagramProtocol):
     @property
     def radar_runs(self) -> bool | None:
         """Whether a radar or a tracker shows that it runs. None if its targets are skipped."""
-        if self._leaves_radar or self.motion.targets.is_wrong:
+        if self._leaves_radar or self.motion.targets.is_wrong or self._streams.skips_radars:
             return None
         return time.monotonic() - self._streams.radar_s < _RUNS_S
 

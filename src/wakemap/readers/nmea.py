@@ -123,6 +123,10 @@ class Decoder:
         self._line, self._station = 0, ""
         self._unfinished: dict[Hashable, tuple[float, list[AISSentence]]] = {}
 
+    @property
+    def skips_radar(self) -> bool:
+        return self._radar.is_unread
+
     def decode(self, line: str) -> list[Row]:
         """Never raises for what is in the line. A lost line end may leave several sentences."""
         self._line += 1

@@ -11,6 +11,7 @@ from wakemap.readers.reports import NOT_A_VESSEL, Skip, track_number, velocity
 
 _SWEEP_S = 2.5  # At 24 turns a minute.
 _MAX_TARGETS = 4096
+_OF_ONE_TARGET = ais.NO_POSITION, ais.NO_SPEED, ais.NO_COURSE
 
 Row = tuple[float, float, float, float, float, int, bool]
 """Time, longitude, latitude, vx, vy, track, and whether it is an AIS report."""
@@ -27,6 +28,9 @@ class Radar:
         craft: Craft | None = None,
     ) -> None:
         self.craft = craft or Craft()
+        self.is_unread = False
+        """Whether its targets cannot be placed. That holds until one is."""
+        self._placed_t = -math.inf
         self._name = name
         self._at = at
         self._reference = (reference or " ")[0].upper()
@@ -48,6 +52,16 @@ class Radar:
             raise Skip("radar target not tracked")
         if ttm.reference == "R":
             raise Skip(NOT_A_VESSEL)
+        try:
+            row = self._placed(t, ttm, key)
+        except Skip as skip:
+            if skip.args[0] not in _OF_ONE_TARGET and abs(t - self._placed_t) > FRESH_S:
+                self.is_unread = True
+            raise
+        self.is_unread, self._placed_t = False, t
+        return row
+
+    def _placed(self, t: float, ttm: pynmea2.TTM, key: tuple[str, int]) -> Row:
         if (unit_m := UNITS_M.get(ttm.dist_unit)) is None:
             raise Skip("radar target without units")
         distance, bearing = number(ttm.distance), number(ttm.bearing)

@@ -54,6 +54,12 @@ class Streams:
         self.fixes: dict[str, tuple[float, Position]] = {}
         """Each host's last position that was taken, and when."""
 
+    @property
+    def skips_radars(self) -> bool:
+        """Whether a host's targets cannot be placed, and no other has given any that can."""
+        hosts = {host for host, decoder in self._decoders.items() if decoder.skips_radar}
+        return bool(hosts) and self._gave_s[False].keys() <= hosts
+
     def rows(self, host: str, origin: Any, data: bytes, is_datagram: bool = False) -> list[Row]:
         lines = self._lines(origin, data, is_datagram)
         decoder = self._decoders.pop(host, None) or self._decoder(host)
