@@ -2,10 +2,14 @@
 
 import asyncio
 import os
+import select
+import signal
 import time
 from contextlib import closing
+from itertools import count
 from pathlib import Path
 from threading import Thread
+from types import SimpleNamespace
 
 import pytest
 from client.scripted import ScriptedCraft, serving
@@ -18,7 +22,7 @@ from wakemap.cli._feed_output import Summary
 from wakemap.feeder import recorder
 from wakemap.feeder.backlog import Backlog, Label
 from wakemap.feeder.courier import Tally
-from wakemap.readers import FileOptions
+from wakemap.readers import FileOptions, ports
 from wakemap.readers.live import LiveSource, is_live
 
 
@@ -70,6 +74,44 @@ def test_a_feed_that_is_stopping_leaves_the_rest_in_the_pipe(feed, pipe):
         pipe.write(lines([7]))
         feed(pipe.name, craft)
         until(lambda: craft.rows() == list(range(T, T + 8)))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "number",
+    [
+        signal.SIGTERM,
+        signal.SIGINT,
+        pytest.param(
+            signal.SIGKILL,
+            marks=pytest.mark.xfail(  # Not strict, since the signal races that second.
+                reason="a pipe's first second is in no backlog", raises=AssertionError
+            ),
+        ),
+    ],
+    ids=lambda number: number.name,
+)
+def test_a_feed_that_is_stopped_in_its_first_second_loses_nothing(number, feed, pipe):
+    with serving(ScriptedCraft()) as craft:
+        pipe.write(lines(range(5)))
+        first = feed(pipe.name, craft)
+        until(lambda: not select.select([pipe], [], [], 0)[0])
+        first.send_signal(number)
+        first.wait(60)
+        pipe.write(lines([5]))
+        second = feed(pipe.name, craft)
+        until(lambda: T + 5 in craft.rows())
+        pipe.close()
+        require(second.wait(60) == 0)
+        assert sorted(craft.rows()) == list(range(T, T + 6))
+
+
+def test_an_endless_file_is_read_no_further_once_its_feeder_is_stopped(monkeypatch, pipe):
+    seconds = count(step=0.25)
+    monkeypatch.setattr(ports, "time", SimpleNamespace(monotonic=lambda: next(seconds)))
+    monkeypatch.setattr(ports.Pipe, "_keep_more", lambda _: 1 << 20)
+    pipe.write(b"more")
+    assert not ports.Pipe(str(pipe.name)).is_live(is_stopped=iter([False, True]).__next__)
 
 
 def times_of(data, pipe):

@@ -28,6 +28,7 @@ from wakemap.readers.tracks import Tracker
 
 _LAST_BATCHES_S = 8.0
 """How long a live feed that is told to stop goes on saving."""
+_STOPS = signal.SIGINT, signal.SIGTERM
 
 
 def _finite(_ctx: Any, _param: Any, number: float | None) -> float | None:
@@ -107,10 +108,12 @@ def command(
         with closing(Display(summary)) as display:
             if summary.is_pipe:
                 display.say(f"Reading {source}.")
-            if is_live(source):
+            if _proves_live(source, stop := Stop()):
                 live = LiveSource(source, options, senders, join_senders, state_dir)
                 asyncio.run(
-                    _live(live, target, state_dir, range_m, again, as_new, patience_s, display)
+                    _live(
+                        live, stop, target, state_dir, range_m, again, as_new, patience_s, display
+                    )
                 )
             else:
                 tally = summary.tally or Tally()
@@ -124,6 +127,21 @@ def command(
     summary.print(as_json)
     if problem := summary.problem():
         raise click.ClickException(problem)
+
+
+def _proves_live(source: str, stop: Stop) -> bool:
+    """What is read of a pipe to tell that is gone from it, so a signal then only sets `stop`."""
+    if not ports.is_pipe(source):
+        return is_live(source)
+    (pipe := ports.pipe(source)).wait()
+    before = {its: signal.signal(its, lambda *_: stop.within(_LAST_BATCHES_S)) for its in _STOPS}
+    if pipe.is_live(stop.is_set):
+        return True
+    for number, handler in before.items():
+        signal.signal(number, handler)
+    if stop.is_set():
+        raise KeyboardInterrupt
+    return False
 
 
 def _file(
@@ -168,6 +186,7 @@ def _file(
 
 async def _live(
     source: LiveSource,
+    stop: Stop,
     target: _ask.Target | None,
     state_dir: Path,
     range_m: float | None,
@@ -176,8 +195,8 @@ async def _live(
     patience_s: float,
     display: Display,
 ) -> None:
-    stop, summary = Stop(), display.summary
-    for number in (signal.SIGINT, signal.SIGTERM):
+    summary = display.summary
+    for number in _STOPS:
         asyncio.get_running_loop().add_signal_handler(number, stop.within, _LAST_BATCHES_S)
     summary.format, summary.skipped, summary.live = "live NMEA", source.skipped, True
     source.on_end = partial(stop.within, patience_s)

@@ -55,15 +55,20 @@ class Pipe:
         if stat.S_ISFIFO(os.fstat(self.descriptor).st_mode):  # Two would each get some of it.
             fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
-    def is_live(self) -> bool:
+    def wait(self) -> None:
+        """Until it has bytes, or has ended. This takes none."""
         select.select([self.descriptor], [], [])
-        size = _FILE_BYTES_PER_S
-        while size >= _FILE_BYTES_PER_S and not self._ended:
-            size, end_s = 0, time.monotonic() + 1
+
+    def is_live(self, is_stopped: Callable[[], bool] = bool) -> bool:
+        """Once it `is_stopped`, one more second decides."""
+        self.wait()
+        size, is_last = _FILE_BYTES_PER_S, False
+        while size >= _FILE_BYTES_PER_S and not (self._ended or is_last):
+            size, end_s, is_last = 0, time.monotonic() + 1, is_stopped()
             while not self._ended and (left_s := end_s - time.monotonic()) > 0:
                 if select.select([self.descriptor], [], [], left_s)[0]:
                     size += self._keep_more()
-        return not self._ended
+        return size < _FILE_BYTES_PER_S and not self._ended
 
     def _keep_more(self) -> int:
         size = self._kept.write(os.read(self.descriptor, _READ_BYTES))
