@@ -2,6 +2,7 @@
 
 An independent model tested 3fe7ccdb, which leaves scraps out of the passes that a group needs. It used real fleets of four craft, and the model alone for leads.
 "Before" is df8bb7a7. **The change cures the lane that it was made for, but it also moves the listing both ways.** Neither find is in 0.7.0.
+It was then replaced by a2e94cf1, which has neither: see [the last section](#the-second-fix). Until there, "now" is 3fe7ccdb.
 
 ## Finds
 
@@ -50,3 +51,26 @@ This was tried on the model alone, on the cases that led to it, and not with the
 - New York's week, and the measured figures for patterns, were not compared under the two rules.
 - In disorder a ripe piece needs 8 passes and a scrap 3, so the second find may reach further in a harbour. New York's hour did not show it.
 - Only settled maps were compared, not those of coarse bodies.
+
+## The second fix
+
+a2e94cf1 lists a group if it passes with its scraps, or without them. **It cures the lane and both finds, and nothing that is new with it was found wrong.**
+
+**What is still wrong, as it was before.** A young lane that needs its scraps to pass is still unlisted by them.
+One craft has six of its eight vessels for 20 s, and a busy craft has two scans of the other two. No pattern is listed. If the second craft is idle, all 124 rows are.
+So it is with five and three. Both were shown once on a real fleet, now and before. On the model alone, five scans are enough.
+The test that failed should not meet this, since each of its scans has all eight vessels.
+
+| Check | Result |
+|---|---|
+| The four cases above, on real fleets | The same patterns as before 3fe7ccdb |
+| Four splits on real fleets, two of them 152 and 8 | All 160 rows listed. Before, no pattern |
+| The test that failed, with craft 1 starting late | 6 of 6 pass, each with the lane at two craft |
+| 206 splits, on the model alone | None loses a row. The old rule fails 23 |
+| 165 sets of glimpses, 196 thin lanes, 217 worlds of brief tracks, and 240 maps of New York's hour, likewise | The same lists as the old rule |
+| New York's first two days on 4 and 25 squares, from fine and coarse bodies, likewise | 21 of 348 maps have extra patterns, of 51 to 222 rows, and none lacks one. The six that were opened each have a piece of six vessels or more, and at most one scrap, of one row |
+
+- By reading, it cannot unlist what the old rule listed: the first reading is the old rule, and more listed groups only thin the crowd.
+- Its comment says a little more than it does. A scrap still counts in its stream's crowd and in the grouping.
+- Its new test has no clock or chance in it, and all three cases fail under 3fe7ccdb.
+- The measured figures for patterns were not run again. On many craft, New York's may have moved slightly.
