@@ -29,3 +29,30 @@ def test_a_young_lane_counts_once_under_five_of_them(seed):
             fleet.watch(craft, np.transpose(columns), t, 10, disc(CENTRE, 1100))
     require(48 < (found := vessels(fleet.map("all"))) < 58)
     assert found < 52.5
+
+
+@pytest.mark.long
+@known("others' watches are read at the centre of a cell's pixel")
+def test_a_second_crafts_glimpse_adds_nothing_to_an_old_lane():
+    def rise(seed):
+        rng, fleet = np.random.default_rng(seed), Fleet()
+        speed, start_m = rng.uniform((7, 0), (9, 2000), (12, 2)).T
+        way, centre = np.exp(1j * rng.uniform(0, 7)), CENTRE + rng.uniform(0, 1000, 2) @ (1, 1j)
+
+        def scan(craft, second, seconds):
+            lap, along_m = np.divmod(speed * second + start_m, 2000)
+            z = centre + way * (along_m - 1000 + 60j * np.sin(5 * IDS[:12] + lap))
+            v, t = speed * way, MONDAY_T + second
+            columns = np.broadcast_arrays(t, z.real, z.imag, v.real, v.imag, 1000 * lap + IDS[:12])
+            fleet.watch(craft, np.transpose(columns), t, seconds, disc(centre, 1100))
+
+        for second in range(30, 3601, 30):
+            scan("old", second, 30)
+        before = vessels(fleet.map("all"))
+        for second in 3601, 3602, 3603:
+            scan("new", second, 1)
+        return vessels(fleet.map("all")) / before
+
+    rises = [rise(seed) for seed in range(12)]
+    require(max(rises) < 1.5)
+    assert max(rises) < 1.05
