@@ -62,6 +62,13 @@ def test_the_columns_of_time_reach_the_craft_as_seconds(way, span):
     assert said.ignored == ("note",)
 
 
+@pytest.mark.parametrize("span", [pd.Timedelta("40s"), timedelta(seconds=40)])
+def test_so_do_the_durations_of_a_watch(span):
+    with serving(ScriptedCraft()) as craft, Sensor(craft.api, "key") as sensor:
+        sensor.send(batch(1), DISC | {"seconds": span, "age_s": span})
+    assert craft.folded[0]["watch"]["seconds"] == 40 <= craft.folded[0]["watch"]["age_s"]
+
+
 def test_an_async_sensor_takes_numpys_times_as_seconds_too():
     times = {"t": np.array([10**9], "M8[ns]"), "seconds": np.array([2 * 10**9], "m8[ns]")}
     scenario(craft := ScriptedCraft(), lambda sensor: sensor.submit(batch(0) | times))

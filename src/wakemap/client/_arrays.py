@@ -84,6 +84,9 @@ class Table:
             raise ClientError("`watch` is a mapping: seconds, a position and range_m, or a polygon")
         columns, used = _columns(data, names) if names else ({"t": np.zeros(0)}, names)
         said = dict(watch)
+        for name in "seconds", "age_s":
+            if isinstance(span := said.get(name), timedelta):
+                said[name] = span.total_seconds()
         if said.get("t") is not None:
             said["t"] = unix_seconds(said["t"])
         elif len(columns["t"]):  # Or each batch would move it to its own newest row.
