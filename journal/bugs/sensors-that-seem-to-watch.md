@@ -1,4 +1,4 @@
-# Six ways in which `feed` gave a wrong map without a word
+# Ways in which `feed` gave a wrong map without a word
 
 An independent model that tested `feed` on real fleets found them. Each ended with status 0 and no warning. The figures here are from `tests/feeder/test_blind_sensors.py`, which repeats them without a fleet on a lane of 60 vessels an hour.
 
@@ -32,22 +32,46 @@ The same happens if it sends only `OSD`.
 
 With the sensor off for the first or last hour of an hour and a half, the gate read 20. The same hour in the log's middle is an outage. A moving log's watch spans its fixes, but `_outages` looked only between its first row and its last.
 
-**Open.**
+**Fix.** If three vessels under way vanish with the last scan, within three quarters of the range, and the fixes go on for five minutes, the watch ends with the rows. The same holds for its start. The gate reads 60. The rule for the middle was not simply extended: it takes a patrol that sails away from a busy lane for an outage, and so would have changed ordinary logs. With fewer than three vessels, nothing tells a sensor that is off from empty water.
 
 ## Outages of two to five minutes in a file
 
 With 270 s missing in each 370, the gate read 22. Gaps of 60 s and of 360 s give 60. A craft lets a row stand for two minutes at most, and a file's outage takes five, so the time between is watched and no row stands for it.
 
-**Open.**
+**Fix.** A silence of over two minutes is an outage if three vessels sailed through it, each of which usually reports far more often. Gaps of 130 and 200 s now give 60 and 61. A case of `test_a_file_watches_each_place_of_its_water_once_but_for_its_outages` had such a gap as watched. It now has it as an outage, beside two new cases that stay watched.
+
+**Open.** With fewer than three such vessels, or without ids, it is still empty water. The gap of 270 s is such a case, since this lane's voyages take only 400 s. Lowering the five minutes for all would take the lulls of ordinary files for outages.
 
 ## A tracker that names some vessels by MMSI
 
 A table that lists each vessel once, by MMSI if it has one, gave 30 when half had one. `Table._by_ais` goes by row, so the file is two sensors, and where AIS and a radar watch the same water the larger density stands. `--no-ais` gives the right map.
 
-**Open.**
+**Open.** A table that lists a vessel both by its MMSI and as a target has the same kinds of ids, and is right only as two sensors. So one kind for each table would count those vessels twice. The two differ only in whether targets follow the AIS tracks, which `Echoes` works out for logs. Using that for tables was not tried.
 
 ## A patrol whose fixes are two minutes apart
 
 On a lane of two vessels an hour the gate read 5.8. In a moving log, a minute without a fix or a row is not watched, so only the time with vessels counts.
 
-**Open.**
+**Fix.** That minute is now one and a half of the log's usual intervals between fixes, if that is longer, up to five minutes. The gate reads 2.0. Logs with a fix at least every 40 s are read as before.
+
+**Open.** Fixes over five minutes apart say too little of the craft's way. At six minutes the gate reads 7.9.
+
+## A patrol's log that lacks fixes for a while
+
+With none for the first 20 minutes of four hours, a lane that was passed with good fixes read 37. The range was taken from each row's distance to the craft, also where the craft's place is only that of the nearest fix.
+
+**Fix.** If most rows lie within a minute of a fix, only those show the range. The gate reads 58, and after 40 minutes without a fix 60 in place of 23.
+
+**Open.** The time without a fix is still watched about the nearest one. The finder's lane lies there, and now reads 97 for 120, where it read 51. That time needs a water of its own, such as the outline of its rows. The test is in `tests/feeder/test_watching.py`.
+
+## One of two distant stations fails
+
+A table has two stations 15 km apart. If one stops after a quarter of the time, its lane reads 15. Each group of rows has its own water, but outages are found for the whole file.
+
+**Open**, and not tried. Outages for each group would also change every ordinary file of several groups. Separate files for the stations give the right map.
+
+## A few misdated rows
+
+One row that is dated hours late does no harm. With two, the hours between them are watched, and the gate reads 20: any row ends an outage, and the next silence has no three vessels beside it.
+
+**Open.** [A patch](../patches/a-lone-row-ends-no-outage.patch) lets no row end an outage that has no other within five minutes, and the gate reads 60. But thin AIS has such rows from the edge of its range, and its quiet hours would then be outages.

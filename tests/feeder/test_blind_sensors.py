@@ -158,13 +158,8 @@ def test_two_radars_that_number_their_targets_alike_keep_their_rows_and_tracks(r
     assert np.unique(tracks, return_counts=True)[1].tolist() == [2] * 2 * len(vessels(0))
 
 
-ENDS = known("an outage is looked for only between two rows")
-
-
 @pytest.mark.parametrize("sees", [targets, lambda s, at: reports(s)], ids=["radar", "AIS"])
-@pytest.mark.parametrize(
-    "off_s", [900, pytest.param(0, marks=ENDS), pytest.param(1800, marks=ENDS)]
-)
+@pytest.mark.parametrize("off_s", [0, 900, 1800])
 def test_a_patrol_watches_nothing_while_its_log_has_only_fixes(read, sees, off_s):
     lines = []
     for s in range(0, 5400, 10):
@@ -173,13 +168,36 @@ def test_a_patrol_watches_nothing_while_its_log_has_only_fixes(read, sees, off_s
     assert found > 51
 
 
-@pytest.mark.parametrize(
-    "off_s", [60, pytest.param(270, marks=known("no row stands for it, yet it is watched")), 360]
-)
+@pytest.mark.parametrize("way", [1, -1])
+def test_a_patrol_that_sails_away_from_a_busy_lane_or_to_it_watches_all_its_way(read, way):
+    lines = []
+    for s in range(0, 2400, 10):
+        at = MIDDLE + 5j * (s if way > 0 else 2400 - s)
+        heard_now = zip(reports(s, 15), vessels(s, 15), strict=True)
+        lines += [fix(s, at), *(line for line, (_, its) in heard_now if abs(its - at) < 2000)]
+    assert sum(batch.watch.seconds for batch in fed(read(lines))) == pytest.approx(2400, abs=15)
+
+
+UNPROVED = known("too few vessels sail through it to show an outage, and no row stands for it")
+
+
+@pytest.mark.parametrize("off_s", [60, 130, 200, pytest.param(270, marks=UNPROVED), 360])
 def test_a_files_short_outages_do_not_thin_its_lane(read, off_s):
     seconds = [s for s in range(0, 7200, 10) if s % (off_s + 100) < 100]
     require(12 < (found := an_hour(fed(read(table(seconds))))) < 69)
     assert found > 51
+
+
+def test_vessels_that_always_report_slowly_and_together_make_no_outage(read):
+    fast = table(range(0, 1800, 10))
+    slow = [
+        f"{900 + n},{T + s},{lat:.6f},{lon:.6f},9.7,90"
+        for s in range(1800, 3601, 180)
+        for n in range(3)
+        for lon, lat in [lonlat(MIDDLE + SPEED_M_S * (s - 2700) + 100j * n)]
+    ]
+    watched_s = sum(batch.watch.seconds for batch in fed(read(fast + slow)))
+    assert watched_s == pytest.approx(3600, abs=15)
 
 
 FUSED = known("rows with an MMSI pass for another sensor's, and the larger density stands")
@@ -192,16 +210,58 @@ def test_a_tracker_that_names_some_vessels_by_mmsi_is_one_sensor(read, every):
     assert found > 51
 
 
-SPARSE = known("a minute without a fix or a row is not watched")
+SPARSE = known("five minutes without a fix or a row are not watched")
 
 
-@pytest.mark.parametrize("every_s", [20, pytest.param(120, marks=SPARSE)])
+@pytest.mark.parametrize("every_s", [20, 120, pytest.param(360, marks=SPARSE)])
 def test_a_patrol_with_sparse_fixes_watches_its_quiet_water(read, every_s):
     lines = []
     for s in range(0, 6 * 3600, 20):
         lines += [tagged(fix(s, patrol(s)), T + s)] * (s % every_s == 0) + reports(s, 1800)
     require(1.5 < (found := an_hour(fed(read(lines)))) < 10)
     assert found < 2.5
+
+
+@pytest.mark.parametrize("fixed_s", [0, 1200, 2400])
+def test_a_patrol_whose_first_fix_comes_late_keeps_the_range_of_its_receiver(read, fixed_s):
+    """It sails 24 km to and fro, and hears 4 km. Ships lie at anchor all along its way."""
+    lines = []
+    for s in range(0, 4 * 3600, 20):
+        at = MIDDLE + 1j * (12_000 - abs(8 * s % 48_000 - 24_000))
+        around = [*zip(reports(s), vessels(s), strict=True)]
+        for n in range(25):
+            lon, lat = lonlat(moored := MIDDLE + 1500 + 1000j * (n - 12))
+            if s % 180 == 0:
+                ship = vdm(mmsi=368_000_000 + n, lon=lon, lat=lat, speed=0)
+                around.append((tagged(ship, T + s), (n, moored)))
+        lines += [tagged(fix(s, at), T + s)] * (s >= fixed_s)
+        lines += [line for line, (_, its) in around if abs(its - at) < 4000]
+    require(15 < (found := an_hour(fed(read(lines)))) < 69)
+    assert found > 51
+
+
+def moved(lines, north_deg):
+    """The rows of a table, as other vessels'."""
+    cells = (line.split(",") for line in lines[1:])
+    return [
+        ",".join([f"9{n}9", t, str(float(lat) + north_deg), *rest]) for n, t, lat, *rest in cells
+    ]
+
+
+@pytest.mark.parametrize(
+    "until_s", [7200, pytest.param(1800, marks=known("outages are a file's, and not a place's"))]
+)
+def test_a_station_that_fails_watches_no_more_though_a_distant_one_goes_on(read, until_s):
+    lines = table(range(0, until_s, 10)) + moved(table(range(0, 7200, 10)), 0.14)
+    require(12 < (found := an_hour(fed(read(lines)))) < 69)
+    assert found > 51
+
+
+@pytest.mark.parametrize("hours", [[6], pytest.param([6, 8], marks=known("a row ends an outage"))])
+def test_a_few_misdated_rows_do_not_make_the_hours_between_them_watched(read, hours):
+    strays = [table([hour * 3600])[1] for hour in hours]
+    require(15 < (found := an_hour(fed(read(table(range(0, 3600, 10)) + strays)))) < 69)
+    assert found > 51
 
 
 def live(monkeypatch, seconds, *hosts):

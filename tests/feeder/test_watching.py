@@ -9,7 +9,7 @@ import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import finish, write_table
 from msgspec import msgpack
-from open_bugs import require
+from open_bugs import known, require
 from readers.sentences import T
 
 from wakemap import model
@@ -240,7 +240,14 @@ def watched_at(found, x, y):
 
 @pytest.mark.parametrize(
     ("count", "gap_s", "seconds"),
-    [(5, 200, 10_210), (5, 4000, 10_020), (2, 4000, 14_010), (2, 50_000, 10_020)],
+    [
+        (5, 110, 10_120),
+        (2, 200, 10_210),
+        (5, 200, 10_020),
+        (5, 4000, 10_020),
+        (2, 4000, 14_010),
+        (2, 50_000, 10_020),
+    ],
 )
 def test_a_file_watches_each_place_of_its_water_once_but_for_its_outages(count, gap_s, seconds):
     rows = table(np.r_[0:5001:10, 5000 + gap_s : 10_001 + gap_s : 10], count)
@@ -258,6 +265,15 @@ def test_the_log_of_a_craft_that_moves_watches_each_place_as_it_passes(range_m):
     found = filed(rows, np.c_[T + t, 10 * t, 9000 + 0 * t], craft=3, range_m=range_m)
     assert sum(map(len, found)) == len(rows)
     assert [watched_at(found, x, 9001) for x in (3000, 12_345)] == pytest.approx([200] * 2, abs=12)
+
+
+@known("a craft without a fix is taken to be at its nearest one")
+def test_a_log_does_not_watch_the_place_of_its_first_fix_before_it_comes_there():
+    rows, t = table(np.arange(0, 2000, 5), 2), np.arange(300, 2000.0)
+    rows = replace(rows, x=10 * (rows.t - T), y=9000 + 990.0 * rows.track)
+    seconds = watched_at(filed(rows, np.c_[T + t, 10 * t, 9000 + 0 * t]), 3000, 9001)
+    require(90 < seconds < 450)
+    assert seconds < 212
 
 
 def test_a_short_sortie_in_a_long_log_watches_its_water_only_while_it_lasts():

@@ -2,7 +2,9 @@
 
 1. It watched from a scan before its first row to its last, but for *outages*: a time with no vessel
    under way, and no row at all for five minutes and two reports, where three fall silent or appear
-   together; and any silence of twelve hours.
+   together; two minutes will do if the same three come back. So is any silence of twelve hours.
+   A log that moves watched for as long as it has fixes, unless three appear with its first rows, or
+   vanish with its last, well within its range.
 2. It watched the hull of each group of rows that lie near each other. If the log's own positions
    show that its craft moved, it watched a disc about each, of the stated range or else as far as
    its rows show. A radar's hull has no rim where its vessels sail out of sight, or into it.
@@ -38,8 +40,9 @@ from wakemap.readers.sectors import Rows, Sectors
 BUSY_VESSELS, EMPTY_S = 3, 12 * 3600.0
 _OUTAGE_S, _LATELY_S, _FIX_S = 300.0, 180.0, 60.0
 _LONGEST_S = 6 * 3600.0
-_MOVES, _STEP = 0.25, 0.1
-"""Of the range: how far a craft goes that moves, and that one disc stands for."""
+_MOVES, _STEP, _WELL_WITHIN = 0.25, 0.1, 0.75
+"""Of the range: how far a craft goes that moves, and that one disc stands for; and where a vessel
+is not about to be lost from sight."""
 _SOON_S, _ENOUGH_VESSELS, _BEYOND_M = 1e-3, 50, 1000.0
 _ROUNDED_M = 100.0
 _THINNED_S, _MOST_S, _LATE_INTERVALS, _MOST_INTERVALS = 90.0, 120.0, 1.2, 2.5
@@ -88,12 +91,16 @@ def stretches(
             hull = shapes.hull(rows.x, rows.y, _disc(at[0], range_m))
             waters = [(shapes.around(hull, area), None)]
         away_m = abs(rows.x + 1j * rows.y - np.interp(rows.t, fixes[:, 0], at))
-        range_m = range_m or max(float(np.quantile(away_m, shapes.IN_RANGE, method="higher")), 100)
+        is_fixed = np.diff(fixes[:, 0].searchsorted(np.c_[t - _FIX_S, t + _FIX_S]))[:, 0] > 0
+        seen_m = away_m[is_fixed] if is_fixed.mean() > 0.5 else away_m
+        range_m = range_m or max(float(np.quantile(seen_m, shapes.IN_RANGE, method="higher")), 100)
         is_away = abs(at - at[len(at) // 2]) > _MOVES * range_m
         if is_away.mean() > 0.05 or np.diff(fixes[:, 0]) @ (is_away[1:] & is_away[:-1]) > _FIX_S:
             sailed = np.cumsum(abs(np.diff(at, prepend=at[0]))) // (_STEP * range_m)
-            t, longest_s = np.union1d(t, fixes[:, 0]), _FIX_S
-            steps = fixes[1:, 0][np.diff(sailed) > 0]
+            on_t, off_t = _switched(rows, away_m < _WELL_WITHIN * range_m, usual_s, fixes[:, 0])
+            t = np.union1d(t, fixes[:, 0].clip(on_t, off_t))
+            steps = fixes[1:, 0][np.diff(sailed) > 0].clip(max=off_t + _SOON_S)
+            longest_s = float(np.clip(1.5 * np.median(np.diff(fixes[:, 0])), _FIX_S, _OUTAGE_S))
     unwatched, found = np.r_[_outages(rows, usual_s), _silences(t, np.diff(t) > longest_s)], []
     watched_gaps_s = np.diff(t)[~np.isin(t[1:], unwatched[:, 1])]
     scan_s = min(usual_s or _LONE_S, watched_gaps_s.max(initial=since_s))
@@ -170,6 +177,21 @@ def _is_cropped(rows: Batch, water: shapely.Geometry) -> bool:
     return _vessels(ends[beyond]) > _vessels(_under_way(rows)) / 4
 
 
+def _switched(rows: Batch, is_near: Mask, usual_s: float, fixed_t: Floats) -> tuple[float, float]:
+    """When a sensor was switched on and off, if its craft's fixes go far beyond that."""
+
+    def is_abrupt(t: float, beyond_s: float) -> bool:
+        scan = _under_way(rows[is_near & (abs(rows.t - t) <= usual_s)])
+        is_long = beyond_s > max(_OUTAGE_S, _MOST_INTERVALS * usual_s)
+        return is_long and _vessels(scan) >= BUSY_VESSELS
+
+    first_t, last_t = rows.t[[0, -1]].tolist()
+    return (
+        first_t if is_abrupt(first_t, first_t - fixed_t[0]) else -np.inf,
+        last_t if is_abrupt(last_t, fixed_t[-1] - last_t) else np.inf,
+    )
+
+
 def _outages(rows: Batch, usual_s: float) -> Floats:
     """A sensor that scans only now and then has none between scans."""
 
@@ -184,7 +206,25 @@ def _outages(rows: Batch, usual_s: float) -> Floats:
     for gap in np.flatnonzero(found):
         last_t, next_t = t[gap : gap + 2]
         found[gap] = is_busy(last_t - lately_s, last_t) or is_busy(next_t, next_t + lately_s / 3)
-    return _silences(t, found)
+    return _silences(t, found | (np.diff(_dropouts(rows, usual_s).searchsorted(t)) > 0))
+
+
+def _dropouts(rows: Batch, usual_s: float) -> Floats:
+    """The starts of short silences that three vessels sailed through, and no row stands for."""
+    late_s, gaps_s = _MOST_INTERVALS * usual_s, np.diff(rows.t)
+    silent = np.flatnonzero((gaps_s > max(_MOST_S, late_s)) & (gaps_s <= _OUTAGE_S))
+    if rows.track is None or not len(silent):
+        return rows.t[:0]
+    moving = _under_way(rows)
+    moving = moving[np.lexsort((moving.t, np.asarray(moving.track)))]
+    away_s = _gaps_s(moving)
+    is_back = np.isfinite(away_s) & (away_s > _MOST_INTERVALS * _own_intervals_s(moving, away_s))
+    back_t, away_s = moving.t[is_back], away_s[is_back]
+    last = rows.t[silent].searchsorted(back_t) - 1
+    from_t, until_t = rows.t[silent[last]], rows.t[silent[last] + 1]
+    spans = (last >= 0) & (back_t - away_s <= from_t + _SOON_S)
+    spans &= away_s <= until_t - from_t + 2 * late_s
+    return rows.t[silent[np.bincount(last[spans], minlength=len(silent)) >= BUSY_VESSELS]]
 
 
 def _silences(t: Floats, gaps: Mask) -> Floats:
