@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import scenes
+from open_bugs import known, require
 from scenes import EAST, NORTH, SCENES, START_T, WEST, Fleet, clutter, fuse, lane, wanderers
 from sizes import FULL
 
@@ -145,25 +146,44 @@ def test_a_few_lone_rows_of_another_stream_do_not_join_parallel_lanes(seed):
     assert len(fuse(fleet.bodies).patterns) == 8
 
 
+def hear(fleet, stream, way, second, ids=range(8)):
+    """Some of the eight vessels of a short lane, by AIS."""
+    t, ids = START_T + second, np.array(ids)
+    at = 10_000 + 10_000j + way * (3000 + 170 * ids + 1.5 * second)
+    z = at.real, at.imag, *np.outer([way.real, way.imag], np.full(len(ids), 1.5))
+    watch = Watch(t, 1, Disc(10_000, 10_000, 6000), stream, ais=True)
+    fleet.fold(stream, Batch(np.full(len(ids), t), *z, ids + 8 * (way == -1), watch=watch))
+
+
+def rows_by_course(fleet):
+    return {round(its.course_deg): its.measurements for its in fuse(fleet.bodies).patterns}
+
+
 @pytest.mark.parametrize("scans", [1, 2, 3, 10])
 @pytest.mark.parametrize("busy_s", [10, 45])
 def test_a_young_lane_keeps_its_listing_when_a_busy_stream_glimpses_it(scans, busy_s):
     """As when a feed's backlog is saved at two craft."""
-    fleet, ids = Fleet(), np.arange(8)
-
-    def see(stream, way, second):
-        at = 10_000 + 10_000j + way * (3000 + 170 * ids + 1.5 * second)
-        z = at.real, at.imag, *np.outer([way.real, way.imag], np.full(8, 1.5))
-        t = START_T + second
-        watch = Watch(t, 1, Disc(10_000, 10_000, 6000), stream, ais=True)
-        fleet.fold(stream, Batch(np.full(8, t), *z, ids + 8 * (way == -1), watch=watch))
-
+    fleet = Fleet()
     for second in range(busy_s):
-        see("busy", 1j, second)
+        hear(fleet, "busy", 1j, second)
     for second in range(busy_s, busy_s + 20):
-        see("busy" if second < busy_s + scans else "other", -1 + 0j, second)
-    listed = {round(its.course_deg): its.measurements for its in fuse(fleet.bodies).patterns}
-    assert listed == {0: 8 * busy_s, 270: 160}
+        hear(fleet, "busy" if second < busy_s + scans else "other", -1, second)
+    assert rows_by_course(fleet) == {0: 8 * busy_s, 270: 160}
+
+
+@pytest.mark.parametrize(
+    "busy_s", [0, pytest.param(45, marks=known("a scrap's way is presumed to be old"))]
+)
+def test_a_glimpse_completes_a_young_lane_that_is_too_short_without_it(busy_s):
+    fleet = Fleet()
+    for second in range(busy_s):
+        hear(fleet, "busy", 1j, second)
+    for second in range(45, 65):
+        hear(fleet, "other", -1, second, range(3, 8))
+    for second in 63, 64:
+        hear(fleet, "busy", -1, second, range(3))
+    require(rows_by_course(fleet).get(0, 0) == 8 * busy_s)
+    assert rows_by_course(fleet).get(270) == 106
 
 
 @pytest.mark.parametrize("rows", [2, 6, 30])
