@@ -28,6 +28,8 @@ class Moment(NamedTuple):
     """The stream and serial of its last few feeds by then, and the last call of each."""
     has_ended: bool = False
     """That last boot could save no more."""
+    seen: int | None = None
+    """The stream of the last boot that other craft knew of by then, if `round` falls short."""
 
     @property
     def name(self) -> str:

@@ -1,9 +1,12 @@
 """Which boots a discard spares, and what the model makes of their pieces."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from node.test_exact_state import batches
 from node.test_last_discard import Machine
+from open_bugs import known, require
 
 from wakemap import model, rivals
 from wakemap.node import bodies
@@ -89,3 +92,58 @@ def test_a_disk_that_was_copied_before_its_craft_was_ready_is_no_first_one(machi
     LastDiscard(machine.craft, provisioned(), machine.disk.__setitem__)
     machine.start(copied=True)
     assert is_spared(machine, Moment("id", machine.t - 60, 0))
+
+
+def save_in(machine, *streams):
+    for stream in streams:
+        machine.discard.sparing.spared(Fold(stream, b"", b"", b"", None, None), 0, None)
+
+
+@pytest.mark.parametrize(("ago_s", "last_round"), [(3600, None), (-60, 0)])
+def test_no_boot_is_spared_up_to_one_that_others_had_seen(machine, ago_s, last_round):
+    """Though a fast clock dates its restore after the discard, or a blank craft named no round."""
+    first, twin = joined(0, 6, 1), joined(0, 7, 2)
+    machine.start(copied=True)
+    save_in(machine, first, BOOT, twin)
+    machine.hear(moment=Moment("id", machine.t - ago_s, 0, round=last_round, seen=BOOT))
+    assert machine.discard.sparing.owed == [twin]
+
+
+def inherit(machine, moment, *streams):
+    links = [SimpleNamespace(stream=stream, batches=1) for stream in streams]
+    head = SimpleNamespace(body=learned(batches(1)), counts=SimpleNamespace(links=links))
+    machine.hear(moment=moment)
+    machine.discard.sparing.inherit([head], moment)
+    return machine.discard.sparing.owed
+
+
+def test_nor_is_that_boot_inherited(machine):
+    later = joined(0, 1032, 1)
+    assert inherit(machine, Moment("id", 0, 0, True, round=0, seen=BOOT), BOOT, later) == [later]
+
+
+def test_an_inherited_boot_that_others_had_seen_dates_no_other(machine):
+    later = joined(0, 1032, 1)
+    save_in(machine, later)
+    require(inherit(machine, Moment("first", 0, 0, True, round=0), BOOT) == [later, BOOT])
+    machine.hear(2, moment=Moment("second", 0, 0, True, round=0, seen=BOOT))
+    assert machine.discard.sparing.owed == [later]
+
+
+@known("a round above the discard's passes for a later boot")
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_a_boot_that_a_restored_fleet_had_forgotten_by_the_discard_is_taken(machine, is_inherited):
+    save_in(machine, *[BOOT] * (not is_inherited))
+    machine.reboot(by_wall_s=900)
+    owed = inherit(machine, Moment("id", machine.t, 0, True, round=6), joined(0, 6, 1), BOOT)
+    require(owed in ([], [BOOT]))
+    assert not owed
+
+
+@known("a fast clock dates the restore after the discard")
+def test_a_late_discard_takes_a_boot_that_no_other_craft_had_seen_despite_a_fast_clock(machine):
+    fellows_t = machine.t + 60
+    machine.t += 3600
+    machine.start(copied=True)
+    machine.reboot(by_wall_s=900)
+    assert not is_spared(machine, Moment("id", fellows_t, 0, craft_t=fellows_t))

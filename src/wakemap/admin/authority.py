@@ -40,7 +40,7 @@ from wakemap.node import challenges
 from wakemap.node.inputs import Decree
 from wakemap.node.links.addresses import join, refuse_link_local
 from wakemap.node.storage.store import Store
-from wakemap.replication import provisioned
+from wakemap.replication import provisioned, round_of
 from wakemap.roster import MOST_IDS, Making, Moment, Roster, default_name
 
 FLEET_FILE = "fleet.json"
@@ -154,6 +154,8 @@ class Authority:
         self.clocks_ahead_s: list[float] = []
         """Of the craft that the command reached, beside this machine's."""
         self.has_public_certificates = False
+        self.seen_boots: dict[int, int] = {}
+        """By craft, the stream of its last boot that those in reach knew of."""
         self.undone: list[str] = []
         """The craft whose discards, as the command has found, a restore undid."""
 
@@ -573,9 +575,11 @@ class Authority:
         generations = self._next_generations(crafts)
         self._held.discards |= generations
         moment = Moment(secrets.token_hex(8), time.time(), 0, **known)
-        for name in generations:
+        for craft in crafts:
+            name, seen = self._held.names[craft], self.seen_boots.get(craft)
+            is_news = seen is not None and (moment.round is None or moment.round < round_of(seen))
             self._held.discarded_boots.pop(name, None)
-        self._held.discarded_at |= dict.fromkeys(generations, moment)
+            self._held.discarded_at[name] = moment._replace(seen=seen if is_news else None)
         self._changed()
 
     def confirm_discard(self, craft: int) -> None:
@@ -608,11 +612,15 @@ class Authority:
         """By craft, as `discarded_boots`."""
         return {self.find(name): boots for name, (_, _, boots) in self._held.withheld.items()}
 
-    def resume_discard(self, craft: int) -> None:
-        """Unless it has come back by itself, or another has followed it."""
+    def still_withholds(self, craft: int) -> bool:
+        """Not if that discard has come back by itself, or another has followed it."""
         held, name = self._held, self.name(craft)
+        return held.withheld[name][0] > held.discards.get(name, 0)
+
+    def resume_discard(self, craft: int) -> None:
+        held, name, is_due = self._held, self.name(craft), self.still_withholds(craft)
         generation, moment, boots = held.withheld.pop(name)
-        if generation > held.discards.get(name, 0):
+        if is_due:
             held.discards[name], held.discarded_at[name] = generation, moment
             held.discarded_boots.pop(name, None)
             held.discarded_boots |= {} if boots is None else {name: boots}

@@ -24,6 +24,10 @@ _WITHHELD = (
     " them can part them from the discarded rows, so the discard waits, and both are on the map."
     " Run `wakemap keys` when it is back. If that disk is lost, take both: wakemap discard %s %s"
 )
+_STRANDED = (
+    "%s was retired while its discard waited, so the discarded rows are on the map with its later"
+    " ones. To take both: wakemap discard %s %s"
+)
 
 log = logging.getLogger(__name__)
 
@@ -32,12 +36,19 @@ def reconcile(authority: Authority, reached: Mapping[str, Reply]) -> None:
     """Notes which discards their craft have. One that the fleet has forgotten in a restore goes to
     its craft again, which keeps what it has saved since. It waits while that could not."""
     replied = reached.values()
+    boots = sorted({boot for reply in replied for boot in reply.boots}, key=round_of)
+    authority.seen_boots = {owner(boot): boot for boot in boots}
     opened = {each: authority.open_roster(b64decode(each)) for each in {r.roster for r in replied}}
     serving = authority.serving()
     present = {its.craft: its for its in replied if its.craft in serving}
     for craft, known in authority.withheld_discards.items():
         if craft in present and _can_spare_all(present[craft], craft, known):
             authority.resume_discard(craft)
+        elif reached and authority.still_withholds(craft):
+            name = authority.name(craft)
+            log.warning(_WITHHELD if craft in serving else _STRANDED, name, authority.folder, name)
+            if craft in serving and craft not in present:
+                authority.undone.append(name)
     mine, lacking = authority.roster(), set[int]()
     spreading = [opened[reply.roster] for reply in replied if not mine.shuts_out(reply.craft)]
     for name, generation in (mine.discards or {}).items() if spreading else ():

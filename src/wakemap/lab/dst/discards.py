@@ -291,7 +291,9 @@ class Discards:
             self._clock.run_until(lambda: bool(replies), CONVERGE_S)
 
     def _discard_late(self, host: _Host) -> None:
-        self._give(host)
+        fellow = self._hosts[-1].craft
+        streams = [head.stream for head in fellow.replica.heads(host.me)] if fellow else []
+        self._give(host, seen=max(streams, key=round_of, default=None))
         self.fleet.announce_roster(self._hosts[-1])
 
     def _back_up(self) -> None:

@@ -128,14 +128,23 @@ class Sparing:
             t = self._clocks.t() - (self._clocks.uptime_s() - restore.uptime_s)
         return moment.fleet_t < t <= self._clocks.t()
 
+    def _up_to(self, stream: int | None) -> list[int]:
+        """That boot and those that surely began before it. An inherited one is out of order."""
+        if stream is None or not (boot := self._disk.boots.get(stream)):
+            return []
+        streams = self.boots
+        return [stream] if boot.restore == _Restore() else streams[: streams.index(stream) + 1]
+
     def note(self, generation: int, moment: Moment | None, by_command: bool) -> None:
         """Decides, once for each discard, which boots came after it."""
         if generation <= (disk := self._disk).generation:
             return
         is_obeyed = moment is not None and moment.name == disk.discard  # Under a lower number.
+        earlier = self._up_to(moment.seen if moment else None)
         for stream, boot in disk.boots.items():
-            is_later = is_obeyed or self._follows(boot.restore, moment)
-            if by_command or not (is_later or (moment and moment.is_before(round_of(stream)))):
+            has_later_round = moment is not None and moment.is_before(round_of(stream))
+            seems_later = has_later_round or self._follows(boot.restore, moment)
+            if by_command or not (is_obeyed or (seems_later and stream not in earlier)):
                 boot.oldest = boot.mapped = generation
         disk.generation, disk.discard = generation, moment.name if moment else ""
         disk.by_command = by_command
@@ -148,7 +157,8 @@ class Sparing:
             return
         unaware = (head for head in heads if self._sums.generation(head.body) < disk.generation)
         for link in (link for head in unaware for link in head.counts.links if link.batches):
-            if link.stream not in disk.boots and moment.is_before(round_of(link.stream)):
+            is_later = link.stream != moment.seen and moment.is_before(round_of(link.stream))
+            if is_later and link.stream not in disk.boots:
                 remember(disk.boots, link.stream, _Boot(0, 0, _Restore()), _MOST_BOOTS)
                 self._store()
 
