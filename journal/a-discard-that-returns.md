@@ -33,6 +33,7 @@ Waiting for all mends instead would wait for ever on a sunk craft. A mend by ano
 | The disk was put back, or found empty, after the discard's date | The craft's clock. For `--late` that is compared with its fellows' |
 | The craft has obeyed this very command, which a rival folder's has since renumbered | Nothing |
 
+Neither of the first two counts for [a boot that other craft had seen](bugs/a-discard-spared-earlier-boots.md) by the command.
 The second errs towards learning: a late discard spares what a craft saved after a later restore, even if it had never heard. A second discard mends that.
 A craft's first disk is a copy too, and counts only against a discard that the craft has confirmed. A disk notes at once that it has run: a backup from its first second had passed for a first disk.
 My first rule wanted a date, and so took the good rows after a discard of 0.7.0, which a tester's script showed.
@@ -54,8 +55,9 @@ a rollback, and a restore of all with or without a spare. Its clocks are right, 
 - A discard with `--late` names no round, so only the disk that saved the later rows knows their boots, or [a copy of it](bugs/second-bad-disk-and-a-forgotten-discard.md). If it is lost, gossip takes those rows.
   So it does if every disk has dropped the pieces, after about 256 boots. A command holds the discard back if the disk is lost or away, provided that the craft had confirmed it.
 - Bad rows that a restored craft saves from a backlog before it hears again are in the same piece as the good ones, and stay on the map. The manual's order avoids that.
+- [Four more cases](discarded-rows-that-stay.md) leave discarded rows on the map.
 - Repeats without ages on a fifth feed, or after `--late`, are learned.
 
 ## The price
 
-Each boot writes one more record, of up to 11 kB. A discard adds up to 60 bytes to the roster. `batches` rises by one for each boot that is put back, and `measurements` does not.
+Each boot writes one more record, of up to 11 kB. A discard adds up to 70 bytes to the roster. `batches` rises by one for each boot that is put back, and `measurements` does not.
