@@ -80,6 +80,12 @@ def test_a_discard_of_release_0_7_0_came_before_any_restore_that_is_noted(machin
     assert is_spared(machine, Moment("id", None, 0))
 
 
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_so_did_one_of_release_0_3_0_which_has_no_moment(machine, is_restored):
+    machine.start(copied=is_restored)
+    assert is_spared(machine, None) == is_restored
+
+
 @pytest.mark.parametrize("confirmed", [True, False])
 def test_a_first_disk_was_put_back_only_if_its_craft_has_confirmed_a_discard(machine, confirmed):
     machine.disk = provisioned()

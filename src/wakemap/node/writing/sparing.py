@@ -39,6 +39,7 @@ _MOST_BOOTS = 256  # A disk has dropped the pieces of older ones, as a rule.
 _FIRST_SERIAL = 1 << 40  # No boot opens so many feeds.
 _FETCHING_S = 600.0  # Then the pieces at hand go back, since the rest may be on no disk.
 _AT_ONCE = 8  # Sensors' calls must find room too.
+_UNDATED = Moment("", None, 0)  # The first releases recorded no moment at all.
 
 
 @dataclass(frozen=True, slots=True)
@@ -143,7 +144,7 @@ class Sparing:
         earlier = self._up_to(moment.seen if moment else None)
         for stream, boot in disk.boots.items():
             has_later_round = moment is not None and moment.is_before(round_of(stream))
-            seems_later = has_later_round or self._follows(boot.restore, moment)
+            seems_later = has_later_round or self._follows(boot.restore, moment or _UNDATED)
             if by_command or not (is_obeyed or (seems_later and stream not in earlier)):
                 boot.oldest = boot.mapped = generation
         disk.generation, disk.discard = generation, moment.name if moment else ""
