@@ -5,6 +5,7 @@ An independent model that tested the operator's tools found it. A fleet was upgr
 **Cause.** That release recorded no moment for a discard, and with none no restore counted as later.
 
 **Fix.** It is read as one of 0.7.0, which has no date either, and so came before any restore that is noted.
+That alone did not mend the script: a disk of 0.3.0 has no sign of having run, and passed for a first one. So such a discard also counts as confirmed.
 
 **Cost.** None. It can only spare more.
 

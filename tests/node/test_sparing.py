@@ -82,6 +82,7 @@ def test_a_discard_of_release_0_7_0_came_before_any_restore_that_is_noted(machin
 
 @pytest.mark.parametrize("is_restored", [True, False])
 def test_so_did_one_of_release_0_3_0_which_has_no_moment(machine, is_restored):
+    machine.disk = provisioned()
     machine.start(copied=is_restored)
     assert is_spared(machine, None) == is_restored
 

@@ -39,7 +39,8 @@ _MOST_BOOTS = 256  # A disk has dropped the pieces of older ones, as a rule.
 _FIRST_SERIAL = 1 << 40  # No boot opens so many feeds.
 _FETCHING_S = 600.0  # Then the pieces at hand go back, since the rest may be on no disk.
 _AT_ONCE = 8  # Sensors' calls must find room too.
-_UNDATED = Moment("", None, 0)  # The first releases recorded no moment at all.
+_UNDATED = Moment("", None, 0, confirmed=True)
+"""The first releases recorded no moment, and a copy of their disks passes for a first one."""
 
 
 @dataclass(frozen=True, slots=True)
