@@ -38,7 +38,7 @@ With the sensor off for the first or last hour of an hour and a half, the gate r
 
 With 270 s missing in each 370, the gate read 22. Gaps of 60 s and of 360 s give 60. A craft lets a row stand for two minutes at most, and a file's outage takes five, so the time between is watched and no row stands for it.
 
-**Fix.** A silence of over two minutes is an outage if three vessels sailed through it, each of which usually reports far more often. Gaps of 130 and 200 s now give 60 and 61. A case of `test_a_file_watches_each_place_of_its_water_once_but_for_its_outages` had such a gap as watched. It now has it as an outage, beside two new cases that stay watched.
+**Fix.** A silence of over two minutes is an outage if three vessels sailed through it, each of which usually reports far more often. Gaps of 130 and 200 s now give 60 and 61. A case of `test_a_file_watches_each_place_of_its_water_once_but_for_its_outages` had such a gap as watched. It now has it as an outage, beside two new cases that stay watched. In the real week of New York the rule finds one outage: 251 s without a row, after an hour of 1,118.
 
 **Open.** With fewer than three such vessels, or without ids, it is still empty water. The gap of 270 s is such a case, since this lane's voyages take only 400 s. Lowering the five minutes for all would take the lulls of ordinary files for outages.
 

@@ -110,6 +110,10 @@ def reworded(lines):
     return [framed(line[1:-3].replace(",90.0,", ",90.00,")) for line in lines]
 
 
+def undated(lines):
+    return [framed(line[1:-3].rsplit(",", 2)[0] + ",,A") for line in lines]
+
+
 SWEEPS = range(0, 1800, 5)
 PLOTTERS = {
     "same talker": lambda s: targets(s, BERTH) * 2,
@@ -128,6 +132,11 @@ PLOTTERS = {
             lambda s: targets(s, BERTH) + reworded(targets(s, BERTH, "II")),
             id="reworded",
             marks=known("it passes for a second radar, and a source's radars add up"),
+        ),
+        pytest.param(
+            lambda s: undated(targets(s, BERTH) + targets(s - 5, BERTH, "II") * (s > 0)),
+            id="late and undated",
+            marks=known("a sentence without a time is a repeat only within a second"),
         ),
     ],
 )
