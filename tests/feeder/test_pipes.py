@@ -106,12 +106,18 @@ def test_a_feed_that_is_stopped_in_its_first_second_loses_nothing(number, feed, 
         assert sorted(craft.rows()) == list(range(T, T + 6))
 
 
-def test_an_endless_file_is_read_no_further_once_its_feeder_is_stopped(monkeypatch, pipe):
-    seconds = count(step=0.25)
+@pytest.mark.parametrize(
+    ("sizes", "proves_live"),
+    [([1 << 20] * 99, False), ([1 << 20] * 3 + [1] * 99, False), ([1] * 99, True), ([1, 0], True)],
+    ids=["an endless file", "a file that stalls", "a sensor", "a sensor that is stopped too"],
+)
+def test_a_pipe_that_is_stopped_is_live_if_it_gave_little(sizes, proves_live, monkeypatch, pipe):
+    seconds, left, port = count(step=0.25), list(sizes), ports.Pipe(str(pipe.name))
     monkeypatch.setattr(ports, "time", SimpleNamespace(monotonic=lambda: next(seconds)))
-    monkeypatch.setattr(ports.Pipe, "_keep_more", lambda _: 1 << 20)
+    monkeypatch.setattr(ports, "os", SimpleNamespace(read=lambda *_: bytes(left.pop(0))))
     pipe.write(b"more")
-    assert not ports.Pipe(str(pipe.name)).is_live(is_stopped=iter([False, True]).__next__)
+    assert port.is_live(is_stopped=lambda: len(left) < len(sizes)) == proves_live
+    assert len(sizes) - len(left) <= 3
 
 
 def times_of(data, pipe):

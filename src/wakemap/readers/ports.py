@@ -60,15 +60,16 @@ class Pipe:
         select.select([self.descriptor], [], [])
 
     def is_live(self, is_stopped: Callable[[], bool] = bool) -> bool:
-        """Once it `is_stopped`, one more second decides."""
+        """A stop may end or silence its writer too, so it is then live if it gave only a little."""
         self.wait()
-        size, is_last = _FILE_BYTES_PER_S, False
-        while size >= _FILE_BYTES_PER_S and not (self._ended or is_last):
-            size, end_s, is_last = 0, time.monotonic() + 1, is_stopped()
+        size, total = _FILE_BYTES_PER_S, 0
+        while size >= _FILE_BYTES_PER_S and not (self._ended or is_stopped()):
+            size, end_s = 0, time.monotonic() + 1
             while not self._ended and (left_s := end_s - time.monotonic()) > 0:
                 if select.select([self.descriptor], [], [], left_s)[0]:
                     size += self._keep_more()
-        return size < _FILE_BYTES_PER_S and not self._ended
+            total += size
+        return total < _FILE_BYTES_PER_S if is_stopped() else not self._ended
 
     def _keep_more(self) -> int:
         size = self._kept.write(os.read(self.descriptor, _READ_BYTES))
