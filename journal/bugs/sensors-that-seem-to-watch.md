@@ -16,9 +16,11 @@ A plotter that passes `$RATTM` on as `$IITTM` doubled the rows, and the gate rea
 
 Once its heading was lost, or it was set to relative vectors, the feeder skipped every target, but went on stating its disc: 470 s were watched for 200. Any `TTM` counted as a sign that the radar runs, and a radar that runs is believed to see empty water after two minutes.
 
-**Fix.** A radar whose target cannot be placed, ten seconds after the last that could, states no watch until one is placed again. That is what already happened when its velocities were contradicted. It lasts through the quiet time between vessels, or a thin lane would be watched only while it is empty. A target that merely lacks a range, speed or course says nothing of the others.
+**Fix.** A radar whose target cannot be placed, ten seconds after the last that could, states no watch until one is placed again, or the heading or motion that it lacked is back. That is what already happened when its velocities were contradicted. It lasts through the quiet time between vessels, or a thin lane would be watched only while it is empty. A target that merely lacks a range, speed or course says nothing of the others.
 
-**Cost.** If the fault ends in empty water, that is not watched until the next target.
+A first version also waited for a target after a missing fix or heading had come back. An independent model showed that a thin lane then lost its quiet time, and read 76 for 18. A missing fix is now left to the rule that no disc is watched without one.
+
+**Cost.** If the radar is set back to true vectors in empty water, that is not watched until the next target.
 
 **Open.** A source says once for all its hosts whether a radar runs. So beside a host that has given good targets, one whose targets are skipped still watches.
 
@@ -58,11 +60,9 @@ On a lane of two vessels an hour the gate read 5.8. In a moving log, a minute wi
 
 ## A patrol's log that lacks fixes for a while
 
-With none for the first 20 minutes of four hours, a lane that was passed with good fixes read 37. The range was taken from each row's distance to the craft, also where the craft's place is only that of the nearest fix.
+With none for the first 20 minutes of four hours, a lane that was passed with good fixes read 37. The range is taken from each row's distance to the craft, also where the craft's place is only that of the nearest fix.
 
-**Fix.** If most rows lie within a minute of a fix, only those show the range. The gate reads 58, and after 40 minutes without a fix 60 in place of 23.
-
-**Open.** The time without a fix is still watched about the nearest one. The finder's lane lies there, and now reads 97 for 120, where it read 51. That time needs a water of its own, such as the outline of its rows. The test is in `tests/feeder/test_watching.py`.
+**Open.** [A patch](../patches/a-range-only-beside-fixes.patch) takes the range only from rows within a minute of a fix, and the gate reads 58. It was taken back: an independent model showed that the other rows then lie outside their watch. Of 2,869 rows, 1,007 went to `other`, and a lane that was passed without a fix was gone. That time needs a water of its own, such as the outline of its rows. It is now watched about the nearest fix, which `tests/feeder/test_watching.py` shows.
 
 ## One of two distant stations fails
 

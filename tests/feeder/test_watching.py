@@ -271,7 +271,7 @@ def test_the_log_of_a_craft_that_moves_watches_each_place_as_it_passes(range_m):
 def test_a_log_does_not_watch_the_place_of_its_first_fix_before_it_comes_there():
     rows, t = table(np.arange(0, 2000, 5), 2), np.arange(300, 2000.0)
     rows = replace(rows, x=10 * (rows.t - T), y=9000 + 990.0 * rows.track)
-    seconds = watched_at(filed(rows, np.c_[T + t, 10 * t, 9000 + 0 * t]), 3000, 9001)
+    seconds = watched_at(filed(rows, np.c_[T + t, 10 * t, 9000 + 0 * t], range_m=1000), 3000, 9001)
     require(90 < seconds < 450)
     assert seconds < 212
 

@@ -91,9 +91,7 @@ def stretches(
             hull = shapes.hull(rows.x, rows.y, _disc(at[0], range_m))
             waters = [(shapes.around(hull, area), None)]
         away_m = abs(rows.x + 1j * rows.y - np.interp(rows.t, fixes[:, 0], at))
-        is_fixed = np.diff(fixes[:, 0].searchsorted(np.c_[t - _FIX_S, t + _FIX_S]))[:, 0] > 0
-        seen_m = away_m[is_fixed] if is_fixed.mean() > 0.5 else away_m
-        range_m = range_m or max(float(np.quantile(seen_m, shapes.IN_RANGE, method="higher")), 100)
+        range_m = range_m or max(float(np.quantile(away_m, shapes.IN_RANGE, method="higher")), 100)
         is_away = abs(at - at[len(at) // 2]) > _MOVES * range_m
         if is_away.mean() > 0.05 or np.diff(fixes[:, 0]) @ (is_away[1:] & is_away[:-1]) > _FIX_S:
             sailed = np.cumsum(abs(np.diff(at, prepend=at[0]))) // (_STEP * range_m)

@@ -6,12 +6,14 @@ from collections import OrderedDict
 import pynmea2
 
 from wakemap.readers import ais
-from wakemap.readers.own import FRESH_S, GEOD, NO_OWN, UNITS_M, Craft, number
+from wakemap.readers.own import CONTRADICTED, FRESH_S, GEOD, NO_OWN, UNITS_M, Craft, number
 from wakemap.readers.reports import NOT_A_VESSEL, Skip, track_number, velocity
 
 _SWEEP_S = 2.5  # At 24 turns a minute.
 _MAX_TARGETS = 4096
-_OF_ONE_TARGET = ais.NO_POSITION, ais.NO_SPEED, ais.NO_COURSE
+_NOT_THE_RADARS = ais.NO_POSITION, ais.NO_SPEED, ais.NO_COURSE, NO_OWN + "position"
+"""Faults of one target; and the lack of a fix, without which no disc is watched anyway."""
+_AWAITED = {NO_OWN + "heading": "heading", NO_OWN + "motion": "motion", CONTRADICTED: "motion"}
 
 Row = tuple[float, float, float, float, float, int, bool]
 """Time, longitude, latitude, vx, vy, track, and whether it is an AIS report."""
@@ -28,8 +30,8 @@ class Radar:
         craft: Craft | None = None,
     ) -> None:
         self.craft = craft or Craft()
-        self.is_unread = False
-        """Whether its targets cannot be placed. That holds until one is."""
+        self._unread: tuple[float, str] | None = None
+        """When a target could not be placed, and which reading of the craft's it lacked, if any."""
         self._placed_t = -math.inf
         self._name = name
         self._at = at
@@ -38,6 +40,14 @@ class Radar:
         self._said: OrderedDict[tuple[str, ...], tuple[str, int]] = OrderedDict()
         """The last sentences, each with the talker that said it first, and its track."""
         self._borrowed: dict[tuple[str, int], int] = {}
+
+    @property
+    def is_unread(self) -> bool:
+        """Whether its targets cannot be placed: until one is, or what they lacked is back."""
+        if self._unread is None:
+            return False
+        t, awaited = self._unread
+        return not self.craft.latest(awaited)[0] >= t
 
     def target(self, t: float, ttm: pynmea2.TTM) -> Row:
         if not isinstance(ttm.target_number, int):
@@ -55,10 +65,10 @@ class Radar:
         try:
             row = self._placed(t, ttm, key)
         except Skip as skip:
-            if skip.args[0] not in _OF_ONE_TARGET and abs(t - self._placed_t) > FRESH_S:
-                self.is_unread = True
+            if skip.args[0] not in _NOT_THE_RADARS and abs(t - self._placed_t) > FRESH_S:
+                self._unread = t, _AWAITED.get(skip.args[0], "")
             raise
-        self.is_unread, self._placed_t = False, t
+        self._unread, self._placed_t = None, t
         return row
 
     def _placed(self, t: float, ttm: pynmea2.TTM, key: tuple[str, int]) -> Row:
