@@ -284,7 +284,6 @@ These were built and are not in the code. Search the entries for a patch's name 
 - [copied-backlogs-by-time.patch](patches/copied-backlogs-by-time.patch)
 - [early-rows-lose-the-choice.patch](patches/early-rows-lose-the-choice.patch)
 - [empty-batches-on-the-rows-clock.patch](patches/empty-batches-on-the-rows-clock.patch)
-- [exact-watches-at-rims.patch](patches/exact-watches-at-rims.patch)
 - [fewer-rules-of-saving.patch](patches/fewer-rules-of-saving.patch)
 - [frames-on-direct-links.patch](patches/frames-on-direct-links.patch)
 - [gaps-between-files.patch](patches/gaps-between-files.patch)

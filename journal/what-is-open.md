@@ -35,7 +35,6 @@ K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they
 - **The sweep** meets its 3% on the seeds from 161000, and misses it on those from 160000: 3.6% for the present, and 3.1% with `at`. The worst are 160164, 160154, 160049 and 160194. 79 of 87 worlds are exact, for a target of 80.
 - [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number, and of the later finds. K32 and parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41 and K42 no reader. That for K44 holds only for creeping faults.
 - [Empty batches beside a clock that is seconds off](bugs/empty-batches-on-another-clock.md) had one fix, which was taken back. So were watching the time between hourly files, [twin tracks](twin-tracks.md) and a fix of K49.
-- [Exact watches at rims](patches/exact-watches-at-rims.patch) mends its case, but changes ordinary maps, and has not been scored.
 - [A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) can read low, probably for the cause that the patch for rims mends. In a grown file it reads high again once its craft watch other water; a ledger could keep its cuts. A radar's log beside an AIS file, and logs without ids that adjoin, have had no attempt.
 - [A clock that is set back a little](bugs/a-slow-clock-at-boot-counted-twice.md) is mended only for a sensor with a right clock of its own. [Pulses after a break](bugs/a-pulse-waited-while-its-watch-grew.md) have a patch that changes ordinary bodies.
 

@@ -11,12 +11,9 @@ from wakemap.lab.accuracy.timetables import MONDAY_T
 CENTRE, IDS = 20_100 + 6900j, np.arange(50)
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [0, pytest.param(31, marks=known("others' watches are read at the centre of a cell's pixel"))],
-)
+@pytest.mark.parametrize("seed", [0, 31])
 def test_a_young_lane_counts_once_under_five_of_them(seed):
-    """Two of the first 70 seeds are over a tenth off."""
+    """With seed 31, a cell lies inside the water, and the centre of its pixel outside."""
     rng, fleet = np.random.default_rng(seed), Fleet()
     speed, start_m = rng.uniform((7, 0), (9, 2000), (len(IDS), 2)).T
     way = np.exp(1j * rng.uniform(0, 7))
@@ -32,7 +29,7 @@ def test_a_young_lane_counts_once_under_five_of_them(seed):
 
 
 @pytest.mark.long
-@known("others' watches are read at the centre of a cell's pixel")
+@known("one of the twelve still rises by 6%")
 def test_a_second_crafts_glimpse_adds_nothing_to_an_old_lane():
     def rise(seed):
         rng, fleet = np.random.default_rng(seed), Fleet()
@@ -54,5 +51,5 @@ def test_a_second_crafts_glimpse_adds_nothing_to_an_old_lane():
         return vessels(fleet.map("all")) / before
 
     rises = [rise(seed) for seed in range(12)]
-    require(max(rises) < 1.5)
+    require(max(rises) < 1.1)
     assert max(rises) < 1.05

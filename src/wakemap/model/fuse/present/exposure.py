@@ -27,6 +27,7 @@ from wakemap.model.settings import present as settings
 
 _MEMORY_S = pulses.MEMORY_S[:, None]
 _FRINGE, _SIGMAS = 0.4, 2
+_BESIDE = np.array([[1, 0], [-1, 0], [0, 1], [0, -1]])[:, :, None, None]
 _STANDING = 3
 """Beside the sensors of drawn stays: the callers that say nothing and stand."""
 _GLIMPSE, _AROUND_M = 0.05, 2.5 * settings.NOISE_M * 1j ** np.arange(4)
@@ -330,6 +331,7 @@ class Exposure:
         pairs = zip(self._watches.each, np.split(cells.probes, edges, axis=1), strict=True)
         own, fleet = np.concatenate([watch.at(probes) for watch, probes in pairs], axis=3), {}
         sampled = np.zeros((3, 1, *x.shape), bool)
+        at_rim = np.zeros(x.shape, bool)
         for sensor, (stream, place, stack) in stacks.items():
             slots = np.zeros((len(now), len(wanted)), np.int64)
             slots[stream, place] = np.arange(1, len(place) + 1)
@@ -342,6 +344,20 @@ class Exposure:
             at = (place[:, None] * PIXELS**2 + np.arange(PIXELS**2)).ravel()
             sums = [np.bincount(at, each.ravel(), len(wanted) * PIXELS**2) for each in stack]
             fleet[sensor] = _pixels(np.array(sums, float), tile, pixel) - error
+            near = np.clip(np.array([column, row]) + _BESIDE, 0, PIXELS - 1)
+            beside = sums[0][tile * PIXELS**2 + near[:, 0] * PIXELS + near[:, 1]]
+            at_rim |= sampled[sensor, 0] & (fleet[sensor][0] < 0.75 * beside.max(axis=0))
+        # A pixel that lacks some of the watch of a neighbour may lie across another stream's rim.
+        if (rim := np.flatnonzero(at_rim)).size:
+            drawn, stream = self._watches.drawn
+            point, stay, share = drawn.covering(x.ravel()[rim], y.ravel()[rim])
+            table, its_t = drawn.table[stay], now[stream[stay]]
+            exact = share * exposures(table, its_t)
+            exact[1:] *= np.exp((its_t - tile_t[tile].ravel()[rim[point]]).clip(max=0) / _MEMORY_S)
+            for sensor, each in fleet.items():
+                is_its = table["sensor"] == sensor
+                sums = [np.bincount(point, k * is_its, len(rim)) for k in exact]
+                each[:, *np.unravel_index(rim, x.shape)] = sums
         own *= sampled
         seen = (own[:, 0] >= settings.LEAST_SIGHT * own[:, 0].max(axis=1)[:, None]).all(axis=0)
         seconds = sum((each[0] for each in fleet.values()), np.zeros(x.shape))
