@@ -16,6 +16,7 @@ BATCHES = [
     replace(ROWS, seconds=np.ones(3)),
     *(replace(ROWS, watch=Watch(1.7e9 + 3, 3.0, water, "radar")) for water in WATERS),
     Batch.empty(Watch(1.7e9 + 9, 6.0, WATERS[2], ais=True, age_s=0.5), 1.7e9),
+    ROWS[:0],
 ]
 
 

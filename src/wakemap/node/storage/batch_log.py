@@ -56,7 +56,7 @@ class Packed(NamedTuple):
         names, watch, arrived_t = (
             msgpack.decode(self.said, type=_Said)
             if self.said
-            else (_COLUMNS[: values.size // self.rows], None, 0.0)
+            else (_COLUMNS[: values.size // self.rows if self.rows else 5], None, 0.0)
         )
         held: dict[str, Any] = dict(zip(names, values.reshape(len(names), self.rows), strict=True))
         if "track" in held:
