@@ -308,13 +308,23 @@ class Exposure:
         np.add.at(sums[0], where, seconds.T)
         return sums[0].transpose(1, 2, 0), latest, sums[1].transpose(1, 2, 0)
 
+    def _at_points(self, x: Floats, y: Floats, t: Floats) -> Floats:
+        """(sensors, 3, n) the exposure of all drawn stays, as of each point's time."""
+        (drawn, stream), sums = self._watches.drawn, np.zeros((len(x), 3, 3))
+        for point, stay, share in drawn.covering_in_parts(x, y):
+            own, now = drawn.table[stay], self._watches.now[stream[stay]]
+            seconds = share * exposures(own, now)
+            seconds[1:] *= np.exp((now - t[point]).clip(max=0) / _MEMORY_S)
+            np.add.at(sums, (point, own["sensor"].astype(np.int64)), seconds.T)
+        return sums.transpose(1, 2, 0)
+
     def _sampled(
         self, tiles: Tiles, roves: NDArray[np.bool_]
     ) -> tuple[Floats, Floats, Floats, Floats]:
         """(sensors, 3, n) the fleet's exposure in the streams' sheets, and as of when. Then that
         of each cell's own stream, and the share of it in which only stated watches count.
 
-        A cell's own stream is taken exactly, and not at the pixel's centre."""
+        A cell's own stream is taken exactly, and not at the pixel's centre. At a rim, all are."""
         cells, now, count = self._cells, self._watches.now, len(self._cells.x)
         by_sensor, latest = np.zeros((3, 3, count)), np.full(count, -np.inf)
         if not len(self._watches.drawn[1]):
@@ -348,16 +358,10 @@ class Exposure:
             beside = sums[0][tile * PIXELS**2 + near[:, 0] * PIXELS + near[:, 1]]
             at_rim |= sampled[sensor, 0] & (fleet[sensor][0] < 0.75 * beside.max(axis=0))
         # A pixel that lacks some of the watch of a neighbour may lie across another stream's rim.
-        if (rim := np.flatnonzero(at_rim)).size:
-            drawn, stream = self._watches.drawn
-            point, stay, share = drawn.covering(x.ravel()[rim], y.ravel()[rim])
-            table, its_t = drawn.table[stay], now[stream[stay]]
-            exact = share * exposures(table, its_t)
-            exact[1:] *= np.exp((its_t - tile_t[tile].ravel()[rim[point]]).clip(max=0) / _MEMORY_S)
+        if at_rim.any():
+            exact = self._at_points(x[at_rim], y[at_rim], tile_t[tile[at_rim]])
             for sensor, each in fleet.items():
-                is_its = table["sensor"] == sensor
-                sums = [np.bincount(point, k * is_its, len(rim)) for k in exact]
-                each[:, *np.unravel_index(rim, x.shape)] = sums
+                each[:, at_rim] = exact[sensor]
         own *= sampled
         seen = (own[:, 0] >= settings.LEAST_SIGHT * own[:, 0].max(axis=1)[:, None]).all(axis=0)
         seconds = sum((each[0] for each in fleet.values()), np.zeros(x.shape))
