@@ -50,6 +50,7 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [Vouching by report](vouching-by-report.md) | An attempt at shared AIS that doubled more than it saved. |
 | [The unsafe defaults of `feed`](unsafe-defaults-of-feed.md) | What became of each. |
 | [A duty spent evenly](a-duty-spent-evenly.md) | Keys and hand-overs await their turn. |
+| [Discarded rows that stay](discarded-rows-that-stay.md) | A restore can hide which boots came before a discard. |
 | [What the fixes cost](what-the-fixes-cost.md) | Old and new, timed in turn. |
 | [The last check of 0.8.0](the-last-check-of-0.8.0.md) | What ran on which commit, and what failed. |
 
@@ -275,6 +276,8 @@ These were built and are not in the code. Search the entries for a patch's name 
 - [a-life-for-a-lost-watch.patch](patches/a-life-for-a-lost-watch.patch)
 - [a-test-of-crowded-lanes.patch](patches/a-test-of-crowded-lanes.patch)
 - [adapted-bug-scripts-0.8.0.patch](patches/adapted-bug-scripts-0.8.0.patch)
+- [a-lone-row-ends-no-outage.patch](patches/a-lone-row-ends-no-outage.patch)
+- [a-range-only-beside-fixes.patch](patches/a-range-only-beside-fixes.patch)
 - [adapted-bug-scripts.patch](patches/adapted-bug-scripts.patch)
 - [added-craft-sponsor-each-other.patch](patches/added-craft-sponsor-each-other.patch)
 - [an-origin-awaits-its-marks.patch](patches/an-origin-awaits-its-marks.patch)
@@ -282,6 +285,7 @@ These were built and are not in the code. Search the entries for a patch's name 
 - [claims-of-pipes.patch](patches/claims-of-pipes.patch)
 - [clients-among-patrols.patch](patches/clients-among-patrols.patch)
 - [copied-backlogs-by-time.patch](patches/copied-backlogs-by-time.patch)
+- [date-each-boot.patch](patches/date-each-boot.patch)
 - [early-rows-lose-the-choice.patch](patches/early-rows-lose-the-choice.patch)
 - [empty-batches-on-the-rows-clock.patch](patches/empty-batches-on-the-rows-clock.patch)
 - [fewer-rules-of-saving.patch](patches/fewer-rules-of-saving.patch)

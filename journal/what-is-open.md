@@ -13,6 +13,8 @@ This is the working list for whoever carries on. [Known issues](../docs/known-is
 | Where a file's vessels weave between sectors, a short lane with half its reports missing reads 0.84 for 1.00, and New York on 300 craft may read 4 to 9% lower | [The weighing](bugs/a-lane-that-sectors-cut-lengthwise.md) could take only the vessels that weave |
 | A lane 300 to 350 m outside another file's outline reads 15 for 60, as nearer ones always did | The cost of mending [a sector's moving edge](bugs/a-lane-that-sectors-cut-lengthwise.md) |
 | `radar` errs 0.125 m/s, for 0.122, and a patrol's density 1.55 times a central counter's, for 1.47 | [Three seeds each](counting-however-observed.md#the-latest-scores), so perhaps chance |
+| After a restore, a newer disk can bring discarded rows back | [Four cases](discarded-rows-that-stay.md), and a patch that took good rows. Seed 115 of the discards' simulation fails as the pinned 140 does |
+| A tracker's table that names only some vessels by MMSI reads 60 for 120 | [No attempt](bugs/sensors-that-seem-to-watch.md); `Table._by_ais` parts it by row |
 | Under a duty of 1%, a young line's retirement takes 12 s, for 3 | `node/test_tight_duty.py` |
 | 300 craft take a fifth more processor time. Forecasts and gates take three to four times as long, as timed once on busy cores | [The costs](what-the-fixes-cost.md); `Stays._in_polygons`, for gates |
 | An old feed is refused after about 3,600 calls while a craft is off | [A proof](waits-that-stay.md) that holds only for this design, by [its reader](reports/fixes-of-dates-and-old-bodies.md) |
@@ -23,7 +25,7 @@ This is the working list for whoever carries on. [Known issues](../docs/known-is
   [A patch](patches/write-a-callers-card.patch) ends saves into a finished round, and passes 150 storms. It is not in the code, since it reshuffles the storms that the tests pin.
 - **Discards:** K12 can be narrowed by sparing later boots, but only the wall clock dates a boot. [More](a-discard-that-returns.md#what-is-left). That simulation has no radios, retirements or wrong clocks.
 - **`feed`:** [two attempts](vouching-by-report.md) at K6 and K7 failed, and K90 waits on them. K7 needs a new gossiped register. Progress that is kept in the sums would close what seals leave open.
-  Four [doubles around pipes](receipts-of-pipes.md), and the frame or tag that a pipe's restart cuts, have had no attempt.
+  Four [doubles around pipes](receipts-of-pipes.md), and the frame or tag that a pipe's restart cuts, have had no attempt. Nor have [a kill in a pipe's first second](bugs/a-pipes-first-second.md), and a plotter that rewords a radar's targets.
 
 ## Security
 
@@ -35,7 +37,9 @@ K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they
 - **The sweep** meets its 3% on the seeds from 161000, and misses it on those from 160000: 3.6% for the present, and 3.1% with `at`. The worst are 160164, 160154, 160049 and 160194. 79 of 87 worlds are exact, for a target of 80.
 - [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number, and of the later finds. K32 and parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41 and K42 no reader. That for K44 holds only for creeping faults.
 - [Empty batches beside a clock that is seconds off](bugs/empty-batches-on-another-clock.md) had one fix, which was taken back. So were watching the time between hourly files, [twin tracks](twin-tracks.md) and a fix of K49.
-- [A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) can read low, probably for the cause that the patch for rims mends. In a grown file it reads high again once its craft watch other water; a ledger could keep its cuts. A radar's log beside an AIS file, and logs without ids that adjoin, have had no attempt.
+- [A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) can read low, and [exact watches at rims](bugs/a-young-lane-at-a-rim-reads-high.md) did not mend that. In a grown file it reads high again once its craft watch other water; a ledger could keep its cuts. A radar's log beside an AIS file, and logs without ids that adjoin, have had no attempt.
+- [Sensors that seem to watch](bugs/sensors-that-seem-to-watch.md): a radar in standby and one station's outage have had no attempt, and stray dates and late fixes one each.
+- [A far rush hour](bugs/a-far-rush-hour-moves-a-young-lane.md) moves a young lane, and [a young lane that needs a glimpse](bugs/a-glimpse-unlisted-a-young-lane.md) stays unlisted. Neither has had an attempt.
 - [A clock that is set back a little](bugs/a-slow-clock-at-boot-counted-twice.md) is mended only for a sensor with a right clock of its own. [Pulses after a break](bugs/a-pulse-waited-while-its-watch-grew.md) have a patch that changes ordinary bodies.
 
 ## Waits
@@ -47,7 +51,7 @@ K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they
 
 ## Tests
 
-- **Seen, but with no test:** K74 and K76, each [seen once on a protocol that is gone](eased-tests-read-again.md); a lane that a merge unlisted, which did not repeat in twelve merges; K66 at the edge of contact; and the untraced leads of the last reports.
+- **Seen, but with no test:** K74 and K76, each [seen once on a protocol that is gone](eased-tests-read-again.md); a lane that a merge unlisted, which did not repeat in twelve merges; K66 at the edge of contact; and the untraced leads of the last reports, such as [extreme dates at other craft](reports/the-core-with-clients-cut-off.md) that once made a lane of 16 read 24.7.
 - **Still weaker:** the storms' wider window on radios, without which 38 of 38 passed (K91), and their excuse of a lost page (K96); no scenario demands a read of an image during its cut (K95). `test_duty.py` demands 79% of the share, for 85%, which is the cost of K86.
   Two expected failures of `chaos/test_limits.py` are not strict, since they lie at exactly 30 s.
 - `chains.pml` has no reads, pieces, pages or hand-overs (K102). Its boots could also begin from an unsaved head, in which its reader found no fault.
@@ -56,4 +60,4 @@ K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they
 - The outside scripts that made pages by a feed for each batch no longer reach the rules of pages.
 - What flatters the figures (K99) is stated in the benchmarks, and is not mended. Their figures with a dagger, and the flash's daily writes, are still 0.7.0's. Nothing of K104's real hardware has been tried.
 
-Fresh seeds begin at 162000 for worlds, and at 212000 for storms.
+Fresh seeds begin at 163000 for worlds, and at 212000 for storms.

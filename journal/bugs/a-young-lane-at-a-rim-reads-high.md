@@ -1,20 +1,20 @@
-# A young lane at a common rim reads an eighth high
+# A lane at a common rim read high (partly open)
 
-**It is open.** An independent model found it [among 300 craft](../reports/the-core-among-300-craft.md): five craft watch one disc, and a lane of 50 reads 56, as in 0.7.0.
+An independent model found it [among 300 craft](../reports/the-core-among-300-craft.md): five craft watch one disc, and a young lane of 50 reads 56, as in 0.7.0.
+[Another](../reports/the-core-with-clients-cut-off.md) showed that old lanes suffer too. After an hour's watch, three scans by a second craft raised lanes of 12 to as much as 17.
 
-**Cause.** A cell's own stream is read exactly at its probes, but all others at the centre of a 256 m pixel. At a rim, that centre may lie outside their water while the probe lies inside.
+**Cause.** A cell's own stream was read exactly at its probes, but all others at the centre of a 256 m pixel. At a rim, that centre may lie outside their water while the probe lies inside. The cell's vessels then count whole a second time.
 
-**Attempt.** [A patch](../patches/exact-watches-at-rims.patch) reads all streams exactly at a probe whose pixel has under three quarters of the watch of one beside it. That proves the cause.
+**Fix.** All streams are read exactly at a probe whose pixel has under three quarters of the watch of one beside it. No body changes. We first kept this as a patch, since it touches ordinary maps and the error seemed small.
 
-| | Before | With it |
+| | Before | Now |
 |---|---|---|
-| The test's seed 31 | 56.4 | 50.0 |
-| Its seeds 0 to 6 | 49.97 to 50.03 | The same, to two decimals |
-| Processor time of the first count of 40 such streams, three runs on a busy machine | 22 to 29 ms | 35 to 38 ms |
+| A young lane of 50 under five craft | 56.4 | 50.0 |
+| The three worst rises after a glimpse, of twelve lanes | 33%, 8%, 6% | 6%, none, none |
+| The sweep on the 100 seeds from 162000: over a quarter off for all time, the present and `at` | 0.4%, 2.6%, 2.8% | The same |
 
-The short tests of `test_watching.py` pass with it.
+**Cost.** The first count of 40 streams on one disc took 35 to 38 ms of processor time, for 22 to 29, in three runs on a busy machine.
 
-**Why it was not taken.** It changes no body, but it may change the map at every rim, also for ordinary traffic and patrols, and no worlds were scored with it. Its cost among 300 craft was not measured.
-It also sees no neighbour across a tile's edge, and mends only pixels that have too little.
+**Open.** It sees no neighbour across a tile's edge, and mends only pixels that have too little. The 6% that remain were not traced.
 
-**Test.** `tests/model/test_rims.py`, an expected failure.
+**Tests.** `tests/model/test_rims.py`. That of the glimpse is expected to fail by those 6%, and allows no more than 10%.
