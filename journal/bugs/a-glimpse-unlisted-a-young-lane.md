@@ -16,7 +16,7 @@ One scan of eight vessels so weighed as much as the other nineteen, and raised t
 | Sets of a few old glimpses that are listed, of 30 | 0 | 17 | 0 |
 | Thin lanes near the bar that are not listed, of 40 | 8 | 21 | 8 |
 
-**Cost.** The listing is worked out twice, which was not timed. The 87 standing worlds on the seeds from 162000 score as before. Of 348 maps of New York's first two days, 21 gain a pattern or two.
+**Cost.** The listing is worked out twice, which was [timed with another fix](a-young-lane-at-a-rim-reads-high.md). The 87 standing worlds on the seeds from 162000 score as before. Of 348 maps of New York's first two days, 21 gain a pattern or two.
 
 **Open.** A young lane that is too short without its scraps still needs their passes, so it stays unlisted.
 

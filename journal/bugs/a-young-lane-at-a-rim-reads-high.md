@@ -14,6 +14,7 @@ An independent model found it [among 300 craft](../reports/the-core-among-300-cr
 | The sweep on the 100 seeds from 162000: over a quarter off for all time, the present and `at` | 0.4%, 2.6%, 2.8% | The same |
 
 **Cost.** The first count of 40 streams on one disc took 35 to 38 ms of processor time, for 22 to 29, in three runs on a busy machine.
+With this fix and [that of the listing](a-glimpse-unlisted-a-young-lane.md), `benchmarks/fuse_cost.py --world patrol --craft 60` took 5.4, 5.7 and 5.7 ms a read, for 4.8, 5.1 and 5.7. Those ran in turn on an idle machine.
 
 **Open.** It sees no neighbour across a tile's edge, and mends only pixels that have too little. The 6% that remain were not traced.
 
