@@ -303,6 +303,17 @@ FAULTS = [
 ]
 
 
+@known("a missing fix of its own does not end a radar's watch, if the craft's place is known")
+def test_a_live_radar_whose_fixes_come_only_from_another_host_watches_nothing(monkeypatch):
+    def radar(s):
+        return [*[fix(s, BERTH)] * (s < 200), HEADING, *targets(s, BERTH, bearings="R")]
+
+    found = live(monkeypatch, 600, radar, lambda s: [fix(s, BERTH)])
+    watched_s = sum(batch.watch.seconds for batch in found if batch.watch.source == "radar x")
+    require(190 < watched_s < 610)
+    assert watched_s < 250
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 def test_a_live_radar_that_gives_no_more_rows_of_a_busy_lane_watches_nothing(monkeypatch, fault):
     def lines_at(s):
