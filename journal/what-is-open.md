@@ -39,6 +39,7 @@ K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they
 - [Empty batches beside a clock that is seconds off](bugs/empty-batches-on-another-clock.md) had one fix, which was taken back. So were watching the time between hourly files, [twin tracks](twin-tracks.md) and a fix of K49.
 - [A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) can read low, and [exact watches at rims](bugs/a-young-lane-at-a-rim-reads-high.md) did not mend that. In a grown file it reads high again once its craft watch other water; a ledger could keep its cuts. A radar's log beside an AIS file, and logs without ids that adjoin, have had no attempt.
 - [Sensors that seem to watch](bugs/sensors-that-seem-to-watch.md): a radar in standby and one station's outage have had no attempt, and stray dates and late fixes one each.
+- [A lane at a rim](bugs/a-young-lane-at-a-rim-reads-high.md) still rises by up to 8% after a glimpse. Reading the pixels at a tile's edge exactly mends some of that.
 - [A far rush hour](bugs/a-far-rush-hour-moves-a-young-lane.md) moves a young lane, and [a young lane that needs a glimpse](bugs/a-glimpse-unlisted-a-young-lane.md) stays unlisted. Neither has had an attempt.
 - [A clock that is set back a little](bugs/a-slow-clock-at-boot-counted-twice.md) is mended only for a sensor with a right clock of its own. [Pulses after a break](bugs/a-pulse-waited-while-its-watch-grew.md) have a patch that changes ordinary bodies.
 

@@ -15,7 +15,9 @@ An independent model found it [among 300 craft](../reports/the-core-among-300-cr
 
 **Cost.** The first count of 40 streams on one disc took 35 to 38 ms of processor time, for 22 to 29, in three runs on a busy machine.
 With this fix and [that of the listing](a-glimpse-unlisted-a-young-lane.md), `benchmarks/fuse_cost.py --world patrol --craft 60` took 5.4, 5.7 and 5.7 ms a read, for 4.8, 5.1 and 5.7. Those ran in turn on an idle machine.
+The first fuse of 300 patrols in one water took **7.2 s for 4.1**, in one run.
 
-**Open.** It sees no neighbour across a tile's edge, and mends only pixels that have too little. The 6% that remain were not traced.
+**Open.** It sees no neighbour across a tile's edge, and mends only pixels that have too little. In [an independent model's test](../reports/the-fix-of-rims.md), the script that found the glimpse still failed one run of two, by 8%. Two of 50 places rose by over 5%, for nine before.
+One of those goes if pixels at a tile's edge are read exactly too, and the other was not traced. Beside a narrow polygon, a lane of 12 reads 13.9, for 15.2 before.
 
 **Tests.** `tests/model/test_rims.py`. That of the glimpse is expected to fail by those 6%, and allows no more than 10%.
