@@ -302,6 +302,7 @@ These were built and are not in the code. Search the entries for a patch's name 
 - [pay-a-crossing-by-its-distance.patch](patches/pay-a-crossing-by-its-distance.patch)
 - [pulses-that-keep-up-after-a-break.patch](patches/pulses-that-keep-up-after-a-break.patch)
 - [reads-await-a-hand-over.patch](patches/reads-await-a-hand-over.patch)
+- [room-for-noisy-tracks.patch](patches/room-for-noisy-tracks.patch)
 - [scraps-set-no-bar.patch](patches/scraps-set-no-bar.patch)
 - [settlings-await-only-nearby-saves.patch](patches/settlings-await-only-nearby-saves.patch)
 - [successors.patch](patches/successors.patch)
