@@ -27,6 +27,15 @@ The worst seeds are 161042 and 161124, with six such answers each.
 The last two rows are of six craft for 3,000 s, on seed 161000. `harbour` has now lost an exact world on both sets of seeds, though it gained one on twelve earlier seeds. Neither it nor `radar` was traced. New York was not scored again.
 The sweep and 52 of the standing worlds ran before the two last fixes, which are of discards. Six of those worlds and twelve of the sweep's seeds were run again after them, and gave the same figures.
 
+After the fixes of [the listing](bugs/a-glimpse-unlisted-a-young-lane.md) and [of rims](bugs/a-young-lane-at-a-rim-reads-high.md), we scored the seeds from 162000 in the same way.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| 29 standing kinds, three seeds: exact worlds of 87; RMSE | 78; 0.135 | 78; **0.136** |
+| [`radar`](bugs/noisy-radars-lose-their-tracks.md): RMSE | 0.144 | **0.198** |
+| `patrol`, `overlap` and `roam`, all exact: density's error over the counter's | 1.50, 1.71, 1.56 | **1.54, 1.72, 1.60** |
+| The sweep, 100 seeds: over a quarter off for all time, the present and `at` | | 0.4%, 2.6%, 2.8% |
+
 ## The third sweep
 
 **The sweep misses its aim of 3% on 200 fresh seeds from 160000.** Over a quarter off are 1.4% of 2,110 answers for all time, 3.6% of 1,003 for the present, and 3.1% of 5,076 with `at`. Margins hold 98.5% or more.

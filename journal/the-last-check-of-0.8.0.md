@@ -1,17 +1,18 @@
 # The last check of 0.8.0
 
-The aim was to run every check on one commit, after the last fix. That was not met. Commit 3e336cfb has the final code of the craft, the feeder and the clients; only [a timer of the lab](bugs/an-early-timer-lost-a-benchmarks-query.md) changed after it.
-Replication has not changed since cc453ea0. The model, the readers and the queues of reads had small fixes after 3b49ca0c.
+The aim was to run every check on one commit, after the last fix. That was not met. Commit db0b82ae has the final code; only tests and text changed after it.
+Replication has not changed since cc453ea0. The model's reader, the feeder and `discard` had small fixes after 3e336cfb.
 
 | Check | Commit | Result |
 |---|---|---|
-| The whole of `.ci/run`, in a fresh clone | 3d3559df | It passed, in 41 minutes |
-| The same | 3e336cfb | 6,242 passed and **one failed**, by that timer |
-| The same with that timer mended, but without `chaos/test_limits.py` and the folders `replication`, `model`, `readers` and `questions` | a4799740 | It passed |
+| The whole of `.ci/run` | df8bb7a7 | **One test failed in CI,** by [a real bug of the listing](bugs/a-glimpse-unlisted-a-young-lane.md). In a fresh clone it passed |
+| The same, in a fresh clone | 02337357 | It passed, in 36 minutes. That commit lacks only a bound on the memory of reading rims |
 | All 355 outside scripts of earlier bugs | 3b49ca0c, 3d3559df and 3e336cfb | **Three fail** at each, as below |
+| The 221 of them on feeding, counting, answers and commands | 58200fe8 | All passed |
 | Their eleven races, five times | 3d3559df | All passed |
 | 2,000 fresh storms | cc453ea0 and 3b49ca0c | **[Nine fail](fresh-storms.md)** |
-| 29 kinds of standing world, on three fresh seeds | 3e336cfb | 79 of 87 are exact, and velocities err 0.133 m/s, [both as in 0.7.0](counting-however-observed.md#the-latest-scores). Moving worlds and the sweep were scored a few fixes earlier |
+| Every kind of world, on fresh seeds | 58200fe8 | 78 of 87 standing ones are exact, [as in 0.7.0](counting-however-observed.md#the-latest-scores). Velocities err 0.136 m/s, for 0.135 |
+| [Another independent check of records](reports/the-core-with-clients-cut-off.md), on small fleets | df8bb7a7 | No loss, no double, and no read that went back. **Two wrong numbers of vessels** |
 | [An independent check of clients' records](reports/the-core-among-300-craft.md), with three runs of 300 craft | 3b49ca0c | No loss, no double, and no read that went back. **Two wrong numbers of vessels.** The machine bore only 80 batches a second, and was too busy to settle the promises of time |
 | Fleets and ledgers of every format | 3e336cfb | `tests/released` opens them whole |
 | [An upgrade from 0.7.0 under load](reports/the-readme-and-a-hurried-operator.md) | 3b49ca0c and cc700a8e | Exact |
@@ -29,6 +30,8 @@ Replication has not changed since cc453ea0. The model, the readers and the queue
 
 ## What it taught
 
-Every tester still found a new bug, and most finds were wrong numbers of vessels. None found a lost or doubled batch.
+Every tester still found a new bug, and most finds were wrong numbers of vessels. None found a saved batch lost or doubled, but one found rows that a feeder lost or doubled on their way.
+A test that fails now and then may show a real bug. Keeping the disks of a failed run, and folding its batches again, found one in minutes.
+Four first fixes each caused a new bug, which only their independent testers saw.
 Most fixes of such numbers moved an error to a rarer input, which the next tester then found. They share a cause: a reader divides vessel time by watched time that it has to infer near edges, from outlines that are rounded and that move.
 We think that a cell which carried its own watched time would end that family, at a cost in radio bytes. That was not tried.

@@ -12,7 +12,9 @@ This is the working list for whoever carries on. [Known issues](../docs/known-is
 | A radar without a `watch` that misses one lane's boats passes for relieved: 9.5 for 4.3 | [The fix](bugs/a-relieved-sensor-watched-on.md) stays, since a true relief is commoner. Their rows are the same |
 | Where a file's vessels weave between sectors, a short lane with half its reports missing reads 0.84 for 1.00, and New York on 300 craft may read 4 to 9% lower | [The weighing](bugs/a-lane-that-sectors-cut-lengthwise.md) could take only the vessels that weave |
 | A lane 300 to 350 m outside another file's outline reads 15 for 60, as nearer ones always did | The cost of mending [a sector's moving edge](bugs/a-lane-that-sectors-cut-lengthwise.md) |
-| `radar` errs 0.125 m/s, for 0.122, and a patrol's density 1.55 times a central counter's, for 1.47 | [Three seeds each](counting-however-observed.md#the-latest-scores), so perhaps chance |
+| A noisy radar without ids loses tracks, and 39 of 44 `radar` worlds are exact, for 43 | [One patch](bugs/noisy-radars-lose-their-tracks.md) mends the tracks, but lists more wrong patterns |
+| A patrol's density errs 1.55 times a central counter's, for 1.47, and 1.54 for 1.50 | [Two seeds](counting-however-observed.md#the-latest-scores), so perhaps chance |
+| The first fuse of 300 patrols in one water takes 7 s, for 4 before [the fix of rims](bugs/a-young-lane-at-a-rim-reads-high.md) | `Exposure._at_points` |
 | After a restore, a newer disk can bring discarded rows back | [Four cases](discarded-rows-that-stay.md), and a patch that took good rows. Seed 115 of the discards' simulation fails as the pinned 140 does |
 | A tracker's table that names only some vessels by MMSI reads 60 for 120 | [No attempt](bugs/sensors-that-seem-to-watch.md); `Table._by_ais` parts it by row |
 | Under a duty of 1%, a young line's retirement takes 12 s, for 3 | `node/test_tight_duty.py` |
@@ -34,7 +36,7 @@ K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they
 
 ## Wrong answers
 
-- **The sweep** meets its 3% on the seeds from 161000, and misses it on those from 160000: 3.6% for the present, and 3.1% with `at`. The worst are 160164, 160154, 160049 and 160194. 79 of 87 worlds are exact, for a target of 80.
+- **The sweep** meets its 3% on the seeds from 161000, and misses it on those from 160000: 3.6% for the present, and 3.1% with `at`. The worst are 160164, 160154, 160049 and 160194. 78 and 79 of 87 worlds are exact on the last two sets of seeds, for a target of 80.
 - [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number, and of the later finds. K32 and parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41 and K42 no reader. That for K44 holds only for creeping faults.
 - [Empty batches beside a clock that is seconds off](bugs/empty-batches-on-another-clock.md) had one fix, which was taken back. So were watching the time between hourly files, [twin tracks](twin-tracks.md) and a fix of K49.
 - [A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) can read low, and [exact watches at rims](bugs/a-young-lane-at-a-rim-reads-high.md) did not mend that. In a grown file it reads high again once its craft watch other water; a ledger could keep its cuts. A radar's log beside an AIS file, and logs without ids that adjoin, have had no attempt.

@@ -29,6 +29,16 @@ Undoing both halves mends all of the first five. But they were chosen for being 
 On 162015, nothing changes without `turn_s`, or if evicted pieces go to `REST` again.
 
 **[A patch](../patches/room-for-noisy-tracks.patch)** keeps the floor 10 nats under the sensor's best fit. The lone vessels then read 1.00, and the four crowded lanes of `test_crowded_lanes.py` 0.95 to 1.00, as now. They read the same with no floor at all, so it may not be needed.
-**The patch was scored on no world.** With 7 nats it mended only 162012 of the first five, and little of the lone vessels' loss. Score it, and the removal of the floor, on some tens of fresh seeds of `radar` and `harbour`.
+With 7 nats it mended only 162012 of the first five, and little of the lone vessels' loss.
+
+**On more seeds the worlds are no worse, and the patch lists more wrong patterns,** so it was not taken. These are the 26 worlds of seeds 162020 to 162049 that all three had finished when the run's time was up.
+
+| | 0.7.0 | Now | With the patch |
+|---|---|---|---|
+| Exact worlds | 26 | 26 | **23** |
+| RMSE, and its worst | 0.139, 0.214 | 0.135, 0.216 | 0.132, 0.188 |
+| `vessels`, over the truth | 0.84 | 0.88 | 0.87 |
+
+With the 18 seeds from 162000, 39 of 44 worlds are exact, for 43 in 0.7.0.
 
 **Test.** `tests/model/test_noisy_radar.py`.
