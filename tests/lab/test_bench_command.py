@@ -138,13 +138,22 @@ def test_simulated_traffic_is_sent_to_a_fleet_with_real_data_only_on_a_yes(make_
     token = Caller(fleet.running, 1).save(rows(5))["token"]
     craft = Caller(fleet.running)
     craft.status(token)
-    for command, answer in (sim, ""), (sim, "n\n"), (["bench", *sim[1:3]], "\n"):
+    bench, chaos = ["bench", *sim[1:3]], ["chaos", *sim[1:5]]
+    for command, answer in (sim, ""), (sim, "n\n"), (bench, "\n"), (chaos, ""):
         refused = wakemap(*command, input=answer)
         assert refused.returncode == 1
         assert "holds 5 real measurements" in refused.stderr and "--yes" in refused.stderr
     assert craft.status()["measurements"] == 5
     assert wakemap(*sim, input="y\n").returncode == wakemap(*sim, "--yes").returncode == 0
     eventually(lambda: craft.status()["measurements"] == 1205)
+
+
+@pytest.mark.long
+def test_a_trial_fleet_takes_one_fault_run_after_another_unasked(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    for out in "first", "second":
+        chaos = ["chaos", "--fleet", str(fleet.folder), "--seconds", "2", "--out", tmp_path / out]
+        assert (done := wakemap(*chaos, input="")).returncode == 0, done.stdout + done.stderr
 
 
 def test_options_that_need_a_new_fleet_are_refused_with_a_running_one(tmp_path):

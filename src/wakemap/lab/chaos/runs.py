@@ -41,13 +41,15 @@ class Result(msgspec.Struct):
     replies: dict[str, int] = {}
     """Attempts to save, by the state replied."""
     not_run: str = ""
+    saved_rows: int = 0
 
 
 def judge(name: str, path: Path) -> Result:
     history = History(record.load(path))
     replies = Counter(a.state or "none" for _, call in history.all_calls() for a in call.attempts)
     counts = len(history.saves), len(history.answers), dict(replies)
-    return Result(name, checker.check(history), timings.figures(history), *counts)
+    rows = sum({save.offer.batch: save.offer.rows for save in history.saves}.values())
+    return Result(name, checker.check(history), timings.figures(history), *counts, saved_rows=rows)
 
 
 async def _perform(

@@ -46,6 +46,7 @@ def _listing() -> str:
     type=FILE,
     help="Only judge this record.",
 )
+@_world.yes
 def command(
     names: tuple[str, ...],
     jobs: int | None,
@@ -53,12 +54,14 @@ def command(
     fleet: Path | None,
     lost: int,
     check: Path | None,
+    yes: bool,
     **options: Any,
 ) -> None:
     """Inject faults into real craft under load, and hold what clients saw against each promise.
 
     With no scenario named, it runs all. It fails if a promise is broken, or if nothing could run.
-    Timings are reported against their targets, and do not fail it.
+    Timings are reported against their targets, and do not fail it. A fleet keeps the traffic that
+    --fleet sends it, so this asks first if the fleet holds any that is real.
     """
     if sum(map(bool, (names, fleet, check))) > 1:
         raise click.UsageError("give scenarios, --fleet or --check, but only one of them")
@@ -68,13 +71,16 @@ def command(
         raise click.UsageError("--range-km needs a new fleet: leave out --fleet and --check")
     if check:
         return _report([runs.judge(check.parent.name, check)], None)
-    running = Running.load(fleet) if fleet else None
+    if fleet:
+        _world.ask_first(fleet, yes)
     folder = _new_folder(out)
     click.echo(f"Records and logs go to {folder}")
-    if running:
+    if fleet:
         begun = f"Under load for {plan.seconds} s, or until `kill -USR1 {os.getpid()}`."
-        path = folder / runs.RECORD_FILE
-        return _report([runs.observe(running, plan, path, lost, lambda: click.echo(begun))], folder)
+        running, path = Running.load(fleet), folder / runs.RECORD_FILE
+        result = runs.observe(running, plan, path, lost, lambda: click.echo(begun))
+        _world.note_simulated(fleet, result.saved_rows)
+        return _report([result], folder)
     _report(runs.play(list(dict.fromkeys(names or SCENARIOS)), plan, folder, jobs), folder)
 
 
