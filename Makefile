@@ -17,7 +17,7 @@ demo: install
 	$(BIN)/wakemap demo $(ARGS)
 
 test: .venv/dev.stamp
-	$(BIN)/pytest -q -rsfE --numprocesses auto $(ARGS)
+	$(BIN)/python tests/pools.py $(ARGS)
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check

@@ -8,9 +8,6 @@ from pathlib import Path
 import pytest
 from open_bugs import known, require
 
-from wakemap.lab.chaos import runs, text
-from wakemap.lab.chaos.trial import Plan
-
 BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
 PATROLS = (
     "--kbit 300 --loss 0.1 --motion patrol --world mixed --age 3 --boot 10 --warm-up 25"
@@ -79,11 +76,3 @@ def test_300_new_patrols_on_300_kbit_heal_in_30_s(tmp_path):
 def test_direct_links_that_are_nearly_full_heal_in_30_s(craft, kbit):
     said = run("radio_model.py", "--craft", craft, "--kbit", kbit, "--fault", "split")
     within_30_s(r"healed in ([\d.]+) s", said, at_worst_s=55)
-
-
-def test_a_restore_on_radios_keeps_all_vessel_time(tmp_path):
-    plan = Plan(12, range_km=5, loss=0.02)
-    (result,) = runs.play(["restore"], plan, tmp_path, jobs=1)
-    if result.not_run:
-        pytest.skip(result.not_run)
-    assert not result.broken, "\n".join(text.details(result))

@@ -53,3 +53,12 @@ def test_a_fleet_whose_faults_someone_else_makes(make_fleet, tmp_path):
 
     assert observe(2, 0, lambda: None).saved > 0
     assert observe(5, 1, threading.Timer(3, faults).start).replies["none"] > 0
+
+
+@pytest.mark.long
+def test_a_restore_on_radios_keeps_all_vessel_time(tmp_path):
+    plan = Plan(12, range_km=5, loss=0.02)
+    (result,) = runs.play(["restore"], plan, tmp_path, jobs=1)
+    if result.not_run:
+        pytest.skip(result.not_run)
+    assert not result.broken, "\n".join(text.details(result))
