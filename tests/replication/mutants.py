@@ -116,7 +116,7 @@ def before_the_disk(method):
 def with_patches(scenario):
     def run():
         with pytest.MonkeyPatch.context() as monkeypatch:
-            scenario(monkeypatch)
+            scenario(*[monkeypatch] * ("monkeypatch" in inspect.signature(scenario).parameters))
 
     return run
 

@@ -3,6 +3,8 @@
 A scenario makes faults, and the calls of clients. It names nothing inside the core.
 """
 
+from dataclasses import replace
+
 import pytest
 
 from wakemap.lab.dst.answers import answer
@@ -100,6 +102,11 @@ class Script(Fleet):
         return [other for other in self.hosts if other.me in host.craft.face.awaited()]
 
     # Faults.
+
+    def limit(self, **limits):
+        """For each craft, from its next boot on."""
+        for host in self.hosts:
+            host.limits = replace(host.limits, **limits)
 
     def stop(self, *hosts):
         for host in hosts:

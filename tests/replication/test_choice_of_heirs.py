@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 from replication.script import LINKS, Script, all_in_range
-from replication.test_links import keep_only
+from replication.test_links import await_no_piece
 
 from wakemap.replication import wire
 from wakemap.replication.saving.bequest import LAST
@@ -56,7 +56,8 @@ def test_an_heir_that_has_booted_is_not_sent_its_pieces_again(monkeypatch):
     assert sum(map(len, sent)) > 32 * 4000
     s.wait(1)
     sent.clear()
-    keep_only(monkeypatch, 0)
+    await_no_piece(monkeypatch)
+    s.limit(pieces=0)
     s.restart(heir)
     s.wait(10)
     lost.clear()

@@ -8,8 +8,7 @@ from replication.test_links import Histories, forget, forked_for_good, with_shor
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer, pieces_in
 from wakemap.lab.dst.hosts import Disk
-from wakemap.replication import Effects, round_of, wire
-from wakemap.replication.saving import fetching, saves, writer
+from wakemap.replication import LIMITS, Effects, Limits, round_of, wire
 from wakemap.replication.state.cold import Cold, fine_name
 from wakemap.replication.state.links import depth_of
 from wakemap.replication.state.registers import Found, HandedOver, Lacked, Wanted
@@ -94,9 +93,8 @@ def test_a_page_is_not_lost_while_craft_that_have_it_are_heard_but_cannot_hear()
     s.end(batches=8)
 
 
-def test_on_a_busy_channel_keepers_leave_no_tail_to_an_origin_that_has_forgotten_it(monkeypatch):
-    monkeypatch.setattr(saves, "_LOADED", -1.0)
-    s = Script(6, all_in_range)
+def test_on_a_busy_channel_keepers_leave_no_tail_to_an_origin_that_has_forgotten_it():
+    s = Script(6, all_in_range, limits=Limits(loaded_air=-1.0))
     image = s.backup(s.origin)
     s.partition([s.origin, *s.keepers[:2]])
     call = s.send(s.feed, 2)
@@ -106,10 +104,9 @@ def test_on_a_busy_channel_keepers_leave_no_tail_to_an_origin_that_has_forgotten
     assert s.clock.run_until(lambda: {s.counted(host) for host in s.hosts} == {2}, 10)
 
 
-def finished_beside_a_fork(monkeypatch):
+def finished_beside_a_fork():
     """All but the last craft then lose the lesser history. Those run, and that one is off."""
-    monkeypatch.setattr(writer, "_MOST_UNFINISHED", 2)
-    forked_for_good(s := with_short_window(6))
+    forked_for_good(s := with_short_window(6, limits=Limits(unfinished=2)))
     s.fly(10, 1)
     s.copies()
     greater, lesser = s.origin.craft.face.readings[0].heads
@@ -124,16 +121,16 @@ def finished_beside_a_fork(monkeypatch):
     return s
 
 
-def test_no_read_says_that_rounds_are_finished_without_the_fork_that_has_some(monkeypatch):
-    s = finished_beside_a_fork(monkeypatch)
+def test_no_read_says_that_rounds_are_finished_without_the_fork_that_has_some():
+    s = finished_beside_a_fork()
     assert not s.ready(s.hosts[1], 60)
     s.start(s.hosts[-1])
     assert s.ready(s.hosts[1], 10)
     assert s.counted(s.hosts[1]) == 15
 
 
-def test_nor_does_it_await_a_fork_that_every_craft_has_lost(monkeypatch):
-    s = finished_beside_a_fork(monkeypatch)
+def test_nor_does_it_await_a_fork_that_every_craft_has_lost():
+    s = finished_beside_a_fork()
     s.lose_disks(s.hosts[-1])
     s.end(batches=13)
 
@@ -148,7 +145,7 @@ def test_a_craft_whose_save_is_slow_does_not_take_its_last_fine_body_for_lacking
     assert not s.origin.craft.face.cards[0].presence.notes
 
 
-def test_keepers_do_not_lack_the_fine_body_of_a_head_that_only_waits_for_a_page(monkeypatch):
+def test_keepers_do_not_lack_the_fine_body_of_a_head_that_only_waits_for_a_page():
     s = with_short_window(7)
     image, holders, witness = s.backup(s.origin), s.hosts[1:3], s.hosts[3]
     s.on_island(holders)
@@ -162,10 +159,13 @@ def test_keepers_do_not_lack_the_fine_body_of_a_head_that_only_waits_for_a_page(
     s.fly(8, 1)
     s.start(witness)
     s.wait(10)
-    with monkeypatch.context() as pages_are_slow:
-        pages_are_slow.setattr(fetching, "_MOST_BYTES", 0)
-        s.start(*holders)
-        s.wait(60)
+    s.limit(reply_bytes=0)  # No page comes.
+    for host in s.hosts:
+        host.write_checkpoint()
+        s.restart(host)
+    s.wait(60)
+    s.limit(reply_bytes=LIMITS.reply_bytes)
+    s.restart(s.origin)
     s.settle(finely=True)
 
 

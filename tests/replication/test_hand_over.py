@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 from replication.script import LINKS, Script
-from replication.test_links import forget, keep_only
+from replication.test_links import await_no_piece, forget
 from replication.test_tails import MOMENTS, interrupted
 
 from wakemap.lab.dst.answers import pieces_in
@@ -416,7 +416,8 @@ def test_heirs_have_room_for_the_pieces_of_a_bequest_beside_their_own(monkeypatc
     s.retire_all(first)
     for host in first:
         s.announce_roster(host)
-    keep_only(monkeypatch, 0)
+    await_no_piece(monkeypatch)
+    s.limit(pieces=0)
     s.partition(second)
     hand_over(s, first)
     power_cut(s)

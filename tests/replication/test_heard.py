@@ -1,7 +1,5 @@
 """A boot from an intact disk knows all that the craft has answered."""
 
-from functools import partial
-
 import pytest
 from replication.mutants import Mutant
 from replication.script import LINKS
@@ -11,17 +9,19 @@ from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.checker import Violation, counted
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.fleet import Fleet
-from wakemap.replication.state import heard
+from wakemap.replication import Limits
 from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.replica import Replica
 
 
-def storm(seed, in_range, monkeypatch):
+def storm(seed, in_range):
     """One craft is read now and then, while its disk is slow or full. Then its power is cut."""
-    monkeypatch.setattr(heard, "_LOGGED_AFTER_A_READ_S", 0.5)
-    monkeypatch.setattr(heard, "_CHECKPOINT_AFTER_STEPS", 200)
-    monkeypatch.setattr(heard, "_MOST_UNWRITTEN", 20)
-    fleet = Fleet(7, seed, in_range=in_range)
+    fleet = Fleet(
+        7,
+        seed,
+        in_range=in_range,
+        limits=Limits(logged_after_a_read_s=0.5, checkpoint_after_steps=200, unwritten_steps=20),
+    )
     host, random, reader = fleet.hosts[6], fleet.clock.random, Reader(fleet.checker)
     fleet.settle()
     for _ in range(12):
@@ -44,13 +44,13 @@ def storm(seed, in_range, monkeypatch):
 @pytest.mark.long
 @LINKS
 @pytest.mark.parametrize("seed", range(10 if FULL else 1))
-def test_no_restart_goes_back_behind_an_answer(seed, in_range, monkeypatch):
-    storm(seed, in_range, monkeypatch)
+def test_no_restart_goes_back_behind_an_answer(seed, in_range):
+    storm(seed, in_range)
 
 
-def storms(monkeypatch):
+def storms():
     for seed in range(40):
-        storm(seed, None, monkeypatch)
+        storm(seed, None)
 
 
 RULES = {
@@ -68,7 +68,7 @@ RULES = {
 @pytest.mark.long
 @pytest.mark.parametrize("rule", RULES)
 def test_removing_a_rule_is_caught(rule, monkeypatch):
-    mutant = Mutant(*RULES[rule], partial(storms, monkeypatch))
+    mutant = Mutant(*RULES[rule], storms)
     mutant.apply(monkeypatch)
     with pytest.raises(Violation, match="backwards"):
         mutant.scenario()

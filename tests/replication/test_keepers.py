@@ -7,8 +7,7 @@ import pytest
 from replication.script import LINKS, Script
 
 from wakemap.lab.dst import toy
-from wakemap.replication import wire
-from wakemap.replication.saving import saves, writer
+from wakemap.replication import Limits, wire
 
 
 def behind(s, relay):
@@ -77,12 +76,11 @@ def test_a_craft_names_the_one_that_must_hear_of_added_craft_before_those_can_ke
     s.fresh()
 
 
-def test_a_keeper_that_is_behind_is_not_spared_for_one_that_never_answers(monkeypatch):
+def test_a_keeper_that_is_behind_is_not_spared_for_one_that_never_answers():
     """That one still answers pings. The channel is too full for needless long messages."""
-    s = Script(4, codec=toy.bulky(4000))
+    s = Script(4, codec=toy.bulky(4000), limits=Limits(full_air=-1.0))
     _, mute, behind_ = s.keepers
     s.fresh(20)
-    monkeypatch.setattr(saves, "_FULL", -1.0)
     s.lose_disks(behind_)
     s.wait(5)
     s.network.drops = lambda _, target, message: (
@@ -91,9 +89,8 @@ def test_a_keeper_that_is_behind_is_not_spared_for_one_that_never_answers(monkey
     assert s.decide(s.feed, 2) == "saved"
 
 
-def test_a_long_message_that_was_lost_holds_up_no_save_of_another_stream(monkeypatch):
-    monkeypatch.setattr(writer, "_HEAVIEST_LINK", 9)
-    s = Script(4, codec=toy.bulky(3000))
+def test_a_long_message_that_was_lost_holds_up_no_save_of_another_stream():
+    s = Script(4, codec=toy.bulky(3000), limits=Limits(link_weight=9))
     s.restart(s.origin)
     s.fresh()
 

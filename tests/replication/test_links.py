@@ -12,9 +12,7 @@ from replication.script import LINKS, Script, all_in_range
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk
-from wakemap.replication import Effects, Summary, joined, round_of, wire
-from wakemap.replication.saving import fetching, origin, pages, writer
-from wakemap.replication.state import cold as cold_module
+from wakemap.replication import LIMITS, Effects, Limits, Summary, joined, round_of, wire
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold, Missing
 from wakemap.replication.state.links import Call, Chain, Guests, Leaves, Link
@@ -141,16 +139,15 @@ def test_a_reboot_leaves_nothing_to_mend():
     assert [toy.size(head.body) for head in s.origin.craft.face.readings[0].heads] == [2]
 
 
-def keep_only(monkeypatch, pieces):
-    """With none awaited, as when a craft has been gone for months."""
-    monkeypatch.setattr(cold_module, "MOST_PIECES", pieces)
+def await_no_piece(monkeypatch):
+    """As when a craft has been gone for months."""
     clear = Cold.clear
     monkeypatch.setattr(Cold, "clear", lambda cold, _: clear(cold, cold.serial))
 
 
-def with_short_window(size, in_range=None):
+def with_short_window(size, in_range=None, **options):
     """A head then carries three boots, and a page has two."""
-    return Script(size, in_range, codec=replace(toy.CODEC, window=27))
+    return Script(size, in_range, codec=replace(toy.CODEC, window=27), **options)
 
 
 @LINKS
@@ -178,10 +175,8 @@ def test_on_radios_it_fetches_one_link_in_their_place():
     s.end(batches=13)
 
 
-def test_a_fork_that_lies_before_the_pages_of_most_craft_is_counted_and_mended(monkeypatch):
-    monkeypatch.setattr(pages, "_SPARE_PAGES", 2)
-    monkeypatch.setattr(pages, "_WARDS", 2)
-    s = with_short_window(8)
+def test_a_fork_that_lies_before_the_pages_of_most_craft_is_counted_and_mended():
+    s = with_short_window(8, limits=Limits(spare_pages=2, wards=2))
     s.fly(4, 1)
     image, side = s.backup(s.origin), s.hosts[1:4]
     s.on_island(side, 2)
@@ -269,9 +264,8 @@ def test_a_sensor_that_stays_on_an_old_feed_leaves_its_head_small_and_waits_only
     s.end(batches=1499)
 
 
-def test_disks_in_doubt_do_not_use_up_the_rounds(monkeypatch):
-    monkeypatch.setattr(origin, "_LAST_SKIP", 2000)
-    s = Script(4)
+def test_disks_in_doubt_do_not_use_up_the_rounds():
+    s = Script(4, limits=Limits(last_skip=2000))
     for _ in range(4):
         s.move_folders(s.origin)
         feed = s.fresh()
@@ -422,8 +416,8 @@ def test_a_repeat_that_waits_for_a_lost_disk_to_catch_up_is_looked_for_in_the_pa
 
 @pytest.mark.parametrize("mender", ["origin", "another"])
 def test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended(mender, monkeypatch):
-    keep_only(monkeypatch, 80)
-    s = Script(9)
+    await_no_piece(monkeypatch)
+    s = Script(9, limits=Limits(pieces=80))
     image, first, second = s.backup(s.origin), s.hosts[2:5], s.hosts[5:8]
     for island, apart, numbers in (first, second, range(2, 300)), (second, first, range(295, 600)):
         s.partition([s.origin, *island], apart)
@@ -448,9 +442,8 @@ def test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_
     assert {s.put(s.feed, 2) for _ in range(4)} <= {"pending", "refused"}
 
 
-def test_a_disk_that_stays_in_doubt_for_any_number_of_boots_finishes_no_round(monkeypatch):
-    monkeypatch.setattr(writer, "_MOST_UNFINISHED", 2)
-    s = with_short_window(7)
+def test_a_disk_that_stays_in_doubt_for_any_number_of_boots_finishes_no_round():
+    s = with_short_window(7, limits=Limits(unfinished=2))
     unheard = s.on_island(s.hosts[1:4])
     s.partition(s.hosts[1:4])
     s.lose_disks(s.origin)
@@ -508,21 +501,21 @@ def forked_for_good(s):
     s.end(batches=5, on_the_map=3)
 
 
-def test_a_fork_that_cannot_be_mended_leaves_version_bounded(monkeypatch):
-    monkeypatch.setattr(writer, "_MOST_UNFINISHED", 2)
-    forked_for_good(s := with_short_window(5))
+def test_a_fork_that_cannot_be_mended_leaves_version_bounded():
+    forked_for_good(s := with_short_window(5, limits=Limits(unfinished=2)))
     for _ in range(20):
         s.fly(1, 1)
         assert len(s.origin.craft.face.readings[0].version) <= 10
 
 
-def test_pieces_that_no_craft_has_do_not_keep_a_fine_body_off_the_card(monkeypatch):
-    monkeypatch.setattr(fetching, "_MOST_NAMES_SHOWN", 1)
-    test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended()
+def test_pieces_that_no_craft_has_do_not_keep_a_fine_body_off_the_card():
+    test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended(
+        Limits(names_shown=1)
+    )
 
 
-def test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended():
-    forked_for_good(s := Script(6))
+def test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended(limits=LIMITS):
+    forked_for_good(s := Script(6, limits=limits))
     s.on_island(s.hosts[1:3])
     s.stop(s.origin)
     s.mend()
@@ -591,8 +584,8 @@ def test_a_call_that_only_a_head_beyond_comparing_holds_does_not_stay_pending():
 
 
 def test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves(monkeypatch):
-    keep_only(monkeypatch, 0)
-    s = Script(7)
+    await_no_piece(monkeypatch)
+    s = Script(7, limits=Limits(pieces=0))
     image, island = s.backup(s.origin), s.hosts[1:4]
     s.partition([s.origin, *island])
     assert s.decide(s.feed, 2) == "saved"
@@ -669,8 +662,8 @@ def test_a_page_that_is_sealed_among_strangers_outlives_its_craft_s_disk(flights
 
 def test_a_disk_keeps_more_pieces_while_it_knows_of_a_fork(monkeypatch):
     """Two copies take calls of an old feed, too fast for a mend and too scattered for blocks."""
-    keep_only(monkeypatch, 24)
-    s = Script(5)
+    await_no_piece(monkeypatch)
+    s = Script(5, limits=Limits(pieces=24))
     s.origin.write_checkpoint()
     twin = s.clone(s.origin, s.backup(s.origin))
     s.restart(s.origin)

@@ -16,9 +16,7 @@ from replication.test_pieces import after_a_hidden_history
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer, pages_in
 from wakemap.lab.dst.checker import Violation
-from wakemap.replication import MOST_IN_FLIGHT
-from wakemap.replication.saving import pages
-from wakemap.replication.state import cold
+from wakemap.replication import MOST_IN_FLIGHT, Limits
 
 
 class StillOpen(Exception):
@@ -35,9 +33,8 @@ def expect(holds):
 
 
 @known("a page may be needed by a disk that is off, so its last copies are never deleted")
-def test_a_craft_s_pages_level_off(monkeypatch):
-    monkeypatch.setattr(pages, "_SPARE_PAGES", 2)
-    s, sizes = with_short_window(4), []
+def test_a_craft_s_pages_level_off():
+    s, sizes = with_short_window(4, limits=Limits(spare_pages=2)), []
     for _ in range(2):
         s.fly(10, 1)
         sizes.append(sum(map(len, pages_in(s.origin.disk.records).values())))
@@ -46,8 +43,8 @@ def test_a_craft_s_pages_level_off(monkeypatch):
 
 
 @known("reads stand at an older head while no craft in reach has the pages since")
-def test_two_craft_agree_although_a_cut_has_parted_a_head_from_its_pages(monkeypatch):
-    s = beside_a_newcomer(with_few_copies(monkeypatch, 6), may_fetch=False)
+def test_two_craft_agree_although_a_cut_has_parted_a_head_from_its_pages():
+    s = beside_a_newcomer(with_few_copies(6), may_fetch=False)
     counts = {s.counted(s.laid_up), s.counted(s.newcomer)}
     s.end(batches=11)
     expect(len(counts) == 1)
@@ -99,10 +96,8 @@ def test_a_backup_brings_back_the_fine_body_that_three_lost_disks_had(after_s):
 
 @pytest.mark.long
 @known("no boot can be refused for a craft that is gone, so the pieces kept for it have a cap")
-def test_all_rows_reach_the_map_when_an_image_s_keepers_return_after_months(monkeypatch):
-    monkeypatch.setattr(cold, "MOST_PIECES", 2)
-    monkeypatch.setattr(cold, "MOST_AWAITED", 2)
-    s = after_a_hidden_history("image", last=3)
+def test_all_rows_reach_the_map_when_an_image_s_keepers_return_after_months():
+    s = after_a_hidden_history("image", last=3, limits=Limits(pieces=2, awaited_pieces=2))
     s.fly(20, 1)
     s.wait(40)
     s.mend()
@@ -249,8 +244,8 @@ def test_craft_that_lose_power_just_after_a_roll_call_still_know_its_round():
 
 
 @known("it remembers having found the page before the next one that it shelves")
-def test_a_shelf_that_is_lost_under_a_running_craft_is_filled_again(monkeypatch):
-    s = with_few_copies(monkeypatch, 6)
+def test_a_shelf_that_is_lost_under_a_running_craft_is_filled_again():
+    s = with_few_copies(6)
     s.fly(8, 1)
     s.lose_disks(host := s.others[0])
     s.wait(20)

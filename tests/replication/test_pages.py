@@ -6,15 +6,12 @@ from replication.test_links import forget, with_short_window
 
 from wakemap.lab.dst.answers import pages_in
 from wakemap.lab.dst.hosts import Host
-from wakemap.replication import wire
-from wakemap.replication.saving import fetching, pages, writer
+from wakemap.replication import Limits, wire
 from wakemap.replication.state.registers import RollCall, Wanted
 
 
-def with_few_copies(monkeypatch, size, wards=1, in_range=None):
-    monkeypatch.setattr(pages, "_SPARE_PAGES", 0)
-    monkeypatch.setattr(pages, "_WARDS", wards)
-    return with_short_window(size, in_range)
+def with_few_copies(size, wards=1, in_range=None, **limits):
+    return with_short_window(size, in_range, limits=Limits(spare_pages=0, wards=wards, **limits))
 
 
 def without_shelves(monkeypatch):
@@ -24,7 +21,7 @@ def without_shelves(monkeypatch):
 
 def test_keepers_that_are_no_wards_keep_the_pages_of_an_island(monkeypatch):
     without_shelves(monkeypatch)
-    s = with_few_copies(monkeypatch, 7)
+    s = with_few_copies(7)
     s.partition([s.origin, *(keepers := s.hosts[5:])])
     s.fly(12, 1)
     reader = s.read(keepers[0])
@@ -38,7 +35,7 @@ def test_keepers_that_are_no_wards_keep_the_pages_of_an_island(monkeypatch):
 def test_pages_outlive_any_number_of_disks_that_are_lost_in_turn(monkeypatch):
     """The craft that follow the origin by number are retired, and so are no wards."""
     without_shelves(monkeypatch)
-    s = with_few_copies(monkeypatch, 7, wards=2)
+    s = with_few_copies(7, wards=2)
     s.retire_all(s.hosts[1:3], stolen=True)
     s.fly(8, 1)
     for host in reversed(s.serving):
@@ -82,27 +79,22 @@ def beside_a_newcomer(s, may_fetch=True):
 
 
 @LINKS
-def test_a_craft_that_passes_a_head_on_has_fetched_its_pages(in_range, monkeypatch):
-    monkeypatch.setattr(pages, "_WARDS", 1)
-    s = beside_a_newcomer(with_short_window(6, in_range))
+def test_a_craft_that_passes_a_head_on_has_fetched_its_pages(in_range):
+    s = beside_a_newcomer(with_short_window(6, in_range, limits=Limits(wards=1)))
     assert s.read(s.laid_up, s.reader)
     assert s.counted(s.laid_up) == 11
 
 
 @LINKS
-def test_two_craft_agree_although_one_has_missed_more_pages_than_memory_keeps(
-    in_range, monkeypatch
-):
-    s = beside_a_newcomer(with_few_copies(monkeypatch, 6, in_range=in_range))
+def test_two_craft_agree_although_one_has_missed_more_pages_than_memory_keeps(in_range):
+    s = beside_a_newcomer(with_few_copies(6, in_range=in_range))
     assert s.counted(s.laid_up) == s.counted(s.newcomer) == 11
     s.end(batches=11)
 
 
 @LINKS
-def test_the_only_disk_with_a_late_head_explains_it_to_a_fleet_of_old_backups(
-    in_range, monkeypatch
-):
-    s = with_few_copies(monkeypatch, 6, in_range=in_range)
+def test_the_only_disk_with_a_late_head_explains_it_to_a_fleet_of_old_backups(in_range):
+    s = with_few_copies(6, in_range=in_range)
     backups = s.copies()
     s.fly(10, 1)
     s.copies()
@@ -115,9 +107,8 @@ def test_the_only_disk_with_a_late_head_explains_it_to_a_fleet_of_old_backups(
     s.end(batches=12)
 
 
-def test_a_shelf_is_filled_also_through_restarts(monkeypatch):
-    monkeypatch.setattr(fetching, "_MOST_BYTES", 1)
-    s = with_few_copies(monkeypatch, 6)
+def test_a_shelf_is_filled_also_through_restarts():
+    s = with_few_copies(6, reply_bytes=1)
     s.fly(16, 1)
     s.lose_disks(newcomer := s.others[0])
     for _ in range(12):
@@ -128,10 +119,8 @@ def test_a_shelf_is_filled_also_through_restarts(monkeypatch):
 
 
 @LINKS
-def test_without_them_reads_stand_also_through_a_restart_but_never_again_later(
-    in_range, monkeypatch
-):
-    s = beside_a_newcomer(with_few_copies(monkeypatch, 6, in_range=in_range), may_fetch=False)
+def test_without_them_reads_stand_also_through_a_restart_but_never_again_later(in_range):
+    s = beside_a_newcomer(with_few_copies(6, in_range=in_range), may_fetch=False)
     s.laid_up.write_checkpoint()
     s.laid_up.checkpoint_every_s = 1000.0
     s.restart(s.laid_up)
@@ -171,8 +160,8 @@ def test_a_craft_that_has_shown_a_head_whose_page_is_lost_refuses_reads_and_says
 
 
 @pytest.mark.parametrize("is_counted", [False, True])
-def test_an_old_token_is_looked_up_and_never_taken_on_trust(is_counted, monkeypatch):
-    s = with_few_copies(monkeypatch, 7)
+def test_an_old_token_is_looked_up_and_never_taken_on_trust(is_counted):
+    s = with_few_copies(7)
     s.stop(late := s.hosts[6])
     s.on_island(side := s.hosts[1:3])
     hidden, shared = s.read(s.origin), s.read(s.hosts[3])
@@ -189,9 +178,8 @@ def test_an_old_token_is_looked_up_and_never_taken_on_trust(is_counted, monkeypa
 
 
 @pytest.mark.long
-def test_on_radios_the_pages_of_a_fork_are_fetched_while_its_craft_seals_more(monkeypatch):
-    monkeypatch.setattr(writer, "_HEAVIEST_LINK", 9)
-    s = with_few_copies(monkeypatch, 6, in_range=all_in_range)
+def test_on_radios_the_pages_of_a_fork_are_fetched_while_its_craft_seals_more():
+    s = with_few_copies(6, in_range=all_in_range, link_weight=9)
     image, side = s.backup(s.origin), s.hosts[1:3]
     s.on_island(side)
     s.partition(side)
@@ -205,15 +193,15 @@ def test_on_radios_the_pages_of_a_fork_are_fetched_while_its_craft_seals_more(mo
 
 
 def test_an_answer_to_a_roll_call_names_a_head_that_waits_for_a_page(monkeypatch):
-    s = beside_a_newcomer(with_few_copies(monkeypatch, 6), may_fetch=False)
+    s = beside_a_newcomer(with_few_copies(6), may_fetch=False)
     craft = s.laid_up.craft
     (aside,) = craft.replica.aside[0]
     monkeypatch.setattr(craft._ledger, "held", {})  # As when it has only heard of that head.
     assert {*aside.tips} <= {*craft._roll.answer(0, RollCall(1)).tips}
 
 
-def test_a_retired_craft_s_repeat_is_not_folded_again_while_reads_stand_at_its_head(monkeypatch):
-    s = with_few_copies(monkeypatch, 7)
+def test_a_retired_craft_s_repeat_is_not_folded_again_while_reads_stand_at_its_head():
+    s = with_few_copies(7)
     s.stop(third := s.hosts[4])
     beside_a_newcomer(s, may_fetch=False)
     s.partition([s.laid_up, s.newcomer, third])
@@ -244,8 +232,8 @@ def test_a_lost_disk_that_has_said_saved_answers_no_read_without_that_batch():
     assert not s.read(s.origin)
 
 
-def test_no_old_page_is_fetched_for_a_shelf_that_takes_none(monkeypatch):
-    s, asked = with_few_copies(monkeypatch, 6), []
+def test_no_old_page_is_fetched_for_a_shelf_that_takes_none():
+    s, asked = with_few_copies(6), []
     s.fly(8, 1)
     s.lose_disks(newcomer := s.others[0])
     newcomer.craft.io.shelf_takes_pages = lambda: False

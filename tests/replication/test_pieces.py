@@ -6,13 +6,13 @@ from random import Random
 
 import pytest
 from replication.script import LINKS, Script, all_in_range
-from replication.test_links import keep_only, with_short_window
+from replication.test_links import await_no_piece, with_short_window
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import has_lost_a_page, pieces_in
 from wakemap.lab.dst.hosts import pages_at
-from wakemap.replication import Effects, joined
-from wakemap.replication.saving import adding, calls, guests, retention, saves
+from wakemap.replication import LIMITS, Effects, Limits, joined
+from wakemap.replication.saving import calls
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.state import cold
 from wakemap.replication.state.links import Call
@@ -24,9 +24,9 @@ def save(s, numbers, host=None):
         assert s.decide(s.feed, number, host) == "saved"
 
 
-def after_a_hidden_history(fault, last=75):
+def after_a_hidden_history(fault, last=75, **options):
     """Two craft that are cut off have the calls up to `last`. The sensor goes on at `s.taker`."""
-    s = Script(7)
+    s = Script(7, **options)
     image, s.taker = s.copies()[s.origin], s.origin
     s.partition(s.hosts[:3])
     save(s, range(2, last + 1))
@@ -45,30 +45,26 @@ def after_a_hidden_history(fault, last=75):
 @pytest.mark.long
 @pytest.mark.parametrize("fault", ["lost", "retired", "stolen"])
 def test_any_number_of_repeats_leave_no_row_off_the_map(fault, monkeypatch):
-    keep_only(monkeypatch, 8)
-    s = after_a_hidden_history(fault)
+    await_no_piece(monkeypatch)
+    s = after_a_hidden_history(fault, limits=Limits(pieces=8))
     save(s, range(10, 130), s.taker)
     s.wait(70)
     s.start(*[s.origin] * (fault == "retired"))
     s.end(batches=129)
     s.wait(70)
-    most = 2 * cold.MOST_PIECES + cold.BLOCK  # Loose ones, singles, and the parts of one block.
+    most = 2 * s.limits.pieces + cold.BLOCK  # Loose ones, singles, and the parts of one block.
     assert fault == "retired" or len(pieces_in(s.taker.disk.records)) <= most
 
 
-def test_after_a_rollback_that_leaves_no_trace_every_guest_stays_single(monkeypatch):
-    monkeypatch.setattr(cold, "MOST_PIECES", 8)
-    s = after_a_hidden_history("image")
+def test_after_a_rollback_that_leaves_no_trace_every_guest_stays_single():
+    s = after_a_hidden_history("image", limits=Limits(pieces=8))
     save(s, range(10, 300))
     s.wait(5)
     s.end(batches=299)
 
 
-def test_a_sweep_outlasts_boots_so_it_ends_though_no_boot_hears_all_craft(monkeypatch):
-    monkeypatch.setattr(cold, "MOST_PIECES", 8)
-    monkeypatch.setattr(retention, "_UNWRITTEN_PIECES", 8)
-    monkeypatch.setattr(retention, "_WRITE_EVERY_S", 5)
-    s = Script(5)
+def test_a_sweep_outlasts_boots_so_it_ends_though_no_boot_hears_all_craft():
+    s = Script(5, limits=Limits(pieces=8, unwritten_pieces=8, sweep_written_every_s=5))
     s.restart(s.origin)
     save(s, range(2, 60))
     assert len(pieces_in(s.origin.disk.records)) > 24
@@ -91,20 +87,17 @@ def test_single_guests_of_any_number_of_feeds_stay_while_there_is_room():
     assert kept == [0] * 4 + [24] + [40] * 25
 
 
-@pytest.mark.parametrize(("fault", "most_awaited"), [("lost", 2), ("image", cold.MOST_AWAITED)])
-def test_nor_do_many_boots_while_a_bad_disk_s_keepers_are_off(fault, most_awaited, monkeypatch):
-    monkeypatch.setattr(cold, "MOST_PIECES", 4)
-    monkeypatch.setattr(cold, "MOST_AWAITED", most_awaited)
-    s = after_a_hidden_history(fault, last=3)
+@pytest.mark.parametrize(("fault", "most_awaited"), [("lost", 2), ("image", LIMITS.awaited_pieces)])
+def test_nor_do_many_boots_while_a_bad_disk_s_keepers_are_off(fault, most_awaited):
+    s = after_a_hidden_history(fault, last=3, limits=Limits(pieces=4, awaited_pieces=most_awaited))
     save(s, [3])
     s.fly(20, 1)
     s.end(batches=23)
 
 
 @pytest.mark.parametrize("fault", ["lost", "image"])
-def test_an_old_feed_is_refused_while_its_pieces_could_fill_the_disk(fault, monkeypatch):
-    monkeypatch.setattr(guests, "_MOST_GUESTS", 5)
-    s = after_a_hidden_history(fault, last=3)
+def test_an_old_feed_is_refused_while_its_pieces_could_fill_the_disk(fault):
+    s = after_a_hidden_history(fault, last=3, limits=Limits(guests=5))
     s.wait(5)
     save(s, range(2, 34))
     assert s.send(s.feed, 34).outcome == calls.NO_ROOM
@@ -115,9 +108,8 @@ def test_an_old_feed_is_refused_while_its_pieces_could_fill_the_disk(fault, monk
     assert s.decide(s.feed, 35, within_s=70) == "saved"
 
 
-def test_but_no_sensor_is_refused_before_it_has_been_told_to_take_a_new_feed(monkeypatch):
-    monkeypatch.setattr(guests, "_MOST_GUESTS", 5)
-    s = Script(5)
+def test_but_no_sensor_is_refused_before_it_has_been_told_to_take_a_new_feed():
+    s = Script(5, limits=Limits(guests=5))
     other = s.fresh()
     s.stop(s.others[0])
     s.restart(s.origin)
@@ -126,10 +118,8 @@ def test_but_no_sensor_is_refused_before_it_has_been_told_to_take_a_new_feed(mon
     assert s.decide(other, 2) == s.decide(other, 3) == "saved"
 
 
-def test_a_roll_call_that_never_ends_stops_a_craft_s_saves_before_its_disk_is_full(monkeypatch):
-    monkeypatch.setattr(guests, "_MOST_REPEATS", 4)
-    monkeypatch.setattr(guests, "_MOST_STAYING", 8)
-    s = after_a_hidden_history("lost", last=3)
+def test_a_roll_call_that_never_ends_stops_a_craft_s_saves_before_its_disk_is_full():
+    s = after_a_hidden_history("lost", last=3, limits=Limits(repeats=4, staying=8))
     save(s, range(2, 6))
     assert s.send(s.feed, 6, skips=True).outcome.state == "refused"
     s.fly(3, 1)
@@ -155,8 +145,10 @@ def test_on_radios_a_save_carries_the_pieces_of_only_a_few_guests(monkeypatch):
 @LINKS
 def test_a_mend_is_saved_although_its_pages_exceed_the_longest_message(in_range, monkeypatch):
     """Here that is one of five pages."""
-    monkeypatch.setattr(saves, "_PAGES_BYTES", (100, 100), raising=False)
-    s, on_save = with_short_window(6, in_range), Keeper.on_save
+    s, on_save = (
+        with_short_window(6, in_range, limits=Limits(pages_bytes=(100, 100))),
+        Keeper.on_save,
+    )
     monkeypatch.setattr(Keeper, "on_save", lambda *its: len(its[3].pieces) > 5 or on_save(*its))
     s.settle(finely=True)
     s.partition(s.hosts[:3])
@@ -169,8 +161,7 @@ def test_a_mend_is_saved_although_its_pages_exceed_the_longest_message(in_range,
 
 
 def test_no_fresh_batch_waits_for_those_pages(monkeypatch):
-    monkeypatch.setattr(saves, "_PAGES_BYTES", (100, 100))
-    s, sent = with_short_window(6), []
+    s, sent = with_short_window(6, limits=Limits(pages_bytes=(100, 100))), []
     s.settle(finely=True)
     s.on_island(s.hosts[1:3])
     s.partition(s.hosts[1:3])
@@ -184,11 +175,10 @@ def test_no_fresh_batch_waits_for_those_pages(monkeypatch):
     s.end(batches=23)
 
 
-def test_a_mend_of_many_pieces_adds_a_share_at_a_time_while_batches_flow(monkeypatch):
-    monkeypatch.setattr(adding, "_SHARE", 8)
+def test_a_mend_of_many_pieces_adds_a_share_at_a_time_while_batches_flow():
     sizes = []
     codec = replace(toy.CODEC, add=lambda bodies: sizes.append(len(bodies)) or b"".join(bodies))
-    s = Script(5, codec=codec)
+    s = Script(5, codec=codec, limits=Limits(bodies_at_once=8))
     s.partition(s.hosts[:3])
     feeds = [s.fresh() for _ in range(70)]
     s.partition(s.hosts[1:3])

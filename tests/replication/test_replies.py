@@ -5,8 +5,7 @@ from dataclasses import replace
 import pytest
 from replication.script import Script
 
-from wakemap.replication import OUT_OF_TURN, Outcome, State
-from wakemap.replication.saving import writer
+from wakemap.replication import OUT_OF_TURN, Limits, Outcome, State
 
 INVALID = Outcome(State.INVALID)
 
@@ -116,9 +115,8 @@ def test_calls_that_are_out_of_turn_leave_a_place_for_the_one_that_they_await(fe
     assert {call.outcome.state for call in first} == {"saved"}
 
 
-def test_a_feed_keeps_its_order_when_its_boot_takes_a_new_name(monkeypatch):
-    monkeypatch.setattr(writer, "_HEAVIEST_LINK", 12)
-    s = Script(4)
+def test_a_feed_keeps_its_order_when_its_boot_takes_a_new_name():
+    s = Script(4, limits=Limits(link_weight=12))
     assert [s.fresh() for _ in range(6)][-1].stream != s.feed.stream
     early = s.send(s.feed, 3)
     s.wait(3)

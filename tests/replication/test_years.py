@@ -6,19 +6,17 @@ from open_bugs import known, require
 from wakemap.lab.dst.flights import Flights
 from wakemap.lab.dst.toy import CODEC
 from wakemap.lab.dst.years import BOOTS_A_DAY, Year
-from wakemap.replication.saving import pages
-from wakemap.replication.state import cold
+from wakemap.replication import Limits
 
 SMALL_WINDOW = CODEC.window // 16
 """Three boots, and two in a page."""
 
 
-def early_and_late(days, monkeypatch):
+def early_and_late(days):
     """With limits that a day reaches."""
-    monkeypatch.setattr(cold, "MOST_PIECES", 32)
-    monkeypatch.setattr(cold, "MOST_AWAITED", 32)
-    monkeypatch.setattr(pages, "_SPARE_PAGES", 28)
-    life = Year(6, seed=1, window=SMALL_WINDOW)
+    life = Year(
+        6, seed=1, window=SMALL_WINDOW, limits=Limits(pieces=32, awaited_pieces=32, spare_pages=28)
+    )
     for _ in range(2):
         life.day()
     early = life.sizes()
@@ -33,17 +31,17 @@ def grown(early, late):
 
 @pytest.mark.long
 @known("the lists of boots grow for ever")
-def test_all_that_a_craft_keeps_levels_off(monkeypatch):
-    found = grown(*early_and_late(1, monkeypatch))
+def test_all_that_a_craft_keeps_levels_off():
+    found = grown(*early_and_late(1))
     require(found.keys() <= {"bytes of pages", "bytes of memory"})
     assert not found
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("days", [1, pytest.param(8, marks=pytest.mark.long)])
-def test_versions_tokens_memory_and_disks_level_off(days, monkeypatch):
+def test_versions_tokens_memory_and_disks_level_off(days):
     """Only the lists of boots grow, by a few bytes a boot."""
-    early, late = early_and_late(days, monkeypatch)
+    early, late = early_and_late(days)
     assert late["entries in a token"] == 7
     boots = 6 * BOOTS_A_DAY * 2 * days
     assert late.pop("bytes of pages") - early["bytes of pages"] < 40 * boots

@@ -2,6 +2,7 @@ from wakemap.replication import migrate
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import SHELF, Effects, Fold, Folded, Shelved
 from wakemap.replication.face import Face
+from wakemap.replication.limits import LIMITS, Limits
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.bequest import HEIRS
 from wakemap.replication.saving.calls import (
@@ -46,6 +47,7 @@ __all__ = [
     "BECKON",
     "ENDED",
     "HEIRS",
+    "LIMITS",
     "MOST_IN_FLIGHT",
     "ON_AIR",
     "OUT_OF_TURN",
@@ -65,6 +67,7 @@ __all__ = [
     "Folded",
     "HandedOver",
     "Health",
+    "Limits",
     "Outcome",
     "Reading",
     "Register",

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from wakemap.replication.effects import Effects
+from wakemap.replication.limits import Limits
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.members.reach import Reach
@@ -20,6 +21,7 @@ class Shared:
     members: Members
     peers: Peers
     reach: Reach
+    limits: Limits
 
 
 class Part:
@@ -31,3 +33,4 @@ class Part:
         self._members = shared.members
         self._peers = shared.peers
         self._reach = shared.reach
+        self._limits = shared.limits

@@ -12,7 +12,7 @@ from wakemap.lab.dst.checker import Checker, Stall, Violation
 from wakemap.lab.dst.clients import Sensor
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, Clock, InRange, Network, Trace
-from wakemap.replication import Codec, Craft, HandedOver, Settings, provisioned
+from wakemap.replication import LIMITS, Codec, Craft, HandedOver, Limits, Settings, provisioned
 from wakemap.roster import Roster, default_name
 
 CONVERGE_S = 30.0
@@ -28,8 +28,9 @@ class Fleet:
         checker: type[Checker] = Checker,
         kind: type[Host] = Host,
         codec: Codec = toy.CODEC,
+        limits: Limits = LIMITS,
     ) -> None:
-        self._kind, self._codec = kind, codec
+        self._kind, self._codec, self.limits = kind, codec, limits
         self.seeds = 3
         """How many addresses a craft is started with."""
         self.clock = Clock(seed, trace)
@@ -51,7 +52,9 @@ class Fleet:
         return [host for host in self.hosts if host.me not in self.roster.retired]
 
     def _new_host(self, settings: Settings, disk: Disk) -> Host:
-        host = self._kind(settings, disk, self._codec, self.clock, self.network, self.checker)
+        host = self._kind(
+            settings, disk, self._codec, self.clock, self.network, self.checker, self.limits
+        )
         self.hosts.append(host)
         return host
 

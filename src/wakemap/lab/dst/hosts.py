@@ -13,6 +13,7 @@ from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import Answer, Pages, Token, answer, heard_in
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication import (
+    LIMITS,
     ON_AIR,
     SHELF,
     Codec,
@@ -20,6 +21,7 @@ from wakemap.replication import (
     Effects,
     Fold,
     Folded,
+    Limits,
     Settings,
     Shelved,
     Whole,
@@ -66,8 +68,9 @@ class Host:
         clock: Clock,
         network: Network,
         observer: Observer,
+        limits: Limits = LIMITS,
     ) -> None:
-        self.settings = settings
+        self.settings, self.limits = settings, limits
         self.me = settings.me
         self.disk = disk
         self.codec = codec
@@ -111,7 +114,8 @@ class Host:
         io = Effects(self._local_time(), Random(random.getrandbits(64)))
         io.recall = self._recall
         settings = replace(self.settings, copied=self.disk.copied)
-        self.craft = Craft(settings, io, self.codec, self.disk.records, self.disk.checkpoint)
+        disk = self.disk
+        self.craft = Craft(settings, io, self.codec, disk.records, disk.checkpoint, self.limits)
         self._network.receivers[self.address] = self._receive
         self._network.craft_at[self.address] = self.me
         if self.settings.short_range:

@@ -13,7 +13,7 @@ from wakemap.lab.dst.checker import Call, Checker
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import Clock, Network
-from wakemap.replication import Craft, Fold, Folded, Outcome, State
+from wakemap.replication import LIMITS, Craft, Fold, Folded, Limits, Outcome, State
 
 _TALLY = struct.Struct("<QQ184x")
 
@@ -64,5 +64,14 @@ class _Checker(Checker):
         return "" if found == due else f"lost or doubled: {found} in place of {due}"
 
 
-def tallying(size: int, seed: int = 0, window: int = _CODEC.window) -> Fleet:
-    return Fleet(size, seed, checker=_Checker, kind=_Host, codec=replace(_CODEC, window=window))
+def tallying(
+    size: int, seed: int = 0, window: int = _CODEC.window, limits: Limits = LIMITS
+) -> Fleet:
+    return Fleet(
+        size,
+        seed,
+        checker=_Checker,
+        kind=_Host,
+        codec=replace(_CODEC, window=window),
+        limits=limits,
+    )

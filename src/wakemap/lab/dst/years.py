@@ -12,14 +12,17 @@ from wakemap.lab.dst.fleet import CONVERGE_S
 from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.tallies import tallying
 from wakemap.lab.dst.toy import CODEC
+from wakemap.replication import LIMITS, Limits
 
 BOOTS_A_DAY = 18
 _SHIFT_S = 2.5
 
 
 class Year:
-    def __init__(self, size: int, seed: int, window: int = CODEC.window) -> None:
-        self.fleet = fleet = tallying(size + 1, seed, window)
+    def __init__(
+        self, size: int, seed: int, window: int = CODEC.window, limits: Limits = LIMITS
+    ) -> None:
+        self.fleet = fleet = tallying(size + 1, seed, window, limits)
         fleet.seeds = size
         for host in fleet.hosts:
             host.checkpoint_every_s = 1.0

@@ -4,13 +4,12 @@ from contextlib import suppress
 
 from wakemap.replication.state.registers import Codec
 
-_SHARE = 128  # Bodies. Each takes the model about a millisecond.
 _SHARES_AT_ONCE = 2  # A writer that has gone on changes its own piece, and the last guests.
 
 
 class Adder:
-    def __init__(self, codec: Codec) -> None:
-        self._add = codec.add
+    def __init__(self, codec: Codec, share: int) -> None:
+        self._add, self._share = codec.add, share
         self._sums: dict[tuple[bytes, ...], bytes] = {}
         self._due: list[tuple[bytes, ...]] = []
         self.rounds = 0
@@ -23,7 +22,7 @@ class Adder:
     def total(self, bodies: list[bytes]) -> bytes | None:
         """None if it has to `go_on` first. It asks only twice, as they may keep changing."""
         first, *rest = bodies
-        shares = [tuple(rest[at : at + _SHARE]) for at in range(0, len(rest), _SHARE)]
+        shares = [tuple(rest[at : at + self._share]) for at in range(0, len(rest), self._share)]
         due = [share for share in shares if share not in self._sums]
         if len(due) > _SHARES_AT_ONCE and self.rounds < 2:
             self._due = due

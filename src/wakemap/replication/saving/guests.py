@@ -19,11 +19,6 @@ from wakemap.replication.state.links import Call
 from wakemap.replication.state.registers import Codec
 from wakemap.replication.state.streams import owner
 
-_MOST_FEEDS = 256  # One that is forgotten has a few more single pieces.
-_MOST_GUESTS = 4096  # An hour of a sensor, and up to 20 MB.
-_MOST_REPEATS = 1 << 15
-_MOST_STAYING = _MOST_REPEATS + 4096  # Or three years of boots.
-
 
 class GuestPieces(Part):
     def __init__(self, shared: Shared) -> None:
@@ -33,9 +28,11 @@ class GuestPieces(Part):
 
     def refusal(self, call: Call, is_guest: bool, is_needless: bool) -> Outcome | None:
         cold, craft = self._ledger.cold, owner(call.stream)
-        if cold.staying[craft] >= (_MOST_REPEATS if is_guest else _MOST_STAYING):
+        if cold.staying[craft] >= (self._limits.repeats if is_guest else self._limits.staying):
             return full(self._awaited(craft))
-        return NO_ROOM if is_needless and cold.staying_guests[craft] >= _MOST_GUESTS else None
+        return (
+            NO_ROOM if is_needless and cold.staying_guests[craft] >= self._limits.guests else None
+        )
 
     def _awaited(self, craft: int) -> list[str]:
         """Those that have been gone longest. If none is, that craft's heads cannot be mended."""
@@ -47,9 +44,8 @@ class GuestPieces(Part):
         """Returns the names of the new pieces."""
         cold, codec, names = self._ledger.cold, self._codec, [guest_name(call)]
         cold.put(names[0], codec.diff(b"", piece))
-        remember(
-            self._first, call[:2], first := self._first.get(call[:2], call.number), _MOST_FEEDS
-        )
+        first = self._first.get(call[:2], call.number)
+        remember(self._first, call[:2], first, self._limits.guest_feeds)
         for level in range(1, LEVELS + 1):
             start = call.number - BLOCK**level + 1
             if call.number % BLOCK**level or start < first + MOST_IN_FLIGHT:

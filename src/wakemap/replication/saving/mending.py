@@ -177,7 +177,9 @@ class Mending(Part):
         wanted = set[bytes]()
         for total in filter(None, self._sums(chains, starts, depth, wanted)):
             if not total.lacking:
-                adder = self._adders.setdefault(craft, Adder(self._codec))
+                adder = self._adders.setdefault(
+                    craft, Adder(self._codec, self._limits.bodies_at_once)
+                )
                 if (body := adder.total(total.bodies)) is not None:
                     self._save(craft, found, whole, heads.totals(chains, parts, whole), body)
                 return True

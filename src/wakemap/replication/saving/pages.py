@@ -16,8 +16,6 @@ from wakemap.replication.saving.shelf import Shelf
 from wakemap.replication.state.cold import craft_of
 from wakemap.replication.state.links import depth_in
 
-_WARDS = 5  # After two bad disks, a third may be off and still leave a choice.
-_SPARE_PAGES = 4800  # Some 4 MB: a month of 300 craft that boot 18 times a day.
 _REVIEW_EVERY_S = 2.0
 _TURN_S = 60.0
 """On radios a ward wants one craft's pages at a time, since they may come by way of all cards."""
@@ -41,7 +39,7 @@ class Pages(Part):
         self._reviewed = now, replica.rekeyed
         found = *replica.summaries.values(), *(held.head for held in self._ledger.held.values())
         tops = sorted({head.chain.page.name for head in found if head.chain.page})
-        share = _SPARE_PAGES // max(len(replica.head_keys), 1)
+        share = self._limits.spare_pages // max(len(replica.head_keys), 1)
         floors = {craft_of(top): max(depth_in(top) - share, 0) + 1 for top in tops}
         floors |= dict.fromkeys(self._charges(floors), 0)
         before, self._lacked = self._lacked, {}
@@ -63,7 +61,7 @@ class Pages(Part):
         """Those of them whose ward this craft is."""
         me = self._members.me
         before = sorted((me - other) & 0xFFFF for other in self._members.others)
-        limit = before[_WARDS - 1] if len(before) >= _WARDS else inf
+        limit = before[self._limits.wards - 1] if len(before) >= self._limits.wards else inf
         return [craft for craft in crafts if (me - craft) & 0xFFFF < limit]
 
     def _first_lacked(self, name: bytes | None, floor: int) -> bytes | None:

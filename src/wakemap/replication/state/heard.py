@@ -20,6 +20,7 @@ from math import inf
 from msgspec import msgpack
 
 from wakemap.replication.effects import Effects
+from wakemap.replication.limits import Limits
 from wakemap.replication.recent import remember
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.registers import Codec, Whole
@@ -28,15 +29,8 @@ from wakemap.replication.state.replica import KeyedStep, Replica
 _EVERY_S = 2.0  # So a power cut costs each stream two steps, which fit one ask.
 _OWN_COMMIT_AFTER_S = 3.0  # A craft that saves or keeps has committed by then.
 _OWN_COMMIT_STEPS = 4096  # Ten seconds of 400 craft.
-_MOST_UNWRITTEN = 4 * _OWN_COMMIT_STEPS
-"""Only a disk that is stuck lets so many wait."""
-_LOGGED_AFTER_A_READ_S = 120.0
-"""By then the log has cost about as many bytes as a checkpoint."""
-_CHECKPOINT_AFTER_STEPS = 1 << 16
-"""A boot applies them all, in some seconds."""
 _STEPS_FOR_A_RECORD = 32
 """What a record counts as besides its steps, so that there are at most about 2,000."""
-_MOST_VOUCHED = 1024  # A call that is forgotten waits for one more record.
 _FROM_NOTHING = -1
 """The epoch of a step that is a `Whole`."""
 _decode = msgpack.Decoder(tuple[int, list[KeyedStep]]).decode
@@ -53,8 +47,8 @@ def _from_nothing(whole: Whole) -> KeyedStep:
 
 
 class Heard:
-    def __init__(self, io: Effects, replica: Replica, codec: Codec) -> None:
-        self._io, self._replica, self._codec = io, replica, codec
+    def __init__(self, io: Effects, replica: Replica, codec: Codec, limits: Limits) -> None:
+        self._io, self._replica, self._codec, self._limits = io, replica, codec, limits
         self._written_at, self._serial = io.now, 0
         self._records: dict[str, int] = {}
         """With the steps that each counts as."""
@@ -91,14 +85,14 @@ class Heard:
     def vouches(self, call: Call, is_in_ledger: bool = False) -> bool:
         """Whether a boot from this disk would count a call that reads now count."""
         changes = self._vouched.get(call, self._replica.changes)
-        remember(self._vouched, call, changes, _MOST_VOUCHED)
+        remember(self._vouched, call, changes, self._limits.vouched_calls)
         self.vouched = max(self.vouched, changes)
         return is_in_ledger or self.keep(changes)
 
     @property
     def needs_checkpoint(self) -> bool:
         awaited = self._needed > self.kept and not self._unbroken
-        return awaited or self._logged > _CHECKPOINT_AFTER_STEPS
+        return awaited or self._logged > self._limits.checkpoint_after_steps
 
     def begin_checkpoint(self) -> Callable[[], None]:
         """In the step that takes it. The result is to be called once that is on the disk."""
@@ -117,14 +111,14 @@ class Heard:
         self._flush_if_needed()
 
     def _is_wanted(self) -> bool:
-        return self._always or self._io.now < self._read_at + _LOGGED_AFTER_A_READ_S
+        return self._always or self._io.now < self._read_at + self._limits.logged_after_a_read_s
 
     def tick(self) -> None:
         replica = self._replica
         if replica.unwritten is None:
             return
-        stuck = self._writing and len(replica.unwritten) > _MOST_UNWRITTEN
-        if stuck or self._logged > 2 * _CHECKPOINT_AFTER_STEPS or not self._is_wanted():
+        stuck = self._writing and len(replica.unwritten) > self._limits.unwritten_steps
+        if stuck or self._logged > 2 * self._limits.checkpoint_after_steps or not self._is_wanted():
             replica.unwritten, self._unbroken, self._gaps = None, False, self._gaps + 1
             return
         overdue = self._io.now - self._written_at > _OWN_COMMIT_AFTER_S
