@@ -12,7 +12,7 @@
 - Clients refuse a retired craft, by `ca.pem`. They also fetch the newest, signed `/ca.pem` from the
   other craft that they know. One with an old file and only the stolen craft's address cannot tell.
   A craft with `--tls` is known by [its bundle's certificate and its host](../bugs/clients-trust-stolen-craft-with-tls.md).
-- Bundles hold only hashes of the API keys.
+- A roster holds only hashes of the fleet's API keys. [A craft's own sensor key](../a-key-for-each-craft.md) is the authority's signature on the craft's id and the hash of one of those.
 - The administrator has no standing key. For each call it asks the craft for a challenge, and signs that with the call's body. The craft
   takes the proof once, within a minute, in the same boot. A challenge names its craft, so one that a thief passes on from a listed address is not signed.
 

@@ -1,10 +1,11 @@
 """A craft's bundle, and the signatures that tie craft and rosters to one fleet."""
 
+import base64
 import hashlib
 import os
 import struct
 import zlib
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -21,6 +22,7 @@ from wakemap.roster import Roster
 FORMAT = 1
 BUNDLE_FILE = "craft.json"
 API_CERTIFICATE_FILE = "api.pem"
+SENSOR_KEY_FILE = "sensor.key"
 AUTHORITY_TITLE = "wakemap fleet "
 """The name on an authority's certificates is this and its fleet."""
 RETIRED_HOST = "retired:"
@@ -34,6 +36,8 @@ FIRST_PEER_PORT = 7401
 """That of fleets whose files name none: those made by 0.3.0 or earlier."""
 RADIO_PORT = 7402
 SIGNATURE_BYTES = 64
+_CRAFTS_KEY = "sensor.craft."
+_HASH_DIGITS = 16
 _DAMAGED = "this craft's bundle is damaged: {}. Copy it again from the fleet's folder"
 
 _T = TypeVar("_T")
@@ -152,6 +156,31 @@ def checksum(fleet: str, area: Area, token_secret: bytes) -> int:
 
 def key_hash(key: str) -> str:
     return hashlib.sha256(key.encode(errors="replace")).hexdigest()
+
+
+def sign_sensor_key(authority: bytes, craft: int, fleets_key: str) -> str:
+    """A craft's own key. It names the craft and the fleet's sensor key, and ends with either."""
+    content = craft.to_bytes(2) + bytes.fromhex(key_hash(fleets_key)[:_HASH_DIGITS])
+    signed = sign(authority, b"sensor key", content)
+    return _CRAFTS_KEY + base64.urlsafe_b64encode(signed).decode().rstrip("=")
+
+
+def sensors_craft(authority: bytes, roster: Roster, key: str) -> int | None:
+    """The craft whose own key this is, unless the fleet's key that it came with was dropped."""
+    if not key.startswith(_CRAFTS_KEY):
+        return None
+    try:
+        content = _open_sensor_key(authority, key)
+    except ValueError:
+        return None
+    works = any(hashed.startswith(content[2:].hex()) for hashed in roster.sensor_key_hashes)
+    return int.from_bytes(content[:2]) if works else None
+
+
+@lru_cache(256)  # A signature costs as much as the rest of a call.
+def _open_sensor_key(authority: bytes, key: str) -> bytes:
+    signed = base64.urlsafe_b64decode(key.removeprefix(_CRAFTS_KEY) + "==")
+    return verify(authority, b"sensor key", signed)
 
 
 def state_folder() -> Path:

@@ -63,21 +63,18 @@ def test_an_image_of_the_whole_machine_remembers_a_stolen_craft(changed, state):
     assert old.open_roster(held).shuts_out(4)
 
 
-@known("dropping them at once would stop every sensor of the fleet")
 @pytest.mark.parametrize("kind", ["sensor", "operator"])
-def test_the_api_keys_that_a_stolen_craft_carried_stop_working(tmp_path, kind):
-    """The bound: the command says so, and its advice ends it."""
+def test_the_fleets_own_keys_work_after_a_theft_until_the_commands_advice_is_taken(tmp_path, kind):
     carried = key_hash(Authority.create(tmp_path, 4, Area()).key(kind))
 
     def works():
         return carried in getattr(Authority(tmp_path).roster(), f"{kind}_key_hashes")
 
-    require("still work. Replace them" in run("retire", tmp_path, "craft-003", "--stolen").output)
-    worked = works()
+    assert "still work. Replace them" in run("retire", tmp_path, "craft-003", "--stolen").output
+    assert works()
     for option in "--new", "--drop-old":
-        require(run("keys", tmp_path, option, kind).exit_code == 0)
-    require(not works())
-    assert not worked
+        assert run("keys", tmp_path, option, kind).exit_code == 0
+    assert not works()
 
 
 def test_a_folder_that_was_restored_too_learns_them_from_the_craft(changed):

@@ -25,8 +25,7 @@ def install(lan, machine):
     root, name = lan.folder / f"root-{machine}", f"craft-00{machine}"
     shutil.copytree(lan.fleet / "bundles" / name, root / "etc/wakemap")
     shutil.copytree(lan.fleet / "data" / name, root / "var/lib/wakemap")
-    for file in ("ca.pem", "sensor.key"):
-        shutil.copy(lan.fleet / file, root / "etc/wakemap")
+    shutil.copy(lan.fleet / "ca.pem", root / "etc/wakemap")
     (defaults := root / "etc/default").mkdir()
     (defaults / "wakemap").write_text("WAKEMAP_OPTIONS=--pattern-metrics\n")
     (defaults / "wakemap-feed").write_text("WAKEMAP_API=https://boat-0:7400\nWAKEMAP_OPTIONS=\n")

@@ -1,13 +1,13 @@
 """A fleet's folder: the authority's secrets, one bundle for each craft, and their first disks.
 
 fleet.json       the authority. It stays with the administrator
-sensor.key       the API keys
+sensor.key       the fleet's API keys
 operator.key
 ca.pem           what programs trust when the API uses TLS. Other authorities may be appended
 browser.pem      what browsers trust
 java.p12         what Java trusts
 stamp            tells this folder from a restored copy, by when it last changed
-bundles/NAME/    goes to the craft
+bundles/NAME/    goes to the craft, with a sensor.key of its own
 data/NAME/       goes to the craft once, before its first start
 """
 
@@ -721,6 +721,13 @@ class Authority:
             folder / credentials.API_CERTIFICATE_FILE,
             certificates.for_craft(held.fleet, held.tls_key, held.names[craft], bundle.host),
         )
+        self._write_sensor_key(craft)
+
+    def _write_sensor_key(self, craft: int) -> None:
+        path = self.bundle_folder(craft) / credentials.SENSOR_KEY_FILE
+        key = credentials.sign_sensor_key(self._held.signing_key, craft, self.key("sensor"))
+        if not path.exists() or path.read_bytes() != key.encode() + b"\n":
+            write_private(path, key.encode() + b"\n")
 
     def _packed_hosts(self) -> bytes:
         hosts = zip(self._held.names, self._held.hosts, strict=True)
@@ -772,6 +779,7 @@ class Authority:
                 )
                 if new != old:
                     write_json(folder / BUNDLE_FILE, new)
+                self._write_sensor_key(craft)
 
     def listed_craft(self) -> list[RunningCraft]:
         return Running.load(self.folder).craft if (self.folder / RUNNING_FILE).exists() else []

@@ -79,9 +79,10 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
     if stolen:
         click.echo("A batch that only retired craft hold is lost. That takes three of them.")
         click.echo(
-            "The API keys that were used on it still work. Replace them:"
-            f" wakemap keys {folder} --new sensor, hand that out, and then --drop-old sensor."
-            " Do the same for operator."
+            "The sensor key in its bundle no longer writes. If it also carried the fleet's own"
+            " sensor.key or operator.key, those still work. Replace them:"
+            f" wakemap keys {folder} --new sensor, give each craft the new sensor.key in its"
+            " bundle, and then --drop-old sensor. Do the same for operator."
         )
     elif late := [name for craft, name in crafts.items() if craft in awaited]:
         click.echo(
@@ -135,6 +136,8 @@ def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, .
     for kind in KEY_KINDS:
         count = authority.count_keys(kind)
         click.echo(f"{kind} keys that work: {count}; the newest is in {folder / kind}.key")
+    if new == "sensor":
+        click.echo(f"Each craft's own new key is {folder}/bundles/NAME/sensor.key.")
     if authority.undone:
         raise WakemapError(
             f"all else is done, but the discarded rows of {', '.join(authority.undone)} are back"

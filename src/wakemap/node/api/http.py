@@ -12,7 +12,7 @@ from typing import Any, TypeVar, get_args
 import msgspec
 from aiohttp import web
 
-from wakemap.credentials import key_hash
+from wakemap.credentials import key_hash, sensors_craft
 from wakemap.model import Period
 from wakemap.node.inputs import Positions, Query
 from wakemap.node.reading.downloads import CutOffError
@@ -195,11 +195,21 @@ def key_kind(request: web.Request, roster: Roster) -> str | None:
     return OPERATOR if hashed in roster.operator_key_hashes else None
 
 
-def keyed(roster: Callable[[], Roster], kinds: tuple[str, ...], handler: Handler) -> Handler:
+def _own_key_kind(request: web.Request, authority: bytes, roster: Roster) -> str:
+    """Of a key that the roster does not list."""
+    if (craft := sensors_craft(authority, roster, bearer(request))) is None:
+        raise Refusal(401, "no valid key; send `Authorization: Bearer KEY`")
+    if roster.shuts_out(craft):
+        why = f"this is the key of {roster.name(craft)}, which is retired; use a serving craft's"
+        raise Refusal(401, why)
+    return SENSOR
+
+
+def keyed(
+    authority: bytes, roster: Callable[[], Roster], kinds: tuple[str, ...], handler: Handler
+) -> Handler:
     async def check(request: web.Request) -> web.StreamResponse:
-        kind = key_kind(request, roster())
-        if kind is None:
-            raise Refusal(401, "no valid key; send `Authorization: Bearer KEY`")
+        kind = key_kind(request, roster()) or _own_key_kind(request, authority, roster())
         request.app[ON_KEY](request, kind)
         if kind not in kinds:
             raise Refusal(403, f"this call needs the {kinds[0]} key, not the {kind} key")

@@ -38,7 +38,8 @@ class Rosters:
 
     def keyed(self, handler: Handler) -> Handler:
         """Also takes calls that the authority signs: a restored folder may have no working key."""
-        for_operators = keyed(lambda: self._held.roster, (OPERATOR,), handler)
+        authority = self._bundle.authority
+        for_operators = keyed(authority, lambda: self._held.roster, (OPERATOR,), handler)
 
         async def check(request: web.Request) -> web.StreamResponse:
             if (key := bearer(request)) == challenges.ASKING:
