@@ -22,15 +22,16 @@ class Latency(Struct):
     count: int
     misses: int
     p50_ms: float
+    p90_ms: float
     p99_ms: float
     max_ms: float
 
     @classmethod
     def of(cls, seconds: Iterable[float]) -> Self:
         ms = np.sort(np.fromiter(seconds, float)) * 1000
-        ranks = (math.ceil(share * len(ms)) - 1 for share in (0.5, 0.99, 1))
-        p50, p99, worst = (float(ms[rank]) if len(ms) else math.nan for rank in ranks)
-        return cls(len(ms), int(np.isinf(ms).sum()), p50, p99, worst)
+        ranks = (math.ceil(share * len(ms)) - 1 for share in (0.5, 0.9, 0.99, 1))
+        times = (float(ms[rank]) if len(ms) else math.nan for rank in ranks)
+        return cls(len(ms), int(np.isinf(ms).sum()), *times)
 
 
 class Direction(Struct):
@@ -96,6 +97,10 @@ class Phase(Struct, kw_only=True):
     freshness: Latency
     freshness_in_reach: Latency | None = None
     """Without the craft that others' landings left with under two in range. Those cannot save."""
+    spread: dict[str, Latency] = {}
+    """As `freshness`, until `50%` and until `90%` of the craft reflect a batch."""
+    last_craft: dict[str, int] = {}
+    """How often each craft was the last to reflect a batch."""
     read_freshness: Latency
     """Until every operator had an answer that reflects the batch. They ask every 0.2 s."""
     save: Latency
@@ -123,6 +128,12 @@ class Run(Struct, kw_only=True):
     """From each restart until the craft has saved a batch."""
     current: dict[str, Latency] = {}
     """From each `take-off`, and each `meeting`, until the craft has what the others had then."""
+    first_saves: Latency | None = None
+    """From the start of the traffic until each craft has saved a batch."""
+    drained: Latency | None = None
+    """From its end until each craft reflects all the sampled batches that must reach it."""
+    asked: list[str] = []
+    """The craft that operators ask. The last is asked for large answers."""
     sampled_craft: int
     watched_craft: int
     failed_scrapes: int

@@ -83,11 +83,12 @@ class Freshness:
             worker.send(None)
             worker.join()
 
-    def of(self, outcome: Outcome) -> float:
-        """After `finish`: seconds. Infinite if the batch was ever refused, or missed a craft."""
+    def of(self, outcome: Outcome, share: float = 1.0) -> float:
+        """After `finish`: seconds, until that share of its audience reflects the batch. Infinite
+        if it was ever refused, or never got so far."""
         if outcome.refusals or outcome.receipt.state != "saved":
             return math.inf
-        return self.arrived_s(outcome) - outcome.due_s
+        return self.arrived_s(outcome, share) - outcome.due_s
 
     def audience(self, outcome: Outcome) -> list[int]:
         """The craft that the batch must reach. None, if too few are in touch to save it."""
@@ -97,9 +98,23 @@ class Freshness:
         near = self._sorties.in_touch(outcome.craft, at_s - _IN_TOUCH_S, at_s + _IN_TOUCH_S)
         return np.flatnonzero(near).tolist() if near.sum() > QUORUM else []
 
-    def arrived_s(self, saved: Outcome) -> float:
-        at_s = self._arrivals[saved.receipt.stream, saved.receipt.n]
-        return float(at_s[self.audience(saved)].max(initial=-math.inf))
+    def arrived_s(self, saved: Outcome, share: float = 1.0) -> float:
+        at_s = np.sort(self._arrivals[saved.receipt.stream, saved.receipt.n][self.audience(saved)])
+        return float(at_s[math.ceil(share * len(at_s)) - 1]) if len(at_s) else -math.inf
+
+    def last_craft(self, saved: Outcome) -> int:
+        """Of a batch that has an audience."""
+        audience = self.audience(saved)
+        return audience[self._arrivals[saved.receipt.stream, saved.receipt.n][audience].argmax()]
+
+    def all_arrived_s(self, outcomes: Iterable[Outcome]) -> Floats:
+        """When each watched craft came to reflect the last of the batches that must reach it."""
+        at_s = np.full(max(self._watched) + 1, -math.inf)
+        for o in outcomes:
+            if o.craft in self.sampled and o.receipt.state == "saved":
+                audience, its_s = self.audience(o), self._arrivals[o.receipt.stream, o.receipt.n]
+                at_s[audience] = np.maximum(at_s[audience], its_s[audience])
+        return at_s[at_s > -math.inf]
 
     def until_current_s(
         self, outcomes: Iterable[Outcome], sorties: Sorties, joins: list[list[int]]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from itertools import starmap
@@ -134,6 +135,7 @@ class Measurement:
         resident_bytes, proportional_bytes = self._meters.memory_now()
         peaks_mb = [phase.usage.largest_resident_mb for phase in phases.values()]
         refused_s = [o.due_s - self._started_s for o in self._outcomes if o.refused]
+        until_s = self._started_s + plan.total_s
         return Run(
             phases=phases,
             batches=dict(oracle.states),
@@ -144,6 +146,11 @@ class Measurement:
             ending_kbit_s=self._worst_kbit_s(ended_s) if ended_s else None,
             returns=Latency.of(starmap(self._until_saved_s, returns)) if returns else None,
             current=self._current(subject.sorties) if subject.sorties else {},
+            first_saves=Latency.of(self._first_saves_s()),
+            drained=Latency.of(
+                (self._freshness.all_arrived_s(self._outcomes) - until_s).clip(0).tolist()
+            ),
+            asked=[running.craft[index].name for index in self._asked],
             sampled_craft=len(plan.sampled),
             watched_craft=len(plan.watched),
             failed_scrapes=self._meters.failed_scrapes,
@@ -225,6 +232,11 @@ class Measurement:
             if some
         }
 
+    def _first_saves_s(self) -> list[float]:
+        saved = (o for o in self._outcomes if o.receipt.state == "saved")
+        firsts = {o.craft: o.settled_s for o in sorted(saved, key=lambda o: -o.settled_s)}
+        return [at_s - self._started_s for at_s in firsts.values()]
+
     def _until_saved_s(self, craft: int, since_s: float) -> float:
         own = (o for o in self._outcomes if o.craft == craft and o.receipt.state == "saved")
         return min((o.settled_s for o in own if o.settled_s > since_s), default=math.inf) - since_s
@@ -236,6 +248,8 @@ class Measurement:
         watched, freshness, meters = set(self._plan.watched), self._freshness, self._meters
         offered = sum(o.craft in watched for o in due)
         due = [o for o in due if o.craft in watched and freshness.audience(o)]
+        timed = [o for o in due if o.craft in freshness.sampled]
+        last = Counter(freshness.last_craft(o) for o in timed if o.receipt.state == "saved")
         queries = [q for q in self._queries if span[0] <= q.due_s < span[1]]
         sources = {"kernel": meters.kernel, "metrics": meters.reported}
         counted = {
@@ -252,7 +266,9 @@ class Measurement:
             out_of_touch=offered - len(due),
             radio=radios[0] if radios else Radio.of("metrics", meters.reported, *span),
             radio_cross_check=radios[1] if len(radios) > 1 else None,
-            freshness=Latency.of(freshness.of(o) for o in due if o.craft in freshness.sampled),
+            freshness=Latency.of(map(freshness.of, timed)),
+            spread={f"{s:.0%}": Latency.of(freshness.of(o, s) for o in timed) for s in (0.5, 0.9)},
+            last_craft={self._subject.running.craft[i].name: n for i, n in last.most_common()},
             freshness_in_reach=Latency.of(
                 freshness.of(o) for o in due if o.craft in freshness.sampled - self._stranded
             ),
