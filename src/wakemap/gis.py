@@ -4,7 +4,7 @@ import csv
 import io
 import math
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from datetime import UTC, datetime
 from typing import Any
 
@@ -52,7 +52,7 @@ class Grid:
         for name, values in found.columns().items():
             if name == "pattern":
                 columns[name] = np.r_[values, np.full(bare, None)][order]
-            elif name not in ("point", "parts", "density", "watched_s", "last_watched"):
+            elif name not in ("point", "parts", *(field.name for field in fields(Densities))):
                 padded = np.r_[values, np.full(bare, np.nan)]
                 columns[name] = padded[order].round(_DIGITS.get(name, 7))
         columns["course_deg"] %= 360

@@ -80,7 +80,9 @@ def test_candidates_become_fields_in_the_shape_of_the_points():
 
     def reply(points):
         ones = [1] * len(points)
-        return {"points": points, "densities": ones, "watched_s": ones, "last_watched": ones}
+        water = dict.fromkeys(["densities", "watched_s", "last_watched"], ones)
+        margins = {"density_margins": [[0, 2]] * len(ones), "margin_causes": [None] * len(ones)}
+        return {"points": points, **water, **margins}
 
     points = [
         [candidate("a", 1), candidate("b", -2)],

@@ -39,7 +39,8 @@ def test_columns_hold_what_the_lists_do(lanes, count):
     candidates = [one | {"point": n} for n, own in enumerate(lists.pop("points")) for one in own]
     parts = [p | {"candidate": n} for n, one in enumerate(candidates) for p in one.get("parts", ())]
     assert count < 1000 or len(candidates) > 300
-    arrays = {name: lists[name] for name in ("densities", "watched_s", "last_watched")}
+    water = "densities", "density_margins", "margin_causes", "watched_s", "last_watched"
+    arrays = {name: lists[name] for name in water}
     for name in "point", "pattern", "weight", "vx", "vy", "cov", "mean_cov":
         arrays[name] = [one[name] for one in candidates]
     for name in "candidate", "weight", "vx", "vy", "cov":
@@ -51,7 +52,8 @@ def test_columns_hold_what_the_lists_do(lanes, count):
     assert arrays.keys() <= schemas["Columns"]["properties"].keys()
     _, body = fetch(lanes, path, {"Accept": "application/msgpack"}, points)
     packed = msgspec.msgpack.decode(body)
-    assert packed["pattern"] == arrays.pop("pattern")
+    for name in "pattern", "margin_causes":
+        assert packed[name] == arrays.pop(name)
     for name, values in arrays.items():
         found = np.frombuffer(packed[name], "<i4" if name in ("point", "part_candidate") else "<f8")
         np.testing.assert_array_equal(found, np.array(values, float).ravel())

@@ -5,7 +5,7 @@
 
 from typing import Literal, NotRequired, TypedDict
 
-from wakemap.replies import FeatureCollection, Pattern
+from wakemap.replies import FeatureCollection, MarginCause, Pattern
 
 
 class Finished(TypedDict):
@@ -76,6 +76,8 @@ class Candidate(Part):
 
 class Point(MapRead):
     density: float
+    density_margin: list[float]
+    margin_cause: MarginCause
     watched_s: float
     last_watched: float | None
     candidates: list[Candidate]
@@ -84,6 +86,8 @@ class Point(MapRead):
 class Points(MapRead):
     points: list[list[Candidate]]
     densities: list[float]
+    density_margins: list[list[float]]
+    margin_causes: list[MarginCause]
     watched_s: list[float]
     last_watched: list[float | None]
 

@@ -9,6 +9,7 @@ from wakemap.model.fuse.fusion import FleetMap, Fuser, MapCells, Pattern
 from wakemap.model.fuse.names import adoption_is_due
 from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates, Parts
+from wakemap.model.fuse.present import margins
 from wakemap.model.learn.stamps import fleet_stamp
 from wakemap.model.learner import Hint, Learner
 from wakemap.model.migrate import diff, patch, totals, upgrade
@@ -59,6 +60,7 @@ __all__ = [
     "generation",
     "is_assumed_to_move",
     "is_file",
+    "margins",
     "measurements",
     "moves",
     "only_counted",

@@ -12,6 +12,8 @@ from wakemap.replies import (
     FeatureCollection,
     FinishedByCraft,
     MapRead,
+    Margin,
+    MarginCause,
     Matrix,
     Pattern,
     Read,
@@ -235,6 +237,8 @@ class Point(MapRead):
     `watched_s` is 0, so is `density`: the water is not known to be empty."""
 
     density: Density
+    density_margin: Margin
+    margin_cause: MarginCause
     watched_s: WatchedS
     last_watched: Time | None
     candidates: list[Candidate]
@@ -245,16 +249,21 @@ class Points(MapRead):
 
     points: list[list[Candidate]]
     densities: list[Density]
+    density_margins: list[Margin]
+    margin_causes: list[MarginCause]
     watched_s: list[WatchedS]
     last_watched: list[Time | None]
 
 
 class Columns(MapRead):
     """`Points` as one array for each field. `point` is the index of each candidate's point, and
-    `part_candidate` that of each part's candidate. In MessagePack all but `pattern` are
-    little-endian bytes: int32 for those two, and else float64, with NaN for null."""
+    `part_candidate` that of each part's candidate. In MessagePack all but `pattern` and
+    `margin_causes` are little-endian bytes: int32 for those two, and else float64, with NaN for
+    null."""
 
     densities: list[Density]
+    density_margins: list[Margin]
+    margin_causes: list[MarginCause]
     watched_s: list[WatchedS]
     last_watched: list[Time | None]
     point: list[int]
@@ -277,6 +286,8 @@ class Cells(MapRead):
     lon: list[float]
     lat: list[float]
     densities: list[Density]
+    density_margins: list[Margin]
+    margin_causes: list[MarginCause]
     watched_s: list[WatchedS]
     last_watched: list[Time | None]
 

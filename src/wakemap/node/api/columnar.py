@@ -80,7 +80,8 @@ def _json(fields: dict[str, Any], water: Water, parts: Portions[Rounded]) -> Ite
 
 
 def _msgpack(fields: dict[str, Any], water: Water, parts: Portions[Rounded]) -> Iterator[bytes]:
-    head = fields | {name: np.array(its, _NUMBER).tobytes() for name, its in water.items()}
+    numbers = (name for name in water if name != "margin_causes")
+    head = fields | water | {name: np.array(water[name], _NUMBER).tobytes() for name in numbers}
     yield _MAP + (len(head) + len(_COLUMNS)).to_bytes(4)
     for pair in head.items():
         yield from map(msgspec.msgpack.encode, pair)

@@ -42,8 +42,9 @@ def _traffic(area: Area, snapshot: Snapshot, fused: model.FleetMap) -> Metric:
     meaning = "Vessels to expect under way on it now"
     gauge = GaugeMetricFamily("wakemap_pattern_vessels", meaning, labels=["pattern", "name"])
     ever, now = fused.during("all"), {p.id: p.vessels for p in fused.during("present").patterns}
-    for pattern in map(Describer(area, snapshot.roster, ever).pattern, ever.patterns):
-        gauge.add_metric([pattern["id"], pattern["name"] or ""], now.get(pattern["id"], 0.0))
+    describer = Describer(area, snapshot.roster, ever)
+    for pattern in ever.patterns:
+        gauge.add_metric([pattern.id, describer.name(pattern) or ""], now.get(pattern.id, 0.0))
     return gauge
 
 

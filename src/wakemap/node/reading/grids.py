@@ -23,6 +23,6 @@ def water(fleet_map: FleetMap, found: Shares, centre: Floats, some: slice) -> di
     probe, place = centre[:, some].copy(), found.place[:, some]
     moves = (fleet_map.watched(*probe)[0] == 0) & np.isfinite(place[0])
     probe[:, moves] = place[:, moves]
-    watched = answers.water(fleet_map, *probe)
-    density = np.where(np.array(watched["watched_s"]) > 0, found.density[some], 0)
-    return {"densities": answers.densities(density)} | watched
+    x, y = probe
+    density = np.where(fleet_map.watched(x, y)[0] > 0, found.density[some], 0)
+    return {"densities": answers.densities(density)} | answers.water(fleet_map, x, y, density)

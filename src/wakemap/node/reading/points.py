@@ -56,8 +56,10 @@ class Points:
             for first in range(0, count := len(found.density), step):
                 last = min(first + step, count)
                 portions.append(answers.rounded(found, fleet_map.ids, first, last))
-            for name, values in answers.water(fleet_map, x[start:stop], y[start:stop]).items():
-                water[name] += values
+            if not of_cells:
+                its = answers.water(fleet_map, x[start:stop], y[start:stop], found.density)
+                for name, values in its.items():
+                    water[name] += values
             return snapshot, fused
 
         async def solve(portions: _Portions) -> _Whole:
