@@ -4,6 +4,9 @@ A file is refused if a fresh row lies where some file was watched, unless this l
 that watch. A name proves nothing: a copy of the ledger has the same, and what was fed before
 batches named their source has none. Where the fleet does not know of the other file yet, the rows
 count twice, as does the time watched, which keeps densities right.
+
+It is also refused if it may be the log of a live source: of any feeder's AIS, which the craft show,
+or of this ledger's AIS or radar (see `hours`).
 """
 
 from itertools import pairwise
@@ -16,12 +19,14 @@ from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.client import ClientError, Unavailable
 from wakemap.errors import WakemapError
+from wakemap.feeder import hours
 from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.parcel import unpacked
 from wakemap.feeder.receipts import Sent
 from wakemap.feeder.watches import Stretch
 from wakemap.readers.reports import Mask, track_number
+from wakemap.readers.sectors import Rows
 
 _SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL, _ROWS_A_CALL = 1000, 8, 2000, 10_000
 _CELLS, _SLICES, _BEYOND_M, _BEYOND_S = 100, 12, 400.0, 600.0
@@ -29,13 +34,32 @@ NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
 
 
 async def refuse_if_covered(
-    fleet: Fleet, ledger: Ledger, rows: Batch, past: History, doubted: list[Call]
-) -> None:
-    """Another ledger may also have fed the rows that a restore took, or that are in doubt."""
+    fleet: Fleet, ledger: Ledger, rows: Batch, is_ais: Mask, past: History, doubted: list[Call]
+) -> int:
+    """Another ledger may also have fed the rows that a restore took, or that are in doubt. Returns
+    how many craft are out of reach of those that it asked."""
+    fresh, unheard = past.fresh, 0
+    if (own := fresh & hours.heard(ledger.path.parent, fleet.id, fleet.area, rows, is_ais)).any():
+        raise _may_be_a_log(rows.t[own])
     lost = past.rows_in(call for call in doubted if call.watch and call in past.calls)
     for own_past in False, True:
-        if len(some := rows[(past.fresh | lost) & (past.unsaid == own_past)]):
-            await _refuse(fleet, ledger, _sample(some), past, own_past)
+        if len(some := np.flatnonzero((fresh | lost) & (past.unsaid == own_past))):
+            some = some[_sample(rows.t[some])]
+            replies = await _refuse(fleet, ledger, rows[some], past, own_past)
+            live = some[[row for reply in replies for row in reply.get("live", ())]]
+            if len(live := live[is_ais[live] & fresh[live]]):
+                raise _may_be_a_log(rows.t[live])
+            unheard = min(reply.get("unheard", 0) for reply in replies)
+    return unheard
+
+
+def _may_be_a_log(t: Floats) -> WakemapError:
+    first, last = np.rint([t.min(), t.max()]).astype("datetime64[s]")
+    return WakemapError(
+        f"a live source has given rows of the same water, from {first} to {last} UTC, so these "
+        "would count twice if they are its log: leave those hours out, or give --as-new if they "
+        "are other rows"
+    )
 
 
 async def fed_by_others(fleet: Fleet, rows: dict[str, Floats], own: list[str]) -> Mask:
@@ -126,16 +150,18 @@ def witnesses(fleet: Fleet) -> list[str]:
     return sorted(fleet.reached, key=track_number)[:_ASKED_CRAFT]
 
 
-def _sample(rows: Batch) -> Batch:
+def _sample(t: Floats) -> Rows:
     """Rows that are evenly spread in number and in time, and those at both ends."""
-    evenly = np.linspace(0, len(rows) - 1, _SAMPLED).astype(int)
-    in_time = rows.t.searchsorted(np.linspace(rows.t[0], rows.t[-1], _SAMPLED))
-    ends = np.geomspace(1, len(rows), _SAMPLED // 4).astype(int)
-    sample = np.r_[evenly, in_time, ends - 1, len(rows) - ends]
-    return rows[np.unique(sample.clip(0, len(rows) - 1))]
+    evenly = np.linspace(0, len(t) - 1, _SAMPLED).astype(int)
+    in_time = t.searchsorted(np.linspace(t[0], t[-1], _SAMPLED))
+    ends = np.geomspace(1, len(t), _SAMPLED // 4).astype(int)
+    return np.unique(np.r_[evenly, in_time, ends - 1, len(t) - ends].clip(0, len(t) - 1))
 
 
-async def _refuse(fleet: Fleet, ledger: Ledger, rows: Batch, past: History, own_past: bool) -> None:
+async def _refuse(
+    fleet: Fleet, ledger: Ledger, rows: Batch, past: History, own_past: bool
+) -> list[dict[str, Any]]:
+    """Returns the replies, unless they show a file."""
     own = {"sources": ledger.sources(), "own_past": own_past}
     replies = await _ask(fleet, {"t": rows.t, "x": rows.x, "y": rows.y} | own)
     covered = {row for reply in replies for row in reply["rows"]}
@@ -151,6 +177,7 @@ async def _refuse(fleet: Fleet, ledger: Ledger, rows: Batch, past: History, own_
             f"{who} has fed a file of the same water, from {first} to {last} UTC, so these rows "
             "may count twice: feed this file there, or give --as-new if they are other rows"
         )
+    return replies
 
 
 async def _ask(

@@ -42,6 +42,10 @@ from wakemap.readers.reports import Mask
 from wakemap.readers.sectors import Sectors
 
 _T = TypeVar("_T")
+_UNHEARD = (
+    "{} of the fleet's craft are out of reach. If another account or machine has fed these rows "
+    "there, they will count twice."
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,7 +88,11 @@ class FileDelivery:
         async def take_turn() -> None:
             has_turn = await turn.take()
             if not (self.again or self.as_new):
-                await coverage.refuse_if_covered(fleet, ledger, rows, past, doubted)
+                is_ais = np.asarray(reading.reports.ais)
+                if unheard := await coverage.refuse_if_covered(
+                    fleet, ledger, rows, is_ais, past, doubted
+                ):
+                    reading.skipped.notes["unheard"] = _UNHEARD.format(unheard)
                 if not has_turn and (doubted or past.fresh.any()):
                     raise Unavailable("another account or machine feeds a file of the same hours")
 

@@ -66,7 +66,9 @@ class Outbox:
             if not os.fstat(lock.fileno()).st_nlink:  # Its last owner has just deleted it.
                 raise BlockingIOError
             self._before_opening()
-            self.db = sqlite3.connect(path, 60, isolation_level=None, check_same_thread=False)
+            self.db = sqlite3.connect(
+                path, timeout=60, isolation_level=None, check_same_thread=False
+            )
             held.enter_context(closing(self.db)).executescript(self._JOURNAL)
             migrate.upgrade(self.db, path)
             self.db.execute("PRAGMA wal_checkpoint")  # Syncs what a killed run has left.

@@ -36,9 +36,10 @@ class Owners:
         self.name, self.craft = source, 1
         """What other feeds know this one as, and the size of the fleet."""
 
-    def besides(self, source: str) -> list[Owner]:
+    def besides(self, sources: set[str]) -> list[Owner]:
         """An ended feed's last claim is not to hold up its own backlog."""
-        return [its for its in self.all if not its.name.endswith(f" {self._numbers.get(source)}")]
+        endings = tuple(f" {self._numbers.get(source)}" for source in sources)
+        return [its for its in self.all if not its.name.endswith(endings)]
 
     async def ask(self, craft: str, news: dict[str, Any]) -> None:
         """Without an answer, the owners fall silent."""

@@ -87,7 +87,7 @@ class Receipts:
         self._path = folder / f"piped-{fleet_id}.sqlite"
 
     def add(self, batches: list[Sent]) -> None:
-        with explained(self._path), closing(sqlite3.connect(self._path, 10)) as db, db:
+        with explained(self._path), closing(sqlite3.connect(self._path, timeout=10)) as db, db:
             db.executescript(f"{_SCHEMA}; BEGIN IMMEDIATE")
             for its in batches:
                 names = its.names.astype("<u8").tobytes()
@@ -102,7 +102,7 @@ class Receipts:
             return []
         query = """SELECT run, first_t, last_t, said FROM receipts
             WHERE last_t BETWEEN ?1 AND ?2 + ?3 AND first_t <= ?2 AND run != ?4"""
-        with explained(self._path), closing(sqlite3.connect(self._path, 10)) as db:
+        with explained(self._path), closing(sqlite3.connect(self._path, timeout=10)) as db:
             asked = first_t, last_t, _LONGEST_S, besides
             found = db.executescript(_SCHEMA).execute(query, asked).fetchall()
             return [

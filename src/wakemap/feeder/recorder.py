@@ -5,6 +5,8 @@ import math
 import shutil
 import time
 
+from wakemap.errors import WakemapError
+from wakemap.feeder import hours
 from wakemap.feeder.ages import stamp
 from wakemap.feeder.backlog import Backlog, Entry
 from wakemap.feeder.courier import Tally
@@ -25,6 +27,7 @@ class Recorder:
         self._source, self._backlog, self._tally = source, backlog, tally
         self._position, self._fixed_s = source.options.radar_at, -math.inf
         self.reported_s: float | None = None
+        self._hours = hours.Hours()
         self._radars: dict[str, tuple[int, float]] = {}
         """Each host that has sent targets, with its number, and when it last sent anything."""
         source.on_rows, source.has_room = self._on_rows, lambda: self._room(1) > 0
@@ -45,6 +48,23 @@ class Recorder:
             await asyncio.gather(self._backlog.flush(), asyncio.sleep(_TICK_S))
             while self.reported_s == reported_s:
                 await asyncio.sleep(_TICK_S)
+
+    async def keep_hours(self) -> None:
+        while True:
+            if self._hours.is_due:
+                await asyncio.to_thread(self._record_hours, self._hours.take(), False)
+            await asyncio.sleep(_TICK_S / 5)
+
+    def close(self) -> None:
+        if self.reported_s:
+            self._record_hours(self._hours.take(), has_ended=True)
+
+    def _record_hours(self, boxes: hours.Boxes, has_ended: bool) -> None:
+        path, label = self._backlog.path, self._backlog.label
+        try:
+            hours.record(path.parent, path.stem, label.fleet if label else "", boxes, has_ended)
+        except WakemapError as error:
+            self._source.skipped.notes["hours"] = f"This source's log may count twice: {error}"
 
     def _on_rows(self, rows: list[Row]) -> None:
         radars, sender = self._radars, self._source.sender
@@ -77,6 +97,7 @@ class Recorder:
             source.skipped.add(FULL, count=len(rows) - room)
         if rows := rows[:room]:
             self.reported_s = now_s
+            self._hours.hear(rows * (not source.is_pipe))
         silent_s = now_s - source.heard_s if source.has_heard else math.inf
         entry, gained = Entry(stamp(), rows, self._position, silent_s, source.radar_runs), len(rows)
         entry.rivals = source.rivals

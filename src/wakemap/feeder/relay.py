@@ -7,7 +7,6 @@ ones. They all go to the first craft given that can save.
 import asyncio
 import math
 import random
-import socket
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
@@ -26,7 +25,7 @@ from wakemap.feeder.claim import Claim
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
-from wakemap.feeder.outbox import explained
+from wakemap.feeder.memo import Memo, machine
 from wakemap.feeder.owners import Owners
 from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.receipts import Sent
@@ -40,6 +39,8 @@ from wakemap.readers.reports import track_number
 _MOST_TWINS = 256
 _FEW_BATCHES = 2
 """With so many on their way, no more of the backlog is read."""
+_FORMER_S = 600.0
+"""By then its last run's claims have lapsed. One that still stands is a clone's."""
 _ASK_EVERY_S, _LAST_WORD_S, _LAST_SEAL_S, _INHERIT_EVERY_S = 2.0, 3.0, 5.0, 30.0
 
 
@@ -56,6 +57,10 @@ class Stop(asyncio.Event):
         with suppress(TimeoutError):
             await asyncio.wait_for(self.wait(), seconds)
         await asyncio.sleep(0.02)
+
+
+def _command(label: Label) -> int:
+    return track_number(ascii([label.url, *sorted(label.apis), label.twin]))
 
 
 class Relay:
@@ -76,11 +81,7 @@ class Relay:
         self._label = Label(
             source.url, apis, range_m=range_m, is_pipe=source.is_pipe, again=again, as_new=as_new
         )
-        self._met = folder / f"{self._name(self._label)}.fleet"
-        """Has the id of the fleet that it last met, by which two feeds of one radar know it."""
-        with suppress(OSError, UnicodeError):
-            source.fleet = self._met.read_text()
-            self._label = structs.replace(self._label, met=source.fleet)
+        self._machine, self._began_s = machine(), time.monotonic()
         self._lookouts: dict[Backlog, Lookout] = {}
         self._repeats: dict[Backlog, Repeats] = {}
         self._carried: dict[Parcel, Sent] = {}
@@ -97,10 +98,14 @@ class Relay:
         """Delivers until `stop` is set. What is then not saved stays on disk."""
         with ExitStack() as held:
             for twin in range(_MOST_TWINS * self._source.is_pipe):
-                if lock := _locks.take(self._met.stem, str(twin)):
+                if lock := _locks.take(self._name(self._label), str(twin)):
                     held.enter_context(lock)
                     self._label = structs.replace(self._label, twin=twin)
                     break
+            self._memo_path = self._folder / f"{_command(self._label):x}.memo"
+            self._memo = Memo.read(self._memo_path)
+            self._source.fleet, self._former = self._memo.fleet, self._memo.name
+            self._label = structs.replace(self._label, met=self._memo.fleet)
             await self._run_for_each_fleet(stop, on_tick)
 
     async def _run_for_each_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
@@ -117,7 +122,9 @@ class Relay:
     async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
         self._recorder = recorder = Recorder(self._source, self._own, self._tally)
-        tasks = [*map(asyncio.create_task, [self._run(stop), recorder.sync()])]
+        tasks = [
+            *map(asyncio.create_task, [self._run(stop), recorder.sync(), recorder.keep_hours()])
+        ]
         try:
             while not (ended := [task for task in tasks if task.done()]):
                 recorder.tick()
@@ -131,16 +138,21 @@ class Relay:
             if stop.is_set():
                 self._source.stop()
             self._source.on_rows = None
+            recorder.close()
             self._own.close_seal()
             with ExitStack() as stack:
                 for backlog in {self._own, *self._lookouts}:
                     stack.callback(backlog.close)
 
     def _name(self, label: Label) -> str:
-        """Of its sensors, at its craft. It is the same in every run."""
-        where = socket.gethostname(), str(self._folder.absolute())
-        twin = [label.twin] if label.twin else []
-        return f"{track_number(str([*where, label.url, *sorted(label.apis), *twin])):x}"
+        """Of its sensors, at its craft. It is the same in every run on one machine."""
+        return f"{track_number(ascii([self._machine, self._folder.absolute(), _command(label)])):x}"
+
+    def _selves(self, label: Label) -> set[str]:
+        """The sources whose claims to water are not to hold up that backlog."""
+        is_new = time.monotonic() - self._began_s < _FORMER_S
+        former = [self._former] * (is_new and _command(label) == _command(self._label))
+        return {f"ais {name}" for name in (self._name(label), *former) if name}
 
     async def _run(self, stop: Stop) -> None:
         while time.monotonic() < stop.last_s:
@@ -158,8 +170,8 @@ class Relay:
         self._label = structs.replace(self._label, fleet=fleet.id, fellows=fellows)
         own = self._own.label or self._label
         self._own.relabel(structs.replace(own, fleet=fleet.id, fellows=fellows))
-        with explained(self._met):
-            await asyncio.to_thread(self._met.write_text, fleet.id)
+        self._memo.fleet, self._memo.name = fleet.id, self._name(self._label)
+        await asyncio.to_thread(self._memo.write, self._memo_path)
         self._lookouts[self._own] = self._lookout(fleet, self._label)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
         async with Courier(fleet, self._tally, is_live=True) as courier:
@@ -329,7 +341,7 @@ class Relay:
             label = backlog.label or self._label
             self._leave_targets([entry for _, entry in entries], label)
             lookout.ownership.join(owners.name, owners.craft)
-            others = owners.besides(f"ais {self._name(label)}")
+            others = owners.besides(self._selves(label))
             parcels = lookout.take(entries, others, is_ending and not backlog.unread)
             if parcels and label.is_pipe and not label.again:
                 if (fresh := await self._without_repeats(fleet, backlog, parcels, stop)) is None:
@@ -366,7 +378,9 @@ class Relay:
         if (settled := tally.outcomes.total() + tally.earlier) != self._settled or not backlog:
             self._moved_s, self._settled = now_s, settled
         return {
-            "inherited": [*{f"ais {self._name(its.label)}" for its in self._lookouts if its.label}],
+            "inherited": [
+                *{name for its in self._lookouts for name in self._selves(its.label or self._label)}
+            ],
             "backlog": backlog,
             "silent_s": now_s - self._source.heard_s,
             "has_heard": self._source.has_heard,

@@ -213,7 +213,7 @@ class Repeats:
         def read() -> list[tuple[Any, ...]]:
             if not (path := self.folder / f"feed-{self.fleet.id}.sqlite").exists():
                 return []
-            with explained(path), closing(sqlite3.connect(path, 10)) as db:
+            with explained(path), closing(sqlite3.connect(path, timeout=10)) as db:
                 has_bodies = db.execute("PRAGMA user_version").fetchone()[0] >= 3
                 return db.execute(query, values).fetchall() if has_bodies else []
 

@@ -7,7 +7,6 @@ the same rows, so no call goes out until the turn is taken anew, and the fleet a
 import asyncio
 import math
 import random
-import socket
 from typing import Self
 
 from wakemap.batch import Batch
@@ -16,6 +15,7 @@ from wakemap.feeder.courier import Tally
 from wakemap.feeder.coverage import NO_ROWS, witnesses
 from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import Ledger
+from wakemap.feeder.memo import machine
 from wakemap.readers.reports import track_number
 
 _HELD_S = 30.0
@@ -28,7 +28,7 @@ class Turn:
         self._tally, self._until_s = tally, -math.inf
         self._keeping: asyncio.Task[None] | None = None
         self._fleet, self._craft, columns = fleet, witnesses(fleet), (rows.t, rows.x, rows.y)
-        where = socket.gethostname(), ledger.path.resolve()  # A copy has the same name.
+        where = machine(), ledger.path.resolve()  # A copy has the same name.
         self._said = {
             "feeder": f"{ledger.name} {track_number(ascii(where)):x}",
             "least": [float(column.min()) for column in columns],

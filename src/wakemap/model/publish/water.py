@@ -8,7 +8,7 @@ from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Squares
 from wakemap.model import migrate
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish.stays import ASSUMED, BOX, DISC, LULL, MIGRATED, is_file
+from wakemap.model.publish.stays import AIS, ASSUMED, BOX, DISC, LULL, MIGRATED, is_file
 from wakemap.model.settings import present as settings
 
 
@@ -38,7 +38,9 @@ def owned_until(body: bytes, source: int) -> tuple[int, bool]:
     return int(own["end"][own["mark"] > 0].max()), is_alone
 
 
-def filed_in(body: bytes, t: Floats, x: Floats, y: Floats) -> list[tuple[Any, list[int]]]:
+def filed_in(
+    body: bytes, t: Floats, x: Floats, y: Floats, or_live_ais: bool = False
+) -> list[tuple[Any, list[int]]]:
     """Each stay of a file that holds any of these times and places, with those that it holds. Its
     times are rounded down, and it began before its first row. A lull had no rows.
 
@@ -55,8 +57,9 @@ def filed_in(body: bytes, t: Floats, x: Floats, y: Floats) -> list[tuple[Any, li
     own = every.table[stay]
     held = (share > 0.5) & (t[point] >= own["start"] + 1) & (t[point] < own["end"] + 1)
     held &= own["shape"] != LULL
-    found = ((every.table[k], point[held & (stay == k)]) for k in np.unique(stay[held]))
-    return [(its, sorted(rows.tolist())) for its, rows in found if is_file(int(its["source"]))]
+    is_filed = np.array([is_file(int(source)) for source in table["source"]], bool)
+    held &= (is_filed | or_live_ais & (table["sensor"] == AIS) & (table["shape"] == BOX))[stay]
+    return [(table[k], sorted(point[held & (stay == k)].tolist())) for k in np.unique(stay[held])]
 
 
 def watched_hours(body: bytes, sources: set[int]) -> Floats:

@@ -117,13 +117,17 @@ class Stay(Struct):
 class Covered(Struct):
     """The rows that lie in the hours and the water of another's file; the caller's `own` watches
     that hold any; and which of its `watches` were `discarded`. `generations` has each craft that
-    was ever discarded, with the last time. It is `busy` if another feeder has the `turn`."""
+    was ever discarded, with the last time. It is `busy` if another feeder has the `turn`.
+    The rows in `live` lie in the hours and the squares of live AIS. So many serving craft are
+    `unheard`, and may hold files that this one does not know of."""
 
     rows: list[int]
     own: list[Stay]
     discarded: list[int]
     generations: list[tuple[int, Discard]]
     busy: bool = False
+    live: list[int] = []
+    unheard: int = 0
 
 
 class Listeners:
@@ -196,7 +200,7 @@ class Listeners:
         now = {each: _last_discard(roster, each) for each in every if roster.generation(each)}
         known, reply = (
             dict(enumerate(map(dict, asked.generations))),
-            Covered([], [], [], [*now.items()]),
+            Covered([], [], [], [*now.items()], unheard=len(craft.silent())),
         )
         for index, (token, *_, then) in enumerate(asked.watches):
             for origin in now.keys() & map(owner, streams := self._streams(token)):
@@ -237,10 +241,12 @@ def _covered(
     discard. Those are, if their hours are no longer watched."""
     own = set(map(model.source_number, asked.sources))
     t, x, y = (np.array(column, float) for column in (asked.t, asked.x, asked.y))
-    found, stays, discarded = set[int](), reply.own, reply.discarded
+    found, live, stays, discarded = set[int](), set[int](), reply.own, reply.discarded
     for body in chain.from_iterable(bodies.values()) if len(t) else ():
-        for stay, rows in model.filed_in(body, t, x, y):
-            if stay["source"] in own:
+        for stay, rows in model.filed_in(body, t, x, y, or_live_ais=True):
+            if not model.is_file(int(stay["source"])):
+                live.update(rows)
+            elif stay["source"] in own:
                 stays.append(_stay(stay, rows))
             elif not (asked.own_past and stay["source"] == model.MIGRATED):
                 found.update(rows)
@@ -251,7 +257,7 @@ def _covered(
             _, first_t, last_t, _ = asked.watches[index]
             if not all(((start <= at) & (at < end + 1)).any() for at in (first_t, last_t)):
                 discarded.append(index)
-    return structs.replace(reply, rows=sorted(found))
+    return structs.replace(reply, rows=sorted(found), live=sorted(live))
 
 
 def _stay(stay: np.void, rows: list[int]) -> Stay:

@@ -1,0 +1,82 @@
+"""A live source's log is refused, and other files go in beside that source."""
+
+import time
+
+import pytest
+from calls import Caller
+from client.scripted import ScriptedCraft, serving
+from feeder.feeding import broadcast, finish, listening, report, spooled, write_table
+from readers.eight_rows import until
+from readers.sentences import T, tagged, vdm
+
+pytestmark = pytest.mark.long
+
+
+def log_of(path, lines):
+    path.write_bytes(b"\n".join(lines))
+    return path
+
+
+@pytest.mark.parametrize("fate", ["saved", "still running", "left on disk"])
+def test_the_log_of_this_ledgers_live_source_is_refused(feed, tmp_path, fate):
+    lines = [*map(report, range(5))]
+    with serving(ScriptedCraft()) as craft:
+        if fate == "left on disk":
+            craft.run(craft.stop())
+        process, address = listening(feed, craft)
+        broadcast(lines, address)
+        until(lambda: len(craft.rows()) + spooled(tmp_path) >= 5)
+        if fate != "still running":
+            process.terminate()
+            finish(process)
+        if fate == "left on disk":
+            craft.run(craft.start())
+        said = finish(feed(log_of(tmp_path / "log", lines), craft), code=1)
+        assert "live source" in said["stderr"]
+        assert finish(feed(tmp_path / "log", craft, "--as-new"))["saved"] == 5
+
+
+def test_files_of_other_hours_water_sensors_or_fleets_go_in_beside_a_live_source(feed, tmp_path):
+    path, lines = tmp_path / "log", [*map(report, range(5))]
+    with serving(ScriptedCraft()) as craft:
+        process, address = listening(feed, craft)
+        broadcast(lines, address)
+        until(lambda: len(craft.rows()) == 5)
+        assert finish(feed(log_of(path, map(report, range(-9, 0))), craft))["saved"] == 9
+        process.terminate()
+        finish(process)
+        for others in map(report, range(5, 10)), (report(i, lon=-4.1) for i in range(5)):
+            assert finish(feed(log_of(path, others), craft))["saved"] == 5
+        path.write_text(f"t,lon,lat,vx,vy,track\n{T + 1},-4,53.8,5,0,7")
+        assert finish(feed(path, craft))["saved"] == 1
+        craft.fleet = "another"
+        assert finish(feed(log_of(path, lines), craft))["saved"] == 5
+
+
+def test_real_craft_refuse_the_log_of_another_ledgers_live_ais(feed, make_fleet, tmp_path):
+    def scan(t, second):
+        fields = {"lat": 53.8 + second * 4.6e-5, "course": 0, "speed": 10, "second": t % 60}
+        return [tagged(vdm(mmsi=367000000 + v, **fields), t).encode() for v in range(3)]
+
+    fleet, lines, to = make_fleet(3), [], ("--state-dir", tmp_path / "other")
+    process, address = listening(feed, fleet.folder)
+    for second in range(8):
+        lines += scan(int(time.time()), second)
+        broadcast(lines[-3:], address)
+        time.sleep(1)
+    until(lambda: Caller(fleet.running).status()["measurements"] == 24)
+    yesterdays = [line for s in range(8) for line in scan(int(time.time()) - 86_400 + s, s)]
+    assert finish(feed(log_of(tmp_path / "old", yesterdays), fleet.folder, *to))["saved"] == 24
+    process.terminate()
+    finish(process)
+    said = finish(feed(log_of(tmp_path / "log", lines), fleet.folder, *to), code=1)
+    assert "live source" in said["stderr"]
+
+
+def test_a_file_warns_while_its_craft_do_not_hear_the_whole_fleet(feed, make_fleet, tmp_path):
+    fleet, to = make_fleet(4), ("--craft", "craft-000")
+    assert not finish(feed(write_table(tmp_path / "a.csv", 9), fleet.folder, *to))["warnings"]
+    fleet.kill(3)
+    until(lambda: b"wakemap_unreachable_craft 1.0" in Caller(fleet.running).get("/metrics")[1])
+    [warning] = finish(feed(write_table(tmp_path / "a.csv", 20), fleet.folder, *to))["warnings"]
+    assert warning.startswith("1 of the fleet's craft") and "count twice" in warning
