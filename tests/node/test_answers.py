@@ -59,9 +59,11 @@ def test_rounded_candidates_stay_valid(scale):
 def described(area, names):
     found = SimpleNamespace(id="aaaaaaaa", state="active", measurements=9, aliases=("bbbbbbbb",))
     vars(found).update(vessels=3, watched=1, speed_m_s=4, course_deg=0, first_seen=1, last_seen=2)
-    found.extent = 15_000, 19_000, 25_000, 21_000
+    found.closed, found.extent = None, (15_000, 19_000, 25_000, 21_000)
     found.streams = "000-0000000001", "002-0000000001", "002-0000000002"
-    fleet_map = SimpleNamespace(resolve={"aaaaaaaa": found, "bbbbbbbb": found}.get)
+    fleet_map = SimpleNamespace(
+        margin=lambda _: (0, 1, None), resolve={"aaaaaaaa": found, "bbbbbbbb": found}.get
+    )
     roster = Roster(1, ("ash", "birch", "cedar"), labels=names)
     return answers.Describer(area, roster, fleet_map).pattern(found)
 
