@@ -233,11 +233,12 @@ def test_the_backlog_of_release_0_3_0_is_sent(feed, tmp_path):
 
 
 def test_other_options_that_find_other_rows_in_the_same_text_send_them(feed, tmp_path):
-    odd = ais_rows(range(20, 26)).replace("T", "_")
-    (table := tmp_path / "a.csv").write_text(HEADER + ais_rows(range(9)) + odd + ais_rows([9]))
+    odd = ais_rows(range(20, 26)).replace(",367", ",,367")
+    first, last = (ais_rows(seconds).replace("\n", ",\n") for seconds in (range(9), [9]))
+    (table := tmp_path / "a.csv").write_text(HEADER.replace("\n", ",Other\n") + first + odd + last)
     with serving(ScriptedCraft()) as craft:
         assert finish(feed(table, craft))["saved"] == 50
-        assert finish(feed(table, craft, "--time-format", "%Y-%m-%d_%H:%M:%S"))["saved"] == 30
+        assert finish(feed(table, craft, "--column", "track=Other"))["saved"] == 30
 
 
 def test_a_rolling_export_stores_each_row_and_states_each_second_once(feed, tmp_path):

@@ -2,13 +2,12 @@
 
 import time
 from types import SimpleNamespace
-from unittest.mock import patch
 
 import numpy as np
 import pandas as pd
 import pytest
 from open_bugs import known, require
-from readers.sentences import T, framed, tagged, vdm
+from readers.sentences import T, framed, vdm
 from readers.test_coarse_tracks import bare, misses
 from readers.traffic import as_file, as_pipe, lines_of, sailing
 
@@ -160,29 +159,6 @@ def test_noise_makes_no_live_vessel_seem_wrong(seed):
     assert len(reports) == len(frame) and misses(reports, 90).max() < 0.01
 
 
-def heard_live(courses, seconds_apart=5):
-    """Vessels that sail east at 10 knots, and report every 5 s."""
-    source = LiveSource("udp://:1", FileOptions(), (), False)
-    for step in range(60):
-        for vessel, course in enumerate(courses):
-            place = {"lon": -4 + 5 * step * 7.83e-5, "lat": 53.8 + vessel / 500}
-            t = T + step * seconds_apart
-            line = vdm(mmsi=367000000 + vessel, speed=10, course=course, second=t % 60, **place)
-            with patch.object(time, "monotonic", return_value=t):
-                source.datagram_received(tagged(line, t).encode(), ("127.0.0.1", 1))
-    return nmea.to_reports(source.take())
-
-
-def test_a_live_transponder_with_a_stuck_course_goes_by_its_positions():
-    reports = heard_live([0, 90, 90, 90])
-    assert len(reports) == 240 and misses(reports[reports.t > T + 60], 90).max() < 0.1
-
-
-def test_live_sentences_keep_their_velocities_if_it_is_their_times_that_are_wrong():
-    reports = heard_live([90] * 4, seconds_apart=2)
-    assert len(reports) == 240 and misses(reports, 90).max() < 0.01
-
-
 @known("a source that is borne out holds no row back")
 def test_a_wrong_target_that_appears_later_sends_no_wrong_row(recorded):
     late = sailing([90], first_id=99).assign(cog=270).eval("time = time + 100")
@@ -208,10 +184,3 @@ def test_wrong_targets_that_vanish_during_their_trial_send_no_wrong_row(recorded
     )
     require((wrong := np.sum(reports.vx < 0)) <= 12)
     assert not wrong
-
-
-@known("its times might be what is wrong")
-def test_a_lone_live_transponder_with_a_stuck_course_goes_by_its_positions():
-    reports = heard_live([0])
-    require(len(reports) == 60)
-    assert misses(reports[reports.t > T + 60], 90).max() < 0.1

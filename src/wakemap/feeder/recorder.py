@@ -83,7 +83,8 @@ class Recorder:
             position = entry.position
             if fixed := source.fixes.get(host):
                 position = fixed[1][1:] if now_s - fixed[0] <= _FRESH_S else source.options.radar_at
-            entry.radars.append((position, now_s - self._radars[host][1]))
+            is_blind = source.skips_radar("" if source.is_joined else host)
+            entry.radars.append((position, math.inf if is_blind else now_s - self._radars[host][1]))
         entry.radar = self._radars.get(source.sender, (0,))[0]
 
     def _hear(self, rows: list[Row]) -> None:
@@ -98,7 +99,8 @@ class Recorder:
         if rows := rows[:room]:
             self.reported_s = now_s
             self._hours.hear(rows * (not source.is_pipe))
-        silent_s = now_s - source.heard_s if source.has_heard else math.inf
+        is_deaf = not source.has_heard or (source.motion.gateway.is_wrong and not source.radar_runs)
+        silent_s = math.inf if is_deaf else now_s - source.heard_s
         entry, gained = Entry(stamp(), rows, self._position, silent_s, source.radar_runs), len(rows)
         entry.rivals = source.rivals
         if len(self._radars) > 1:

@@ -51,7 +51,7 @@ def numbers(cells: Sequence[str], thousands: str = "", hemispheres: str = "") ->
     be an angle such as `40°38.5'N`.
     """
     values = None
-    if thousands != ".":
+    if thousands != "." and "_" not in "".join(cells):
         with suppress(ValueError):
             values = np.array([float(cell or "nan") for cell in cells])
     if values is None:
@@ -61,6 +61,8 @@ def numbers(cells: Sequence[str], thousands: str = "", hemispheres: str = "") ->
 
 
 def _number(cell: str, thousands: str, hemispheres: str) -> float:
+    if "_" in cell:  # Python alone takes it for a mark between digits.
+        return math.nan
     if thousands != ".":
         try:
             return float(cell.replace(",", ".") if not thousands else cell)

@@ -11,6 +11,7 @@ from typing import IO, Any, TextIO
 from wakemap.readers._header import Header
 from wakemap.readers.reports import Skipped, SourceError
 
+WRONG_CELLS = "wrong number of cells"
 _BLOCK_CHARACTERS = 1 << 20
 _MAX_LINES_IN_ROW = 32
 _SECTOR = 512
@@ -96,7 +97,7 @@ def chunks(
                 lines.append(first + at)
                 cells += used(row)
             else:
-                skipped.add("wrong number of cells", f"line {first + at}: {len(row)}, not {named}")
+                skipped.add(WRONG_CELLS, f"line {first + at}: {len(row)}, not {named}")
         if lines:
             yield Chunk(lines, {name: cells[at :: len(index)] for at, name in enumerate(index)})
 

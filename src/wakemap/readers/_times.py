@@ -261,6 +261,9 @@ def _parse_one(text: str, form: str) -> float:
 def _written(text: str, form: str) -> datetime:
     if re.fullmatch(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d(\.\d+)?Z?", text):
         return datetime.fromisoformat(text)  # Thirty times as fast.
+    text = re.sub(r"^(\d{4})_(\d\d)_(\d\d)(?!\d)", r"\1-\2-\3", text)
+    text = re.sub(r"(?<=[_ T]\d\d)_(\d\d)_(\d\d)(?!\d)", r":\1:\2", text)
+    text = re.sub(r"(?<=\d)_(?=\d)", " ", text, count=1)
     text = re.sub(r"(?<=\d[ T])(\d\d?)\.(\d\d)\.(\d\d)", r"\1:\2:\3", _cells.plain(text).upper())
     text = re.sub(r"([AP])\. ?M\.?", r"\1M", text)
     text = re.sub(r"^(\d{4}-\d\d-\d\d[ T]\d\d)-(\d\d)-(\d\d)", r"\1:\2:\3", text)
@@ -312,6 +315,6 @@ def _parse_found(found: str, form: str | None) -> float:
     if re.fullmatch(r"\d{10}(\.\d+)?|\d{13}", found):
         return float(found) / (1000 if float(found) > 1e11 else 1)
     try:
-        return _parse_one(found.replace("_", "T"), form or day_order([found]))
+        return _parse_one(found, form or day_order([found]))
     except SourceError:
         return math.nan

@@ -6,9 +6,10 @@ import numpy as np
 
 from wakemap.area import Floats
 
-NO_POSITION = "position not available"
-NO_SPEED = "speed not available"
-NO_COURSE = "course not available"
+NOT_AVAILABLE = "not available"
+NO_POSITION = f"position {NOT_AVAILABLE}"
+NO_SPEED = f"speed {NOT_AVAILABLE}"
+NO_COURSE = f"course {NOT_AVAILABLE}"
 NO_LONGITUDE = 181
 MMSI_BITS = 30
 

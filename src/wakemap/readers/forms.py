@@ -14,6 +14,11 @@ _CANBOAT = (
     'select(.pgn | IN(129038, 129039, 129040)) | [.timestamp, (.fields | ."User ID", .Longitude, '
     ".Latitude, .SOG, (.COG // empty) * 57.29578)] | @csv)'"
 )
+_JSON = (
+    "jq -rs 'flatten | map(.features[]? // . | (.properties // .) + (.geometry.coordinates // null "
+    "| if . then {lon: .[0], lat: .[1]} else {} end) | map_values(scalars)) | "
+    "(map(keys) | add | unique) as $names | $names, (.[] | [.[$names[]]]) | @csv' FILE"
+)
 _THEN = "> ais.csv && wakemap feed ais.csv"
 _FORMS = {
     r'^(\d+;\w+;)?\{.*"updates": ?\[': (
@@ -31,6 +36,10 @@ _FORMS = {
     r"\bAIS_VESSEL\.lat\b": (
         "this is MAVLink through mavlogdump, in 1e-7 degree and with the autopilot's repeats. "
         "Feed the log itself: wakemap feed FILE.tlog"
+    ),
+    r'(?is)\A\s*\[?\s*\{(?=\s*").*?"(lat\w*|coordinates|y)"\s*:': (
+        "this is JSON, which is read only for the NMEA sentences in it. Feed it as a table:"
+        f"\n{_JSON} {_THEN}"
     ),
 }
 _BINARY_FORMS = {

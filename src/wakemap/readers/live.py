@@ -107,7 +107,7 @@ class LiveSource(asyncio.DatagramProtocol):
         self.rivals: list[int] = []
         """Until then: the fleets or aliases of the other feeds that took the last targets."""
         self.options = options
-        self._joined = joined
+        self.is_joined = joined
         self._named = {name: _networks(name) for name in senders}
         self._own = _own_addresses()
         header_file = unfinished = None
@@ -117,6 +117,7 @@ class LiveSource(asyncio.DatagramProtocol):
         table = LiveTable(options.table, self.skipped, header_file) if self.is_pipe else None
         self._streams = Streams(url, options, self.skipped, table, unfinished)
         self.motion, self.fixes = self._streams.motion, self._streams.fixes
+        self.skips_radar = self._streams.skips_radar
         self._rows: list[Row] = []
         self._error: BaseException | None = None
 
@@ -392,7 +393,7 @@ class LiveSource(asyncio.DatagramProtocol):
         if self._stopped:
             return
         self.sender = sender
-        rows = self._streams.rows("" if self._joined else sender, origin, data, self._udp)
+        rows = self._streams.rows("" if self.is_joined else sender, origin, data, self._udp)
         # Feeds share AIS out by water, but two would both send a radar's targets.
         if (targets := sum(not row[6] for row in rows)) and self._key:
             self._leaves_radar = not self._has_radar(sender)

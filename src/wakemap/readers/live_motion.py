@@ -11,6 +11,7 @@ from statistics import median
 import numpy as np
 
 from wakemap.readers import strays
+from wakemap.readers.gateway import Gateway, Seconds
 from wakemap.readers.legs import UNDER_WAY_M_S, Legs
 from wakemap.readers.motion import Motion
 from wakemap.readers.nmea import to_reports
@@ -22,6 +23,7 @@ _WINDOW_S, _SPARSE_WINDOW_S, _EVERY_S = 120.0, 600.0, 10.0
 _QUIET_S, _SWEEP_S = 12.0, 3.0
 _MAX_ROWS = 100_000
 _JOLT, _JOLT_IN_USUAL, _WITNESSES = 0.12, 4.0, 3
+_TURNED_DEG = 20.0
 _CONTRADICTED = "velocity that the positions contradict"
 
 
@@ -31,12 +33,14 @@ class LiveMotion:
     def __init__(self, skipped: Skipped) -> None:
         self._skipped = skipped
         self.targets, self._reports = _Verdict(skipped), _Verdict(skipped)
-        self.sentences = _Sentences(skipped)
+        self.seconds = Seconds()
+        self.gateway = Gateway(self.seconds)
+        self.sentences = _Sentences(skipped, self.gateway)
 
     @property
     def is_on_trial(self) -> bool:
         """Rows should then wait, but none for over `TRIAL_S`."""
-        return self.targets.is_on_trial or self._reports.is_on_trial
+        return any(its.is_on_trial for its in (self.targets, self._reports, self.gateway))
 
     def judge(self, reports: Reports, unit: str | None = None, is_table: bool = False) -> None:
         for by_ais, verdict in (False, self.targets), (True, self._reports):
@@ -45,7 +49,12 @@ class LiveMotion:
 
     def upheld(self, rows: list[Row]) -> list[Row]:
         """The others are counted as skipped."""
-        verdicts = ((self._reports if row[6] else self.targets, row) for row in rows)
+        sound = rows
+        if self.gateway.is_wrong:
+            sound = [row for row in rows if not row[6]]
+            if _CONTRADICTED not in self._skipped.notes:
+                self._skipped.notes[_CONTRADICTED] = f"Rows are skipped: {self.gateway.fault}"
+        verdicts = ((self._reports if row[6] else self.targets, row) for row in sound)
         kept = [its.strays.mended(row) for its, row in verdicts if not its.is_wrong]
         if len(kept) < len(rows):
             self._skipped.add(_CONTRADICTED, count=len(rows) - len(kept))
@@ -65,17 +74,23 @@ def _motion_of(
     return motion
 
 
+def _holds_course(legs: Legs) -> bool:
+    """No wrong clock turns a vessel, so a course that is off is wrong by itself."""
+    last = legs[-_WITNESSES:]
+    return bool(np.any(abs(np.angle(last["said"] * last["made"].conj(), deg=True)) < _TURNED_DEG))
+
+
 class _Strays:
     """The vessels that are wrong now, each since when, and with its legs."""
 
     def __init__(self, skipped: Skipped) -> None:
         self._skipped, self._wrong = skipped, dict[int, tuple[float, Legs]]()
 
-    def follow(self, motion: Motion, t: float) -> None:
+    def follow(self, motion: Motion, t: float, only_courses: bool = False) -> None:
         self._wrong = {
             vessel % (2 * NAMED_TRACKS): (from_t, motion.legs_of(vessel))
             for vessel, from_t, until_t in motion.strays
-            if until_t > t
+            if until_t > t and not (only_courses and _holds_course(motion.legs_of(vessel)))
         }
 
     def mended(self, row: Row) -> Row:
@@ -87,15 +102,17 @@ class _Strays:
 
 
 class _Sentences:
-    """A sentence of AIS is the vessel's own word, which nothing on the way can have converted. So
-    they wait for no trial, and where most seem wrong, it is their times that are."""
+    """A sentence of AIS is usually the vessel's own word, so they wait only while their `Gateway`
+    is suspect. A speed is mended only if most are right, since the times may be what is wrong."""
 
-    def __init__(self, skipped: Skipped) -> None:
+    def __init__(self, skipped: Skipped, gateway: Gateway) -> None:
+        self._gateway = gateway
         self._strays, self._checked_t, self._next_s = _Strays(skipped), 0.0, -math.inf
         self._recent, self._new = to_reports([]), list[Row]()
 
     def mended(self, row: Row) -> Row:
         self._new.append(row)
+        self._gateway.follow(row)
         return self._strays.mended(row) if abs(row[0] - self._checked_t) < TRIAL_S else row
 
     def check(self) -> None:
@@ -109,7 +126,7 @@ class _Sentences:
         recent = Reports.join([self._recent, to_reports(self._new)])[-_MAX_ROWS:]
         self._recent, self._new = recent[abs(t - recent.t) <= _SPARSE_WINDOW_S], []
         motion, self._checked_t = _motion_of(self._recent, t), t
-        self._strays.follow(motion if motion.is_borne_out else Motion(), t)
+        self._strays.follow(motion, t, only_courses=not motion.is_borne_out)
 
 
 class _Jolts:

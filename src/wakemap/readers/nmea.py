@@ -20,6 +20,7 @@ from wakemap.area import KNOT_M_S
 from wakemap.readers import _times, ais
 from wakemap.readers._clock import Clock, Rank
 from wakemap.readers.echoes import Echoes
+from wakemap.readers.gateway import Seconds
 from wakemap.readers.options import FileOptions
 from wakemap.readers.own import NO_OWN, OWN_SENTENCES, has_fix, number
 from wakemap.readers.radar import Radar, Row
@@ -40,8 +41,9 @@ SENTENCE = re.compile(r'[!$]([A-Z][A-Z0-9]{3,7},[ "#%-)+-~]*)\*([0-9A-Fa-f]{2})'
 """Its body is printable ASCII but for `!`, `$` and `*`."""
 
 DAMAGED = "damaged line"
+WRONG_LENGTH = "wrong length for its type"
 _INCOMPLETE = "part of a message"
-_NO_REPORT = "not a position report"
+NO_REPORT = "not a position report"
 _POSITION_BITS = {1: 168, 2: 168, 3: 168, 18: 168, 19: 312, 27: 96}
 _OTHER_STATIONS = (4, 9, 21, 28)
 _NOT_TTM = {"TLL": "has no speed or course", "TTD": "is not read"}
@@ -68,8 +70,8 @@ class Heard:
 
     LIMIT = 100_000
 
-    def __init__(self, own: set[int] | None = None) -> None:
-        self.echoes, self.since_s = Echoes(), time.monotonic()
+    def __init__(self, own: set[int] | None = None, seconds: Seconds | None = None) -> None:
+        self.echoes, self.seconds, self.since_s = Echoes(), seconds or Seconds(), time.monotonic()
         self.own = set() if own is None else own
         """The MMSIs in `VDO`. A second receiver hears them as it does any other."""
         self.disputes = Counter[tuple[object, ...]]()
@@ -167,7 +169,9 @@ class Decoder:
 
     def _skip(self, reason: str, line: str = "") -> None:
         self.lacks_position |= reason == NO_OWN + "position"
-        known = reason in self._skipped.examples or reason == _NO_REPORT
+        if reason == DAMAGED and not ("VDM," in line or "TTM," in line):
+            self._skipped.harmless[DAMAGED] += 1
+        known = reason in self._skipped.examples or reason == NO_REPORT
         shown = f", {line.strip()[:40]!r}" if reason == DAMAGED else ""
         self._skipped.add(reason, "" if known else f"line {self._line}{shown}")
 
@@ -190,7 +194,7 @@ class Decoder:
         elif kind in _NOT_TTM:
             raise Skip(f"{kind} {_NOT_TTM[kind]} (switch on the radar's TTM)")
         else:
-            raise Skip(_NO_REPORT)
+            raise Skip(NO_REPORT)
         return None
 
     def _assemble(self, part: AISSentence) -> AISSentence | None:
@@ -221,13 +225,13 @@ class Decoder:
         if message.ais_id == 4 and len(message.bv) >= 168:
             self._base_station(message.decode())
         if message.ais_id not in _POSITION_BITS:
-            raise Skip(NOT_A_VESSEL if message.ais_id in _OTHER_STATIONS else _NO_REPORT)
+            raise Skip(NOT_A_VESSEL if message.ais_id in _OTHER_STATIONS else NO_REPORT)
         # pyais decodes a payload of any length. Senders miscount the fill bits, and pad to a slot.
         bits = _POSITION_BITS[message.ais_id]
         if len(message.bv) < bits - 5:
             raise Skip(DAMAGED)
         if len(message.bv) > max(bits, 168) + _SPARE_BITS:
-            raise Skip("wrong length for its type")
+            raise Skip(WRONG_LENGTH)
         report: Any = message.decode()
         second = getattr(report, "second", 60)
         # The long-range report has whole knots, of which 63 is "not available".
@@ -265,12 +269,15 @@ class Decoder:
             raise Skip(ais.NO_SPEED)
         if not ais.is_course(course_deg):
             if speed_kn * KNOT_M_S >= self._options.table.rest_m_s:
+                self._skipped.harmless[ais.NO_COURSE] += speed_kn < 1
                 raise Skip(ais.NO_COURSE)
             speed_kn = course_deg = 0
         t = self._now() - age_s
         # Not by its payload: a repeater changes some other bits.
         content = (mmsi, lon, lat, speed_kn, course_deg, second)
         self._heard.check(content, t, second < 60, self._clock, self._station * (speed_kn > 1))
+        if second < 60 and self._clock.is_live:
+            self._heard.seconds.follow(mmsi, t, second)
         vx, vy = velocity(speed_kn * KNOT_M_S, course_deg)
         return self._heard.echoes.report((t, lon, lat, vx, vy, mmsi, True))
 

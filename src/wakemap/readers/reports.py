@@ -20,6 +20,9 @@ Ids = NDArray[np.int64]
 TOO_FAR = f"over {MARGIN_M / 1000:g} km from the area"
 REPEATED = "repeated report"
 NOT_A_VESSEL = "not a vessel"
+UNREADABLE = "unreadable value"
+NO_DATE = "before 1970 or past 2100"
+TOO_FAST = f"faster than {MAX_SPEED_M_S:g} m/s"
 ROWS_IN_LINE = 1 << 16
 """More than the longest line holds."""
 NAMED_TRACKS = 1 << 48
@@ -42,6 +45,8 @@ class Skipped:
     examples: dict[str, str] = field(default_factory=dict)
     notes: dict[str, str] = field(default_factory=dict)
     """Warnings about the rows that were read, by their subject."""
+    harmless: Counter[str] = field(default_factory=Counter)
+    """Of the `counts`, those that cannot have been of a vessel under way."""
 
     def add(self, reason: str, example: str = "", count: int = 1) -> None:
         self.counts[reason] += count
@@ -119,9 +124,8 @@ class Reports:
             placed = self[far].in_area(area)
             far[far] = ~(area.distance_m(placed.x, placed.y) <= MARGIN_M)
             skipped.sift(keep, far, TOO_FAR)
-        skipped.sift(keep, ~((self.t >= 0) & (self.t <= LATEST_T)), "before 1970 or past 2100")
-        too_fast = np.hypot(self.vx, self.vy) > MAX_SPEED_M_S
-        skipped.sift(keep, too_fast, f"faster than {MAX_SPEED_M_S:g} m/s")
+        skipped.sift(keep, ~((self.t >= 0) & (self.t <= LATEST_T)), NO_DATE)
+        skipped.sift(keep, np.hypot(self.vx, self.vy) > MAX_SPEED_M_S, TOO_FAST)
         return self[keep]
 
     def mmsis(self) -> NDArray[np.uint32]:

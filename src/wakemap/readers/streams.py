@@ -44,7 +44,8 @@ class Streams:
         self.radar_s = -math.inf
         """When a radar or a tracker last showed that it runs."""
         self._url, self._options, self._skipped, self._table = url, options, skipped, table
-        self._heard, self.motion = nmea.Heard(), table.motion if table else LiveMotion(skipped)
+        self.motion = table.motion if table else LiveMotion(skipped)
+        self._heard = nmea.Heard(seconds=self.motion.seconds)
         self._decoders: dict[str, nmea.Decoder] = {}
         self._tails: dict[Any, bytes] = {}
         self._frames: dict[Any, tuple[mavlink.Frames, float]] = {}
@@ -54,10 +55,14 @@ class Streams:
         self.fixes: dict[str, tuple[float, Position]] = {}
         """Each host's last position that was taken, and when."""
 
+    def skips_radar(self, host: str) -> bool:
+        """Whether its targets cannot be placed."""
+        return host in self._decoders and self._decoders[host].skips_radar
+
     @property
     def skips_radars(self) -> bool:
         """Whether a host's targets cannot be placed, and no other has given any that can."""
-        hosts = {host for host, decoder in self._decoders.items() if decoder.skips_radar}
+        hosts = set(filter(self.skips_radar, self._decoders))
         return bool(hosts) and self._gave_s[False].keys() <= hosts
 
     def rows(self, host: str, origin: Any, data: bytes, is_datagram: bool = False) -> list[Row]:

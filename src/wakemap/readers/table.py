@@ -16,6 +16,7 @@ from wakemap.readers.reports import (
     NAMED_TRACKS,
     NOT_A_VESSEL,
     ROWS_IN_LINE,
+    UNREADABLE,
     Mask,
     Reports,
     Skipped,
@@ -231,8 +232,8 @@ class Table:
             empty = np.zeros_like(keep)
             rows = np.flatnonzero(unread).tolist()
             empty[rows] = _cells.each([cells[name][row] for row in rows], _cells.is_empty, bool)
-            skipped.sift(keep, empty, f"{_LABELS[name]} not available", chunk.example(name))
-            reason = f"unreadable value in column {self._header.name(name)!r}"
+            skipped.sift(keep, empty, f"{_LABELS[name]} {ais.NOT_AVAILABLE}", chunk.example(name))
+            reason = f"{UNREADABLE} in column {self._header.name(name)!r}"
             skipped.sift(keep, unread, reason, chunk.example(name))
             return values
 
@@ -270,11 +271,13 @@ class Table:
             skipped.sift(keep, bad, ais.NO_SPEED, chunk.example("speed"))
             rests = speed_m_s < self._options.rest_m_s
             course = _cells.numbers(cells["course"]) / 10**self._options.raw_ais
+            is_slow = keep & (speed_m_s < KNOT_M_S)
             course = checked("course", np.where(rests & np.isnan(course), np.inf, course))
             course = self._courses(np.where(keep, course, np.nan), by_ais, chunk, skipped)
             rests &= ~ais.is_course(course)
             speed_m_s[rests] = course[rests] = 0
             skipped.sift(keep, ~ais.is_course(course), ais.NO_COURSE, chunk.example("course"))
+            skipped.harmless[ais.NO_COURSE] += int(np.sum(is_slow & ~keep))
             vx, vy = velocity(speed_m_s, course)
         elif self.positions_only:
             vx = vy = np.full(len(t), np.nan)

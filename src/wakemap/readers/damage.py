@@ -1,0 +1,32 @@
+"""Refuses a file of which so much is skipped that the rest would give a wrong map.
+
+Rows that are far away, repeated, or of no vessel cost the map nothing, however many they are.
+"""
+
+from wakemap.readers import ais, nmea
+from wakemap.readers._rows import WRONG_CELLS
+from wakemap.readers.reports import NO_DATE, TOO_FAST, UNREADABLE, Skipped, SourceError
+
+_DAMAGED = nmea.DAMAGED, nmea.WRONG_LENGTH, WRONG_CELLS, UNREADABLE, NO_DATE, TOO_FAST
+_MOST_DAMAGED, _MOST_LACKING = 0.1, 0.5
+_LEAST_ROWS = 5
+"""A short file's last line may be cut, and a footer may follow it."""
+
+
+def check(skipped: Skipped, kept: int) -> None:
+    """`kept` is the number of rows that were not skipped."""
+    lost = skipped.counts - skipped.harmless
+    total = kept + skipped.counts.total() - skipped.counts[nmea.NO_REPORT]
+    total -= skipped.harmless[nmea.DAMAGED]
+    damaged = sum(count for reason, count in lost.items() if reason.startswith(_DAMAGED))
+    lacking = sum(count for reason, count in lost.items() if reason.endswith(ais.NOT_AVAILABLE))
+    for count, most, fault in (
+        (damaged, _MOST_DAMAGED, "are damaged"),
+        (damaged + lacking, _MOST_LACKING, "lack a time, a position or a velocity"),
+    ):
+        if count >= _LEAST_ROWS and count > most * total:
+            cause = (
+                f"{count:,} of its {total:,} rows {fault}, which is over {most:.0%}, so the rest "
+                "could give a wrong map. Mend those rows, or take them out. Skipped:"
+            )
+            raise SourceError("\n".join([cause, *skipped.lines()]))

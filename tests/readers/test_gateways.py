@@ -1,0 +1,85 @@
+"""Live AIS sentences whose velocities their positions contradict."""
+
+import time
+
+import numpy as np
+import pytest
+from readers.sentences import T, tagged, vdm
+from readers.spool import Spool
+
+from wakemap.area import KNOT_M_S
+from wakemap.feeder import ages
+from wakemap.feeder.courier import Tally
+from wakemap.feeder.recorder import Recorder
+from wakemap.readers import FileOptions, nmea
+from wakemap.readers.live import LiveSource
+
+EAST_DEG_S = 7.83e-5
+"""At ten knots."""
+
+
+@pytest.fixture
+def heard(monkeypatch):
+    """Vessels sail east at ten knots, and each `says` what it will. Gives the rows that are sent,
+    the longest that any waited, and the feeder's warnings."""
+
+    def hear(says, vessels=6, every_s=5, pace=1, reports=60):
+        now_s, rows, waited_s = 0.0, [], 0
+        monkeypatch.setattr(time, "monotonic", lambda: now_s)
+        monkeypatch.setattr(ages, "uptime_s", lambda: now_s)
+        source, spool = LiveSource("udp://:1", FileOptions(), (), False), Spool()
+        recorder = Recorder(source, spool, Tally())
+        for s in range(0, reports * every_s, every_s):
+            now_s = s / pace
+            for vessel in range(vessels):
+                true = {"lon": -4 + s * EAST_DEG_S, "lat": 53.8 + vessel / 500, "second": s % 60}
+                line = vdm(mmsi=367_000_000 + vessel, **true | says(vessel, s))
+                source.datagram_received(tagged(line, T + now_s).encode(), ("127.0.0.1", 1))
+            recorder.tick()
+            for entry in spool.read():
+                rows, waited_s = rows + entry.rows, max(waited_s, now_s - entry.heard[1])
+        return nmea.to_reports(rows), waited_s, " ".join(source.skipped.notes.values())
+
+    return hear
+
+
+def misses(reports):
+    return abs((reports.vx + 1j * reports.vy) / (10 * KNOT_M_S) - 1)
+
+
+@pytest.mark.parametrize("every_s", [5, 10, 60])
+@pytest.mark.parametrize(
+    ("fault", "cause"),
+    [
+        ({"speed": 19.4}, "speeds are 1.9 times"),
+        ({"speed": 19.4, "second": 60}, "speeds are 1.9 times"),
+        ({"speed": 5.1}, "speeds are 0.51 times"),
+        ({"course": 1.6}, "courses are 88 degrees"),
+    ],
+)
+def test_a_gateway_that_spoils_all_velocities_gets_only_first_reports_past(
+    heard, fault, cause, every_s
+):
+    """A first report has no step to be held against, nor have the first two steps a third."""
+    reports, _, said = heard(lambda *_: fault, every_s=every_s)
+    assert cause in said
+    assert len(reports) <= (6 + 2 if every_s < 45 else 2 * 6 + 2)
+
+
+def test_a_gateway_that_goes_wrong_and_is_mended_costs_only_the_rows_between(heard):
+    reports, _, _ = heard(lambda _, s: {"speed": 19.4} if 100 <= s < 200 else {})
+    right = reports[misses(reports) < 0.01]
+    assert np.sum(right.t < T + 100) == 20 * 6 and np.sum(right.t >= T + 210) == 18 * 6
+    assert len(reports) - len(right) <= 2 * 6
+
+
+@pytest.mark.parametrize("pace", [1, 2.5, 0.5])
+def test_right_reports_never_wait_though_a_recording_is_played_at_another_pace(heard, pace):
+    reports, waited_s, _ = heard(lambda *_: {}, pace=pace)
+    assert len(reports) == 360 and misses(reports).max() < 0.01 and not waited_s
+
+
+@pytest.mark.parametrize("vessels", [1, 4])
+def test_a_transponder_with_a_stuck_course_goes_by_its_positions(heard, vessels):
+    reports, _, _ = heard(lambda vessel, _: {"course": 90 * bool(vessel)}, vessels)
+    assert len(reports) == 60 * vessels and misses(reports[reports.t > T + 60]).max() < 0.1
