@@ -54,8 +54,10 @@ A craft keeps sums and no rows, so a discard takes all that the craft has measur
 tells each craft at its own API, before the folder records the change. If a craft does not answer, nothing changes: wait for it, give
 its own `--api`, or retire it. If the command is cut short, some craft are discarded and the others untouched. Run it again, since `keys` does not finish it.
 
-Rows that a live feed still holds when its craft hears are discarded as they arrive. That holds also if its machine first reboots and
-loses the time, unless that is another machine than the craft's, and had sent it nothing since the craft started. Then discard again.
+A discard's generation is the Unix second of its command, or one above the fleet's greatest if that is more. Rosters join by the maximum. A row is learned if its batch
+[states that generation](../a-row-states-its-generation.md), or if it is younger than this boot's knowledge of the discard. A batch that states a later one teaches it to the craft.
+Only for a batch that states none, and a discard that the boot found as it started or caught up, do the craft's and the sensor's clocks date a backlog.
+A retired craft's calls stay off the map until its summary, the call's feed or the batch shows that it had heard.
 
 Back up `harbour/` once: without `fleet.json` the fleet runs, but can never change. A restored copy
 catches up at its next command, from any craft in reach, and finds the newer API keys. Only repeat any

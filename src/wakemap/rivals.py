@@ -7,7 +7,6 @@ until the next command takes them in. No retirement, discard or dropped key is e
 import zlib
 from collections.abc import Callable, Iterable
 from functools import reduce
-from math import inf
 from typing import Annotated, NamedTuple
 
 from msgspec import UNSET, Meta, msgpack
@@ -36,22 +35,7 @@ def join(newer: Roster, other: Roster) -> Roster:
     added, dropped = other.names[len(newer.names) :], newer.dropped_keys | other.dropped_keys
     hosts = {name: host for name, host in (other.added_hosts or {}).items() if name in added}
     nonces = {name: nonce for name, nonce in (other.nonces or {}).items() if name in added}
-    generations, moments = dict(newer.discards or {}), dict(newer.discarded_at or {})
-    for name, generation in (other.discards or {}).items():
-        own, moment = moments.get(name), (other.discarded_at or {}).get(name)
-        if generation > generations.get(name, 0):
-            generations[name] = generation
-            moments.pop(name, None)
-            moments |= {name: moment} if moment else {}
-        elif generation == generations[name] and own and moment:
-            if own._replace(confirmed=moment.confirmed) == moment:
-                moments[name] = own if own.confirmed else moment
-            else:  # Two commands. Its craft must hear of the later one, unless it has said so.
-                moments[name] = max(own, moment, key=lambda its: (its.t, its.name))
-                generations[name] += not moments[name].confirmed
-                if moments[name].t == -inf:  # Either may be that.
-                    del moments[name]
-
+    discards = *(newer.discards or {}).items(), *(other.discards or {}).items()
     makings = (other.makings or {}) | (newer.makings or {})
     revocations = *(newer.revoked_before_ms or {}).items(), *(other.revoked_before_ms or {}).items()
     revoked_before_ms = dict(sorted(revocations))
@@ -79,8 +63,7 @@ def join(newer: Roster, other: Roster) -> Roster:
         ca=(names_more and other.ca) or newer.ca,
         retired_hosts=(other.retired_hosts or {}) | (newer.retired_hosts or {}) or UNSET,
         handing_over=retired - shut_out,
-        discards=generations or UNSET,
-        discarded_at=moments or UNSET,
+        discards=dict(sorted(discards)) or UNSET,
         sensor_key_hashes=sensor,
         operator_key_hashes=operator,
         makings={key: its for key, its in makings.items() if key in working} or UNSET,
@@ -88,6 +71,7 @@ def join(newer: Roster, other: Roster) -> Roster:
         new_keys=(newer.new_keys | other.new_keys) & working,
         dropped_keys=dropped,
         checksum=other.checksum if newer.checksum is UNSET else newer.checksum,
+        format=max(newer.format, other.format),
     )
 
 

@@ -1,6 +1,5 @@
 """The fleet's craft, its API keys and its patterns' names. The fleet's authority signs it."""
 
-from math import inf
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -8,52 +7,8 @@ import msgspec
 CraftId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
 MOST_IDS = 1 << 16
 """That a fleet ever gives out."""
-
-
-class Moment(NamedTuple):
-    """Of a discard, on the administrator's machine."""
-
-    boot: str
-    """Tells two commands apart. Since release 0.7.0 it is random, and `uptime_s` is 0."""
-    booted_at: float | None
-    """In Unix time. Release 0.7.0 gave none, and 0.6.0 only from a clock that was steered."""
-    uptime_s: float
-    confirmed: bool = False
-    """The craft itself has told a command that it had the discard."""
-    craft_t: float | None = None
-    """The same moment by the craft's clock, or by its fellows' if it was out of reach."""
-    round: int | None = None
-    """Of the craft's last boot by then, if it answered."""
-    feeds: tuple[tuple[int, int, int], ...] = ()
-    """The stream and serial of its last few feeds by then, and the last call of each."""
-    has_ended: bool = False
-    """That last boot could save no more."""
-    seen: int | None = None
-    """The stream of the last boot that other craft knew of by then, if `round` falls short."""
-
-    @property
-    def name(self) -> str:
-        return f"{self.boot} {self.uptime_s:.6f}"
-
-    @property
-    def fleet_t(self) -> float:
-        return self.t if self.craft_t is None else self.craft_t
-
-    def is_before(self, round_: int) -> bool:
-        """Whether a boot of that round is known to have begun after the discard."""
-        return self.round is not None and self.round < round_
-
-    def is_after(self, round_: int) -> bool:
-        """Whether a boot of that round is known to have ended before the discard."""
-        return self.round is not None and round_ < self.round + self.has_ended
-
-    def names(self, stream: int, serial: int, number: int) -> bool:
-        """Whether that call is known to have come before the discard."""
-        return any(feed[:2] == (stream, serial) and number <= feed[2] for feed in self.feeds)
-
-    @property
-    def t(self) -> float:
-        return -inf if self.booted_at is None else self.booted_at + self.uptime_s
+FORMAT = 8
+"""The newest that this release can read, of all that craft store and send."""
 
 
 class Making(NamedTuple):
@@ -78,14 +33,12 @@ class Roster(msgspec.Struct, frozen=True):
     founders: int | msgspec.UnsetType = msgspec.UNSET
     """How many craft every bundle lists. Unset until one is added."""
     discards: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
-    """Generations above 0, by the craft's name."""
+    """Generations above 0, by the craft's name. See `generation`."""
     labels: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
     added_hosts: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
     """By name, for an authority whose folder is restored from before they were added."""
     ca: str | msgspec.UnsetType = msgspec.UNSET
     """A certificate that names the retired craft, once there are any. Clients fetch it."""
-    discarded_at: dict[str, Moment] | msgspec.UnsetType = msgspec.UNSET
-    """Of each craft's last discard, on the administrator's machine."""
     handing_over: frozenset[int] = frozenset()
     """The retired craft that may still hand over what they hold. The others are shut out."""
     new_keys: frozenset[str] = frozenset()
@@ -103,12 +56,15 @@ class Roster(msgspec.Struct, frozen=True):
     """Of the area, and all else that every bundle shares. Releases before 0.8.0 gave none."""
     stolen: frozenset[int] = frozenset()
     """The retired craft that were shut out before they had handed over, since release 0.8.0."""
+    format: int = 8
+    """The one that every craft writes. It never falls. Earlier releases' rosters name none."""
 
     def revocations(self) -> "Roster":
-        """One that adds to any other only its stolen craft, and its keys. See `rivals`."""
+        """One that adds to any other only its stolen craft, keys and discards. See `rivals`."""
         keys = Roster(
             0,
             (),
+            discards=self.discards,
             sensor_key_hashes=self.sensor_key_hashes,
             operator_key_hashes=self.operator_key_hashes,
             new_keys=self.new_keys,
@@ -140,15 +96,21 @@ class Roster(msgspec.Struct, frozen=True):
         return craft in self.retired and craft not in self.handing_over
 
     def generation(self, craft: int) -> int:
-        """How often its measurements were discarded. Only the last generation is in the map."""
+        """0, or the Unix second of its last discard. Only the last generation is in the map.
+
+        Releases up to 0.8.0 counted a craft's discards from 1, and those numbers stay valid.
+        """
         return (self.discards or {}).get(self.name(craft), 0)
 
-    def last_discard(self, craft: int) -> Moment | None:
-        return (self.discarded_at or {}).get(self.name(craft))
+    def generations(self) -> dict[int, int]:
+        """Those above 0, by craft."""
+        discards = self.discards or {}
+        return {craft: discards[name] for craft, name in enumerate(self.names) if name in discards}
 
-    def has_confirmed_discard(self, craft: int) -> bool:
-        """If so, and it lacks that discard, then its disk was lost or put back."""
-        return (moment := self.last_discard(craft)) is not None and moment.confirmed
+    def next_generation(self, t: float) -> int:
+        """It is above every craft's, so the clock only orders commands that are unaware of each
+        other."""
+        return max(int(t), max((self.discards or {}).values(), default=0) + 1)
 
     @property
     def pattern_names(self) -> dict[str, str]:

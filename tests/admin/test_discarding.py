@@ -1,32 +1,27 @@
 """A `discard` that is cut short has reached its craft, or has not happened."""
 
+import os
 import resource
 import shutil
 import signal
+import subprocess
+import sys
 import time
-from base64 import b64decode
 from concurrent.futures import ThreadPoolExecutor
-from itertools import count, permutations
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
-from admin.test_fleet_life import run, save_lane
+from admin.commands import copy_while_off, generation_at, lanes, run, save_lane
 from calls import Caller, eventually, rows
 
-from wakemap import rivals
 from wakemap.admin import discarding
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls
 from wakemap.admin.publish import changing
 from wakemap.area import Area
-from wakemap.credentials import Bundle
 
 SIDES = range(3), range(3, 6)
-
-
-def generation_at(fleet, holder, craft):
-    signed = b64decode(Caller(fleet.running, holder).get("/v1/roster")[1]["roster"])
-    return Bundle.load(fleet.folder / "bundles/craft-000").open_roster(signed).generation(craft)
 
 
 def before_a_roster_is_sent(patch, act, nth=0):
@@ -65,15 +60,25 @@ def test_wherever_it_dies_no_discard_is_left_to_reach_its_craft_later(make_fleet
     assert heard[0] == [0, 0] and all(heard[-1])
 
 
-def test_a_repeat_outranks_a_discard_that_only_an_absent_craft_holds(tmp_path):
-    first = Authority.create(tmp_path, 3, Area())
-    first.reserve_discards({0})
-    first.discard({0})
-    with Authority.editing(tmp_path) as second:
-        second.discard({0})
-    signed = first.signed_roster(), second.signed_roster()
-    held = rivals.opened(signed, Bundle.load(first.bundle_folder(0)).open_roster)
-    assert held.roster == second.roster()
+@pytest.mark.long
+def test_it_shows_what_will_go_and_asks_only_at_a_terminal(make_fleet):
+    fleet = make_fleet(3)
+    Caller(fleet.running, 0).save(rows(7))
+    command = sys.executable, "-m", "wakemap", "discard", fleet.folder, "craft-000"
+
+    def typing(answer, *more):
+        keyboard, terminal = os.openpty()
+        with open(keyboard, "wb", buffering=0) as keys, open(terminal) as stdin:
+            keys.write(answer)
+            done = subprocess.run([*command, *more], stdin=stdin, capture_output=True, timeout=60)
+        assert b"craft-000: 7 measurements" in done.stdout
+        return done.returncode, generation_at(fleet, 0, 0)
+
+    assert typing(b"\n") == (1, 0)
+    (first, earlier), (second, later) = typing(b"y\n"), typing(b"", "--yes")
+    assert first == second == 0 < earlier < later
+    subprocess.run(command, stdin=subprocess.DEVNULL, check=True)
+    assert generation_at(fleet, 0, 0) > later
 
 
 @pytest.mark.long
@@ -84,7 +89,7 @@ def test_it_says_so_if_its_craft_stops_before_it_confirms(make_fleet, monkeypatc
     assert failed.exit_code == 1
     assert "Discard these again: craft-001, craft-002" in failed.output
     assert run("keys", fleet.folder).exit_code == 0
-    assert [generation_at(fleet, 3, craft) for craft in range(3)] == [1, 0, 0]
+    assert [generation_at(fleet, 3, craft) > 0 for craft in range(3)] == [True, False, False]
 
 
 @pytest.mark.long
@@ -118,38 +123,10 @@ def test_it_is_refused_if_the_folder_knows_of_no_craft_to_ask(tmp_path):
     assert not Authority(tmp_path).roster().discards
 
 
-def test_a_discard_that_one_copy_has_seen_confirmed_is_still_one_discard(tmp_path):
-    authority = Authority.create(tmp_path, 3, Area())
-    authority.discard({0})
-    before = authority.roster()
-    authority.confirm_discard(0)
-    both = rivals.join(before, authority.roster())
-    assert (both.generation(0), both.has_confirmed_discard(0)) == (1, True)
-
-
-def copy_while_off(fleet, source, target, starting=3):
-    for each in range(3):
-        fleet.kill(each, signal.SIGTERM)
-    for part in "data", "bundles":
-        shutil.rmtree(target / part, ignore_errors=True)
-        shutil.copytree(source / part, target / part)
-    for each in range(starting):
-        fleet.start(each)
-    for each in range(3):
-        Caller(fleet.running, each).status()
-
-
-def lanes(craft, *ys):
-    reads = (f"/v1/velocity?x=5400&y={y + 40}&period=all" for y in ys)
-    return [bool(craft.get(read)[1].get("candidates")) for read in reads]
-
-
 @pytest.mark.long
 @pytest.mark.parametrize("has_saved", [True, False])
 @pytest.mark.parametrize("told", [0, 1])
-def test_keys_repeats_a_discard_after_a_restore_and_takes_no_later_row(
-    make_fleet, tmp_path, has_saved, told
-):
+def test_a_discard_outlasts_a_restore_and_takes_no_later_row(make_fleet, tmp_path, has_saved, told):
     fleet = make_fleet(3)
     craft = Caller(fleet.running, 0)
     save_lane(craft, 3000.0)
@@ -160,14 +137,11 @@ def test_keys_repeats_a_discard_after_a_restore_and_takes_no_later_row(
         save_lane(craft, 9000.0)
         eventually(lambda: Caller(fleet.running, 1).status()["measurements"] == 2000)
     done = run("keys", fleet.folder, "--new", "sensor", "--api", fleet.running.craft[told].api)
-    waits = has_saved and told != 0
-    assert (done.exit_code, "back on the map" in done.output) == (waits, waits)
-    eventually(lambda: lanes(craft, 3000, 9000) == [waits, has_saved], 30)
-    assert run("keys", fleet.folder).exit_code == 0
-    assert generation_at(fleet, 0, 0) == 1
+    assert done.exit_code == 0
     eventually(lambda: lanes(craft, 3000, 9000) == [False, has_saved], 30)
+    earlier = generation_at(fleet, 0, 0)
     assert run("discard", fleet.folder, "craft-000").exit_code == 0
-    assert generation_at(fleet, 0, 0) == 2
+    assert generation_at(fleet, 0, 0) > earlier > 0
 
 
 @pytest.mark.long
@@ -180,13 +154,15 @@ def test_calls_that_another_saves_for_a_retired_craft_are_taken_only_by_a_later_
     staying.status(leaving.save(rows(5))["token"])
     feed, numbers = leaving.feed(), count(1)
     for command in commands:
+        if command == "retire":
+            stated = leaving.write("POST", "/v1/feeds")[1]["generation"]
         assert run(command, fleet.folder, "craft-003").exit_code == 0
 
     def save(batch):
         number = next(numbers)
         eventually(lambda: staying.put(feed, number, batch)[0] == 200)
 
-    save_lane(SimpleNamespace(save=save), 9000.0)
+    save_lane(SimpleNamespace(save=save), 9000.0, generation=stated)
     eventually(lambda: staying.status()["measurements"] == 1005)
     if commands[0] == "discard":
         eventually(lambda: lanes(staying, 9000) == [True], 30)
@@ -217,76 +193,3 @@ def test_each_row_in_flight_is_judged_against_the_command(make_fleet):
     save_lane(craft, 9000.0, age_s=[0] * 200)
     eventually(lambda: not craft.status()["holding_back"], 30)
     assert lanes(craft, 3000, 9000) == [False, True]
-
-
-def test_one_that_is_repeated_after_a_restore_is_not_repeated_again_by_a_spare(tmp_path):
-    lost = Authority.create(tmp_path, 3, Area())
-    restored = Authority(tmp_path)
-    for authority in lost, restored:
-        authority.discard({0}, confirmed=True)
-    for pair in permutations((lost.roster(), restored.roster())):
-        both = rivals.join(*pair)
-        assert (both.generation(0), both.last_discard(0)) == (1, restored.roster().last_discard(0))
-
-
-@pytest.mark.long
-@pytest.mark.parametrize("told", [0, 1])
-def test_it_is_also_dated_by_the_fleets_clocks(make_fleet, monkeypatch, told):
-    fleet, began = make_fleet(3), time.time()
-    monkeypatch.setattr("wakemap.admin.authority.time", SimpleNamespace(time=lambda: began + 900))
-    api = fleet.running.craft[told].api
-    assert run("discard", fleet.folder, "craft-000", "--late", "--api", api).exit_code == 0
-    assert began < Authority(fleet.folder).roster().last_discard(0).craft_t < time.time()
-
-
-@pytest.mark.long
-def test_another_crafts_catching_up_is_no_sign_that_a_discard_was_undone(make_fleet):
-    fleet = make_fleet(6, cuttable=True)
-    token = Caller(fleet.running, 0).save(rows(5))["token"]
-    Caller(fleet.running, 4).status(token)
-    fleet.partition(SIDES)
-    apis = [f"--api={craft.api}" for craft in fleet.running.craft]
-    old = (bundle := fleet.folder / "bundles/craft-003/craft.json").read_bytes()
-    assert run("discard", fleet.folder, "craft-000", apis[0]).exit_code == 0
-    fleet.kill(3)
-    shutil.rmtree(fleet.running.craft[3].data)
-    bundle.write_bytes(old)
-    fleet.start(3)
-    far = Caller(fleet.running, 3)
-    eventually(lambda: far.get("/v1/roster")[1].get("batch_ages_s"), 30)
-    assert run("keys", fleet.folder, apis[3]).exit_code == 0
-    assert generation_at(fleet, 3, 0) == 1
-
-
-@pytest.mark.long
-def test_keys_spares_the_later_rows_of_a_restored_craft_that_is_off(make_fleet, tmp_path):
-    fleet = make_fleet(3)
-    craft, other = Caller(fleet.running, 0), Caller(fleet.running, 1)
-    craft.save(rows(5))
-    copy_while_off(fleet, fleet.folder, tmp_path)
-    assert run("discard", fleet.folder, "craft-000").exit_code == 0
-    copy_while_off(fleet, tmp_path, fleet.folder)
-    other.status(craft.save(rows(5))["token"])
-    for each in range(3):
-        fleet.kill(each, signal.SIGTERM)
-    fleet.start(1)
-    eventually(lambda: other.get("/v1/roster")[0] == 200)
-    assert "back on the map" in run("keys", fleet.folder).output
-    assert generation_at(fleet, 1, 0) == 0
-
-
-@pytest.mark.long
-def test_keys_spares_them_too_if_the_disk_that_saved_them_is_lost(make_fleet, tmp_path):
-    fleet = make_fleet(3)
-    craft = Caller(fleet.running, 0)
-    copy_while_off(fleet, fleet.folder, tmp_path)
-    assert run("discard", fleet.folder, "craft-000").exit_code == 0
-    copy_while_off(fleet, tmp_path, fleet.folder)
-    token = craft.save(rows(5))["token"]
-    fleet.kill(0)
-    shutil.rmtree(fleet.running.craft[0].data)
-    fleet.start(0)
-    craft.status(token)
-    assert "back on the map" in run("keys", fleet.folder).output
-    assert run("keys", fleet.folder).exit_code == 0
-    assert generation_at(fleet, 0, 0) == 0

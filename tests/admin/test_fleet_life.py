@@ -7,26 +7,21 @@ import socket
 import ssl
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 from random import Random
 
-import numpy as np
 import pytest
+from admin.commands import run, save_lane
 from calls import Caller, call, eventually, rows
-from click.testing import CliRunner
 
 from wakemap.admin.authority import Authority
 from wakemap.admin.publish import changing
-from wakemap.cli import _wakemap
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 
 WAKEMAP = [sys.executable, "-m", "wakemap"]
-
-
-def run(*arguments):
-    return CliRunner().invoke(_wakemap, list(map(str, arguments)))
 
 
 @pytest.fixture
@@ -118,15 +113,6 @@ def test_a_craft_that_retires_with_its_keepers_loses_no_row_to_a_power_cut(make_
         status = Caller(fleet.running, craft).status()
         assert (status["measurements"], status["holding_back"]) == (5, 0)
         assert status["totals"]["cells"][0] > 0
-
-
-def save_lane(craft, y, **more):
-    for k in range(5):
-        vessel, step = np.divmod(np.arange(200), 20)
-        lane = {"t": 1.7e9 + k + 24 * step, "x": 5000 + 150 * k + 120 * step, "y": y + 10 * vessel}
-        lane["track"] = int(y) + 20 * k + vessel
-        columns = {name: column.tolist() for name, column in lane.items()} | more
-        craft.save(rows(200, vx=[5] * 200, vy=[0] * 200, **columns))
 
 
 @pytest.mark.long
@@ -231,10 +217,13 @@ def roster_of(folder):
 def test_discard_raises_generations_also_of_retired_craft(tmp_path):
     for command in (["init", "--craft", 4], ["retire", "craft-003"]):
         assert run(command[0], tmp_path, *command[1:]).exit_code == 0
+    began_t, found = int(time.time()), []
     for more in (), ("craft-003", "craft-003"):
         assert run("discard", tmp_path, "craft-000", *more, "--late").exit_code == 0
+        found.append(roster_of(tmp_path).generations())
     assert "no craft named" in run("discard", tmp_path, "craft-001", "nobody").output
-    assert list(map(roster_of(tmp_path).generation, range(5))) == [2, 0, 0, 1, 0]
+    assert began_t <= found[0][0] < found[1][0] <= time.time() + 1
+    assert roster_of(tmp_path).generations() == {0: found[1][0], 3: found[1][0]}
 
 
 def test_patterns_are_named_within_bounds(tmp_path):

@@ -45,14 +45,12 @@ def test_a_folder_from_before_every_kind_of_change_catches_up_from_the_fleet(
         if late:
             del authority.reached[fleet.running.craft[0].api]
         discarding.discard(authority, {0})
-        assert authority.roster().has_confirmed_discard(0) != late
         authority.name_pattern("abcd2345", "Ferry")
         for kind in ("operator", "sensor"):
             authority.add_key(kind)
             authority.drop_old_keys(kind)
 
     run("keys", backup)
-    authority.confirm_discard(0)  # Its craft has now told a command that it has a late one.
     assert Authority(backup).roster() == authority.roster()
     for name in ("operator.key", "sensor.key", "ca.pem", "browser.pem"):
         assert (backup / name).read_bytes() == (fleet.folder / name).read_bytes()
@@ -126,8 +124,8 @@ def two_copies(tmp_path):
 def test_no_roster_of_another_copy_brings_a_dropped_key_back(tmp_path, more):
     first, second = two_copies(tmp_path)
     first.drop_old_keys("operator")
-    for _ in range(1 + more):
-        second.discard({0})
+    for generation in range(1, 2 + more):
+        second.discard({0}, generation)
     signed = first.signed_roster(), second.signed_roster()
     held = rivals.opened(signed, Bundle.load(first.bundle_folder(0)).open_roster)
     for authority in first, second:
@@ -139,8 +137,8 @@ def test_no_roster_of_another_copy_brings_a_dropped_key_back(tmp_path, more):
 
 def test_a_roster_that_adds_nothing_to_one_of_its_version_is_still_replaced(tmp_path):
     first, second = two_copies(tmp_path)
-    first.discard({0, 1})
-    second.discard({0})
+    first.discard({0, 1}, 1)
+    second.discard({0}, 1)
     first.catch_up([second.signed_roster()])
     assert first.roster().version > second.roster().version
 
@@ -268,17 +266,6 @@ def test_a_copied_folder_replaces_two_sunk_craft_of_three(tmp_path):
     assert list(copy.serving()) == [0, 3, 4]
 
 
-def test_two_discards_of_one_generation_make_a_third(tmp_path):
-    first, second = two_copies(tmp_path)
-    for authority in first, second:
-        authority.discard({0})
-    signed = first.signed_roster(), second.signed_roster()
-    held = rivals.opened(signed, Bundle.load(first.bundle_folder(0)).open_roster)
-    for _ in range(2):
-        first.catch_up([held.signed])
-    assert held.roster.generation(0) == first.roster().generation(0) == 2
-
-
 @pytest.mark.parametrize("seed", range(10))
 def test_whatever_two_copies_have_signed_a_craft_takes_the_next_roster_of_each(tmp_path, seed):
     """Or its reply would be 409, however often the folder caught up."""
@@ -308,9 +295,9 @@ def test_whatever_two_copies_have_signed_a_craft_takes_the_next_roster_of_each(t
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("case", ["plain", "stolen", "withdraws", "old folder", "old release"])
+@pytest.mark.parametrize("case", ["plain", "stolen", "discarded", "old folder", "old release"])
 def test_a_retired_craft_hands_over_again_to_a_restored_fleet(make_fleet, tmp_path, case):
-    fleet, is_stolen, withdraws = make_fleet(4), case == "stolen", case == "withdraws"
+    fleet, is_stolen, discarded = make_fleet(4), case == "stolen", case == "discarded"
     unaware = (held := fleet.folder / "fleet.json").read_bytes()
     apis = [f"--api={craft.api}" for craft in fleet.running.craft]
     disks = [craft.data for craft in fleet.running.craft[:3]]
@@ -321,7 +308,7 @@ def test_a_retired_craft_hands_over_again_to_a_restored_fleet(make_fleet, tmp_pa
     staying = Caller(fleet.running, 0)
     staying.status(Caller(fleet.running, 3).save(rows(7))["token"])
     shutil.copytree(fleet.folder / "bundles", tmp_path / "bundles")
-    if withdraws:
+    if discarded:
         run("discard", fleet.folder, "craft-000")
     assert "Not handed over" not in run("retire", fleet.folder, "craft-003")
     if case == "old folder":
@@ -333,24 +320,21 @@ def test_a_retired_craft_hands_over_again_to_a_restored_fleet(make_fleet, tmp_pa
         held.write_text(json.dumps(old))
     for craft in range(3):
         fleet.kill(craft)
-    if withdraws:  # With their old bundles, the others would take its batches by themselves.
+    if discarded:  # With their old bundles, the others would take its batches by themselves.
         fleet.kill(3)
         shutil.copytree(tmp_path / "bundles", fleet.folder / "bundles", dirs_exist_ok=True)
     for craft, disk in enumerate(disks):
         shutil.rmtree(disk)
         shutil.copytree(tmp_path / str(craft), disk)
         fleet.start(craft)
-    if withdraws:
+    if discarded:
         staying.save(rows(5))
-        eventually(lambda: Caller(fleet.running, 1).get("/v1/roster")[1]["boots"])
-        del apis[0]  # It would get its discard.
-        keys = "keys", str(fleet.folder), *apis
-        assert "back on the map" in CliRunner().invoke(_wakemap, keys).output
+        run("keys", fleet.folder, *apis[1:])
         fleet.start(3)
         eventually(lambda: call(apis[-1].removeprefix("--api="), "GET", "/healthz"))
-    assert staying.status()["measurements"] == 5 * withdraws
+    assert staying.status()["measurements"] == 5 * discarded
     if is_stolen:
         run("retire", fleet.folder, "craft-003", "--stolen", *apis)
     assert ("done so again" in run("retire", fleet.folder, "craft-003", *apis)) != is_stolen
-    eventually(lambda: staying.status()["measurements"] == 7 * (not is_stolen) + 5 * withdraws)
-    assert not Authority(fleet.folder).roster().discards
+    eventually(lambda: staying.status()["measurements"] == 7 * (not is_stolen) + 5 * discarded)
+    assert bool(Authority(fleet.folder).roster().discards) == discarded

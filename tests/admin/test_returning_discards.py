@@ -1,99 +1,129 @@
 """A discard takes the same rows, whatever was restored and however it comes back."""
 
 import asyncio
+import json
 import shutil
+import time
 from itertools import product
-from types import SimpleNamespace
 
 import pytest
-from admin.test_discarding import copy_while_off, generation_at, lanes
-from admin.test_fleet_life import run, save_lane
+from admin.commands import copy_while_off, generation_at, lane, lanes, run, save_lane
 from calls import Caller, eventually, rows
-from open_bugs import known, require
 
+from wakemap import rivals
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls
+from wakemap.area import Area
+from wakemap.client import Sensor
 
 
-def restored_from_before_a_discard(make_fleet, copy):
-    fleet = make_fleet(3)
-    copy_while_off(fleet, fleet.folder, copy)
-    require(run("discard", fleet.folder, "craft-000").exit_code == 0)
-    copy_while_off(fleet, copy, fleet.folder)
-    return fleet, Caller(fleet.running, 0)
+@pytest.fixture(autouse=True)
+def state(tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(folder := tmp_path_factory.mktemp("state")))
+    return folder
 
 
-def other_once_it_returns(fleet, craft):
-    authority = Authority(fleet.folder)
-    Calls(authority).ask([craft.api], roster=authority.signed_roster())  # As gossip would.
-    eventually(lambda: not craft.get("/v1/roster")[1]["is_sparing"], 60)
-    found = craft.get("/v1/patterns?period=all", craft.save(rows(5))["token"])[1]
-    require(found["measurements"] == 1005)
-    return found["other"]
+def discard(fleet, late=False):
+    through = ("--late", "--api", fleet.running.craft[1].api) if late else ()
+    assert run("discard", fleet.folder, "craft-000", *through).exit_code == 0
+    eventually(lambda: generation_at(fleet, 0, 0))
+
+
+def generation(craft):
+    return eventually(lambda: craft.write("POST", "/v1/feeds")[1].get("generation"))
+
+
+def returns(fleet, signed=None):
+    """As gossip would bring it."""
+    folder = Authority(fleet.folder)
+    apis = [fleet.running.craft[0].api]
+    asyncio.run(Calls(folder).attempts(apis, roster=signed or folder.signed_roster()))
+
+
+def lose_disk(fleet):
+    fleet.kill(0)
+    shutil.rmtree(fleet.running.craft[0].data)
+    fleet.start(0)
+    Caller(fleet.running, 0).status()
 
 
 @pytest.mark.long
-def test_a_restored_craft_keeps_new_rows_when_a_spare_brings_its_discard(make_fleet, tmp_path):
-    fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
-    save_lane(craft, 9000.0)
-    assert other_once_it_returns(fleet, craft) < 100
+@pytest.mark.parametrize(("late", "on_new_machines"), [*product((False, True), repeat=2)])
+def test_after_a_restore_and_a_lost_disk_the_bad_rows_are_gone_and_the_good_stay(
+    make_fleet, tmp_path, state, late, on_new_machines
+):
+    fleet = make_fleet(3)
+    craft = Caller(fleet.running, 0)
+    save_lane(craft, 3000.0)
+    before = generation(craft)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    discard(fleet, late)
+    after = generation(craft)
+    forget = (lambda: shutil.rmtree(state / "wakemap")) if on_new_machines else lambda: None
+    copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=forget)
+    assert bool(generation_at(fleet, 0, 0)) != on_new_machines
+    save_lane(craft, 9000.0, generation=after, age_s=[3600] * 200)
+    save_lane(craft, 15000.0, generation=before, age_s=[3600] * 200)
+    lose_disk(fleet)
+    returns(fleet)
+    assert craft.status(craft.save(rows(5))["token"])["measurements"] == 3005
+    eventually(lambda: lanes(craft, 3000, 9000, 15000) == [False, True, False], 30)
+    assert run("keys", fleet.folder).exit_code == 0
 
 
 @pytest.mark.long
 def test_discarded_calls_stay_so_when_they_are_repeated_after_a_restore(make_fleet, tmp_path):
     fleet = make_fleet(3)
-    craft, batches = Caller(fleet.running, 0), []
-    save_lane(SimpleNamespace(save=batches.append), 3000.0)
+    craft = Caller(fleet.running, 0)
     copy_while_off(fleet, fleet.folder, tmp_path)
-    feed = craft.feed()
+    feed, stated, began_s = craft.feed(), generation(craft), time.monotonic()
 
     def send():
-        for call in enumerate(batches, 1):
-            token = eventually(lambda call=call: craft.put(feed, *call)[1].get("token"))
+        for number, batch in enumerate(lane(3000.0), 1):
+            dated = {"generation": stated, "waited_s": time.monotonic() - began_s}
+            token = craft.put(feed, number, batch | dated)[1]["token"]
         return token
 
     send()
-    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    discard(fleet)
     copy_while_off(fleet, tmp_path, fleet.folder)
-    assert run("keys", fleet.folder).exit_code == 0
     token = send()
     eventually(lambda: not craft.status(token)["holding_back"], 30)
     found = craft.get("/v1/patterns?period=all", token)[1]
-    assert found["measurements"] == 1000
-    assert found["other"] == 1000
-
-
-def discard_through_another(fleet):
-    other = fleet.running.craft[1].api
-    require(run("discard", fleet.folder, "craft-000", "--late", "--api", other).exit_code == 0)
-    eventually(lambda: generation_at(fleet, 0, 0))
+    assert (found["measurements"], found["other"]) == (1000, 1000)
 
 
 @pytest.mark.long
-def test_keys_does_not_repeat_a_late_discard_that_a_restore_undid(make_fleet, tmp_path):
+def test_a_sensors_rows_outlast_a_restore_on_new_machines(make_fleet, tmp_path, state):
     fleet = make_fleet(3)
     craft = Caller(fleet.running, 0)
-    copy_while_off(fleet, fleet.folder, tmp_path)
-    discard_through_another(fleet)
-    copy_while_off(fleet, tmp_path, fleet.folder)
-    save_lane(craft, 9000.0)
-    run("keys", fleet.folder)
-    found = craft.get("/v1/patterns?period=all", craft.save(rows(5))["token"])[1]
-    assert found["measurements"] == 1005
-    assert found["other"] < 100
+    with Sensor.of_fleet(fleet.folder) as sensor:
+        for batch in lane(3000.0):
+            sensor.send(batch)
+        copy_while_off(fleet, fleet.folder, tmp_path)
+        discard(fleet)
+        for batch in lane(9000.0):
+            sensor.send(batch)
+        eventually(lambda: lanes(craft, 3000, 9000) == [False, True], 30)
+        forget = lambda: shutil.rmtree(state / "wakemap")  # noqa: E731
+        copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=forget)
+        for batch in lane(15000.0):
+            token = sensor.send(batch).token
+    returns(fleet)
+    assert craft.status(token)["measurements"] == 2000
+    eventually(lambda: lanes(craft, 3000, 15000) == [False, True], 30)
 
 
 @pytest.mark.long
 def test_a_retired_crafts_calls_are_learned_after_a_late_discard_that_it_heard(make_fleet):
-    fleet, batches = make_fleet(4), []
+    fleet = make_fleet(4)
     leaving, staying = Caller(fleet.running, 0), Caller(fleet.running, 1)
     staying.status(leaving.save(rows(5))["token"])
-    discard_through_another(fleet)
+    discard(fleet, late=True)
     feed = leaving.feed()
     fleet.kill(0)
     assert run("retire", fleet.folder, "craft-000", "--stolen").exit_code == 0
-    save_lane(SimpleNamespace(save=batches.append), 9000.0)
-    for call in enumerate(batches, 1):
+    for call in enumerate(lane(9000.0), 1):
         token = eventually(lambda call=call: staying.put(feed, *call)[1].get("token"))
     staying.write("POST", "/v1/settle")
     eventually(lambda: not staying.status(token)["holding_back"], 30)
@@ -112,7 +142,7 @@ def test_the_rows_of_every_boot_since_a_restore_stay_with_no_further_batch(
     craft, other = Caller(fleet.running, 0), Caller(fleet.running, 1)
     save_lane(craft, 3000.0)
     copy_while_off(fleet, fleet.folder, tmp_path)
-    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    discard(fleet)
     copy_while_off(fleet, tmp_path, fleet.folder, starting=4)
     save_lane(craft, 9000.0)
     fleet.kill(0)
@@ -124,33 +154,40 @@ def test_the_rows_of_every_boot_since_a_restore_stay_with_no_further_batch(
 
 
 @pytest.mark.long
-def test_two_forgotten_discards_take_nothing_from_after_a_third(make_fleet, tmp_path):
+def test_a_restored_folders_discard_takes_what_a_newer_disk_brings_back(
+    make_fleet, tmp_path, state
+):
     fleet = make_fleet(3)
     craft, held = Caller(fleet.running, 0), fleet.folder / "fleet.json"
-    copy_while_off(fleet, fleet.folder, tmp_path)
+    copy_while_off(fleet, fleet.folder, tmp_path / "old")
     old = held.read_bytes()
-    for _ in range(2):
-        assert run("discard", fleet.folder, "craft-000").exit_code == 0
-    spares = Authority(fleet.folder).signed_roster()
-    held.write_bytes(old)
-    copy_while_off(fleet, tmp_path, fleet.folder)
+    discard(fleet)
     save_lane(craft, 3000.0)
-    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    lost = Authority(fleet.folder).signed_roster()
+    copy_while_off(fleet, fleet.folder, tmp_path / "newer")
+    held.write_bytes(old)
+    forget = lambda: shutil.rmtree(state / "wakemap")  # noqa: E731
+    copy_while_off(fleet, tmp_path / "old", fleet.folder, meanwhile=forget)
+    discard(fleet)
     save_lane(craft, 9000.0)
-    asyncio.run(Calls(Authority(fleet.folder)).attempts([craft.api], roster=spares))
-    assert generation_at(fleet, 0, 0) == 2
+    fleet.kill(2)
+    shutil.rmtree(fleet.running.craft[2].data)
+    shutil.copytree(tmp_path / "newer/data/craft-002", fleet.running.craft[2].data)
+    fleet.start(2)
+    returns(fleet, lost)
+    eventually(lambda: craft.status()["measurements"] == 2000)
     eventually(lambda: lanes(craft, 3000, 9000) == [False, True], 30)
 
 
 @pytest.mark.long
-def test_a_spare_brings_the_discard_with_rows_that_followed_it_and_all_later_ones_stay(
+def test_a_spare_brings_rows_that_followed_the_discard_and_all_later_ones_stay(
     make_fleet, tmp_path
 ):
     fleet = make_fleet(4)
     craft, spare = Caller(fleet.running, 0), Caller(fleet.running, 3)
     save_lane(craft, 3000.0)
     copy_while_off(fleet, fleet.folder, tmp_path)
-    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+    discard(fleet)
     fleet.kill(2)  # So the spare is a keeper.
     save_lane(craft, 9000.0)
     for each in 0, 1, 3:
@@ -170,53 +207,34 @@ def test_a_spare_brings_the_discard_with_rows_that_followed_it_and_all_later_one
     assert spare.status()["measurements"] == 4000
 
 
-@pytest.mark.long
-def test_later_rows_stay_though_their_disk_is_lost_before_gossip_brings_it(make_fleet, tmp_path):
-    fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
-    save_lane(craft, 9000.0)
-    fleet.kill(0)
-    shutil.rmtree(fleet.running.craft[0].data)
-    fleet.start(0)
-    craft.status()
-    assert other_once_it_returns(fleet, craft) < 100
+@pytest.mark.parametrize("later_s", [3600, -3600])
+def test_of_two_copies_discards_the_later_by_the_clock_prevails_and_the_other_is_told(
+    tmp_path, caplog, later_s
+):
+    lost = Authority.create(tmp_path / "lost", 3, Area())
+    restored = Authority(shutil.copytree(lost.folder, tmp_path / "restored"))
+    lost.discard({0}, 1_800_000_000)
+    restored.discard({0}, 1_800_000_000 + later_s)
+    assert rivals.join(lost.roster(), restored.roster()).generation(0) == 1.8e9 + max(later_s, 0)
+    restored.catch_up([lost.signed_roster()])
+    assert (f"repeat it: wakemap discard {restored.folder} craft-000" in caplog.text) == (
+        later_s < 0
+    )
+    restored.discard({0})
+    assert restored.roster().generation(0) > lost.roster().generation(0)
 
 
-@pytest.mark.long
-@known("they are in one piece with the later rows")
-def test_an_old_backlog_goes_though_it_was_saved_before_the_discard_returned(make_fleet, tmp_path):
-    fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
-    save_lane(craft, 3000.0, age_s=[3600] * 200)
-    assert other_once_it_returns(fleet, craft) >= 1000
-
-
-@pytest.mark.long
-def test_a_feed_is_not_told_that_the_hours_which_stay_were_discarded(make_fleet, tmp_path):
-    fleet, craft = restored_from_before_a_discard(make_fleet, tmp_path)
-    batch = rows(5)
-    t, source = max(batch["t"]), "file ais 0"
-    water = {"x": batch["x"][0], "y": batch["y"][0], "range_m": 2000, "source": source}
-    token = craft.save(batch | {"watch": water | {"t": t, "seconds": 600}})["token"]
-    assert run("keys", fleet.folder).exit_code == 0
-    eventually(lambda: not craft.get("/v1/roster")[1]["is_sparing"], 30)
-    watches = [(token, t - 300, t - 1, 0), (token, t - 9000, t - 8000, 0)]
-    asked = {"t": [], "x": [], "y": [], "sources": [source], "generations": [[]]}
-    assert craft.write("POST", "/v1/covered", asked | {"watches": watches})[1]["discarded"] == [1]
-
-
-@pytest.mark.long
-@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=known("it names no round"))])
-def test_new_rows_outlast_a_forgotten_late_discard_on_another_disk(make_fleet, tmp_path, is_lost):
-    fleet = make_fleet(3)
-    craft = Caller(fleet.running, 0)
-    copy_while_off(fleet, fleet.folder, tmp_path / "old")
-    discard_through_another(fleet)
-    copy_while_off(fleet, tmp_path / "old", fleet.folder)
-    save_lane(craft, 9000.0)
-    copy_while_off(fleet, fleet.folder, tmp_path / "moved")
-    copy_while_off(fleet, tmp_path / "moved", fleet.folder)
-    if is_lost:
-        fleet.kill(0)
-        shutil.rmtree(fleet.running.craft[0].data)
-        fleet.start(0)
-        craft.status()
-    assert other_once_it_returns(fleet, craft) < 100
+def test_a_discard_that_release_0_8_0_held_back_is_named_until_it_is_repeated(tmp_path, caplog):
+    Authority.create(tmp_path, 4, Area())
+    held = json.loads((path := tmp_path / "fleet.json").read_text())
+    moment = ["0123456789abcdef", 1.7e9, 0, True, 1.7e9, 3, [[5, 1, 2]], False, None]
+    held |= {"format": 2, "version": 4, "discards": {"craft-001": 2}, "reserved": {"craft-000": 1}}
+    held |= {"discarded_at": {"craft-001": moment}, "withheld": {"craft-000": [1, moment, [5]]}}
+    path.write_text(json.dumps(held))
+    assert run("retire", tmp_path, "craft-000").exit_code == 0
+    assert f"To take both: wakemap discard {tmp_path} craft-000" in caplog.text
+    assert "rows of craft-000 are on the map" in run("keys", tmp_path).output
+    assert Authority(tmp_path).roster().generations() == {1: 2}
+    assert run("discard", tmp_path, "craft-000").exit_code == 0
+    assert run("keys", tmp_path).exit_code == 0
+    assert Authority(tmp_path).roster().generations().keys() == {0, 1}

@@ -7,7 +7,7 @@ import threading
 from base64 import b64decode
 
 import pytest
-from admin.test_fleet_life import run
+from admin.commands import run
 from calls import Caller, eventually
 from open_bugs import known, require
 
@@ -42,14 +42,17 @@ def changed(tmp_path):
     return fleet, old
 
 
-def test_only_stolen_craft_and_keys_outlast_any_number_of_restores(changed):
+def test_only_stolen_craft_keys_and_discards_outlast_any_number_of_restores(changed):
     fleet, old = changed
     for _ in range(3):
         held = codec_of(old.open_roster).read_roster(Revocations(old).with_bundle())
         Revocations(old).keep(held)
         assert held.roster.retired == {4} and held.roster.shuts_out(4)
         assert held.roster.sensor_key_hashes == (key_hash(fleet.key("sensor")),)
-        assert not held.roster.discards and held.roster.ca == fleet.roster().ca
+        assert (held.roster.discards, held.roster.ca) == (
+            fleet.roster().discards,
+            fleet.roster().ca,
+        )
     assert old.join_rosters(held.signed, fleet.signed_roster()).signed == fleet.signed_roster()
 
 

@@ -1,7 +1,7 @@
 """Each craft has a sensor key of its own, which ends with that craft."""
 
 import pytest
-from admin.test_fleet_life import run
+from admin.commands import run
 from calls import Caller, call, eventually, rows
 
 from wakemap.admin.authority import Authority

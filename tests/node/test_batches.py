@@ -7,7 +7,7 @@ from calls import Caller, rows
 
 import wakemap
 from wakemap.area import Area
-from wakemap.batch import ONLY_COUNTED, Batch, Disc, Polygon, Squares, Watch
+from wakemap.batch import Batch, Disc, Polygon, Squares, Watch
 from wakemap.client import NotSaved, body_of
 from wakemap.client._arrays import Table, older
 from wakemap.client._http import encode
@@ -61,14 +61,6 @@ def test_water_may_be_in_degrees_and_a_polygon_closed():
     ring = {"lon": [-4, -4, -3.9, -4], "lat": [53.8, 53.9, 53.8, 53.8]}
     corners = read(rows(watch={"seconds": 1, "polygon": ring})).watch.water
     assert corners.y == pytest.approx((20_000, 31_130, 20_005), abs=5)
-
-
-def test_time_that_was_watched_before_a_discard_goes_with_its_rows():
-    body = rows(age_s=[12, 8, 4], track=[1, 2, 3], watch=DISC | {"seconds": 10, "age_s": 3})
-    received = batches.receive(body, Area(), 200, 0)
-    batch = received.since(9)
-    assert (batch.track.tolist(), batch.watch.seconds) == ([ONLY_COUNTED, 2, 3], 6)
-    assert received.since(1).watch.seconds == 0
 
 
 @pytest.mark.parametrize(

@@ -30,7 +30,9 @@ from wakemap.node.run import assemble
 
 async def unserved():
     options = MagicMock(bundle=Path("no bundle"), duty_share=None, radio=None)
-    return assemble(options, MagicMock(), MagicMock(take_records=dict), MagicMock(), copied=True)
+    return assemble(
+        options, MagicMock(), MagicMock(take_records=dict), MagicMock(), asyncio.Event()
+    )
 
 
 APP = asyncio.run(unserved())

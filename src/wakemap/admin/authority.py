@@ -40,11 +40,12 @@ from wakemap.node import challenges
 from wakemap.node.inputs import Decree
 from wakemap.node.links.addresses import join, refuse_link_local
 from wakemap.node.storage.store import Store
-from wakemap.replication import provisioned, round_of
-from wakemap.roster import MOST_IDS, Making, Moment, Roster, default_name
+from wakemap.replication import provisioned
+from wakemap.roster import FORMAT, MOST_IDS, Making, Roster, default_name
 
 FLEET_FILE = "fleet.json"
-_FORMAT = 2
+_FORMAT = 3
+_DATED = 1_000_000_000  # Releases up to 0.8.0 gave small numbers in place of times.
 FEWEST_CRAFT = 3
 MOST_CRAFT = 10_000
 MOST_PATTERN_NAMES = 100
@@ -74,7 +75,6 @@ class _Secrets(msgspec.Struct):
     """Hashes of keys that work, but were made after the backup that this file came from."""
     founders: int | msgspec.UnsetType = msgspec.UNSET
     discards: dict[str, int] = {}
-    discarded_at: dict[str, Moment] = {}
     pattern_names: dict[str, str] = {}
     added_hosts: dict[str, str] = {}
     ca: str = ""
@@ -85,8 +85,6 @@ class _Secrets(msgspec.Struct):
     dropped_keys: frozenset[str] = frozenset()
     nonces: dict[str, int] = {}
     stamp_ns: int = 0
-    reserved: dict[str, int] = {}
-    """Generations that a craft may hold, from a `discard` that was cut short."""
     with_mailbox: frozenset[str] = frozenset()
     """The craft whose certificates have all named one."""
     makings: dict[str, Making] = {}
@@ -100,14 +98,17 @@ class _Secrets(msgspec.Struct):
     retired_hosts: dict[str, str] = {}
     seen_certificates: dict[str, bytes] = {}
     """By name, the one in the bundle from which the craft last ran."""
-    discarded_boots: dict[str, frozenset[int]] = {}
-    """By name, the recent streams of a craft when it confirmed its last discard."""
-    withheld: dict[str, tuple[int, Moment, frozenset[int] | None]] = {}
-    """By name, a forgotten discard that waits for its craft: its generation, date and boots."""
+    withheld: dict[str, tuple[int, Any, Any]] = {}
+    """By name, a discard that release 0.8.0 held back. Only its generation is used."""
+    fleets_format: int = 8
 
 
 _packed = lru_cache(1)(zlib.compress)
 """Every bundle gets the same."""
+
+
+def _date(t: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(t))
 
 
 def _is_host(text: str) -> bool:
@@ -154,10 +155,8 @@ class Authority:
         self.clocks_ahead_s: list[float] = []
         """Of the craft that the command reached, beside this machine's."""
         self.has_public_certificates = False
-        self.seen_boots: dict[int, int] = {}
-        """By craft, the stream of its last boot that those in reach knew of."""
-        self.undone: list[str] = []
-        """The craft whose discards, as the command has found, a restore undid."""
+        self.measurements: dict[int, int] = {}
+        """By craft, the most that any in reach has counted."""
 
     @staticmethod
     def create(
@@ -313,7 +312,6 @@ class Authority:
             dict(held.pattern_names) or msgspec.UNSET,
             dict(held.added_hosts) or msgspec.UNSET,
             held.ca or msgspec.UNSET,
-            dict(held.discarded_at) or msgspec.UNSET,
             held.handing_over,
             held.new_keys,
             held.dropped_keys,
@@ -323,6 +321,7 @@ class Authority:
             dict(held.revoked_before_ms) or msgspec.UNSET,
             held.checksum,
             held.stolen,
+            held.fleets_format,
         )
 
     def signed_roster(self) -> bytes:
@@ -422,6 +421,8 @@ class Authority:
         except ValueError as error:
             raise WakemapError(f"{self.folder} cannot catch up: {error}") from None
         rosters = list(opened.values())
+        if any(theirs.format > FORMAT for theirs in rosters):
+            raise WakemapError("the fleet runs a newer wakemap; upgrade this one")
         if rosters:
             self._refuse_dispute(followed := rivals.opened(parts, open_one).roster)
             self._take_in_craft(followed)
@@ -443,6 +444,30 @@ class Authority:
                     credentials.make_private_folder(self.data_folder(craft))
             self.save()
             log.warning("%s was out of date, and has caught up with the fleet.", self.folder)
+            for advice in self._only_clocks_tell(before):
+                log.warning("%s", advice)
+
+    def _only_clocks_tell(self, before: Roster) -> Iterator[str]:
+        """Of two copies of the folder, the one with the later clock prevails, right or wrong."""
+        now, folder = self.roster(), self.folder
+        for name, own in (before.discards or {}).items():
+            if (generation := self._held.discards[name]) > own:
+                yield (
+                    f"The last discard of {name} is now one that this folder had not recorded."
+                    " If this folder's came after it, a clock was wrong, and the rows between the"
+                    f" two are on the map. Then repeat it: wakemap discard {folder} {name}"
+                    + f" (it is dated {_date(generation)})"
+                    * (generation > _DATED)
+                )
+        for kind in KEY_KINDS:
+            old, new = (getattr(its, f"{kind}_key_hashes")[-1:] for its in (before, now))
+            if old != new and (making := self._held.makings.get(new[0], Making())).ms > _DATED:
+                yield (
+                    f"The {kind} key that prevails is another copy's, dated"
+                    f" {_date(making.ms / 1000)}, whose SHA-256 begins {new[0][:8]}. It is now in"
+                    f" {folder / kind}.key. If that key has leaked, or this folder made its own"
+                    f" later, run: wakemap keys {folder} --new {kind} --drop-old {kind}"
+                )
 
     def _refuse_dispute(self, followed: Roster) -> None:
         mine = self.roster()
@@ -470,9 +495,7 @@ class Authority:
         held.retired_hosts, held.checksum = both.retired_hosts or {}, both.checksum
         held.stolen = both.stolen
         self._check()
-        for name, _ in (both.discards or {}).items() - held.discards.items():
-            held.discarded_boots.pop(name, None)  # They were of an earlier discard.
-        held.discards, held.discarded_at = dict(both.discards or {}), dict(both.discarded_at or {})
+        held.discards, held.fleets_format = dict(both.discards or {}), both.format
         unsent = mine.pattern_names if theirs.version == mine.version else {}
         held.version, held.pattern_names = both.version, both.pattern_names | unsent
         held.ca, held.new_keys, held.dropped_keys = both.ca or "", both.new_keys, both.dropped_keys
@@ -569,75 +592,19 @@ class Authority:
             self._held.handing_over -= crafts
             self._changed()
 
-    def discard(self, crafts: Set[int], **known: Any) -> None:
-        """`known` is of its `Moment`. If that is `confirmed`, it must not be saved before these
-        craft have said that they have it."""
-        generations = self._next_generations(crafts)
-        self._held.discards |= generations
-        moment = Moment(secrets.token_hex(8), time.time(), 0, **known)
-        for craft in crafts:
-            name, seen = self._held.names[craft], self.seen_boots.get(craft)
-            is_news = seen is not None and (moment.round is None or moment.round < round_of(seen))
-            self._held.discarded_boots.pop(name, None)
-            self._held.discarded_at[name] = moment._replace(seen=seen if is_news else None)
+    def next_generation(self) -> int:
+        return self.roster().next_generation(time.time())
+
+    def discard(self, crafts: Set[int], generation: int = 0) -> None:
+        """One command gives all its craft the same generation."""
+        generation = generation or self.next_generation()
+        self._held.discards |= dict.fromkeys(map(self.name, crafts), generation)
         self._changed()
 
-    def confirm_discard(self, craft: int) -> None:
-        moments, name = self._held.discarded_at, self.name(craft)
-        if name in moments and not moments[name].confirmed:
-            moments[name] = moments[name]._replace(confirmed=True)
-            self._changed()
-
-    def note_discarded_boots(self, craft: int, boots: frozenset[int]) -> None:
-        self._held.discarded_boots.setdefault(self.name(craft), boots)
-
-    def discarded_boots(self, craft: int) -> frozenset[int] | None:
-        return self._held.discarded_boots.get(self.name(craft))
-
-    def withhold_discard(self, craft: int, back_to: Roster) -> None:
-        """A craft that still has it will spread it all the same."""
-        held, name = self._held, self.name(craft)
-        withheld, boots = held.discards.pop(name), held.discarded_boots.pop(name, None)
-        held.withheld[name] = withheld, held.discarded_at.pop(name), boots
-        held.reserved[name] = max(held.reserved.get(name, 0), withheld)
-        if generation := back_to.generation(craft):
-            held.discards[name] = generation
-        if moment := back_to.last_discard(craft):
-            held.discarded_at[name] = moment
-        self.undone.append(name)
-        self._changed()
-
-    @property
-    def withheld_discards(self) -> dict[int, frozenset[int] | None]:
-        """By craft, as `discarded_boots`."""
-        return {self.find(name): boots for name, (_, _, boots) in self._held.withheld.items()}
-
-    def still_withholds(self, craft: int) -> bool:
-        """Not if that discard has come back by itself, or another has followed it."""
-        held, name = self._held, self.name(craft)
-        return held.withheld[name][0] > held.discards.get(name, 0)
-
-    def resume_discard(self, craft: int) -> None:
-        held, name, is_due = self._held, self.name(craft), self.still_withholds(craft)
-        generation, moment, boots = held.withheld.pop(name)
-        if is_due:
-            held.discards[name], held.discarded_at[name] = generation, moment
-            held.discarded_boots.pop(name, None)
-            held.discarded_boots |= {} if boots is None else {name: boots}
-            self._changed()
-
-    def reserve_discards(self, crafts: Set[int]) -> None:
-        """For discards that craft get before this folder does. Should it never, its later rosters
-        must outrank theirs: two of one generation would make a third whenever they met."""
+    def held_back(self) -> list[str]:
+        """The craft whose discards release 0.8.0 held back, and no other has followed."""
         held = self._held
-        reserved, version = held.reserved | self._next_generations(crafts), held.version
-        spent = msgspec.structs.replace(held, reserved=reserved, version=version + len(crafts) + 1)
-        write_json(self.folder / FLEET_FILE, spent)
-
-    def _next_generations(self, crafts: Set[int]) -> dict[str, int]:
-        held = self._held
-        names = (held.names[craft] for craft in crafts)
-        return {n: max(held.discards.get(n, 0), held.reserved.get(n, 0)) + 1 for n in names}
+        return [name for name, its in held.withheld.items() if its[0] > held.discards.get(name, 0)]
 
     def name_pattern(self, pattern: str, name: str | None) -> None:
         """None takes its name away."""

@@ -33,11 +33,7 @@ class Reply(msgspec.Struct):
     silent: frozenset[int] = frozenset()
     heirs: list[tuple[int, int]] = []
     apis: list[tuple[int, str]] = []
-    can_spare: frozenset[int] = frozenset()
-    is_sparing: bool = False
-    feeds: tuple[tuple[int, int, int], ...] = ()
-    batch_ages_s: list[tuple[int, float]] = []
-    boots: frozenset[int] = frozenset()
+    measurements: list[tuple[int, int]] = []
     t: float | None = None
     bequest: list[bytes] | None = None
 

@@ -10,7 +10,6 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from wakemap.admin import discarding
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
 from wakemap.admin.retiring import Leaving, await_hand_over, warn_of_lost_hand_overs
@@ -18,6 +17,10 @@ from wakemap.errors import WakemapError
 
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
 _NOT_CAUGHT_UP = "If %s is a restored copy, run `wakemap keys` before you hand out its files: %s"
+_HELD_BACK = (
+    "Release 0.8.0 held back a discard of %s, which had saved rows since a restore. They cannot be"
+    " parted now, so both are on the map. To take both: wakemap discard %s %s"
+)
 _ONLY_A_TRIAL = (
     "{}. To tell the craft that `wakemap up` runs here now, and those at the hosts by a later"
     " command, give --api {}"
@@ -49,7 +52,8 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
             if not given and (added := [api for api in _listed(authority) if api not in apis]):
                 reached |= replies(asyncio.run(calls.attempts(added)))
                 _catch_up(authority, list(reached.values()))
-        discarding.reconcile(authority, reached)
+        for name in authority.held_back():
+            log.warning(_HELD_BACK, name, folder, name)
         warn_of_lost_hand_overs(authority, reached.values())
         authority.renew_roster()
         if reached:
@@ -83,6 +87,8 @@ def _listed(authority: Authority) -> list[str]:
 def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
     apis = dict(pair for reply in reached for pair in reply.apis)
     authority.clocks_ahead_s = [its.t - time.time() for its in reached if its.t is not None]
+    counts = (pair for reply in reached for pair in reply.measurements)
+    authority.measurements = dict(sorted(counts))
     authority.catch_up((b64decode(reply.roster) for reply in reached), apis)
     if reached:
         authority.note_silent(frozenset.intersection(*(reply.silent for reply in reached)))

@@ -1,6 +1,7 @@
 """The commands that change a fleet's folder, and tell the running craft."""
 
 import shlex
+import sys
 from pathlib import Path
 
 import click
@@ -96,7 +97,10 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
 @_change
 @_craft_names
 @click.option("--late", is_flag=True, help="If out of reach, also take all until they hear.")
-def discard(folder: Path, names: tuple[str, ...], late: bool, apis: tuple[str, ...]) -> None:
+@click.option("--yes", is_flag=True, help="Do not ask first. Without a terminal it never asks.")
+def discard(
+    folder: Path, names: tuple[str, ...], late: bool, yes: bool, apis: tuple[str, ...]
+) -> None:
     """Take all that these craft have measured so far out of the map, for good.
 
     It stays counted, in `other`. They go on learning afresh, so first mend the sensor.
@@ -116,6 +120,13 @@ def discard(folder: Path, names: tuple[str, ...], late: bool, apis: tuple[str, .
             )
         if away:
             click.echo(f"Out of reach: {away}. So {_LATE.format('each')}.")
+        for craft, name in crafts.items():
+            counted = f"{authority.measurements.get(craft, 0):,} measurements"
+            click.echo(
+                f"{name}: {counted if authority.reached else 'all its measurements'} so far."
+            )
+        if not yes and sys.stdin and sys.stdin.isatty():
+            click.confirm("Take these out of the map, for good?", abort=True)
         discarding.discard(authority, crafts.keys())
     click.echo(f"Discarded what {', '.join(names)} measured so far. It now counts as `other`.")
 
@@ -138,11 +149,9 @@ def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, .
         click.echo(f"{kind} keys that work: {count}; the newest is in {folder / kind}.key")
     if new == "sensor":
         click.echo(f"Each craft's own new key is {folder}/bundles/NAME/sensor.key.")
-    if authority.undone:
-        raise WakemapError(
-            f"all else is done, but the discarded rows of {', '.join(authority.undone)} are back"
-            " on the map"
-        )
+    if held_back := authority.held_back():
+        names = ", ".join(held_back)
+        raise WakemapError(f"all else is done, but the discarded rows of {names} are on the map")
 
 
 @_change

@@ -2,6 +2,7 @@
 
 from wakemap.client._arrays import body_of
 from wakemap.client._blocking import NotSaved, Operator, Saved, Sensor
+from wakemap.client._generations import later_generation
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, session
 from wakemap.client._operator import AsyncOperator, is_finished, reflects
 from wakemap.client._sensor import AsyncSensor, Receipt, repeat
@@ -31,6 +32,7 @@ __all__ = [
     "Zone",
     "body_of",
     "is_finished",
+    "later_generation",
     "reflects",
     "repeat",
     "session",

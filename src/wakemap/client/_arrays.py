@@ -1,5 +1,6 @@
 """From numpy arrays to the API's columns."""
 
+import math
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -48,6 +49,16 @@ def has_age(body: Mapping[str, Any]) -> bool:
     watch = body.get("watch")
     has_own = "age_s" in body or "waited_s" in body
     return has_own or (isinstance(watch, Mapping) and "age_s" in watch)
+
+
+def oldest_s(body: Mapping[str, Any]) -> float:
+    """How long ago the first of all that it tells was measured."""
+    try:
+        watch = body.get("watch") or {}
+        watched_s = watch["age_s"] + watch["seconds"] if "age_s" in watch else 0
+        return float(max(body.get("waited_s", 0), watched_s, *body.get("age_s", ())))
+    except (TypeError, ValueError, KeyError):  # The craft names what is wrong.
+        return math.inf
 
 
 def older(body: Mapping[str, Any], by_s: float) -> Body:

@@ -13,7 +13,8 @@
 6. A craft judges the number before the rows, so 413 and 422 end a doubt. A 400 does not: that
    craft may not know the feed. Without a doubt, such a batch tries one more feed.
 7. Only a craft judges a batch. A proxy's 400 or 404 is a refusal, and its 413 ends no doubt.
-8. A batch is copied as it is handed over, and its ages grow from that moment.
+8. A batch is copied as it is handed over, and its ages grow from that moment. Unless it has a
+   `generation`, it states the one that the sensor knew when its rows were measured.
 """
 
 import asyncio
@@ -31,7 +32,8 @@ from weakref import WeakValueDictionary
 import aiohttp
 from msgspec import msgpack
 
-from wakemap.client._arrays import has_age, older
+from wakemap.client._arrays import older, oldest_s
+from wakemap.client._generations import Generation
 from wakemap.client._http import Attempt, Endpoint, encode, pauses_s
 
 MAX_IN_DOUBT = 16
@@ -65,17 +67,20 @@ class Receipt:
     """The columns of a saved batch that were not used."""
     rows: tuple[int, ...] = field(default=(), repr=False)
     """From `Sensor.submit`: which of the given rows the batch has, counted from 0."""
+    generation: str | None = field(default=None, repr=False)
+    """Of a saved batch, for a caller that stores rows: see `later_generation`."""
 
 
 class _Body:
     """It shares no memory with the caller, who may fill the same arrays again."""
 
-    def __init__(self, columns: Mapping[str, Any]) -> None:
-        self._data, self._ages, self._taken_s = encode(columns), has_age(columns), time.monotonic()
+    def __init__(self, columns: Mapping[str, Any], known: Generation | None = None) -> None:
+        body = {"waited_s": 0.0} | msgpack.decode(encode(columns))
+        if known and "generation" not in body and (text := known.as_of(oldest_s(body))):
+            body["generation"] = text
+        self._data, self._taken_s = encode(body), time.monotonic()
 
     def now(self) -> bytes:
-        if not self._ages:
-            return self._data
         return encode(older(msgpack.decode(self._data), time.monotonic() - self._taken_s))
 
 
@@ -119,7 +124,8 @@ class AsyncSensor:
     overlap. With `reread_key`, batches
     wait for a key that the craft takes, and are not `denied`. A call that has no reply within
     `timeout_s` is in doubt. If `paced`, it keeps only so many calls in flight that each takes about
-    twice as long as one alone. More would crowd each other off a thin link.
+    twice as long as one alone. More would crowd each other off a thin link. With `outside`, a
+    batch is saved even if all its rows lie far outside its `watch`.
     """
 
     def __init__(
@@ -134,6 +140,7 @@ class AsyncSensor:
         reread_key: Callable[[], str] | None = None,
         timeout_s: float = 15.0,
         paced: bool = False,
+        outside: bool = False,
     ) -> None:
         if max_queue < 1:
             raise ValueError("max_queue must be at least 1")
@@ -146,8 +153,9 @@ class AsyncSensor:
         self.settled_s = -math.inf
         """When a batch was last settled by the craft, by `time.monotonic()`."""
         self._endpoint = Endpoint(http, api, key, reread_key)
+        self._generation = Generation()
         self._is_patient = reread_key is not None
-        self._timeout_s = timeout_s
+        self._timeout_s, self._outside = timeout_s, outside
         self._max_queue = max_queue
         self._on_attempt = on_attempt
         self._before_send = before_send
@@ -175,7 +183,7 @@ class AsyncSensor:
 
     def submit(self, columns: Mapping[str, Any], tag: Any = None) -> asyncio.Future[Receipt]:
         """Queues one batch of up to 200 rows. If the queue is full, it is `refused` at once."""
-        return self._enqueue(_Body(columns), tag)
+        return self._enqueue(_Body(columns, self._generation), tag)
 
     def _enqueue(self, body: _Body, tag: Any) -> asyncio.Future[Receipt]:
         job = self._job(body, tag)
@@ -190,7 +198,7 @@ class AsyncSensor:
 
     async def put(self, columns: Mapping[str, Any], tag: Any = None) -> asyncio.Future[Receipt]:
         """Like `submit`, but waits for room in the queue."""
-        body = _Body(columns)
+        body = _Body(columns, self._generation)
         await self._until(lambda: self.unsettled < self._max_queue)
         return self._enqueue(body, tag)
 
@@ -287,7 +295,8 @@ class AsyncSensor:
             return feed.is_first(job) or feed.finals > finals
 
         while True:
-            path = _path(feed.name, job.number, skips=not feed.is_open and feed.is_first(job))
+            skips = not feed.is_open and feed.is_first(job)
+            path = _path(feed.name, job.number, skip=skips, outside=self._outside)
             finals = feed.finals
             doubted, job.in_doubt = job.in_doubt, True
             began_s, in_flight = time.monotonic(), len(feed.calls)
@@ -351,6 +360,7 @@ class AsyncSensor:
                     Attempt(self._endpoint.api, method, path, *times_s, 0, why, tag=tag)
                 )
             raise
+        self._generation.hear(attempt.reply.get("generation"))
         self.trouble = "" if attempt.status in (200, 201, 409) else attempt.error
         if self._on_attempt:
             self._on_attempt(attempt)
@@ -407,7 +417,7 @@ async def repeat(
     It is folded without waiting for earlier calls, so repeat those of a feed in order.
     """
     attempt = await endpoint.call(
-        "PUT", _path(feed, number, skips=True), timeout_s, encode(columns)
+        "PUT", _path(feed, number, skip=True, outside=True), timeout_s, encode(columns)
     )
     if _state(attempt) == "absent":
         return Receipt("refused", error=attempt.error)
@@ -418,16 +428,17 @@ def _receipt(attempt: Attempt, after_doubt: bool) -> Receipt:
     state, reply = _state(attempt), attempt.reply
     if state == "saved":
         place = reply["stream"], reply["n"] or 0, reply["token"]
-        return Receipt(state, *place, ignored=tuple(reply.get("ignored", ())))
+        ignored = tuple(reply.get("ignored", ()))
+        return Receipt(state, *place, ignored=ignored, generation=reply.get("generation"))
     is_judged = attempt.status in (413, 422) and not attempt.is_foreign
     if after_doubt and state != "unknown" and not is_judged:
         state = "pending"
     return Receipt(state, error=attempt.error, status=attempt.status * (state == "invalid"))
 
 
-def _path(feed: str, number: int, skips: bool) -> str:
-    path = f"/v1/feeds/{feed}/batches/{number}"
-    return f"{path}?skip=true" if skips else path
+def _path(feed: str, number: int, **flags: bool) -> str:
+    query = "&".join(f"{name}=true" for name, is_set in flags.items() if is_set)
+    return f"/v1/feeds/{feed}/batches/{number}?{query}".removesuffix("?")
 
 
 def _state(attempt: Attempt) -> str:

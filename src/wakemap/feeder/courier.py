@@ -202,7 +202,9 @@ class Courier:
         if craft not in self._lanes:
             http, target = self._fleet.http, self._fleet.target.renewed()
             api, key, reread = target.craft[craft], target.key, target.reread_key
-            sensor = _GatedSensor(http, api, key, before_send=record, reread_key=reread, paced=True)
+            sensor = _GatedSensor(
+                http, api, key, before_send=record, reread_key=reread, paced=True, outside=True
+            )
             sensor.gate, self._lanes[craft] = self._gate, _Lane(sensor)
         return self._lanes[craft]
 

@@ -24,7 +24,6 @@ from wakemap.model.publish.body import (
     shape,
 )
 from wakemap.model.publish.fleet_time import FleetTime
-from wakemap.model.publish.generations import renewed, without
 from wakemap.model.publish.gossip import only_counted, publish
 from wakemap.model.publish.stays import MIGRATED, is_file, source_number
 from wakemap.model.publish.water import (
@@ -69,12 +68,10 @@ __all__ = [
     "patch",
     "progress",
     "publish",
-    "renewed",
     "sector",
     "shape",
     "source_number",
     "totals",
     "upgrade",
     "watched_hours",
-    "without",
 ]

@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Callable
-from functools import reduce
 
 from wakemap import model
 from wakemap.replication import Codec
@@ -40,14 +39,3 @@ def add(bodies: list[bytes]) -> bytes:
         log.exception("the model failed to add two histories; one stays in `other`")
         raise ValueError("these bodies cannot be added") from error
     return total
-
-
-def put_back(fine: bytes, pieces: list[bytes]) -> bytes:
-    """`fine` in the generation of these pieces of it, with their rows on the map."""
-    try:
-        hint = model.Hint(generation=model.generation(pieces[0]))
-        discarded = model.Learner.resume(fine).absorb(b"", hint)
-        return add([reduce(model.without, pieces, discarded), *pieces])
-    except Exception:
-        log.exception("the model failed to keep rows through a discard; they go to `other`")
-        return fine

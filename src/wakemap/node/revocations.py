@@ -1,7 +1,7 @@
 """Keeps the roster a second time, apart from the craft's data and bundle.
 
-A restore of those must not let a stolen craft or a dropped key back in. A boot takes nothing else
-from this copy, since all else in a roster belongs with the data of its time.
+A restore of those must not let a stolen craft or a dropped key back in, nor undo a discard. A boot
+takes nothing else from this copy, since all else in a roster belongs with the data of its time.
 """
 
 import asyncio
@@ -58,7 +58,7 @@ class Revocations:
     def _is_news(self, held: SignedRoster) -> bool:
         revoked = held.roster.revocations()
         has_any = revoked.stolen or revoked.dropped_keys or revoked.revoked_before_ms
-        return bool(has_any) and revoked != self._kept
+        return bool(has_any or revoked.discards) and revoked != self._kept
 
     def keep(self, held: SignedRoster) -> None:
         if not self._is_news(held):

@@ -17,6 +17,7 @@ from random import Random
 import uvloop
 from aiohttp import web
 
+from wakemap import model
 from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import newcomers
@@ -48,7 +49,7 @@ from wakemap.node.revocations import Revocations
 from wakemap.node.storage.place import PlacedStore
 from wakemap.node.writing.adoption import Adoption
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
-from wakemap.node.writing.last_discard import LastDiscard
+from wakemap.node.writing.generations import Generations
 from wakemap.node.writing.learners import Learners
 from wakemap.replication import Face, Settings, SignedRoster, duty_slowness
 
@@ -158,7 +159,7 @@ class _Link:
 
 
 def assemble(
-    options: Options, bundle: Bundle, driver: Driver, monitor: Monitor, copied: bool
+    options: Options, bundle: Bundle, driver: Driver, monitor: Monitor, new_roster: asyncio.Event
 ) -> web.Application:
     craft, records, tokens = driver.craft, driver.take_records(), Tokens(bundle.token_secret)
     views = Views(craft, tokens, Land(bundle.coastline, bundle.area))
@@ -168,15 +169,20 @@ def assemble(
     adoption = Adoption(craft, views)
     learners = Learners(craft, records, driver.write, adoption, budget)
     driver.with_ids = adoption.with_ids
-    last_discard = LastDiscard(craft, records, driver.write, copied)
+    generations = Generations(craft, model.generation, kernel.uptime)
+
+    def on_roster() -> None:
+        generations.note()
+        new_roster.set()
+
     water, recall = Listeners(craft, views, tokens), Recall(driver, views)
     admission, held = Admission(driver, tokens, views), HeldMaps(views, recall)
     downloads = Downloads()
     reads = Reads(
         bundle.area, craft, monitor.loss_with, admission, views, recall, held, downloads, tokens
     )
-    driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.tick
-    driver.fold = lambda fold: last_discard.fold(learners.fold, fold)
+    driver.on_advanced, driver.on_roster = views.on_advanced, on_roster
+    driver.fold = lambda fold: learners.fold(*generations.judge(fold))
     driver.on_kept = recall.on_kept
     monitor.receiver_silent_s = lambda: water.receiver_silent_s
     reads.sensing.follow()
@@ -185,11 +191,11 @@ def assemble(
         bundle,
         craft,
         options.coastline,
-        writes=Writes(bundle, driver, monitor, tokens, learners, last_discard, options.max_rows),
+        writes=Writes(bundle, driver, monitor, tokens, learners, generations, options.max_rows),
         reads=reads,
         ask=Questions(bundle.area, reads),
-        rosters=Rosters(bundle, driver, last_discard, options.bundle / API_CERTIFICATE_FILE),
-        water=WaterCalls(water),
+        rosters=Rosters(bundle, driver, generations, options.bundle / API_CERTIFICATE_FILE),
+        water=WaterCalls(water, lambda: tokens.generation_text(generations.known())),
         metrics=Metrics(driver, monitor, views, water, learners, reads.sensing, metered),
     )
 
@@ -231,7 +237,6 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     def held() -> SignedRoster:
         return driver.craft.signed_roster
 
-    driver.on_roster = new_roster.set
     driver.keep_revocations = lambda: revocations.keep_aside(held)
 
     def troubles() -> list[str]:
@@ -240,7 +245,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
 
     scheme, named = ("https", bundle.host or api[0]) if tls else ("http", api[0])
     monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}", settings.duty)
-    app = assemble(options, bundle, driver, monitor, settings.copied)
+    app = assemble(options, bundle, driver, monitor, new_roster)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)

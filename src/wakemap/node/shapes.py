@@ -48,12 +48,14 @@ class Unsaved(Error):
 class Saved(Struct):
     """`n` is its place in the stream, or null if that is long forgotten. `token` covers it.
     `watch` is `assumed` if the batch had none, and its sensor was so taken to stand still.
-    `ignored` names the columns that were not used."""
+    `ignored` names the columns that were not used. `generation` says which discards the craft
+    knows of: state the latest with all rows that are measured from now on."""
 
     state: Literal["saved"]
     stream: str
     n: Count | None
     token: str
+    generation: str
     watch: Literal["assumed"] | UnsetType = UNSET
     ignored: list[str] | UnsetType = UNSET
 
@@ -63,10 +65,11 @@ class HeldBack(Struct):
 
 
 class Feed(Struct):
-    """`window` is how many of its calls may be in flight at once."""
+    """`window` is how many of its calls may be in flight at once. `generation` is as in `Saved`."""
 
     feed: str
     window: Count
+    generation: str
 
 
 class Place(Struct):
@@ -87,16 +90,8 @@ class RosterNews(Struct):
     apis: list[tuple[Count, str]]
     keepers: list[Count]
     """Those that acknowledged this craft's last save."""
-    can_spare: list[int]
-    """The streams whose rows it could keep through a discard that came before them."""
-    is_sparing: bool
-    """Whether it has yet to put such rows back on the map."""
-    feeds: list[tuple[int, int, int]]
-    """The stream and serial of its last few feeds, and the last call of each."""
-    batch_ages_s: list[tuple[Count, float]]
-    """Each is a craft, and how long ago this one saw it save."""
-    boots: list[int]
-    """The streams of this craft's recent boots, and of the last in which each other one saved."""
+    measurements: list[tuple[Count, Count]]
+    """Each is a craft, and how many of its measurements this one counts."""
     t: float
     """This craft's clock, in Unix time."""
 

@@ -1,18 +1,17 @@
 """Discards among calls in flight, backlogs, reboots, cuts and bad disks, judged by the node's code.
 
 A batch has one row, and a body lists its rows: those on the map, and those only counted. At rest,
-each row is checked against the last command for its craft:
+each row is checked against the last command for its craft, and no row is excused:
 
-1. A row from before the command is off the map, unless a craft that had forgotten the command
-   could not tell: it saved the row before it heard again, or the row has no age.
-2. A row from after the craft first heard is on the map.
+1. A row from before the command is off the map.
+2. A row from after both the craft and its sensor first heard of it is on the map.
 
-Commands are brought by gossip alone after a restore, so nothing here holds one back. A craft that
-has forgotten a late one may be copied before it hears again, but loses no more of its disk.
+Every boot has a wrong clock. Any disk may be lost or put back, with or without the craft's memory
+of discards. The fleet's folder may be put back too, and a craft may retire with calls in doubt.
 """
 
 from collections.abc import Callable, Collection, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from functools import partial
 from math import inf
 from typing import Any
@@ -20,22 +19,21 @@ from typing import Any
 import numpy as np
 from msgspec import Struct, msgpack, structs
 
+from wakemap import rivals
 from wakemap.batch import ONLY_COUNTED, Batch
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import Answer
-from wakemap.lab.dst.checker import Call, Checker, Violation
+from wakemap.lab.dst.checker import Call, Checker
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Trace
-from wakemap.node.writing.clocks import Clocks
-from wakemap.node.writing.last_discard import LastDiscard
-from wakemap.node.writing.received import Received
-from wakemap.node.writing.sparing import Sums
-from wakemap.replication import MOST_IN_FLIGHT, Craft, Fold, Folded, Outcome, round_of
-from wakemap.roster import Moment
+from wakemap.node.writing.generations import Generations
+from wakemap.node.writing.received import Known, Received
+from wakemap.replication import MOST_IN_FLIGHT, Craft, Fold, Folded, Outcome
+from wakemap.roster import Roster
 
 _EPOCH_T = 1.7e9
-_TICK_S = 0.1
+_TICK_S, _ASK_EVERY_S = 0.1, 2.0
 
 
 class _Body(Struct, array_like=True):
@@ -57,20 +55,6 @@ def _add(bodies: list[bytes]) -> bytes:
     return msgpack.encode(total)
 
 
-def _put_back(fine: bytes, pieces: list[bytes]) -> bytes:
-    back = _read(_add(pieces))
-    total = _read(_add([fine, msgpack.encode(_Body(back.generation))]))
-    if not {*back.mapped, *back.other} <= {*total.other}:
-        raise Violation(f"rows that are not discarded are put back: {back}")
-    other = tuple(row for row in total.other if row not in back.mapped)
-    return msgpack.encode(_Body(total.generation, total.mapped + back.mapped, other))
-
-
-_SUMS = Sums(
-    lambda body: _read(body).generation,
-    lambda piece, generation: msgpack.encode(structs.replace(_read(piece), generation=generation)),
-    _put_back,
-)
 _CODEC = replace(
     toy.CODEC,
     diff=lambda _, new, *__: new,
@@ -80,13 +64,16 @@ _CODEC = replace(
 )
 
 
+def _opened(*signed: bytes) -> rivals.Joined:
+    return rivals.opened(signed, msgpack.Decoder(Roster).decode)
+
+
 @dataclass
 class _Row:
     craft: int
     measured_at: float
     has_age: bool
-    folds: list[tuple[float, int, float]] = field(default_factory=list)
-    """When its call came, the generation in its craft's roster, and when it was folded."""
+    known: Known
 
 
 @dataclass
@@ -94,18 +81,7 @@ class _Command:
     generation: int
     given_at: float
     heard_at: float = inf
-    restored_at: float = inf
-    """When its craft next got a bad disk."""
-    named: Collection[int] = ()
-    """The rows whose calls it names."""
-
-    def must_take(self, batch: int, row: _Row) -> bool:
-        def can_tell(came_at: float, generation: int, at: float) -> bool:
-            if generation < self.generation:
-                return at < self.restored_at
-            return row.has_age or came_at < self.given_at or batch in self.named
-
-        return row.measured_at < self.given_at and all(can_tell(*fold) for fold in row.folds)
+    """By its craft's sensor, from that craft."""
 
 
 class _Checker(Checker):
@@ -116,6 +92,8 @@ class _Checker(Checker):
         self.rows: dict[int, _Row] = {}
         self.commands: dict[int, _Command] = {}
         """By craft, the last."""
+        self.known: dict[int, Known] = {}
+        """By each craft's sensor."""
 
     def on_call(self, call: Call) -> None:
         self.calls.append(call)
@@ -136,69 +114,60 @@ class _Checker(Checker):
                 row = self.rows[batch]
                 command = self.commands.get(row.craft, _Command(0, -inf, -inf))
                 is_mapped = batch in body.mapped and body.generation >= command.generation
-                if is_mapped and command.must_take(batch, row):
-                    return f"row {batch} has escaped: {row}, {replace(command, named=())}"
+                if is_mapped and row.measured_at < command.given_at:
+                    return f"row {batch} has escaped: {row}, {command}"
                 if not is_mapped and row.measured_at > command.heard_at:
-                    return f"row {batch} was taken: {row}, {replace(command, named=())}"
+                    return f"row {batch} was taken: {row}, {command}"
         return ""
-
-
-class _Clocks(Clocks):
-    def __init__(self, host: Host) -> None:
-        self._host = host
-
-    def boot(self) -> int:
-        return hash(self._host.booted_at) + 1
-
-    def uptime_s(self) -> float:
-        return self._host.now - self._host.booted_at
-
-    def t(self) -> float:
-        return _EPOCH_T + self._host.now
 
 
 class _Host(Host):
     _observer: _Checker
-    judge: LastDiscard
+    generations: Generations
+    bundle = b""
+    memory: bytes | None = None
+    """The roster that it keeps apart from its disk."""
 
     def boot(self) -> None:
+        self.bundle = self.bundle or self.settings.signed_roster
+        recalled = rivals.revoking(self.memory) if self.memory else []
+        self.settings = replace(self.settings, signed_roster=_opened(self.bundle, *recalled).signed)
         super().boot()
         if craft := self.craft:
-            self.clocks, disk = _Clocks(self), self.disk
-            parts = disk.records, craft.io.write, disk.copied, _SUMS, self.clocks
-            self.judge = LastDiscard(craft.face, *parts)
+            self._error_s = self._clock.random.choice((0, -1e9, 3600, -3600))
+            self.generations = Generations(
+                craft.face, lambda body: _read(body).generation, self._uptime_s
+            )
             self._later(0.0, self._tend)
+            self._later(0.0, self._answer_its_sensor)
+
+    def _uptime_s(self) -> float:
+        return self.now - self.booted_at
 
     def _tend(self, craft: Craft) -> None:
         self._later(_TICK_S, self._tend)
-        self.judge.tick(craft)
-        command = self._observer.commands.get(self.me)
-        if command and craft.face.roster.generation(self.me) == command.generation:
+        self.generations.note()
+        self.memory = craft.face.signed_roster.signed
 
-            def heard(at: float) -> None:
-                command.heard_at = min(command.heard_at, at)
-
-            craft.io.when_durable(partial(heard, self.now))
+    def _answer_its_sensor(self, _: Craft) -> None:
+        self._later(_ASK_EVERY_S, self._answer_its_sensor)
+        checker, replied = self._observer, self.generations.known()
+        known = max(replied, checker.known.get(self.me, Known()), key=lambda its: its.latest)
+        checker.known[self.me] = known
+        if (command := checker.commands.get(self.me)) and known.generation == command.generation:
+            command.heard_at = min(command.heard_at, self.now)
 
     def rows_of(self, batch: int) -> Received:
         row, one = self._observer.rows[batch], np.ones(1)
-        age_s = one * (self.now - row.measured_at) if row.has_age else None
-        columns = one * (_EPOCH_T + row.measured_at), one * batch, one, one, one
-        rows = Batch(*columns, np.ones(1, np.int64), None, age_s, None, self.clocks.t())
-        self.judge.on_received(received := Received(rows, self.clocks.uptime_s()))
-        return received
+        age_s, t = self.now - row.measured_at, _EPOCH_T + self._error_s + self.now
+        columns = one * (t - age_s), one * batch, one, one, one, np.ones(1, np.int64)
+        rows = Batch(*columns, None, one * age_s if row.has_age else None, None, t)
+        return Received(rows, self._uptime_s(), row.known, 0 if row.has_age else age_s)
 
     def _fold(self, fold: Fold) -> Folded | None:
-        return self.judge.fold(self._learn, fold)
-
-    def _learn(self, fold: Fold, generation: int) -> Folded:
-        rows, new = fold.rows, _Body(generation)
-        if len(rows) and self.craft:
-            batch, known = int(rows.x[0]), self.craft.face.roster.generation(self.me)
-            self._observer.rows[batch].folds.append((rows.arrived_t - _EPOCH_T, known, self.now))
-            is_taken = rows.track[0] == ONLY_COUNTED
-            new = _Body(generation, other=(batch,)) if is_taken else _Body(generation, (batch,))
-        one = msgpack.encode(new)
+        fold, generation = self.generations.judge(fold)
+        row, is_taken = (int(fold.rows.x[0]),), fold.rows.track[0] == ONLY_COUNTED
+        one = msgpack.encode(_Body(generation, other=row) if is_taken else _Body(generation, row))
         return Folded(fine := _add([fold.fine, one]), fine, _add([fold.piece or b"", one]))
 
 
@@ -209,6 +178,8 @@ class Discards:
         self._hosts = [host for host in fleet.hosts if isinstance(host, _Host)]
         self._checker = self._hosts[0]._observer
         self._copies: dict[Host, Disk] = {}
+        self._folder_copy = fleet.roster
+        self._lost_folders: list[Roster] = []
         self._is_loaded = False
 
     def run(self) -> None:
@@ -227,6 +198,7 @@ class Discards:
             self._clock.run(2.0)
             self._load(False)
             self._heal()
+        self._retire(random.choice(self._hosts[:2]))
 
     def _events(self, host: _Host) -> Iterator[Callable[[], object]]:
         """Copies, discards, one kind of bad disk, and lesser faults between them."""
@@ -259,45 +231,65 @@ class Discards:
 
     def _measure(self, craft: int) -> None:
         if self._is_loaded:
-            row = _Row(craft, self._clock.now, self._random.random() < 0.7)
+            known = self._checker.known.get(craft, Known())
+            row = _Row(craft, self._clock.now, self._random.random() < 0.7, known)
             self._checker.rows[self.fleet.sensors[craft].submit()] = row
             self._clock.after(self._random.expovariate(5.0), partial(self._measure, craft))
 
-    def _give(self, host: _Host, **known: Any) -> _Command:
-        fleet, name = self.fleet, self.fleet.roster.name(host.me)
-        fleet.discard(host.me)
-        moment = Moment(str(fleet.roster.version), _EPOCH_T + self._clock.now, 0, **known)
-        moments = (fleet.roster.discarded_at or {}) | {name: moment}
-        fleet.roster = structs.replace(fleet.roster, discarded_at=moments)
-        self._clock.log(f"{host} is discarded: {moment}")
-        named = {c.batch for c in self._checker.calls if moment.names(*c.feed, c.number)}
-        command = _Command(fleet.roster.generation(host.me), self._clock.now, named=named)
-        self._checker.commands[host.me] = command
-        return command
+    def _catch_up(self, *others: Roster) -> None:
+        rosters = self.fleet.roster, *others
+        joined = _opened(*map(toy.sign_roster, rosters)).roster
+        self.fleet.roster = structs.replace(joined, version=joined.version + 1)
+
+    def _give(self, host: _Host, reached: Craft | None) -> None:
+        fleet = self.fleet
+        self._catch_up(*([reached.face.roster] if reached else []))
+        generation = fleet.roster.next_generation(_EPOCH_T + self._clock.now)
+        discards = (fleet.roster.discards or {}) | {fleet.roster.name(host.me): generation}
+        fleet.roster = structs.replace(fleet.roster, discards=discards)
+        self._clock.log(f"{host} is discarded: {generation}")
+        self._checker.commands[host.me] = _Command(generation, self._clock.now)
 
     def _discard(self, host: _Host) -> None:
         def obey(craft: Craft) -> None:
-            streams = (*host.judge.sparing.boots, *(h.stream for h in craft.replica.heads(host.me)))
-            last, feeds = max(map(round_of, streams), default=0), (*host.judge.last_feeds(),)
-            command = self._give(host, confirmed=True, round=last, feeds=feeds)
+            self._give(host, craft)
             craft.offer_roster(toy.sign_roster(self.fleet.roster))
-            host.judge.note(by_command=True)
-            command.heard_at = self._clock.now
-            craft.io.when_durable(lambda: replies.append(command))
+            host.generations.note(by_command=True)
+            craft.io.when_durable(lambda: replies.append(host))
 
-        replies: list[_Command] = []
+        replies: list[_Host] = []
         if host.craft:
             host.step(obey)
             self._clock.run_until(lambda: bool(replies), CONVERGE_S)
 
     def _discard_late(self, host: _Host) -> None:
-        fellow = self._hosts[-1].craft
-        streams = [head.stream for head in fellow.replica.heads(host.me)] if fellow else []
-        self._give(host, seen=max(streams, key=round_of, default=None))
+        self._give(host, self._hosts[-1].craft)
         self.fleet.announce_roster(self._hosts[-1])
+
+    def _retire(self, host: _Host) -> None:
+        """With calls in doubt, which another craft saves, and a discard before or after."""
+        random, heir = self._random, self._hosts[2]
+        discard = random.choice((self._discard, self._discard_late))
+        retire = partial(self.fleet.retire, host.me, heir, random.random() < 0.5)
+        self._load(True)
+        if is_first := random.random() < 0.7:
+            self._clock.run(random.uniform(0, 2))
+            discard(host)
+        self._clock.run(random.choice((0.01, 1.0, 3.0)))
+        self.fleet.partition([host])
+        self._clock.run(1.0)
+        self._load(False)
+        retire()
+        if not is_first:
+            self._clock.run(random.choice((0.0, 2.0)))
+            self._discard_late(host)
+        self._clock.run(random.choice((0.0, 2.0)))
+        self.fleet.sensors[host.me].stand_in = heir
+        self._heal()
 
     def _back_up(self) -> None:
         self._copies = {host: self.fleet.backup(host) for host in self._hosts}
+        self._folder_copy = self.fleet.roster
 
     def _reboot(self, host: _Host) -> None:
         host.crash()
@@ -311,8 +303,8 @@ class Discards:
         host.fsync_s = self._random.choice((0.002, 0.15))
 
     def _on_bad_disk(self, host: _Host) -> None:
-        if command := self._checker.commands.get(host.me):
-            command.restored_at = min(command.restored_at, self._clock.now)
+        if self._random.random() < 0.5:  # On a new machine.
+            host.memory = None
         self._reboot(host)
 
     def _wipe(self, host: _Host) -> None:
@@ -320,12 +312,8 @@ class Discards:
         self._on_bad_disk(host)
 
     def _another_bad_disk(self, host: _Host) -> None:
-        losses = self._restore_one, self._restore_all, self._wipe
-        self._random.choice((self._move, *losses * self._names_boots(host)))(host)
-
-    def _names_boots(self, host: _Host) -> bool:
-        moment = self.fleet.roster.last_discard(host.me)
-        return moment is not None and moment.round is not None
+        bad = self._move, self._restore_one, self._restore_all, self._wipe
+        self._random.choice(bad)(host)
 
     def _move(self, host: _Host) -> None:
         self.fleet.move_folder(host)
@@ -336,13 +324,15 @@ class Discards:
         self._on_bad_disk(host)
 
     def _roll_back(self, host: _Host) -> None:
-        """Without a trace, if the craft's discard has named its boots."""
-        is_image = self._names_boots(host)
-        (self.fleet.restore if is_image else self.fleet.restore_files)(host, self._copies[host])
+        """Without a trace."""
+        self.fleet.restore(host, self._copies[host])
         self._on_bad_disk(host)
 
     def _restore_all(self, _: _Host) -> None:
-        """But for a spare, perhaps, which stays off until the end."""
+        """But for a spare, perhaps, which stays off until the end, and perhaps with the folder."""
+        if self._random.random() < 0.5:
+            self._lost_folders.append(self.fleet.roster)
+            self.fleet.roster = self._folder_copy
         has_spare = self._random.random() < 0.5
         self._hosts[-1].crash()
         for host in self._hosts[: -1 if has_spare else None]:
@@ -355,7 +345,11 @@ class Discards:
             host.fsync_s = 0.002
             fleet.boot(host)
         self._clock.run(self._random.choice((0.0, 6.0)))
-        fleet.announce_roster(self._random.choice(self._hosts))
+        for lost in map(toy.sign_roster, self._lost_folders):
+            self._hosts[-1].step(partial(Craft.offer_roster, signed=lost))
+        self._clock.run(self._random.choice((0.0, 3.0)))
+        self._catch_up(*self._lost_folders)
+        fleet.announce_roster(self._random.choice(fleet.serving))
         fleet.settle()
         self._clock.run(5.0)  # A mend may yet undo it.
         fleet.settle()

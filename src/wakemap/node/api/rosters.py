@@ -3,6 +3,7 @@
 import asyncio
 import time
 from base64 import b64encode
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,22 +19,21 @@ from wakemap.node.api.http import OPERATOR, Handler, bearer, keyed, read_body, r
 from wakemap.node.driver import Driver
 from wakemap.node.host import kernel
 from wakemap.node.refusal import Refusal
-from wakemap.node.writing.last_discard import LastDiscard
+from wakemap.node.writing.generations import Generations
 from wakemap.replication import HandedOver, SignedRoster, Site, owner
+from wakemap.roster import FORMAT
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
 
 
 class Rosters:
-    def __init__(
-        self, bundle: Bundle, driver: Driver, last_discard: LastDiscard, pem: Path
-    ) -> None:
+    def __init__(self, bundle: Bundle, driver: Driver, generations: Generations, pem: Path) -> None:
         """`pem` is the bundle's certificate, which a craft that never serves it may lack."""
         self._certificate = b""
         with suppress(OSError, ValueError):
             own = x509.load_pem_x509_certificate(pem.read_bytes())
             self._certificate = own.public_bytes(Encoding.DER)
-        self._bundle, self._driver, self._last_discard = bundle, driver, last_discard
+        self._bundle, self._driver, self._generations = bundle, driver, generations
         self._challenges = challenges.Challenges(bundle.authority, bundle.craft, kernel.uptime)
 
     def keyed(self, handler: Handler) -> Handler:
@@ -76,32 +76,17 @@ class Rosters:
             heirs + [(craft.me, heir) for heir in own_heirs],
             [(c, note.api) for c, note in notes if isinstance(note, Site)],
             list(craft.keepers),
-            self._last_discard.sparing.boots,
-            bool(self._last_discard.sparing.owed),
-            self._last_discard.last_feeds(),
-            self._batch_ages_s(),
-            self._boots(),
+            self._measurements(),
             time.time(),
         )
         return reply(request, news)
 
-    def _boots(self) -> list[int]:
-        """A head that is ahead of the roster has forgotten no discard, and is left out."""
-        craft, boots = self._driver.craft, set[int]()
-        for key, head in craft.summaries.items():
-            streams = [link.stream for link in head.counts.links if link.batches]
-            if owner(key) == craft.me:
-                boots.update(streams)
-            elif model.generation(head.body) <= craft.roster.generation(owner(key)):
-                boots.update(streams[-1:])
-        return sorted(boots)
-
-    def _batch_ages_s(self) -> list[tuple[int, float]]:
-        """After a restore even batches that came in a backlog count, since they may be new."""
-        craft = self._driver.craft
-        saved_at = craft.changed_at if self._last_discard.is_restored else craft.advanced_at
-        times = ((owner(key), saved_at(key)) for key in craft.summaries)
-        return [(c, craft.age_s(at)) for c, at in times if at is not None and at > craft.booted_at]
+    def _measurements(self) -> list[tuple[int, int]]:
+        """Of a craft's rival heads, the greatest."""
+        counts = Counter[int]()
+        for key, head in self._driver.craft.summaries.items():
+            counts[owner(key)] = max(counts[owner(key)], model.measurements(head.body))
+        return sorted(counts.items())
 
     async def put(self, request: web.Request) -> web.Response:
         """Hand the fleet a newer signed roster. The craft holds it durably, and spreads it."""
@@ -121,15 +106,15 @@ class Rosters:
                     raise Refusal(
                         409, "the fleet has a newer roster; `wakemap keys DIR` catches up"
                     )
-                self._last_discard.note(decree.discard)
+                self._generations.note(decree.discard)
                 if decree.bequest:
                     giver, item = self._bundle.open_bequest(decree.bequest)
                     craft.estate.take(giver, item)
-            except WakemapError:  # If the folder is the damaged one, no craft must stop for it.
+            except WakemapError as error:  # If the folder is at fault, no craft must stop for it.
                 why = (
                     "its bundle and fleet.json differ in the fleet's area or secret; one is damaged"
                 )
-                raise Refusal(422, why) from None
+                raise Refusal(422, str(error) if offered.format > FORMAT else why) from None
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
             if decree.hand_over and craft.me in held.retired:

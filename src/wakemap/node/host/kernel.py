@@ -5,11 +5,8 @@ import zlib
 from pathlib import Path
 
 _ID = Path("/proc/sys/kernel/random/boot_id").read_bytes()
-BOOT_NAME = _ID.decode()
 BOOT = zlib.crc32(_ID)
 """The same for all craft that run on this machine now, whatever its host name."""
-BOOT_ID = int(_ID.replace(b"-", b"")[:15], 16)
-"""As a sensor on this machine names it."""
 
 
 def uptime() -> float:

@@ -1,6 +1,6 @@
-"""The two opaque strings that a craft hands out: read tokens and feed ids.
+"""The opaque strings that a craft hands out: read tokens, feed ids and generations.
 
-Both carry a checksum keyed to the fleet. One that proves a craft's disk to be old makes it stop
+All carry a checksum keyed to the fleet. One that proves a craft's disk to be old makes it stop
 answering, so a mistyped one, or one from another fleet, must not pass.
 
 A token names each craft's last boot with its count, since that covers all that the boot went on
@@ -17,6 +17,7 @@ from itertools import accumulate, pairwise
 from msgspec import msgpack
 
 from wakemap.kernels import rice
+from wakemap.node.writing.received import Known
 from wakemap.replication import FeedId, joined, migrate, owner, split
 
 _FORMAT = b"\1"
@@ -71,6 +72,18 @@ class Tokens:
             return dict(zip(accumulate(gaps), counts, strict=True))
         discards = msgpack.decode(self._open(b"discards", token), type=dict[int, int])
         return {~key: least for key, least in discards.items() if key == owner(key)}
+
+    def generation_text(self, known: Known) -> str:
+        """A sensor tells the later of two by the number before the dot."""
+        if not known.latest:
+            return "0"
+        return f"{known.latest}.{self._seal(b'generation', msgpack.encode(known))}"
+
+    def known(self, generation_text: str) -> Known:
+        if generation_text == "0":
+            return Known()
+        sealed = generation_text.partition(".")[2]
+        return msgpack.decode(self._open(b"generation", sealed), type=Known)
 
     def feed_name(self, feed: FeedId, generation: int = 0) -> str:
         """`generation` is its craft's."""

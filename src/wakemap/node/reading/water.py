@@ -18,12 +18,12 @@ from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.turns import Turn, Turns
 from wakemap.node.reading.views import Views
 from wakemap.node.refusal import Refusal
-from wakemap.replication import Face, owner, round_of, stream_name
-from wakemap.roster import Roster
+from wakemap.replication import Face, owner, stream_name
 
 _GONE_S = 20.0
 _DEAF_S = 60.0  # Until then, a receiver that has yet to give a line is neither live nor silent.
 _MOST_FEEDS = 1000
+_DATED = 1_000_000_000  # A lower generation is from release 0.8.0 or earlier.
 _Seconds = Annotated[float, Meta(ge=0, le=1e10)]
 _Source = Annotated[str, Meta(max_length=64, pattern=r"^[ -~]*$")]
 _Token = Annotated[str, Meta(max_length=200)]
@@ -64,24 +64,21 @@ class Owner(Struct, omit_defaults=True):
 
 class Owners(Struct):
     """With the caller's own `name`, and the number of `craft` in the fleet. An owner's name ends in
-    its source's number, and `numbers` are those of the inherited sources."""
+    its source's number, and `numbers` are those of the inherited sources. `generation` is as in a
+    `saved` reply."""
 
     name: str
     craft: int
     owners: list[Owner]
     numbers: dict[str, int]
+    generation: str = ""
 
 
 class Discard(NamedTuple):
-    """Generations start over if the fleet's folder is restored too, so its date tells as well."""
+    """As ledgers keep it. Only release 0.8.0 gave an `ms`."""
 
     generation: int = 0
     ms: int = 0
-
-    def follows(self, known: "Discard") -> bool:
-        if self.ms == known.ms:  # A rival folder's discard may have renumbered it.
-            return not self.ms and self.generation > known.generation
-        return self.ms > known.ms or self.generation >= known.generation
 
 
 class Sample(Struct):
@@ -195,23 +192,17 @@ class Listeners:
         for stream, summary in craft.summaries.items():
             if model.generation(summary.body) >= craft.roster.generation(owner(stream)):
                 bodies[owner(stream)].append(summary.fine or summary.body)
-        roster, doubted = craft.roster, defaultdict[int, list[int]](list)
-        every = sorted({craft.me, *craft.others, *roster.retired})
-        now = {each: _last_discard(roster, each) for each in every if roster.generation(each)}
-        known, reply = (
-            dict(enumerate(map(dict, asked.generations))),
-            Covered([], [], [], [*now.items()], unheard=len(craft.silent())),
-        )
+        now, doubted = craft.roster.generations(), defaultdict[int, list[int]](list)
+        known = dict(enumerate(map(dict, asked.generations)))
+        last = [(each, Discard(now[each])) for each in now]
+        reply = Covered([], [], [], last, unheard=len(craft.silent()))
         for index, (token, *_, then) in enumerate(asked.watches):
-            for origin in now.keys() & map(owner, streams := self._streams(token)):
-                if then in known and not now[origin].follows(known[then].get(origin, Discard())):
-                    continue
-                moment, round_ = roster.last_discard(origin), round_of(max(streams))
-                is_later = moment and moment.is_before(round_)
-                if (then in known and not is_later) or (moment and moment.is_after(round_)):
+            for origin in now.keys() & map(owner, self._streams(token)):
+                if then not in known:
+                    if now[origin] > _DATED or not self._is_lost(token):
+                        doubted[origin].append(index)
+                elif now[origin] > known[then].get(origin, Discard()).generation:
                     reply.discarded.append(index)
-                elif then in known or (moment and moment.craft_t) or not self._is_lost(token):
-                    doubted[origin].append(index)
         return await self._views.in_worker(lambda: _covered(reply, bodies, asked, doubted))
 
     def _is_lost(self, token_or_feed: str) -> bool:
@@ -227,11 +218,6 @@ class Listeners:
         with suppress(ValueError):
             return list(self._tokens.version(token_or_feed))
         return []
-
-
-def _last_discard(roster: Roster, craft: int) -> Discard:
-    moment = roster.last_discard(craft)
-    return Discard(roster.generation(craft), int(1000 * max(moment.t, 0)) if moment else 0)
 
 
 def _covered(

@@ -2,6 +2,8 @@
 
 import re
 import time
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from hashlib import blake2b
 from typing import Annotated, Any
@@ -25,7 +27,7 @@ from wakemap.batch import (
 )
 from wakemap.node.inputs import Positions, columns_of, metres, require
 from wakemap.node.refusal import Refusal
-from wakemap.node.writing.received import Received
+from wakemap.node.writing.received import Known, Received
 
 MAX_CORNERS = 32
 _MAX_SQUARES = 16_384
@@ -37,9 +39,6 @@ _Indices = Annotated[
     list[Annotated[int, Meta(ge=-(1 << 20), le=1 << 20)]],
     Meta(max_length=_MAX_SQUARES),
 ]
-
-
-Booted = tuple[Annotated[int, Meta(ge=0, lt=1 << 60)], Annotated[float, Meta(ge=-1e11, le=1e11)]]
 
 
 class WatchedSquares(Struct, forbid_unknown_fields=True):
@@ -58,9 +57,7 @@ class Watched(Struct, forbid_unknown_fields=True):
     default that of the newest row, or else the batch's arrival. The water is a disc (a position and
     `range_m`), a `polygon` of 3 to 32 corners, or `squares`. `source` names the sensor within its
     craft, and `ais` says that it sees only vessels that report themselves, as is the default for
-    squares. `age_s` is as a row's, of the watch's end. `booted` has the boot in which the sensor's
-    machine watched, as the first 15 hex digits of Linux's boot_id, and its start on the clock of
-    `t`. They date its rows against a `discard`, if a reboot has since made their ages a guess."""
+    squares. `age_s` is as a row's, of the watch's end. `booted` is no longer used."""
 
     seconds: Annotated[float, Meta(ge=0, le=_LONGEST_S)]
     t: Annotated[float, Meta(ge=0, le=LATEST_T)] | None = None
@@ -74,7 +71,7 @@ class Watched(Struct, forbid_unknown_fields=True):
     source: Annotated[str, Meta(max_length=64)] = ""
     ais: bool | None = None
     age_s: Annotated[float, Meta(ge=0, le=LATEST_T)] | None = None
-    booted: Booted | None = None
+    booted: tuple[int, float] | None = None
 
 
 class Rows(Positions):
@@ -83,8 +80,9 @@ class Rows(Positions):
     only within one source of one craft. `age_s` is the time for which a live sensor has held the
     row, and `seconds` the vessel time that it stands for, if the sensor knows more reports than it
     sends. A row of track -2^63 is only counted, in `other`. So is one outside the watched water,
-    and one whose `age_s` dates it before the craft heard of its last `discard`. For a
-    recording, whose rows have no age, `waited_s` says how long the sensor has held the batch."""
+    and one from before the craft's last `discard`. To tell that, `generation` is the latest that
+    any reply had given when the oldest row was measured, and `waited_s` is how long the sensor has
+    held the whole batch."""
 
     t: list[float] = field(default_factory=list)
     vx: list[float] = field(default_factory=list)
@@ -94,22 +92,25 @@ class Rows(Positions):
     seconds: list[float] | None = None
     watch: Watched | None = None
     waited_s: Annotated[float, Meta(ge=0, le=LATEST_T)] = 0.0
+    generation: Annotated[str, Meta(max_length=100)] | None = None
 
 
 def read(body: dict[str, Any], area: Area, max_rows: int) -> Batch:
-    return receive(body, area, max_rows, 0.0).batch
+    return receive(body, area, max_rows, 0.0, lambda _: Known()).batch
 
 
-def receive(body: dict[str, Any], area: Area, max_rows: int, uptime_s: float) -> Received:
+def receive(
+    body: dict[str, Any], area: Area, max_rows: int, uptime_s: float, unseal: Callable[[str], Known]
+) -> Received:
     """`uptime_s` is when its request began."""
     try:
         rows = msgspec.convert(body, Rows)
     except (msgspec.ValidationError, UnicodeError) as error:
         raise Refusal(422, f"the body has the wrong shape: {error}") from None
-    batch, booted = _whole(body, rows, area, max_rows), rows.watch.booted if rows.watch else None
-    if booted and batch.watch and batch.watch.age_s is not None:
-        return Received(batch, uptime_s, (booted[0], batch.watch.t + batch.watch.age_s - booted[1]))
-    return Received(batch, uptime_s, waited_s=rows.waited_s)
+    known = None
+    with suppress(ValueError):  # Another fleet's proves nothing.
+        known = None if rows.generation is None else unseal(rows.generation)
+    return Received(_whole(body, rows, area, max_rows), uptime_s, known, rows.waited_s)
 
 
 def _whole(body: dict[str, Any], rows: Rows, area: Area, max_rows: int) -> Batch:
@@ -128,10 +129,13 @@ def _whole(body: dict[str, Any], rows: Rows, area: Area, max_rows: int) -> Batch
     return Batch.empty(watch, time.time())
 
 
-def remarks(body: dict[str, Any]) -> dict[str, Any]:
+def remarks(body: dict[str, Any], received: Received) -> dict[str, Any]:
     """What the `saved` reply says of a batch that was read."""
     said: dict[str, Any] = {} if body.get("watch") else {"watch": "assumed"}
-    if ignored := sorted(body.keys() - Rows.__struct_fields__)[:_NAMED]:
+    unused = body.keys() - Rows.__struct_fields__
+    if body.get("generation") is not None and received.known is None:
+        unused.add("generation")
+    if ignored := sorted(unused)[:_NAMED]:
         said["ignored"] = [
             name[:_NAME_LENGTH].encode(errors="replace").decode() for name in ignored
         ]

@@ -1,7 +1,8 @@
-"""A batch while it waits to be folded, with the clocks' readings when it came."""
+"""A batch while it waits to be folded, with all that dates its rows against a discard."""
 
 from dataclasses import dataclass, replace
 from math import inf
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import structs
@@ -9,15 +10,31 @@ from msgspec import structs
 from wakemap.batch import ONLY_COUNTED, UNTRACKED, Batch
 
 
+class Known(NamedTuple):
+    """What a craft knew of discards when it replied. A sensor states it with its later rows."""
+
+    latest: int = 0
+    """The greatest generation of any craft."""
+    craft: int = 0
+    generation: int = 0
+    """Of the `craft` that replied."""
+
+    def generation_of(self, craft: int) -> int:
+        return self.generation if craft == self.craft else 0
+
+    def follows(self, craft: int, generation: int) -> bool:
+        """Whether that discard had been given. Generations rise across the whole fleet."""
+        return (self.generation if craft == self.craft else self.latest) >= generation
+
+
 @dataclass(frozen=True, slots=True)
 class Received:
     batch: Batch
     uptime_s: float
     """Of this machine. The batch's ages count back from then."""
-    sensor_uptime: tuple[int, float] | None = None
-    """The boot in which the sensor's machine watched, and that boot's age then."""
+    known: Known | None = None
     waited_s: float = 0.0
-    """The age of what has none of its own."""
+    """The least age of all its rows."""
     feeds_generation: int = 0
     """Its craft's, when that opened the feed."""
 
@@ -33,12 +50,12 @@ class Received:
         batch, came_first = self.batch, discard_age_s < self.waited_s
         early = np.full(len(batch), came_first)
         if batch.age_s is not None:
-            early = batch.age_s > discard_age_s
+            early |= batch.age_s > discard_age_s
         if early.any():
             later = UNTRACKED if batch.track is None else batch.track
             batch = replace(batch, track=np.where(early, ONLY_COUNTED, later))
         if (watch := batch.watch) and (watch.age_s is not None or came_first):
-            age_s = self.waited_s if watch.age_s is None else watch.age_s
-            seconds = min(watch.seconds, max(discard_age_s - age_s, 0))
+            left_s = discard_age_s - max(watch.age_s or 0, self.waited_s)
+            seconds = min(watch.seconds, max(left_s, 0))
             batch = replace(batch, watch=structs.replace(watch, seconds=seconds))
         return batch

@@ -1,0 +1,215 @@
+"""A row is learned only on proof that it came after its craft's last discard."""
+
+from types import SimpleNamespace
+
+import pytest
+from calls import rows
+
+from wakemap import model
+from wakemap.area import Area
+from wakemap.batch import ONLY_COUNTED
+from wakemap.client import later_generation
+from wakemap.model.publish.body import rows as cells
+from wakemap.node.reading.tokens import Tokens
+from wakemap.node.writing import batches
+from wakemap.node.writing.generations import Generations
+from wakemap.node.writing.received import Known
+from wakemap.replication import Fold, joined
+from wakemap.roster import Roster
+
+TOKENS = Tokens(b"secret")
+WATCH = {"x": 1200, "y": 31000, "range_m": 9000, "seconds": 100}
+
+
+class Machine:
+    """Craft 0. Its bodies are only their generations."""
+
+    def __init__(self):
+        self.t, self.error_s, self.discards, self.bodies = 1.7e9, 0, {}, {}
+        self.boot()
+
+    def boot(self, error_s=0, forgets=False):
+        self.booted_t, self.error_s = self.t, error_s
+        if forgets:
+            self.bodies = {}
+        roster = Roster(1, ("a", "b"), discards={} if forgets else dict(self.discards))
+        self.craft = SimpleNamespace(me=0, ready=False, roster=roster)
+        self.generations = Generations(self.craft, int, lambda: self.t - self.booted_t)
+        self.craft.ready = True
+
+    def give(self, name="a"):
+        self.discards[name] = Roster(1, (), discards=self.discards).next_generation(self.t)
+
+    def hear(self, by_command=False):
+        self.craft.roster = Roster(2, ("a", "b"), discards=dict(self.discards))
+        self.generations.note(by_command)
+
+    def discard(self, name="a"):
+        self.give(name)
+        self.hear(by_command=True)
+
+    def reply(self):
+        return TOKENS.generation_text(self.generations.known())
+
+    def receive(self, body):
+        received = batches.receive(body, Area(), 200, self.t - self.booted_t, TOKENS.known)
+        object.__setattr__(received.batch, "arrived_t", self.t + self.error_s)
+        return received
+
+    def fold(self, received, craft=0):
+        fold = Fold(joined(craft, 1, 1), b"", self.bodies.get(craft, 0), b"", received, None)
+        fold, self.bodies[craft] = self.generations.judge(fold)
+        return fold.rows
+
+    def taken(self, *ages_s, craft=0, sensors_error_s=0, **more):
+        t = [self.t + sensors_error_s - age_s for age_s in ages_s]
+        body = rows(len(t), t=t, age_s=[*ages_s], track=[1] * len(t)) | more
+        batch = self.fold(self.receive(body), craft)
+        is_stale = self.bodies[craft] < self.discards.get("ab"[craft], 0)
+        return ((batch.track == ONLY_COUNTED) | is_stale).tolist()
+
+
+@pytest.fixture
+def machine():
+    return Machine()
+
+
+@pytest.mark.parametrize("states", [True, False])
+@pytest.mark.parametrize("error_s", [0, 3600, -1e9])
+def test_within_the_boot_that_heard_it_ages_tell_whatever_the_clocks_say(machine, states, error_s):
+    machine.boot(error_s)
+    machine.t += 100
+    stated = {"generation": machine.reply()} if states else {}
+    machine.discard()
+    machine.t += 10
+    assert machine.taken(500, 11, 9, sensors_error_s=error_s, **stated) == [True, True, False]
+
+
+@pytest.mark.parametrize("error_s", [0, 3600, -1e9])
+def test_after_a_reboot_the_stated_generation_tells_with_no_clock(machine, error_s):
+    before = machine.reply()
+    machine.discard()
+    after = machine.reply()
+    machine.t += 1000
+    machine.boot(error_s)
+    machine.t += 50
+    assert machine.taken(2000, 60, generation=before) == [True, True]
+    assert machine.taken(2000, 60, generation=after) == [False, False]
+
+
+def test_a_sensor_that_has_lost_its_rows_ages_says_that_they_may_be_old(machine):
+    before = machine.reply()
+    machine.discard()
+    machine.t += 1000
+    assert machine.taken(30, generation=before, waited_s=1e9) == [True]
+
+
+@pytest.mark.parametrize("more", [{}, {"age_s": [0] * 3}, {"track": [1, 2, 3]}])
+def test_a_batch_that_waited_for_its_fold_through_the_discard_is_taken(machine, more):
+    waiting = machine.receive(rows(3, **more))
+    machine.t += 1
+    machine.discard()
+    machine.t += 1
+    later = machine.receive(rows(3, **more))
+    assert machine.fold(waiting).track.tolist() == [ONLY_COUNTED] * 3
+    assert machine.fold(later) is later.batch
+
+
+def test_a_batch_teaches_a_craft_that_has_forgotten_so_its_rows_outlast_the_return(machine):
+    before = machine.reply()
+    machine.discard()
+    after = machine.reply()
+    machine.t += 1000
+    machine.boot(forgets=True)
+    assert later_generation(after, machine.reply()) == after
+    assert machine.taken(500, generation=after) == [False]
+    assert machine.taken(1500, generation=before) == [True]
+    assert machine.reply() == after
+
+
+def test_a_stand_in_takes_what_another_craft_has_told_as_proof(machine):
+    early = TOKENS.generation_text(Known(int(machine.t) - 5, 1, int(machine.t) - 5))
+    machine.discard()
+    late = TOKENS.generation_text(Known(machine.discards["a"], 1, 0))
+    machine.t += 1000
+    machine.boot()
+    assert [machine.taken(500, generation=its) for its in (early, late)] == [[True], [False]]
+
+
+def test_a_generation_that_is_not_this_fleets_teaches_nothing_and_is_named(machine):
+    for text in Tokens(b"other").generation_text(Known(9, 0, 9)), "9", "9.é", "":
+        received = machine.receive(body := rows(generation=text))
+        assert machine.fold(received) is received.batch and machine.bodies[0] == 0
+        assert batches.remarks(body, received)["ignored"] == ["generation"]
+
+
+@pytest.mark.parametrize(
+    ("error_s", "sensors_error_s"), [(0, 0), (-1e9, 0), (0, -1e9), (-400, 0), (0, -400)]
+)
+def test_without_one_a_backlog_from_before_the_boot_is_dated_by_the_later_clock(
+    machine, error_s, sensors_error_s
+):
+    machine.discard()
+    machine.t += 600
+    machine.boot(error_s)
+    assert machine.taken(601, 598, sensors_error_s=sensors_error_s) == [True, False]
+
+
+def test_with_neither_a_generation_nor_a_clock_a_backlog_is_learned(machine):
+    """Its call is the same whether it was measured before the discard or after it."""
+    machine.discard()
+    machine.t += 600
+    machine.boot(-1e9)
+    assert machine.taken(900, 300, sensors_error_s=-1e9) == [False, False]
+
+
+def test_a_late_discard_takes_all_until_its_craft_hears(machine):
+    machine.give()
+    machine.t += 60
+    machine.hear()
+    machine.t += 10
+    assert machine.taken(100, 40, 5) == [True, True, False]
+
+
+@pytest.mark.parametrize("by_command", [True, False])
+def test_one_that_comes_while_a_craft_catches_up_is_news_only_from_the_command(machine, by_command):
+    machine.give()
+    machine.t += 600
+    machine.craft.ready = False
+    machine.hear(by_command)
+    assert machine.taken(700, 500) == [True, by_command]
+
+
+def test_a_retired_crafts_calls_are_learned_once_any_shows_that_it_had_heard(machine):
+    machine.discard("b")
+    machine.t += 100
+    assert machine.taken(0, craft=1) == [True]
+    heard = TOKENS.generation_text(Known(machine.discards["b"], 1, machine.discards["b"]))
+    assert machine.taken(0, craft=1, generation=heard) == [False]
+    assert machine.taken(150, 50, craft=1) == [True, False]
+    assert machine.taken(150) == [False]
+
+
+@pytest.mark.parametrize(("waited_s", "is_taken"), [(5, False), (20, True)])
+def test_rows_without_ages_are_as_old_as_their_batch_has_waited(machine, waited_s, is_taken):
+    machine.discard()
+    machine.t += 10
+    batch = machine.fold(machine.receive(rows(track=[1] * 3, watch=WATCH, waited_s=waited_s)))
+    assert {*(batch.track == ONLY_COUNTED)} == {is_taken}
+    assert (batch.watch.seconds == 0) == is_taken
+
+
+def test_time_that_was_watched_before_a_discard_goes_with_its_rows(machine):
+    body = rows(age_s=[12, 8, 4], track=[1, 2, 3], watch=WATCH | {"seconds": 10, "age_s": 3})
+    batch = (received := machine.receive(body)).since(9)
+    assert (batch.track.tolist(), batch.watch.seconds) == ([ONLY_COUNTED, 2, 3], 6)
+    assert received.since(1).watch.seconds == 0
+
+
+def test_the_later_rows_of_a_batch_without_tracks_are_learned_as_if_alone(machine):
+    machine.discard()
+    machine.t += 10
+    received = machine.receive(rows(4, age_s=[20, 20, 0, 0], x=[100, 900, 5000, 9000]))
+    bodies = [model.Learner().fold(its) for its in (machine.fold(received), received.batch[2:])]
+    assert cells(bodies[0]).tolist() == cells(bodies[1]).tolist() != []
+    assert model.measurements(bodies[0]) == 4
