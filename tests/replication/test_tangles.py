@@ -1,6 +1,7 @@
 """Whatever one craft holds crosses any two-way link, in time, also while traffic flows."""
 
 from itertools import pairwise
+from pathlib import Path
 
 import pytest
 from open_bugs import known
@@ -8,13 +9,14 @@ from replication.heads import versions
 from sizes import FULL
 
 from wakemap.lab.dst import tangles
+from wakemap.lab.dst.plans import Plan
 from wakemap.lab.dst.tangles import Tangle, both, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.spread.vectors import Vector
 
-ONCE_LATE = 7020, 7021, 8062, 10231, 10433, 10487, 10617, 10710, 10757, 10796, 30122, 30893
+ONCE_LATE = sorted((Path(__file__).parent / "plans/tangles").iterdir())
 EDGE = both([(3, 12)], loss=0.75)
 """Enough frames pass that neither end falls silent."""
 
@@ -30,10 +32,16 @@ def star(hub, leaves, **weather):
     return both([(hub, leaf) for leaf in leaves], **weather)
 
 
-@pytest.mark.parametrize("seed", [*range(60), *ONCE_LATE] if FULL else [7021])
+@pytest.mark.parametrize("seed", range(60 if FULL else 1))
 @pytest.mark.long
 def test_everything_spreads_in_every_tangle(seed):
-    tangles.weather_one(seed)
+    tangles.play(tangles.draw(seed))
+
+
+@pytest.mark.parametrize("path", ONCE_LATE, ids=lambda path: path.stem)
+@pytest.mark.long
+def test_everything_spreads_in_time_on_links_where_it_once_was_late(path):
+    assert tangles.play(Plan.parse(path.read_text())) <= 30
 
 
 @pytest.mark.parametrize(("rtt_s", "narrow"), [(0.3, False), (1.0, False), (0.3, True)])

@@ -7,8 +7,10 @@ answers   what a client would get from a craft
 clients   sensors and readers
 checker   the promises
 fleet     all of those together, and what can be done to them
-faults    those things at random
-storm     one seed's faults, the healing, and the demand for progress
+plans     such things as data, to store, replay and shrink
+planner   draws a storm's plan from a seed
+faults    the verbs of that plan
+storm     plays it, heals the fleet, and demands progress
 discards  discards among calls in flight and bad disks, with each row checked against its command
 tangles   fleets on uneven links
 flights   a fleet's working life, with a quarter always off

@@ -86,7 +86,10 @@ class Host:
         self._clock = clock
         self._network = network
         self._observer = observer
-        self._rate = clock.random.uniform(0.95, 1.05)
+        self._boots, self._writes, self._steps = (
+            clock.generator(its, settings.address) for its in ("boots", "disk", "process")
+        )
+        self._rate = self._boots.uniform(0.95, 1.05)
         self._zero = self._tick_at = 0.0
         self._commit: dict[str, bytes] | None = None
         self._checkpoint: tuple[Callable[[], list[Whole]], Callable[[], None]] | None = None
@@ -106,7 +109,7 @@ class Host:
         return f"craft {self.me} at {self.address}"
 
     def boot(self) -> None:
-        random = self._clock.random
+        random = self._boots
         self._clock.log(f"{self} boots")
         self._observer.on_boot(self)
         self.booted_at, self.paused_until, self.steps_to_live = self._clock.now, 0.0, inf
@@ -129,7 +132,7 @@ class Host:
         if self.craft is None:
             return
         self._clock.log(f"{self} dies")
-        if self._commit and not self.disk_full and self._clock.random.random() < 0.5:
+        if self._commit and not self.disk_full and self._writes.random() < 0.5:
             self._land(self._commit)
         self.craft = self._commit = self._checkpoint = None
         self._reads.clear()
@@ -164,8 +167,8 @@ class Host:
         datagrams, frames = craft.io.take_datagrams(), craft.io.take_frames()
         self.steps_to_live -= 1
         if self.steps_to_live <= 0:
-            datagrams = datagrams[: clock.random.randint(0, len(datagrams))]
-            frames = frames[: clock.random.randint(0, len(frames))] if frames else []
+            datagrams = datagrams[: self._steps.randint(0, len(datagrams))]
+            frames = frames[: self._steps.randint(0, len(frames))] if frames else []
         for address, datagram in datagrams:
             self._network.send(self.me, self.address, address.removeprefix(ON_AIR), datagram)
         for frame in frames:
@@ -182,7 +185,7 @@ class Host:
         return batch
 
     def _fold(self, fold: Fold) -> Folded | None:
-        if self.fold_failures and self._clock.random.random() < self.fold_failures:
+        if self.fold_failures and self._steps.random() < self.fold_failures:
             return None
         self._observer.on_fold(fold.rows)
         return toy.fold(fold.body, fold.fine, fold.piece, fold.rows)
@@ -228,7 +231,7 @@ class Host:
         self._later(self._write_s(), lambda _: then(found))
 
     def _write_s(self) -> float:
-        return self.fsync_s * self._clock.random.uniform(0.2, 1.8)
+        return self.fsync_s * self._writes.uniform(0.2, 1.8)
 
     def _local_time(self) -> float:
         return self._zero + self._clock.now * self._rate

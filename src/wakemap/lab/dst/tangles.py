@@ -9,13 +9,15 @@ chain of two-way links joins to it, within 30 s. In the end every craft must sav
 
 import os
 import sys
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
+from dataclasses import asdict, replace
 from functools import partial
 from itertools import combinations, pairwise
 from math import inf
 from random import Random
+from typing import Any, TextIO
 
 import click
 import numpy as np
@@ -24,6 +26,7 @@ from wakemap.lab.dst import toy
 from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.hosts import Host
+from wakemap.lab.dst.plans import Plan, Step
 from wakemap.lab.dst.world import CALM, Links, Trace, Weather
 from wakemap.replication.craft import Craft
 
@@ -66,7 +69,8 @@ class Tangle(Fleet):
             host.codec = toy.bulky(whole_bytes)
         for host in self.hosts:
             self.boot(host)
-            self.clock.after(self.clock.random.random(), partial(self._load, host.me))
+            phase_s = self.clock.generator("load", host.me).random()
+            self.clock.after(phase_s, partial(self._load, host.me))
         wired = (craft for craft, kind in enumerate(kinds) if kind != RADIO)
         self.join(clique(wired), clique(c for c, kind in enumerate(kinds) if kind != DIRECT))
         self.settle()
@@ -171,37 +175,80 @@ def _kinds(random: Random) -> str:
     return random.choice([DIRECT * size] * 3 + [RADIO * size, mixed] * 2 + [DIRECT * 30])
 
 
-def weather_one(seed: int, trace: Trace | None = None, within_s: float = CONVERGE_S) -> float:
-    """The longest that anything took to spread. Raises Violation."""
+def _packed(ways: Ways) -> list[Any]:
+    """Each weather, by how it differs from a calm, with its ways."""
+    groups: defaultdict[Weather, list[str]] = defaultdict(list)
+    for (a, b), weather in ways.items():
+        groups[weather].append(f"{a}>{b}")
+    return [
+        [{k: v for k, v in asdict(weather).items() if v != getattr(CALM, k)}, " ".join(its)]
+        for weather, its in groups.items()
+    ]
+
+
+def _unpacked(groups: list[Any]) -> Ways:
+    ends = ((way.split(">"), Weather(**weather)) for weather, its in groups for way in its.split())
+    return {(int(a), int(b)): weather for (a, b), weather in ends}
+
+
+def draw(seed: int) -> Plan:
     random, worse = Random(seed), Random(f"{seed} worse")
-    kinds = _kinds(random)
-    fleet = Tangle(kinds, seed, random.choice([0, 2000, 11_000]), trace)
+    kinds, steps, now_s = _kinds(random), list[Step](), 0
+
+    def do(verb: str, *args: object) -> None:
+        steps.append(Step(now_s, verb, [*args]))
+
+    fleet = {"kinds": kinds, "seed": seed, "whole_bytes": random.choice([0, 2000, 11_000])}
     everyone = range(len(kinds))
     wired, heard = ([c for c in everyone if kinds[c] != kind] for kind in (RADIO, DIRECT))
-    fleet.busy = random.sample(everyone, random.choice([0, 2, min(len(kinds), 14)]))
-    took_s = []
+    do("load", random.sample(everyone, random.choice([0, 2, min(len(kinds), 14)])))
     for turn in range(3):
         if not turn or random.random() < 0.3:
             rtts_s = random.choice([[0.002], [0.3], [0.002, 0.002, 0.002, 1.2], [0.02, 0.6, 2.0]])
             wires, air = _ways(random, wired, rtts_s), _ways(random, heard, [0.002])
-            wires = _worsened(worse, wires)
-            away = set(random.sample(everyone, random.randint(1, len(kinds) // 2)))
-            fleet.clock.log(f"{kinds}: wires {sorted(wires)} of {rtts_s} s; air {sorted(air)}")
-        fleet.join(*(_without(ways, away) for ways in (wires, air)))
-        fleet.clock.log(f"{away} are cut off")
-        fleet.pour(random.choice([0, 50, 80]), random.sample(everyone, 4))
-        fleet.clock.run(random.choice([0, 5, 14]))
-        if random.random() < 0.3:
-            (host := random.choice(fleet.hosts)).write_checkpoint()
-            fleet.restart(host)
-        if random.random() < 0.3:
-            fleet.renew_roster(random.choice(fleet.hosts))
-        fleet.join(wires, air)
-        fleet.clock.log("all are joined")
-        took_s += [fleet.spreads(within_s), fleet.spreads(within_s)]
-    fleet.clock.run(random.choice([0, 70]))  # Whatever was found must also be kept.
-    took_s.append(fleet.spreads(within_s))
-    fleet.save(*fleet.hosts, within_s=within_s)
+            do("links", _packed(_worsened(worse, wires)), _packed(air))
+            away = random.sample(everyone, random.randint(1, len(kinds) // 2))
+        do("isolate", away)
+        do("pour", random.choice([0, 50, 80]), random.sample(everyone, 4))
+        now_s += random.choice([0, 5, 14])
+        for verb in "restart", "renew_roster":
+            if random.random() < 0.3:
+                do(verb, random.choice(everyone))
+        do("isolate", [])
+        do("spread")
+        do("spread")
+    now_s += random.choice([0, 70])  # Whatever was found must also be kept.
+    do("spread")
+    return Plan(fleet, steps)
+
+
+def play(plan: Plan, trace: Trace | None = None) -> float:
+    """The longest that anything took to spread. Raises Violation."""
+    fleet, links, took_s = Tangle(**plan.fleet, trace=trace), list[Ways](), [0.0]
+
+    def do(step: Step) -> None:
+        fleet.clock.log(f"the plan: {step.verb} {' '.join(map(str, step.args))}")
+        match step.verb, step.args:
+            case "load", [crafts]:
+                fleet.busy = crafts
+            case "links", both_kinds:
+                links[:] = map(_unpacked, both_kinds)
+            case "isolate", [away]:
+                fleet.join(*(_without(ways, set(away)) for ways in links))
+            case "pour", [batches, crafts]:
+                fleet.pour(batches, crafts)
+            case "restart", [craft]:
+                fleet.hosts[craft].write_checkpoint()
+                fleet.restart(fleet.hosts[craft])
+            case "renew_roster", [craft]:
+                fleet.renew_roster(fleet.hosts[craft])
+            case "spread", []:
+                took_s.append(fleet.spreads())
+            case _:
+                raise ValueError(f"no such step: {step}")
+
+    plan.play(fleet.clock, do)
+    fleet.save(*fleet.hosts, within_s=CONVERGE_S)
     return max(took_s)
 
 
@@ -211,18 +258,26 @@ def _without(ways: Ways, away: set[int]) -> Ways:
 
 def attempt(seed: int) -> float | str:
     try:
-        return weather_one(seed)
+        return play(draw(seed))
     except Violation as violation:
         return str(violation)
 
 
 @click.command()
-@click.argument("first", type=int)
+@click.argument("first", type=int, required=False)
 @click.argument("last", type=int, required=False)
-def main(first: int, last: int | None) -> None:
+@click.option("--plan", "stored", type=click.File(), help="A stored plan, in place of a seed.")
+@click.option("--print", "prints", is_flag=True, help="Print one tangle's plan, and run nothing.")
+def main(first: int | None, last: int | None, stored: TextIO | None, prints: bool) -> None:
     """Heal simulated fleets to uneven links, by seed, and check that everything spreads."""
-    if last is None:
-        click.echo(f"Everything spread within {weather_one(first, click.echo):.1f} s.")
+    if (first is None) == (stored is None):
+        raise click.UsageError("give either a seed or --plan")
+    if first is None or last is None:
+        plan = Plan.parse(stored.read()) if stored else draw(first or 0)
+        if prints:
+            click.echo(plan, nl=False)
+        else:
+            click.echo(f"Everything spread within {play(plan, click.echo):.1f} s.")
         return
     seeds, took_s = range(first, last + 1), []
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:

@@ -25,9 +25,18 @@ class Clock:
     def __init__(self, seed: int, trace: Trace | None = None) -> None:
         self.now = 0.0
         self.random = Random(seed)
+        """For whoever makes the faults. Links, disks, craft and clients each have a `generator`."""
+        self._seed = seed
+        self._generators: dict[tuple[object, ...], Random] = {}
         self._trace = trace
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._order = count()
+
+    def generator(self, *name: object) -> Random:
+        """What is drawn under one name changes nothing that is drawn under another."""
+        if name not in self._generators:
+            self._generators[name] = Random(repr((self._seed, *name)))
+        return self._generators[name]
 
     def log(self, text: str) -> None:
         if self._trace:
@@ -176,7 +185,7 @@ class Network:
         weather: Weather | None,
         arrive: Callable[[], None],
     ) -> None:
-        random, drops = self._clock.random, self.drops
+        random, drops = self._clock.generator("link", source, target), self.drops
         lost = weather is None or random.random() < weather.loss
         lost = lost or bool(drops and any(drops(source, target, message) for message in messages))
         for message in messages if self.log_messages else ():
