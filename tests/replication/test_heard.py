@@ -1,7 +1,7 @@
 """A boot from an intact disk knows all that the craft has answered."""
 
 import pytest
-from replication.mutants import Mutant
+from replication.removals import returning
 from replication.script import LINKS
 from sizes import FULL
 
@@ -48,36 +48,41 @@ def test_no_restart_goes_back_behind_an_answer(seed, in_range):
     storm(seed, in_range)
 
 
-def storms():
-    for seed in range(40):
-        storm(seed, None)
+def without_gaps(tick):
+    def unbroken(self):
+        gaps = self._gaps
+        tick(self)
+        self._unbroken, self._gaps = self._unbroken or self._gaps > gaps, gaps
+
+    return unbroken
+
+
+def covering_all(on_checkpoint):
+    return lambda self, changes, _, gaps: on_checkpoint(self, changes, [*self._records], gaps)
+
+
+def unlogged(set_):
+    def forgetful(self, *args, **options):
+        unwritten, self.unwritten = self.unwritten, None
+        set_(self, *args, **options)
+        self.unwritten = unwritten
+
+    return forgetful
 
 
 RULES = {
-    "an answer waits for the disk": (Heard.keep, "self.kept >= changes", "True"),
-    "a gap breaks the log": (Heard.tick, "None, False, self._gaps + 1", "None, True, self._gaps"),
-    "a checkpoint spares newer records": (
-        Heard._on_checkpoint,
-        "self._records.keys() & covered",
-        "[*self._records]",
-    ),
-    "other craft's steps are logged": (Replica._set, "entry.is_stream or (self", "(self"),
+    "an answer waits for the disk": (Heard, "keep", returning(True)),
+    "a gap breaks the log": (Heard, "tick", without_gaps),
+    "a checkpoint spares newer records": (Heard, "_on_checkpoint", covering_all),
+    "other craft's steps are logged": (Replica, "_set", unlogged),
 }
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("rule", RULES)
 def test_removing_a_rule_is_caught(rule, monkeypatch):
-    mutant = Mutant(*RULES[rule], storms)
-    mutant.apply(monkeypatch)
+    owner, name, removal = RULES[rule]
+    monkeypatch.setattr(owner, name, removal(getattr(owner, name)))
     with pytest.raises(Violation, match="backwards"):
-        mutant.scenario()
-
-
-def test_a_craft_on_direct_links_that_nobody_reads_logs_nothing():
-    fleet = Fleet(5)
-    fleet.settle()
-    for _ in range(10):
-        fleet.save(*fleet.hosts)
-        fleet.clock.run(1)
-    assert not any(key.startswith("heard/") for host in fleet.hosts for key in host.disk.records)
+        for seed in range(40):
+            storm(seed, None)

@@ -10,4 +10,4 @@ def test_removing_a_rule_is_caught(rule, monkeypatch):
     mutant = MUTANTS[rule]
     mutant.apply(monkeypatch)
     with pytest.raises((Violation, AssertionError)):
-        mutant.scenario()
+        mutant.run(monkeypatch)
