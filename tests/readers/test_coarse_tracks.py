@@ -29,7 +29,9 @@ def test_held_or_rounded_fixes_give_the_true_velocities(tmp_path, seed):
     else:
         frame, hold_s = sailing(courses, knots, 1, 600).round({"lon": 3, "lat": 4}), 100
     whole, live = as_file(tmp_path, bare(frame)).reports, as_pipe(lines_of(bare(frame)), at_once=8)
-    assert len(whole) == len(frame) and len(live) >= len(frame) - 4 * 6
+    has_moved = frame.groupby("track")[["lon", "lat"]].diff().fillna(0).any(axis=1)
+    first_hold = ~has_moved.groupby(frame.track).cummax()
+    assert len(whole) == len(frame) and len(live) >= len(frame) - max(first_hold.sum(), 4 * 4) - 4
     for r, most in (whole, 0.1), (live[live.t > T + 2 * hold_s], 0.2):  # It has half the window.
         assert np.quantile(misses(r, courses[r.track % 8 - 1], knots), 0.95) < most
 
@@ -77,9 +79,11 @@ def test_what_shows_no_velocity_is_refused_with_its_cause(tmp_path, frame, cause
         as_file(tmp_path, frame)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks moored until then")
 def test_a_live_track_is_not_at_rest_during_its_first_hold():
     r = as_pipe(lines_of(bare(held(sailing(every_s=1, for_s=90), 30))), at_once=6)
-    assert misses(r[r.t >= T + 30], 90).max() < 0.1
-    if (r.vx == 0).any():
-        pytest.fail("rows of the first hold are at rest")
+    assert len(r) == 6 * 60 and misses(r, 90).max() < 0.1
+
+
+def test_one_that_has_never_moved_is_at_rest_after_five_minutes():
+    r = as_pipe(lines_of(bare(sailing([90], knots=0, every_s=10, for_s=400))))
+    assert (r.t - T).tolist() == [*range(300, 400, 10)] and not r.vx.any()

@@ -1,16 +1,17 @@
 """Faults of one vessel, of some hours, or that only the rows' places can show."""
 
 import time
-from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
 import pytest
-from open_bugs import known, require
+from passages import Fleet
 from readers.sentences import T, framed, vdm
+from readers.spool import Spool
 from readers.test_coarse_tracks import bare, misses
 from readers.traffic import as_file, as_pipe, lines_of, sailing
 
+from wakemap.area import KNOT_M_S, Area
 from wakemap.feeder import ages
 from wakemap.feeder.courier import Tally
 from wakemap.feeder.recorder import Recorder
@@ -108,21 +109,14 @@ def recorded(monkeypatch):
     """The rows that a tracker's feeder releases in real time, and how long each one waited."""
 
     def record(frame):
-        source, spool, released_s = LiveSource("-", FileOptions(), (), False), {}, {}
-
-        def keep(entry, instead_of=0):
-            spool[number := instead_of or len(spool) + 1] = entry
-            return number
-
-        backlog = SimpleNamespace(on_trial={}, unread=0, spool=keep)
-        recorder = Recorder(source, backlog, Tally())
+        source, spool, rows = LiveSource("-", FileOptions(), (), False), Spool(), []
+        recorder = Recorder(source, spool, Tally())
         monkeypatch.setattr(time, "monotonic", lambda: now_s)
         monkeypatch.setattr(ages, "uptime_s", lambda: now_s)
         for now_s, scan in frame.groupby("time"):
             source._receive(scan.to_csv(index=False, header=now_s == T).encode())
             recorder.tick()
-            released_s = dict.fromkeys(spool.keys() - backlog.on_trial, now_s) | released_s
-        rows = [(row, at_s - row[0]) for key, at_s in released_s.items() for row in spool[key].rows]
+            rows += [(row, now_s - row[0]) for entry in spool.read() for row in entry.rows]
         return nmea.to_reports([row for row, _ in rows]), np.array([s for _, s in rows])
 
     return record
@@ -159,28 +153,45 @@ def test_noise_makes_no_live_vessel_seem_wrong(seed):
     assert len(reports) == len(frame) and misses(reports, 90).max() < 0.01
 
 
-@known("a source that is borne out holds no row back")
-def test_a_wrong_target_that_appears_later_sends_no_wrong_row(recorded):
-    late = sailing([90], first_id=99).assign(cog=270).eval("time = time + 100")
+@pytest.mark.parametrize("course", [270, 130])
+def test_the_first_rows_of_a_wrong_target_that_appears_later_change_no_pattern(recorded, course):
+    """They are sent before its positions can show anything."""
+    late = sailing([90], first_id=99).assign(cog=course).eval("time = time + 100")
     reports, _ = recorded(pd.concat([sailing([90] * 12, for_s=400), late]))
-    require((wrong := np.sum(misses(reports, 90) > 0.1)) <= 10)
-    assert not wrong
+    assert np.sum(misses(reports, 90) > 0.1) <= 10
+    fleet, rows = Fleet(), reports.in_area(Area(120, 0))
+    for t in np.unique(rows.t):
+        fleet.add("craft", rows[rows.t == t])
+    (lane,) = fleet.map("all").patterns
+    assert (lane.speed_m_s, lane.course_deg) == pytest.approx((10 * KNOT_M_S, 90), rel=0.01)
+    low, high, _ = fleet.map("all").margin(lane.id)
+    assert low < 12.75 < high
 
 
-@known("a source that is borne out holds no row back")
-def test_a_live_fault_that_creeps_in_sends_no_wrong_row(recorded):
+@pytest.mark.parametrize(("column", "a_second"), [("cog", 1), ("cog", 3), ("sog", 0.05)])
+def test_a_live_fault_that_creeps_in_sends_no_wrong_row(recorded, column, a_second):
     frame = sailing(for_s=400)
-    frame["cog"] += (frame.time - T - 200).clip(0, 90)
+    frame[column] += (a_second * (frame.time - T - 200)).clip(0, 90)
     reports, _ = recorded(frame)
-    require(reports.t.max() <= T + 290)
-    assert misses(reports, 90).max() < 0.2
+    assert np.sum(reports.t < T + 200) == 6 * 40 and misses(reports, 90).max() < 0.2
 
 
-@known("a trial ends when its targets have gone, though it has shown nothing")
 def test_wrong_targets_that_vanish_during_their_trial_send_no_wrong_row(recorded):
-    moored = sailing([90], first_id=99, for_s=100).assign(sog=0, lon=-4.0, lat=53.8)
-    reports, _ = recorded(
-        pd.concat([sailing([90] * 3, every_s=2, for_s=8).assign(cog=270), moored])
-    )
-    require((wrong := np.sum(reports.vx < 0)) <= 12)
-    assert not wrong
+    moored = sailing([90], first_id=99, for_s=200).assign(sog=0, lon=-4.0, lat=53.8)
+    brief = sailing([90] * 3, every_s=2, for_s=8)
+    assert not np.any(recorded(pd.concat([brief.assign(cog=270), moored]))[0].vx)
+    assert np.sum(recorded(pd.concat([brief, moored]))[0].vx > 0) == len(brief)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_noisy_vessels_that_turn_as_they_please_lose_no_live_row(recorded, seed):
+    rng, s, frames = np.random.default_rng(seed), np.arange(0, 300, 5), []
+    for vessel in range(rng.choice([3, 6, 15])):
+        turns = (rng.normal(0, 5, 3) * (rng.random(3) < 0.4)).repeat(20)
+        course, knots = rng.uniform(0, 360) + turns.cumsum(), rng.uniform(3, 20)
+        at = np.cumsum(5 * knots * KNOT_M_S * np.exp(1j * np.radians(90 - course + turns / 2)))
+        lon, lat = (np.array([at.real, at.imag]) + rng.normal(0, 8 * seed, (2, 60))) / DEGREE_M
+        said = {"sog": knots, "cog": (course + rng.normal(0, 2 * seed, 60)) % 360}
+        frames.append(pd.DataFrame({"time": T + s, "track": vessel, "lon": lon, "lat": lat} | said))
+    reports, _ = recorded(pd.concat(frames))
+    assert np.sum(reports.t < T + 250) == 50 * len(frames)

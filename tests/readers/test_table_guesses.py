@@ -12,7 +12,8 @@ from wakemap.readers import Skipped, SourceError
     ("ids", "told", "by_ais"),
     [
         ([1, 2], None, []),
-        ([367000001, 2], None, [367000001]),
+        ([367000001, 367000002], None, [367000001, 367000002]),
+        ([367000001, 2], True, [2, 367000001]),
         ([367000001, 4_000_000_000], None, []),
         ([1, 2], True, [1, 2]),
         ([367000001, 2], False, []),
@@ -25,6 +26,20 @@ def test_only_an_mmsi_or_the_option_makes_a_row_ais(tmp_path, ids, told, by_ais)
         as_pipe(lines_of(frame), None, 3, ais=told),
     ):
         assert sorted(set(r.track[r.ais])) == by_ais and len(r) == 8
+
+
+def test_a_table_with_only_some_mmsis_is_refused(tmp_path):
+    frame = pd.concat([sailing(), sailing(first_id=367000001)]).sort_values("time")
+    for read in lambda: as_file(tmp_path, frame), lambda: as_pipe(lines_of(frame), at_once=12):
+        with pytest.raises(SourceError, match=r"MMSI in 50% .*--no-ais .*--ais"):
+            read()
+    assert len(as_file(tmp_path, frame, is_counted=False).reports) == len(frame)
+
+
+def test_ais_with_stations_and_a_few_wrong_mmsis_is_not(tmp_path):
+    ships, station = sailing([90] * 12, first_id=367000001), sailing(knots=0, first_id=3669001)
+    frame = pd.concat([ships, station, sailing([90], first_id=1193046)])
+    assert len(as_file(tmp_path, frame).reports) == len(frame)
 
 
 def test_a_radars_360_is_north_and_its_negative_courses_are_not_taken_for_ais(tmp_path):

@@ -75,7 +75,7 @@ def options(command: Command) -> Command:
     @click.option(
         "--ais/--no-ais",
         default=None,
-        help="Whether a table's rows are AIS reports. By default, those with an MMSI are.",
+        help="Whether a table's rows are AIS reports. By default, they are if they have MMSIs.",
     )
     @click.option(
         "--positions-only", is_flag=True, help="Work a table's velocities out from its tracks."
@@ -119,7 +119,8 @@ def options(command: Command) -> Command:
 def vessels(path: Path, area: Area, given: FileOptions) -> tuple[Batch, dict[Any, Any]]:
     """A file's rows, and what it calls those tracks that have other numbers here. A vessel keeps
     its MMSI as its track, also past a jump."""
-    reading = read_file(path, area, replace(given, table=replace(given.table, rest_m_s=REST_M_S)))
+    asked = replace(given.table, rest_m_s=REST_M_S, is_counted=False)
+    reading = read_file(path, area, replace(given, table=asked))
     for note in reading.skipped.notes.values():
         click.echo(note, err=True)
     if skipped := reading.skipped.lines():

@@ -14,18 +14,20 @@ LEG_S = (15, 600)
 LEG_M = 30
 """Over less, the error of a fix outweighs the way made."""
 UNDER_WAY_M_S = (0.7, 30.0)
-_PACE_S, _EVERY_S = 120, 2
+_PACE_S, _EVERY_S, _SHORT_S = 120, 2, 3
 _SLOWEST_M_S, _SAID_M = 0.4, 200
 _MOST_NOISE_M = 80
 """More comes of turns, or of coarse times."""
 
 Legs = np.ndarray[Any, np.dtype[np.void]]
 LEG = np.dtype(
-    [("t", float), ("vessel", int), ("said", complex), ("made", complex), ("blur", float)]
+    [("t", float), ("took_s", float), ("vessel", int), ("blur", float)]
+    + [(name, complex) for name in ("first", "said", "made")]
     + [(name, bool) for name in ("ais", "straight", "sailed")]
 )
 """A leg is `straight` if it ends with the velocity that it began with. It is `sailed` if its
-vessel's positions go on alike in the next, as jitter does not. Its `blur` is its usual noise."""
+vessel's positions go on alike in the next, as jitter does not. Its `blur` is its usual noise.
+`first` is the velocity at its start, and `said` the mean of those at both ends."""
 
 
 def fixes(reports: Reports) -> Reports:
@@ -44,7 +46,8 @@ def by_vessel(reports: Reports) -> Reports:
 
 def of(reports: Reports) -> Legs:
     """One from each fix. Its length goes by the pace of the next minutes: a leg that ended as
-    soon as it was long enough would favour the fixes that err ahead."""
+    soon as it was long enough would favour the fixes that err ahead. A track that is too
+    brief for a leg gives one *short* leg, from its first fix to its last."""
     r = fixes(by_vessel(reports))
     vessel = np.unique(np.asarray(r.track), return_inverse=True)[1]
     key, a = vessel * (np.ptp(r.t) + 3 * LEG_S[1]) + (r.t - r.t.min()), Fix.of(r)
@@ -68,8 +71,10 @@ def of(reports: Reports) -> Legs:
     sailed &= abs(made[ends] - made) < 0.3 * abs(made)
     sailed &= (4 * np.bincount(vessel, sailed) > np.bincount(vessel, has_next))[vessel]
     blur = _noise_m(r, vessel) / dt.clip(min=1)
-    columns = [r.t, np.asarray(r.track), said, made, blur, np.asarray(r.ais), straight, sailed]
-    return np.asarray(np.rec.fromarrays(columns, LEG))[is_leg]
+    is_short = (np.diff(vessel, prepend=-1) > 0) & (dt >= _SHORT_S) & (dt < LEG_S[0]) & straight
+    columns = [r.t, dt, np.asarray(r.track), blur, a.vx + 1j * a.vy, said, made]
+    columns += [np.asarray(r.ais), straight, sailed]
+    return np.asarray(np.rec.fromarrays(columns, LEG))[is_leg | is_short]
 
 
 def _noise_m(r: Reports, vessel: Ids) -> Any:
@@ -81,7 +86,8 @@ def _noise_m(r: Reports, vessel: Ids) -> Any:
     off_m, its = abs(step_m[at] - share * (step_m[at] + step_m[at + 1])), vessel[at]
     counts, ordered_m = np.bincount(its, minlength=len(r)), off_m[np.lexsort((off_m, its))]
     middle = np.where(counts, counts.cumsum() - counts // 2 - 1, -1)
-    noise_m, is_ais = np.r_[ordered_m, 0][middle][vessel], np.asarray(r.ais)
+    unknown_m = 0 if len(at) else _MOST_NOISE_M
+    noise_m, is_ais = np.r_[ordered_m, unknown_m][middle][vessel], np.asarray(r.ais)
     for kind in np.unique(is_ais[at]):
         usual_m = np.median(off_m[is_ais[at] == kind])
         noise_m = np.maximum(noise_m, usual_m * (is_ais == kind))

@@ -20,7 +20,7 @@ from wakemap.readers.reports import NAMED_TRACKS, Reports, Skipped, SourceError
 
 TRIAL_S = 45.0
 _WINDOW_S, _SPARSE_WINDOW_S, _EVERY_S = 120.0, 600.0, 10.0
-_QUIET_S, _SWEEP_S = 12.0, 3.0
+_QUIET_S, _SWEEP_S, _DRIFT_S = 12.0, 3.0, 60.0
 _MAX_ROWS = 100_000
 _JOLT, _JOLT_IN_USUAL, _WITNESSES = 0.12, 4.0, 3
 _TURNED_DEG = 20.0
@@ -68,7 +68,7 @@ def _motion_of(
         rows = recent[abs(t - recent.t) <= window_s]
         if len(rows) > 5 * len(np.unique(np.asarray(rows.track))):
             break
-    motion = Motion(unit, is_table=is_table, stretch_s=2 * _EVERY_S, stray_legs=3)
+    motion = Motion(unit, is_table=is_table, is_live=True)
     motion.add(rows)
     motion.make_legs()
     return motion
@@ -139,6 +139,11 @@ class _Jolts:
         """Of the rows of vessels under way, those from then on were all jolted."""
         self._jolted = set[int]()
 
+    @property
+    def usual_m_s(self) -> float:
+        """How much a velocity changes from one row to the next."""
+        return median(self._changes)
+
     def follow(self, t: float, vessel: int, velocity: complex) -> bool:
         """Whether three vessels in a row, or all that are under way, have now been jolted."""
         last_t, last = self._last.pop(vessel, (-math.inf, 0j))
@@ -149,7 +154,7 @@ class _Jolts:
         if abs(t - last_t) > _QUIET_S:
             return False
         change = abs(velocity - last)
-        if change > _JOLT * abs(last) and change > _JOLT_IN_USUAL * median(self._changes):
+        if change > _JOLT * abs(last) and change > _JOLT_IN_USUAL * self.usual_m_s:
             self.since_t = min(self.since_t, t)
             self._jolted.add(vessel)
         else:
@@ -161,11 +166,37 @@ class _Jolts:
         self.since_t, self._jolted = math.inf, set()
 
 
+class _Drift:
+    """A fault that creeps in, as when a compass drifts, moves the velocities of most vessels."""
+
+    def __init__(self) -> None:
+        self._was: dict[int, complex] = {}
+        self._now: dict[int, complex] = {}
+        self._since_t = self._looked_t = 0.0
+
+    def follow(self, t: float, vessel: int, velocity: complex, noise_m_s: float) -> bool:
+        """Whether four in five have turned or sped up alike, within a minute."""
+        has_drifted = False
+        if abs(t - self._looked_t) >= 1:
+            if len(self._now) >= _WITNESSES:
+                now, was = np.transpose([(its, self._was[key]) for key, its in self._now.items()])
+                change = np.log(now / was) / np.maximum(_JOLT, 1.5 * noise_m_s / abs(was))
+                low, high = np.quantile([change.real, change.imag], [0.2, 0.8], axis=1)
+                has_drifted = max(*low, *-high) > 1
+            if has_drifted or abs(t - self._since_t) > _DRIFT_S:
+                self._was, self._now, self._since_t = self._now, {}, t
+            self._looked_t = t
+        if abs(velocity) > UNDER_WAY_M_S[0]:
+            self._was.setdefault(vessel, velocity)
+            self._now[vessel] = velocity
+        return has_drifted
+
+
 class _Verdict:
     """Until positions have borne its velocities out, a source is *on trial* whenever vessels
     appear, or vessels under way, and for as long as those stay. It is wrong until they do, or until
-    the rows that showed it wrong are too old. It is then tried anew, as it is after a jolt, or a
-    silence of two minutes."""
+    the rows that showed it wrong are too old. It is then tried anew, as it is after a jolt, a
+    drift, or a silence of two minutes."""
 
     def __init__(self, skipped: Skipped) -> None:
         self._skipped = skipped
@@ -173,7 +204,7 @@ class _Verdict:
         self._recent: list[Reports] = []
         self._checked_t = self._wrong_t = 0.0
         self._opened_s = self._heard_s = self._under_way_s = -math.inf
-        self._jolts, self.strays = _Jolts(), _Strays(skipped)
+        self._jolts, self._drift, self.strays = _Jolts(), _Drift(), _Strays(skipped)
         self._pause_s = 1.0
         """The longest between two rows of a trial."""
 
@@ -197,11 +228,12 @@ class _Verdict:
             self._try_anew(reports.t[0])
         columns = reports.t, np.asarray(reports.track), reports.vx + 1j * reports.vy
         for row in zip(*(column.tolist() for column in columns), strict=True):
-            if self._jolts.follow(*row):
+            has_drifted = self._drift.follow(*row, self._jolts.usual_m_s)
+            if self._jolts.follow(*row) or has_drifted:
                 if self._is_proved or not (
                     self.is_wrong or time.monotonic() < self._opened_s + TRIAL_S
                 ):
-                    self._try_anew(self._jolts.since_t)
+                    self._try_anew(min(self._jolts.since_t, row[0]))
                 self._jolts.forget()
         if abs((t := reports.t[-1]) - self._checked_t) >= _EVERY_S or len(self._recent) > 9999:
             self._check(t, unit, is_table)

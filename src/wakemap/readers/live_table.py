@@ -103,7 +103,7 @@ class LiveTable:
             return []
         if table.positions_only:
             # A pipe's rows are known again by their places, so those stay as written.
-            r, _ = velocities.derived(r, self._recent.swap(r), self._skipped)
+            r, _ = velocities.derived(r, self._recent.swap(r), self._skipped, is_live=True)
         else:
             r = self._stale.without(r, self._skipped)
             self.motion.judge(r, table.speed_unit, is_table=True)

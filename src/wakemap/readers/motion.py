@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from wakemap.area import KNOT_M_S, Floats
-from wakemap.readers import legs, strays, untracked
+from wakemap.readers import legs, minorities, strays, untracked
 from wakemap.readers.legs import LEG_M, LEG_S, Legs
 from wakemap.readers.reports import Mask, Reports, Skipped, SourceError
 from wakemap.readers.tracks import Fix
@@ -26,6 +26,8 @@ _MAX_LEGS, _FIXES_AT_ONCE = 100_000, 50_000
 _MANY_LEGS = 20
 _WITNESSES = {False: 3, True: 5}
 """The vessels that must show a fault of only a part of a source. In AIS each has its own sensor."""
+_STRETCH_S, _STRAY_LEGS = {False: 600, True: 20}, {False: 5, True: 3}
+"""Of a file, and of a live source."""
 _LEAPS_TO_REFUSE = 3
 """At one moment. Fewer may be ferries that are heard again on their next round, unless they
 are seamless, and the source's only ones."""
@@ -66,17 +68,17 @@ class Motion:
         unit: str | None = None,
         doubt: str = "",
         is_table: bool = False,
-        stretch_s: float = 600,
-        stray_legs: int = 5,
+        is_live: bool = False,
     ) -> None:
-        self._unit, self._doubt, self._stretch_s = unit, doubt, stretch_s
+        self._unit, self._doubt, self._is_table, self._is_live = unit, doubt, is_table, is_live
         self._way_out = " Give --positions-only to go by the positions." * is_table
         self._fixes: list[Reports] = []
         """Those that are in no leg yet."""
         self._legs = np.zeros(0, legs.LEG)
         """The first of AIS, and of other sensors."""
         self._partial_fault = ""
-        self.strays, self._stray_legs = strays.Strays(), stray_legs
+        self._short = np.zeros(0, legs.LEG)
+        self.strays = strays.Strays()
         self._moves = self._timeless_moves = 0
         self._has_24_hours = self._has_12_hours = False
         """Whether a time is not from 1:00 to 12:59; and whether a vessel sails on through 13:00."""
@@ -90,8 +92,11 @@ class Motion:
 
     @property
     def has_suspects(self) -> bool:
-        others = self._legs[~np.isin(self._legs["vessel"], [vessel for vessel, *_ in self.strays])]
+        others = self._unmended(self._legs)
         return bool((others["said"] == 0).any()) or strays.has_suspect(others)
+
+    def _unmended(self, its: Legs) -> Legs:
+        return its[~np.isin(its["vessel"], [vessel for vessel, *_ in self.strays])]
 
     def legs_of(self, vessel: int) -> Legs:
         return self._legs[self._legs["vessel"] == vessel]
@@ -123,9 +128,11 @@ class Motion:
         if not self._fixes:
             return
         made, self._fixes = legs.of(Reports.join(self._fixes)), []
+        is_short = made["took_s"] < LEG_S[0]
+        self._short, made = np.r_[self._short, made[is_short]][:_MAX_LEGS], made[~is_short]
         for by_ais in False, True:
             its = made[made["ais"] == by_ais]
-            self.strays += strays.among(its, self._stray_legs)
+            self.strays += strays.among(its, _STRAY_LEGS[self._is_live])
             if np.sum(self._legs["ais"] == by_ais) < _MAX_LEGS:
                 self._legs = np.concatenate([self._legs, its])
             for where, part in self._odd_parts(its[its["sailed"]], _WITNESSES[by_ais]):
@@ -139,7 +146,7 @@ class Motion:
         # Times that are cut to the minute can put a true leg out by half.
         most_miss = 0.14 if (sailed["t"] % 60).any() else 0.5
         is_off, made = legs.misses(sailed) > most_miss, sailed["made"]
-        stretch = sailed["t"] // self._stretch_s
+        stretch = sailed["t"] // _STRETCH_S[self._is_live]
         _, first, passage = np.unique(stretch + 1j * sailed["vessel"], True, True)
         wrong = 2 * np.bincount(passage, is_off) > np.bincount(passage)
         way = np.arctan2(np.bincount(passage, made.real), np.bincount(passage, made.imag))
@@ -182,7 +189,9 @@ class Motion:
             )
         has_short_legs = len(self._legs) > self._leaps.total()
         for hour, leaps in self._leaps.items():
-            is_lone = self._seamless[hour] == self._leaps.total() and not self._crossing[hour]
+            is_lone = (
+                leaps == self._leaps.total() and self._seamless[hour] > self._crossing[hour] == 0
+            )
             is_shown = has_short_legs and (leaps >= _LEAPS_TO_REFUSE or is_lone)
             if is_shown and 2 * leaps > self._hours[hour]:
                 when = np.datetime64(int(hour), "h").astype("datetime64[m]")
@@ -206,6 +215,14 @@ class Motion:
             self._check_legs(self._legs[self._legs["ais"] == by_ais], skipped)
         if self._partial_fault:
             raise SourceError(self._partial_fault)
+        every = self._unmended(np.r_[self._legs, self._short])
+        has_own_times = self._is_table or not self._is_live
+        for its in every[every["ais"]], every[~every["ais"]]:
+            fault = minorities.wrong_vessels(its, has_own_times, is_whole=not self._is_live)
+            if self._is_live:
+                fault = fault or minorities.latest_error(its, has_own_times)
+            if fault := fault or minorities.wild_courses(its):
+                raise SourceError(fault + self._way_out)
 
     def _check_legs(self, its: Legs, skipped: Skipped) -> None:
         """The positions are good enough to judge by if vessels sail on, or the speeds' ratio is
@@ -257,7 +274,7 @@ class Motion:
                     raise SourceError(f"the {cause}. {mistake}{self._way_out}")
         cure = "A course is in degrees, towards, from true north. Are lon and lat swapped?"
         is_biased = one_way_deg > _OFF_DEG * (1 if len(said) >= 5 * _MANY_LEGS else 2)
-        if can_tell and (typical_deg > 45 or straight_deg > 3 * _OFF_DEG or is_biased):
+        if is_biased or (can_tell and (typical_deg > 45 or straight_deg > 3 * _OFF_DEG)):
             raise SourceError(f"the {cause}. {cure}{self._way_out}")
         if typical_deg > 45 or one_way_deg > _OFF_DEG:
             skipped.notes["course"] = f"The {cause}. {cure}"

@@ -19,6 +19,8 @@ class TableOptions:
     """Whether the rows are AIS reports. By default, those are that have an MMSI."""
     rest_m_s: float = 0.0
     """A slower report that has no course is taken to be at rest, and not skipped."""
+    is_counted: bool = True
+    """Whether its vessels go into a map, which must know what kind of sensor saw them."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -10,7 +10,7 @@ import numpy as np
 
 from wakemap.readers import velocities
 from wakemap.readers.legs import LEG_S, Legs, blurs, misses
-from wakemap.readers.reports import Reports, Skipped
+from wakemap.readers.reports import Mask, Reports, Skipped
 
 _LEAST_S = 10.0
 _MISS, _MISS_IN_MINUTES, _MISS_IN_BLURS = 0.35, 0.7, 3.0
@@ -25,8 +25,7 @@ def among(legs: Legs, least: int) -> Strays:
     its = legs[legs["sailed"] & (legs["straight"] | (legs["said"] == 0))]
     its = its[np.lexsort((its["t"], its["vessel"]))]
     t, vessel, found = its["t"], its["vessel"], Strays()
-    is_off = misses(its) > (_MISS if (t % 60).any() else _MISS_IN_MINUTES)
-    is_off &= blurs(its) > _MISS_IN_BLURS
+    is_off = are_off(its)
     goes_on = np.r_[False, (np.diff(vessel) == 0) & (np.diff(t) <= LEG_S[1]), False]
     edges = np.flatnonzero(~(goes_on & np.r_[False, is_off[1:] == is_off[:-1], False]))
     for run in np.flatnonzero(np.diff(edges) >= least):
@@ -36,6 +35,12 @@ def among(legs: Legs, least: int) -> Strays:
             until_t = t[end] if goes_on[end] else t[end - 1] + 2 * LEG_S[1]
             found.append((int(vessel[first]), float(from_t), float(until_t)))
     return found
+
+
+def are_off(legs: Legs) -> Mask:
+    """By more than noise explains, or times that are cut to the minute."""
+    most = _MISS if (legs["t"] % 60).any() else _MISS_IN_MINUTES
+    return np.asarray((misses(legs) > most) & (blurs(legs) > _MISS_IN_BLURS))
 
 
 def has_suspect(legs: Legs) -> bool:

@@ -35,6 +35,7 @@ _WITH_DATE = re.compile(r"(?<![.,\d])\d{8}|\d[/.-]\w+[/.-]\d+[ T]| \d{4}")
 _DANISH = re.compile(r"\s*\d\d/(0\d|1[012])/\d{4} ")
 _NO_TIME, _UNSET_TIME = re.compile(r"\D*"), re.compile(r"\D*|\s*(0|-1)([.,]0*)?\s*")
 _RAW_DEGREE = 600_000
+_MOST_MIXED, _LIVE_ROWS_TO_MIX = 0.1, 100
 
 
 class Unsettled(Exception):
@@ -103,7 +104,7 @@ class Table:
         """Of every row. None while each row's id tells."""
         if options.ais is None and (self._has_mmsi or options.raw_ais or "kind" in self._index):
             self._is_ais = True
-        self._rounded = Counter[bool]()
+        self._rounded, self._kinds = Counter[bool](), Counter[bool]()
         speeds = sorted(self._index.keys() & {"speed", "vx", "vy"})
         self._units = {name: self._speed_unit(name) for name in speeds}
         self.speed_unit = self._units[speeds[0]] if speeds else "m/s"
@@ -188,6 +189,7 @@ class Table:
             skipped.notes["velocity"] = "The velocities are worked out from the tracks' positions."
         for chunk in self._chunks(skipped):
             yield self._reports(chunk, skipped)
+        self._check_kinds()
 
     def names(self) -> dict[int, str]:
         """The tracks that are names, by their numbers. It reads the table again."""
@@ -284,7 +286,29 @@ class Table:
         else:
             vx, vy = (number(name) * SPEED_UNITS_M_S[self._units[name]] for name in ("vx", "vy"))
         place = np.array(chunk.lines, np.int64) * ROWS_IN_LINE
+        if self._is_ais is None and track is not None:
+            under_way = keep & ~(np.hypot(vx, vy) < KNOT_M_S) & ~ais.is_other_station(track)
+            self._kinds.update(
+                {kind: int(np.sum(by_ais[under_way] == kind)) for kind in (False, True)}
+            )
         return Reports(t, east, north, vx, vy, track, "lon" in cells, place, by_ais)[keep]
+
+    def _check_kinds(self) -> None:
+        """One tracker that knows some MMSIs has the same ids as a receiver and a radar together."""
+        fewer, total = min(self._kinds[False], self._kinds[True]), self._kinds.total()
+        is_shown = not self._is_live or fewer >= _LIVE_ROWS_TO_MIX
+        if (
+            self._is_ais is None
+            and self._options.is_counted
+            and is_shown
+            and fewer > _MOST_MIXED * total
+        ):
+            name, share = self._header.name("track"), self._kinds[True] / total
+            raise SourceError(
+                f"column {name!r} has an MMSI in {share:.0%} of the rows under way. Give --no-ais "
+                "if a tracker lists each vessel once, or --ais if all are AIS reports. If AIS and "
+                "a radar list the same vessels, feed each as a table of its own"
+            )
 
     def _by_ais(self, ids: Sequence[str] | None, count: int) -> Mask:
         """Radars too name their columns SOG and COG, so only an MMSI tells."""

@@ -23,19 +23,20 @@ SHARED = "track that leaps to and fro, as if several vessels share its id"
 _WINDOW_S = 10.0
 _LEAST_S = 2.0
 """Between the two mean positions. Over less, the error of a fix outweighs the way made."""
-_GAP_S, _CREEPS_M_S = 600.0, 0.05
+_GAP_S, _FIRST_HOLD_S, _CREEPS_M_S = 600.0, 300.0, 0.05
 _JUMP_M, _FASTEST_M_S = 50.0, 30.0
 _LEAP_M, _LEAP_M_S = 150.0, 7.0
 _MAX_BRANCHES, _KEPT_STEPS = 8, 5
 
 
 def derived(
-    reports: Reports, around: Iterable[Reports], skipped: Skipped
+    reports: Reports, around: Iterable[Reports], skipped: Skipped, is_live: bool = False
 ) -> tuple[Reports, Reports]:
     """A row's velocity leads from its track's mean position just before it to that just after.
     Both means include the row and its neighbour, but nothing beyond a gap or a jump.
 
-    The rows come twice: at their places as written, and carried on from a held fix."""
+    The rows come twice: at their places as written, and carried on from a held fix. A live
+    track that has not yet moved may be in its first hold, so it has no velocity for a while."""
     if not len(reports):
         return reports, reports
     every = Reports.join([reports, *around])
@@ -60,11 +61,16 @@ def derived(
 
     own = np.argsort(order)[: len(reports)]
     took_s, keep = across(t)[own], np.ones(len(reports), bool)
+    made = across(path_m)[own] / took_s.clip(min=1)
     is_short, gap = took_s < _LEAST_S - 1e-3, goes_on & ~joined
     skipped.sift(keep, shared[own], SHARED)
     skipped.sift(keep, is_short & (np.r_[gap, False] | np.r_[False, gap])[own], TOO_SPARSE)
+    if is_live:
+        began = np.maximum.accumulate(at * ~np.r_[False, joined])
+        moves = np.r_[0, np.cumsum(joined & (_steps(r)[0] != 0))]
+        is_first = (moves == moves[began]) & (r.t - r.t[began] < _FIRST_HOLD_S)
+        is_short |= is_first[own] & (abs(made) < _CREEPS_M_S)
     skipped.sift(keep, is_short, TOO_SHORT)
-    made = across(path_m)[own] / took_s.clip(min=1)
     written, ahead_m = replace(reports, vx=made.real, vy=made.imag), np.r_[0, ahead_m][own]
     fix = Fix.of(written)
     east, north = fix.east + ahead_m.real / fix.east_m, fix.north + ahead_m.imag / fix.north_m
