@@ -228,7 +228,7 @@ class _Verdict:
             self._try_anew(reports.t[0])
         columns = reports.t, np.asarray(reports.track), reports.vx + 1j * reports.vy
         for row in zip(*(column.tolist() for column in columns), strict=True):
-            has_drifted = self._drift.follow(*row, self._jolts.usual_m_s)
+            has_drifted = self._drift.follow(row[0], row[1], row[2], self._jolts.usual_m_s)
             if self._jolts.follow(*row) or has_drifted:
                 if self._is_proved or not (
                     self.is_wrong or time.monotonic() < self._opened_s + TRIAL_S
