@@ -1,7 +1,8 @@
 """One batch of measurements, and what its sensor watched, as the model takes them."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields, replace
+from difflib import get_close_matches
 from typing import Any, Self
 
 import msgspec
@@ -19,6 +20,15 @@ UNTRACKED = ONLY_COUNTED + 1
 """Beside such rows, that of all the others if their sensor gave no tracks."""
 SQUARE_M = 1024.0
 """The side of a square of `Squares`."""
+_LONGEST_NAME = 20
+
+
+def misspelt(unknown: Iterable[object], lacking: Sequence[str]) -> str:
+    """Why one of these names must not be ignored: it resembles a field that was not given."""
+    for name in (name for name in unknown if isinstance(name, str) and len(name) < _LONGEST_NAME):
+        for meant in get_close_matches(name.lower().strip(), lacking, 1, 0.75):
+            return f"{name!a} is no field, and `{meant}` is missing; rename it, or leave it out"
+    return ""
 
 
 class Disc(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -2,7 +2,6 @@
 
 import asyncio
 import re
-import subprocess
 import tarfile
 from pathlib import Path
 from types import SimpleNamespace
@@ -16,15 +15,20 @@ from wakemap.lab.oracle import Oracle
 GUIDE = (Path(__file__).parents[2] / "docs/deployment.md").read_text()
 
 
-def test_a_crafts_archive_is_private_and_has_its_first_data_only_once(tmp_path):
+def test_a_crafts_archive_is_private_and_has_its_first_data_only_once(tmp_path, monkeypatch):
     Authority.create(tmp_path / "harbour", 3, Area())
-    (step,), has_data = re.findall(r"```sh\n([^`]*-cf craft-000[^`]*)", GUIDE), []
+    monkeypatch.chdir(tmp_path)
+    (step,), has_data = re.findall(r"```sh\nwakemap (pack [^`]*)", GUIDE), []
+    assert "cannot write" in run("pack", "harbour", "craft-000", "nowhere/a.tar").output
     for _ in range(2):
-        subprocess.run(["sh", "-c", step], cwd=tmp_path, check=True, umask=0o022)
-        assert (tmp_path / "craft-000.tar").stat().st_mode & 0o077 == 0
-        with tarfile.open(tmp_path / "craft-000.tar") as files:
+        done, archive = run(*step.split()), tmp_path / "craft-000.tar"
+        assert archive.stat().st_mode & 0o077 == 0
+        assert "exists" in run(*step.split()).output
+        with tarfile.open(archive) as files:
             assert {"bundles/craft-000/craft.json", "data/craft-000"} < set(files.getnames())
             has_data.append(any(name.startswith("data/craft-000/") for name in files.getnames()))
+        assert ("as after a lost disk" in done.output) != has_data[-1]
+        archive.unlink()
     assert has_data == [True, False]
 
 

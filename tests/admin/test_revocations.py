@@ -146,15 +146,16 @@ def test_a_write_that_hangs_stops_nothing_else_and_one_that_fails_is_repeated(ch
     assert tries == [True, True]
 
 
-def test_a_copy_that_is_damaged_or_cannot_be_written_stops_no_craft(changed, state, caplog):
+def test_a_copy_that_is_damaged_or_fails_later_stops_no_craft(changed, state, caplog):
     fleet, old = changed
     (copy,) = state.glob("wakemap/revoked/*")
     copy.write_bytes(copy.read_bytes()[:-1])
-    assert Revocations(old).with_bundle() == old.roster
+    running = Revocations(old)
+    assert running.with_bundle() == old.roster
     shutil.rmtree(state)
     state.touch()
-    Revocations(old).keep(codec_of(old.open_roster).read_roster(fleet.signed_roster()))
-    assert str(copy) in caplog.text and "XDG_STATE_HOME" in caplog.text
+    running.keep(codec_of(old.open_roster).read_roster(fleet.signed_roster()))
+    assert str(copy) in caplog.text and "would forget what is revoked" in caplog.text
 
 
 @pytest.mark.long

@@ -112,20 +112,23 @@ def test_a_restart_refolds_a_batch_at_a_time_and_a_fold_may_cut_in(turns, monkey
     assert state(crashing.disk, fine) == state(steady.disk, fine)
 
 
-def test_a_batch_that_the_model_fails_on_is_counted_and_the_stream_goes_on(monkeypatch, caplog):
+def test_a_batch_that_the_model_fails_on_is_not_counted_and_its_repeat_is_learned(monkeypatch):
     origin, traffic = Origin(), batches(40)
     for number, batch in enumerate(traffic):
-        with monkeypatch.context() as patch:
-            if number in (0, 20):
-                patch.setattr(model.Learner, "_settle", lambda _: 1 / 0)
-            before = origin.bodies
-            origin.save(batch)
+        if number in (0, 20):
+            with monkeypatch.context() as patch:
+                patch.setattr(model.Learner, "fold", lambda *_: 1 / 0)
+                fold = Fold(STREAM, *origin.bodies, origin.piece, batch, None)
+                assert origin.learners.fold(fold, 0) is None
+                assert not learners.can_learn(batch)
+            assert learners.can_learn(batch)
+        before = origin.bodies
+        origin.save(batch)
         for old, new in zip(before, origin.bodies, strict=True):
             assert model.measurements(new) == model.measurements(old) + len(batch)
             assert model.patch(old, model.diff(old, new)) == new
-    assert origin.learners.failures == caplog.text.count("counts as `other`") == 2
-    fleet_map = model.Fuser().fuse({"a": origin.bodies[1]})
-    assert len(traffic[0]) + len(traffic[20]) <= fleet_map.other < sum(map(len, traffic)) / 2
+    assert origin.learners.failures == 2
+    assert model.Fuser().fuse({"a": origin.bodies[1]}).other < sum(map(len, traffic)) / 2
 
 
 def test_a_piece_holds_its_boots_own_feeds_and_a_guest_its_batch_alone():

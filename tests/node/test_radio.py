@@ -13,6 +13,7 @@ from machines import Machines
 
 HOSTS = "10.7.0.1", "10.7.0.2", "10.7.0.3"
 RADIO = "--radio", "air"
+DUTY = *RADIO, "--radio-kbit", "300", "--duty"
 
 
 @pytest.fixture
@@ -200,7 +201,7 @@ def test_under_a_duty_nothing_leaves_through_the_radio_uncounted(lan):
     on_one_subnet(lan)
     for machine in range(3):
         own, seed = (f"10.9.0.{1 + each % 3}:7403" for each in (machine, machine + 1))
-        lan.start(machine, options=[*RADIO, "--duty", "2.8", "--advertise", own, "--seed", seed])
+        lan.start(machine, options=[*DUTY, "2.8", "--advertise", own, "--seed", seed])
         if not machine:
             lan.says(0, "its route is the radio, which --duty keeps for broadcasts")
     assert lan.joins(*HOSTS) == 15
@@ -222,7 +223,7 @@ def test_replies_through_the_radio_wait_for_the_duty(lan, has_savings):
     if not has_savings:
         (lan.fleet / "data/craft-000/restored").touch()
     began, before_s = time.monotonic(), sent_on_air_s(lan, 0)
-    lan.start(0, 1, 2, options=[*RADIO, "--duty", "12"])
+    lan.start(0, 1, 2, options=[*DUTY, "12"])
     assert lan.joins(*HOSTS) == 15
 
     def download(host):

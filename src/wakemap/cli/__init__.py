@@ -16,7 +16,7 @@ import click
 from wakemap.errors import WakemapError
 
 GIVEN_KEY = "_WAKEMAP_KEY"
-_ADMIN = "add", "discard", "keys", "move", "name", "retire"
+_ADMIN = "add", "discard", "keys", "move", "name", "pack", "retire"
 _LAB = "bench", "chaos", "demo", "score", "sim"
 
 

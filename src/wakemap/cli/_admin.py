@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from wakemap.admin import discarding, retiring
+from wakemap.admin import discarding, packing, retiring
 from wakemap.admin.authority import KEY_KINDS, Authority
 from wakemap.admin.publish import changing
 from wakemap.cli import _fleet
@@ -36,13 +36,30 @@ def add(folder: Path, name: str | None, host: str | None, apis: tuple[str, ...])
     with changing(folder, apis) as authority:
         craft = authority.add(name, host)
         authority.provision(craft)
-    bundle, data = authority.bundle_folder(craft), authority.data_folder(craft)
+    bundle = authority.bundle_folder(craft)
     click.echo(f"Added {authority.serving()[craft]}, with its bundle in {bundle}.")
     if host is None and (start := command_to_join(authority, craft)):
         click.echo(f"Start it with:\n{shlex.join(start)}")
     else:
-        click.echo(f"Copy that and {data} to the craft, and run `wakemap node` there.")
+        added = authority.name(craft)
+        click.echo(f"Pack it for the craft: wakemap pack {folder} {added} {added}.tar")
         click.echo(f"docs/deployment.md has the steps. {_NEW_HOST}")
+
+
+@click.command()
+@_fleet.folder
+@click.argument("name")
+@click.argument("archive", metavar="FILE.tar", type=click.Path(dir_okay=False, path_type=Path))
+def pack(folder: Path, name: str, archive: Path) -> None:
+    """Write a craft's bundle and data folder to an archive, to install on that craft.
+
+    It empties the data folder in DIR, since a craft must get its first one only once.
+    """
+    with Authority.editing(folder) as authority:
+        has_data = packing.pack(authority, authority.find(name), archive)
+    click.echo(f"Wrote {archive}. Move it to {name} by a private route, and keep no copy.")
+    if not has_data:
+        click.echo("Its first data was packed before, so it starts as after a lost disk.")
 
 
 def _hand_over_again(authority: Authority, craft: int, apis: tuple[str, ...]) -> str:

@@ -57,19 +57,22 @@ def duration(name: str, kind: click.ParamType, meaning: str, default: int | None
     )
 
 
-def radio(rate_default: str) -> Decorator:
-    """Adds `--radio-kbit` and `--duty`."""
-    rate = click.option(
+def radio_kbit(rate_default: str) -> Decorator:
+    return click.option(
         "--radio-kbit",
         type=Number(1, 100_000),
         metavar="N",
         help="The rate at which a craft takes its radio to broadcast. Too low is safe, and the true"
         f" one gives the freshest answers.  [default: {rate_default}]",
     )
+
+
+def radio(rate_default: str) -> Decorator:
+    """Adds `--radio-kbit` and `--duty`."""
     duty = click.option(
         "--duty",
         type=Number(0, 100, min_open=True),
         metavar="PERCENT",
         help="A craft sends for at most this share of any hour. It then refuses batches.",
     )
-    return lambda command: rate(duty(command))
+    return lambda command: radio_kbit(rate_default)(duty(command))

@@ -35,6 +35,6 @@ def command(
     click.echo(
         f"Made a fleet of {craft} craft in {folder}.\n"
         f"On this machine: wakemap up {folder}\n"
-        "Elsewhere: copy bundles/NAME and data/NAME to each craft, and run `wakemap node` there.\n"
+        f"Elsewhere: wakemap pack {folder} NAME NAME.tar, and run `wakemap node` on NAME.\n"
         "docs/deployment.md has the steps."
     )

@@ -52,6 +52,11 @@ def command(radio: tuple[str, ...], radio_kbit: float | None, **options: Any) ->
     if radio[1:]:
         why = "a craft has one radio; to join two channels, link two craft directly with --seed"
         raise click.BadParameter(why, param_hint="--radio")
-    if not radio and (radio_kbit or options["duty"]):
-        click.echo("Warning: without --radio, --radio-kbit and --duty limit nothing.", err=True)
+    if options["duty"] and not (radio and radio_kbit):
+        raise click.UsageError(
+            "--duty needs --radio and --radio-kbit, since time on the air is reckoned from the"
+            " radio's broadcast rate. Give the true rate, or a lower one"
+        )
+    if radio_kbit and not radio:
+        click.echo("Warning: without --radio, --radio-kbit limits nothing.", err=True)
     run(Options(radio=radio[0] if radio else None, radio_kbit=radio_kbit or USUAL_KBIT, **options))

@@ -2,7 +2,6 @@ import shlex
 import signal
 import time
 from pathlib import Path
-from typing import Any
 
 import click
 
@@ -21,14 +20,14 @@ _NEXT = """The fleet holds no traffic yet. In another terminal, send it some:
 @click.option("--craft", type=int, help="How many craft, if DIR holds no fleet yet.")
 @_fleet.area_options
 @_fleet.coastline
-@_options.radio("the craft's own")
+@_options.radio_kbit("the craft's own")
 def command(
     folder: Path,
     craft: int | None,
     size_km: str | None,
     centre: str | None,
     coastline: Path | None,
-    **radio: Any,
+    radio_kbit: float | None,
 ) -> None:
     """Run a whole fleet on this machine, until stopped."""
     for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGINT):
@@ -38,7 +37,7 @@ def command(
     try:
         if area and craft and not coastline and not (folder / FLEET_FILE).exists():
             Authority.create(folder, craft, area, (), _fleet.shoreline(area))
-        with LocalFleet(folder, craft, area, coastline=coastline, **radio) as fleet:
+        with LocalFleet(folder, craft, area, coastline=coastline, radio_kbit=radio_kbit) as fleet:
             click.echo(
                 f"{len(fleet.running.craft)} craft are running; see {folder / 'running.json'}.\n"
                 f"The map is at {fleet.running.craft[0].api}/ and its key in {folder}/operator.key."

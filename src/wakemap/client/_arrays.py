@@ -1,7 +1,7 @@
 """From numpy arrays to the API's columns."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -12,7 +12,7 @@ from msgspec.structs import asdict
 from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, MAX_SPEED_M_S, Floats
-from wakemap.batch import MAX_ROWS, Batch, Disc, Polygon, Watch
+from wakemap.batch import MAX_ROWS, Batch, Disc, Polygon, Watch, misspelt
 from wakemap.client._http import ClientError, in_seconds
 
 Columns = dict[str, NDArray[Any]]
@@ -89,6 +89,8 @@ class Table:
         if watch is None and isinstance(data, Mapping) and isinstance(data.get("watch"), Mapping):
             watch, names = data["watch"], names - {"watch"}
         if watch is None:
+            if isinstance(data, Mapping):
+                _refuse_near_misses((n for n in names if isinstance(data[n], Mapping)), ["watch"])
             columns, used = _columns(data, names)
             return cls(columns, None, tuple(sorted(map(str, names - used))))
         if not isinstance(watch, Mapping):
@@ -150,6 +152,7 @@ def _columns(data: Any, names: set[Any]) -> tuple[Columns, set[str]]:
     for name in (used := names.intersection([*required, "track"])):
         if np.ma.isMaskedArray(data[name]):
             _refuse(np.ma.getmaskarray(data[name]), f"{name} is masked")
+    _refuse_near_misses(names - used, [n for n in ("track", *_DURATIONS) if n not in names])
     columns = {name: _numbers(name, data[name]) for name in required}
     if "track" in names:
         columns["track"] = _tracks(data["track"])
@@ -169,6 +172,11 @@ def _columns(data: Any, names: set[Any]) -> tuple[Columns, set[str]]:
     fast = np.hypot(columns["vx"], columns["vy"]) > MAX_SPEED_M_S
     _refuse(fast, f"the speed is over {MAX_SPEED_M_S:g} m/s")
     return columns, used
+
+
+def _refuse_near_misses(unused: Iterable[object], lacking: list[str]) -> None:
+    if why := misspelt(unused, lacking):
+        raise ClientError(f"{why}. Nothing was sent")
 
 
 def _refuse(bad: NDArray[np.bool_], cause: str) -> None:

@@ -65,6 +65,8 @@ class Receipt:
     """Of the reply that made it `invalid`."""
     ignored: tuple[str, ...] = ()
     """The columns of a saved batch that were not used."""
+    outside: int = 0
+    """How many of its rows lay outside its `watch`, and so count in `other`."""
     rows: tuple[int, ...] = field(default=(), repr=False)
     """From `Sensor.submit`: which of the given rows the batch has, counted from 0."""
     generation: str | None = field(default=None, repr=False)
@@ -428,8 +430,8 @@ def _receipt(attempt: Attempt, after_doubt: bool) -> Receipt:
     state, reply = _state(attempt), attempt.reply
     if state == "saved":
         place = reply["stream"], reply["n"] or 0, reply["token"]
-        ignored = tuple(reply.get("ignored", ()))
-        return Receipt(state, *place, ignored=ignored, generation=reply.get("generation"))
+        remarks = {name: reply[name] for name in ("outside", "generation") if name in reply}
+        return Receipt(state, *place, ignored=tuple(reply.get("ignored", ())), **remarks)
     is_judged = attempt.status in (413, 422) and not attempt.is_foreign
     if after_doubt and state != "unknown" and not is_judged:
         state = "pending"

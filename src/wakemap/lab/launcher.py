@@ -25,6 +25,7 @@ from wakemap.errors import WakemapError
 from wakemap.fleet import Running, RunningCraft
 from wakemap.lab.air import Air
 from wakemap.lab.forks import Forked, fork
+from wakemap.node.links.group import USUAL_KBIT
 
 _HOSTS_PER_OCTET = 250
 _STOP_S = 20.0
@@ -134,7 +135,7 @@ class LocalFleet:
             raise WakemapError(f"the fleet in {folder} has another area, which cannot be changed")
         self._cuttable, self._air, self._idle = cuttable, air, idle
         self._coastline = coastline
-        told = ("--radio-kbit", radio_kbit), ("--duty", duty)
+        told = ("--radio-kbit", radio_kbit or (duty and USUAL_KBIT)), ("--duty", duty)
         self._options = [word for name, value in told if value for word in (name, str(value))]
         self._processes: dict[int, Forked | subprocess.Popen[bytes]] = {}
         self._cleanup = ExitStack()

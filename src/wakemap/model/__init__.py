@@ -25,6 +25,7 @@ from wakemap.model.publish.body import (
 )
 from wakemap.model.publish.fleet_time import FleetTime
 from wakemap.model.publish.gossip import only_counted, publish
+from wakemap.model.publish.stated import in_water
 from wakemap.model.publish.stays import MIGRATED, is_file, source_number
 from wakemap.model.publish.water import (
     filed_in,
@@ -57,6 +58,7 @@ __all__ = [
     "fleet_stamp",
     "flow_lines",
     "generation",
+    "in_water",
     "is_assumed_to_move",
     "is_file",
     "margins",

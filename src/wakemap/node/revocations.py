@@ -5,12 +5,15 @@ takes nothing else from this copy, since all else in a roster belongs with the d
 """
 
 import asyncio
+import errno
 import logging
+import os
 from collections.abc import Callable
 from contextlib import suppress
 
 from wakemap import credentials, rivals
 from wakemap.credentials import Bundle
+from wakemap.errors import WakemapError
 from wakemap.replication import SignedRoster
 from wakemap.roster import Roster
 
@@ -24,16 +27,26 @@ class Revocations:
         self._bundle = bundle
         self._kept: Roster | None = None
         self._writing, self._has_warned = asyncio.Lock(), False
-        self._name = f"revoked/{bundle.fleet}-{bundle.craft}"
+        try:
+            self._path = credentials.state_folder() / f"revoked/{bundle.fleet}-{bundle.craft}"
+            credentials.make_private_folder(self._path.parent)
+            if not os.access(self._path.parent, os.R_OK | os.W_OK | os.X_OK):
+                raise OSError(errno.EACCES, "it is not writable", str(self._path.parent))
+        except (OSError, RuntimeError) as error:
+            raise WakemapError(
+                "a craft must remember stolen craft, dropped keys and discards through a restore,"
+                f" and this one cannot ({error}). Set XDG_STATE_HOME to a writable folder outside"
+                " its data folder"
+            ) from error
 
     def with_bundle(self) -> bytes:
         """The roster to start from."""
         try:
-            with suppress(FileNotFoundError, NotADirectoryError, PermissionError, RuntimeError):
-                kept = (credentials.state_folder() / self._name).read_bytes()
-                return self._bundle.join_rosters(self._bundle.roster, *rivals.revoking(kept)).signed
+            with suppress(FileNotFoundError):
+                kept = rivals.revoking(self._path.read_bytes())
+                return self._bundle.join_rosters(self._bundle.roster, *kept).signed
         except (OSError, ValueError) as error:
-            log.warning("ignoring %s: %s", credentials.state_folder() / self._name, error)
+            log.warning("ignoring %s: %s", self._path, error)
         return self._bundle.roster
 
     async def follow(self, held: Callable[[], SignedRoster], news: asyncio.Event) -> None:
@@ -64,11 +77,10 @@ class Revocations:
         if not self._is_news(held):
             return
         try:
-            path = credentials.state_folder() / self._name
-            credentials.make_private_folder(path.parent)
-            credentials.write_private(path, held.signed)
+            credentials.make_private_folder(self._path.parent)
+            credentials.write_private(self._path, held.signed)
             self._kept = held.roster.revocations()
-        except (OSError, RuntimeError) as error:
+        except OSError as error:
             if not self._has_warned:
-                log.warning("a restore would forget what is revoked; set XDG_STATE_HOME: %s", error)
+                log.warning("a restore would forget what is revoked; trying again: %s", error)
             self._has_warned = True

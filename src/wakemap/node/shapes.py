@@ -58,6 +58,8 @@ class Saved(Struct):
     generation: str
     watch: Literal["assumed"] | UnsetType = UNSET
     ignored: list[str] | UnsetType = UNSET
+    outside: Count | UnsetType = UNSET
+    """How many rows lay outside the `watch`, if any did."""
 
 
 class HeldBack(Struct):

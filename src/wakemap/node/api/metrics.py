@@ -134,7 +134,7 @@ class Metrics(Collector):
             ("rejected_messages", "Malformed or unauthenticated messages", rejected),
             ("on_air_seconds", "Time that the radio has sent, at --radio-kbit", craft.on_air_s),
             ("disk_errors", "Writes that failed", driver.disk_errors),
-            ("model_failures", "Batches that were only counted", self._learners.failures),
+            ("model_failures", "Calls that the model failed on", self._learners.failures),
             ("fuse_seconds", "Time spent fusing", self._views.fuse_s),
         ):
             yield CounterMetricFamily(f"wakemap_{name}", meaning, count)

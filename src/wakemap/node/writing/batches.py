@@ -13,6 +13,7 @@ import numpy as np
 import shapely
 from msgspec import Meta, Struct, field
 
+from wakemap import model
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
 from wakemap.batch import (
     LATEST_T,
@@ -24,6 +25,7 @@ from wakemap.batch import (
     Squares,
     Watch,
     Water,
+    misspelt,
 )
 from wakemap.node.inputs import Positions, columns_of, metres, require
 from wakemap.node.refusal import Refusal
@@ -34,6 +36,12 @@ _MAX_SQUARES = 16_384
 _LONGEST_S = 86_400
 """Of a watch, or of a row. A mistaken unit would thin the water's density for good."""
 _NAMED, _NAME_LENGTH = 32, 100
+_OPTIONAL: dict[type | tuple[type, ...], list[str]] = {
+    list: ["track", "age_s", "seconds"],
+    dict: ["watch"],
+    (int, float, str): ["waited_s", "generation"],
+}
+"""By the type of their values, the fields that a batch may lack."""
 _TOO_FAR = f"lies over {MARGIN_M / 1e3:g} km from the area"
 _Indices = Annotated[
     list[Annotated[int, Meta(ge=-(1 << 20), le=1 << 20)]],
@@ -107,10 +115,43 @@ def receive(
         rows = msgspec.convert(body, Rows)
     except (msgspec.ValidationError, UnicodeError) as error:
         raise Refusal(422, f"the body has the wrong shape: {error}") from None
+    _refuse_near_misses(body)
     known = None
     with suppress(ValueError):  # Another fleet's proves nothing.
         known = None if rows.generation is None else unseal(rows.generation)
     return Received(_whole(body, rows, area, max_rows), uptime_s, known, rows.waited_s)
+
+
+def _refuse_near_misses(body: dict[str, Any]) -> None:
+    """Rows that were learned without their tracks or their watch cannot be taken back."""
+    unknown = sorted(body.keys() - Rows.__struct_fields__)[:_NAMED]
+    for kind, names in _OPTIONAL.items() if unknown else ():
+        alike = (name for name in unknown if isinstance(body[name], kind))
+        if why := misspelt(alike, [name for name in names if name not in body]):
+            raise Refusal(422, why)
+
+
+def refuse_if_far_outside(batch: Batch, area: Area) -> None:
+    """Its watch or its rows are then in the wrong place, or unit. But a sensor may well see a
+    vessel somewhat beyond the water in which it would see them all."""
+    meant = area.distance_m(batch.x, batch.y) == 0
+    if batch.track is not None:
+        meant &= batch.track != ONLY_COUNTED
+    if batch.watch and meant.any():
+        water = batch.watch.water
+        if not model.in_water(water, batch, _radius_m(water)).any():
+            raise Refusal(
+                422,
+                "every row lies far outside the `watch`, so none would reach the map. Check its"
+                " position, and that `range_m` is in metres. To have such rows counted in `other`,"
+                " add ?outside=true",
+            )
+
+
+def _radius_m(water: Water) -> float:
+    if isinstance(water, Polygon):
+        return float(np.hypot(np.ptp(water.x), np.ptp(water.y))) / 2
+    return water.range_m if isinstance(water, Disc) else SQUARE_M
 
 
 def _whole(body: dict[str, Any], rows: Rows, area: Area, max_rows: int) -> Batch:
@@ -132,6 +173,9 @@ def _whole(body: dict[str, Any], rows: Rows, area: Area, max_rows: int) -> Batch
 def remarks(body: dict[str, Any], received: Received) -> dict[str, Any]:
     """What the `saved` reply says of a batch that was read."""
     said: dict[str, Any] = {} if body.get("watch") else {"watch": "assumed"}
+    batch = received.batch
+    if batch.watch and len(batch) and not (held := model.in_water(batch.watch.water, batch)).all():
+        said["outside"] = int((~held).sum())
     unused = body.keys() - Rows.__struct_fields__
     if body.get("generation") is not None and received.known is None:
         unused.add("generation")

@@ -51,6 +51,14 @@ class _Learning:
         return finer
 
 
+def can_learn(batch: Batch) -> bool:
+    """From nothing. If not, the batch is at fault, and no repeat will be learned."""
+    with suppress(Exception):
+        _Learning().fold(b"", batch, model.Hint())
+        return True
+    return False
+
+
 class Learners:
     def __init__(
         self,
@@ -69,7 +77,7 @@ class Learners:
         """The processor time of the head's folds since the last checkpoint."""
         self._fleet_time = model.FleetTime()
         self.failures = 0
-        """Batches that the model failed on, and that were only counted."""
+        """Folds that the model failed on. Nothing of them was counted."""
 
     async def restore(self) -> None:
         """Folds the log again, a batch at a time, so that the craft serves others meanwhile.
@@ -91,15 +99,14 @@ class Learners:
         times = fleet_time.of(bodies, key, craft.real_now), fleet_time.error_s(time.time())
         return model.Hint(stamp, generation, adopted, *times, fleet_time.outvoted)
 
-    def fold(self, fold: Fold, generation: int) -> Folded:
-        batch, piece = fold.rows, fold.piece or b""
+    def fold(self, fold: Fold, generation: int) -> Folded | None:
+        """None if the model fails. The next fold then goes on from the body alone."""
         try:
-            return self._learn(fold, batch, piece, generation)
+            return self._learn(fold, fold.rows, fold.piece or b"", generation)
         except Exception:
-            log.exception("the model failed on a batch, which counts as `other`")
+            log.exception("the model failed on a batch, which is not counted")
             self.failures += 1
-        fine, piece = (model.only_counted(body, len(batch)) for body in (fold.fine, piece))
-        return Folded(model.publish(fold.body, fine, 0), fine, piece)
+        return None
 
     def _learn(self, fold: Fold, batch: Batch, piece: bytes, generation: int) -> Folded:
         def anew(fine: bytes) -> model.Learner:

@@ -1,0 +1,36 @@
+"""Takes a craft's files out of the fleet's folder, so that its first data folder is used once."""
+
+import io
+import shutil
+import tarfile
+from pathlib import Path
+
+from wakemap.admin.authority import Authority
+from wakemap.credentials import sync, write_private
+from wakemap.errors import WakemapError
+
+
+def pack(authority: Authority, craft: int, archive: Path) -> bool:
+    """Whether the archive has the craft's data. Its name appears only once that is gone here."""
+    name, data = authority.name(craft), authority.data_folder(craft)
+    if craft not in authority.serving():
+        raise WakemapError(f"{name} is retired; `wakemap add` makes a new craft")
+    if any(its.name == name for its in authority.local_craft()):
+        raise WakemapError(f"`wakemap up` runs {name} from {data}; stop that first")
+    if archive.exists():
+        raise WakemapError(f"{archive} exists, and may have a craft's only first data; use that")
+    data.mkdir(0o700, parents=True, exist_ok=True)
+    has_data = any(data.iterdir())
+    with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w") as files:
+        for folder in authority.bundle_folder(craft), data:
+            files.add(folder, folder.relative_to(authority.folder))
+    try:
+        write_private(draft := archive.with_name(archive.name + ".part"), packed.getvalue())
+    except OSError as error:
+        raise WakemapError(f"cannot write {archive}: {error.strerror}") from error
+    shutil.rmtree(data)
+    data.mkdir(0o700)
+    sync(data.parent)
+    draft.replace(archive)
+    sync(archive.parent)
+    return has_data
