@@ -6,7 +6,6 @@ import time
 from base64 import b64encode
 
 import pytest
-from open_bugs import known, require
 
 from wakemap import rivals
 from wakemap.admin import publish
@@ -122,18 +121,21 @@ def test_slow_clocks_on_either_side_do_not_keep_the_older_key(copies, make, own,
     assert met(*copies).roster.sensor_key_hashes == (key_hash(last),)
 
 
-@known("only clocks order the two copies")
 @pytest.mark.parametrize(
     ("first", "second"),
     [((30, [30]), (7, [7])), ((30, [30]), (7, [7, 7, 31])), ((30, [900, 900]), (31, [31, 31]))],
     ids=["all slow", "most slow", "fast ones dated the leaked key"],
 )
-def test_a_key_outlasts_an_earlier_revocation_whatever_the_clocks_say(copies, make, first, second):
-    """The bound: once the copies have met, a key that is made by the same clock prevails."""
+def test_a_folder_whose_key_lost_by_wrong_clocks_names_the_survivor_and_the_remedy(
+    copies, make, caplog, first, second
+):
+    """Both orders of the two commands give the same two rosters."""
     lost, restored, _ = copies
-    replace_key(make, lost, *first)
-    fresh = replace_key(make, restored, *second)
-    restored.catch_up([(both := met(lost, restored)).signed])
+    leaked = replace_key(make, lost, *first)
+    replace_key(make, restored, *second)
+    caplog.clear()
+    restored.catch_up([met(lost, restored).signed])
+    assert f"SHA-256 begins {key_hash(leaked)[:8]}" in caplog.text and leaked not in caplog.text
+    assert "--new sensor --drop-old sensor" in caplog.text and "operator" not in caplog.text
     newest = make(restored, second[0], drop=True)
-    require(met(lost, restored).roster.sensor_key_hashes == (key_hash(newest),))
-    assert both.roster.sensor_key_hashes == (key_hash(fresh),)
+    assert met(lost, restored).roster.sensor_key_hashes == (key_hash(newest),)

@@ -90,16 +90,14 @@ def test_java_trusts_the_craft_that_serve_and_nothing_else(served, tmp_path):
 
 
 @pytest.mark.skipif(not all(map(shutil.which, ["java", "javac"])), reason="needs a JDK")
-@known("Java ignores the limits of what it trusts")
-def test_java_that_is_given_ca_pem_refuses_a_retired_craft(served, tmp_path):
+def test_java_ignores_the_limits_in_ca_pem_and_so_needs_java_p12(served, tmp_path):
     folder, urls = served
     (tmp_path / "Ask.java").write_text(JAVA)
     ca = (folder / "ca.pem").read_bytes()
     (own := tmp_path / "own.p12").write_bytes(certificates.for_java({}, own, ca, {}))
     store = f"-Djavax.net.ssl.trustStore={own}"
     said = subprocess.check_output(["java", store, tmp_path / "Ask.java", *urls], text=True).split()
-    require(said[:3] == ["yes"] * 3)
-    assert said[3:] == ["no"] * 2
+    assert said[:3] == ["yes"] * 3 and "yes" in said[3:]
 
 
 ONLY_A_SUBJECT = known("only its subject tells it from its heir")

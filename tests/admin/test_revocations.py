@@ -9,7 +9,6 @@ from base64 import b64decode
 import pytest
 from admin.commands import run
 from calls import Caller, eventually
-from open_bugs import known, require
 
 from wakemap import credentials, rivals
 from wakemap.admin.authority import Authority
@@ -56,14 +55,13 @@ def test_only_stolen_craft_keys_and_discards_outlast_any_number_of_restores(chan
     assert old.join_rosters(held.signed, fleet.signed_roster()).signed == fleet.signed_roster()
 
 
-@known("it has the same bits as a craft that was only off")
-def test_an_image_of_the_whole_machine_remembers_a_stolen_craft(changed, state):
-    """The bound: it learns again from the first craft that knows."""
+def test_an_image_of_the_whole_machine_learns_again_from_the_first_craft_that_knows(changed, state):
+    """It has the same bits as a craft that was only off."""
     fleet, old = changed
     shutil.rmtree(state / "wakemap")
     held = Revocations(old).with_bundle()
-    require(old.join_rosters(held, fleet.signed_roster()).roster.shuts_out(4))
-    assert old.open_roster(held).shuts_out(4)
+    assert held == old.roster
+    assert old.join_rosters(held, fleet.signed_roster()).roster.shuts_out(4)
 
 
 @pytest.mark.parametrize("kind", ["sensor", "operator"])

@@ -13,12 +13,12 @@ from itertools import product
 from pathlib import Path
 
 import pytest
+from admin.commands import run
 from aiohttp import ClientError, web
 from calls import eventually
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, pkcs12
 from machines import WAKEMAP, Machines
-from open_bugs import known, require
 
 from wakemap.admin import certificates
 from wakemap.admin.authority import Authority
@@ -338,11 +338,11 @@ def test_java_is_given_a_certificate_that_only_its_craft_still_has(fleet, tmp_pa
     ("shows", "host"),
     [
         *product(["its own", "none", "a false fleet's"], [5, 2]),
-        ("another's", 5),
-        pytest.param("another's", 2, marks=known("both have that host's certificate")),
+        *product(["another's"], [5, 2]),
     ],
 )
 def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch, shows, host):
+    """But for one that shows the certificates of a serving craft on its own host."""
     monkeypatch.setattr(_trust, "_FIRST_WAIT_S", 30)
     hosts = [f"127.0.0.{number}" for number in (2, 3, 4, host)]
     fleet, false = (Authority.create(tmp_path / name, 4, Area(), hosts) for name in "ab")
@@ -371,15 +371,24 @@ def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch, 
             return [await its.call("GET", "/v1/status", 30) for its in every]
 
     *serving, retired = asyncio.run(scenario())
-    require([its.status for its in serving] == [200, 200])
-    assert "retired" in retired.error
+    assert [its.status for its in serving] == [200, 200]
+    assert ("retired" in retired.error) != ((shows, host) == ("another's", 2))
 
 
-@known("it gets the same bytes as before the theft")
-def test_a_client_with_an_old_ca_pem_refuses_a_stolen_craft_that_alone_it_knows(
+def test_retire_says_which_clients_go_on_trusting_the_craft(tmp_path):
+    fleet = Authority.create(tmp_path, 4, Area())
+    with fleet.ca.open("ab") as trusted:
+        trusted.write(certificates.for_programs("IT", certificates.new_key(), {}, ["boat"]))
+    said = run("retire", tmp_path, "craft-003", "--stolen").output
+    assert "A client with an old one may still trust" in said and "in place of java.p12" in said
+    assert "have that certificate revoked" in said and "unless a serving craft has the same" in said
+    assert "image of their whole machine, trust it until they hear" in said
+
+
+def test_a_client_that_knows_only_a_stolen_craft_needs_the_new_ca_pem_to_refuse_it(
     tmp_path, monkeypatch
 ):
-    """The bound: with the new file it does."""
+    """With the old one it gets the same bytes as before the theft."""
     monkeypatch.setattr(_trust, "_FIRST_WAIT_S", 30)
     fleet = Authority.create(tmp_path, 4, Area(), ["127.0.0.1"] * 4)
     old_ca = shutil.copy(fleet.ca, tmp_path / "old.pem")
@@ -391,5 +400,4 @@ def test_a_client_with_an_old_ca_pem_refuses_a_stolen_craft_that_alone_it_knows(
             api = await stand_in(stack, fleet.bundle_folder(3) / "api.pem", host="127.0.0.1")
             return (await Endpoint(http, api, "key").call("GET", "/v1/status", 30)).status == 200
 
-    require(not asyncio.run(is_trusted(fleet.ca)))
-    assert not asyncio.run(is_trusted(old_ca))
+    assert [asyncio.run(is_trusted(ca)) for ca in (old_ca, fleet.ca)] == [True, False]

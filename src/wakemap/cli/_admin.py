@@ -89,13 +89,21 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
         for craft in filter(authority.roster().shuts_out, crafts.keys() - authority.handed_over):
             click.echo(f"{crafts[craft]} {_hand_over_again(authority, craft, apis)}.")
     awaited = authority.roster().handing_over - authority.handed_over
+    click.echo(
+        "Hand out the new ca.pem, browser.pem and java.p12. A client with an old one may still"
+        " trust a retired craft, and so does Java if it is given ca.pem in place of java.p12."
+    )
     if authority.has_other_authorities():
         click.echo(
             "If one ran with --tls, have that certificate revoked. Wakemap's own clients refuse"
-            " it, but browsers and other programs cannot tell."
+            " it, unless a serving craft has the same host. Other programs cannot tell."
         )
     if stolen:
         click.echo("A batch that only retired craft hold is lost. That takes three of them.")
+        click.echo(
+            "Craft that are cut off, or are put back from an older image of their whole machine,"
+            " trust it until they hear of this. Run `wakemap keys` in reach of them."
+        )
         click.echo(
             "The sensor key in its bundle no longer writes. If it also carried the fleet's own"
             " sensor.key or operator.key, those still work. Replace them:"
