@@ -40,6 +40,9 @@ class Map:
     def watched(self, x, y):
         return x, y
 
+    def density_margins(self, x, y, density):
+        return SimpleNamespace(low=density, high=density, cause=np.full(len(x), None))
+
     def velocity(self, x, y):
         point, cov = np.arange(len(x)), np.tile(np.eye(2), (len(x), 1, 1))
         mean = np.c_[x, y]
@@ -58,9 +61,8 @@ class Views:
         return work()
 
 
-def test_unsent_answers_hold_no_map_and_only_large_ones_are_refused_past_the_limit(monkeypatch):
-    monkeypatch.setattr(downloads, "_MOST_UNSENT_BYTES", 1_000_000)
-    held, x = Points(Views(), downloads.Downloads()), np.linspace(0, 99, 10_000)
+def test_unsent_answers_hold_no_map_and_only_large_ones_are_refused_past_the_limit():
+    held, x = Points(Views(), downloads.Downloads(most_bytes=1_000_000)), np.linspace(0, 99, 10_000)
 
     async def points(count):
         async with held.solved(Views(), MapQuery(), x[:count], x[:count], 100) as (_, parts):
@@ -81,12 +83,11 @@ def test_unsent_answers_hold_no_map_and_only_large_ones_are_refused_past_the_lim
 
 
 @pytest.mark.long
-def test_a_download_ends_only_when_its_caller_stops_taking_parts(monkeypatch):
-    monkeypatch.setattr(downloads, "_LONGEST_PAUSE_S", 1.0)
+def test_a_download_ends_only_when_its_caller_stops_taking_parts():
     taken = []
 
     async def take():
-        async with downloads.Downloads().solved(AsyncMock(), len, False) as (_, parts):
+        async with downloads.Downloads(pause_s=1.0).solved(AsyncMock(), len, False) as (_, parts):
             parts.extend([0.2] * 8 + [60, 0])
             while parts:
                 taken.append(parts.popleft())
@@ -97,10 +98,11 @@ def test_a_download_ends_only_when_its_caller_stops_taking_parts(monkeypatch):
     assert taken == [0.2] * 8 + [60]
 
 
-def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not(monkeypatch):
-    monkeypatch.setattr(downloads, "_MOST_UNSENT_BYTES", 1_000_000)
-    monkeypatch.setattr(downloads, "_FAIR_S", 20.0)  # A fifth of a second for each part.
-    held, x = Points(Views(), downloads.Downloads()), np.linspace(0, 99, 10_000)
+def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not():
+    held, x = (
+        Points(Views(), downloads.Downloads(most_bytes=1_000_000, fair_s=20.0)),
+        np.linspace(0, 99, 10_000),
+    )
 
     async def take(at_once):
         async with held.solved(Views(), MapQuery(), x, x, 100) as (_, parts):

@@ -16,18 +16,18 @@ from wakemap.node.api import http, server
 REQUEST = b"GET / HTTP/1.1\r\nHost: craft\r\n\r\n"
 
 
-def against(handler, scenario, tls=None):
+def against(handler, scenario, tls=None, **limits):
     async def main():
         app, listener = web.Application(), server.listen("127.0.0.1", 0)
         app.router.add_get("/", handler)
-        async with server.serving(app, listener, tls), asyncio.timeout(30):
+        serving = server.serving(app, listener, tls, limits=server.Limits(**limits))
+        async with serving, asyncio.timeout(30):
             await scenario(lambda: asyncio.open_connection(*listener.getsockname()))
 
     uvloop.run(main())
 
 
-def test_leaked_connections_make_room_for_new_ones(monkeypatch):
-    monkeypatch.setattr(server, "_MAX_CONNECTIONS", 5)
+def test_leaked_connections_make_room_for_new_ones():
 
     async def answer(request):
         return web.Response()
@@ -43,7 +43,7 @@ def test_leaked_connections_make_room_for_new_ones(monkeypatch):
         for _, writer in leaked:
             writer.close()
 
-    against(answer, scenario)
+    against(answer, scenario, connections=5)
 
 
 async def sensor_or_stranger(request):
@@ -56,8 +56,7 @@ async def sensor_or_stranger(request):
 KEYED = REQUEST[:-2] + b"Authorization: Bearer sensor\r\n"
 
 
-def test_callers_without_a_key_break_only_each_others_connections(monkeypatch):
-    monkeypatch.setattr(server, "_MAX_CONNECTIONS", 5)
+def test_callers_without_a_key_break_only_each_others_connections():
 
     async def scenario(connect):
         sensor, to_sensor = await connect()
@@ -68,11 +67,10 @@ def test_callers_without_a_key_break_only_each_others_connections(monkeypatch):
             strangers.append(await connect())
         assert await strangers[0][0].read() == b""
 
-    against(sensor_or_stranger, scenario)
+    against(sensor_or_stranger, scenario, connections=5)
 
 
-def test_many_small_requests_without_a_key_do_not_break_a_sensors_larger_one(monkeypatch):
-    monkeypatch.setattr(server, "_MAX_UNANSWERED_BYTES", 100_000)
+def test_many_small_requests_without_a_key_do_not_break_a_sensors_larger_one():
 
     async def scenario(connect):
         sensor, to_sensor = await connect()
@@ -84,7 +82,7 @@ def test_many_small_requests_without_a_key_do_not_break_a_sensors_larger_one(mon
         to_sensor.write(b"!")
         assert b" 200 " in await sensor.readuntil(b"\r\n\r\n")
 
-    against(sensor_or_stranger, scenario)
+    against(sensor_or_stranger, scenario, unanswered_bytes=100_000)
 
 
 def test_all_who_wait_are_let_in_within_a_few_turns_of_the_loop():
@@ -109,8 +107,7 @@ def test_all_who_wait_are_let_in_within_a_few_turns_of_the_loop():
     against(answer, scenario)
 
 
-def test_callers_that_never_finish_their_tls_handshake_count_too(monkeypatch):
-    monkeypatch.setattr(server, "_MAX_CONNECTIONS", 5)
+def test_callers_that_never_finish_their_tls_handshake_count_too():
 
     async def answer(request):
         return web.Response()
@@ -122,11 +119,10 @@ def test_callers_that_never_finish_their_tls_handshake_count_too(monkeypatch):
         for _, writer in stalled:
             writer.close()
 
-    against(answer, scenario, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+    against(answer, scenario, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), connections=5)
 
 
-def test_unfinished_requests_share_one_budget_and_answered_ones_cost_nothing(monkeypatch):
-    monkeypatch.setattr(server, "_MAX_UNANSWERED_BYTES", 100_000)
+def test_unfinished_requests_share_one_budget_and_answered_ones_cost_nothing():
     head = REQUEST[:-2] + b"Wakemap-Token: "
 
     async def answer(request):
@@ -143,7 +139,7 @@ def test_unfinished_requests_share_one_budget_and_answered_ones_cost_nothing(mon
         to_big.close()
         to_small.close()
 
-    against(answer, scenario)
+    against(answer, scenario, unanswered_bytes=100_000)
 
 
 def test_a_compressed_body_that_nobody_reads_is_not_unpacked():
@@ -166,8 +162,7 @@ def test_a_compressed_body_that_nobody_reads_is_not_unpacked():
 
 
 @pytest.mark.parametrize(("asked", "answered"), [(100_000, 0), (0, 100_000)])
-def test_only_a_few_connections_stay_open_after_a_large_call(monkeypatch, asked, answered):
-    monkeypatch.setattr(server, "_MAX_HEAVY", 3)
+def test_only_a_few_connections_stay_open_after_a_large_call(asked, answered):
 
     async def answer(request):
         await request.read()
@@ -184,7 +179,7 @@ def test_only_a_few_connections_stay_open_after_a_large_call(monkeypatch, asked,
         for _, writer in connections:
             writer.close()
 
-    against(answer, scenario)
+    against(answer, scenario, heavy_connections=3)
 
 
 @pytest.mark.parametrize("caller", ["leaves", "stops reading"])
@@ -218,9 +213,8 @@ def test_a_call_ends_with_its_caller(monkeypatch, caller):
 
 
 @pytest.mark.long
-def test_a_slow_caller_that_asks_to_close_gets_the_whole_answer_over_tls(tmp_path, monkeypatch):
+def test_a_slow_caller_that_asks_to_close_gets_the_whole_answer_over_tls(tmp_path):
     """It never says goodbye, and is dropped once it has all."""
-    monkeypatch.setattr(server, "_SPENT_FOR_S", 2.0)
     authority = Authority.create(tmp_path, 3, Area())
     tls, body = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), bytes(20_000_000)
     tls.load_cert_chain(authority.bundle_folder(0) / "api.pem")
@@ -242,7 +236,7 @@ def test_a_slow_caller_that_asks_to_close_gets_the_whole_answer_over_tls(tmp_pat
     async def main():
         app, listener = web.Application(), server.listen("127.0.0.1", 0)
         app.router.add_get("/", answer)
-        async with server.serving(app, listener, tls):
+        async with server.serving(app, listener, tls, limits=server.Limits(spent_for_s=2.0)):
             return await asyncio.to_thread(ask, listener.getsockname())
 
     assert len(uvloop.run(main()).partition(b"\r\n\r\n")[2]) == len(body)

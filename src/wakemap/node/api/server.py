@@ -10,7 +10,7 @@ import termios
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 from aiohttp import StreamReader, web
 from aiohttp.http import RawRequestMessage
@@ -21,12 +21,9 @@ from wakemap.node.api import http
 from wakemap.node.host import memory
 from wakemap.node.links import addresses
 
-_MAX_CONNECTIONS = 2000
 _RELAYED_FILES = 3
-_MAX_UNANSWERED_BYTES = 32 << 20
 # An open connection holds on to its last request and reply, and to TLS buffers of their size.
 _HEAVY_BYTES = 48 << 10
-_MAX_HEAVY = 32
 _BACKLOG = 512
 _CROWD = 100
 """Each TLS connection leaves a quarter of a megabyte, which the allocator would keep."""
@@ -34,17 +31,26 @@ _SWEEPS, _SWEEP_S = 3, 1.0
 _ACCEPT_AGAIN_S = 0.01
 _CLOSING_S = 86_400.0
 """Then TLS drops what it has yet to send. A caller that stops reading is ended by TCP before."""
-_SPENT_FOR_S = 15.0
 _SEGMENT_BYTES = 1220  # Both ends then keep to IP packets of 1,280 bytes, which any path carries.
 # Connections inherit these. Without them a caller that went out of range is held for two hours,
 # and one that has stopped reading for ever. Not every system has them all.
 _TCP_OPTIONS = {"TCP_KEEPIDLE": 30, "TCP_KEEPINTVL": 10, "TCP_USER_TIMEOUT": 60_000}
 
 
-def _connections_allowed() -> int:
+class Limits(NamedTuple):
+    connections: int = 2000
+    unanswered_bytes: int = 32 << 20
+    heavy_connections: int = 32
+    spent_for_s: float = 15.0
+
+
+_LIMITS = Limits()
+
+
+def _connections_allowed(most: int) -> int:
     """Half of the file descriptors at most, so that the craft can always open its own files."""
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    wanted = 2 * _MAX_CONNECTIONS
+    wanted = 2 * most
     files = wanted if hard == resource.RLIM_INFINITY else min(wanted, hard)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, files), hard))
     return files // 2
@@ -83,8 +89,9 @@ class _Connections:
     Sensors, operators and callers without a key each pay for the room that their own kind takes.
     """
 
-    def __init__(self, files_each: int = 1) -> None:
-        self._allowed = _connections_allowed() // files_each
+    def __init__(self, files_each: int = 1, limits: Limits = _LIMITS) -> None:
+        self._limits = limits
+        self._allowed = _connections_allowed(limits.connections) // files_each
         self._unanswered: defaultdict[str | None, dict[_Connection, int]] = defaultdict(dict)
         """Bytes of requests that have no reply yet, by kind of key and connection, oldest first."""
         self._totals: Counter[str | None] = Counter()
@@ -107,7 +114,7 @@ class _Connections:
         if connection in (its_kind := self._unanswered[connection.kind]):
             its_kind[connection] += size
             self._totals[connection.kind] += size
-            if self._totals.total() > _MAX_UNANSWERED_BYTES:
+            if self._totals.total() > self._limits.unanswered_bytes:
                 greediest = self._unanswered[max(self._totals, key=self._totals.__getitem__)]
                 self._break(max(greediest, key=greediest.__getitem__))
 
@@ -126,7 +133,7 @@ class _Connections:
         its_kind = self._unanswered[connection.kind]
         size = connection.asked_bytes + its_kind.get(connection, 0) + (response.content_length or 0)
         if size > _HEAVY_BYTES and connection in its_kind and connection not in self._heavy:
-            if len(self._heavy) < _MAX_HEAVY:
+            if len(self._heavy) < self._limits.heavy_connections:
                 self._heavy.add(connection)
             else:
                 response.force_close()
@@ -155,7 +162,7 @@ class _Connections:
         """Breaks those that have had their last answer for a while, and do not say goodbye."""
         spent = set[_Connection]()
         while True:
-            await asyncio.sleep(_SPENT_FOR_S)
+            await asyncio.sleep(self._limits.spent_for_s)
             every = (connection for kind in self._unanswered.values() for connection in kind)
             were, spent = spent, {connection for connection in every if connection.is_spent()}
             for connection in were & spent:
@@ -257,11 +264,12 @@ async def serving(
     listener: socket.socket,
     tls: ssl.SSLContext | None,
     relayed: Callable[[socket.socket], socket.socket] | None = None,
+    limits: Limits = _LIMITS,
 ) -> AsyncIterator[None]:
     logging.getLogger("aiohttp").setLevel(logging.CRITICAL)  # It would quote bad requests' keys.
     # With cancellation, a caller that left gives up its place in every queue.
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.3)
-    connections = _Connections(_RELAYED_FILES if relayed else 1)
+    connections = _Connections(_RELAYED_FILES if relayed else 1, limits)
     app.on_response_prepare.append(connections.on_reply)
     app[http.ON_KEY] = connections.identify
     await runner.setup()

@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from wakemap.node.api import http
-from wakemap.node.reading.downloads import Downloads, Portions
+from wakemap.node.reading.downloads import MOST_UNSENT_BYTES, Downloads, Portions
 
 _PART_BYTES = 1 << 16
 _BUFFERS_BYTES = 384 << 10
@@ -17,7 +17,7 @@ _BUFFERS_BYTES = 384 << 10
 
 
 def sent(handler: Handler, compressed: bool = True) -> Handler:
-    downloads = Downloads(share=0.5)  # Each call has its own, and keeps no other out.
+    downloads = Downloads(MOST_UNSENT_BYTES // 2)  # Each call has its own, and keeps no other out.
 
     @wraps(handler)
     async def serve(request: web.Request) -> web.StreamResponse:

@@ -14,11 +14,8 @@ from wakemap.node.refusal import Refusal
 
 _TURN_S = 2.0
 """A client waits five seconds for the first byte."""
-_MOST_UNSENT_BYTES = 48 << 20
+MOST_UNSENT_BYTES = 48 << 20
 """Ten answers for 10,000 points of twelve candidates each."""
-_LONGEST_PAUSE_S = 600.0
-_FAIR_S = 600.0
-"""A download that is too slow to end within this gives way, when another needs the room."""
 _P = TypeVar("_P")
 _T = TypeVar("_T")
 
@@ -45,12 +42,12 @@ class CutOffError(TimeoutError):
 class Portions(deque[_P]):
     limit: asyncio.Timeout
     due_at = 0.0
-    """When the next must be taken, to end within `_FAIR_S`."""
+    """When the next must be taken, to end within the fair time."""
     share_s = 0.0
 
-    def __init__(self, bytes_of: Callable[[_P], int]) -> None:
+    def __init__(self, bytes_of: Callable[[_P], int], pause_s: float) -> None:
         super().__init__()
-        self._bytes_of = bytes_of
+        self._bytes_of, self._pause_s = bytes_of, pause_s
 
     def bytes(self) -> int:
         return sum(map(self._bytes_of, self))
@@ -67,14 +64,17 @@ class Portions(deque[_P]):
 
     def _take(self, portions: float) -> None:
         """A caller that still takes portions is slow, and not gone."""
-        self.limit.reschedule(asyncio.get_running_loop().time() + _LONGEST_PAUSE_S)
+        self.limit.reschedule(asyncio.get_running_loop().time() + self._pause_s)
         self.due_at += portions * self.share_s
 
 
 class Downloads:
-    def __init__(self, share: float = 1) -> None:
-        """It may hold that `share` of the usual bytes."""
-        self._share = share
+    def __init__(
+        self, most_bytes: int = MOST_UNSENT_BYTES, pause_s: float = 600, fair_s: float = 600
+    ) -> None:
+        """A download ends once its caller has taken nothing for `pause_s`. One that is too slow to
+        end within `fair_s` gives way, when another needs the room."""
+        self._most_bytes, self._pause_s, self._fair_s = most_bytes, pause_s, fair_s
         self._solving = asyncio.Lock()
         self._unsent: dict[int, Portions[Any]] = {}
 
@@ -87,12 +87,12 @@ class Downloads:
     ) -> AsyncIterator[tuple[_T, Portions[_P]]]:
         """What `solve` returns, and the portions that it made, which the caller takes as it sends.
         A small answer waits for no other."""
-        portions = Portions(bytes_of)
+        portions = Portions(bytes_of, self._pause_s)
         try:
-            async with asyncio.timeout(_LONGEST_PAUSE_S) as portions.limit:
+            async with asyncio.timeout(self._pause_s) as portions.limit:
                 async with self._turn() if is_large else nullcontext():
                     result = await solve(portions)
-                portions.share_s = _FAIR_S / (len(portions) + 1)
+                portions.share_s = self._fair_s / (len(portions) + 1)
                 portions.due_at = asyncio.get_running_loop().time() + portions.share_s
                 self._unsent[id(portions)] = portions
                 yield result, portions
@@ -110,7 +110,7 @@ class Downloads:
             yield
 
     def _make_room(self) -> None:
-        while sum(map(Portions.bytes, self._unsent.values())) > self._share * _MOST_UNSENT_BYTES:
+        while sum(map(Portions.bytes, self._unsent.values())) > self._most_bytes:
             slowest = min(self._unsent.values(), key=lambda portions: portions.due_at)
             if slowest.due_at > asyncio.get_running_loop().time():
                 why = "too many large answers are being sent; retry later, or ask another craft"
