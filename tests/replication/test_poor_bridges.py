@@ -7,7 +7,7 @@ from statistics import mean
 import pytest
 from open_bugs import known, require
 
-from wakemap.lab.dst import toy, world
+from wakemap.lab.dst import toy
 from wakemap.lab.dst.tangles import Tangle, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
@@ -54,16 +54,27 @@ def test_no_backlog_crosses_a_reordering_link_twice():
         assert times < 2
 
 
-@pytest.mark.parametrize(
-    "name", ["narrow and long", pytest.param("reordering", marks=pytest.mark.long)]
-)
-def test_a_hub_on_poor_links_serves_all_in_30_s(name):
-    fleet = Tangle("d" * 13, whole_bytes=WHOLE_BYTES)
+def hub(name, seed):
+    """Of twelve leaves, which have the same news by threes."""
+    fleet = Tangle("d" * 13, seed, whole_bytes=WHOLE_BYTES)
     groups = (clique(range(first, last)) for first, last in pairwise(range(1, 14, 3)))
     fleet.join({way: its for group in groups for way, its in group.items()})
     fleet.pour(70, range(1, 13))
     fleet.join(links([(0, leaf) for leaf in range(1, 13)], POOR[name]))
-    fleet.spreads(30)
+    return fleet
+
+
+@pytest.mark.long
+def test_a_hub_on_reordering_links_serves_all_in_30_s():
+    hub("reordering", 0).spreads(30)
+
+
+@pytest.mark.long
+@known("a hub on long, thin links takes itself for narrow, and passes news on after up to a minute")
+def test_a_hub_on_narrow_and_long_links_serves_all_in_30_s():
+    """About half are late, so this stops at the first."""
+    for seed in range(16):
+        assert hub("narrow and long", seed).spreads(75) <= 30
 
 
 @pytest.mark.long
@@ -76,8 +87,7 @@ def test_a_bridge_that_is_offered_more_than_it_carries_wastes_little(seed, padde
         return toy._diff(old, new, padding=padding * padded)
 
     monkeypatch.setattr(toy, "bulky", lambda _: replace(toy.CODEC, diff=diff))
-    monkeypatch.setattr(world, "_QUEUE_S", 2.0)
-    fleet, thin = Tangle("d" * 8, seed), links([(0, 4)], Weather(0.15, 0, kbit=24))
+    fleet, thin = Tangle("d" * 8, seed), links([(0, 4)], Weather(0.15, 0, kbit=24, queue_s=2))
     fleet.join(clique(range(4)) | clique(range(4, 8)) | thin)
     fleet.clock.run(12)
     fleet.busy = range(8)

@@ -3,11 +3,15 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+from open_bugs import known, require
 from sizes import FULL
 
+from wakemap.lab.dst.checker import Stall, WantOfPage
 from wakemap.lab.dst.planner import Planner
+from wakemap.lab.dst.plans import Plan
 from wakemap.lab.dst.storm import Storm
 
 
@@ -16,7 +20,9 @@ def simulate(seeds, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
-STILL_FAIL = {}
+STILL_FAIL = {
+    219: (WantOfPage, "a page is on no disk, so a craft refuses reads"),
+}
 
 
 @pytest.mark.parametrize("seed", range(524 if FULL else 8))
@@ -27,6 +33,32 @@ def test_every_promise_holds_in_every_storm(seed, request):
     plan = Planner(seed).draw()
     print(plan)  # It shows if the storm fails.
     Storm(plan).run()
+
+
+def stored(name):
+    return Storm(Plan.parse((Path(__file__).parent / f"plans/storms/{name}.jsonl").read_text()))
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=Stall, strict=True, reason="a mend and its pages take over 30 s")
+def test_radios_agree_in_time_after_a_long_mend():
+    storm = stored("long-mend-on-a-ring")
+    try:
+        storm.run()
+    except Stall:
+        require(storm.fleet.clock.run_until(lambda: not storm.fleet.unsettled(), 5))
+        raise
+
+
+@pytest.mark.long
+@known("after many bad disks a craft keeps hundreds of old heads, and each lists its batches")
+def test_old_heads_take_no_more_than_a_kilobyte_of_memory_for_each_boot():
+    """Their bytes are counted, since the whole footprint depends on Python's version."""
+    (storm := stored("old-heads")).run()
+    kept = (host.craft.replica.cold.items for host in storm.fleet.serving)
+    most = max(sum(len(data) for name, data in its.items() if name[:1] == b"h") for its in kept)
+    require(most <= 2000 * storm.fleet.checker.streams_named)
+    assert most <= 1000 * storm.fleet.checker.streams_named
 
 
 def test_a_range_of_seeds_is_summed_up():

@@ -12,7 +12,6 @@ from random import Random
 from wakemap.replication import wire
 from wakemap.replication.spread import frames
 
-_QUEUE_S = 5.0  # 64 fragments at 128 kbit/s.
 _HEADER_BYTES = 47  # IP and UDP, and the cipher's.
 Trace = Callable[[str], None]
 Drops = Callable[[str, str, wire.Message], bool]
@@ -82,7 +81,8 @@ class Weather:
     stragglers: float = 0.0
     """The share of datagrams that come up to ten seconds late."""
     kbit: float = inf
-    """The rate of each way, behind a queue of `_QUEUE_S`."""
+    """The rate of each way, behind a queue of `queue_s`."""
+    queue_s: float = 5.0  # 64 fragments at 128 kbit/s.
     line: str = ""
     """The ways that name one line share its rate and its queue."""
 
@@ -192,7 +192,7 @@ class Network:
             self._clock.log(f"    {source} {'-x' if lost else '->'} {target} {message!r:.160}")
         now, line = self._clock.now, (weather and weather.line) or (source, target)
         wait_s = max(self._free_at.get(line, now) - now, 0)
-        if weather is None or wait_s > _QUEUE_S:
+        if weather is None or wait_s > weather.queue_s:
             return
         if weather.kbit < inf:
             wait_s += (size + _HEADER_BYTES) * 8e-3 / weather.kbit
