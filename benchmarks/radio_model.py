@@ -15,7 +15,7 @@ from modelled_sensor import Sensor
 from msgspec import msgpack
 
 from wakemap import credentials
-from wakemap.admin.authority import seeds_of
+from wakemap.admin.folder import seeds_of
 from wakemap.area import Area
 from wakemap.lab.dst.world import Clock
 from wakemap.node.links.sessions import Sessions

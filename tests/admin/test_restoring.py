@@ -15,8 +15,9 @@ from cryptography import x509
 
 from wakemap import rivals
 from wakemap.admin import discarding
-from wakemap.admin.authority import KEY_KINDS, Authority
+from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls
+from wakemap.admin.fleet_file import KEY_KINDS
 from wakemap.admin.publish import changing
 from wakemap.area import Area
 from wakemap.cli import _wakemap

@@ -9,8 +9,9 @@ from click.testing import CliRunner
 from machines import Machines
 
 from wakemap.admin import publish
-from wakemap.admin.authority import Authority, seeds_of
+from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls
+from wakemap.admin.folder import seeds_of
 from wakemap.cli import _wakemap
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError

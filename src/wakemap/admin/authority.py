@@ -1,18 +1,6 @@
-"""A fleet's folder: the authority's secrets, one bundle for each craft, and their first disks.
-
-fleet.json       the authority. It stays with the administrator
-sensor.key       the fleet's API keys
-operator.key
-ca.pem           what programs trust when the API uses TLS. Other authorities may be appended
-browser.pem      what browsers trust
-java.p12         what Java trusts
-stamp            tells this folder from a restored copy, by when it last changed
-bundles/NAME/    goes to the craft, with a sensor.key of its own
-data/NAME/       goes to the craft once, before its first start
-"""
+"""Changes a fleet's roster, and catches up with what other copies of its folder have changed."""
 
 import fcntl
-import ipaddress
 import logging
 import os
 import re
@@ -23,99 +11,37 @@ import unicodedata
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, contextmanager, suppress
-from functools import lru_cache, partial
+from functools import partial
 from pathlib import Path
-from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
 
 from wakemap import credentials, rivals
 from wakemap.admin import api_keys, certificates
+from wakemap.admin.fleet_file import FILE_FORMAT, FLEET_FILE, KEY_KINDS, Secrets, is_host
+from wakemap.admin.folder import Folder, api_at
 from wakemap.area import Area
-from wakemap.credentials import API_PORT, BUNDLE_FILE, PEER_PORT, Bundle, write_json, write_private
+from wakemap.credentials import PEER_PORT, Bundle, write_json, write_private
 from wakemap.errors import WakemapError
-from wakemap.fleet import RUNNING_FILE, Running, RunningCraft
 from wakemap.node import challenges
 from wakemap.node.inputs import Decree
-from wakemap.node.links.addresses import join, refuse_link_local
-from wakemap.node.storage.store import Store
-from wakemap.replication import provisioned
+from wakemap.node.links.addresses import refuse_link_local
 from wakemap.roster import FORMAT, MOST_IDS, Making, Roster, default_name
 
-FLEET_FILE = "fleet.json"
-_FORMAT = 3
 _DATED = 1_000_000_000  # Releases up to 0.8.0 gave small numbers in place of times.
 FEWEST_CRAFT = 3
 MOST_CRAFT = 10_000
 MOST_PATTERN_NAMES = 100
 LONGEST_PATTERN_NAME = 60
-KEY_KINDS = ("sensor", "operator")
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,62}")
 _PATTERN_ID = re.compile(r"[a-z2-7]{8}")
-_HOST = re.compile(r"(?=.{1,253}$)[A-Za-z0-9][A-Za-z0-9-]{0,62}(\.[A-Za-z0-9-]{1,63})*\.?")
 
 log = logging.getLogger(__name__)
 
 
-class _Secrets(msgspec.Struct):
-    format: int
-    fleet: str
-    area: Area
-    signing_key: bytes
-    tls_key: str
-    token_secret: bytes
-    keys: dict[str, list[str]]
-    """The API keys that work, by kind, the newest last."""
-    version: int = 1
-    names: list[str] = []
-    hosts: list[str | None] = []
-    retired: list[int] = []
-    lost_keys: dict[str, list[str]] = {}
-    """Hashes of keys that work, but were made after the backup that this file came from."""
-    founders: int | msgspec.UnsetType = msgspec.UNSET
-    discards: dict[str, int] = {}
-    pattern_names: dict[str, str] = {}
-    added_hosts: dict[str, str] = {}
-    ca: str = ""
-    packed_coastline: bytes = b""
-    peer_port: int = credentials.FIRST_PEER_PORT
-    handing_over: frozenset[int] = frozenset()
-    new_keys: frozenset[str] = frozenset()
-    dropped_keys: frozenset[str] = frozenset()
-    nonces: dict[str, int] = {}
-    stamp_ns: int = 0
-    with_mailbox: frozenset[str] = frozenset()
-    """The craft whose certificates have all named one."""
-    makings: dict[str, Making] = {}
-    revoked_before_ms: dict[str, int] = {}
-    made_here: dict[str, str] = {}
-    """By kind, the salt of the last key that this copy of the folder made."""
-    stolen: frozenset[int] = frozenset()
-    presumed: frozenset[int] = frozenset()
-    """Those of them that an earlier release shut out, perhaps only since they had handed over."""
-    checksum: int | msgspec.UnsetType = msgspec.UNSET
-    retired_hosts: dict[str, str] = {}
-    seen_certificates: dict[str, bytes] = {}
-    """By name, the one in the bundle from which the craft last ran."""
-    withheld: dict[str, tuple[int, Any, Any]] = {}
-    """By name, a discard that release 0.8.0 held back. Only its generation is used."""
-    fleets_format: int = 8
-
-
-_packed = lru_cache(1)(zlib.compress)
-"""Every bundle gets the same."""
-
-
 def _date(t: float) -> str:
     return time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(t))
-
-
-def _is_host(text: str) -> bool:
-    try:
-        return "%" not in str(ipaddress.ip_address(text))
-    except ValueError:
-        return bool(_HOST.fullmatch(text)) and not text.replace(".", "").isdecimal()
 
 
 @contextmanager
@@ -131,18 +57,16 @@ def _writing(folder: Path) -> Iterator[None]:
         raise WakemapError(f"cannot write the fleet to {folder}: {error}") from error
 
 
-class Authority:
+class Authority(Folder):
     """Changes are in memory until `save`."""
 
-    def __init__(self, folder: Path, held: _Secrets | None = None) -> None:
-        self.folder = folder.resolve()
+    def __init__(self, folder: Path, held: Secrets | None = None) -> None:
         what = "a fleet made by `wakemap init`"
-        self._held = held or credentials.read_json(
-            self.folder / FLEET_FILE, _Secrets, what, _FORMAT
-        )
-        self._held.format = _FORMAT
+        path = folder.resolve() / FLEET_FILE
+        super().__init__(folder, held or credentials.read_json(path, Secrets, what, FILE_FORMAT))
+        self._held.format = FILE_FORMAT
         # Up to release 0.7.0, `add` took some addresses that were mistyped.
-        self._held.hosts = [host if host and _is_host(host) else None for host in self._held.hosts]
+        self._held.hosts = [host if host and is_host(host) else None for host in self._held.hosts]
         self._stamp = self.folder / "stamp"
         stamp_ns = self._stamp.stat().st_ctime_ns if self._stamp.exists() else None
         self._may_be_old = held is None and stamp_ns != self._held.stamp_ns
@@ -176,8 +100,8 @@ class Authority:
             )
         if hosts and len(hosts) != craft:
             raise WakemapError(f"{len(hosts)} hosts for {craft} craft; give one for each")
-        held = _Secrets(
-            _FORMAT,
+        held = Secrets(
+            FILE_FORMAT,
             secrets.token_hex(8),
             area,
             secrets.token_bytes(32),
@@ -188,7 +112,7 @@ class Authority:
         )
         authority = Authority(folder, held)
         held.keys = {kind: [api_keys.derived(held.signing_key, kind, "1")] for kind in KEY_KINDS}
-        held.checksum = authority._checksum()
+        held.checksum = held.own_checksum()
         if coastline:
             authority.set_coastline(coastline)
         for index in range(craft):
@@ -225,15 +149,12 @@ class Authority:
             authority._write_derived()
             yield authority
 
-    def _checksum(self) -> int:
-        return credentials.checksum(self._held.fleet, self.area, self._held.token_secret)
-
     def _check(self) -> None:
-        if self._held.checksum not in (msgspec.UNSET, self._checksum()):
+        if self._held.checksum not in (msgspec.UNSET, self._held.own_checksum()):
             raise WakemapError(f"{self.folder / FLEET_FILE} is damaged; restore it from its backup")
 
     def _roster_in(self, folder: Path) -> bytes:
-        if (bundle := Bundle.load(folder)).checksum != self._checksum():
+        if (bundle := Bundle.load(folder)).checksum != self._held.own_checksum():
             raise WakemapError(
                 f"{folder} and {FLEET_FILE} differ in the fleet's area or secret, so one is"
                 " damaged. Restore the folder from its backup"
@@ -251,81 +172,9 @@ class Authority:
                 " roster in its bundles. Restore the folder from its backup"
             )
 
-    @property
-    def area(self) -> Area:
-        return self._held.area
-
-    @property
-    def peer_port(self) -> int:
-        return self._held.peer_port
-
-    @property
-    def ca(self) -> Path:
-        return self.folder / "ca.pem"
-
-    def key(self, kind: str) -> str:
-        return self._held.keys[kind][-1]
-
-    def count_keys(self, kind: str) -> int:
-        return len(self._hashes(kind))
-
     def prove(self, challenge: bytes, decree: Decree | None) -> str:
         """The key for one call to one craft, whatever API keys the fleet has now."""
         return challenges.prove(self._held.signing_key, challenge, decree)
-
-    def _hashes(self, kind: str) -> tuple[str, ...]:
-        held = self._held
-        return *held.lost_keys.get(kind, ()), *map(credentials.key_hash, held.keys[kind])
-
-    def _makings(self, kind: str) -> list[Making]:
-        return list(filter(None, map(self._held.makings.get, self._hashes(kind))))
-
-    def serving(self) -> dict[int, str]:
-        return {i: name for i, name in enumerate(self._held.names) if i not in self._held.retired}
-
-    def name(self, craft: int) -> str:
-        """Empty for one that this folder does not know."""
-        return self._held.names[craft] if craft < len(self._held.names) else ""
-
-    def find(self, name: str) -> int:
-        if name not in self._held.names:
-            raise WakemapError(f"the fleet in {self.folder} has no craft named {name!r}")
-        return self._held.names.index(name)
-
-    def bundle_folder(self, craft: int) -> Path:
-        return self.folder / "bundles" / self._held.names[craft]
-
-    def data_folder(self, craft: int) -> Path:
-        return self.folder / "data" / self._held.names[craft]
-
-    def roster(self) -> Roster:
-        held = self._held
-        sensor, operator = map(self._hashes, KEY_KINDS)
-        return Roster(
-            held.version,
-            tuple(held.names),
-            frozenset(held.retired),
-            sensor,
-            operator,
-            held.founders,
-            dict(held.discards) or msgspec.UNSET,
-            dict(held.pattern_names) or msgspec.UNSET,
-            dict(held.added_hosts) or msgspec.UNSET,
-            held.ca or msgspec.UNSET,
-            held.handing_over,
-            held.new_keys,
-            held.dropped_keys,
-            dict(held.nonces) or msgspec.UNSET,
-            dict(held.retired_hosts) or msgspec.UNSET,
-            dict(held.makings) or msgspec.UNSET,
-            dict(held.revoked_before_ms) or msgspec.UNSET,
-            held.checksum,
-            held.stolen,
-            held.fleets_format,
-        )
-
-    def signed_roster(self) -> bytes:
-        return credentials.sign_roster(self._held.signing_key, self.roster())
 
     def open_roster(self, signed: bytes) -> Roster:
         open_one = partial(credentials.open_roster, credentials.public_key(self._held.signing_key))
@@ -343,26 +192,11 @@ class Authority:
         if held.checksum is msgspec.UNSET:
             held.presumed = frozenset(held.retired) - held.handing_over - held.stolen
             held.stolen |= held.presumed
-        if held.checksum is msgspec.UNSET or (held.retired and held.ca != self._of_retired()):
-            held.checksum = self._checksum()
-            self._changed()
-
-    def revoke_unnamed_keys(self) -> None:
-        """Releases before 0.6.0 did not name those that they dropped, so all without a date go.
-        Only a folder that has caught up with most craft may do this, or it would date a dropped
-        key. The date is the roster's version, so that a newer copy's prevails."""
-        held = self._held
-        if not self._hears_most():
-            return
-        for kind in sorted({*KEY_KINDS} - held.revoked_before_ms.keys()):
-            working = self._hashes(kind)
-            first = credentials.key_hash(api_keys.derived(held.signing_key, kind, "1"))
-            if first not in {*working, *held.dropped_keys}:
-                for ms, key in enumerate(working, held.version):
-                    held.makings.setdefault(key, Making(ms, f"early {ms}"))
-                held.new_keys = held.new_keys.union(working)
-                held.revoked_before_ms[kind] = held.version
-                self._changed()
+        if held.checksum is msgspec.UNSET or (
+            held.retired and held.ca != self._held.ca_of_retired()
+        ):
+            held.checksum = self._held.own_checksum()
+            self._held.changed()
 
     def note_silent(self, silent: frozenset[int]) -> None:
         self.silent = silent
@@ -371,22 +205,6 @@ class Authority:
 
     def _hears_most(self) -> bool:
         return 2 * len(self.silent.intersection(self.serving())) < len(self.serving())
-
-    def _changed(self) -> None:
-        held = self._held
-        held.version += 1
-        if held.retired:
-            held.ca, held.retired_hosts = self._of_retired(), self._retired_hosts()
-
-    def _of_retired(self) -> str:
-        held = self._held
-        hosts = sorted(self._retired_hosts().values())
-        return certificates.of_retired(held.fleet, held.tls_key, self._retired(), hosts).decode()
-
-    def _retired_hosts(self) -> dict[str, str]:
-        held = self._held
-        known = {held.names[craft]: host for craft in held.retired if (host := held.hosts[craft])}
-        return known | held.retired_hosts
 
     def has_other_authorities(self) -> bool:
         """Whether some craft seem to run with `--tls`."""
@@ -400,13 +218,10 @@ class Authority:
 
     def _refused_hosts(self) -> list[str]:
         """The names of retired craft that are not in use."""
-        if not (retired := self._retired()):
+        if not (retired := self._held.retired_names()):
             return []
         in_use = [*self.serving().values(), *filter(None, self._held.hosts)]
         return certificates.free_names(retired, in_use)
-
-    def _retired(self) -> list[str]:
-        return [self._held.names[craft] for craft in sorted(self._held.retired)]
 
     def catch_up(self, signed_rosters: Iterable[bytes], apis: Mapping[int, str] = {}) -> None:
         """Takes in, and saves, what these rosters have and this folder, being restored, lacks.
@@ -436,7 +251,7 @@ class Authority:
         tied = any(theirs.version >= now.version and theirs != now for theirs in rosters)
         if now != before or tied:
             if tied or now not in rosters:
-                self._changed()
+                self._held.changed()
             for craft in self.serving():
                 if craft >= len(before.names) and not self.bundle_folder(craft).exists():
                     self.write_bundle(craft)
@@ -485,7 +300,7 @@ class Authority:
         held.nonces = (followed.nonces or {}) | held.nonces
         for name in followed.names[len(held.names) :]:
             held.names.append(name)
-            held.hosts.append(host if _is_host(host := held.added_hosts.get(name, "")) else None)
+            held.hosts.append(host if is_host(host := held.added_hosts.get(name, "")) else None)
 
     def _merge(self, theirs: Roster) -> None:
         held, mine = self._held, self.roster()
@@ -498,19 +313,8 @@ class Authority:
         held.discards, held.fleets_format = dict(both.discards or {}), both.format
         unsent = mine.pattern_names if theirs.version == mine.version else {}
         held.version, held.pattern_names = both.version, both.pattern_names | unsent
-        held.ca, held.new_keys, held.dropped_keys = both.ca or "", both.new_keys, both.dropped_keys
-        held.makings, held.revoked_before_ms = both.makings or {}, both.revoked_before_ms or {}
-        working = both.sensor_key_hashes, both.operator_key_hashes
-        if working == (mine.sensor_key_hashes, mine.operator_key_hashes):
-            return
-        for kind, hashes in zip(KEY_KINDS, working, strict=True):
-            made = api_keys.candidates(held.signing_key, kind, held.makings, held.version)
-            known = {credentials.key_hash(key): key for key in (*held.keys[kind], *made)}
-            held.keys[kind] = [known[each] for each in hashes if each in known]
-            held.lost_keys[kind] = [each for each in hashes if each not in known]
-            # Release 0.2.0 drew keys at random, and up to 0.7.0 two copies could drop them all.
-            if not hashes or hashes[-1] not in known:
-                self.add_key(kind)
+        held.ca = both.ca or ""
+        api_keys.take_in(held, both, self.clocks_ahead_s)
 
     def _enrol(self, name: str | None, host: str | None) -> int:
         held = self._held
@@ -532,7 +336,7 @@ class Authority:
 
     def move(self, craft: int, host: str | None) -> None:
         refuse_link_local(host or "")
-        if host is not None and not _is_host(host):
+        if host is not None and not is_host(host):
             raise WakemapError(f"{host!r} is not a host name or an IP address; leave out any port")
         self._refuse_excluded(host or "")
         self._held.hosts[craft] = host
@@ -557,7 +361,7 @@ class Authority:
         self._held.nonces[self._held.names[craft]] = secrets.randbits(32)
         if host:
             self._held.added_hosts[self._held.names[craft]] = host
-        self._changed()
+        self._held.changed()
         return craft
 
     def retire(self, craft: int) -> None:
@@ -567,7 +371,7 @@ class Authority:
             raise WakemapError(f"a fleet needs {FEWEST_CRAFT} craft to save; add another first")
         self._held.retired.append(craft)
         self._held.handing_over |= {craft}
-        self._changed()
+        self._held.changed()
 
     def has_left_in_good_order(self, craft: int) -> bool:
         held = self._held
@@ -581,7 +385,7 @@ class Authority:
         held, host = self._held, self._held.hosts[craft]
         ca = certificates.for_programs(held.fleet, held.tls_key, {}, [self.name(craft)])
         ca += certificates.of_others(held.fleet, self.ca)
-        return [_api_at(host)] if host else [], ca
+        return [api_at(host)] if host else [], ca
 
     def shut_out(self, crafts: Set[int], have_handed_over: bool = False) -> None:
         """No craft takes anything more from these retired ones."""
@@ -590,7 +394,7 @@ class Authority:
         if self._held.handing_over & crafts or stolen != self._held.stolen:
             self._held.stolen = stolen
             self._held.handing_over -= crafts
-            self._changed()
+            self._held.changed()
 
     def next_generation(self) -> int:
         return self.roster().next_generation(time.time())
@@ -599,7 +403,7 @@ class Authority:
         """One command gives all its craft the same generation."""
         generation = generation or self.next_generation()
         self._held.discards |= dict.fromkeys(map(self.name, crafts), generation)
-        self._changed()
+        self._held.changed()
 
     def held_back(self) -> list[str]:
         """The craft whose discards release 0.8.0 held back, and no other has followed."""
@@ -622,144 +426,12 @@ class Authority:
             raise WakemapError(f"{MOST_PATTERN_NAMES} patterns have names; --remove one first")
         else:
             names[pattern] = name
-        self._changed()
+        self._held.changed()
 
     def set_coastline(self, geojson: bytes) -> bool:
         """Whether that changes it."""
         before, self._held.packed_coastline = self._held.packed_coastline, zlib.compress(geojson)
         return before != self._held.packed_coastline
-
-    def add_key(self, kind: str) -> None:
-        self._changed()
-        held = self._held
-        revoked_before_ms = held.revoked_before_ms.get(kind, 0)
-        making = api_keys.making(self._makings(kind), revoked_before_ms, self.clocks_ahead_s)
-        held.keys[kind].append(key := api_keys.derived(held.signing_key, kind, making.salt))
-        held.new_keys |= {hashed := credentials.key_hash(key)}
-        held.makings[hashed], held.made_here[kind] = making, making.salt
-
-    def drop_old_keys(self, kind: str) -> None:
-        held, (*older, newest) = self._held, self._hashes(kind)
-        passed_over = api_keys.unsurpassed(self._makings(kind))[:-1]
-        salt = held.made_here.get(kind, "")
-        own = credentials.key_hash(api_keys.derived(held.signing_key, kind, salt))
-        is_revoked_unseen = salt and own not in {*older, newest, *held.dropped_keys}
-        if is_revoked_unseen or any(its.salt == salt for its in passed_over):
-            raise WakemapError(
-                f"this folder and another copy of it have each made a new {kind} key, and either"
-                f" may be the one in use. Run `wakemap keys --new {kind}`, hand that key out, and"
-                " then drop the old ones"
-            )
-        old = set(older)
-        if newest in held.makings:
-            held.revoked_before_ms[kind] = held.makings[newest].ms
-        held.makings = {key: its for key, its in held.makings.items() if key not in old}
-        held.new_keys, held.dropped_keys = held.new_keys - old, held.dropped_keys | old
-        held.keys[kind], held.lost_keys[kind] = held.keys[kind][-1:], []
-        self._changed()
-
-    def provision(self, craft: int) -> None:
-        """A new craft's bundle, and its disk marked as new."""
-        self.write_bundle(craft)
-        with Store(self.data_folder(craft), f"{self._held.fleet}/{craft}") as store:
-            store.commit(provisioned())
-
-    def write_bundle(self, craft: int) -> None:
-        held, folder, private_key = self._held, self.bundle_folder(craft), secrets.token_bytes(32)
-        bundle = Bundle(
-            credentials.FORMAT,
-            held.fleet,
-            held.area,
-            credentials.public_key(held.signing_key),
-            held.token_secret,
-            craft,
-            private_key,
-            credentials.sign_certificate(held.signing_key, craft, private_key),
-            self.signed_roster(),
-            held.hosts[craft],
-            self._seeds(craft, list(self.serving())),
-            held.packed_coastline,
-            held.peer_port,
-            self._packed_hosts(),
-        )
-        credentials.make_private_folder(folder)
-        write_json(folder / BUNDLE_FILE, bundle)
-        write_private(
-            folder / credentials.API_CERTIFICATE_FILE,
-            certificates.for_craft(held.fleet, held.tls_key, held.names[craft], bundle.host),
-        )
-        self._write_sensor_key(craft)
-
-    def _write_sensor_key(self, craft: int) -> None:
-        path = self.bundle_folder(craft) / credentials.SENSOR_KEY_FILE
-        key = credentials.sign_sensor_key(self._held.signing_key, craft, self.key("sensor"))
-        if not path.exists() or path.read_bytes() != key.encode() + b"\n":
-            write_private(path, key.encode() + b"\n")
-
-    def _packed_hosts(self) -> bytes:
-        hosts = zip(self._held.names, self._held.hosts, strict=True)
-        return _packed(msgspec.json.encode({name: host for name, host in hosts if host}))
-
-    def _seeds(self, craft: int, serving: list[int]) -> tuple[str, ...]:
-        hosts = (self._held.hosts[seed] for seed in seeds_of(craft, serving))
-        return tuple(join(host, self._held.peer_port) for host in hosts if host)
-
-    def save(self) -> None:
-        """The change takes effect with the first file. The others follow from it."""
-        if not self._may_be_old:
-            write_private(self._stamp, b"")
-            self._held.stamp_ns = self._stamp.stat().st_ctime_ns
-        write_json(self.folder / FLEET_FILE, self._held)
-        self._write_derived()
-
-    def _write_derived(self) -> None:
-        self._refresh_bundles()
-        held, serving = self._held, self.serving()
-        hosts = [*serving.values(), *filter(None, (held.hosts[craft] for craft in serving))]
-        retired = {name: name in held.with_mailbox for name in self._retired()}
-        vouched = held.fleet, held.tls_key, retired, hosts
-        for_programs = certificates.for_programs(*vouched, sorted(self._retired_hosts().values()))
-        others = certificates.of_others(held.fleet, self.ca) if self.ca.exists() else b""
-        write_private(self.ca, for_programs + others, 0o644)
-        write_private(self.folder / "browser.pem", certificates.for_browsers(*vouched), 0o644)
-        shown = {
-            name: self.bundle_folder(craft) / credentials.API_CERTIFICATE_FILE
-            for craft, name in serving.items()
-        }
-        store = self.folder / "java.p12"
-        write_private(
-            store, certificates.for_java(shown, store, others, held.seen_certificates), 0o644
-        )
-        for kind in KEY_KINDS:
-            write_private(self.folder / f"{kind}.key", self.key(kind).encode() + b"\n")
-        self.list_craft(self.local_craft())
-
-    def _refresh_bundles(self) -> None:
-        """Brings the bundles here up to date, for craft that start from them later."""
-        roster, land = self.signed_roster(), self._held.packed_coastline
-        hosts = self._packed_hosts()
-        for craft in (serving := list(self.serving())):
-            if (folder := self.bundle_folder(craft)).exists():
-                old, seeds = Bundle.load(folder), self._seeds(craft, serving)
-                new = msgspec.structs.replace(
-                    old, roster=roster, packed_coastline=land, seeds=seeds, packed_hosts=hosts
-                )
-                if new != old:
-                    write_json(folder / BUNDLE_FILE, new)
-                self._write_sensor_key(craft)
-
-    def listed_craft(self) -> list[RunningCraft]:
-        return Running.load(self.folder).craft if (self.folder / RUNNING_FILE).exists() else []
-
-    def local_craft(self) -> list[RunningCraft]:
-        """Those that `wakemap up` started."""
-        return [craft for craft in self.listed_craft() if craft.pid]
-
-    def stand_ins(self) -> dict[str, str]:
-        """The APIs of craft that `wakemap up` runs here though they have hosts, with the real."""
-        hosts = dict(zip(self._held.names, self._held.hosts, strict=True))
-        local = self.local_craft()
-        return {its.api: _api_at(host) for its in local if (host := hosts.get(its.name))}
 
     def _is_stand_in(self, api: str) -> bool:
         """By any name for this machine."""
@@ -775,38 +447,20 @@ class Authority:
                 " change both, or try it on a fleet of its own: wakemap up trial --craft 4"
             )
 
-    def list_craft(self, local: Sequence[RunningCraft]) -> None:
-        """Writes `running.json` for these and the craft that have hosts, or removes it for none."""
-        known = {craft.name: craft for craft in local}
-        before = {craft.name: craft for craft in self.listed_craft() if not craft.pid}
-        for index, name in self.serving().items():
-            if (host := self._held.hosts[index]) and name not in known:
-                api, peer = _api_at(host), join(host, self.peer_port)
-                known[name] = RunningCraft(name, 0, api, peer, "", [])
-                if name in before and _is_at(before[name].api, host):
-                    known[name] = before[name]  # Its ports may have been edited.
-        if listed := [known[name] for name in self.serving().values() if name in known]:
-            self.running(listed).save(self.folder)
-        else:
-            (self.folder / RUNNING_FILE).unlink(missing_ok=True)
+    def add_key(self, kind: str) -> None:
+        api_keys.add(self._held, kind, self.clocks_ahead_s)
 
-    def running(self, craft: list[RunningCraft]) -> Running:
-        ca = str(self.ca) if any(c.api.startswith("https") for c in craft) else None
-        return Running(self.key("sensor"), self.key("operator"), craft, self.area, ca)
+    def drop_old_keys(self, kind: str) -> None:
+        api_keys.drop_old(self._held, kind)
 
+    def revoke_unnamed_keys(self) -> None:
+        if self._hears_most():
+            api_keys.revoke_unnamed(self._held)
 
-def _api_at(host: str) -> str:
-    return f"https://{join(host, API_PORT)}"
-
-
-def _is_at(api: str, host: str) -> bool:
-    with suppress(ValueError):
-        return urlsplit(api).hostname == host.lower()
-    return False
-
-
-def seeds_of(craft: int, fleet: list[int]) -> list[int]:
-    """A few others, so that all are connected through seeds and none is everybody's seed."""
-    at = fleet.index(craft)
-    places = (at // 2, at - 1, at + 1, at + len(fleet) // 2)
-    return sorted({fleet[place % len(fleet)] for place in places} - {craft})
+    def save(self) -> None:
+        """The change takes effect with the first file. The others follow from it."""
+        if not self._may_be_old:
+            write_private(self._stamp, b"")
+            self._held.stamp_ns = self._stamp.stat().st_ctime_ns
+        write_json(self.folder / FLEET_FILE, self._held)
+        self._write_derived()

@@ -7,7 +7,8 @@ from pathlib import Path
 import click
 
 from wakemap.admin import discarding, packing, retiring
-from wakemap.admin.authority import KEY_KINDS, Authority
+from wakemap.admin.authority import Authority
+from wakemap.admin.fleet_file import KEY_KINDS
 from wakemap.admin.publish import changing
 from wakemap.cli import _fleet
 from wakemap.cli._options import Command

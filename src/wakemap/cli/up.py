@@ -5,7 +5,8 @@ from pathlib import Path
 
 import click
 
-from wakemap.admin.authority import FLEET_FILE, Authority
+from wakemap.admin.authority import Authority
+from wakemap.admin.fleet_file import FLEET_FILE
 from wakemap.cli import _fleet, _options
 from wakemap.lab.launcher import LocalFleet
 

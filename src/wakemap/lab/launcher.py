@@ -17,8 +17,10 @@ from typing import Any, Self
 import msgspec
 from yarl import URL
 
-from wakemap.admin.authority import FLEET_FILE, Authority, seeds_of
+from wakemap.admin.authority import Authority
 from wakemap.admin.coastline import read as read_coastline
+from wakemap.admin.fleet_file import FLEET_FILE
+from wakemap.admin.folder import seeds_of
 from wakemap.area import Area
 from wakemap.credentials import API_PORT, PEER_PORT, Bundle, write_json
 from wakemap.errors import WakemapError
