@@ -9,6 +9,8 @@ MOST_IDS = 1 << 16
 """That a fleet ever gives out."""
 FORMAT = 8
 """The newest that this release can read, of all that craft store and send."""
+LEAST_DATE = 1_000_000_000
+"""A lower generation, or `Making.ms`, is an earlier release's serial number and no time."""
 
 
 class Making(NamedTuple):

@@ -19,11 +19,11 @@ from wakemap.node.reading.turns import Turn, Turns
 from wakemap.node.reading.views import Views
 from wakemap.node.refusal import Refusal
 from wakemap.replication import Face, owner, stream_name
+from wakemap.roster import LEAST_DATE
 
 _GONE_S = 20.0
 _DEAF_S = 60.0  # Until then, a receiver that has yet to give a line is neither live nor silent.
 _MOST_FEEDS = 1000
-_DATED = 1_000_000_000  # A lower generation is from release 0.8.0 or earlier.
 _Seconds = Annotated[float, Meta(ge=0, le=1e10)]
 _Source = Annotated[str, Meta(max_length=64, pattern=r"^[ -~]*$")]
 _Token = Annotated[str, Meta(max_length=200)]
@@ -199,7 +199,7 @@ class Listeners:
         for index, (token, *_, then) in enumerate(asked.watches):
             for origin in now.keys() & map(owner, self._streams(token)):
                 if then not in known:
-                    if now[origin] > _DATED or not self._is_lost(token):
+                    if now[origin] > LEAST_DATE or not self._is_lost(token):
                         doubted[origin].append(index)
                 elif now[origin] > known[then].get(origin, Discard()).generation:
                     reply.discarded.append(index)
