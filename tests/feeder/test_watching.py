@@ -9,17 +9,18 @@ import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import finish, write_table
 from msgspec import msgpack
-from open_bugs import known, require
+from passages import Fleet
 from readers.sentences import T
 
 from wakemap import model
 from wakemap.area import Area
 from wakemap.batch import Batch, Disc, Watch
-from wakemap.feeder import ages, watches
+from wakemap.feeder import ages, shapes, watches
 from wakemap.feeder.backlog import Entry
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.parcel import Parcel, encoded
 from wakemap.lab.worlds.estuary import Estuary
+from wakemap.model.settings.present import NOISE_M
 from wakemap.node.writing import batches
 from wakemap.readers import Skipped
 from wakemap.readers.sectors import Sectors
@@ -97,7 +98,7 @@ def test_a_silence_is_empty_water_unless_many_vessels_or_all_lines_stop(
 def test_a_radar_and_a_receiver_are_two_sources():
     found = live(20, lambda s: ships(s) + ships(s, 3, False))
     kinds = {(b.watch.source, b.watch.ais, type(b.watch.water) is Disc, len(b)) for b in found}
-    assert kinds == {("ais x", True, False, 5), ("radar x", False, True, 3)}
+    assert kinds == {("ais x", True, False, 5), ("guessed radar x", False, True, 3)}
 
 
 @pytest.mark.parametrize(
@@ -267,13 +268,16 @@ def test_the_log_of_a_craft_that_moves_watches_each_place_as_it_passes(range_m):
     assert [watched_at(found, x, 9001) for x in (3000, 12_345)] == pytest.approx([200] * 2, abs=12)
 
 
-@known("a craft without a fix is taken to be at its nearest one")
-def test_a_log_does_not_watch_the_place_of_its_first_fix_before_it_comes_there():
-    rows, t = table(np.arange(0, 2000, 5), 2), np.arange(300, 2000.0)
-    rows = replace(rows, x=10 * (rows.t - T), y=9000 + 990.0 * rows.track)
-    seconds = watched_at(filed(rows, np.c_[T + t, 10 * t, 9000 + 0 * t], range_m=1000), 3000, 9001)
-    require(90 < seconds < 450)
-    assert seconds < 212
+@pytest.mark.parametrize("fixed", [(300, 2000), (0, 1700)], ids=["late", "lost"])
+def test_a_log_whose_craft_sails_without_a_fix_watches_where_its_rows_show_it(fixed):
+    rows, t = table(np.arange(0, 2000, 5), 2), np.arange(*fixed, 1.0)
+    rows = replace(rows, x=10 * (rows.t - T), y=9000 + 600.0 * (2 * rows.track - 1))
+    found = filed(rows, np.c_[T + t, 10 * t, 9000 + 0 * t], range_m=700)
+    for batch in found:
+        water = shapely.Polygon(zip(batch.watch.water.x, batch.watch.water.y, strict=True))
+        assert shapely.dwithin(water, shapely.points(batch.x, batch.y), NOISE_M).all()
+    seconds = [watched_at(found, x, 9001) for x in (1500, 3000, 17_000, 18_500)]
+    assert seconds == pytest.approx([140] * 4, abs=45)
 
 
 def test_a_short_sortie_in_a_long_log_watches_its_water_only_while_it_lasts():
@@ -378,9 +382,12 @@ def test_a_small_cropped_file_leaves_the_rest_of_its_ledgers_water_unwatched(cou
     assert not watches_the_rest(rows[(rows.x > 0) & (rows.x < 4000)])
 
 
-@pytest.mark.xfail(reason="It passes for quiet hours.", raises=AssertionError, strict=True)
 def test_so_does_one_whose_vessels_stay_within_it():
     assert not watches_the_rest(table(np.arange(0, 900, 30)))
+
+
+def test_a_file_of_two_vessels_passes_for_quiet_hours():
+    assert watches_the_rest(table(np.arange(0, 900, 30), 2))
 
 
 def first_of_each_bin(t):
@@ -398,23 +405,23 @@ def after_each_pause(t):
     return kept
 
 
-LIKE_SCANS = pytest.mark.xfail(
-    reason="A voyage's first row passes for a scan's.", raises=AssertionError, strict=True
-)
+def own_phase(t):
+    """As a transponder that reports every ten minutes, wherever it is."""
+    return np.flatnonzero((t + 37 * len(t)) % 600 < 60)
 
 
-@pytest.mark.parametrize(
-    "kept", [first_of_each_bin, last_of_each_bin, pytest.param(after_each_pause, marks=LIKE_SCANS)]
-)
-def test_ferries_that_are_thinned_to_ten_minutes_do_not_sail_while_at_their_berths(kept):
+@pytest.mark.parametrize(("seed", "most_off"), [(116, 0.15), (117, 0.2), (118, 0.2)])
+@pytest.mark.parametrize("kept", [first_of_each_bin, last_of_each_bin, after_each_pause, own_phase])
+def test_ferries_that_are_thinned_to_ten_minutes_do_not_sail_while_at_their_berths(
+    kept, seed, most_off
+):
     """Their voyages take about two such intervals."""
-    rows = Estuary(116).reports(3)
+    rows = Estuary(seed).reports(3)
     tracks = (np.flatnonzero(rows.track == vessel) for vessel in np.unique(rows.track))
     thinned = rows[np.sort(np.concatenate([its[kept(rows.t[its])] for its in tracks]))]
     sailed_s = sum(b.seconds @ (np.hypot(b.vx, b.vy) > 0.5) for b in filed(thinned) if len(b))
     share = sailed_s / (60 * np.sum(np.hypot(rows.vx, rows.vy) > 0.5))
-    require(0.85 <= share < 1.4)
-    assert share == pytest.approx(1, rel=0.15)
+    assert share == pytest.approx(1, rel=most_off)
 
 
 @pytest.mark.parametrize(("scans", "every_s"), [(1, 1), (2, 180), (6, 600), (40, 360)])
@@ -426,20 +433,23 @@ def test_a_few_scans_stand_for_as_long_as_they_watched(scans, every_s, apart_s):
 
 
 @pytest.mark.parametrize("width_m", [150, 300])
-def test_a_resumed_file_states_the_hours_that_only_a_small_sector_lacks(width_m):
+def test_a_resumed_file_has_watched_its_hours_once_in_every_sector(width_m):
     t, x = (
         its.ravel()
         for its in np.meshgrid(np.arange(0, 9000, 10.0), [0, 100, 60_000], indexing="ij")
     )
     rows = Batch(T + t, x + 0.0, t, 0 * t, 1 + 0 * t, x)
     east = Sectors(2, 0, 50 + width_m, (Sectors(1), Sectors(1)))
-    sectors, its = Sectors(3, 0, 50, (Sectors(1), east)), Watch(0, 0, Disc(0, 0, 1))
+    sectors, its = Sectors(3, 0, 50, (Sectors(1), east)), Watch(0, 0, Disc(0, 0, 1), "file")
     water = shapely.box(-300, -300, 60_300, 9300)
     saved = zip([9000, 3000, 1000], sectors.boxes(), strict=True)
-    stated = watches.Stated(
-        [watches.Stretch(T, T + s, water & shapely.box(*box)) for s, box in saved]
-    )
-    fresh = t >= np.select([x == 0, x == 100], [9000, 3000], 1000)
-    made = watches.batches(rows, fresh, [watches.Stretch(T, T + 9000, water)], sectors, stated, its)
-    found = [batch for *_, batch in made]
-    assert [watched_at(found, x, 4000) for x in (0, 100, 30_000)] == pytest.approx([0, 6000, 8000])
+    earlier = [watches.Stretch(T, T + s, water & shapely.box(*box)) for s, box in saved]
+    fleet, fresh = Fleet(), t >= np.select([x == 0, x == 100], [9000, 3000], 1000)
+    for sector, (_, until_t, part, *_) in enumerate(earlier):
+        watch = Watch(until_t, until_t - T, shapes.polygon(part), "file")
+        fleet.add(str(sector), Batch.empty(watch))
+    whole, stated = [watches.Stretch(T, T + 9000, water)], watches.Stated(earlier)
+    for sector, _, batch in watches.batches(rows, fresh, whole, sectors, stated, its):
+        fleet.add(str(sector), batch)
+    seconds, _ = fleet.map("all").watched([0, 100, 30_000], [4000] * 3)
+    assert seconds == pytest.approx([9000] * 3, rel=0.01)

@@ -4,6 +4,10 @@ AIS watches the squares that its feed owns. A radar or a camera watches a disc a
 the stated range or else as far as its targets show; without a position, the hull of its targets.
 Each host that sends targets is a radar of its own.
 
+No sentence tells a radar in standby from one that sees empty water. So its watch ends if three
+vessels vanish in plain sight. Its source is named `guessed`, which puts any other standby into the
+margins.
+
 No other feed hears a recording, so that neither owns water nor leaves any of its rows to an owner.
 """
 
@@ -16,7 +20,7 @@ import numpy as np
 import shapely
 from msgspec import structs
 
-from wakemap.area import MARGIN_M, Area, Floats
+from wakemap.area import KNOT_M_S, MARGIN_M, Area, Floats
 from wakemap.batch import MAX_ROWS, Batch, Disc, Watch, Water
 from wakemap.client import body_of
 from wakemap.feeder import hearing, shapes
@@ -25,6 +29,7 @@ from wakemap.feeder.backlog import Entry
 from wakemap.feeder.ownership import Owner, Ownership, Span
 from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.vigil import Step, Vigil
+from wakemap.feeder.watches import BUSY_VESSELS, WELL_WITHIN
 from wakemap.readers import Skipped, nmea
 from wakemap.readers.tracks import Tracker
 
@@ -45,6 +50,8 @@ class _Radar:
         self._has_been_placed = False
         self._rings: Counter[int] = Counter()
         self._hull = shapely.Polygon()
+        self._in_sight_s: dict[int, float] = {}
+        """When it saw the vessels of its last sweep that were under way well within its range."""
 
     def look(
         self, rows: Batch, heard_s: Floats, step: Step, runs: bool | None
@@ -55,9 +62,22 @@ class _Radar:
         if not len(rows) and (is_early or is_lost or runs is None):
             return
         is_stated = self._range_m is not None and self._vigil.row_s == -np.inf
+        runs = runs and len(self._in_sight_s) < BUSY_VESSELS  # Or it has gone to standby.
         for span in self._vigil.watch(rows, heard_s, step, runs or is_stated):
             if water := self._water(span.rows, step.at):
+                self._note_sight(span.rows, water)
                 yield span, water
+
+    def _note_sight(self, rows: Batch, water: Water) -> None:
+        if len(rows) and isinstance(water, Disc):
+            is_near = np.hypot(rows.x - water.x, rows.y - water.y) < WELL_WITHIN * water.range_m
+            is_near &= np.hypot(rows.vx, rows.vy) >= KNOT_M_S
+            now_s = self._vigil.row_s
+            seen_s = np.where(is_near, now_s - (rows.t.max() - rows.t), -np.inf).tolist()
+            known = self._in_sight_s | dict(
+                zip(np.asarray(rows.track).tolist(), seen_s, strict=True)
+            )
+            self._in_sight_s = {key: s for key, s in known.items() if now_s - s < _STEP_S}
 
     def _water(self, rows: Batch, at: complex | None) -> Water | None:
         if at is None:
@@ -131,7 +151,7 @@ class Lookout:
             then = step._replace(silent_s=max(silent_s, step.silent_s), at=self._place(position))
             runs = last.radar_runs and silent_s < _STEP_S
             for span, water in self._radars[number].look(rows[its], heard_s[its], then, runs):
-                parcels += self._parcels(span, water, f"radar{number or ''}")
+                parcels += self._parcels(span, water, f"guessed radar{number or ''}")
         return parcels
 
     def _place(self, position: tuple[float, float] | None) -> complex | None:

@@ -21,7 +21,7 @@ SPEED_UNITS_M_S = {
     "ft/s": 0.3048,
     "cm/s": 0.01,
 }
-_HOUR_S = 3600
+_HOUR_S, _SWEEP_S = 3600, 3.0
 _MAX_LEGS, _FIXES_AT_ONCE = 100_000, 50_000
 _MANY_LEGS = 20
 _WITNESSES = {False: 3, True: 5}
@@ -77,7 +77,8 @@ class Motion:
         self._legs = np.zeros(0, legs.LEG)
         """The first of AIS, and of other sensors."""
         self._partial_fault = ""
-        self._short = np.zeros(0, legs.LEG)
+        self._short, self._goes_on_t = np.zeros(0, legs.LEG), np.inf
+        """A live track that was seen since that time may yet give full legs, which tell more."""
         self.strays = strays.Strays()
         self._moves = self._timeless_moves = 0
         self._has_24_hours = self._has_12_hours = False
@@ -114,6 +115,7 @@ class Motion:
         if reports.track is None or len(reports) < 2:
             return
         self._add_hours(reports)
+        self._goes_on_t = reports.t.max() - _SWEEP_S if self._is_live else np.inf
         r = legs.by_vessel(reports)
         moved = np.hypot(*Fix.of(r[1:]).moved_m(Fix.of(r[:-1]))) > LEG_M
         moved &= (np.diff(np.asarray(r.track)) == 0) & ~(np.hypot(r.vx, r.vy)[1:] <= 0.1)
@@ -215,7 +217,8 @@ class Motion:
             self._check_legs(self._legs[self._legs["ais"] == by_ais], skipped)
         if self._partial_fault:
             raise SourceError(self._partial_fault)
-        every = self._unmended(np.r_[self._legs, self._short])
+        ended = self._short[self._short["t"] + self._short["took_s"] < self._goes_on_t]
+        every = self._unmended(np.r_[self._legs, ended])
         has_own_times = self._is_table or not self._is_live
         for its in every[every["ais"]], every[~every["ais"]]:
             fault = minorities.wrong_vessels(its, has_own_times, is_whole=not self._is_live)
