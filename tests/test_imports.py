@@ -18,7 +18,7 @@ LAYERS = [
     {"credentials", "gis"},
     {"rivals", "replies", "tracks"},
     {"batch", "roster", "velocities"},
-    {"area", "errors"},
+    {"area", "errors", "identity"},
 ]
 DEPTH = {name: depth for depth, names in enumerate(LAYERS) for name in names}
 FACES = {"model": model.__all__, "replication": replication.__all__}

@@ -35,7 +35,7 @@ class ScriptedCraft:
     def __init__(self, script=(), chance=lambda: "saved", area=None):
         self.script, self.chance, self.area = deque(script), chance, area or Area()
         self.folded, self.calls = [], []
-        self.feeds, self.stalled, self.ended = {}, {}, {}
+        self.feeds, self.stalled, self.ended, self.guests = {}, {}, {}, {}
         self.can_save = True
         self.on_fold = lambda: None
         self.reads = deque()
@@ -130,6 +130,8 @@ class ScriptedCraft:
     async def _put(self, request):
         feed, number = request.match_info["feed"], int(request.match_info["number"])
         batch = msgspec.msgpack.decode(await request.read())
+        if number >> 32:  # Far out of turn, as a backlog's claim is. It stands for no other.
+            return self._guest((feed, number), batch)
         if not batch:  # It only asks.
             counted = number <= self.feeds.get(feed, number)
             return self._answer("saved" if counted else self.ended.get(feed, "invalid"))
@@ -157,6 +159,11 @@ class ScriptedCraft:
         if fate.startswith("stall"):
             self.stalled[feed], fate = fate, "pending"
         return self._answer(fate)
+
+    def _guest(self, call, batch):
+        if batch and self.can_save:
+            self.guests.setdefault(call, batch)
+        return self._answer("saved" if call in self.guests else "refused" if batch else "invalid")
 
     def _answer(self, state):
         n = len(self.folded)

@@ -69,6 +69,10 @@ def listening(feed, where, *options, address=None):
     return process, address
 
 
+def says(process, text):
+    return next(line for line in process.stderr if text in line)
+
+
 def broadcast(lines, *addresses):
     datagram = b"\n".join(lines)
     with socket.socket(type=socket.SOCK_DGRAM) as air:

@@ -1,10 +1,13 @@
 """Stores the ledger that a release leaves, with all that its craft had counted.
 
 cd tests; python -m feeder.old_ledgers 0.5.0 PATH/OF/ITS/wakemap
+
+With `live-0.8.0` for the release, it stores what only that release's live feeders leave.
 """
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -14,12 +17,14 @@ from pathlib import Path
 
 from aiohttp import web
 from client.scripted import ScriptedCraft, reply, serving
-from feeder.feeding import boat_log, broadcast, report, write_table
+from feeder.feeding import HEADER, ais_rows, boat_log, broadcast, report, write_table
 from msgspec import msgpack
 from readers.eight_rows import until
 
 FOLDER = Path(__file__).with_name("ledgers")
 ADDRESS = "127.0.0.1", 10119
+PIPE = Path("/tmp/wakemap-old-pipe")
+"""Its path names the files that are kept of it."""
 URL = "udp://{}:{}".format(*ADDRESS)
 
 
@@ -80,10 +85,45 @@ def record(wakemap, folder):
     (folder / "craft.json").write_text(json.dumps({"feeds": craft.feeds, "rows": craft.rows()}))
 
 
+def record_live(wakemap, folder):
+    """`piped` has the receipts, the header and the unfinished line of a named pipe. `stopped` and
+    `killed` are copies of sealed backlogs of five rows, which a later run has sent."""
+
+    def feed(source, state):
+        command = [wakemap, "feed", source, "--api", craft.api, "--state-dir", folder / state]
+        env = os.environ | {"WAKEMAP_SENSOR_KEY": "key"}
+        craft.news = {}
+        return subprocess.Popen(command, env=env, stderr=subprocess.PIPE)
+
+    with serving(ScriptedCraft()) as craft:
+        os.mkfifo(PIPE)
+        with open(PIPE, "r+b", buffering=0) as pipe, feed(PIPE, "piped") as process:
+            pipe.write((HEADER + ais_rows(range(0, 100, 10)) + ais_rows([100])[:30]).encode())
+            until(lambda: len(craft.rows()) == 50)
+            process.terminate()
+        PIPE.unlink()
+        for state, end in ("stopped", "terminate"), ("killed", "kill"):
+            craft.chance, before = lambda: "refused", len(craft.rows())
+            with feed(URL, "original") as process:
+                until(lambda: craft.news)
+                broadcast(map(report, range(5)), ADDRESS)
+                time.sleep(4)
+                getattr(process, end)()
+            shutil.copytree(folder / "original", folder / state)
+            craft.chance = lambda: "saved"
+            with feed(URL, "original") as process:
+                until(lambda before=before: len(craft.rows()) == before + 5)
+                time.sleep(3)
+                process.terminate()
+            shutil.rmtree(folder / "original")
+    (folder / "craft.json").write_text(json.dumps({"feeds": craft.feeds}))
+
+
 if __name__ == "__main__":
     release, wakemap = sys.argv[1:]
     with tempfile.TemporaryDirectory() as scratch:
-        record(wakemap, Path(scratch))
+        (record_live if release.startswith("live") else record)(wakemap, Path(scratch))
         with tarfile.open(FOLDER / f"{release}.tar.xz", "w:xz") as archive:
-            for name in "wakemap", "craft.json":
-                archive.add(Path(scratch, name), name)
+            for path in Path(scratch).iterdir():
+                if path.is_dir() or path.name == "craft.json":
+                    archive.add(path, path.name)

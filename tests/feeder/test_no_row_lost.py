@@ -13,7 +13,7 @@ import msgspec
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, reply, serving
-from feeder.feeding import broadcast, finish, listening, report, spooled, write_table
+from feeder.feeding import broadcast, finish, listening, report, says, spooled, write_table
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T, framed, vdm
 
@@ -27,10 +27,6 @@ from wakemap.readers.files import FileOptions
 
 def counted(*craft):
     return sorted(round(t) - T for one in craft for t in one.rows())
-
-
-def says(process, text):
-    return next(line for line in process.stderr if text in line)
 
 
 @pytest.mark.long

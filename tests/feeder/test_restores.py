@@ -337,5 +337,5 @@ def test_a_backlog_that_is_put_back_from_a_copy_counts_once(feed, make_fleet, tm
         broadcast([report(5 + turn)], address)
         until(lambda turn=turn: caller.status()["measurements"] >= 8 + turn)
         process.terminate()
-        assert finish(process)["saved_earlier"] == waiting * turn
+        assert finish(process)["skipped"].get("in an old copy of a backlog", 0) == waiting * turn
     assert caller.status()["measurements"] == 9

@@ -110,7 +110,7 @@ def test_an_old_run_is_found_under_a_drifting_clock_but_not_in_another_days_bert
 
 @pytest.mark.long
 @pytest.mark.parametrize(
-    "archive", sorted(old_ledgers.FOLDER.iterdir()), ids=lambda path: path.name
+    "archive", sorted(old_ledgers.FOLDER.glob("0.*")), ids=lambda path: path.name
 )
 def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_out(
     archive, feed, tmp_path

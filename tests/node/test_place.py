@@ -215,7 +215,7 @@ def test_the_marks_of_an_earlier_release_tell_a_copy_once_more_and_then_go(tmp_p
     data = tmp_path / "data"
     with Store(data, "fleet/0") as store:
         sh("touch ledger.placed ledger.place-ab ledger.saved-7", data)
-        found = migrate.ledger_files(data, place._born_ns)
+        found = migrate.ledger_files(data, place.born_ns)
         stamps = {name: (*found[name], 0) for name in ("ledger.db", "ledger.place-ab")}
         store.commit({"state": b"used", "place": msgpack.encode(stamps), "place/turn": b"7"})
     sh(restore, tmp_path)
@@ -246,9 +246,9 @@ def test_an_installed_ledger_of_which_only_sqlites_log_was_written_is_no_copy(tm
     time.sleep(0.02)
     shutil.copy2(tmp_path / "made", tmp_path / "ledger.db")
     records = {"state": b"used", "last": b"stream"}
-    assert migrate.is_copy(migrate.ledger_files(tmp_path, place._born_ns), records, False)
+    assert migrate.is_copy(migrate.ledger_files(tmp_path, place.born_ns), records, False)
     (tmp_path / "ledger.db-wal").write_bytes(b"commits")
-    assert not migrate.is_copy(migrate.ledger_files(tmp_path, place._born_ns), records, False)
+    assert not migrate.is_copy(migrate.ledger_files(tmp_path, place.born_ns), records, False)
 
 
 def test_a_provisioned_folder_may_be_copied_before_its_first_boot(tmp_path):

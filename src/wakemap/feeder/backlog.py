@@ -18,24 +18,26 @@ import sqlite3
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
-from dataclasses import dataclass, replace
-from hashlib import blake2b
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 import msgspec
 import numpy as np
 
+from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.client import Receipt, Unavailable
+from wakemap.credentials import write_private
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate, salvage, wal
 from wakemap.feeder.ages import BOOT, Stamp, age_s, stamp, uptime_s
+from wakemap.feeder.next_calls import Call, Calls
 from wakemap.feeder.outbox import Outbox, Statement, explained
 from wakemap.feeder.ownership import Span
 from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
 from wakemap.feeder.receipts import Receipts, Sent
-from wakemap.feeder.seal import CLOSED, Seal
+from wakemap.identity import Identity
 
 _UNNAMED = re.compile(r"-$|/dev/(stdin|fd/)|/proc/self/")
 """Sources that are another pipe for each process."""
@@ -81,9 +83,11 @@ class Label(msgspec.Struct, frozen=True):
     """Tells apart feeds that run together with the same command, as on standard input."""
     fellows: frozenset[int] = frozenset()
     """The rivals that met the same fleet before it did."""
-    seal: Seal | None = None
-    made_ns: int = 0
-    """When its lock was made, by the file system. No copy of that file has the same."""
+    claims: Calls = {}
+    nexts: Calls = {}
+    """Both are calls that nobody has made (see `next_calls`)."""
+    lock: Identity | None = None
+    """No copy of that file has the same."""
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:
@@ -101,17 +105,6 @@ class _Mark(NamedTuple):
     """No later batch has."""
     unsettled: Sequence[int] = ()
     label: bytes = b"null"
-
-
-@dataclass(slots=True)
-class _Closed:
-    """A seal that a run has replaced at that uptime. What it is for has ids below `below`."""
-
-    seal: Seal
-    at_s: float
-    below: int
-    is_planned: bool = False
-    """Whether all of that is in batches."""
 
 
 class Backlog(Outbox):
@@ -136,11 +129,6 @@ class Backlog(Outbox):
         """Rows that may have been saved, of which damage has taken the record."""
         self.trouble = ""
         """Why a pipe's receipts are not kept."""
-        self.closed: _Closed | None = None
-        self.last: Parcel | None = None
-        """Its last batch with a watch that was saved."""
-        self.held_up_s = 0.0
-        """The longest that rows waited, of those saved under its seal."""
         self._saved, self._receipting = list[Sent](), asyncio.Lock()
         self._read = self._planned = 0
         """The last entry that was read, and the last that is in a batch or a span."""
@@ -156,17 +144,23 @@ class Backlog(Outbox):
     @classmethod
     def new(cls, folder: Path, label: Label) -> Self:
         backlog = cls(folder / f"live-{secrets.token_hex(8)}.sqlite")
-        backlog.relabel(msgspec.structs.replace(label, made_ns=backlog._made_ns()))
+        backlog.relabel(msgspec.structs.replace(label, lock=backlog._lock()))
         return backlog
 
-    def _made_ns(self) -> int:
+    def _lock(self) -> Identity:
         with explained(self.path):
-            return self.path.with_suffix(".spool").stat().st_ctime_ns
+            return Identity.of(self.path.with_suffix(".spool"))
 
     @property
-    def may_be_copy(self) -> bool:
-        """A `chmod` makes it seem one too, and the image of a whole disk does not."""
-        return bool(self.label and self.label.made_ns != self._made_ns())
+    def is_copy(self) -> bool:
+        """The image of a whole disk does not show as one, unless it is marked."""
+        is_own = self.label and self.label.lock and self._lock().is_still(self.label.lock)
+        return not is_own or self.path.with_suffix(".restored").exists()
+
+    def adopt(self) -> None:
+        """It is no old copy."""
+        self.amend(lock=self._lock())
+        self.path.with_suffix(".restored").unlink(missing_ok=True)
 
     @classmethod
     def left_to(cls, folder: Path, heir: Label, notes: dict[str, str]) -> Iterator[Self]:
@@ -177,6 +171,15 @@ class Backlog(Outbox):
                 with _noted(path, notes), closing(Outbox(path)) as ledger:
                     migrate.move_backlog(ledger.db, path, own, heir.fleet)
         yield from cls.ended(folder, heir, notes)
+
+    @staticmethod
+    def heed_restored(folder: Path) -> None:
+        """The file `restored` says that the folder's backlogs are copies."""
+        with explained(folder):
+            if (flag := folder / "restored").exists():
+                for path in folder.glob("live-*.sqlite"):
+                    write_private(path.with_suffix(".restored"), b"")
+                flag.unlink(missing_ok=True)
 
     @classmethod
     def ended(
@@ -190,8 +193,7 @@ class Backlog(Outbox):
                 if not backlog.label or heir.inherits(backlog.label):
                     backlog._mend(notes)
                 if backlog.label and heir.inherits(backlog.label):
-                    backlog.relabel(msgspec.structs.replace(backlog.label, fleet=heir.fleet))
-                    backlog._thread.submit(backlog._number_seal).result()
+                    backlog.meet(heir.fleet)
                     held.pop_all()
                     yield backlog
 
@@ -227,7 +229,7 @@ class Backlog(Outbox):
             os.fsync(self._log)
             flag.unlink(missing_ok=True)
         if is_damaged:
-            self._seal_with(None)  # It may be an earlier one, which is not for the later rows.
+            self.amend(claims={}, nexts={})  # They may be earlier ones, which it has made.
             notes[self.path.name] = f"The backlog in {self.path} is damaged, and may lack reports."
 
     def _unsettled(self) -> Iterator[tuple[str, int, bytes, int]]:
@@ -257,74 +259,23 @@ class Backlog(Outbox):
 
     async def settle(self, parcel: Parcel, receipt: Receipt) -> None:
         if receipt.state == "saved":
-            await self._keep_receipt(saved := replace(parcel, token=receipt.token))
-            self.last = saved if "watch" in saved.body else self.last
-            if len(saved) and self.seal:
-                self._seal_with(self.seal.after(saved, receipt.stream, receipt.n))
-                self.held_up_s = max(self.held_up_s, saved.waited_s)
-            if len(saved) and self.closed:
-                self.closed.seal = self.closed.seal.after(saved, receipt.stream, receipt.n)
+            await self._keep_receipt(replace(parcel, token=receipt.token))
         await super().settle(parcel, receipt)
 
-    def divide(self, parcel: Parcel, most_rows: int) -> list[Parcel]:
-        parts = super().divide(parcel, most_rows)
-        if self.closed and parcel.id < self.closed.below:
-            self.closed.below = next(self._ids)
-        return parts
+    def note(self, parcel: Parcel, state: str) -> None:
+        if not (state == "sent" and parcel.feed and self.label):
+            return super().note(parcel, state)
+        following = {parcel.craft: Call(parcel.api, parcel.feed, parcel.number + 1)}
+        self.amend(self._store(parcel, state), nexts=self.label.nexts | following)
 
-    @property
-    def seal(self) -> Seal | None:
-        return self.label.seal if self.label else None
-
-    def _seal_with(self, seal: Seal | None) -> None:
-        if self.label:
-            self.relabel(msgspec.structs.replace(self.label, seal=seal))
-
-    def reseal(self, new: Seal) -> None:
-        if self.seal:
-            self.closed = _Closed(self.seal._replace(number=CLOSED), uptime_s(), next(self._ids))
-        self._seal_with(new)
-        self.held_up_s = 0.0
-
-    def close_seal(self) -> None:
-        """Its run adds no more."""
-        self._seal_with(self.seal and self.seal._replace(number=CLOSED))
-
-    def _number_seal(self) -> None:
-        """Of an ended run, before any of it is sent."""
-        if self.seal and not self.seal.number:
-            content = blake2b(digest_size=5)
-            for table, column in salvage.CONTENT.items():
-                for (data,) in self.db.execute(f"SELECT {column} FROM {table} ORDER BY id"):
-                    content.update(data)
-            number = CLOSED + 1 + int.from_bytes(content.digest())
-            self._seal_with(self.seal._replace(number=number))
-
-    async def take_settled_seal(self) -> Seal | None:
-        if (seal := self.seal) and seal.number:
-            if not await self.in_thread(self.is_empty):
-                return None
-            seal = self.seal
-            self._seal_with(None)
-            return seal
-        if not (closed := self.closed):
-            return None
-        if not closed.is_planned:
-            if await self.in_thread(self._has_below, "spool", closed.below):
-                return None
-            if any(span.from_s <= closed.at_s for span in self._kept):
-                return None
-            closed.is_planned, closed.below = True, next(self._ids)
-        if await self.in_thread(self._has_below, "batches", closed.below):
-            return None
-        self.closed = None
-        return closed.seal
-
-    def _has_below(self, table: str, number: int) -> bool:
-        self.commit()
-        with explained(self.path):
-            query = f"SELECT EXISTS (SELECT 1 FROM {table} WHERE id < ?)"
-            return bool(self.db.execute(query, (number,)).fetchone()[0])
+    def claim(self, craft: str, like: Parcel, following: Call | None) -> Parcel:
+        """The batch that makes its claim at that craft, recorded as a call in doubt."""
+        claims = self.label.claims if self.label else {}
+        parcel, call = like.emptied(), claims[craft]
+        parcel.craft, (parcel.api, parcel.feed, parcel.number) = craft, call
+        claims = claims | {craft: following or call.following()}
+        self.amend(self._store(parcel, "sent"), claims=claims)
+        return parcel
 
     async def _keep_receipt(self, parcel: Parcel) -> None:
         """Receipts that wait together share one commit."""
@@ -339,9 +290,19 @@ class Backlog(Outbox):
             except WakemapError as error:
                 self.trouble = f"Rows that are fed again may count twice: {error}"
 
-    def relabel(self, label: Label) -> None:
+    def relabel(self, label: Label, *step: Statement) -> None:
         self.label, data = label, msgspec.json.encode(label)
-        self.queue(("DELETE FROM label", ()), ("INSERT INTO label VALUES (?)", (data,)))
+        self.queue(*step, ("DELETE FROM label", ()), ("INSERT INTO label VALUES (?)", (data,)))
+
+    def amend(self, *step: Statement, **fields: Any) -> None:
+        if self.label:
+            self.relabel(msgspec.structs.replace(self.label, **fields), *step)
+
+    def meet(self, fleet: str) -> None:
+        """What it knows of another fleet is void."""
+        if self.label and fleet not in (self.label.fleet, self.label.met):
+            self.amend(claims={})
+        self.amend(fleet=fleet)
 
     def spool(self, entry: Entry, instead_of: int = 0) -> int:
         """Returns its id."""
@@ -411,9 +372,22 @@ class Backlog(Outbox):
         steps, lasted_s = np.diff(sorted(span.squares), prepend=0), span.until_s - span.from_s
         return packed((ended, lasted_s, steps, span.rows.columns(), span.seconds, span.t))
 
-    def clear(self) -> None:
+    def set_aside(self, parcels: Sequence[Parcel], area: Area) -> Path:
+        """Moves all its rows to a table that `feed` reads. `parcels` are those of `resume`."""
+        placed = [*(span.rows.columns() for span in self._kept), *(its.body for its in parcels)]
+        rows = [row[:6] for _, entry in self._entries() for row in entry.rows]
+        for its in placed:
+            degrees = area.to_lonlat(np.array(its["x"], float), np.array(its["y"], float))
+            track = its.get("track", [0] * len(its["t"]))
+            rows += zip(its["t"], *degrees, its["vx"], its["vy"], track, strict=True)
+        lines = ["{:.3f},{:.7f},{:.7f},{:.3f},{:.3f},{}\n".format(*row) for row in sorted(rows)]
+        path = self.path.with_name(f"aside-{self.path.stem}.csv")
+        if lines:
+            with explained(path):
+                write_private(path, "".join(["t,lon,lat,vx,vy,track\n", *lines]).encode())
         self.unread, self._kept = 0, {}
         self.queue(*((f"DELETE FROM {table}", ()) for table in ("spool", "kept", "batches")))
+        return path
 
     def is_empty(self) -> bool:
         self.commit()
@@ -432,7 +406,7 @@ class Backlog(Outbox):
                     reader.execute("SELECT count FROM syncs").fetchall()
             elif self.is_empty():
                 self.db.close()
-                for suffix in ".sqlite", ".mark", ".lock", ".spool":
+                for suffix in ".sqlite", ".mark", ".lock", ".restored", ".spool":
                     self.path.with_suffix(suffix).unlink(missing_ok=True)
 
 

@@ -28,6 +28,8 @@ _PROBE_EVERY_S = 3.0
 _BAD_ROWS = 413, 422
 Gate = Callable[[], Awaitable[None]]
 """Is awaited before each attempt. If it raises, so does the courier."""
+Prelude = Callable[["Courier", Any, Parcel, str], Awaitable[None]]
+"""Is awaited before the first call on each feed, with its outbox, its batch and its craft."""
 
 
 @dataclass(slots=True)
@@ -53,7 +55,7 @@ class Tally:
         return self.total - self.earlier - self.outcomes.total()
 
 
-async def _open() -> None:
+async def _open(*_: object) -> None:
     pass
 
 
@@ -67,7 +69,7 @@ class _GatedSensor(AsyncSensor):
 
 @dataclass(slots=True)
 class _Lane:
-    """The way to one craft."""
+    """The way from one outbox to one craft. No other outbox makes calls on its feeds."""
 
     sensor: AsyncSensor
     moved_s: float = 0.0
@@ -83,14 +85,19 @@ class _Lane:
 
 class Courier:
     def __init__(
-        self, fleet: Fleet, tally: Tally, is_live: bool = False, gate: Gate = _open
+        self,
+        fleet: Fleet,
+        tally: Tally,
+        is_live: bool = False,
+        gate: Gate = _open,
+        prelude: Prelude = _open,
     ) -> None:
         """A live source waits for a craft that denies it, since it must go on recording."""
-        self._is_live, self._gate = is_live, gate
+        self._is_live, self._gate, self._prelude = is_live, gate, prelude
         self._fleet, self._tally, self.able = fleet, tally, fleet.reached
         """The craft that save, as far as is known."""
         self._order = {name: place for place, name in enumerate(fleet.target.craft)}
-        self._lanes: dict[str, _Lane] = {}
+        self._lanes: dict[tuple[str, Outbox], _Lane] = {}
         self._room = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_ENCODED_AHEAD))
         self._doubts: dict[Parcel, str] = {}
         """With what the last call said."""
@@ -173,10 +180,12 @@ class Courier:
             if len(parcel) > self._most_rows:
                 return Receipt("invalid", status=413)
             home = self._order.get(parcel.craft, 0)
-            lane = self._lane(min(self.able, key=lambda name: abs(self._order[name] - home)))
+            lane = self._lane(
+                min(self.able, key=lambda name: abs(self._order[name] - home)), outbox
+            )
             if not lane.rejection and lane.sensor.unsettled == lane.sensor.in_doubt:
                 lane.moved_s = time.monotonic()
-            receipt = await lane.sensor.submit(parcel.to_send(), (outbox, parcel))
+            receipt = await lane.sensor.submit(parcel.to_send(), parcel)
         if receipt.status == 413:
             self._most_rows = min(self._most_rows, (len(parcel) + 1) // 2) or 1
         if receipt.state in ("saved", "unknown"):
@@ -185,28 +194,31 @@ class Courier:
             lane.rejection = receipt.error
         return receipt
 
-    def _lane(self, craft: str) -> _Lane:
+    def _lane(self, craft: str, outbox: Outbox) -> _Lane:
         confirmed, confirming = set[str](), asyncio.Lock()
 
-        async def record(load: tuple[Outbox, Parcel], feed: str, number: int) -> None:
+        async def record(parcel: Parcel, feed: str, number: int) -> None:
             """Calls that wait together share one commit."""
-            outbox, parcel = load
             async with confirming:
                 if feed not in confirmed:
                     await self._fleet.confirm(craft)
+                    began_s = time.monotonic()
+                    await self._prelude(self, outbox, parcel, craft)
                     confirmed.add(feed)
+                    if self._is_live and (lane := self._lanes.get((craft, outbox))):
+                        lane.moved_s += time.monotonic() - began_s  # Its call has yet to begin.
             parcel.craft, parcel.api, parcel.feed, parcel.number = craft, api, feed, number
             outbox.note(parcel, "sent")
             await outbox.flush()
 
-        if craft not in self._lanes:
+        if (craft, outbox) not in self._lanes:
             http, target = self._fleet.http, self._fleet.target.renewed()
             api, key, reread = target.craft[craft], target.key, target.reread_key
             sensor = _GatedSensor(
                 http, api, key, before_send=record, reread_key=reread, paced=True, outside=True
             )
-            sensor.gate, self._lanes[craft] = self._gate, _Lane(sensor)
-        return self._lanes[craft]
+            sensor.gate, self._lanes[craft, outbox] = self._gate, _Lane(sensor)
+        return self._lanes[craft, outbox]
 
     async def _inquire(self, parcel: Parcel) -> Receipt:
         fleet, feed, turn, self._doubts[parcel] = self._fleet, parcel.feed or "", 0, ""
@@ -234,12 +246,12 @@ class Courier:
         """Finds who can stand in for a stuck craft, and when that is back."""
         while True:
             await asyncio.sleep(_PROBE_EVERY_S)
-            stuck = {craft for craft, lane in self._lanes.items() if lane.stuck}
+            stuck = {craft for (craft, _), lane in self._lanes.items() if lane.stuck}
             trusted = set() if stuck else set(self.able)
             able = trusted.union(await self._fleet.can_save(self._order.keys() - stuck - trusted))
             self.able = [craft for craft in self._order if craft in able] or self.able
-            for craft in stuck.difference(self.able):
-                await self._lanes.pop(craft).sensor.close()
+            for way in [way for way in self._lanes if way[0] in stuck.difference(self.able)]:
+                await self._lanes.pop(way).sensor.close()
 
     def spawn(self, work: Coroutine[None, None, None]) -> None:
         self._tasks[task := asyncio.create_task(work)] = None

@@ -10,6 +10,7 @@ import psutil
 
 from wakemap.credentials import write_private
 from wakemap.feeder.ages import BOOT
+from wakemap.feeder.next_calls import Calls
 from wakemap.feeder.outbox import explained
 
 
@@ -18,6 +19,8 @@ class Memo(msgspec.Struct):
     """The one that it last met, by which two feeds of one radar know theirs."""
     name: str = ""
     """Of its sensors in its last run, whose water it need not wait for."""
+    feeds: Calls = {}
+    """One of each of its craft, on which a new backlog can name its claims."""
 
     @classmethod
     def read(cls, path: Path) -> Self:

@@ -4,6 +4,7 @@ Format 1  Up to 0.5.0. Batches have only fingerprints, and live feeds keep their
 Format 2  0.6.0. Each run has a claim. A live feed has a database of its own, with its rows in it.
 Format 3  Batches keep their body, watch and token, and live rows say how their source fared.
 Format 4  Live rows have checksums, a backlog counts its syncs, and a run notes the discards.
+Format 5  0.9.0. A backlog names its next calls in place of a seal, and how far a pipe was read.
 """
 
 import fcntl
@@ -12,7 +13,8 @@ import struct
 import zlib
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
+from hashlib import blake2b
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -22,13 +24,15 @@ import numpy as np
 
 from wakemap.area import KNOT_M_S
 from wakemap.errors import WakemapError
+from wakemap.feeder import salvage
 from wakemap.feeder.ages import Stamp, age_s, stamp
 from wakemap.feeder.parcel import packed
+from wakemap.identity import Identity
 from wakemap.readers._mixing import Keys
 from wakemap.readers.files import Reading
 from wakemap.readers.reports import NAMED_TRACKS, Mask, Reports
 
-VERSION = 4
+VERSION = 5
 _STEPS = (
     """CREATE TABLE batches (
         id INTEGER PRIMARY KEY, run TEXT NOT NULL, source TEXT NOT NULL, state TEXT NOT NULL,
@@ -50,6 +54,7 @@ _STEPS = (
     CREATE TABLE spool (id INTEGER PRIMARY KEY, entry BLOB)""",
     """CREATE TABLE syncs AS SELECT 0 AS count;
     CREATE TABLE generations (version INTEGER PRIMARY KEY, by_craft BLOB)""",
+    "CREATE TABLE decoded (spool TEXT PRIMARY KEY, offset) WITHOUT ROWID",
 )
 _SPOOLED_1, _SPOOLED_2 = struct.Struct("<q5d2q"), struct.Struct("<2q7d2q")
 _LIVE = "fingerprints IS NULL AND state IN ('planned', 'sent')"
@@ -70,6 +75,9 @@ def upgrade(db: sqlite3.Connection, path: Path) -> None:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
     with db:
         db.executescript(f"BEGIN; {';'.join(_STEPS[version:])}; PRAGMA user_version = {VERSION}")
+        if version == 4:
+            _seal_to_calls(db, path)
+            return
         if version == 3:
             db.create_function("sealed", 1, zlib.compress)
             db.execute("UPDATE spool SET entry = sealed(entry)")
@@ -83,6 +91,25 @@ def upgrade(db: sqlite3.Connection, path: Path) -> None:
 
 def _has(db: sqlite3.Connection, table: str) -> bool:
     return bool(db.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (table,)).fetchone())
+
+
+def _seal_to_calls(db: sqlite3.Connection, path: Path) -> None:
+    """Whoever had drained a backlog made call 1 of its seal's feed. If its run was killed, the
+    number was a hash of the content. A copy was known by the last change of its lock."""
+    with suppress(sqlite3.DatabaseError, msgspec.DecodeError):  # Damage is mended later.
+        for (data,) in db.execute("SELECT label FROM label").fetchall():
+            if not (seal := (label := msgspec.json.decode(data)).pop("seal", None)):
+                continue
+            (craft, api, feed, number, *_), content = seal, blake2b(digest_size=5)
+            for table, column in () if number else salvage.CONTENT.items():
+                for (held,) in db.execute(f"SELECT {column} FROM {table} ORDER BY id"):
+                    content.update(held)
+            number = number or 2 + int.from_bytes(content.digest())
+            label["claims"] = {craft: (api, feed, number)}
+            label["nexts"] = {craft: (api, feed, 1)} if number > 1 else {}
+            if label.get("made_ns") == (lock := path.with_suffix(".spool")).stat().st_ctime_ns:
+                label["lock"] = Identity.of(lock)
+            db.execute("UPDATE label SET label = ?", (msgspec.json.encode(label),))
 
 
 def _claims_to_versions(db: sqlite3.Connection) -> None:

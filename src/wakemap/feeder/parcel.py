@@ -12,6 +12,8 @@ from wakemap.batch import ONLY_COUNTED
 from wakemap.client._arrays import has_age, older
 from wakemap.feeder.ages import age_s, stamp
 
+_WHOLE = {"watch", "heard", "generation"}
+"""The fields of a body that are no columns."""
 _OWNS_S = 30.0
 """An older batch no longer says which water its feed owns."""
 
@@ -69,6 +71,14 @@ class Parcel:
         body |= {"watch": body["watch"] | {"seconds": 0}} if "watch" in body else {}
         return replace(self, body=body)
 
+    def emptied(self) -> "Parcel":
+        """A live one's, with no rows, no time and no claim to its water."""
+        watch = self.body["watch"] | {"seconds": 0}
+        if squares := watch.get("squares"):
+            watch["squares"] = {name: squares[name] for name in ("column", "row")}
+        whole = {name: its for name, its in self.body.items() if name in _WHOLE}
+        return Parcel("", dict.fromkeys(("t", "x", "y", "vx", "vy"), ()) | whole | {"watch": watch})
+
     def cut(self, most_rows: int) -> list["Parcel"]:
         """Its parts share the watched time, one after another."""
         count, parts = max(math.ceil(len(self) / most_rows), 1), []
@@ -79,7 +89,7 @@ class Parcel:
                 ends_s[1:-1] = np.clip(watch["t"] - t, 0, watch["seconds"])
         for index in range(count):
             rows, body = slice(index * most_rows, (index + 1) * most_rows), dict(self.body)
-            body |= {name: body[name][rows] for name in body.keys() - {"watch", "heard"}}
+            body |= {name: body[name][rows] for name in body.keys() - _WHOLE}
             if watch:
                 began_s, early_s = ends_s[index : index + 2].tolist()
                 part = {"seconds": began_s - early_s, "t": max(watch["t"] - early_s, 0)}

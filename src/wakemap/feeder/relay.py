@@ -10,6 +10,7 @@ import random
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,7 @@ from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
 from wakemap.client import ClientError, Target
+from wakemap.feeder import next_calls
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Entry, Label
 from wakemap.feeder.claim import Claim
@@ -31,7 +33,6 @@ from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.receipts import Sent
 from wakemap.feeder.recorder import Recorder
 from wakemap.feeder.repeats import FED_ELSEWHERE, Repeats
-from wakemap.feeder.sealer import Sealer
 from wakemap.readers import _locks, ports
 from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
 from wakemap.readers.reports import track_number
@@ -41,7 +42,10 @@ _FEW_BATCHES = 2
 """With so many on their way, no more of the backlog is read."""
 _FORMER_S = 600.0
 """By then its last run's claims have lapsed. One that still stands is a clone's."""
-_ASK_EVERY_S, _LAST_WORD_S, _LAST_SEAL_S, _INHERIT_EVERY_S = 2.0, 3.0, 5.0, 30.0
+_ASK_EVERY_S, _LAST_WORD_S, _INHERIT_EVERY_S = 2.0, 3.0, 30.0
+_CLAIM_S = 10.0
+"""A claim that takes longer is in doubt, and so holds up no other batch."""
+IN_A_COPY = "in an old copy of a backlog"
 
 
 class Stop(asyncio.Event):
@@ -86,7 +90,7 @@ class Relay:
         self._repeats: dict[Backlog, Repeats] = {}
         self._carried: dict[Parcel, Sent] = {}
         """The batches of pipes that are on their way."""
-        self._ask_now = asyncio.Event()
+        self._ask_now, self._remembering = asyncio.Event(), asyncio.Lock()
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
 
@@ -102,6 +106,7 @@ class Relay:
                     held.enter_context(lock)
                     self._label = structs.replace(self._label, twin=twin)
                     break
+            Backlog.heed_restored(self._folder)
             self._memo_path = self._folder / f"{_command(self._label):x}.memo"
             self._memo = Memo.read(self._memo_path)
             self._source.fleet, self._former = self._memo.fleet, self._memo.name
@@ -117,10 +122,12 @@ class Relay:
                 self._source.skipped.notes[self._label.fleet] = f"{error}, {left}."
                 self._tally.total -= self._tally.waiting
                 self._label, self._lookouts = structs.replace(self._label, fleet=""), {}
+                self._memo = Memo()
                 self._repeats, self._carried = {}, {}
 
     async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
-        self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
+        label = structs.replace(self._label, claims=next_calls.unused(self._memo.feeds))
+        self._own = await asyncio.to_thread(Backlog.new, self._folder, label)
         self._recorder = recorder = Recorder(self._source, self._own, self._tally)
         tasks = [
             *map(asyncio.create_task, [self._run(stop), recorder.sync(), recorder.keep_hours()])
@@ -139,7 +146,6 @@ class Relay:
                 self._source.stop()
             self._source.on_rows = None
             recorder.close()
-            self._own.close_seal()
             with ExitStack() as stack:
                 for backlog in {self._own, *self._lookouts}:
                     stack.callback(backlog.close)
@@ -168,15 +174,15 @@ class Relay:
     async def _deliver(self, fleet: Fleet, stop: Stop) -> None:
         fellows = self._source.meet(fleet.id)
         self._label = structs.replace(self._label, fleet=fleet.id, fellows=fellows)
-        own = self._own.label or self._label
-        self._own.relabel(structs.replace(own, fleet=fleet.id, fellows=fellows))
-        self._memo.fleet, self._memo.name = fleet.id, self._name(self._label)
-        await asyncio.to_thread(self._memo.write, self._memo_path)
+        self._own.meet(fleet.id)
+        self._own.amend(fellows=fellows)
+        self._memo = self._memo if self._memo.fleet == fleet.id else Memo(fleet.id)
+        self._memo.name = self._name(self._label)
+        await self._remember()
         self._lookouts[self._own] = self._lookout(fleet, self._label)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
-        async with Courier(fleet, self._tally, is_live=True) as courier:
-            self._sealer = Sealer(fleet, courier, self._own)
-            courier.spawn(self._sealer.run())
+        prelude = partial(self._make_claim, fleet)
+        async with Courier(fleet, self._tally, is_live=True, prelude=prelude) as courier:
             await owners.ask(courier.able[0], self._news())
             courier.spawn(self._keep_asking(fleet, courier, owners))
             inherited_s, is_ending = -math.inf, False
@@ -196,12 +202,7 @@ class Relay:
                 courier.check()
                 self._hold_claim([])
                 unread = sum(backlog.unread for backlog in self._lookouts)
-                is_done = is_ending and not (unread or courier.batches)
-                for backlog in self._lookouts:
-                    await self._sealer.collect(backlog)
-                if is_done:
-                    with suppress(TimeoutError):
-                        await asyncio.wait_for(self._sealer.set_due(), _LAST_SEAL_S)
+                if is_ending and not (unread or courier.batches):
                     return
                 await stop.pause(0.05 if unread >= MAX_ROWS and not self._own.on_trial else 1.0)
 
@@ -230,7 +231,6 @@ class Relay:
         """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
         for drained in self._lookouts.keys() - {self._own}:
             if await drained.in_thread(drained.is_empty):
-                await self._sealer.collect(drained)
                 del self._lookouts[drained]
                 self._repeats.pop(drained, None)
                 await asyncio.to_thread(drained.close)
@@ -240,28 +240,73 @@ class Relay:
             lookout.ownership.kept, parcels = await backlog.in_thread(backlog.resume)
             rows = backlog.unread + lookout.kept_rows + sum(map(len, parcels))
             self._tally.total += rows
-            is_sealed = await self._is_sealed(fleet, courier, backlog, stop)
-            if is_sealed is None:
+            is_old = await self._is_old_copy(fleet, courier, backlog, stop)
+            if is_old is None:
                 del self._lookouts[backlog]
                 self._tally.total -= rows
                 await asyncio.to_thread(backlog.close)
                 continue
-            if is_sealed:
-                backlog.clear()
+            if is_old:
+                path = await backlog.in_thread(backlog.set_aside, parcels, fleet.area)
                 lookout.ownership.kept, parcels = [], []
-                self._tally.earlier += rows
+                self._tally.total -= rows
+                if rows:
+                    self._source.skipped.add(IN_A_COPY, count=rows)
+                    self._source.skipped.notes[path.name] = (
+                        f"The backlog in {backlog.path} is an old copy, of which some or all has "
+                        f"been sent. So its {rows:,} rows are not sent again, but kept in {path}."
+                    )
+            backlog.adopt()
             if backlog.given_up:
                 self._tally.total += backlog.given_up
                 self._tally.outcomes["unknown"] += backlog.given_up
                 self._tally.errors["unknown"] = "Damage has taken the record of what was sent."
             self._send(courier, backlog, parcels)
 
-    async def _is_sealed(
+    async def _make_claim(
+        self, fleet: Fleet, courier: Courier, backlog: Backlog, like: Parcel, craft: str
+    ) -> None:
+        """At that craft if it has one there. It names new ones, there and at the stand-ins."""
+        fresh, claims = (
+            await next_calls.opened(fleet, [craft]),
+            (backlog.label or self._label).claims,
+        )
+        claimed = next((its for its in (craft, *courier.able) if its in claims), None)
+        if claimed and "watch" in like.body:
+            claim = backlog.claim(claimed, like, fresh.get(claimed))
+            await backlog.flush()
+            courier.send(backlog, [claim])
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_CLAIM_S):
+                    while not claim.is_settled:
+                        await asyncio.sleep(0.01)
+        courier.spawn(self._name_claims(fleet, backlog, fresh, courier.able))
+
+    async def _name_claims(
+        self, fleet: Fleet, backlog: Backlog, fresh: next_calls.Calls, able: list[str]
+    ) -> None:
+        def name(calls: next_calls.Calls) -> next_calls.Calls:
+            if backlog in self._lookouts:
+                backlog.amend(claims=calls | (backlog.label or self._label).claims)
+            return (backlog.label or self._label).claims
+
+        first = able[: next_calls.CLAIMED_CRAFT]
+        claims = name(await next_calls.opened(fleet, {*first} - name(fresh).keys()))
+        feeds = {craft: claims[craft] for craft in first if craft in claims}
+        if backlog is self._own and feeds != self._memo.feeds:
+            self._memo.feeds = feeds
+            await self._remember()
+
+    async def _remember(self) -> None:
+        async with self._remembering:
+            await asyncio.to_thread(self._memo.write, self._memo_path)
+
+    async def _is_old_copy(
         self, fleet: Fleet, courier: Courier, backlog: Backlog, stop: Stop
     ) -> bool | None:
         """None for a copy that is in doubt, and must wait. A craft that has just booted cannot
         tell, so it asks once one can save."""
-        if not (seal := backlog.seal):
+        if not ((label := backlog.label) and (label.claims or label.nexts)):
             return False
         able, notes = courier.able, self._source.skipped.notes
         while not stop.is_set():
@@ -270,14 +315,15 @@ class Relay:
                 break
             self._tally.trouble = next(iter(polled.values())).error
             await stop.pause(0.5)
-        if (is_set := await seal.is_set(fleet, able)) is None and backlog.may_be_copy:
-            notes[seal.feed] = (
+        doubted = await next_calls.in_doubt(fleet, able, label.claims, label.nexts)
+        if doubted and backlog.is_copy:
+            notes[backlog.path.stem] = (
                 f"The backlog in {backlog.path} is a copy, and may have been sent. It waits until "
-                f"{seal.craft} answers or is retired."
+                f"{doubted[0]} answers or is retired."
             )
             return None
-        notes.pop(seal.feed, None)
-        return bool(is_set)
+        notes.pop(backlog.path.stem, None)
+        return doubted is None
 
     def _send(self, courier: Courier, backlog: Backlog, parcels: list[Parcel]) -> None:
         self._carried = {its: sent for its, sent in self._carried.items() if its.token is None}

@@ -10,19 +10,15 @@ A rollback that brings the canary back too leaves nothing to tell: an image of t
 Whoever makes one adds the file `restored`.
 """
 
-import ctypes
-import fcntl
 import logging
-import os
-import struct
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec import msgpack
 
 from wakemap.credentials import sync, write_private
+from wakemap.identity import Identity, born_ns
 from wakemap.node.storage import migrate
 from wakemap.node.storage.store import RESTORED, Store
 
@@ -32,58 +28,15 @@ _SAVED = "saved/"
 """Begins the records after which a batch is called saved."""
 _BOUND = "ledger.placed"
 """The ledger has named a canary, so one that names none is older than its folder."""
-_FS_IOC_GETVERSION = 0x80007601 | struct.calcsize("l") << 16
-_BTRFS_IOC_INO_LOOKUP, _BTRFS_ROOT = 0xD0009412, struct.pack("QQ4080x", 0, 256)
-_AT_EMPTY_PATH, _STATX_BTIME, _STATX_BYTES, _BTIME_AT = 0x1000, 0x800, 256, 80
-_statx = getattr(ctypes.CDLL(None), "statx", None)
 
 log = logging.getLogger(__name__)
-
-
-class Identity(NamedTuple):
-    """Each is 0 where the file system has none. FAT invents inode numbers, so they are no use."""
-
-    generation: int
-    subvolume: int
-    """A snapshot on btrfs keeps all else."""
-    born_ns: int
-    written_ns: int
-
-    @classmethod
-    def of(cls, path: Path) -> "Identity":
-        with open(path, "rb") as file:
-            fd = file.fileno()
-            generation = _ask(fd, _FS_IOC_GETVERSION, bytes(8))
-            subvolume = _ask(fd, _BTRFS_IOC_INO_LOOKUP, _BTRFS_ROOT)
-            return cls(generation, subvolume, _born_ns(fd), os.fstat(fd).st_mtime_ns)
-
-    def is_still(self, was: "Identity") -> bool:
-        """FAT rounds a time down once the file has left the cache."""
-        no_younger = self.born_ns <= was.born_ns and self.written_ns <= was.written_ns
-        return no_younger and (self.generation, self.subvolume) == (was.generation, was.subvolume)
-
-
-def _ask(fd: int, request: int, argument: bytes) -> int:
-    try:
-        fcntl.ioctl(fd, request, answer := bytearray(argument))
-    except OSError:
-        return 0
-    return int.from_bytes(answer[:8], "little")
-
-
-def _born_ns(fd: int) -> int:
-    answer = ctypes.create_string_buffer(_STATX_BYTES)
-    if not _statx or _statx(fd, b"", _AT_EMPTY_PATH, _STATX_BTIME, answer):
-        return 0
-    seconds, nanoseconds = struct.unpack_from("qI", answer, _BTIME_AT)
-    return seconds * 10**9 + nanoseconds if struct.unpack_from("I", answer)[0] & _STATX_BTIME else 0
 
 
 class PlacedStore(Store):
     """The first commit must record any doubt, since the folder is its own from then on."""
 
     def __init__(self, folder: Path, holder: str) -> None:
-        self._found = migrate.ledger_files(folder, _born_ns)  # Opening makes the missing ones.
+        self._found = migrate.ledger_files(folder, born_ns)  # Opening makes the missing ones.
         self._turn, self._bound, self.is_copy = 0, False, False
         super().__init__(folder, holder)
         self._replace(range(self._turn + 1, self._turn + _RING), durably=True)

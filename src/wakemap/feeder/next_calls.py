@@ -1,0 +1,72 @@
+"""Proof, in the fleet, that a backlog has gone on since a copy of it was made.
+
+1. A backlog names calls that nobody has made: at each craft, the *next* on the feed that carries
+   its rows, and a *claim*. One commit records a call and names the one after it.
+2. Before its first call on any feed it makes a claim, which is an empty batch. So whichever way its
+   rows go out, one of the calls that any earlier copy names is counted first.
+3. An heir asks about all of them. If one is counted, it has an old copy, and sets the rows aside.
+4. A craft that is away cannot tell. Its heir then waits if it knows that it has a copy. Otherwise
+   it looks like any restart, and goes on.
+"""
+
+import asyncio
+import secrets
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from wakemap.client import repeat
+from wakemap.feeder.fleet import Fleet
+
+CLAIMED_CRAFT = 3
+"""A backlog names a claim at its own craft, and at the first that would stand in."""
+_TIMEOUT_S, _ASKED_CRAFT = 5.0, 8
+
+
+class Call(NamedTuple):
+    api: str
+    feed: str
+    number: int
+
+    def following(self) -> "Call":
+        return self._replace(number=self.number + 1)
+
+
+Calls = dict[str, Call]
+"""By craft."""
+
+
+async def opened(fleet: Fleet, craft: Iterable[str]) -> Calls:
+    """The first call of a new feed, at those that can save."""
+    polled = await fleet.poll(craft, "/v1/feeds", None, _TIMEOUT_S)
+    feeds = ((name, its) for name, its in polled.items() if its.status == 201)
+    return {name: Call(attempt.api, attempt.reply["feed"], 1) for name, attempt in feeds}
+
+
+def unused(calls: Calls) -> Calls:
+    """Other calls on the same feeds, for a backlog that begins while no craft can open one."""
+    return {
+        craft: call._replace(number=(1 << 41) + secrets.randbits(44))
+        for craft, call in calls.items()
+    }
+
+
+async def in_doubt(fleet: Fleet, able: list[str], *named: Calls) -> list[str] | None:
+    """The craft whose calls none can tell of. None if any call is counted."""
+
+    async def ask(craft: str, call: Call) -> str:
+        endpoint = fleet.endpoint(craft, call.api)
+        return (await repeat(endpoint, {}, call.feed, call.number, _TIMEOUT_S)).state
+
+    async def states(craft: str, call: Call) -> set[str]:
+        """Others can tell once its own has rebooted, or is retired."""
+        if (state := await ask(craft, call)) != "pending":
+            return {state}
+        return {state, *await asyncio.gather(*(ask(its, call) for its in able[:_ASKED_CRAFT]))}
+
+    calls = [its for some in named for its in some.items()]
+    found = await asyncio.gather(*(states(*its) for its in calls))
+    if any("saved" in its for its in found):
+        return None
+    return sorted(
+        {craft for (craft, _), its in zip(calls, found, strict=True) if its == {"pending"}}
+    )

@@ -1,0 +1,206 @@
+"""A backlog that is put back from a copy counts once, and none is set aside that was not sent."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tarfile
+
+import pytest
+from calls import Caller
+from client.scripted import ScriptedCraft, serving
+from feeder import old_ledgers
+from feeder.feeding import broadcast, finish, listening, report, says
+from readers.eight_rows import until
+from readers.sentences import T
+
+from wakemap.feeder.relay import IN_A_COPY
+from wakemap.readers import read_file
+
+pytestmark = pytest.mark.long
+
+
+class Neighbour(ScriptedCraft):
+    """It cannot tell of another craft's calls."""
+
+    async def start(self):
+        self.prefix = "o"
+        return await super().start()
+
+    async def _put(self, request):
+        is_own = request.match_info["feed"] in self.feeds
+        return await super()._put(request) if is_own else self._answer("pending")
+
+
+def copy_while_it_runs(process, state, image):
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+    shutil.copytree(state, image)
+    process.send_signal(signal.SIGCONT)
+
+
+def put_back(feed, craft, image, *options):
+    """The summary of a feeder that inherits it, and hears nothing."""
+    craft.news = {}
+    process, _ = listening(feed, craft, "--state-dir", image, *options)
+    until(lambda: craft.news)
+    process.terminate()
+    return finish(process)
+
+
+@pytest.mark.parametrize("way", ["the same feed", "a new feed", "a stand-in"])
+def test_a_copy_counts_once_though_its_feeder_ran_on_and_was_killed(feed, tmp_path, way):
+    """At the copy, two batches are held up, so that two more rows are in none."""
+    state, image = tmp_path / "wakemap", tmp_path / "image"
+    with serving(ScriptedCraft()) as craft, serving(Neighbour()) as other:
+        process, address = listening(feed, craft, "--api", other.api)
+        broadcast([report(0)], address)
+        until(lambda: craft.rows() and len(other.feeds) > 1)
+        craft.chance = lambda: "refused"
+        for rows in range(1, 5):
+            broadcast([report(rows)], address)
+            until(lambda rows=rows: craft.news["backlog"] == rows)
+        copy_while_it_runs(process, state, image)
+        if way == "a new feed":
+            craft.script.append("absent")
+        if way != "a stand-in":
+            craft.chance = lambda: "saved"
+        until(lambda: len(craft.rows() + other.rows()) == 5)
+        process.kill()
+        craft.chance = lambda: "saved"
+        assert put_back(feed, craft, image, "--api", other.api)["skipped"] == {IN_A_COPY: 4}
+    assert sorted(craft.rows() + other.rows()) == list(range(T, T + 5))
+    [aside] = image.glob("aside-*.csv")
+    assert read_file(aside).reports.t.tolist() == list(range(T + 1, T + 5))
+
+
+def test_a_backlog_that_began_while_no_craft_could_save_is_known_by_its_claim(feed, tmp_path):
+    state, image = tmp_path / "wakemap", tmp_path / "image"
+    with serving(ScriptedCraft()) as craft:
+        for number in range(2):
+            process, address = listening(feed, craft, address=old_ledgers.ADDRESS)
+            broadcast([report(number)], address)
+            says(process, "Waiting") if number else until(craft.rows)
+            process.terminate()
+            finish(process)
+            craft.can_save = False
+        shutil.copytree(state, image)
+        craft.can_save = True
+        assert put_back(feed, craft, state)["saved"] == 1
+        assert put_back(feed, craft, image)["skipped"] == {IN_A_COPY: 1}
+    assert craft.rows() == [T, T + 1]
+
+
+def test_no_backlog_is_set_aside_for_the_calls_of_another_that_its_feeder_carried(feed, tmp_path):
+    """Each run is killed with a row unsent, and the next saves one call and no more."""
+    with serving(ScriptedCraft(chance=lambda: "refused")) as craft:
+        for number in range(3):
+            craft.script.append("saved")
+            process, address = listening(feed, craft, address=old_ledgers.ADDRESS)
+            broadcast([report(2 * number)], address)
+            until(lambda: not craft.script)
+            broadcast([report(2 * number + 1)], address)
+            says(process, "Waiting")
+            process.kill()
+            process.wait()
+        craft.chance = lambda: "saved"
+        assert not put_back(feed, craft, tmp_path / "wakemap")["skipped"]
+    assert craft.rows() == list(range(T, T + 6))
+
+
+@pytest.mark.parametrize("ending", ["stopped", "killed"])
+@pytest.mark.parametrize("was_sent", [True, False])
+def test_a_seal_of_0_8_0_is_asked_about(feed, tmp_path, ending, was_sent):
+    with tarfile.open(old_ledgers.FOLDER / "live-0.8.0.tar.xz") as packed:
+        packed.extractall(tmp_path, filter="data")
+    feeds = json.loads((tmp_path / "craft.json").read_text())["feeds"]
+
+    class Sealed(ScriptedCraft):
+        async def _put(self, request):
+            """Only the very call that set a seal is counted."""
+            feed, number = request.match_info["feed"], int(request.match_info["number"])
+            if await request.read() == b"\x80":
+                return self._answer("saved" if was_sent and feeds[feed] == number else "invalid")
+            return await super()._put(request)
+
+    with serving(Sealed()) as craft:
+        craft.feeds = dict.fromkeys(feeds, 0)
+        summary = put_back(feed, craft, tmp_path / ending)
+    assert summary["skipped"].get(IN_A_COPY, 0) == 5 * was_sent == 5 - len(craft.rows())
+
+
+@pytest.fixture
+def left(feed, make_fleet, tmp_path):
+    """Two rows are saved at craft-000, and five wait when that and its feeder are killed."""
+    fleet = make_fleet(4)
+
+    def count():
+        return Caller(fleet.running, 1).status()["measurements"]
+
+    process, address = listening(feed, fleet.folder, "--craft", "craft-000")
+    for rows in 1, 2:
+        broadcast([report(-rows)], address)
+        until(lambda rows=rows: count() == rows)
+    fleet.kill(0)
+    broadcast(map(report, range(5)), address)
+    says(process, "Waiting")
+    process.kill()
+    process.wait()
+    return fleet, count
+
+
+@pytest.mark.parametrize("is_off", [False, True])
+def test_a_killed_feeders_copy_counts_once_though_its_craft_is_off(left, feed, tmp_path, is_off):
+    (fleet, count), state, image = left, tmp_path / "wakemap", tmp_path / "image"
+
+    def restore():
+        shutil.rmtree(state)
+        shutil.copytree(image, state)
+        return listening(feed, fleet.folder, "--craft", "craft-001")
+
+    shutil.copytree(state, image)
+    fleet.start(0)
+    heir, _ = listening(feed, fleet.folder, "--craft", "craft-000")
+    until(lambda: count() == 7)
+    heir.terminate()
+    assert finish(heir)["waiting"] == 0
+    if is_off:
+        fleet.kill(0)
+        process, address = restore()
+        says(process, "until craft-000 answers")
+        broadcast([report(5, lon=-4.1)], address)
+        until(lambda: count() >= 8)
+        process.terminate()
+        assert finish(process)["saved"] == 1
+        fleet.start(0)
+        fleet.wait_ready()
+    process, address = restore()
+    broadcast([report(6, lon=-3.9)], address)
+    until(lambda: count() >= 8 + is_off)
+    process.terminate()
+    summary = finish(process)
+    assert (summary["saved"], summary["skipped"][IN_A_COPY], count()) == (1, 5, 8 + is_off)
+
+
+@pytest.mark.parametrize("change", ["chmod", "restored"])
+def test_while_its_craft_is_off_only_a_backlog_that_may_be_a_copy_waits(feed, tmp_path, change):
+    state = tmp_path / "wakemap"
+    with serving(ScriptedCraft()) as craft, serving(Neighbour()) as other:
+        process, address = listening(feed, craft)
+        broadcast([report(0)], address)
+        until(craft.rows)
+        craft.run(craft.stop())
+        broadcast(map(report, range(1, 5)), address)
+        says(process, "Waiting")
+        process.terminate()
+        waiting = finish(process)["waiting"]
+        if change == "chmod":
+            subprocess.run(["chmod", "-R", "g+rwX", state], check=True)
+        else:
+            (state / "restored").touch()
+        summary = put_back(feed, other, state)
+        craft.run(craft.start())
+    assert waiting == 4
+    assert ("is a copy" in str(summary["warnings"])) == (change == "restored")
+    assert bool(other.rows()) == (change == "chmod")
