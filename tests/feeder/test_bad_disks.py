@@ -147,3 +147,22 @@ def test_a_killed_files_calls_are_in_its_ledger_and_in_no_log_beside_it(feed, tm
 def test_a_damaged_ledger_of_files_stops_no_live_feed(tmp_path):
     (tmp_path / "feed-ours.sqlite").write_bytes(b"noise" * 1000)
     assert "feed-ours.sqlite cannot be read" in inherited(tmp_path)[1]
+
+
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_a_batch_states_the_generation_of_its_oldest_row(tmp_path, has_rebooted):
+    boot, now_s, now_t = stamp()
+    with closing(Backlog.new(tmp_path, LABEL)) as backlog:
+        backlog.spool(Entry((boot + has_rebooted, now_s, now_t), [row(0)]))
+        backlog.learn("1.a", now_s - 100)
+        backlog.learn("2.b", now_s - 10)
+    for heir in Backlog.left_to(tmp_path, LABEL, {}):
+        with closing(heir):
+            heir.resume()
+            [(at_s, _)] = asyncio.run(heir.read())
+            heard = boot, at_s, now_t
+            parcels = [Parcel("", {"t": [T], "age_s": [s], "heard": heard}) for s in (5, 50, 500)]
+            heir.plan(parcels, [])
+    bodies = [parcel.to_send() for parcel in parcels]
+    assert [body["generation"] for body in bodies] == ["2.b", "1.a", None]
+    assert [body["waited_s"] >= 1e9 for body in bodies] == [has_rebooted, has_rebooted, False]

@@ -15,9 +15,9 @@ from feeder.feeding import (
     finish,
     listening,
     report,
+    says,
     write_table,
 )
-from feeder.test_no_row_lost import says
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T
 

@@ -35,7 +35,7 @@ from wakemap.feeder.ages import BOOT, Stamp, age_s, stamp, uptime_s
 from wakemap.feeder.next_calls import Call, Calls
 from wakemap.feeder.outbox import Outbox, Statement, explained
 from wakemap.feeder.ownership import Span
-from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
+from wakemap.feeder.parcel import GUESSED_S, Parcel, encoded, packed, unpacked
 from wakemap.feeder.receipts import Receipts, Sent
 from wakemap.identity import Identity
 
@@ -88,6 +88,9 @@ class Label(msgspec.Struct, frozen=True):
     """Both are calls that nobody has made (see `next_calls`)."""
     lock: Identity | None = None
     """No copy of that file has the same."""
+    generations: tuple[tuple[float, str], ...] = ()
+    """What its run knew of discards, from each uptime on. A batch states what was known when its
+    oldest row was heard, so that a craft needs no clock to tell whether a discard takes it."""
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:
@@ -301,8 +304,12 @@ class Backlog(Outbox):
     def meet(self, fleet: str) -> None:
         """What it knows of another fleet is void."""
         if self.label and fleet not in (self.label.fleet, self.label.met):
-            self.amend(claims={})
+            self.amend(claims={}, generations=())
         self.amend(fleet=fleet)
+
+    def learn(self, generation: str, at_s: float) -> None:
+        if self.label:
+            self.amend(generations=(*self.label.generations, (at_s, generation)))
 
     def spool(self, entry: Entry, instead_of: int = 0) -> int:
         """Returns its id."""
@@ -350,10 +357,12 @@ class Backlog(Outbox):
 
     def plan(self, parcels: Sequence[Parcel], kept: Sequence[Span]) -> None:
         """These now hold all that was read of the spool, and all that was kept before."""
-        for parcel in parcels:  # So a craft can tell what came before a discard, with no clock.
-            if "age_s" in (watch := parcel.body.get("watch", {})):
-                up_s = parcel.body["heard"][1] - self._shift_s - watch["age_s"]
-                watch["booted"] = self._boot, watch["t"] - up_s
+        generations = self.label.generations if self.label else ()
+        for parcel in (parcel for parcel in parcels if "heard" in parcel.body):
+            began_s = parcel.began_s - self._shift_s
+            known = [its for at_s, its in generations if at_s <= began_s]
+            parcel.body["generation"] = known[-1] if known else None
+            parcel.body |= {"waited_s": GUESSED_S} if known and self._boot != BOOT else {}
         before, self._planned = self._kept, self._read
         self._kept = {
             span: (before[span][0] if span in before else secrets.randbits(62), len(span.squares))

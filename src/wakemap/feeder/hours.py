@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wakemap.area import Area
+from wakemap.area import Area, Floats
 from wakemap.batch import LATEST_T, Batch
 from wakemap.feeder.outbox import explained
 from wakemap.readers.radar import Row
@@ -31,6 +31,7 @@ _WIDEN = f"""INSERT INTO hours VALUES (?{", ?" * 10}) ON CONFLICT DO UPDATE SET
     (first_t, west, south) = (min(first_t, ?6), min(west, ?7), min(south, ?8)),
     (last_t, east, north) = (max(last_t, ?9), max(east, ?10), max(north, ?11))"""
 _RECENT_SLOTS = 64
+_Some = float | Floats
 
 
 class Box(NamedTuple):
@@ -41,8 +42,7 @@ class Box(NamedTuple):
     east: float
     north: float
 
-    def holds(self, t: float, lon: float, lat: float, ahead_s: float = 0.0) -> bool:
-        """Also for arrays."""
+    def holds(self, t: _Some, lon: _Some, lat: _Some, ahead_s: float) -> Mask | bool:
         then = (self.first_t - 1e-3 <= t) & (t <= self.last_t + ahead_s + 1e-3)
         across = (self.west - _AROUND <= lon) & (lon <= self.east + _AROUND)
         return then & across & (self.south - _AROUND <= lat) & (lat <= self.north + _AROUND)
@@ -107,5 +107,5 @@ def heard(folder: Path, fleet: str, area: Area, rows: Batch, is_ais: Mask) -> Ma
         box = Box(*sides)
         then = slice(*rows.t.searchsorted([box.first_t - 1, box.last_t + ahead_s + 1]))
         places = rows.t[then], *area.to_lonlat(rows.x[then], rows.y[then])
-        found[then] |= (is_ais[then] == ais) & box.holds(*places, ahead_s)  # type: ignore[arg-type]
+        found[then] |= (is_ais[then] == ais) & box.holds(*places, ahead_s)
     return found

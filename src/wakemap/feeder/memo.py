@@ -19,6 +19,8 @@ class Memo(msgspec.Struct):
     """The one that it last met, by which two feeds of one radar know theirs."""
     name: str = ""
     """Of its sensors in its last run, whose water it need not wait for."""
+    generation: str | None = None
+    """The latest that it knew, for the rows that it hears before a craft has answered."""
     feeds: Calls = {}
     """One of each of its craft, on which a new backlog can name its claims."""
 

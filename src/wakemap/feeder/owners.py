@@ -35,6 +35,8 @@ class Owners:
         self._numbers: dict[str, int] = {}
         self.name, self.craft = source, 1
         """What other feeds know this one as, and the size of the fleet."""
+        self.generation: str | None = None
+        """As the craft last replied it."""
 
     def besides(self, sources: set[str]) -> list[Owner]:
         """An ended feed's last claim is not to hold up its own backlog."""
@@ -51,6 +53,7 @@ class Owners:
         self.name, self.craft, known = attempt.reply["name"], attempt.reply["craft"], self._known
         self._known = {key: it for key, it in known.items() if asked_s - it[1].until_s < _KEPT_S}
         self._numbers = attempt.reply.get("numbers", {})
+        self.generation = attempt.reply.get("generation") or None
         for said in attempt.reply["owners"]:
             if (grades := waters.get(said["tag"])) is None:
                 squares = hearing.numbers(np.array(said["column"]), np.array(said["row"]))

@@ -9,11 +9,15 @@ import msgspec
 import numpy as np
 
 from wakemap.batch import ONLY_COUNTED
-from wakemap.client._arrays import has_age, older
-from wakemap.feeder.ages import age_s, stamp
+from wakemap.client._arrays import has_age, older, oldest_s
+from wakemap.feeder.ages import BOOT, age_s, stamp
 
-_WHOLE = {"watch", "heard", "generation"}
+_WHOLE = {"watch", "heard", "generation", "waited_s"}
 """The fields of a body that are no columns."""
+GUESSED_S = 1e9
+"""The wait of a batch whose ages span a reboot, so that only its generation dates it."""
+_STEP_S = 10.0
+"""A replay's batch has no ages, and holds what came in so long at most."""
 _OWNS_S = 30.0
 """An older batch no longer says which water its feed owns."""
 
@@ -55,14 +59,22 @@ class Parcel:
     def waited_s(self) -> float:
         return age_s(self.body["heard"], stamp()) if "heard" in self.body else 0.0
 
+    @property
+    def began_s(self) -> float:
+        """The uptime at which a live batch's oldest row or watch was heard."""
+        return float(
+            self.body["heard"][1] - (oldest_s(self.body) if has_age(self.body) else _STEP_S)
+        )
+
     def to_send(self) -> dict[str, Any]:
         body, waited_s = dict(self.body), self.waited_s
         body.pop("heard", None)
         if waited_s > _OWNS_S and (squares := body.get("watch", {}).get("squares")):
             unowned = {name: squares[name] for name in ("column", "row")}
             body["watch"] = body["watch"] | {"squares": unowned}
-        if "heard" in self.body and not has_age(body):  # A recording, for a discard to date.
-            body["waited_s"] = 0.0
+        if heard := self.body.get("heard"):
+            is_guess = body.setdefault("generation", None) and heard[0] != BOOT
+            body["waited_s"] = GUESSED_S if is_guess else body.get("waited_s", 0.0)
         return older(body, waited_s) if waited_s else body
 
     def only_counted(self) -> "Parcel":

@@ -19,7 +19,7 @@ import numpy as np
 from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
-from wakemap.client import ClientError, Target
+from wakemap.client import ClientError, Target, later_generation
 from wakemap.feeder import next_calls
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Entry, Label
@@ -29,7 +29,7 @@ from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.memo import Memo, machine
 from wakemap.feeder.owners import Owners
-from wakemap.feeder.parcel import Parcel
+from wakemap.feeder.parcel import GUESSED_S, Parcel
 from wakemap.feeder.receipts import Sent
 from wakemap.feeder.recorder import Recorder
 from wakemap.feeder.repeats import FED_ELSEWHERE, Repeats
@@ -128,6 +128,8 @@ class Relay:
     async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         label = structs.replace(self._label, claims=next_calls.unused(self._memo.feeds))
         self._own = await asyncio.to_thread(Backlog.new, self._folder, label)
+        if self._memo.generation:
+            self._own.learn(self._memo.generation, at_s=-GUESSED_S)
         self._recorder = recorder = Recorder(self._source, self._own, self._tally)
         tasks = [
             *map(asyncio.create_task, [self._run(stop), recorder.sync(), recorder.keep_hours()])
@@ -183,8 +185,8 @@ class Relay:
         owners = Owners(fleet, f"ais {self._name(self._label)}")
         prelude = partial(self._make_claim, fleet)
         async with Courier(fleet, self._tally, is_live=True, prelude=prelude) as courier:
-            await owners.ask(courier.able[0], self._news())
-            courier.spawn(self._keep_asking(fleet, courier, owners))
+            await self._ask(courier, owners)
+            courier.spawn(self._keep_asking(courier, owners))
             inherited_s, is_ending = -math.inf, False
             while time.monotonic() < stop.last_s:
                 if time.monotonic() - inherited_s >= _INHERIT_EVERY_S:
@@ -219,13 +221,21 @@ class Relay:
             self._ask_now.set()
             await asyncio.sleep(0.25)
 
-    async def _keep_asking(self, fleet: Fleet, courier: Courier, owners: Owners) -> None:
+    async def _keep_asking(self, courier: Courier, owners: Owners) -> None:
         while True:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_ASK_EVERY_S):
                     await self._ask_now.wait()
             self._ask_now.clear()
-            await owners.ask(courier.able[0], self._news())
+            await self._ask(courier, owners)
+
+    async def _ask(self, courier: Courier, owners: Owners) -> None:
+        await owners.ask(courier.able[0], self._news())
+        known = later_generation(self._memo.generation, owners.generation)
+        if known and known != self._memo.generation:
+            self._memo.generation = known
+            self._own.learn(known, uptime_s())
+            await self._remember()
 
     async def _inherit(self, fleet: Fleet, courier: Courier, stop: Stop) -> None:
         """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
