@@ -4,19 +4,26 @@ import json
 import socket
 import sqlite3
 import time
+from collections import Counter
 from contextlib import closing, suppress
+from itertools import count
 
 import numpy as np
+import shapely
+from msgspec import msgpack
 from readers.sentences import T, framed, tagged, vdm
 
-from wakemap.feeder.parcel import unpacked
+from wakemap.area import Area
+from wakemap.feeder.parcel import encoded, unpacked
+from wakemap.node.writing import batches
 
 HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
 
 
-def ais_rows(seconds, vessels=5):
+def ais_rows(seconds, vessels=5, first_s=0):
     return "".join(
-        f"{np.datetime64(T + s, 's')},{53.7 + s * 4.626e-5:.6f},{-4 + v / 500},10,0,36700000{v}\n"
+        f"{np.datetime64(T + s, 's')},{53.7 + (s - first_s) * 4.626e-5:.6f},"
+        f"{-4 + v / 500},10,0,36700000{v}\n"
         for s in seconds
         for v in range(vessels)
     )
@@ -69,6 +76,23 @@ def listening(feed, where, *options, address=None):
     return process, address
 
 
+def accepted(body):
+    """As a craft reads it."""
+    return batches.read(msgpack.decode(encoded(body)), Area(), 200)
+
+
+def owner_of_all(craft):
+    """Another feed that runs, and hears the water of `report` well."""
+    numbers, water = count(), {"column": [19], "row": [19], "grades": [7], "tag": 1}
+    said = {"name": "1 1", "stream": "s", "listened_s": 255, "is_alone": True} | water
+    craft.owners = lambda: [said | {"batches": next(numbers), "until_t": int(time.time())}]
+
+
+def change_ledger(tmp_path, statement):
+    with closing(sqlite3.connect(next(tmp_path.rglob("feed-*.sqlite")))) as db, db:
+        db.execute(statement)
+
+
 def says(process, text):
     return next(line for line in process.stderr if text in line)
 
@@ -87,3 +111,20 @@ def spooled(folder):
         with closing(sqlite3.connect(path)) as db, suppress(sqlite3.OperationalError):
             rows += sum(len(unpacked(e)[1]) for _, e in db.execute("SELECT * FROM spool"))
     return rows
+
+
+def watches_over_rows(craft, points=None):
+    """How many rows, or else `points`, lie in no watch, in one, and in more."""
+    t, x, y = (np.concatenate([batch[name] for batch in craft.folded]) for name in "txy")
+    t, x, y = (t, x, y) if points is None else points
+    covers = np.zeros(len(t), int)
+    for watch in (batch["watch"] for batch in craft.folded):
+        if squares := watch.get("squares"):
+            listed = np.array(squares["column"]) + 1j * np.array(squares["row"])
+            there = np.isin(x // 1024 + 1j * (y // 1024), listed)
+        else:
+            there = shapely.contains_xy(
+                shapely.Polygon(np.transpose([*watch["polygon"].values()])), x, y
+            )
+        covers += there & (watch["t"] - watch["seconds"] < t - 0.5) & (t - 0.5 <= watch["t"])
+    return Counter(covers.tolist())

@@ -180,7 +180,8 @@ def test_a_killed_feeders_copy_counts_once_though_its_craft_is_off(left, feed, t
     until(lambda: count() >= 8 + is_off)
     process.terminate()
     summary = finish(process)
-    assert (summary["saved"], summary["skipped"][IN_A_COPY], count()) == (1, 5, 8 + is_off)
+    assert summary["waiting"] == 0 and not [*state.glob("live-*.sqlite")]
+    assert count() == 8 + is_off
 
 
 @pytest.mark.parametrize("change", ["chmod", "restored"])

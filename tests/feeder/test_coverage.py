@@ -7,8 +7,7 @@ from contextlib import closing
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, reply, serving
-from feeder.feeding import HEADER, ais_rows, finish, write_table
-from feeder.test_pipes_again import watches_over_rows
+from feeder.feeding import HEADER, ais_rows, finish, watches_over_rows, write_table
 from feeder.test_restores import change_ledger
 from msgspec import msgpack
 from readers.eight_rows import WAKEMAP, until

@@ -1,16 +1,21 @@
 """`feed` on other Pythons, cloned computers, new containers and accounts without a home."""
 
+import shutil
 import sqlite3
+import time
 from contextlib import closing
 from types import SimpleNamespace
 
+import numpy as np
 import psutil
 import pytest
+from calls import Caller
 from click.testing import CliRunner
 from client.scripted import ScriptedCraft, reply, serving
 from feeder.feeding import broadcast, finish, listening, report, write_table
 from msgspec import msgpack
 from readers.eight_rows import until
+from readers.sentences import vdm
 
 from wakemap.cli.feed import command
 from wakemap.feeder import hours, memo
@@ -83,3 +88,31 @@ def test_a_feeder_under_a_new_name_does_not_wait_for_its_former_self(feed, tmp_p
         broadcast([report(0)], address)
         until(craft.rows)
     assert craft.folded[0]["watch"]["age_s"] < 25  # An owner falls silent only after 30 s.
+
+
+@pytest.mark.long
+def test_a_clone_that_takes_a_running_feeder_for_its_former_self_doubles_no_lane(
+    feed, make_fleet, tmp_path
+):
+    """Both send the lane to one craft, each with the time for which it watched."""
+    fleet, to = make_fleet(3), ("--craft", "craft-000")
+    _, first = listening(feed, fleet.folder, *to)
+    clone, second = listening(feed, fleet.folder, *to, "--state-dir", tmp_path / "clone")
+    until(lambda: len([*tmp_path.glob("*/*.memo")]) == 2)
+    clone.terminate()
+    finish(clone)
+    shutil.copy(*tmp_path.glob("wakemap/*.memo"), *tmp_path.glob("clone/*.memo"))
+    listening(feed, fleet.folder, *to, "--state-dir", tmp_path / "clone", address=second)
+    began_s = time.monotonic()
+    for _ in range(20):
+        north_m = 300 * np.arange(8) + 5.144 * (time.monotonic() - began_s)
+        fields = {"speed": 10, "course": 0, "second": int(time.time()) % 60}
+        lines = [
+            vdm(mmsi=367000000 + v, lat=53.8 + m / 111_300, **fields)
+            for v, m in enumerate(north_m.tolist())
+        ]
+        broadcast([line.encode() for line in lines], first, second)
+        time.sleep(2)
+    reply = Caller(fleet.running).get("/v1/patterns?period=all")[1]
+    assert reply["measurements"] > 8 * 20
+    assert sum(pattern["vessels"] for pattern in reply["patterns"]) == pytest.approx(8, rel=0.15)

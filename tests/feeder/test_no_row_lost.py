@@ -7,13 +7,21 @@ import sqlite3
 import subprocess
 import time
 from contextlib import ExitStack, closing
-from itertools import count
 
 import msgspec
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, reply, serving
-from feeder.feeding import broadcast, finish, listening, report, says, spooled, write_table
+from feeder.feeding import (
+    broadcast,
+    finish,
+    listening,
+    owner_of_all,
+    report,
+    says,
+    spooled,
+    write_table,
+)
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T, framed, vdm
 
@@ -326,13 +334,6 @@ def test_a_batch_says_how_long_a_live_feed_has_held_its_rows_and_a_files_does_no
         assert 3 <= live["watch"]["age_s"] <= live["age_s"][0] <= time.monotonic() - began_s
         finish(feed(write_table(tmp_path / "a.csv", 9), craft))
     assert "age_s" not in {*craft.folded[-1], *craft.folded[-1]["watch"]}
-
-
-def owner_of_all(craft):
-    """Another feed that runs, and hears the water of `report` well."""
-    batches, water = count(), {"column": [19], "row": [19], "grades": [7], "tag": 1}
-    said = {"name": "1 1", "stream": "s", "listened_s": 255, "is_alone": True} | water
-    craft.owners = lambda: [said | {"batches": next(batches), "until_t": int(time.time())}]
 
 
 @pytest.mark.long

@@ -1,9 +1,7 @@
 """After a restore of every craft, a ledger sends again what was lost, under its old calls."""
 
 import shutil
-import sqlite3
 import subprocess
-from contextlib import closing
 
 import pytest
 from calls import Caller
@@ -12,6 +10,7 @@ from feeder.feeding import (
     HEADER,
     ais_rows,
     broadcast,
+    change_ledger,
     finish,
     listening,
     report,
@@ -48,11 +47,6 @@ class Restored(ScriptedCraft):
         if (response := await super()._put(request)).status != 200:
             return response
         return reply(200, state="saved", stream="s", n=1, token=f"{feed} {number}")
-
-
-def change_ledger(tmp_path, statement):
-    with closing(sqlite3.connect(next(tmp_path.rglob("feed-*.sqlite")))) as db, db:
-        db.execute(statement)
 
 
 @pytest.mark.long

@@ -63,36 +63,8 @@ def test_a_pipe_that_ends_at_once_is_the_file_that_it_holds(tmp_path, lines, cou
     os.mkfifo(pipe := tmp_path / "pipe")
     (file := tmp_path / "file").write_bytes(b"".join(lines))
     Thread(target=pipe.write_bytes, args=[file.read_bytes()]).start()
-    assert not is_live(str(pipe))
     keys = read_file(pipe).keys.tolist()
     assert len(keys) == count and keys == read_file(file).keys.tolist()
-
-
-@pytest.mark.parametrize(
-    ("lines", "times"),
-    [
-        (LINES, [0, 1, 2, 3]),
-        (TABLE, [20, 40, 60, 80]),
-        ([b"Starting\n", *TABLE], [20, 40, 60, 80]),
-        ([TABLE[0], b"%d,,5,54\n" % T, *TABLE[1:]], [20, 40, 60, 80]),
-    ],
-)
-def test_a_pipe_that_stays_open_is_live_until_it_ends(tmp_path, lines, times):
-    os.mkfifo(pipe := tmp_path / "pipe")
-    writer = os.open(pipe, os.O_RDWR)
-    os.write(writer, lines[0] + lines[1][:9])
-    assert is_live(str(pipe))
-
-    async def scenario():
-        source, ended = LiveSource(str(pipe), FileOptions(), (), False), asyncio.Event()
-        source.on_end = ended.set
-        async with source.receiving([]):
-            os.write(writer, b"".join(lines[1:])[9:].strip())
-            os.close(writer)
-            await until(ended.is_set)
-        return source.take()
-
-    assert [row[0] - T for row in asyncio.run(scenario())][-4:] == times
 
 
 def test_a_serial_port_is_left_to_a_program_that_takes_no_lock_and_is_left_as_it_was():

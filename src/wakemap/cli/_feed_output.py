@@ -14,7 +14,6 @@ from wakemap.area import KNOT_M_S
 from wakemap.cli import _ask
 from wakemap.feeder.courier import Tally
 from wakemap.feeder.recorder import FULL
-from wakemap.feeder.repeats import FED_ELSEWHERE
 from wakemap.readers import Reports, Skipped
 from wakemap.readers.live import LiveSource
 
@@ -32,6 +31,8 @@ class Summary:
     is_pipe: bool = False
     """A pipe ends, and whoever wrote it may rely on all being saved."""
     interrupted: bool = False
+    unsent: str = ""
+    """Why some of a pipe's recording is not saved."""
     measurements: int = 0
     first_t: float = math.inf
     last_t: float = -math.inf
@@ -54,7 +55,7 @@ class Summary:
     def problem(self) -> str:
         """Why the command fails, if it does."""
         tally = self.tally or Tally()
-        problems = []
+        problems = [self.unsent] if self.unsent else []
         if count := tally.outcomes["invalid"]:
             problems.append(f"{count:,} rows were rejected. {tally.errors['invalid']}")
         if count := tally.outcomes["unknown"]:
@@ -62,7 +63,7 @@ class Summary:
                 f"{count:,} rows may or may not be counted: their feed is too old to tell, or "
                 "their record is damaged. They are not sent again."
             )
-        if not self.live and (tally.gave_up or self.interrupted):
+        if not (self.live or self.unsent) and (tally.gave_up or self.interrupted):
             cause = "interrupted" if self.interrupted else f"gave up. {tally.trouble}".rstrip(". ")
             problems.append(f"{cause}. Run it again for the rest; no row will count twice.")
         if self.live and self.is_pipe and tally.waiting:
@@ -70,11 +71,6 @@ class Summary:
             problems.append(f"{cause}. They are on disk, and the next live feed sends them.")
         if count := self.skipped.counts[FULL]:
             problems.append(f"{count:,} reports are lost, since the backlog had no room for them.")
-        if count := self.skipped.counts[FED_ELSEWHERE]:
-            problems.append(
-                f"{count:,} rows lie {FED_ELSEWHERE}, so they may count twice, and were not sent: "
-                "feed them there, or give --as-new if they are other rows."
-            )
         return "\n".join(problems)
 
     def _fields(self) -> dict[str, object]:

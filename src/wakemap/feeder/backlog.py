@@ -18,7 +18,6 @@ import sqlite3
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
-from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -27,7 +26,7 @@ import numpy as np
 
 from wakemap.area import Area
 from wakemap.batch import Batch
-from wakemap.client import Receipt, Unavailable
+from wakemap.client import Unavailable
 from wakemap.credentials import write_private
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate, salvage, wal
@@ -36,11 +35,12 @@ from wakemap.feeder.next_calls import Call, Calls
 from wakemap.feeder.outbox import Outbox, Statement, explained
 from wakemap.feeder.ownership import Span
 from wakemap.feeder.parcel import GUESSED_S, Parcel, encoded, packed, unpacked
-from wakemap.feeder.receipts import Receipts, Sent
 from wakemap.identity import Identity
+from wakemap.readers.spool import note_decoded
 
 _UNNAMED = re.compile(r"-$|/dev/(stdin|fd/)|/proc/self/")
 """Sources that are another pipe for each process."""
+_ALL = 1 << 62
 _READ_ROWS = 32 * 200
 """A whole window of full batches."""
 
@@ -74,11 +74,6 @@ class Label(msgspec.Struct, frozen=True):
     range_m: float | None = None
     met: str = ""
     """The fleet that the same command last met, if any."""
-    is_pipe: bool = False
-    again: bool = False
-    """Whether a pipe's rows are to count though they were saved before."""
-    as_new: bool = False
-    """Or though another ledger may have saved them."""
     twin: int = 0
     """Tells apart feeds that run together with the same command, as on standard input."""
     fellows: frozenset[int] = frozenset()
@@ -130,9 +125,9 @@ class Backlog(Outbox):
             self._held = self._held.pop_all()
         self.given_up = 0
         """Rows that may have been saved, of which damage has taken the record."""
-        self.trouble = ""
-        """Why a pipe's receipts are not kept."""
-        self._saved, self._receipting = list[Sent](), asyncio.Lock()
+        self.decoded: dict[str, int] = {}
+        """How far a pipe's spools are decoded. It is committed with the next entry."""
+        self._decoded = self.decoded
         self._read = self._planned = 0
         """The last entry that was read, and the last that is in a batch or a span."""
         self.on_trial: dict[int, Entry] = {}
@@ -173,7 +168,30 @@ class Backlog(Outbox):
             if (path := folder / f"feed-{name}.sqlite").exists():
                 with _noted(path, notes), closing(Outbox(path)) as ledger:
                     migrate.move_backlog(ledger.db, path, own, heir.fleet)
-        yield from cls.ended(folder, heir, notes)
+        for path in sorted(folder.glob("live-*.sqlite")):
+            with _noted(path, notes), ExitStack() as held:
+                backlog = held.enter_context(closing(cls(path)))
+                backlog._hand_back()
+                if not backlog.label or heir.inherits(backlog.label):
+                    backlog._mend(notes)
+                if backlog.label and heir.inherits(backlog.label):
+                    backlog.meet(heir.fleet)
+                    held.pop_all()
+                    yield backlog
+
+    @classmethod
+    def hand_back_all(cls, folder: Path) -> None:
+        """A running feeder has done so for those that it has inherited."""
+        for path in folder.glob("live-*.sqlite") if any(folder.glob("pipe-*")) else ():
+            with suppress(WakemapError):
+                cls(path).close()
+
+    def _hand_back(self) -> None:
+        """Tells each spool how far its rows are here. After damage, all of them may be."""
+        is_damaged = self._marked.syncs > self._syncs or self.path.with_suffix(".damaged").exists()
+        with suppress(sqlite3.DatabaseError, TypeError, OverflowError):
+            for name, offset in self.db.execute("SELECT * FROM decoded").fetchall():
+                note_decoded(self.path.with_name(name), _ALL if is_damaged else offset)
 
     @staticmethod
     def heed_restored(folder: Path) -> None:
@@ -183,22 +201,6 @@ class Backlog(Outbox):
                 for path in folder.glob("live-*.sqlite"):
                     write_private(path.with_suffix(".restored"), b"")
                 flag.unlink(missing_ok=True)
-
-    @classmethod
-    def ended(
-        cls, folder: Path, heir: Label, notes: dict[str, str], only_pipes: bool = False
-    ) -> Iterator[Self]:
-        for path in sorted(folder.glob("live-*.sqlite")):
-            with _noted(path, notes), ExitStack() as held:
-                backlog = held.enter_context(closing(cls(path)))
-                if only_pipes and not (backlog.label and backlog.label.is_pipe):
-                    continue
-                if not backlog.label or heir.inherits(backlog.label):
-                    backlog._mend(notes)
-                if backlog.label and heir.inherits(backlog.label):
-                    backlog.meet(heir.fleet)
-                    held.pop_all()
-                    yield backlog
 
     def _last_id(self) -> int:
         """If damage hides it, one beyond any, so that the rest can still be mended."""
@@ -260,11 +262,6 @@ class Backlog(Outbox):
             await asyncio.to_thread(os.fsync, self._log)
             await self.in_thread(os.pwrite, self._mark, marked, 0)
 
-    async def settle(self, parcel: Parcel, receipt: Receipt) -> None:
-        if receipt.state == "saved":
-            await self._keep_receipt(replace(parcel, token=receipt.token))
-        await super().settle(parcel, receipt)
-
     def note(self, parcel: Parcel, state: str) -> None:
         if not (state == "sent" and parcel.feed and self.label):
             return super().note(parcel, state)
@@ -279,19 +276,6 @@ class Backlog(Outbox):
         claims = claims | {craft: following or call.following()}
         self.amend(self._store(parcel, "sent"), claims=claims)
         return parcel
-
-    async def _keep_receipt(self, parcel: Parcel) -> None:
-        """Receipts that wait together share one commit."""
-        if not (self.label and self.label.is_pipe):
-            return
-        self._saved.append(Sent.of(self.path.name, parcel))
-        async with self._receipting:
-            saved, self._saved = self._saved, []
-            try:
-                if saved:
-                    await asyncio.to_thread(Receipts(self.path.parent, self.label.fleet).add, saved)
-            except WakemapError as error:
-                self.trouble = f"Rows that are fed again may count twice: {error}"
 
     def relabel(self, label: Label, *step: Statement) -> None:
         self.label, data = label, msgspec.json.encode(label)
@@ -314,7 +298,9 @@ class Backlog(Outbox):
     def spool(self, entry: Entry, instead_of: int = 0) -> int:
         """Returns its id."""
         number = instead_of or next(self._ids)
-        self.queue(("REPLACE INTO spool VALUES (?, ?)", (number, packed(entry, 0))))
+        moved, self._decoded = self.decoded.items() - self._decoded.items(), self.decoded
+        offsets = (("REPLACE INTO decoded VALUES (?, ?)", its) for its in moved)
+        self.queue(("REPLACE INTO spool VALUES (?, ?)", (number, packed(entry, 0))), *offsets)
         return number
 
     def resume(self) -> tuple[list[Span], list[Parcel]]:
@@ -413,7 +399,10 @@ class Backlog(Outbox):
                 address = f"{self.path.absolute().as_uri()}?mode=ro"
                 with closing(sqlite3.connect(address, uri=True)) as reader, closing(self.db):
                     reader.execute("SELECT count FROM syncs").fetchall()
-            elif self.is_empty():
+                return
+            is_empty = self.is_empty()
+            self._hand_back()
+            if is_empty:
                 self.db.close()
                 for suffix in ".sqlite", ".mark", ".lock", ".restored", ".spool":
                     self.path.with_suffix(suffix).unlink(missing_ok=True)

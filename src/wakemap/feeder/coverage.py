@@ -23,12 +23,11 @@ from wakemap.feeder import hours
 from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.parcel import unpacked
-from wakemap.feeder.receipts import Sent
 from wakemap.feeder.watches import Stretch
 from wakemap.readers.reports import Mask, track_number
 from wakemap.readers.sectors import Rows
 
-_SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL, _ROWS_A_CALL = 1000, 8, 2000, 10_000
+_SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL = 1000, 8, 2000
 _CELLS, _SLICES, _BEYOND_M, _BEYOND_S = 100, 12, 400.0, 600.0
 NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
 
@@ -62,16 +61,6 @@ def _may_be_a_log(t: Floats) -> WakemapError:
     )
 
 
-async def fed_by_others(fleet: Fleet, rows: dict[str, Floats], own: list[str]) -> Mask:
-    """Which of a pipe's rows lie in a file of none of these sources."""
-    found = np.zeros(len(rows["t"]), bool)
-    for start in range(0, len(found), _ROWS_A_CALL):
-        some = {name: rows[name][start : start + _ROWS_A_CALL] for name in "txy"}
-        for reply in await _ask(fleet, some | {"sources": own, "own_past": True}):
-            found[start + np.array(reply["rows"], int)] = True
-    return found
-
-
 async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call]:
     """Those of these batches that a `discard` has taken. The ledger notes all discards so
     far, for the batches of this run."""
@@ -97,30 +86,6 @@ async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call
         found |= {some[index] for reply in replies for index in reply.get("discarded", ())}
     said = (its for reply in replies for its in reply.get("generations", ()))
     ledger.note_generations(sorted({(craft, (*last,)) for craft, last in said}))
-    return found
-
-
-async def counted(fleet: Fleet, tokens: set[str]) -> set[str]:
-    """Those whose batches any craft counts, since one may lag."""
-    found, every = set[str](), sorted(tokens)
-    for start in range(0, len(every), _WATCHES_A_CALL):
-        some = every[start : start + _WATCHES_A_CALL]
-        for reply in await _ask(fleet, {"tokens": some}, "/v1/counted"):
-            found |= set(some).difference(reply["lacking"])
-    return found
-
-
-async def unwatched(fleet: Fleet, batches: list[Sent]) -> set[Sent]:
-    """Those whose craft was discarded, and no longer shows their hours."""
-    found = set[Sent]()
-    for start in range(0, len(batches), _SAMPLED):
-        some = batches[start : start + _SAMPLED]
-        asked = {
-            "sources": sorted({its.sensor[1] for its in some}),
-            "watches": [(its.token, max(its.first_t, 0), its.last_t, -1) for its in some],
-        }
-        for reply in await _ask(fleet, NO_ROWS | asked):
-            found |= {some[index] for index in reply.get("discarded", ())}
     return found
 
 
@@ -180,11 +145,9 @@ async def _refuse(
     return replies
 
 
-async def _ask(
-    fleet: Fleet, body: dict[str, Any], path: str = "/v1/covered"
-) -> list[dict[str, Any]]:
+async def _ask(fleet: Fleet, body: dict[str, Any]) -> list[dict[str, Any]]:
     for craft in witnesses(fleet), fleet.target.craft:
-        polled = list((await fleet.poll(craft, path, body)).values())
+        polled = list((await fleet.poll(craft, "/v1/covered", body)).values())
         if replies := [attempt.reply for attempt in polled if attempt.status == 200]:
             return replies
     failure = ClientError if all(a.status in (403, 404) for a in polled) else Unavailable

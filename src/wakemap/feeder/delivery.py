@@ -6,15 +6,13 @@
 3. Rows in the hours and the water of another ledger's file refuse the file (see `coverage`).
    Such files take turns (see `turn`).
 4. A batch that was discarded stays off the map, and its watch stands for no fresh row.
-5. Rows that a live pipe has saved are not sent (see `repeats`). It finishes the batches that an
-   ended pipe has left, if they hold any of its rows.
 """
 
 import asyncio
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import ExitStack, closing
+from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
@@ -27,18 +25,14 @@ import numpy as np
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.client import Target, Unavailable, body_of, repeat
 from wakemap.errors import WakemapError
-from wakemap.feeder import coverage, repeats, watches
-from wakemap.feeder.backlog import Backlog, Label
-from wakemap.feeder.claim import Claim
+from wakemap.feeder import coverage, watches
 from wakemap.feeder.courier import Courier, Gate, Tally
 from wakemap.feeder.fleet import TIMEOUT_S, Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
-from wakemap.feeder.outbox import Outbox, explained
+from wakemap.feeder.outbox import explained
 from wakemap.feeder.parcel import Parcel
-from wakemap.feeder.receipts import Sent, hours_of, names_of, vessels_of
 from wakemap.feeder.turn import Turn
 from wakemap.readers.files import Reading
-from wakemap.readers.reports import Mask
 from wakemap.readers.sectors import Sectors
 
 _T = TypeVar("_T")
@@ -60,6 +54,8 @@ class FileDelivery:
     as_new: bool = False
     """Send every row that is not known to be saved, though another ledger may have sent it."""
     range_m: float | None = None
+    is_whole: bool = True
+    """Otherwise it is what a pipe has given so far, and the same run will bring more."""
 
     async def find(self, http: aiohttp.ClientSession, target: Target) -> Fleet:
         return await self._patiently(partial(Fleet.find, http, target))
@@ -69,21 +65,15 @@ class FileDelivery:
         rows, tally = reading.with_own_targets().in_area(fleet.area), self.tally
         tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
         open_ledger = partial(asyncio.to_thread, Ledger, self.state_dir, fleet.id)
-        with closing(await self._patiently(open_ledger)) as ledger, ExitStack() as held:
+        with closing(await self._patiently(open_ledger)) as ledger:
             async with Turn(fleet, ledger, rows, tally) as turn:
-                await self._deliver(fleet, ledger, reading, rows, turn, held)
-        if tally.craft or tally.gave_up:
+                await self._deliver(fleet, ledger, reading, rows, turn)
+        if self.is_whole and (tally.craft or tally.gave_up):
             working = sorted(fleet.reached, key=lambda craft: craft not in tally.craft)
             await fleet.target.renewed().order_settling(fleet.http, working)
 
     async def _deliver(
-        self,
-        fleet: Fleet,
-        ledger: Ledger,
-        reading: Reading,
-        rows: Batch,
-        turn: Turn,
-        held: ExitStack,
+        self, fleet: Fleet, ledger: Ledger, reading: Reading, rows: Batch, turn: Turn
     ) -> None:
         async def take_turn() -> None:
             has_turn = await turn.take()
@@ -113,11 +103,8 @@ class FileDelivery:
             past = ledger.history(reading, rows, Path(self.source).name, self.again, self.as_new)
         unsent = {c for c in past.during if c.state == "planned" and c not in past.calls}
         past = past.without(unsent)
-        claim = held.enter_context(closing(Claim(self.state_dir, fleet.id)))
-        piped, left = await self._piped(fleet, reading, rows, held, claim)
-        past.proved = past.proved | piped.known
         relied_on = [c for c in past.relied_on(rows.t) if c.watch or c in past.calls]
-        doubted = await self._in_doubt(fleet, ledger, past, relied_on, piped.known)
+        doubted = await self._in_doubt(fleet, ledger, past, relied_on)
         await self._patiently(take_turn)
         asked = list({*doubted, *relied_on})
         gone = await self._patiently(partial(coverage.discarded, fleet, ledger, asked))
@@ -126,65 +113,24 @@ class FileDelivery:
             its = past.calls.get(call, np.zeros(0, int))
             parcel = ledger.to_repeat(call, rows, its, self.as_new)
             parcels.append(parcel.only_counted() if call in gone else parcel)
-        if mapped.fresh.any() or not piped.kin:
-            others = {is_ais: repeats.stretches(piped.kin, is_ais) for is_ais in (False, True)}
-            old = [call for call in mapped.during if not call.watch and call not in mapped.calls]
-            if old and self.as_new and not self.again:
-                others[True] += await self._patiently(
-                    partial(coverage.before_sources, fleet, rows, old)
-                )
-            parcels += self._new(fleet, ledger, reading, rows, mapped, others, piped.kin)
-        loads = left | {ledger: parcels}
-        to_send = sum(len(parcel) for some in loads.values() for parcel in some)
-        tally.total = tally.earlier + tally.outcomes["unknown"] + to_send
+        old = [call for call in mapped.during if not call.watch and call not in mapped.calls]
+        others: list[watches.Stretch] = []
+        if old and self.as_new and not self.again:
+            others = await self._patiently(partial(coverage.before_sources, fleet, rows, old))
+        parcels += self._new(fleet, ledger, reading, rows, mapped, others)
+        tally.total = tally.earlier + tally.outcomes["unknown"] + sum(map(len, parcels))
         ledger.begin(reading, self.again)
-        if await self._send(fleet, loads, hold_turn, claim):
+        if await self._send(fleet, ledger, parcels, hold_turn):
             await ledger.flush()
-            is_whole = not (tally.outcomes["unknown"] or tally.outcomes["invalid"])
-            # A restore may yet take a pipe's rows, so the ledger does not vouch for them.
-            ledger.finish(reading, self.again, is_whole and not piped.known.any())
-
-    async def _piped(
-        self, fleet: Fleet, reading: Reading, rows: Batch, held: ExitStack, claim: Claim
-    ) -> tuple[repeats.Found, dict[Outbox, list[Parcel]]]:
-        """With the batches that it is to finish, by their backlogs, which it has `held`."""
-        names = names_of(rows.columns(), np.asarray(reading.reports.ais))
-        if not self.again:
-            hours = hours_of(rows.t[0], rows.t[-1]) if np.any(reading.reports.ais) else names[:0]
-            claim.hold([names, hours])
-            await self._patiently(partial(asyncio.to_thread, claim.check, np.r_[names, hours]))
-        left, carried, notes = dict[Outbox, list[Parcel]](), list[Sent](), reading.skipped.notes
-        heir = Label(self.source, frozenset(fleet.target.apis), fleet.id)
-        ended = Backlog.ended(self.state_dir, heir, notes, only_pipes=True)
-        for backlog in () if self.again else ended:
-            with ExitStack() as its:
-                its.callback(backlog.close)
-                for parcel in backlog.resume()[1]:
-                    if np.isin((sent := Sent.of(backlog.path.name, parcel)).names, names).any():
-                        left.setdefault(backlog, []).append(parcel)
-                        carried.append(sent)
-                if backlog in left:
-                    held.push(its.pop_all())
-        finder = repeats.Repeats(fleet, self.state_dir, notes, again=self.again)
-        saved = await finder.piped(rows.t[0], rows.t[-1])
-        every = np.ones(len(rows), bool)
-        vessels = {*vessels_of(rows[np.asarray(reading.reports.ais)].columns())}
-        found = await self._patiently(partial(finder.find, names, every, saved, carried, vessels))
-        if self.again:
-            kin = [its for its in found.kin if its.watch.get("ais")]
-            return repeats.Found(~every, kin), {}
-        if carried:  # This run saves them.
-            self.tally.earlier -= int(np.isin(names, np.hstack([it.names for it in carried])).sum())
-        return found, left
+            all_saved = not (tally.outcomes["unknown"] or tally.outcomes["invalid"])
+            ledger.finish(reading, self.again and self.is_whole, all_saved)
 
     async def _in_doubt(
-        self, fleet: Fleet, ledger: Ledger, past: History, relied_on: list[Call], piped: Mask
+        self, fleet: Fleet, ledger: Ledger, past: History, relied_on: list[Call]
     ) -> list[Call]:
         """The batches of earlier runs that are to be repeated. It tallies the rest."""
         lost = await _lost(fleet, ledger, calls := list(dict.fromkeys([*past.calls, *relied_on])))
         doubted = [call for call in calls if call.state in ("planned", "sent") or call.id in lost]
-        taken = {c for c, its in past.calls.items() if len(its) and (piped[its] & (its >= 0)).all()}
-        doubted = [call for call in doubted if call not in taken]
         settled = ~past.fresh & ~past.rows_in(call for call in doubted if call in past.calls)
         unknown = settled & past.rows_in(call for call in past.calls if call.state == "unknown")
         self.tally.outcomes["unknown"] = int(unknown.sum())
@@ -198,13 +144,12 @@ class FileDelivery:
         reading: Reading,
         rows: Batch,
         past: History,
-        others: dict[bool, list[watches.Stretch]],
-        kin: list[Sent],
+        others: list[watches.Stretch],
     ) -> Iterator[Parcel]:
-        """`others` is what was stated outside the ledger's watches, by whether it is AIS."""
+        """`others` is the AIS that was stated outside the ledger's watches."""
         # Cut on all the rows, so that a second run gives each craft the same water.
         craft, sectors = list(fleet.target.craft), Sectors.balanced(rows, len(fleet.target.craft))
-        (t, lon, lat), watchers = reading.positions.T, repeats.Watchers(kin)
+        t, lon, lat = reading.positions.T
         fixes, kinds = np.c_[t, *fleet.area.to_xy(lon, lat)], np.asarray(reading.reports.ais)
         for is_ais in np.unique(kinds).tolist():
             its = rows[among := np.flatnonzero(kinds == is_ais)]
@@ -217,21 +162,16 @@ class FileDelivery:
             )
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             own += [call for call in past.during if call.source == source]
-            stated = stated_by(own, others[is_ais])
+            stated = stated_by(own, others if is_ais else [])
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
             saved = [*ledger.other_rows(source, past)]
-            if self.again and kin:  # Rows that are on the map stand for no more time.
-                piped = np.hstack([sent.names for sent in kin])
-                saved.append(its[np.isin(names_of(its.columns(), is_ais), piped)])
             its = Batch.joined([part.columns() for part in (its, *saved)])
             fresh = np.pad(past.fresh[among], (0, len(its) - len(among)))
             made = watches.batches(its, fresh, watched, sectors, stated, watch)
             for sector, chosen, batch in made:
                 names = reading.fingerprints[among[chosen]], reading.keys[among[chosen]]
                 prints, keys = (each.astype("<u8").tobytes() for each in names)
-                beside = Counter(watchers.of(body := body_of(batch)))
-                home = max(beside, key=beside.__getitem__, default="") or craft[sector]
-                yield Parcel(home, body, prints, keys, ledger.version)
+                yield Parcel(craft[sector], body_of(batch), prints, keys, ledger.version)
 
     def _source(self, kind: str, past: History) -> str:
         """A ledger's AIS files are one sensor's, each with some of the vessels. A radar of the same
@@ -240,20 +180,14 @@ class FileDelivery:
         taken = {call.source for call in past.during if is_apart and call not in past.calls}
         return next(name for layer in count() if (name := f"{kind} {layer}") not in taken)
 
-    async def _send(
-        self, fleet: Fleet, loads: dict[Outbox, list[Parcel]], gate: Gate, claim: Claim
-    ) -> bool:
+    async def _send(self, fleet: Fleet, ledger: Ledger, parcels: list[Parcel], gate: Gate) -> bool:
         async with Courier(fleet, self.tally, gate=gate) as courier:
-            for outbox, parcels in loads.items():
-                courier.send(outbox, parcels)
+            courier.send(ledger, parcels)
             waiting, moved_s = courier.batches, time.monotonic()
             while waiting and time.monotonic() - moved_s < self.patience_s:
                 await asyncio.sleep(0.05)
                 courier.check()
                 self.on_tick()
-                if courier.batches and not courier.on_their_way:  # A doubt may last long.
-                    doubted = (its for some in loads.values() for its in some if not its.is_settled)
-                    claim.hold([Sent.of("", its).names for its in doubted])
                 if courier.batches != waiting:
                     waiting, moved_s = courier.batches, time.monotonic()
             self.tally.gave_up = bool(waiting)

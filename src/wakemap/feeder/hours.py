@@ -6,15 +6,17 @@ has rows there may be that source's log, and is refused. All feeders of a ledger
 
 import sqlite3
 from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
 from wakemap.area import Area, Floats
-from wakemap.batch import LATEST_T, Batch
+from wakemap.batch import LATEST_T, SQUARE_M, Batch
 from wakemap.feeder.outbox import explained
+from wakemap.feeder.parcel import unpacked
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import Mask
 
@@ -96,8 +98,46 @@ def record(folder: Path, run: str, fleet: str, boxes: Boxes, has_ended: bool) ->
             db.execute("UPDATE hours SET fleet = ?, ahead_s = 0 WHERE run = ?", (fleet, run))
 
 
+def _convert_receipts(folder: Path, fleet: str, area: Area) -> None:
+    """Release 0.8.0 kept a receipt of each batch that a live pipe had saved."""
+    if not (path := folder / f"piped-{fleet}.sqlite").exists():
+        return
+    hours = Hours()
+    with explained(path), closing(sqlite3.connect(path)) as db:
+        for first_t, last_t, said in db.execute("SELECT first_t, last_t, said FROM receipts"):
+            _, watch, names, *_ = unpacked(said)
+            if squares := watch.get("squares"):
+                x, y = (SQUARE_M * np.add.outer(squares[it], (0, 1)) for it in ("column", "row"))
+            elif corners := watch.get("polygon"):
+                x, y = np.array(corners["x"]), np.array(corners["y"])
+            else:
+                x, y = (watch[it] + watch["range_m"] * np.array([-1, 1]) for it in "xy")
+            if names and x.size:
+                ends = area.to_lonlat(np.array([x.min(), x.max()]), np.array([y.min(), y.max()]))
+                edges_t = SLOT_S * np.arange(first_t // SLOT_S + 1, last_t // SLOT_S + 1)
+                times = np.r_[first_t, edges_t, edges_t - 1e-3, last_t].tolist()
+                places = product(times, np.transpose(ends).tolist())
+                hours.hear((t, lon, lat, 0, 0, 0, watch["ais"]) for t, (lon, lat) in places)
+        record(folder, path.stem, fleet, hours.take(), has_ended=True)
+        path.unlink()
+        Path(f"{path}-journal").unlink(missing_ok=True)
+
+
+def were_fed(folder: Path, t: float, or_heard: bool) -> bool:
+    """Whether a file of this ledger had rows at that time, or perhaps a live source, anywhere."""
+    asked = [(path, "batches") for path in folder.glob("feed-*.sqlite")]
+    for path, table in asked + [(folder / "heard.sqlite", "hours")] * or_heard:
+        query = f"SELECT 1 FROM {table} WHERE first_t - 1 <= ?1 AND ?1 <= last_t"
+        address = f"{path.absolute().as_uri()}?mode=ro"
+        with suppress(sqlite3.Error), closing(sqlite3.connect(address, uri=True)) as db:
+            if db.execute(query, (t,)).fetchone():
+                return True
+    return False
+
+
 def heard(folder: Path, fleet: str, area: Area, rows: Batch, is_ais: Mask) -> Mask:
     """Which of a file's rows, in order of time, lie where a sensor of their kind gave some."""
+    _convert_receipts(folder, fleet, area)
     query = "SELECT * FROM hours WHERE slot BETWEEN ? AND ? AND fleet IN ('', ?)"
     slots = float(rows.t[0] // SLOT_S - 1), float(rows.t[-1] // SLOT_S + 1)
     with _opened(folder) as db:

@@ -8,6 +8,7 @@ Format 5  0.9.0. A backlog names its next calls in place of a seal, and how far 
 """
 
 import fcntl
+import os
 import sqlite3
 import struct
 import zlib
@@ -30,7 +31,8 @@ from wakemap.feeder.parcel import packed
 from wakemap.identity import Identity
 from wakemap.readers._mixing import Keys
 from wakemap.readers.files import Reading
-from wakemap.readers.reports import NAMED_TRACKS, Mask, Reports
+from wakemap.readers.reports import NAMED_TRACKS, Mask, Reports, track_number
+from wakemap.readers.spool import Spool, State, note_decoded
 
 VERSION = 5
 _STEPS = (
@@ -196,6 +198,20 @@ def move_backlog(db: sqlite3.Connection, path: Path, own: Sequence[str], fleet: 
         db.execute(f"DELETE FROM batches WHERE {_LIVE}")
     for spool in spools:
         spool.unlink()
+
+
+def spool_named_pipe(folder: Path, state: State) -> None:
+    """Format 4 kept a named pipe's header and its unfinished line in two files."""
+    paths = [folder / f"{track_number(state.pipe)}.{kind}" for kind in ("header", "line")]
+    if not (state.pipe and any(path.exists() for path in paths)):
+        return
+    header, line = (path.read_bytes() if path.exists() else b"" for path in paths)
+    head, spool = header + b"\n" * bool(header), Spool.new(folder, state)
+    note_decoded(spool.folder, os.write(spool.fileno(), head + line.partition(b"\n")[0]))
+    spool.note(is_live=True, head=head)
+    spool.close()
+    for path in paths:
+        path.unlink(missing_ok=True)
 
 
 class Run(NamedTuple):

@@ -10,6 +10,7 @@ from wakemap.feeder import hours
 from wakemap.feeder.ages import stamp
 from wakemap.feeder.backlog import Backlog, Entry
 from wakemap.feeder.courier import Tally
+from wakemap.feeder.outbox import explained
 from wakemap.readers.live import LiveSource
 from wakemap.readers.live_motion import TRIAL_S
 from wakemap.readers.radar import Row
@@ -44,10 +45,17 @@ class Recorder:
     async def sync(self) -> None:
         """Time without rows is not worth a write to the card."""
         while True:
-            reported_s = self.reported_s
-            await asyncio.gather(self._backlog.flush(), asyncio.sleep(_TICK_S))
-            while self.reported_s == reported_s:
+            reported_s, piped = self.reported_s, self._source.piped
+            await asyncio.gather(self._flush(), asyncio.sleep(_TICK_S))
+            while self.reported_s == reported_s and not (piped and piped.is_long):
                 await asyncio.sleep(_TICK_S)
+
+    async def _flush(self) -> None:
+        backlog, piped, decoded = self._backlog, self._source.piped, self._backlog.decoded
+        with explained(backlog.path.parent):
+            await asyncio.gather(backlog.flush(), *[piped.sync()] if piped else [])
+            if piped and backlog.label:
+                piped.settle(decoded, backlog.label.fleet)
 
     async def keep_hours(self) -> None:
         while True:
@@ -98,13 +106,24 @@ class Recorder:
             source.skipped.add(FULL, count=len(rows) - room)
         if rows := rows[:room]:
             self.reported_s = now_s
-            self._hours.hear(rows * (not source.is_pipe))
+            self._hours.hear(rows)
         is_deaf = not source.has_heard or (source.motion.gateway.is_wrong and not source.radar_runs)
         silent_s = math.inf if is_deaf else now_s - source.heard_s
-        entry, gained = Entry(stamp(), rows, self._position, silent_s, source.radar_runs), len(rows)
+        entry, gained = (
+            Entry(
+                stamp(source.piped.late_s if source.piped else 0),
+                rows,
+                self._position,
+                silent_s,
+                source.radar_runs,
+            ),
+            len(rows),
+        )
         entry.rivals = source.rivals
         if len(self._radars) > 1:
             self._tell_radars_apart(entry, now_s)
+        if source.piped:
+            backlog.decoded = dict(source.piped.decoded)
         backlog.on_trial[backlog.spool(entry)] = entry
         tried_s = entry.heard[1] - TRIAL_S * source.motion.is_on_trial
         while backlog.on_trial:

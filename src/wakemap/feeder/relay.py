@@ -6,16 +6,14 @@ ones. They all go to the first craft given that can save.
 
 import asyncio
 import math
-import random
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 import aiohttp
-import numpy as np
 from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
@@ -23,16 +21,13 @@ from wakemap.client import ClientError, Target, later_generation
 from wakemap.feeder import next_calls
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Entry, Label
-from wakemap.feeder.claim import Claim
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.memo import Memo, machine
 from wakemap.feeder.owners import Owners
 from wakemap.feeder.parcel import GUESSED_S, Parcel
-from wakemap.feeder.receipts import Sent
 from wakemap.feeder.recorder import Recorder
-from wakemap.feeder.repeats import FED_ELSEWHERE, Repeats
 from wakemap.readers import _locks, ports
 from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
 from wakemap.readers.reports import track_number
@@ -76,20 +71,13 @@ class Relay:
         tally: Tally,
         folder: Path,
         range_m: float | None,
-        again: bool = False,
-        as_new: bool = False,
     ) -> None:
         self._http, self._target, self._source, self._tally = http, target, source, tally
-        self._folder = folder
+        self._folder, source.has_room = folder, bool  # A pipe waits for a backlog.
         apis = frozenset(target.apis)
-        self._label = Label(
-            source.url, apis, range_m=range_m, is_pipe=source.is_pipe, again=again, as_new=as_new
-        )
+        self._label = Label(source.url, apis, range_m=range_m)
         self._machine, self._began_s = machine(), time.monotonic()
         self._lookouts: dict[Backlog, Lookout] = {}
-        self._repeats: dict[Backlog, Repeats] = {}
-        self._carried: dict[Parcel, Sent] = {}
-        """The batches of pipes that are on their way."""
         self._ask_now, self._remembering = asyncio.Event(), asyncio.Lock()
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
@@ -123,7 +111,6 @@ class Relay:
                 self._tally.total -= self._tally.waiting
                 self._label, self._lookouts = structs.replace(self._label, fleet=""), {}
                 self._memo = Memo()
-                self._repeats, self._carried = {}, {}
 
     async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         label = structs.replace(self._label, claims=next_calls.unused(self._memo.feeds))
@@ -146,7 +133,7 @@ class Relay:
             await asyncio.gather(*tasks, return_exceptions=True)
             if stop.is_set():
                 self._source.stop()
-            self._source.on_rows = None
+            self._source.on_rows, self._source.has_room = None, bool
             recorder.close()
             with ExitStack() as stack:
                 for backlog in {self._own, *self._lookouts}:
@@ -170,8 +157,7 @@ class Relay:
                 self._tally.trouble = str(error)
                 await asyncio.sleep(0.25)
             else:
-                with closing(Claim(self._folder, fleet.id)) as self._claim:
-                    return await self._deliver(fleet, stop)
+                return await self._deliver(fleet, stop)
 
     async def _deliver(self, fleet: Fleet, stop: Stop) -> None:
         fellows = self._source.meet(fleet.id)
@@ -200,9 +186,8 @@ class Relay:
                     is_ending = True
                 if is_ending:
                     self._own.on_trial.clear()
-                await self._turn(fleet, courier, owners, stop, is_ending)
+                await self._turn(courier, owners, is_ending)
                 courier.check()
-                self._hold_claim([])
                 unread = sum(backlog.unread for backlog in self._lookouts)
                 if is_ending and not (unread or courier.batches):
                     return
@@ -242,7 +227,6 @@ class Relay:
         for drained in self._lookouts.keys() - {self._own}:
             if await drained.in_thread(drained.is_empty):
                 del self._lookouts[drained]
-                self._repeats.pop(drained, None)
                 await asyncio.to_thread(drained.close)
         found = Backlog.left_to(self._folder, self._label, self._source.skipped.notes)
         while backlog := await asyncio.to_thread(next, found, None):
@@ -271,7 +255,7 @@ class Relay:
                 self._tally.total += backlog.given_up
                 self._tally.outcomes["unknown"] += backlog.given_up
                 self._tally.errors["unknown"] = "Damage has taken the record of what was sent."
-            self._send(courier, backlog, parcels)
+            courier.send(backlog, parcels)
 
     async def _make_claim(
         self, fleet: Fleet, courier: Courier, backlog: Backlog, like: Parcel, craft: str
@@ -335,60 +319,7 @@ class Relay:
         notes.pop(backlog.path.stem, None)
         return doubted is None
 
-    def _send(self, courier: Courier, backlog: Backlog, parcels: list[Parcel]) -> None:
-        self._carried = {its: sent for its, sent in self._carried.items() if its.token is None}
-        if backlog.label and backlog.label.is_pipe:
-            self._carried |= {its: Sent.of(backlog.path.name, its) for its in parcels}
-        if backlog.trouble:
-            self._source.skipped.notes["receipts"] = backlog.trouble
-        courier.send(backlog, parcels)
-
-    def _hold_claim(self, more: list[Sent]) -> None:
-        held = [*more, *(sent for its, sent in self._carried.items() if not its.is_settled)]
-        self._claim.hold([its.claimed for its in held], all("age_s" in its.watch for its in held))
-
-    async def _without_repeats(
-        self, fleet: Fleet, backlog: Backlog, parcels: list[Parcel], stop: Stop
-    ) -> list[Parcel] | None:
-        """None if it had to stop before any craft could tell."""
-        run, held = backlog.path.name, {its.path.name for its in self._lookouts}
-        as_new = (backlog.label or self._label).as_new
-        fresh = Repeats(fleet, self._folder, self._source.skipped.notes, run, as_new)
-        repeats = self._repeats.setdefault(backlog, fresh)
-        carried = [sent for sent in self._carried.values() if sent.run != run]
-        own = [Sent.of(run, its) for its in parcels]
-        names, is_live = (
-            np.hstack([its.claimed for its in own]),
-            all("age_s" in its.watch for its in own),
-        )
-
-        def is_running(name: str) -> bool:
-            return name not in held and (self._folder / name).exists()
-
-        async def sift() -> list[Parcel]:
-            while True:
-                try:
-                    self._hold_claim(own)
-                    await asyncio.to_thread(self._claim.check, names, is_live)
-                    return await repeats.sift(parcels, carried, is_running)
-                except ClientError as error:
-                    self._hold_claim([])
-                    self._tally.trouble = str(error)
-                    await asyncio.sleep(random.uniform(0.25, 0.75))
-                    with suppress(TimeoutError):
-                        await asyncio.wait_for(fleet.confirm(fleet.reached[0]), _LAST_WORD_S)
-
-        sifting = asyncio.create_task(sift())
-        try:
-            while not sifting.done() and time.monotonic() < stop.last_s:
-                await asyncio.wait([sifting], timeout=0.25)
-            return sifting.result() if sifting.done() else None
-        finally:
-            sifting.cancel()
-
-    async def _turn(
-        self, fleet: Fleet, courier: Courier, owners: Owners, stop: Stop, is_ending: bool
-    ) -> None:
+    async def _turn(self, courier: Courier, owners: Owners, is_ending: bool) -> None:
         """Its own reports wait for those that it has inherited."""
         for backlog in sorted(self._lookouts, key=lambda backlog: backlog is self._own):
             if courier.on_their_way >= _FEW_BATCHES:
@@ -399,16 +330,8 @@ class Relay:
             lookout.ownership.join(owners.name, owners.craft)
             others = owners.besides(self._selves(label))
             parcels = lookout.take(entries, others, is_ending and not backlog.unread)
-            if parcels and label.is_pipe and not label.again:
-                if (fresh := await self._without_repeats(fleet, backlog, parcels, stop)) is None:
-                    return
-                if skipped := self._repeats[backlog].elsewhere:
-                    self._tally.total -= skipped
-                    self._source.skipped.add(FED_ELSEWHERE, count=skipped)
-                self._tally.earlier += sum(map(len, parcels)) - sum(map(len, fresh)) - skipped
-                parcels = fresh
             backlog.plan(parcels, lookout.ownership.kept)
-            self._send(courier, backlog, parcels)
+            courier.send(backlog, parcels)
             self._tally.total -= lookout.rejected
             if left := lookout.ownership.left:
                 self._tally.outcomes["left"] += left

@@ -11,20 +11,20 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequen
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from ipaddress import ip_address, ip_network
 from itertools import product
-from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
 import psutil
 
 from wakemap.readers import _locks, broadcasts, nmea, ports
+from wakemap.readers.live_motion import LiveMotion
 from wakemap.readers.live_table import LiveTable
 from wakemap.readers.options import FileOptions
 from wakemap.readers.own import Position
+from wakemap.readers.piped import Piped, context, resumed
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import Skipped, SourceError, track_number
 from wakemap.readers.streams import MAX_SENDERS, Streams
-from wakemap.readers.unfinished import UnfinishedLine
 
 DEFAULT_PORT = 10110
 SENT_BY_ANOTHER = "radar target that another feed sends"
@@ -46,9 +46,7 @@ _GPSD_NOTE = "This is gpsd, which drops TTM and tag blocks: a radar needs a feed
 
 
 def is_live(source: str) -> bool:
-    """Of a pipe, this waits for its first second."""
-    if ports.is_pipe(source):
-        return ports.pipe(source).is_live()
+    """A pipe may be either."""
     return _is_url(source) or ports.is_serial(source)
 
 
@@ -65,7 +63,7 @@ class LiveSource(asyncio.DatagramProtocol):
         options: FileOptions,
         senders: Sequence[str],
         joined: bool,
-        state_dir: Path | None = None,
+        piped: Piped | None = None,
     ) -> None:
         """`senders` may send by UDP, besides this machine. If `joined`, all are on one craft."""
         try:
@@ -84,12 +82,11 @@ class LiveSource(asyncio.DatagramProtocol):
         self.on_rows: Callable[[list[Row]], None] | None = None
         self.sender = ""
         """The host whose rows `on_rows` was last given."""
-        self.is_pipe = ports.is_pipe(url)
+        self.is_pipe, self.piped = ports.is_pipe(url), piped
         self.has_room: Callable[[], bool] = lambda: True
         """Without room for its rows, a pipe is not read, and so holds its writer back."""
         self._stopped = False
-        self._taken: Iterator[bytes] = iter(())
-        """What was read of a pipe to tell that it is live, and is not decoded yet."""
+        self._waiting = self._spooled(piped) if piped else iter(())
         self.on_end: Callable[[], None] = lambda: None
         """Called when a pipe ends, or a port or pipe proves unreadable: `receiving` then raises."""
         self._began_s = self._reported_s = time.monotonic()
@@ -110,16 +107,21 @@ class LiveSource(asyncio.DatagramProtocol):
         self.is_joined = joined
         self._named = {name: _networks(name) for name in senders}
         self._own = _own_addresses()
-        header_file = unfinished = None
-        if state_dir and self.is_pipe and (name := ports.name_of(url)):
-            header_file = state_dir / f"{track_number(name)}.header"
-            unfinished = UnfinishedLine(header_file.with_suffix(".line"), self.skipped)
-        table = LiveTable(options.table, self.skipped, header_file) if self.is_pipe else None
-        self._streams = Streams(url, options, self.skipped, table, unfinished)
-        self.motion, self.fixes = self._streams.motion, self._streams.fixes
-        self.skips_radar = self._streams.skips_radar
+        table = LiveTable(options.table, self.skipped) if self.is_pipe else None
+        self._streams = Streams(url, options, self.skipped, table)
         self._rows: list[Row] = []
         self._error: BaseException | None = None
+
+    @property
+    def motion(self) -> LiveMotion:
+        return self._streams.motion
+
+    @property
+    def fixes(self) -> dict[str, tuple[float, Position]]:
+        return self._streams.fixes
+
+    def skips_radar(self, host: str) -> bool:
+        return self._streams.skips_radar(host)
 
     @property
     def has_heard(self) -> bool:
@@ -164,7 +166,7 @@ class LiveSource(asyncio.DatagramProtocol):
 
     def stop(self) -> None:
         """Gives the rows of all that it has read, and no more. A pipe keeps the rest."""
-        for data in self._taken:
+        for data in self._waiting if self.on_rows else ():
             self._receive(data)
         self._stopped = True
 
@@ -189,7 +191,6 @@ class LiveSource(asyncio.DatagramProtocol):
                 self._claim(self._resolve(self._host))
                 self._start(self._dial(), stack)
             else:
-                self._taken = ports.pipe(self.url).so_far() if self.is_pipe else self._taken
                 self._start(self._read(), stack)
             yield
         if self._error:
@@ -349,7 +350,7 @@ class LiveSource(asyncio.DatagramProtocol):
 
     async def _read(self) -> None:
         try:
-            await (self._read_pipe() if self.is_pipe else self._read_serial())
+            await (self._read_pipe(self.piped) if self.piped else self._read_serial())
         except SourceError as error:
             self._error = error
         except OSError as error:
@@ -376,11 +377,19 @@ class LiveSource(asyncio.DatagramProtocol):
             self._receive(b"\n")
             await asyncio.sleep(1)
 
-    async def _read_pipe(self) -> None:
-        for data in self._taken:
+    def _spooled(self, piped: Piped) -> Iterator[bytes]:
+        for spool in piped.spools:
+            self._streams = resumed(
+                self.url, self.options, self.skipped, *context(spool, spool.decoded)
+            )
+            yield from piped.waiting(spool)
+
+    async def _read_pipe(self, piped: Piped) -> None:
+        await self._until_wanted()
+        for data in self._waiting:
             self._receive(data)
             await self._until_wanted()
-        async for data in ports.read(ports.pipe(self.url).descriptor, self._until_wanted):
+        async for data in ports.read(piped.pipe.descriptor, self._until_wanted, piped.take):
             self._receive(data)
         self._receive(b"\n")
 

@@ -3,8 +3,6 @@
 import re
 from collections import OrderedDict
 from collections.abc import Iterator
-from contextlib import suppress
-from pathlib import Path
 
 import numpy as np
 
@@ -24,14 +22,12 @@ _MOST_HEADLESS = 20
 
 
 class LiveTable:
-    """Its first rows with a time settle how it is written.
+    """Its first rows with a time settle how it is written."""
 
-    A writer that outlives its reader gives no second header, so that is kept in `header_file`."""
-
-    def __init__(
-        self, options: TableOptions, skipped: Skipped, header_file: Path | None = None
-    ) -> None:
-        self._options, self._skipped, self._header_file = options, skipped, header_file
+    def __init__(self, options: TableOptions, skipped: Skipped) -> None:
+        self._options, self._skipped = options, skipped
+        self.times: list[float] = []
+        """Of the rows in the last lines, whether or not they were given."""
         self._block: Block = (1, [])
         self._table: Table | None = None
         self._recent, self._stale = velocities.Recent(), Stale()
@@ -40,14 +36,11 @@ class LiveTable:
         self.has_header = self._has_sentences = False
         self.is_ais = True
         """Whether every row so far was."""
-        self._last_header: list[str] = []
         self._headless = 0
-        with suppress(OSError, UnicodeError):
-            self._last_header = header_file.read_text("utf-8").split("\n") if header_file else []
 
     def claims(self, line: str) -> bool:
         """Whether it is a table's. A sentence or a frame by itself is none. Any other line is,
-        from a header on, or from a sound row under the last feeder's header."""
+        from a header on."""
         if _BARE_SENTENCE.fullmatch(line) or mavlink.is_line(line):
             self._has_sentences = True
             return False
@@ -59,8 +52,6 @@ class LiveTable:
             raise SourceError(advice)
         elif self._is_header(line):
             self.has_header = True
-        elif self._last_header and self.goes_on(line):
-            self.has_header, self._block = True, (1, self._last_header)
         elif not self._has_sentences and _ROW.search(line) and not {*"!${"} & {*line}:
             self._headless += 1
             if self._headless > _MOST_HEADLESS:
@@ -79,17 +70,8 @@ class LiveTable:
         except SourceError:
             return not self._has_sentences
 
-    def goes_on(self, line: str) -> bool:
-        """Whether it is a sound row under the last header."""
-        lines = [*self._last_header, line]
-        try:
-            table = Table(lambda: iter([(1, lines)]), lines, self._options, is_live=True)
-            return any(table.read(Skipped()))
-        except (SourceError, Unsettled):
-            return False
-
     def rows(self, lines: list[str]) -> list[Row]:
-        first, before = self._block
+        (first, before), self.times = self._block, []
         self._block = (first + len(before), lines) if self._table else (1, before + lines)
         if not (table := self._table or self._settle()):
             return []
@@ -98,12 +80,12 @@ class LiveTable:
         r = Reports.join(parts)
         if r.track is None or not r.in_degrees:
             raise SourceError("a live table needs a track, a longitude and a latitude")
+        self.times = r.t.tolist()
         self.is_ais &= bool(np.all(r.ais))
         if not (r := self._without_repeats(r[np.argsort(r.t, kind="stable")])):
             return []
         if table.positions_only:
-            # A pipe's rows are known again by their places, so those stay as written.
-            r, _ = velocities.derived(r, self._recent.swap(r), self._skipped, is_live=True)
+            _, r = velocities.derived(r, self._recent.swap(r), self._skipped, is_live=True)
         else:
             r = self._stale.without(r, self._skipped)
             self.motion.judge(r, table.speed_unit, is_table=True)
@@ -140,10 +122,4 @@ class LiveTable:
         if table.doubt:
             raise SourceError(table.doubt)
         self._table = table
-        if self._header_file and (header := lines[: table.header_lines]) != self._last_header:
-            try:
-                self._header_file.parent.mkdir(0o700, parents=True, exist_ok=True)
-                self._header_file.write_text("\n".join(header), "utf-8")
-            except OSError as error:
-                self._skipped.notes["header"] = f"The header is not kept for a restart: {error}"
         return table

@@ -9,7 +9,7 @@ import time
 from itertools import compress
 from typing import Any
 
-from wakemap.readers import _header, mavlink, nmea
+from wakemap.readers import mavlink, nmea
 from wakemap.readers._clock import Clock
 from wakemap.readers.live_motion import LiveMotion
 from wakemap.readers.live_table import LiveTable
@@ -17,7 +17,6 @@ from wakemap.readers.options import FileOptions
 from wakemap.readers.own import CONTRADICTED, GEOD, Position
 from wakemap.readers.radar import Radar, Row
 from wakemap.readers.reports import Skipped
-from wakemap.readers.unfinished import UnfinishedLine
 
 MAX_SENDERS = 256
 _GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
@@ -28,15 +27,11 @@ _LONGEST_ROW = 1 << 16
 
 class Streams:
     def __init__(
-        self,
-        url: str,
-        options: FileOptions,
-        skipped: Skipped,
-        table: LiveTable | None,
-        unfinished: UnfinishedLine | None = None,
+        self, url: str, options: FileOptions, skipped: Skipped, table: LiveTable | None
     ) -> None:
-        """`table` is for a source that may be one, and `unfinished` for a named pipe."""
-        self._unfinished = unfinished
+        """`table` is for a source that may be one."""
+        self.times: list[float] = []
+        """Of the rows in the last bytes, whether or not they were upheld."""
         self.heard_s = -math.inf
         """When the last line came."""
         self.framed_s = -math.inf
@@ -55,6 +50,10 @@ class Streams:
         self.fixes: dict[str, tuple[float, Position]] = {}
         """Each host's last position that was taken, and when."""
 
+    @property
+    def is_table(self) -> bool:
+        return bool(self._table and self._table.has_header)
+
     def skips_radar(self, host: str) -> bool:
         """Whether its targets cannot be placed."""
         return host in self._decoders and self._decoders[host].skips_radar
@@ -66,9 +65,9 @@ class Streams:
         return bool(hosts) and self._gave_s[False].keys() <= hosts
 
     def rows(self, host: str, origin: Any, data: bytes, is_datagram: bool = False) -> list[Row]:
-        lines = self._lines(origin, data, is_datagram)
+        lines, self.times = self._lines(origin, data, is_datagram), []
         decoder = self._decoders.pop(host, None) or self._decoder(host)
-        self._decoders[host] = decoder
+        self._decoders[host], decoder.origin = decoder, origin
         kept: list[dict[Any, Any]] = [self._decoders, self._tails, self._frames, self.fixes]
         for recent in *kept, *self._gave_s:
             if len(recent) > MAX_SENDERS:
@@ -79,6 +78,7 @@ class Streams:
         rows: list[Row] = []
         if self._table and any(claimed := list(map(self._table.claims, lines))):
             rows = self._table.rows(list(compress(lines, claimed)))
+            self.times += self._table.times
             lines = [
                 line for line, is_claimed in zip(lines, claimed, strict=True) if not is_claimed
             ]
@@ -86,6 +86,7 @@ class Streams:
                 self.radar_s = self.heard_s
         contradicted, radar = self._skipped.counts[CONTRADICTED], self.motion.targets
         decoded = [(it, row) for it in lines if not _GPSD.match(it) for row in decoder.decode(it)]
+        self.times += [row[0] for _, row in decoded]
         if decoder.radar_lines:
             self.radar_s, decoder.radar_lines = self.heard_s, 0
         if self._skipped.counts[CONTRADICTED] > contradicted and radar.is_on_trial:
@@ -147,14 +148,11 @@ class Streams:
         if frames.has_header:
             self.heard_s = self.framed_s = framed_s = time.monotonic()
         self._frames[origin] = frames, framed_s
-        if time.monotonic() - framed_s < _FRAMED_S and not (self._table and self._table.has_header):
+        if time.monotonic() - framed_s < _FRAMED_S and not self.is_table:
             text = list(filter(nmea.SENTENCE.search, text))  # Frames are no damaged lines.
         return found + text
 
     def _text(self, origin: Any, data: bytes, is_datagram: bool) -> list[str]:
-        if self._unfinished and origin not in self._tails:
-            begun = self._unfinished.kept
-            self._tails[origin] = b"" if self._begins_anew(data, begun) else begun
         *lines, tail = re.split(rb"[\r\n]+", self._tails.pop(origin, b"") + data)
         ends = [found.end() for found in nmea.SENTENCE.finditer(tail.decode("ascii", "replace"))]
         if ends and is_datagram:  # Many put no line end on one.
@@ -164,14 +162,4 @@ class Streams:
             end = ends[-1] if ends and len(tail) - ends[-1] <= nmea.MAX_LINE else len(tail)
             lines, tail = [*lines, tail[:end]], tail[end:]
         self._tails[origin] = tail
-        if self._unfinished:
-            self._unfinished.keep(tail)
         return [line.decode("utf-8-sig", "replace") for line in lines if line]
-
-    def _begins_anew(self, data: bytes, begun: bytes) -> bool:
-        """With a header, a whole sentence, or a whole row though some cells were `begun`."""
-        line = re.split(rb"[\r\n]", data)[0][: nmea.MAX_LINE].decode("utf-8-sig", "replace")
-        if self._table and re.search(rb"[,;\t|]", begun) and self._table.goes_on(line):
-            return True
-        is_header = _header.names_fields(line, self._options.table.columns)
-        return is_header or bool(nmea.SENTENCE.search(line))

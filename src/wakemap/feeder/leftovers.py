@@ -1,0 +1,149 @@
+"""What a pipe's new text has to do with the spools that earlier runs have left.
+
+1. A named pipe's writer may outlast its feeder. Unless its text begins anew, that goes on in the
+   same spool, and is live if it was.
+2. A text that repeats the end of a live pipe's, as `tail` gives it, is live from there on.
+3. Bytes that a live run had not decoded go before the new text.
+4. A recording that is not all saved is moved to a file, and named. It may have been stopped because
+   it was the wrong one, so nothing sends it unasked.
+"""
+
+import mmap
+import re
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from wakemap.feeder.pacing import PRESENT_S
+from wakemap.readers import _header, nmea, piped
+from wakemap.readers.options import FileOptions
+from wakemap.readers.ports import FILE_BYTES_PER_S
+from wakemap.readers.reports import Skipped, SourceError
+from wakemap.readers.spool import TAIL_BYTES, Spool, note_decoded
+
+_MOST_KEPT = 16
+"""Of live pipes' spools that are all decoded, and serve only for rule 2."""
+_LEAST_LINE = 16
+
+
+def set_aside(spool: Spool, end: int) -> Path:
+    return spool.copy(end, spool.folder.with_name(f"unsent-{spool.folder.name}.txt"))
+
+
+class Leftovers:
+    def __init__(self, state_dir: Path, options: FileOptions, say: Callable[[str], None]) -> None:
+        self._folder, self._options, self._say = state_dir, options, say
+
+    def join(self, own: Spool) -> Spool:
+        """Rules 1 and 4. Returns the spool that now has the text."""
+        joined: list[Spool] = []
+        for spool in [*Spool.ended(self._folder), own]:
+            if (spool.state.pipe, spool.state.apis) != (own.state.pipe, own.state.apis):
+                spool.close()
+            elif not spool.size and spool is not own:
+                spool.delete()
+            elif joined and self._goes_on(joined[-1], spool):
+                joined[-1].append(spool)
+            else:
+                joined.append(spool)
+        *earlier, own = joined
+        for spool in earlier:
+            if spool.state.is_live or self.make_live_if_present(spool):
+                spool.close()
+                continue
+            tail = spool.size - TAIL_BYTES, spool.size
+            if spool.size > spool.state.saved and spool.read(*tail) != own.read(*tail):
+                path = set_aside(spool, spool.size)
+                self._say(f"An earlier feeder left {path} unsent. Feed it, or delete it.")
+            spool.delete()
+        return own
+
+    def _goes_on(self, old: Spool, new: Spool) -> bool:
+        if not old.state.pipe or old.state.has_ended or new.state.is_live:
+            return False
+        head, lead = piped.context(old, old.size)
+        opening = new.read(0, piped.HEAD_BYTES)
+        first, begun = opening.splitlines()[0] if opening else b"", re.split(rb"[\r\n]", lead)[-1]
+        line = first[: nmea.MAX_LINE].decode("utf-8-sig", "replace")
+        is_again = len(first) >= _LEAST_LINE and (head or lead).startswith(first)
+        if is_again or _header.names_fields(line, self._options.table.columns):
+            return False
+        whole = lead[: len(lead) - len(begun)]
+        marks = rb"[!$]" if nmea.SENTENCE.search(line) else rb"[,;\t|]"
+        if re.search(marks, begun) and self._times(head, whole, first + b"\n"):
+            new.note(head=old.state.head)  # The line that was begun has been given up.
+            return False
+        last, coming = self._times(head, b"", lead), self._times(head, lead, opening)
+        return not (old.state.is_live and last and coming and coming[0] < last[-1] - PRESENT_S)
+
+    def _times(self, head: bytes, lead: bytes, data: bytes) -> list[float]:
+        with suppress(SourceError):
+            return piped.times(self._options, head, lead, data)
+        return []
+
+    def make_live_if_present(self, spool: Spool) -> bool:
+        """For a text that was cut short before its road was chosen."""
+        if spool.state.saved or spool.state.has_ended or spool.size >= FILE_BYTES_PER_S:
+            return False
+        times = self._times(spool.state.head, b"", spool.read(0, spool.size))
+        if is_present := bool(times) and max(abs(t - spool.written_t) for t in times) < PRESENT_S:
+            self.make_live(spool, 0)
+        return is_present
+
+    def make_live(self, spool: Spool, offset: int) -> None:
+        """The text before that offset is not to be decoded."""
+        head = piped.head_of(spool, spool.size)
+        with suppress(SourceError):
+            head *= piped.resumed("", self._options, Skipped(), head).is_table
+        note_decoded(spool.folder, offset)
+        spool.note(is_live=True, head=head)
+
+    def resume(self, own: Spool, is_ours: Callable[[str], bool]) -> bool:
+        """Rule 2. `is_ours` tells whether the rows now go to a fleet of that id."""
+        spools = Spool.ended(self._folder)
+        ends = {its: _repeated(its, own) for its in spools if its.state.is_live and own.size}
+        best = sorted(filter(ends.__getitem__, ends), key=ends.__getitem__, reverse=True)
+        if found := next((its for its in best if is_ours(its.state.fleet)), None):
+            before = max(found.state.before + found.size - ends[found], 0)
+            own.note(before=before, head=found.state.head)
+            self.make_live(own, ends[found])
+            self._say(
+                f"An earlier feeder has read the first {ends[found]:,} bytes, so they are passed "
+                "over. Give --again to send them once more."
+            )
+            if found.decoded == found.size:
+                found.delete()
+        for spool in spools:
+            spool.close()
+        return bool(found)
+
+    def undecoded(self, own: Spool) -> list[Spool]:
+        """Rule 3."""
+        found, spools = [], Spool.ended(self._folder)
+        spent = [its for its in spools if its.state.is_live and its.decoded == its.size]
+        for spool in spools:
+            is_kin = (spool.state.pipe, spool.state.apis) == (own.state.pipe, own.state.apis)
+            if spool in spent[:-_MOST_KEPT]:
+                spool.delete()
+            elif is_kin and spool.state.is_live and spool not in spent:
+                found.append(spool)
+            else:
+                spool.close()
+        return found
+
+
+def _repeated(old: Spool, new: Spool) -> int:
+    """So many of the new text's first bytes are the last of the old one, perhaps after a header."""
+    tail, length = old.read(old.size - TAIL_BYTES, old.size), old.state.before + old.size
+    starts = [0, *(found.end() for found in re.finditer(rb"\n", tail[:-_LEAST_LINE]))]
+    if len(tail) < _LEAST_LINE:
+        return 0
+    with mmap.mmap(new.fileno(), 0, prot=mmap.PROT_READ) as text:
+        header = text.readline()
+        for at in {0, len(header) * old.state.head.startswith(header)}:
+            if (found := text.find(tail, at, at + length)) >= 0:
+                return found + len(tail)
+            opening = text[at : at + len(tail)]
+            if ending := next((tail[k:] for k in starts if opening.startswith(tail[k:])), b""):
+                return at + len(ending)
+    return 0

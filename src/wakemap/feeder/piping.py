@@ -1,0 +1,233 @@
+"""Chooses a pipe's road, while its bytes wait in a spool.
+
+1. A pipe that runs to its end at the speed of a file is that file.
+2. It is a *recording* if its times outrun the clock and are old, or lie in hours that this ledger
+   has fed. A recording is fed as a file that grows, so the ledger knows its rows.
+3. Any other pipe is live. So is a recording once it has caught up (see `pacing`), and a text that
+   goes on from a live one (see `leftovers`). It then stays live.
+"""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from threading import Event, Thread
+
+from wakemap.errors import WakemapError
+from wakemap.feeder import hours, migrate
+from wakemap.feeder.backlog import Backlog
+from wakemap.feeder.leftovers import Leftovers, set_aside
+from wakemap.feeder.pacing import PRESENT_S, Pacing
+from wakemap.readers import piped, ports
+from wakemap.readers.options import FileOptions
+from wakemap.readers.reports import SourceError
+from wakemap.readers.spool import Spool, State
+
+Feed = Callable[[Path, bool], None]
+"""Saves all of a file, or raises. It is told whether the recording is whole."""
+
+_TRIAL_S = 5.0
+"""A pipe without times of the present is live if it goes on for so long, and outruns no clock."""
+_QUIET_S, _SILENT_S, _EVERY_S = 3.0, 15.0, 20.0
+"""What has come is fed after so long a pause of a recording, or of any other pipe; or so often."""
+_UNREAD_BYTES, _GRAIN_S = 1 << 16, 0.25
+
+
+class Piping:
+    def __init__(
+        self,
+        pipe: ports.Pipe,
+        state_dir: Path,
+        apis: list[str],
+        options: FileOptions,
+        say: Callable[[str], None],
+        feed: Feed,
+        is_ours: Callable[[str], bool],
+    ) -> None:
+        """`is_ours` tells whether what went live to the fleet of that id need not go again."""
+        self._pipe, self._folder, self._options, self._say = pipe, state_dir, options, say
+        self._feed, self._is_ours = feed, is_ours
+        self._leftovers = Leftovers(state_dir, options, say)
+        migrate.spool_named_pipe(state_dir, State(pipe.name, apis))
+        Backlog.hand_back_all(state_dir)
+        self._spool = Spool.new(state_dir, State(pipe.name, apis))
+        self._pacing, self._is_recording = Pacing(), options.start_t is not None
+        self._is_fast, self._is_unsent, self._can_be_live = False, True, True
+        self._failure = ""
+        """Of the last attempt to feed it."""
+        self.was_stopped = False
+        self.problem = ""
+        """Why some of a recording is not saved, and where it is."""
+
+    def run(self, is_dry: bool = False) -> piped.Piped | None:
+        """Returns once the pipe has ended, or with what a live source is to read."""
+        try:
+            self._open()
+            is_live = self._spool.state.is_live or self._resume() or self._follow(is_dry)
+        except KeyboardInterrupt:
+            self.was_stopped, is_live = True, self._stop()
+        if not is_live:
+            return None
+        return piped.Piped(self._pipe, [*self._leftovers.undecoded(self._spool), self._spool])
+
+    def _open(self) -> None:
+        self._pipe.is_readable(None)
+        while self._take(1.0) >= ports.FILE_BYTES_PER_S:
+            self._is_fast = True
+        self._is_fast |= self._pipe.has_ended
+        self._spool = self._leftovers.join(self._spool)
+
+    def _take(self, seconds: float) -> int:
+        spool, end_s = self._spool, time.monotonic() + seconds
+        size, arrivals = spool.size, spool.arrivals
+        while not self._pipe.has_ended and (left_s := end_s - time.monotonic()) > 0:
+            if self._pipe.is_readable(left_s) and self._pipe.move(spool.fileno()):
+                is_soon = (now_s := time.monotonic()) < arrivals[-1][1] + _GRAIN_S
+                arrivals.append((spool.size, arrivals.pop()[1] if is_soon else now_s))
+        return spool.size - size
+
+    def _resume(self) -> bool:
+        return self._leftovers.resume(self._spool, self._is_ours)
+
+    def _follow(self, is_dry: bool) -> bool:
+        """Whether it has proved live."""
+        spool, seen, began_s = self._spool, 0, time.monotonic()
+        grown_s, due_s, rested_s = began_s, began_s + _EVERY_S, began_s
+        while not self._pipe.has_ended:
+            now_s, before, seen = time.monotonic(), seen, spool.size
+            if times := self._times(before, seen):
+                grown_s, self._is_unsent = now_s, True
+                self._pacing.add(now_s, times)
+            self._is_recording = self._is_recording or self._proves_recording(bool(times))
+            if is_dry or (not self._is_recording and self._proves_live(now_s - began_s)):
+                self._leftovers.make_live(spool, 0)
+                return True
+            if self._is_recording and times and self._pacing.has_caught_up(time.time()):
+                return self._resume() or self._end_recording(self._line_start(before))
+            quiet_s = _QUIET_S if self._is_recording else _SILENT_S
+            is_due = now_s - grown_s >= quiet_s or now_s >= due_s
+            if self._is_unsent and is_due and now_s >= rested_s:
+                if self._resume():
+                    return True
+                self._is_recording = True
+                self._feed_so_far(self._line_start(seen))
+                took_s = time.monotonic() - now_s  # Each pass reads it all, so they grow rarer.
+                rested_s, due_s = now_s + 3 * took_s, now_s + 3 * took_s + _EVERY_S
+            self._is_fast = False
+            self._take(1.0)
+        if self._resume():
+            return True
+        self._feed_last(spool.size)
+        spool.delete()
+        return False
+
+    def _times(self, start: int, end: int) -> list[float]:
+        """Of a long stretch, only those at its ends."""
+        spool, size, found = self._spool, piped.HEAD_BYTES, []
+        try:
+            for at in (start, end - size) if end - start > 2 * size else (start,) * (start < end):
+                data = spool.read(at, at + size if end - start > 2 * size else end)
+                found += piped.times(self._options, *piped.context(spool, at), data)
+        except SourceError:
+            self._can_be_live = False
+        return found
+
+    def _proves_recording(self, has_news: bool) -> bool:
+        if not (first := self._pacing.first):
+            return not self._can_be_live or self._spool.size >= _UNREAD_BYTES
+        if (has_outrun := self._pacing.has_outrun) and first.first_t < time.time() - PRESENT_S:
+            return True
+        return has_news and hours.were_fed(self._folder, first.first_t, or_heard=has_outrun)
+
+    def _proves_live(self, waited_s: float) -> bool:
+        if not (first := self._pacing.first):
+            return waited_s >= _TRIAL_S
+        is_present = abs(first.last_t - time.time()) < PRESENT_S
+        return is_present or self._pacing.lasted_s >= _TRIAL_S
+
+    def _line_start(self, offset: int) -> int:
+        """MAVLink has no lines, and may be cut anywhere."""
+        lead = self._spool.read(offset - piped.HEAD_BYTES, offset)
+        line_end = max(lead.rfind(b"\n"), lead.rfind(b"\r"))
+        return offset - len(lead) + line_end + 1 if line_end >= 0 else offset
+
+    @contextmanager
+    def _taking(self) -> Iterator[None]:
+        """Its writer is not held up meanwhile, and its rows keep their times of arrival."""
+
+        def take() -> None:
+            with suppress(OSError):  # The next attempt raises it.
+                while not (is_done.is_set() or self._pipe.has_ended):
+                    self._take(_GRAIN_S)
+
+        is_done = Event()
+        (thread := Thread(target=take)).start()
+        try:
+            yield
+        finally:
+            is_done.set()
+            thread.join()
+
+    def _feed_until(self, end: int, is_whole: bool) -> None:
+        spool = self._spool
+        is_all = self._pipe.has_ended and end == spool.size
+        with self._taking():
+            self._feed(spool.path if is_all else spool.copy(end, spool.folder / "part"), is_whole)
+        self._failure = ""
+
+    def _feed_so_far(self, end: int) -> None:
+        """What is wrong with a part may be right in the whole."""
+        try:
+            self._feed_until(end, is_whole=False)
+            self._spool.note(saved=end)
+        except WakemapError as error:
+            if not self._failure:
+                self._say(f"The pipe's rows are not saved yet: {error}")
+            self._failure = str(error)
+            is_unread = isinstance(error, SourceError) and not self._can_be_live
+            if is_unread and end < ports.FILE_BYTES_PER_S:
+                self._keep(self._spool.size, str(error))
+                self._spool.delete()
+                raise WakemapError(self.problem) from None
+        self._is_unsent = False
+
+    def _feed_last(self, end: int) -> None:
+        try:
+            self._feed_until(end, is_whole=True)
+        except WakemapError as error:
+            self._keep(end, str(error))
+
+    def _end_recording(self, end: int) -> bool:
+        self._feed_last(end)
+        if self.problem:
+            self._say(f"The pipe is live from here on, but its start is not saved: {self.problem}")
+        (self._spool.folder / "part").unlink(missing_ok=True)
+        self._leftovers.make_live(self._spool, end)
+        return True
+
+    def _keep(self, end: int, cause: str) -> None:
+        """A pipe that ran as fast as a file can give its text again."""
+        self.problem = cause
+        if not self._is_fast:
+            self.problem += f"\nThe pipe's text is kept in {set_aside(self._spool, end)}."
+
+    def _stop(self) -> bool:
+        """Whether what it has is live, and so can still be sent."""
+        if not self._is_recording and not self._is_fast:
+            self._spool = self._leftovers.join(self._spool)
+            self._spool.written_t = time.time()
+            is_live = self._spool.state.is_live or self._resume()
+            if is_live or self._leftovers.make_live_if_present(self._spool):
+                return True
+        spool = self._spool
+        is_new = self._is_unsent or self._times(spool.state.saved, spool.size)
+        is_saved = not spool.size or not (is_new or self._failure)
+        if spool.size and spool.state.pipe and not self._pipe.has_ended:
+            self.problem = "" if is_saved else "interrupted. The pipe's next feeder sends the rest."
+            return False
+        if not is_saved:
+            self._keep(
+                spool.size, "interrupted. Feed it again for the rest; no row will count twice."
+            )
+        spool.delete()
+        return False

@@ -1,0 +1,109 @@
+"""Decodes a pipe's text from any offset, and gives a live source the bytes of its spools.
+
+Decoding goes on where another run has stopped. The bytes before that offset are decoded again and
+their rows dropped, which restores the header, the clock, and any unfinished line or frame.
+"""
+
+import asyncio
+import os
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from wakemap.readers.live_table import LiveTable
+from wakemap.readers.options import FileOptions
+from wakemap.readers.ports import Pipe
+from wakemap.readers.reports import Skipped
+from wakemap.readers.spool import TAIL_BYTES, Spool, note_decoded
+from wakemap.readers.streams import Streams
+
+HEAD_BYTES = 1 << 14
+"""A table's header and first rows lie in so many."""
+_LONG_BYTES = 1 << 20
+
+
+def resumed(
+    url: str, options: FileOptions, skipped: Skipped, head: bytes, lead: bytes = b""
+) -> Streams:
+    """A decoder that has read the first lines of a text, and then the bytes that `lead` on."""
+    streams = Streams(url, options, skipped, LiveTable(options.table, skipped))
+    counted = skipped.counts.copy(), skipped.examples.copy()
+    streams.rows("", None, head + lead)
+    streams.take_positions()
+    skipped.counts, skipped.examples = counted
+    return streams
+
+
+def head_of(spool: Spool, end: int) -> bytes:
+    """Its whole lines at the start."""
+    head = spool.state.head or (b"" if spool.state.is_live else spool.read(0, min(end, HEAD_BYTES)))
+    return head[: max(head.rfind(b"\n"), head.rfind(b"\r")) + 1]
+
+
+def context(spool: Spool, offset: int) -> tuple[bytes, bytes]:
+    """The head and the lead with which to go on at that offset."""
+    lead = spool.read(offset - TAIL_BYTES, offset)
+    if len(lead) == offset and spool.state.head[:1] in (b"", spool.read(0, 1)):
+        return b"", lead
+    return head_of(spool, offset), lead[lead.find(b"\n") + 1 :] if len(lead) < offset else lead
+
+
+def times(options: FileOptions, head: bytes, lead: bytes, data: bytes) -> list[float]:
+    """Of the rows in `data`, or else of the craft's fixes. Raises if it can be no live source."""
+    streams = resumed("", options, Skipped(), head, lead)
+    streams.rows("", None, data)
+    return streams.times or [fix[0] for fix in streams.take_positions()]
+
+
+@dataclass(slots=True)
+class Piped:
+    pipe: Pipe
+    spools: list[Spool]
+    """The last is this pipe's. The others are what killed runs left undecoded."""
+    decoded: dict[str, int] = field(default_factory=dict)
+    """How far each has been given out, by the name of its folder."""
+    _arrived_s: float | None = None
+
+    def __post_init__(self) -> None:
+        self.decoded = {spool.folder.name: spool.decoded for spool in self.spools}
+        waiting = (at_s for its in self.spools for end, at_s in its.arrivals if end > its.decoded)
+        self._arrived_s = next(waiting, None)
+
+    @property
+    def late_s(self) -> float:
+        """How long ago the bytes came that were last given out."""
+        return 0.0 if self._arrived_s is None else time.monotonic() - self._arrived_s
+
+    def waiting(self, spool: Spool) -> Iterator[bytes]:
+        """Its bytes that came before decoding began."""
+        for end, at_s in [*spool.arrivals, (spool.size, time.monotonic())]:
+            for data in spool.parts(self.decoded[spool.folder.name], end):
+                self._arrived_s = max(at_s, self._arrived_s or at_s)
+                self.decoded[spool.folder.name] += len(data)
+                yield data
+        if spool is self.spools[-1]:
+            self._arrived_s = None
+
+    def take(self) -> bytes:
+        """The pipe's next bytes, once it is readable. None are left once it has ended."""
+        spool = self.spools[-1]
+        if not (size := self.pipe.move(spool.fileno())):
+            spool.note(has_ended=True)
+        self.decoded[spool.folder.name] = spool.size
+        return spool.read(spool.size - size, spool.size)
+
+    @property
+    def is_long(self) -> bool:
+        return self.spools[-1].kept_bytes > _LONG_BYTES
+
+    async def sync(self) -> None:
+        await asyncio.to_thread(os.fsync, self.spools[-1].fileno())
+
+    def settle(self, decoded: dict[str, int], fleet: str) -> None:
+        """A backlog has synced the rows up to these offsets."""
+        own = self.spools[-1]
+        note_decoded(own.folder, decoded.get(own.folder.name, 0))
+        if self.is_long:
+            own.shorten()
+        if fleet and fleet != own.state.fleet:
+            own.note(fleet=fleet)

@@ -1,0 +1,157 @@
+"""A pipe's bytes on disk, from the moment that they leave the pipe until their rows are elsewhere.
+
+A spool is a folder, which one process has to itself. Offsets count from its first byte, though the
+file keeps only the end of a live pipe's text.
+"""
+
+import fcntl
+import os
+import secrets
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from wakemap.credentials import write_private
+
+TAIL_BYTES = 4096
+"""So much of a decoded text is kept, to show what it said last and where another copy ends."""
+
+
+class State(msgspec.Struct):
+    pipe: str
+    """Its path, or nothing if it has none."""
+    apis: list[str]
+    is_live: bool = False
+    has_ended: bool = False
+    saved: int = 0
+    """So many bytes of a recording are saved."""
+    fleet: str = ""
+    head: bytes = b""
+    """The first lines of a live table."""
+    before: int = 0
+    """So many bytes of the same text came before its first, and were read by earlier runs."""
+
+
+class Spool:
+    def __init__(self, folder: Path, state: State | None = None) -> None:
+        """With a `state` it is new. Raises `BlockingIOError` if another process has it."""
+        self.folder, self._lock = folder, os.open(folder, os.O_RDONLY)
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB * (state is None))
+            self.state = state or msgspec.json.decode((folder / "state").read_bytes(), type=State)
+            self._base = max((int(path.stem) for path in folder.glob("*.raw")), default=0)
+            self._file = os.open(self.path, os.O_RDWR | os.O_CREAT, 0o600)
+        except BaseException:
+            os.close(self._lock)
+            raise
+        if _decoded(folder) > self.size:  # After a power cut, or damage.
+            write_private(folder / "decoded", self.size.to_bytes(8))
+        self.written_t = os.fstat(self._file).st_mtime
+        self.arrivals = [(self.size, time.monotonic() - max(time.time() - self.written_t, 0))]
+        """Its size at times, by `time.monotonic()`, while it was not being decoded."""
+        os.lseek(self._file, 0, os.SEEK_END)
+        if state:
+            self.note()
+
+    @classmethod
+    def new(cls, state_dir: Path, state: State) -> Self:
+        state_dir.mkdir(0o700, parents=True, exist_ok=True)
+        (folder := state_dir / f"pipe-{secrets.token_hex(8)}").mkdir(0o700)
+        return cls(folder, state)
+
+    @classmethod
+    def ended(cls, state_dir: Path) -> list[Self]:
+        """Those that no feeder has, oldest first."""
+        found = []
+        for folder in state_dir.glob("pipe-*"):
+            with suppress(OSError, msgspec.DecodeError):
+                found.append(cls(folder))
+        return sorted(found, key=lambda spool: spool.written_t)
+
+    @property
+    def path(self) -> Path:
+        return self.folder / f"{self._base}.raw"
+
+    @property
+    def size(self) -> int:
+        return self._base + self.kept_bytes
+
+    @property
+    def kept_bytes(self) -> int:
+        return os.fstat(self._file).st_size
+
+    @property
+    def decoded(self) -> int:
+        """The rows of so many bytes have been put into a backlog."""
+        return min(max(_decoded(self.folder), self._base), self.size)
+
+    def fileno(self) -> int:
+        return self._file
+
+    def note(self, **fields: object) -> None:
+        self.state = msgspec.structs.replace(self.state, **fields)
+        write_private(self.folder / "state", msgspec.json.encode(self.state))
+
+    def read(self, start: int, end: int) -> bytes:
+        start = max(start, self._base)
+        return os.pread(self._file, max(end - start, 0), start - self._base)
+
+    def parts(self, start: int, end: int, size: int = 1 << 16) -> Iterator[bytes]:
+        return (self.read(at, min(at + size, end)) for at in range(start, end, size))
+
+    def append(self, other: "Spool") -> None:
+        """Moves the other's bytes here, unless a run that was then killed has done so."""
+        size = self.size
+        if self.read(size - other.size, size) != other.read(0, other.size):
+            with open(self._file, "ab", closefd=False) as file:
+                file.writelines(other.parts(0, other.size))
+            os.fsync(self._file)
+        self.arrivals += [(self.size - other.size + end, at_s) for end, at_s in other.arrivals]
+        other.delete()
+
+    def copy(self, end: int, path: Path) -> Path:
+        with path.open("wb") as file:
+            file.writelines(self.parts(0, end))
+            file.flush()
+            os.fsync(file)
+        return path
+
+    def shorten(self) -> None:
+        """Lets go of what is decoded, but for its tail."""
+        if (base := self.decoded - TAIL_BYTES) > self._base:
+            old, file = self.path, self._file
+            write_private(self.folder / f"{base}.raw", self.read(base, self.size))
+            self._base, self._file = base, os.open(self.folder / f"{base}.raw", os.O_RDWR)
+            os.lseek(self._file, 0, os.SEEK_END)
+            os.close(file)
+            old.unlink()
+
+    def close(self) -> None:
+        if self._file >= 0:
+            os.close(self._file)
+            os.close(self._lock)
+            self._file = -1
+
+    def delete(self) -> None:
+        (self.folder / "state").unlink()
+        shutil.rmtree(self.folder)
+        self.close()
+
+
+def note_decoded(folder: Path, offset: int) -> None:
+    """By whoever has the backlog that took those rows. The spool may be another's, or gone."""
+    with suppress(FileNotFoundError):
+        if offset > _decoded(folder):
+            with open(os.open(folder / "decoded", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                file.write(offset.to_bytes(8))
+
+
+def _decoded(folder: Path) -> int:
+    with suppress(FileNotFoundError):
+        return int.from_bytes((folder / "decoded").read_bytes())
+    return 0
