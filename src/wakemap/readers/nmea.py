@@ -33,6 +33,7 @@ from wakemap.readers.reports import (
     SourceError,
     velocity,
 )
+from wakemap.readers.skew import Skew
 
 MAX_LINE = 1024
 """Of text without a sentence, and on each side of one."""
@@ -77,6 +78,7 @@ class Heard:
         self.disputes = Counter[tuple[object, ...]]()
         """The reports of a log that two stations date apart, by both and about how far."""
         self._seen: OrderedDict[int, tuple[float, str, object, float]] = OrderedDict()
+        self.skew = Skew()
 
     def check(
         self, report: Hashable, t: float, dated: bool, clock: Clock, station: str = ""
@@ -115,6 +117,8 @@ class Decoder:
         options: FileOptions | None = None,
     ) -> None:
         self.craft, self._radar = radar.craft, radar
+        self.origin: object = None
+        """The socket that the lines come from, if a host has several."""
         self.lacks_position = False
         self.radar_lines = 0
         """Sentences that show a radar to be running, with a target or without."""
@@ -275,6 +279,11 @@ class Decoder:
         t = self._now() - age_s
         # Not by its payload: a repeater changes some other bits.
         content = (mmsi, lon, lat, speed_kn, course_deg, second)
+        if self._clock.is_live:
+            receiver = (
+                (self._clock, self.origin, self._station) if second < 60 and speed_kn > 1 else None
+            )
+            t = self._heard.skew.dated(t, content, receiver)
         self._heard.check(content, t, second < 60, self._clock, self._station * (speed_kn > 1))
         if second < 60 and self._clock.is_live:
             self._heard.seconds.follow(mmsi, t, second)
