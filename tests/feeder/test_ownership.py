@@ -130,6 +130,19 @@ def lane_of_a_half_deaf_owner(neighbours, since_s=400):
     return found / (reports.sum() * 10 / 145)
 
 
+def test_a_square_that_changes_hands_doubles_a_few_reports_and_no_vessel():
+    sent = together([everything] * 2, lambda feed, now_s: now_s < 100 if feed else now_s > 400)
+    assert len(ROWS) <= sum(len(times(spans)) for spans in sent) <= 1.15 * len(ROWS)
+    assert vessels(*sent) == pytest.approx(1, abs=0.05)
+
+
+def test_reports_that_only_a_neighbour_heard_take_no_vessel_with_them():
+    rng = np.random.default_rng(0)
+    first, second = together([lambda rows: rng.random(len(rows)) < 0.9, everything], late(200))
+    assert np.isin(ROWS.t[ROWS.t > 200], times(first) + times(second)).mean() >= 0.9
+    assert vessels(first, second) == pytest.approx(1, abs=0.05)
+
+
 def test_a_partition_doubles_the_rows_and_not_the_vessels():
     sent = together([everything] * 2, apart=True)
     assert sum(len(times(spans)) for spans in sent) == 2 * len(ROWS)

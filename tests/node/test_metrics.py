@@ -4,7 +4,7 @@ from importlib.metadata import version
 from pathlib import Path
 
 import pytest
-from calls import Caller, rows
+from calls import Caller, call, rows
 from prometheus_client.parser import text_string_to_metric_families
 
 
@@ -48,3 +48,16 @@ def test_a_feed_that_saves_nothing_and_has_heard_nothing_shows_as_such(fleet):
     assert b'wakemap_feed_stalled_seconds{awaits="saving"} 70' in craft.get("/metrics")[1]
     time.sleep(3)
     assert craft.get("/v1/fleet")[1]["craft"][2].get("receiver_silent_s") is None
+
+
+@pytest.mark.long
+def test_the_backlog_of_a_feed_whose_key_is_refused_reads_as_not_known(make_fleet):
+    craft, news = Caller(make_fleet(3).running), {"source": "ais", "backlog": 750}
+    assert b"wakemap_feed_backlog_rows 0.0" in craft.get("/metrics")[1]
+    assert call(craft.api, "POST", "/v1/water", "sensor-revoked", news)[0] == 401
+    metrics = craft.get("/metrics")[1]
+    assert b'wakemap_calls_total{route="/v1/water",status="401"} 1.0' in metrics
+    assert b"wakemap_feed_backlog_rows NaN" in metrics
+    assert b'wakemap_feed_stalled_seconds{awaits="saving"} NaN' in metrics
+    assert craft.write("POST", "/v1/water", news)[0] == 200
+    assert b"wakemap_feed_backlog_rows 750" in craft.get("/metrics")[1]

@@ -1,6 +1,7 @@
 """Prometheus metrics. None is labelled by peer, so they do not grow with the fleet."""
 
 import asyncio
+import math
 import time
 from collections.abc import Iterator
 from functools import partial
@@ -34,6 +35,7 @@ from wakemap.node.writing.learners import Learners
 from wakemap.replication import Reading
 
 _RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.
+_DENIED_S = 60.0
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)
 
 
@@ -83,6 +85,8 @@ class Metrics(Collector):
         )
         Info("wakemap_release", "The release", registry=registry).info({"version": _RELEASE})
         self._rows, self._rows_at = self._own_rows(), time.monotonic()
+        self._denied_at = -math.inf
+        """When a feed's key was last refused."""
         registry.register(self)
 
     def _own_rows(self) -> int:
@@ -94,6 +98,8 @@ class Metrics(Collector):
             before, self._rows = self._rows, self._own_rows()
             if self._rows > before:
                 self._rows_at = time.monotonic()
+        if status == 401 and route in ("/v1/area", "/v1/water"):
+            self._denied_at = time.monotonic()
         self._calls.labels(route, status).inc()
         self._call_s.labels(route).observe(seconds)
 
@@ -120,7 +126,9 @@ class Metrics(Collector):
         meaning = "Since a feed whose rows wait had any settled"
         stalled = GaugeMetricFamily("wakemap_feed_stalled_seconds", meaning, labels=["awaits"])
         feeds = self._water.feeds
-        stalled.add_metric(["saving"], max((feed.stalled_s for feed in feeds), default=0.0))
+        # A caller without a key is not believed, so the figures of such a feed are not known.
+        none = math.nan if time.monotonic() - self._denied_at < _DENIED_S else 0.0
+        stalled.add_metric(["saving"], max((feed.stalled_s for feed in feeds), default=0) or none)
         yield stalled
         meaning = "1 for how its sensors fare, as `sensor` in /v1/fleet"
         states = GaugeMetricFamily("wakemap_sensor_state", meaning, labels=["state"])
@@ -159,8 +167,8 @@ class Metrics(Collector):
             ("round_trip_seconds", "Typical round trip to a neighbour", craft.rtt_s),
             (
                 "feed_backlog_rows",
-                "Rows that feeds have yet to save",
-                sum(f.backlog for f in feeds),
+                "Rows that feeds have yet to save; NaN for none while a key is refused",
+                sum(f.backlog for f in feeds) or none,
             ),
             ("loop_lag_seconds", "How late the event loop runs", driver.clock.lag_s),
         ):
