@@ -1,5 +1,7 @@
 # Receipts of pipes
 
+Release 0.9.0 replaced these with [one road for recordings](one-road-for-recordings.md).
+
 **Problem.** A slow pipe is a live source, and kept no record. So a download that paused, or `tail -n +1 -f` at each start, counted its rows again.
 [The first fix](patches/claims-of-pipes.patch) had a pipe claim each row as it was read. It lost up to all rows, since a claim says nothing of saving.
 

@@ -1,5 +1,7 @@
 # A backlog that is put back from a copy counts again
 
+Release 0.9.0 replaced seals with [named calls](../a-backlogs-next-calls.md).
+
 An independent model that tested the operator's tools restored a device with its feeder's folder. The backlog in it had long been saved, and went again under new calls.
 
 **A first fix lost rows, and was taken back** ([the patch](../patches/copied-backlogs-by-time.patch)). It knew a copy by its lock's date, and deleted what was older than its source's last watch in the fleet.

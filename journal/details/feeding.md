@@ -7,8 +7,17 @@ The manual says [what is read](../../docs/sensors.md) and [how it is sent](../..
 A file is a table, an NMEA log or a MAVLink log. It may be packed as `.gz`, `.bz2`, `.xz`, `.zst` or `.zip`. Text is UTF-8, in lines under 1 MB.
 The whole file is checked before any row is sent, and sorted in `$TMPDIR`, which takes 130 bytes a row. Sending holds the rows in memory.
 
-A pipe counts as a file if it runs to its end within a second, or at over 0.5 MB a second, as `zcat` does. Any other is live.
-A live pipe's rows are known again by their time and place, and in AIS by their vessel, with the same `--state-dir` ([how](../receipts-of-pipes.md)).
+A pipe counts as a file if it runs to its end within a second, or at over 0.5 MB a second, as `zcat` does. Any other is judged by its times, each second ([why](../one-road-for-recordings.md)).
+
+| Its text | Road |
+|---|---|
+| Goes on from a live pipe's, or repeats its end | Live, from there |
+| Outruns the clock by 10 s and a tenth, and begins over 15 minutes ago or in the hours of this ledger's live sources | A recording |
+| Begins in the hours of this ledger's files, or can be no live source, or has `--start-time` | A recording |
+| Is otherwise of the last 15 minutes, or has gone on for 5 s | Live, from its start. Its rows keep their times of arrival |
+| Is otherwise silent for 15 s | A recording |
+
+A recording is fed after a pause of 3 s, or every 20 s, and rests twice as long as the last pass took. It becomes live when a second of it is short and of the present, or it has kept step for a minute.
 
 NMEA and UDP can be forged, so keep sensors on a network of their own. Each sending host has its own clock and position, and its targets are a radar of their own;
 give `--join-senders` if several are on one craft. A UDP port is shared with other programs only on a broadcast or multicast address.

@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import select
+import shutil
 import signal
 import subprocess
 import tarfile
@@ -189,6 +190,20 @@ def test_a_log_that_tail_follows_counts_once_through_restarts(
         if turn == 2 or form == "log":
             assert seconds(craft, now) == written
         grow(3 * turn + 2)
+
+
+@pytest.mark.long
+def test_tail_is_refused_if_its_feeders_folder_is_an_old_copy(feed, craft, tmp_path, now):
+    def follow(rows, *options):
+        (log := tmp_path / "log").write_bytes(lines(range(-300, rows * 20 - 300, 20), now))
+        with subprocess.Popen(f"cat {log}; sleep 5", shell=True, stdout=subprocess.PIPE) as tail:
+            return feed("-", craft, *options, stdin=tail.stdout).communicate(timeout=60)[1]
+
+    follow(3)
+    shutil.copytree(tmp_path / "wakemap", tmp_path / "copy")
+    assert "passed over" in follow(6)
+    assert "live source" in follow(9, "--state-dir", tmp_path / "copy")
+    assert seconds(craft, now) == list(range(-300, -180, 20))
 
 
 @pytest.mark.long

@@ -3,6 +3,7 @@
 1. A named pipe's writer may outlast its feeder. Unless its text begins anew, that goes on in the
    same spool, and is live if it was.
 2. A text that repeats the end of a live pipe's, as `tail` gives it, is live from there on.
+   A copy of a spool does not show where that end is, so it does not count.
 3. Bytes that a live run had not decoded go before the new text.
 4. A recording that is not all saved is moved to a file, and named. It may have been stopped because
    it was the wrong one, so nothing sends it unasked.
@@ -101,7 +102,8 @@ class Leftovers:
     def resume(self, own: Spool, is_ours: Callable[[str], bool]) -> bool:
         """Rule 2. `is_ours` tells whether the rows now go to a fleet of that id."""
         spools = Spool.ended(self._folder)
-        ends = {its: _repeated(its, own) for its in spools if its.state.is_live and own.size}
+        live = [its for its in spools if its.state.is_live and not its.is_copy]
+        ends = {its: _repeated(its, own) for its in live if own.size}
         best = sorted(filter(ends.__getitem__, ends), key=ends.__getitem__, reverse=True)
         if found := next((its for its in best if is_ours(its.state.fleet)), None):
             before = max(found.state.before + found.size - ends[found], 0)

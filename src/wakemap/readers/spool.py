@@ -17,6 +17,7 @@ from typing import Self
 import msgspec
 
 from wakemap.credentials import write_private
+from wakemap.identity import Identity
 
 TAIL_BYTES = 4096
 """So much of a decoded text is kept, to show what it said last and where another copy ends."""
@@ -35,6 +36,8 @@ class State(msgspec.Struct):
     """The first lines of a live table."""
     before: int = 0
     """So many bytes of the same text came before its first, and were read by earlier runs."""
+    mark: Identity | None = None
+    """Of an empty file in its folder."""
 
 
 class Spool:
@@ -56,7 +59,8 @@ class Spool:
         """Its size at times, by `time.monotonic()`, while it was not being decoded."""
         os.lseek(self._file, 0, os.SEEK_END)
         if state:
-            self.note()
+            (folder / "mark").touch(0o600)
+            self.note(mark=Identity.of(folder / "mark"))
 
     @classmethod
     def new(cls, state_dir: Path, state: State) -> Self:
@@ -89,6 +93,14 @@ class Spool:
     def decoded(self) -> int:
         """The rows of so many bytes have been put into a backlog."""
         return min(max(_decoded(self.folder), self._base), self.size)
+
+    @property
+    def is_copy(self) -> bool:
+        """Its feeder may then have read on since. The file `restored` marks an image."""
+        with suppress(FileNotFoundError):
+            if self.state.mark and Identity.of(self.folder / "mark").is_still(self.state.mark):
+                return self.folder.with_name("restored").exists()
+        return True
 
     def fileno(self) -> int:
         return self._file

@@ -1,0 +1,39 @@
+# A backlog names its next calls
+
+## The problem
+
+A feeder's folder may be put back from a copy, and its backlog must then not be sent again. [Seals](bugs/a-restored-backlog-counts-again.md) proved that *all* of a backlog had been sent.
+That proof could be given only after a clean stop, and only if one craft had saved everything. So a copy counted twice after a stand-in or a kill.
+And a copy was known by its lock's last change, so `chmod -R` made a backlog wait for a craft that was off.
+
+## The idea
+
+Prove less: that the backlog has *gone on* since the copy. That needs no stop, since a backlog can always name a call that it has not made yet. The price is that an heir cannot tell how much went out.
+It writes the rows to a table, and says so. The rules are at the top of `feeder/next_calls.py`.
+
+An abstract model ran 20,000 histories of kills, copies and images beside three craft. With named calls, no row was doubled while the craft answered, and none was lost in silence.
+Without the empty claim both happened, since two heirs of one copy used the same named call for different rows.
+
+## Where the model did not fit the code
+
+| The model assumed | In fact | So |
+|---|---|---|
+| A backlog chooses its next call | The client leaves a feed after any doubt, so a named call may never be made | A claim goes before the first call on every new feed, and not only at an heir's start |
+| One backlog at a time | A feeder carries those that it inherits beside its own. One's call would be another's named next, and a plain restart would set good rows aside | Each backlog has feeds of its own |
+| It names its calls before it holds a row | A craft that cannot save opens no feed, and that is just when backlogs grow | A feeder remembers one feed of each craft. A new backlog names a random number on it, which a craft takes as a guest |
+| A claim is made at once | It can be in doubt | It is stored as any batch in doubt. Rows wait for it for 10 s at most |
+
+Random numbers alone would have been simpler. But each is a guest, with a piece of its own, and a craft takes only so many while others are away. So only a run's first claim has one.
+
+A copy is now known as a craft's folder is, [by its file's identity](telling-a-copy.md). Dropping that test altogether would also have ended the wait after `chmod`, but a plain copy would then count twice whenever its craft was off.
+
+## Cost
+
+Seals took a feed and an empty batch every ten minutes, and one at each stop. Claims take one at each start, and one after each batch in doubt. The first rows on a new feed wait for one more save.
+
+## Left
+
+- **An image whose craft cannot answer** has the bits of a plain restart, which must go on sending. The file `restored` makes it wait.
+- **A command's first run, before any craft has opened a feed for it,** names no call. A copy from that time counts twice. Nothing in the fleet can stand for a feeder that it has never met, short of a record of every backlog in the gossiped sums.
+- Two clones that inherit one backlog within the same second can both find its calls unmade.
+- Damage voids the named calls, since an older page may name calls that the backlog itself has made.
