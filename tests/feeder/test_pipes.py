@@ -258,6 +258,13 @@ def test_a_line_that_one_feeder_began_is_finished_by_the_next(
         assert times_of(head.encode() * (writer == "starts anew") + last, pipe, tmp_path) == [now]
 
 
+def test_a_named_pipes_header_serves_until_its_writer_begins_with_another(pipe, tmp_path, now):
+    assert times_of(table([-20], now), pipe, tmp_path) == [now - 20]
+    assert times_of(b"0,90\n" + table([-10], now, ""), pipe, tmp_path) == [now - 10]
+    turned = (b",".join(line.split(b",")[::-1]) + b"\n" for line in table([0], now).splitlines())
+    assert times_of(b"".join([b"Starting\n", *turned]), pipe, tmp_path) == [now]
+
+
 def test_a_frame_of_mavlink_that_one_feeder_began_is_finished_by_the_next(pipe, tmp_path, now):
     from readers.test_mavlink import clock, frame, vessel  # It skips without the extra.
 
@@ -283,7 +290,7 @@ def test_a_long_spool_keeps_only_its_end_and_still_goes_on(pipe, tmp_path, now):
     piped.take()
     piped.settle(piped.decoded, "ours")
     [spool] = piped.spools
-    assert sum(path.stat().st_size for path in spool.folder.iterdir()) < 10_000
+    assert sum(path.stat().st_size for path in spool.folder.iterdir()) < 50_000
     spool.close()
     fcntl.flock(piped.pipe.descriptor, fcntl.LOCK_UN)
     assert times_of(line[30:], pipe, tmp_path) == [now]

@@ -115,11 +115,6 @@ def test_a_live_table_that_begins_on_the_twelfth_of_december_does_not_show_its_o
         as_pipe(lines_of(sailing(for_s=5).assign(time="12/12/2024 23:59:00")))
 
 
-def test_a_named_pipes_header_outlasts_its_reader(tmp_path):
-    lines, kept = lines_of(frame := sailing(for_s=20)), tmp_path / "state/pipe.header"
-    assert len(as_pipe(lines[:9], header_file=kept)) == 8
-    assert len(as_pipe(["0,90", *lines[9:]], header_file=kept)) == 16
+def test_a_live_table_without_a_header_is_refused():
     with pytest.raises(SourceError, match="no header"):
-        as_pipe(lines[1:])
-    other = as_pipe(["Starting", *lines_of(frame.iloc[:, ::-1])], header_file=kept)
-    assert other.east == pytest.approx(frame.lon)
+        as_pipe(lines_of(sailing(for_s=20))[1:])

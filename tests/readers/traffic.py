@@ -35,8 +35,8 @@ def lines_of(frame):
     return frame.to_csv(index=False).splitlines()
 
 
-def as_pipe(lines, skipped=None, at_once=1, header_file=None, **options):
-    live, rows = LiveTable(TableOptions(**options), skipped or Skipped(), header_file), []
+def as_pipe(lines, skipped=None, at_once=1, **options):
+    live, rows = LiveTable(TableOptions(**options), skipped or Skipped()), []
     for at in range(0, len(lines), at_once):
         if some := list(filter(live.claims, lines[at : at + at_once])):
             rows += live.rows(some)

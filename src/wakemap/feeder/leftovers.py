@@ -19,12 +19,12 @@ from wakemap.feeder.pacing import PRESENT_S
 from wakemap.readers import _header, nmea, piped
 from wakemap.readers.options import FileOptions
 from wakemap.readers.ports import FILE_BYTES_PER_S
-from wakemap.readers.reports import Skipped, SourceError
+from wakemap.readers.reports import SourceError
 from wakemap.readers.spool import TAIL_BYTES, Spool, note_decoded
 
 _MOST_KEPT = 16
 """Of live pipes' spools that are all decoded, and serve only for rule 2."""
-_LEAST_LINE = 16
+_LEAST_LINE, _HEAD_LINES = 16, 100
 
 
 def set_aside(spool: Spool, end: int) -> Path:
@@ -63,16 +63,21 @@ class Leftovers:
         if not old.state.pipe or old.state.has_ended or new.state.is_live:
             return False
         head, lead = piped.context(old, old.size)
-        opening = new.read(0, piped.HEAD_BYTES)
-        first, begun = opening.splitlines()[0] if opening else b"", re.split(rb"[\r\n]", lead)[-1]
-        line = first[: nmea.MAX_LINE].decode("utf-8-sig", "replace")
-        is_again = len(first) >= _LEAST_LINE and (head or lead).startswith(first)
-        if is_again or _header.names_fields(line, self._options.table.columns):
+        opening, begun = new.read(0, piped.HEAD_BYTES), re.split(rb"[\r\n]", lead)[-1]
+        first, *_ = lines = opening.splitlines()[:_HEAD_LINES] or [b""]
+        line, *_ = texts = [its[: nmea.MAX_LINE].decode("utf-8-sig", "replace") for its in lines]
+        columns = self._options.table.columns
+        headers = (at for at, its in enumerate(texts) if _header.names_fields(its, columns))
+        if len(first) >= _LEAST_LINE and (head or lead).startswith(first):
+            return False
+        if (at := next(headers, None)) is not None and not self._times(
+            head, lead, b"".join(its + b"\n" for its in lines[:at])
+        ):
             return False
         whole = lead[: len(lead) - len(begun)]
         marks = rb"[!$]" if nmea.SENTENCE.search(line) else rb"[,;\t|]"
         if re.search(marks, begun) and self._times(head, whole, first + b"\n"):
-            new.note(head=old.state.head)  # The line that was begun has been given up.
+            new.note(head=piped.head_of(old))  # The line that was begun has been given up.
             return False
         last, coming = self._times(head, b"", lead), self._times(head, lead, opening)
         return not (old.state.is_live and last and coming and coming[0] < last[-1] - PRESENT_S)
@@ -93,11 +98,8 @@ class Leftovers:
 
     def make_live(self, spool: Spool, offset: int) -> None:
         """The text before that offset is not to be decoded."""
-        head = piped.head_of(spool, spool.size)
-        with suppress(SourceError):
-            head *= piped.resumed("", self._options, Skipped(), head).is_table
         note_decoded(spool.folder, offset)
-        spool.note(is_live=True, head=head)
+        spool.note(is_live=True)
 
     def resume(self, own: Spool, is_ours: Callable[[str], bool]) -> bool:
         """Rule 2. `is_ours` tells whether the rows now go to a fleet of that id."""
@@ -107,7 +109,7 @@ class Leftovers:
         best = sorted(filter(ends.__getitem__, ends), key=ends.__getitem__, reverse=True)
         if found := next((its for its in best if is_ours(its.state.fleet)), None):
             before = max(found.state.before + found.size - ends[found], 0)
-            own.note(before=before, head=found.state.head)
+            own.note(before=before, head=piped.head_of(found))
             self.make_live(own, ends[found])
             self._say(
                 f"An earlier feeder has read the first {ends[found]:,} bytes, so they are passed "
@@ -142,7 +144,7 @@ def _repeated(old: Spool, new: Spool) -> int:
         return 0
     with mmap.mmap(new.fileno(), 0, prot=mmap.PROT_READ) as text:
         header = text.readline()
-        for at in {0, len(header) * old.state.head.startswith(header)}:
+        for at in {0, len(header) * piped.head_of(old).startswith(header)}:
             if (found := text.find(tail, at, at + length)) >= 0:
                 return found + len(tail)
             opening = text[at : at + len(tail)]

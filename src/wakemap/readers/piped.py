@@ -10,15 +10,17 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from wakemap.readers import mavlink
 from wakemap.readers.live_table import LiveTable
 from wakemap.readers.options import FileOptions
 from wakemap.readers.ports import Pipe
-from wakemap.readers.reports import Skipped
+from wakemap.readers.reports import Skipped, SourceError
 from wakemap.readers.spool import TAIL_BYTES, Spool, note_decoded
 from wakemap.readers.streams import Streams
 
 HEAD_BYTES = 1 << 14
 """A table's header and first rows lie in so many."""
+_SENTENCES = b"!", b"$", b"\\"
 _LONG_BYTES = 1 << 20
 
 
@@ -28,24 +30,33 @@ def resumed(
     """A decoder that has read the first lines of a text, and then the bytes that `lead` on."""
     streams = Streams(url, options, skipped, LiveTable(options.table, skipped))
     counted = skipped.counts.copy(), skipped.examples.copy()
-    streams.rows("", None, head + lead)
+    try:
+        streams.rows("", None, head + lead)
+    except SourceError:  # An earlier run ended on it.
+        streams = Streams(url, options, skipped, LiveTable(options.table, skipped))
     streams.take_positions()
     skipped.counts, skipped.examples = counted
     return streams
 
 
-def head_of(spool: Spool, end: int) -> bytes:
-    """Its whole lines at the start."""
-    head = spool.state.head or (b"" if spool.state.is_live else spool.read(0, min(end, HEAD_BYTES)))
-    return head[: max(head.rfind(b"\n"), head.rfind(b"\r")) + 1]
+def head_of(spool: Spool) -> bytes:
+    """Its whole lines at the start. A live text needs only a table's, and an old sentence without a
+    time would make its next copy pass for a repeat."""
+    head = spool.state.head or spool.read(0, HEAD_BYTES)
+    lines = head[: max(head.rfind(b"\n"), head.rfind(b"\r")) + 1].splitlines(keepends=True)
+    if not spool.state.is_live:
+        return b"".join(lines)
+    is_binary = mavlink.ANY_FRAME.search(head)
+    return b"".join(line for line in lines if not (is_binary or line.startswith(_SENTENCES)))
 
 
 def context(spool: Spool, offset: int) -> tuple[bytes, bytes]:
     """The head and the lead with which to go on at that offset."""
-    lead = spool.read(offset - TAIL_BYTES, offset)
-    if len(lead) == offset and spool.state.head[:1] in (b"", spool.read(0, 1)):
-        return b"", lead
-    return head_of(spool, offset), lead[lead.find(b"\n") + 1 :] if len(lead) < offset else lead
+    lead = spool.read(offset - HEAD_BYTES, offset)
+    if len(lead) == offset:
+        return spool.state.head * (not lead.startswith(spool.state.head[:64])), lead
+    lead = lead[-TAIL_BYTES:]
+    return head_of(spool), lead[lead.find(b"\n") + 1 :]
 
 
 def times(options: FileOptions, head: bytes, lead: bytes, data: bytes) -> list[float]:
@@ -104,6 +115,7 @@ class Piped:
         own = self.spools[-1]
         note_decoded(own.folder, decoded.get(own.folder.name, 0))
         if self.is_long:
+            own.note(head=head_of(own))
             own.shorten()
         if fleet and fleet != own.state.fleet:
             own.note(fleet=fleet)

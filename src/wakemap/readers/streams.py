@@ -50,10 +50,6 @@ class Streams:
         self.fixes: dict[str, tuple[float, Position]] = {}
         """Each host's last position that was taken, and when."""
 
-    @property
-    def is_table(self) -> bool:
-        return bool(self._table and self._table.has_header)
-
     def skips_radar(self, host: str) -> bool:
         """Whether its targets cannot be placed."""
         return host in self._decoders and self._decoders[host].skips_radar
@@ -148,7 +144,7 @@ class Streams:
         if frames.has_header:
             self.heard_s = self.framed_s = framed_s = time.monotonic()
         self._frames[origin] = frames, framed_s
-        if time.monotonic() - framed_s < _FRAMED_S and not self.is_table:
+        if time.monotonic() - framed_s < _FRAMED_S and not (self._table and self._table.has_header):
             text = list(filter(nmea.SENTENCE.search, text))  # Frames are no damaged lines.
         return found + text
 
