@@ -3,7 +3,7 @@
 ## The problem
 
 Up to 0.8.0, `feed` had two roads. A file went through the ledger, which keeps each batch with its call. A slow pipe was a live source, which keeps [receipts](receipts-of-pipes.md).
-Each road had to recognise the other's rows, which took 505 lines and still left ten expected failures: around restores, other ledgers, held fixes, and rows that were left to an owner.
+Each road had to recognise the other's rows, which took 505 lines and still left nine expected failures: around restores, other ledgers, held fixes, and rows that were left to an owner.
 A pipe's first second was in no backlog, so a kill lost it, and a restart could cut a frame or a tag. And UDP, TCP and serial sources had no receipts at all: 60 reports by UDP and then their log counted 120, with exit 0.
 
 ## Options

@@ -6,10 +6,8 @@ from contextlib import closing
 
 import pytest
 from calls import Caller
-from client.scripted import ScriptedCraft, reply, serving
-from feeder.feeding import HEADER, ais_rows, finish, watches_over_rows, write_table
+from feeder.feeding import HEADER, ais_rows, finish, write_table
 from feeder.test_restores import change_ledger
-from msgspec import msgpack
 from readers.eight_rows import WAKEMAP, until
 
 from wakemap.area import Area
@@ -101,25 +99,3 @@ def test_hours_without_a_source_are_a_ledgers_own_only_where_its_file_goes_on(
     with closing(Ledger(tmp_path, "ours")) as ledger:
         past = ledger.history(new := read(rows), new.reports.in_area(Area()), "a.csv", False, False)
     assert past.fresh.any() and past.unsaid[past.fresh].all() == is_own
-
-
-class Upgraded(ScriptedCraft):
-    """Before its upgrade it watched the water west of the area's middle."""
-
-    async def _covered(self, request):
-        asked = msgpack.decode(await request.read())
-        old = [k for k, x in enumerate(asked["x"]) if x < 21_000 and not asked.get("own_past")]
-        return reply(200, rows=old)
-
-
-@pytest.mark.long
-def test_other_vessels_of_an_earlier_releases_hours_state_only_new_water(feed, tmp_path):
-    rows, table = ais_rows(range(0, 1000, 10)), tmp_path / "a.csv"
-    with serving(Upgraded()) as craft:
-        table.write_text(HEADER + rows)
-        finish(feed(table, craft, "--as-new"))
-        change_ledger(tmp_path, "UPDATE batches SET columns = NULL, watch = NULL, source = 'a.csv'")
-        craft.folded.clear()
-        table.write_text(HEADER + rows.replace(",367", ",368").replace(",-4.0,", ",-3.96,"))
-        assert finish(feed(table, craft, "--as-new"))["saved"] == 500
-    assert watches_over_rows(craft) == {0: 400, 1: 100}

@@ -9,11 +9,9 @@ It is also refused if it may be the log of a live source: of any feeder's AIS, w
 or of this ledger's AIS or radar (see `hours`).
 """
 
-from itertools import pairwise
 from typing import Any
 
 import numpy as np
-import shapely
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
@@ -23,12 +21,10 @@ from wakemap.feeder import hours
 from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.ledger import Call, History, Ledger, stated_by
 from wakemap.feeder.parcel import unpacked
-from wakemap.feeder.watches import Stretch
 from wakemap.readers.reports import Mask, track_number
 from wakemap.readers.sectors import Rows
 
 _SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL = 1000, 8, 2000
-_CELLS, _SLICES, _BEYOND_M, _BEYOND_S = 100, 12, 400.0, 600.0
 NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
 
 
@@ -87,27 +83,6 @@ async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call
     said = (its for reply in replies for its in reply.get("generations", ()))
     ledger.note_generations(sorted({(craft, (*last,)) for craft, last in said}))
     return found
-
-
-async def before_sources(fleet: Fleet, rows: Batch, calls: list[Call]) -> list[Stretch]:
-    """What these batches of releases before 0.7.0 watched around these rows. They have no water, so
-    the craft are asked about the middle of each cell of a grid."""
-    from_t = max(min(call.first_t for call in calls), rows.t[0] - _BEYOND_S)
-    until_t = min(max(call.last_t for call in calls), rows.t[-1] + 1)
-    sides = (
-        np.linspace(v.min() - _BEYOND_M, v.max() + _BEYOND_M, _CELLS) for v in (rows.x, rows.y)
-    )
-    x, y = np.meshgrid(*sides)
-    cells = shapely.box(x[:-1, :-1], y[:-1, :-1], x[1:, 1:], y[1:, 1:]).ravel()
-    (x, y), found = shapely.get_coordinates(shapely.centroid(cells)).T, []
-    for start_t, end_t in pairwise(np.linspace(from_t, until_t, _SLICES + 1).tolist()):
-        points = {"t": np.full(len(x), (start_t + end_t) / 2), "x": x, "y": y, "sources": []}
-        every, named = [
-            {k for reply in await _ask(fleet, points | {"own_past": it}) for k in reply["rows"]}
-            for it in (False, True)
-        ]
-        found.append(Stretch(start_t, end_t, shapely.union_all(cells[sorted(every - named)])))
-    return [its for its in found if its.from_t < its.until_t]
 
 
 def witnesses(fleet: Fleet) -> list[str]:

@@ -113,11 +113,7 @@ class FileDelivery:
             its = past.calls.get(call, np.zeros(0, int))
             parcel = ledger.to_repeat(call, rows, its, self.as_new)
             parcels.append(parcel.only_counted() if call in gone else parcel)
-        old = [call for call in mapped.during if not call.watch and call not in mapped.calls]
-        others: list[watches.Stretch] = []
-        if old and self.as_new and not self.again:
-            others = await self._patiently(partial(coverage.before_sources, fleet, rows, old))
-        parcels += self._new(fleet, ledger, reading, rows, mapped, others)
+        parcels += self._new(fleet, ledger, reading, rows, mapped)
         tally.total = tally.earlier + tally.outcomes["unknown"] + sum(map(len, parcels))
         ledger.begin(reading, self.again)
         if await self._send(fleet, ledger, parcels, hold_turn):
@@ -144,9 +140,7 @@ class FileDelivery:
         reading: Reading,
         rows: Batch,
         past: History,
-        others: list[watches.Stretch],
     ) -> Iterator[Parcel]:
-        """`others` is the AIS that was stated outside the ledger's watches."""
         # Cut on all the rows, so that a second run gives each craft the same water.
         craft, sectors = list(fleet.target.craft), Sectors.balanced(rows, len(fleet.target.craft))
         t, lon, lat = reading.positions.T
@@ -162,7 +156,7 @@ class FileDelivery:
             )
             own = [call for call in past.calls if call.source.startswith(kind) or not call.watch]
             own += [call for call in past.during if call.source == source]
-            stated = stated_by(own, others if is_ais else [])
+            stated = stated_by(own)
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
             saved = [*ledger.other_rows(source, past)]
             its = Batch.joined([part.columns() for part in (its, *saved)])

@@ -111,11 +111,11 @@ class History:
         return ~(self.proved | self.rows_in(self.calls))
 
 
-def stated_by(calls: Sequence[Call], others: Sequence[Stretch] = ()) -> Stated:
+def stated_by(calls: Sequence[Call]) -> Stated:
     """The craft took a batch without a watch to have watched for as long as it had rows."""
     hours = [(call.first_t, call.last_t) for call in calls if not call.watch]
     found = [Stretch(from_t, until_t, _EVERYWHERE) for from_t, until_t in hours if from_t < until_t]
-    return Stated([*found, *_stretches(call.watch for call in calls if call.watch), *others])
+    return Stated([*found, *_stretches(call.watch for call in calls if call.watch)])
 
 
 def _stretches(watches: Iterable[bytes]) -> list[Stretch]:
