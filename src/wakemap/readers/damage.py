@@ -9,8 +9,8 @@ from wakemap.readers.reports import NO_DATE, TOO_FAST, UNREADABLE, Skipped, Sour
 
 _DAMAGED = nmea.DAMAGED, nmea.WRONG_LENGTH, WRONG_CELLS, UNREADABLE, NO_DATE, TOO_FAST
 _MOST_DAMAGED, _MOST_LACKING = 0.1, 0.5
-_LEAST_ROWS = 5
-"""A short file's last line may be cut, and a footer may follow it."""
+_LEAST_DAMAGED, _LEAST_LACKING = 5, 20
+"""A short file may end in a cut line and a footer, or have one transponder that gives no speed."""
 
 
 def check(skipped: Skipped, kept: int) -> None:
@@ -20,11 +20,11 @@ def check(skipped: Skipped, kept: int) -> None:
     total -= skipped.harmless[nmea.DAMAGED]
     damaged = sum(count for reason, count in lost.items() if reason.startswith(_DAMAGED))
     lacking = sum(count for reason, count in lost.items() if reason.endswith(ais.NOT_AVAILABLE))
-    for count, most, fault in (
-        (damaged, _MOST_DAMAGED, "are damaged"),
-        (damaged + lacking, _MOST_LACKING, "lack a time, a position or a velocity"),
+    for count, least, most, fault in (
+        (damaged, _LEAST_DAMAGED, _MOST_DAMAGED, "are damaged"),
+        (damaged + lacking, _LEAST_LACKING, _MOST_LACKING, "lack a time, a position or a velocity"),
     ):
-        if count >= _LEAST_ROWS and count > most * total:
+        if count >= least and count > most * total:
             cause = (
                 f"{count:,} of its {total:,} rows {fault}, which is over {most:.0%}, so the rest "
                 "could give a wrong map. Mend those rows, or take them out. Skipped:"

@@ -4,13 +4,15 @@ import numpy as np
 
 from wakemap.area import KNOT_M_S
 from wakemap.readers import strays
-from wakemap.readers.legs import LEG_M, LEG_S, UNDER_WAY_M_S, Legs
+from wakemap.readers.legs import LEG_M, LEG_S, UNDER_WAY_M_S, Legs, misses
 from wakemap.readers.reports import Mask
 
 _WILD_DEG, _WRAP_DEG, _MOST_WILD, _LEAST_WILD, _WITNESSES = 45.0, 5.0, 0.1, 20, 3
 _IN_USUAL = 8.0
 """Times the miss that a quarter of the rows stay within. That is six standard deviations."""
 _MANY_LEGS, _LEAST_LEGS = 20, 3
+_UNBENT_S, _MISS_IN_BENDS = 200.0, 0.7
+"""A longer leg may hide a bend or a stop, and so must miss by more."""
 _LATELY_S, _MOST_DEG, _MOST_SHARE, _IN_CHANCE = 25.0, 10.0, 0.2, 6.0
 
 
@@ -88,6 +90,7 @@ def latest_error(legs: Legs, has_own_times: bool) -> str:
 def _are_off(its: Legs, has_own_times: bool) -> Mask:
     """Rows that are dated as they come may have been held up, which changes no course."""
     is_far = abs(its["said"] - its["made"]) * its["took_s"] > LEG_M
+    is_far &= (its["took_s"] <= _UNBENT_S) | (misses(its) > _MISS_IN_BENDS)
     is_turned = abs(np.angle(its["said"] * its["made"].conj(), deg=True)) > _WILD_DEG
     return np.asarray(strays.are_off(its) & is_far & (has_own_times | is_turned))
 

@@ -21,13 +21,12 @@ SPEED_UNITS_M_S = {
     "ft/s": 0.3048,
     "cm/s": 0.01,
 }
-_HOUR_S, _SWEEP_S = 3600, 3.0
+_HOUR_S = 3600
 _MAX_LEGS, _FIXES_AT_ONCE = 100_000, 50_000
 _MANY_LEGS = 20
 _WITNESSES = {False: 3, True: 5}
 """The vessels that must show a fault of only a part of a source. In AIS each has its own sensor."""
-_STRETCH_S, _STRAY_LEGS = {False: 600, True: 20}, {False: 5, True: 3}
-"""Of a file, and of a live source."""
+_STRETCH_S, _STRAY_LEGS, _LIVE_STRAY_LEGS = 600, 5, 3
 _LEAPS_TO_REFUSE = 3
 """At one moment. Fewer may be ferries that are heard again on their next round, unless they
 are seamless, and the source's only ones."""
@@ -77,8 +76,7 @@ class Motion:
         self._legs = np.zeros(0, legs.LEG)
         """The first of AIS, and of other sensors."""
         self._partial_fault = ""
-        self._short, self._goes_on_t = np.zeros(0, legs.LEG), np.inf
-        """A live track that was seen since that time may yet give full legs, which tell more."""
+        self._short = np.zeros(0, legs.LEG)
         self.strays = strays.Strays()
         self._moves = self._timeless_moves = 0
         self._has_24_hours = self._has_12_hours = False
@@ -115,7 +113,6 @@ class Motion:
         if reports.track is None or len(reports) < 2:
             return
         self._add_hours(reports)
-        self._goes_on_t = reports.t.max() - _SWEEP_S if self._is_live else np.inf
         r = legs.by_vessel(reports)
         moved = np.hypot(*Fix.of(r[1:]).moved_m(Fix.of(r[:-1]))) > LEG_M
         moved &= (np.diff(np.asarray(r.track)) == 0) & ~(np.hypot(r.vx, r.vy)[1:] <= 0.1)
@@ -134,12 +131,12 @@ class Motion:
         self._short, made = np.r_[self._short, made[is_short]][:_MAX_LEGS], made[~is_short]
         for by_ais in False, True:
             its = made[made["ais"] == by_ais]
-            self.strays += strays.among(its, _STRAY_LEGS[self._is_live])
+            self.strays += strays.among(its, _LIVE_STRAY_LEGS if self._is_live else _STRAY_LEGS)
             if np.sum(self._legs["ais"] == by_ais) < _MAX_LEGS:
                 self._legs = np.concatenate([self._legs, its])
             for where, part in self._odd_parts(its[its["sailed"]], _WITNESSES[by_ais]):
                 try:
-                    self._check_legs(part, Skipped())
+                    self._check_legs(part)
                 except SourceError as error:
                     self._partial_fault = self._partial_fault or f"{where}, {error}"
 
@@ -148,7 +145,7 @@ class Motion:
         # Times that are cut to the minute can put a true leg out by half.
         most_miss = 0.14 if (sailed["t"] % 60).any() else 0.5
         is_off, made = legs.misses(sailed) > most_miss, sailed["made"]
-        stretch = sailed["t"] // _STRETCH_S[self._is_live]
+        stretch = sailed["t"] // _STRETCH_S
         _, first, passage = np.unique(stretch + 1j * sailed["vessel"], True, True)
         wrong = 2 * np.bincount(passage, is_off) > np.bincount(passage)
         way = np.arctan2(np.bincount(passage, made.real), np.bincount(passage, made.imag))
@@ -203,7 +200,7 @@ class Motion:
             skipped.notes["summer"] = f"The {_SUMMER} {cure}"
 
     def check(self, skipped: Skipped) -> None:
-        """Refuses what the legs steadily contradict. What is merely doubtful gets a warning."""
+        """Refuses what the legs contradict. A clock that is merely doubtful gets a warning."""
         self.make_legs()
         if self._doubt and not self.is_borne_out:
             raise SourceError(self._doubt)
@@ -214,20 +211,21 @@ class Motion:
                 raise SourceError(f"the vessels {cause}, or several share an id")
             skipped.notes["clock"] = f"Vessels {cause}."
         for by_ais in False, True:
-            self._check_legs(self._legs[self._legs["ais"] == by_ais], skipped)
+            self._check_legs(self._legs[self._legs["ais"] == by_ais])
         if self._partial_fault:
             raise SourceError(self._partial_fault)
-        ended = self._short[self._short["t"] + self._short["took_s"] < self._goes_on_t]
-        every = self._unmended(np.r_[self._legs, ended])
+        every = self._unmended(np.r_[self._legs, self._short])
         has_own_times = self._is_table or not self._is_live
         for its in every[every["ais"]], every[~every["ais"]]:
             fault = minorities.wrong_vessels(its, has_own_times, is_whole=not self._is_live)
             if self._is_live:
                 fault = fault or minorities.latest_error(its, has_own_times)
             if fault := fault or minorities.wild_courses(its):
-                raise SourceError(fault + self._way_out)
+                ratio = float(np.median(abs(its["said"]) / abs(its["made"]).clip(min=1e-9)))
+                wrong = f"speeds are {ratio:.2g} times what the positions show"
+                raise SourceError(self._other_unit(ratio, wrong) or fault + self._way_out)
 
-    def _check_legs(self, its: Legs, skipped: Skipped) -> None:
+    def _check_legs(self, its: Legs) -> None:
         """The positions are good enough to judge by if vessels sail on, or the speeds' ratio is
         steady."""
         sailed = its[its["sailed"]]
@@ -251,18 +249,17 @@ class Motion:
         is_shown = its["sailed"].sum() >= 3 or (low > 1 and len(its) >= _MANY_LEGS)
         if (is_off and is_shown) or (is_gross and is_sure):
             raise SourceError(f"the {wrong}{self._way_out}")
-        if is_gross:
-            skipped.notes["speed"] = f"The {wrong}"
-        self._check_courses(its, skipped, is_sure or (steady and not is_gross))
+        self._check_courses(its, is_sure or (steady and not is_gross))
 
     def _other_unit(self, ratio: float, wrong: str) -> str:
         if not self._unit:
             return ""
-        true_m_s = SPEED_UNITS_M_S[self._unit] / ratio
-        miss, name = min((abs(m_s / true_m_s - 1), it) for it, m_s in SPEED_UNITS_M_S.items())
+        others = SPEED_UNITS_M_S.keys() - {self._unit}
+        said_m_s = SPEED_UNITS_M_S[self._unit]
+        miss, name = min((abs(ratio * SPEED_UNITS_M_S[it] / said_m_s - 1), it) for it in others)
         return f"read as {self._unit}, the {wrong}: give --speed-unit {name}" * bool(miss < 0.06)
 
-    def _check_courses(self, its: Legs, skipped: Skipped, can_tell: bool) -> None:
+    def _check_courses(self, its: Legs, can_tell: bool) -> None:
         """A vessel that turns cuts corners, so only gross errors are judged by all legs."""
         said, made = (its[name][its["straight"]] for name in ("said", "made"))
         off_deg = np.angle(said / made, deg=True) if len(said) >= 3 else np.zeros(1)
@@ -279,5 +276,3 @@ class Motion:
         is_biased = one_way_deg > _OFF_DEG * (1 if len(said) >= 5 * _MANY_LEGS else 2)
         if is_biased or (can_tell and (typical_deg > 45 or straight_deg > 3 * _OFF_DEG)):
             raise SourceError(f"the {cause}. {cure}{self._way_out}")
-        if typical_deg > 45 or one_way_deg > _OFF_DEG:
-            skipped.notes["course"] = f"The {cause}. {cure}"
