@@ -8,6 +8,9 @@ from libc.math cimport INFINITY, M_PI, fabs, floor, hypot, log, sqrt
 from libc.stdint cimport int64_t
 from libc.string cimport memcpy, memset
 
+cdef enum:
+    NO_ID = -1
+
 cdef packed struct Atom:  # The layout of tracks.ATOM.
     int64_t track, vessel, hits, live, block, run_rows
     double last_t, interval_s, score
@@ -114,9 +117,10 @@ cdef Atom* named(Atom* atoms, Py_ssize_t used, const double* row, int64_t track,
 
 cdef Atom* renamed(Atom* atoms, Py_ssize_t used, const double* row, int64_t track,
                    const Gates* g) noexcept nogil:
-    """A sensor that loses a vessel finds it again under a new id, which its atom then takes."""
+    """A sensor that loses a vessel finds it again under a new id, which its atom then takes. So
+    does one that had none."""
     cdef Atom* a = likeliest(atoms, used, row, g)
-    if a == NULL or a.score < 2 * g.sure or not 0 < row[0] - a.last_t < g.id_s:
+    if a == NULL or a.track != NO_ID and (a.score < 2 * g.sure or not 0 < row[0] - a.last_t < g.id_s):
         return NULL
     a.track = track
     return a
@@ -182,21 +186,22 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
     cdef Atom* a
     cdef Atom* fresh
     cdef const double* row
+    cdef int64_t track
     cdef double since
     cdef double kept[5]
     for r in range(size):
-        row, fresh = &rows[r, 0], atoms + used
-        a = likeliest(atoms, used, row, g) if ids is None else named(atoms, used, row, ids[r], g)
-        if a == NULL and ids is not None:
-            a = renamed(atoms, used, row, ids[r], g)
+        row, fresh, track = &rows[r, 0], atoms + used, NO_ID if ids is None else ids[r]
+        a = likeliest(atoms, used, row, g) if track == NO_ID else named(atoms, used, row, track, g)
+        if a == NULL and track != NO_ID:
+            a = renamed(atoms, used, row, track, g)
         if a == NULL:
             memset(fresh, 0, sizeof(Atom))
             fresh.vessel = vessels = vessels + 1
-            a, fresh.live, fresh.track = fresh, 1, -1 if ids is None else ids[r]
+            a, fresh.live, fresh.track = fresh, 1, track
             memcpy(a.state, row + 1, sizeof(a.state))
             a.pp, a.vv, a.source = g.position_variance, g.velocity_variance, g.source
         else:
-            a.score += gain(a, row, g) if ids is None else named_gain(a, row, g)
+            a.score += gain(a, row, g) if track == NO_ID else named_gain(a, row, g)
             learn_noise(a, row, g)
             update(a, row, g)
             steps[r, 0], a.interval_s = row[0] - a.last_t, fabs(row[0] - a.last_t)
