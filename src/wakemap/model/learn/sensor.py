@@ -5,6 +5,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.batch import Batch
 from wakemap.model.learn import turns
 from wakemap.model.settings import learn as settings
 
@@ -44,10 +45,46 @@ class Sensor(msgspec.Struct):
     share: float = 0.0
     """Of its stream's recent rows."""
     batches: int = 0
-    recent: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 6)))
-    """Its latest rows without ids: t, x, y, vx, vy and the vessel that each was taken for."""
+    recent: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 7)))
+    """Its latest rows without ids: t, x, y, vx, vy, the vessel that each was taken for, and t
+    before it was spread."""
     turn_s: float = 0.0
-    """By those rows, or 0."""
+    tick_s: float = 0.0
+    """By those rows, as `turns.Pairs` gives them."""
+    tick: tuple[float, int, int] = 0.0, 0, 0
+    """Their latest time, how many have had it, and how many had the one before."""
+
+    hurried: bool = False
+
+    def scan_times(self, batch: Batch) -> Floats:
+        """Of rows without ids, before they are followed. It also judges how they are scanned."""
+        is_second = not self.tick[2] and batch.t.max() > self.tick[0]
+        young = is_second or self.batches < _TURN_BATCHES
+        if self.hurried or young or self.batches % _TURN_BATCHES == 0:
+            rows = np.c_[batch.t, batch.x, batch.y, batch.vx, batch.vy][
+                batch.t.argsort(kind="stable")
+            ]
+            rows = np.vstack([self.recent[-_RECENT_ROWS:, [6, 1, 2, 3, 4]], rows])
+            pairs = turns.Pairs(rows[np.hypot(*rows[:, 3:].T) > settings.MOVING_M_S])
+            self.tick_s = pairs.tick_s(self.tick_s)
+            self.turn_s = 0.0 if self.tick_s else pairs.turn_s(self.turn_s)
+        return self._spread(batch.t)
+
+    def _spread(self, t: Floats) -> Floats:
+        """If a time holds several scans, its rows are taken to have come at an even pace, in the
+        tick up to then."""
+        times, at, counts = np.unique(t, return_inverse=True, return_counts=True)
+        last_t, had, usual = self.tick
+        earlier = had * (times == last_t)
+        if times[-1] >= last_t:
+            before = [usual, *[had] * bool(times[0] > last_t), *(earlier + counts)[:-1].tolist()]
+            self.tick = float(times[-1]), int(earlier[-1] + counts[-1]), before[-1]
+        if not self.tick_s:
+            return t
+        number = earlier[at] + np.tril(at[:, None] == at).sum(axis=1)
+        return np.asarray(
+            t + self.tick_s * (number / np.maximum(earlier + counts, self.tick[2])[at] - 1)
+        )
 
     def expected(self) -> tuple[float, float, float]:
         """Both variances, and the interval. If few rows follow, it may have slowed down."""
@@ -56,16 +93,20 @@ class Sensor(msgspec.Struct):
         least_s = _FIRST_INTERVAL_S if lost else _LEAST_INTERVAL_S * bool(len(self.recent))
         return position, velocity, max(interval_s, least_s)
 
+    def log_unfollowed(self) -> float:
+        """Rows of vessels that have no track yet: a second, m^2 and (m/s)^2."""
+        position, velocity, interval_s = self.expected()
+        best_fit = -np.log(4 * np.pi**2 * position * velocity)
+        return float(min(settings.LOG_UNFOLLOWED, best_fit - settings.SURE) - np.log(interval_s))
+
     def note(self, rows: Floats, steps: Floats, likely: NDArray[np.bool_], has_ids: bool) -> None:
         """Of a batch that was followed as `expected`. Its rows are as in `recent`."""
         z = rows[:, 1:5]
         self.recent = self.recent[:0] if has_ids else np.vstack([self.recent[-_RECENT_ROWS:], rows])
         lost, interval_s = self.followed_share < _LOST_SHARE, self.expected()[2]
         self.batches += 1
-        hurried = np.abs(steps[:, 0]).sum() < _HURRIED * self.turn_s * np.count_nonzero(steps[:, 0])
-        if hurried or self.batches < _TURN_BATCHES or self.batches % _TURN_BATCHES == 0:
-            moving = np.hypot(*self.recent[:, 3:5].T) > settings.MOVING_M_S
-            self.turn_s = turns.turn_s(self.recent[moving])
+        gaps_s = np.abs(steps[:, 0])
+        self.hurried = bool(gaps_s.sum() < _HURRIED * self.turn_s * np.count_nonzero(gaps_s))
         excess = int(likely.sum()) - len(z) * self.followed_share
         self.followed_share += excess / (len(z) + _SENSOR_ROWS)
         if found := lost and (likely & (steps[:, 0] != 0)).sum() >= settings.CONFIRMED_HITS:
@@ -136,7 +177,7 @@ def _nearest2(rows: Floats) -> Floats:
 
     A track that has taken two vessels for one goes to and fro between them. By successive rows,
     their distance would pass for noise, and widen the gates until they held the whole lane."""
-    t, x, y, vx, vy, vessel = rows[order := rows[:, 5].argsort(kind="stable")].T
+    t, x, y, vx, vy, vessel, _ = rows[order := rows[:, 5].argsort(kind="stable")].T
     place, velocity = x + 1j * y, vx + 1j * vy
     before = np.arange(len(t)) - np.arange(1, len(_NEAREST))[:, None]
     at = before.clip(0)

@@ -16,7 +16,8 @@ LOG_NEWCOMERS = -12.0
 that fits it better."""
 LOG_UNFOLLOWED = -15.0
 """Vessels without a track yet, a m^2 and (m/s)^2. Where false returns are fewer, a track would else
-take its neighbours' rows."""
+take its neighbours' rows. For a noisy sensor it is kept SURE below the best fit, or no track would
+ever be confirmed."""
 SURE = 10.0
 """Nats of track score that show a vessel, and no chain of false returns."""
 CONFIRMED_HITS = 4
