@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
-from open_bugs import known, require
 from passages import START_T, Fleet, cut, in_order, lane
+from regular_traffic import departures, reports, route, seen, vessels
+
+from wakemap.lab.accuracy.timetables import MONDAY_T
 
 
 def counted_share(an_hour, breadth, seed=0, noise_m=5, plots_s=(0,)):
@@ -27,10 +29,39 @@ def test_a_narrow_crowded_lane_has_all_its_vessels(seed):
     assert counted_share(700, 0.2, seed) == pytest.approx(1, rel=0.1)
 
 
-@known("a neighbour's plot fits as well as a vessel's own")
-def test_so_has_one_whose_vessels_are_hardly_farther_apart_than_its_noise():
-    require(0.15 < (share := counted_share(700, 0.2, noise_m=15)) < 1.1)
-    assert share > 0.9
+@pytest.mark.parametrize(("noise_m", "seed"), [(15, 0), (15, 1), (25, 2)])
+def test_so_has_one_whose_vessels_are_hardly_farther_apart_than_its_noise(noise_m, seed):
+    assert counted_share(700, 0.2, seed, noise_m) == pytest.approx(1, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("every_s", "tick_s", "batch_s", "noise_m"),
+    [(1, 2, 2, 5), (1, 2, 1, 5), (1, 2, 2, 1), (1, 2, 20, 5), (0.25, 1, 1, 5), (2, 10, 2, 5)],
+)
+def test_plots_count_once_if_their_times_are_coarser_than_their_scans(
+    every_s, tick_s, batch_s, noise_m
+):
+    rows = seen(
+        reports(route(departures(range(-1, 1))), every_s=every_s),
+        MONDAY_T + 80 * tick_s,
+        80 * tick_s,
+        None,
+    )
+    batches = cut(
+        rows + np.random.default_rng(0).normal(0, (0, noise_m, noise_m, 0.1, 0.1, 0), rows.shape),
+        batch_s,
+    )
+    for own in batches:
+        own[:, 0] -= own[:, 0] % tick_s
+    found = vessels(Fleet().fold("craft", *batches, ids=False).map("all"))
+    assert found == pytest.approx(len(rows) * every_s / (80 * tick_s), rel=0.06)
+
+
+def test_a_tug_and_its_barge_in_one_scan_are_two_vessels():
+    tugs = seen(reports(route(departures(range(-1, 1))), every_s=2), MONDAY_T + 160, 160, None)
+    rows = in_order(tugs, tugs - 40 * np.eye(6)[1])
+    found = vessels(Fleet().fold("craft", *cut(rows, 2), ids=False).map("all"))
+    assert found == pytest.approx(len(rows) / 80, rel=0.06)
 
 
 @pytest.mark.parametrize("later_s", [0.01, 0.3])

@@ -53,15 +53,6 @@ def test_a_lane_along_the_border_of_two_sectors_without_a_watch_counts_once():
     assert found == pytest.approx(20, rel=0.1)
 
 
-@known("two rows of one time are taken for two vessels")
-def test_plots_without_ids_count_once_if_their_times_are_coarser_than_their_scans():
-    rows = sensed((0, 0.05), every_s=1)
-    rows[:, 0] -= rows[:, 0] % 2
-    found = vessels(Fleet().fold("craft", *cut(rows, 2), ids=False).map("all"))
-    require(9 < found < 22)
-    assert found < 11
-
-
 @pytest.mark.long
 @known("a cell's moments do not say where in it the vessels were")
 def test_a_patrols_density_errs_at_most_half_again_as_much_as_a_central_counters():

@@ -1,11 +1,10 @@
 """A row stands for the time that its own source watched its vessel, at whatever pace it looks."""
 
-from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
 import pytest
-from passages import Fleet, batch_of
+from passages import Fleet
 from regular_traffic import (
     departures,
     disc,
@@ -19,8 +18,7 @@ from regular_traffic import (
 )
 
 from wakemap import model
-from wakemap.batch import Watch
-from wakemap.lab.accuracy.timetables import MIDDLE, MONDAY_T
+from wakemap.lab.accuracy.timetables import MIDDLE
 from wakemap.lab.sums import RowSums
 
 
@@ -119,33 +117,6 @@ def test_calls_that_waited_for_a_paused_craft_keep_their_dates():
         arrived_t = times[50] if times[20] < t < times[50] else t
         fleet.watch("craft", seen(rows, t, 1, disc()), t, 1, disc(), arrived_t, age_s=0)
     assert watched_s(fleet.map()) == len(times)
-
-
-def test_batches_that_several_craft_fold_do_not_pay_for_each_other():
-    rows, times = reports(route(departures(range(-1, 1))), every_s=1), ends(0, 0.025, 1)
-    batches = [batch_of(seen(rows, t, 1, None)) for t in times]
-    *_, fine = map(model.Learner().fold, batches[:60])
-    learner = model.Learner.resume(fine)
-    for batch in batches[60::5]:
-        learner.fold(batch, model.Hint(scattered=True))
-        assert learner.weights == pytest.approx(1, rel=0.1)
-
-
-def test_short_watches_that_several_craft_fold_do_not_fill_each_others_gaps():
-    rows = reports(route(departures(range(-1, 1)), length_m=2000), every_s=0.2)
-    times = [t for t in np.unique(rows[:, 0]).tolist() if t > MONDAY_T][:90]
-    batches = [
-        replace(batch_of(seen(rows, t, 0.1, None)), watch=Watch(t, 0.2, disc())) for t in times
-    ]
-    *_, fine = map((whole := model.Learner()).fold, batches[:60])
-    for first in range(60, 65):
-        piece = model.Learner()
-        for batch in batches[first::5]:
-            weighed = replace(batch, seconds=np.full(len(batch), 0.2))
-            fine = piece.fold(weighed, model.Hint(scattered=True))
-        fine = whole.absorb(fine)
-    found = model.Fuser().fuse({"craft": fine}).during("all").cells.vessels.sum()
-    assert found == pytest.approx(np.mean(list(map(len, batches))), rel=0.1)
 
 
 def test_vessels_that_each_leave_one_row_in_a_sector_are_no_slow_scans():

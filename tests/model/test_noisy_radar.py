@@ -1,7 +1,6 @@
 """Tracks from a noisy sensor that gives no ids."""
 
 import numpy as np
-from open_bugs import known, require
 from passages import START_T
 
 from wakemap.batch import Batch
@@ -25,7 +24,5 @@ def test_a_fair_radar_follows_its_vessels():
     assert followed_share(20, 0.5) > 0.95
 
 
-@known("the allowance for unfollowed vessels is as dense as a noisy track's own forecast")
 def test_so_does_a_noisy_one():
-    require((share := followed_share(50, 1.2)) > 0.2)
-    assert share > 0.9
+    assert followed_share(50, 1.2) > 0.95

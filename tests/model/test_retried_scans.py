@@ -1,18 +1,18 @@
-"""Retries leave a sensor's scans out of order, or their parts at several craft."""
+"""Retries leave a sensor's scans out of order, or at several craft, or at copies of one."""
 
 from dataclasses import replace
 
 import numpy as np
 import pytest
-from open_bugs import known, require
+from msgspec import structs
 from passages import START_T, batch_of
 
 from wakemap import model
-from wakemap.batch import Batch, Disc, Watch
+from wakemap.batch import Disc, Watch
 from wakemap.model.publish import body as bodies
 from wakemap.node.bodies import add
 
-VESSELS = 12
+VESSELS, WATER = 12, Disc(10_000, 9000, 4000)
 
 
 def scan(second, apart_m=150):
@@ -20,7 +20,9 @@ def scan(second, apart_m=150):
     speed = 6 + ids % 5 / 5
     columns = START_T + second, 8000 + apart_m * ids + speed * second, 9000 + 40 * (ids % 3)
     rows = np.transpose(np.broadcast_arrays(*columns, speed, 0, ids))
-    return rows + np.random.default_rng(second).normal(0, (0, 2, 2, 0.1, 0.1, 0), rows.shape)
+    return rows + np.random.default_rng(round(second * (1 if second % 1 == 0 else 1000))).normal(
+        0, (0, 2, 2, 0.1, 0.1, 0), rows.shape
+    )
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -33,59 +35,106 @@ def test_late_scans_without_ids_or_a_watch_pay_for_no_second_twice(late_s, seed)
     assert model.totals(fine).cells[0] == pytest.approx(VESSELS * len(seconds), rel=0.03)
 
 
-@pytest.fixture(scope="module")
-def pieces():
-    """Sixty scans in three parts each. Those of the last ten go to any of four other craft."""
-    learners, fine, rng = [model.Learner() for _ in range(5)], {}, np.random.default_rng(0)
-    for second in range(60):
-        for rows in np.split(scan(second), 3):
-            craft = int(rng.integers(1, 5)) if second >= 50 else 0
-            watch = Watch(START_T + second, 1, Disc(9000, 9000, 1500))
-            batch = Batch(**batch_of(rows).columns(), watch=watch)
-            fine[craft] = learners[craft].fold(batch, model.Hint(scattered=craft > 0))
-    return list(fine.values())
+def repeated(batches, saved, craft=5, with_a_head=False):
+    """A craft saves some, and is retired. The rest go to several others, and are merged."""
+    *_, base = map(model.Learner().fold, batches[:saved])
+    heads, fine, pieces = [model.Learner.resume(base) for _ in range(craft)], {}, []
+    takers = np.random.default_rng(0).integers(craft, size=len(batches) - saved).tolist()
+    for taker, batch in zip(takers, batches[saved:], strict=True):
+        fine[taker] = heads[taker].fold(batch, model.Hint(scattered=True))
+        pieces += [heads[taker].piece()] * (taker > 0 or not with_a_head)
+    merged = add([fine[0] if with_a_head else base, *pieces])
+    assert model.measurements(merged) == sum(map(len, batches))
+    return merged
 
 
-@pytest.fixture(scope="module")
-def merged(pieces):
-    return add(pieces)
+def scans(count, every_s=1, parts=1, stated=True, ids=True, before_s=0, false=0):
+    for second in every_s * np.arange(count):
+        rng = np.random.default_rng(round(10 * second))
+        echoes = rng.normal(
+            (START_T + second, 9000, 9000, 0, 0, 1e9), (0, 400, 400, 4, 4, 1e8), (false, 6)
+        )
+        watch = Watch(START_T + second + before_s, every_s, WATER) if stated else None
+        for rows in np.array_split(np.r_[scan(second), echoes], parts):
+            yield replace(batch_of(rows, ids), watch=watch)
 
 
-def test_a_watch_that_several_craft_have_saved_counts_once_after_the_merge(merged):
+def listed(fine):
+    its = model.Fuser().fuse({"craft": fine})
+    return [sum(p.vessels for p in its.during(period).patterns) for period in ("all", "present")]
+
+
+WAYS = {
+    "whole scans": {},
+    "parts of scans": {"parts": 3},
+    "slow scans that precede their watch's end": {"every_s": 5, "before_s": 2},
+    "five scans a second": {"every_s": 0.2},
+    "no ids": {"ids": False},
+    "parts without ids": {"parts": 3, "ids": False},
+}
+
+
+@pytest.mark.parametrize("with_a_head", [False, True])
+@pytest.mark.parametrize("stated", [True, False])
+@pytest.mark.parametrize("way", WAYS)
+def test_a_retired_crafts_scans_are_on_the_map_and_count_once(way, stated, with_a_head):
+    batches = list(scans(120 if "five" in way else 45, stated=stated, **WAYS[way]))
+    merged = repeated(batches, 2 * len(batches) // 3, with_a_head=with_a_head)
+    records = model.components(merged)
+    assert records["count"][records["id"] <= bodies.REST].sum() < VESSELS
+    assert listed(merged) == pytest.approx([VESSELS] * 2, rel=0.05)
+
+
+def test_their_false_returns_are_no_vessels():
+    merged = repeated(list(scans(60, false=12)), 45)
+    its = model.Fuser().fuse({"craft": merged}).during("all")
+    assert its.cells.vessels.sum() == pytest.approx(VESSELS, rel=0.05)
+
+
+def test_a_watch_that_several_craft_have_saved_counts_once():
+    merged = repeated(list(scans(60, parts=3)), 150)
     assert bodies.watched(merged).table["seconds"].sum() == pytest.approx(60, abs=1)
 
 
-@known("Each craft sees too few rows of a track to confirm it.")
-def test_their_rows_are_on_the_map(merged):
-    records = model.components(merged)
-    other = records["count"][records["id"] <= bodies.REST].sum()
-    require(other <= 10 * VESSELS and model.measurements(merged) == 60 * VESSELS)
-    assert other < VESSELS
-
-
-@known("A reader takes each piece for a sensor of its own.")
-def test_that_watch_counts_once_before_the_merge_too(pieces):
-    its = model.Fuser().fuse({str(k): piece for k, piece in enumerate(pieces)}).during("all")
-    require(59 < (watched_s := its.watched([9000], [9000])[0][0]) < 80)
-    assert watched_s < 61
+def copies(turns, **way):
+    """Ten scans go to a craft, and each later one to that of its copies whose turn it is."""
+    batches, learners, fine = list(scans(10 + len(turns), **way)), {}, {}
+    for turn, batch in zip([-1] * 10 + list(turns), batches, strict=True):
+        fine[turn] = learners.setdefault(turn, model.Learner()).fold(batch)
+    return add(list(fine.values()))
 
 
 @pytest.mark.parametrize(
-    "before_s",
-    [0, pytest.param(2, marks=known("Each craft's first scan weighs a second, and so the rest."))],
+    "way", [{"stated": False}, {"stated": False, "ids": False}, {}, {"every_s": 0.5}], ids=str
 )
-def test_scattered_scans_weigh_their_five_seconds_if_they_precede_the_watchs_end(before_s):
-    batches = [
-        replace(batch_of(scan(s)), watch=Watch(START_T + s + before_s, 5, Disc(10_000, 9000, 4000)))
-        for s in range(0, 300, 5)
-    ]
-    *_, fine = map(model.Learner().fold, batches[:40])
-    parts, hint = [fine], model.Hint(scattered=True)
-    for first in range(40, 45):  # As a craft does, the piece's first batch is weighed by its head.
-        head, piece = model.Learner.resume(fine), model.Learner()
-        head.fold(batches[first], hint)
-        own = [replace(batches[first], seconds=head.weights), *batches[first + 5 :: 5]]
-        parts.append([piece.fold(batch, hint) for batch in own][-1])
-    share = model.totals(add(parts)).cells[0] / (VESSELS * 300)
-    require(0.65 < share < 1.05)
-    assert share > 0.95
+@pytest.mark.parametrize(("count", "at_a_time"), [(2, 1), (2, 5), (2, 30), (2, 60), (3, 2)])
+def test_copies_of_a_craft_that_get_its_scans_in_turn_count_each_vessel_once(count, at_a_time, way):
+    merged = copies(np.arange(120) // at_a_time % count, **way)
+    assert listed(merged) == pytest.approx([VESSELS] * 2, rel=0.06)
+
+
+def test_so_they_do_after_a_restart_and_more_scans():
+    learner = model.Learner.resume(copies(np.arange(120) % 2, stated=False))
+    *_, fine = map(learner.fold, list(scans(200, stated=False))[130:])
+    assert listed(fine) == pytest.approx([VESSELS] * 2, rel=0.06)
+
+
+@pytest.mark.parametrize("stated", [True, False])
+@pytest.mark.parametrize(("north_m", "lanes"), [(0, 1), (10_000, 2)])
+def test_copies_with_sensors_of_their_own_read_as_two_craft_would(north_m, lanes, stated):
+    bodies = []
+    for k in 0, 1:
+        water = structs.replace(WATER, y=WATER.y + k * north_m)
+        *_, fine = map(
+            model.Learner().fold,
+            (
+                replace(
+                    its,
+                    y=its.y + k * north_m,
+                    watch=its.watch and structs.replace(its.watch, water=water),
+                )
+                for its in scans(60, stated=stated)
+            ),
+        )
+        bodies.append(fine)
+    assert listed(add(bodies)) == pytest.approx([lanes * VESSELS] * 2, rel=0.06)

@@ -12,18 +12,22 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import Batch
-from wakemap.model.publish.stays import Places
 from wakemap.model.publish.stream_time import StreamTime, is_filed
 from wakemap.model.settings import present as settings
 
 MOST_LAGS, _FEWEST_VESSELS = 8, 3
+_NOISE_PLACES = 8
+"""A way of so many median steps aside is no noise."""
 _NOISE_STEPS = 2
 """Noise exceeds so many of its median steps in one row of 256."""
-_KEPT_COURSES = 4
-"""Random turns' cosines, each less a half, sum to this under twice in 100,000, however many."""
+_SLOW_M_S = 2.0
+"""Slower vessels are found again by their places, more than by their velocities."""
+_EARLIER_S = 30
+"""A knot takes a vessel beyond the noise of most sensors in this time."""
 
 
 class Outside(NamedTuple):
@@ -78,6 +82,8 @@ class Lags(msgspec.Struct):
     """In both, the latest come last."""
     sailing: Floats = msgspec.field(default_factory=lambda: np.zeros((6, 0)))
     """The track, date, x, y, vx and vy of the newest batch."""
+    earlier: list[Floats] = []
+    """The same of two before it. The first is as old as may be, up to twice _EARLIER_S."""
     raw_t: float = -1.0
     """The last batch's own time."""
     misdated: Move | None = None
@@ -89,6 +95,10 @@ class Lags(msgspec.Struct):
 
     def follow(self, newest: Batch) -> None:
         self.sailing = _motion(newest)
+        if len(newest) and not (
+            self.earlier and abs(newest.t[0] - self.earlier[-1][1, 0]) < _EARLIER_S
+        ):
+            self.earlier = [*self.earlier[-1:], self.sailing]
 
     def of(
         self, batch: Batch, t: Floats, own: StreamTime, clock: float, fleet: Outside, usual_s: float
@@ -226,8 +236,7 @@ class Lags(msgspec.Struct):
         Without ids, they are those that keep their line and their speed, and agree on the step.
 
         A moored vessel is where it was, however much time has passed. So only those count that
-        make a knot by more than their noise, which shows in their changes of velocity. Noise has no
-        course, so a knot is enough if many with ids have kept theirs."""
+        were seen to move, or that make a knot by more than the noise of their velocities."""
         new = _motion(batch[np.hypot(batch.vx, batch.vy) > KNOT_M_S])
         other, later_s, x, y, vx, vy = new[:, :, None] - self.sailing[:, None]
         velocity = self.sailing[4] + 1j * self.sailing[5] + 1e-9
@@ -236,26 +245,32 @@ class Lags(msgspec.Struct):
         lags_s, vessel, fewest = took_s.real - later_s, new[0], _FEWEST_VESSELS
         if batch.track is None:
             near &= np.abs(took_s.imag * velocity) < settings.NOISE_M
-            near &= np.hypot(vx, vy) < KNOT_M_S
+            near &= np.hypot(vx, vy) < KNOT_M_S * np.where(np.abs(velocity) < _SLOW_M_S, 2.5, 1)
             places = new[2:4] - new[4:] * (new[1] - new[1, :1])
             vessel, fewest = (1, 1j) @ (places // settings.BESIDE_M), 2 * fewest
         if not near.any():
             return None
-        floors_m_s = [KNOT_M_S + _NOISE_STEPS * np.median(np.hypot(vx[near], vy[near]))]
-        if batch.track is not None:
-            row, was = near.nonzero()
-            if _keep_course(vessel[row], velocity[was], new[4, row] + 1j * new[5, row]):
-                floors_m_s.append(KNOT_M_S)
-        for least_m_s in floors_m_s:
-            under_way = np.hypot(*new[4:]) > least_m_s
-            on = near & under_way[:, None] & (np.abs(velocity) > least_m_s)
-            if batch.track is None:
-                on &= np.abs(lags_s - _commonest(lags_s[on])) < settings.SLACK_S / 4
-            if len(set(vessel[on.any(axis=1)])) >= max(fewest, len(set(vessel[under_way])) / 2):
-                by_s = float(np.median(lags_s[on]))
-                move = Move(float(batch.t.min()), float(batch.t.max()), by_s)
-                return move if abs(by_s) > settings.THIN_S else None
-        return None
+        noisy_m_s = KNOT_M_S + _NOISE_STEPS * np.median(np.hypot(vx[near], vy[near]))
+        still, moved = self._by_places(float(np.median(np.abs(took_s.imag * velocity)[near])))
+        least_m_s, speed = np.where(moved, KNOT_M_S, noisy_m_s), np.hypot(*new[4:])
+        on = near & ~still & (np.minimum(speed[:, None], np.abs(velocity)) > least_m_s)
+        under_way = on.any(axis=1) | (speed > noisy_m_s) & ~(near & still).any(axis=1)
+        if batch.track is None:
+            on &= np.abs(lags_s - _commonest(lags_s[on])) < settings.SLACK_S / 4
+        if len(set(vessel[on.any(axis=1)])) < max(fewest, len(set(vessel[under_way])) / 2):
+            return None
+        move = Move(float(batch.t.min()), float(batch.t.max()), float(np.median(lags_s[on])))
+        return move if abs(move.by_s) > settings.THIN_S else None
+
+    def _by_places(self, noise_m: float) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+        """The vessels of the newest batch that an earlier one has in the same place, and those that
+        it has as far astern as their velocities say."""
+        other, ago_s, x, y, _, _ = self.sailing[:, :, None] - self.earlier[0][:, None]
+        way, sailed = x + 1j * y, (self.sailing[4] + 1j * self.sailing[5])[:, None] * ago_s
+        telling = (other == 0) & (np.abs(sailed) > (least_m := _NOISE_PLACES * noise_m + 1))
+        still = (telling & (np.abs(way) < least_m / 2)).any(axis=1)
+        moved = (telling & (np.abs(way - sailed) < np.abs(sailed) / 2)).any(axis=1)
+        return still, moved & ~still
 
     def _tried(
         self, t: float, present_t: float, may_begin: bool, resumes: bool = False
@@ -287,13 +302,6 @@ def _is_small(batch: Batch) -> bool:
 def _motion(batch: Batch) -> Floats:
     track = np.zeros(len(batch)) if batch.track is None else batch.track
     return np.array([track, batch.t, batch.x, batch.y, batch.vx, batch.vy], float)
-
-
-def _keep_course(vessel: Floats, was: Places, velocity: Places) -> bool:
-    """Whether so many have hardly turned that it is no chance, from complex velocities. Each counts
-    once, and as if it had turned about if it was at rest."""
-    kept = np.where(np.abs(was) > KNOT_M_S, np.cos(np.angle(velocity / was)), -1)
-    return bool((kept[np.unique(vessel, return_index=True)[1]] - 0.5).sum() > _KEPT_COURSES)
 
 
 def _commonest(seconds: Floats) -> float:

@@ -88,15 +88,17 @@ class Kept(msgspec.Struct):
             self._append(stay, slots)
             self.bound()
 
-    def absorb(self, its: Stays, timetables: Floats | float = 0) -> None:
-        """Adds the stays of other batches."""
+    def absorb(self, its: Stays, timetables: Floats | float = 0, is_history: bool = False) -> None:
+        """Adds the stays of other batches. Those of another *history* of the craft add up, as
+        `Watching.absorb` explains, but for a file's."""
         slots, drawn = timetables * its.table["seconds"][:, None], its.table["shape"] != BOX
         squares, had_any = its.table[~drawn], len(self.table) > 0
         for stay, own in zip(its.table[drawn].reshape(-1, 1), slots[drawn], strict=True):
             number, turn = stays.outlines_of(stay)
             x, y = its.corners[its.corners[:, 0] == number, 1:].T
             outline = (x + 1j * y) * turn if stay["shape"] == POLYGON else None
-            self.extend(stay, outline, slots=own if own.any() else None, overlaps=True)
+            overlaps = not is_history or stays.is_file(int(stay["source"][0]))
+            self.extend(stay, outline, slots=own if own.any() else None, overlaps=overlaps)
         self._append(squares, slots[~drawn] if slots[~drawn].any() else None)
         self.bound(squares if had_any else None)
 

@@ -9,7 +9,7 @@ import logging
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from msgspec import structs
 
@@ -130,11 +130,10 @@ class Learners:
         check(fold.body, body, model.measurements(fine))
         if piece == fold.fine:  # The head has nothing else.
             return Folded(body, fine, fine)
-        hint = structs.replace(hint, adopted=())
-        if fold.piece is None and head.learner:  # Alone, it could not tell what its rows weigh.
-            weighed = replace(batch, seconds=head.learner.weights)
-            return Folded(body, fine, _Learning().fold(b"", weighed, hint))
-        return Folded(body, fine, self._piece.fold(piece, batch, hint))
+        if fold.piece is None and head.learner:
+            check(b"", alone := head.learner.piece(), len(batch))
+            return Folded(body, fine, alone)
+        return Folded(body, fine, self._piece.fold(piece, batch, structs.replace(hint, adopted=())))
 
     def _fold_own(self, fine: bytes, batch: Batch, hint: model.Hint, anew: _Resume) -> bytes:
         head = self._head
