@@ -4,7 +4,9 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from passages import Fleet, cut, in_order, lane
 
+from wakemap import model
 from wakemap.area import Area
 from wakemap.model.fuse.flowlines import MAX_NODES, MAX_VERTICES, flow_lines
 from wakemap.model.fuse.posterior.footprints import Support
@@ -23,6 +25,9 @@ class ExactMap:
         self.points_asked = 0
         self.posterior = SimpleNamespace(fields=self.velocity, support=self.support)
         self.patterns = self.ids = fields
+
+    def ashore(self, x, y):
+        return np.zeros(len(x), bool)
 
     def support(self, index):
         field, cells, size_m = self.fields[index]
@@ -161,3 +166,16 @@ def test_a_line_is_cut_at_the_date_line(vx):
     assert before.lonlat[-1, 0] == -after.lonlat[0, 0] == 180 * np.sign(vx)
     assert before.lonlat[-1, 1] == after.lonlat[0, 1]
     assert all(np.abs(np.diff(part.lonlat[:, 0])).max() < 0.01 for part in (before, after))
+
+
+@pytest.mark.parametrize(("island_m", "offsets_m"), [(80, [-173, 173]), (5000, [0])])
+def test_lines_pass_an_island_of_the_coastline_but_follow_a_river_that_it_lacks(
+    island_m, offsets_m
+):
+    rows = lane(np.random.default_rng(0), 9000 + 8700j, 6, (0, 2), every_s=60, length_m=6000)
+    fleet = Fleet().fold("craft", *cut(in_order(rows[np.abs(rows[:, 2] - 8700) > 80])))
+    fleet_map = model.Fuser(lambda xy: np.abs(xy[:, 1] - 8700) < island_m).fuse(fleet.fine)
+    (lines,) = flow_lines(fleet_map, AREA)
+    x, y = AREA.to_xy(*np.vstack([line.lonlat for line in lines]).T)
+    assert np.ptp(x) > 5000
+    assert np.abs(np.subtract.outer(y - 8700, offsets_m)).min(axis=1).max() < 60

@@ -3,7 +3,8 @@
 The posterior is sampled once, on a square lattice over the water that has traffic. A line starts
 where vessels were measured, the busiest cell first, and follows the interpolated field. It ends
 where it comes too near another line of its pattern. A field goes on where no vessel has, so a line
-also ends where it leaves the footprints of the cells that are on its course.
+also ends where it leaves the footprints of the cells that are on its course, or runs onto an island
+within one.
 The lattice and the spacing grow with the map, which bounds both time and size.
 """
 
@@ -17,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Area, Floats
-from wakemap.model.fuse.posterior.footprints import Support, beyond_m
+from wakemap.model.fuse.posterior.footprints import Land, Support, beyond_m
 from wakemap.model.learn import moments
 
 if TYPE_CHECKING:
@@ -40,6 +41,8 @@ _END_DEVIATIONS, _END_CELLS = 1.7, 0.3
 few passes adds up to this share of its size."""
 _SAILED, _ASKEW_COS = 6.0, 0.87
 """A cell bears a line out within this squared distance in its footprint, and 30 degrees."""
+_CHANNEL = 1.2
+"""A cell's channels may lie so many standard deviations to either side of an island in it."""
 _FAINT = 0.1
 """A cell with less than this share of its pattern's median traffic is left out."""
 _HALF_DIAGONAL = 0.71  # Every point has a node this near.
@@ -58,6 +61,10 @@ def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
     supports = [_in_plane(fleet_map.posterior.support(k), area) for k in range(len(fleet_map.ids))]
     if not supports:
         return
+
+    def ashore(xy: Floats) -> NDArray[np.bool_]:
+        return fleet_map.ashore(*xy.T)
+
     step_m, covers, nodes = _lattice(supports)
     x, y = nodes.real * step_m, nodes.imag * step_m
     sampled, patterns, velocities = map(np.concatenate, zip(*_sample(fleet_map, x, y), strict=True))
@@ -70,14 +77,12 @@ def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
         own = np.flatnonzero(patterns == index)
         at, velocity = nodes[sampled[own]], velocities[own]
         near = np.isin(at, covers[index])
-        tracer = _Tracer(
-            dict(zip(at[near].tolist(), velocity[near].tolist(), strict=True)),
-            _Sailed(supports[index], step_m),
-            spacing,
-        )
+        sailed = _Sailed(supports[index], step_m, ashore)
+        field = dict(zip(at[near].tolist(), velocity[near].tolist(), strict=True))
+        tracer = _Tracer(field, sailed, spacing)
         # A tenth of the vertices is shared out equally, so that small patterns get a line too.
         share = 0.1 / len(covers) + 0.9 * len(covers[index]) / covered
-        lines = tracer.lines(_seeds(supports[index], step_m), int(MAX_VERTICES * share))
+        lines = tracer.lines(sailed.seeds(), int(MAX_VERTICES * share))
         yield [
             FlowLine(cut, tracer.mean_speed_m_s(line))
             for line in lines
@@ -129,22 +134,32 @@ def _cover(cells: Support, step_m: float) -> tuple[moments.Ints, Nodes]:
     return near.nonzero()[0], around[near]
 
 
-def _seeds(cells: Support, step_m: float) -> list[complex]:
-    """Busiest first. Traffic counts only in doublings, so new data seldom changes the order."""
-    place, _, size_m, passes, *_ = cells
-    scatter = (place.real // size_m * 0.7548776662 + place.imag // size_m * 0.5698402910) % 1
-    order = np.lexsort((scatter, -np.floor(np.log2(passes / size_m))))
-    return (place[order] / step_m).tolist()
-
-
 class _Sailed:
     """Holds a pattern's lines against its cells."""
 
-    def __init__(self, cells: Support, step_m: float) -> None:
+    def __init__(self, cells: Support, step_m: float, ashore: Land) -> None:
         cell, nodes = _cover(cells, step_m)
         order = nodes.argsort()
         self._cells, self._step_m = cells, step_m
         self._nodes, self._cell = nodes[order], cell[order]
+        port = 1j * cells.velocity / (np.abs(cells.velocity) + 1e-9)
+        across = port.real[:, None] * cells.root[:, 0] + port.imag[:, None] * cells.root[:, 1]
+        aside = _CHANNEL * port * np.hypot(*across.T)
+        self._ashore, self._channels = ashore, cells.place + np.outer((1, -1), aside)
+        self._wet = ~self._is_land(self._channels)
+
+    def seeds(self) -> list[complex]:
+        """Busiest first. Traffic counts only in doublings, so new data seldom changes the order.
+        A cell whose middle is ashore has its seeds in the water on either side."""
+        place, _, size_m, passes, *_ = self._cells
+        scatter = (place.real // size_m * 0.7548776662 + place.imag // size_m * 0.5698402910) % 1
+        order = np.lexsort((scatter, -np.floor(np.log2(passes / size_m))))
+        beside = self._is_land(place) & self._wet
+        seeds, used = np.vstack([place, self._channels]), np.vstack([~beside.any(axis=0), beside])
+        return (seeds.T[order][used.T[order]] / self._step_m).tolist()
+
+    def _is_land(self, places: NDArray[np.complex128]) -> NDArray[np.bool_]:
+        return self._ashore(np.c_[places.real.ravel(), places.imag.ravel()]).reshape(places.shape)
 
     def around(self, line: list[complex], seed: int) -> list[complex]:
         """The stretch around one vertex that cells bear out, from near one to near another."""
@@ -156,6 +171,8 @@ class _Sailed:
         turn = np.gradient(at)[vertex] * cells.velocity[cell].conj()
         borne = xx * off.real**2 + 2 * xy * off.real * off.imag + yy * off.imag**2 < _SAILED
         borne &= turn.real > _ASKEW_COS * np.abs(turn)
+        # A cell with no water on either side is on a river that the coastline lacks.
+        borne &= ~(self._is_land(at * self._step_m)[vertex] & self._wet[:, cell].any(axis=0))
         gaps = np.cumsum(np.bincount(vertex[borne], minlength=len(at)) == 0)
         margin_m = _END_CELLS * cells.size_m[cell] / (1 + cells.passes[cell])
         near = beyond_m(off.real, off.imag, cells.root[cell], _END_DEVIATIONS) <= margin_m
