@@ -105,8 +105,9 @@ A stream's *disorder* rises from 0 to 1 as its pieces' courses come to spread by
 beyond its sensor's noise. It weakens links, blurs W, and lowers alpha to a third. But two pieces of
 eight vessels that share water are judged without the blur or their sensor's noise, so lanes that cross or overtake stay apart.
 
-In disorder, each group is then seated again within itself, and pieces that **cross** on one water at over 60 degrees count against a seat. A part leaves the group if over 7% of its
-track crosses larger parts, and it was sailed six times as often as listing demands. All other pieces stay.
+Each group is then seated again within itself, and pieces of eight vessels that **cross** on one water count against a seat. In disorder they cross at over 60 degrees. In tidy water
+five standard deviations of course suffice, if each piece lies along its own course. A part leaves the group if over 7% of its track crosses larger parts, and it was sailed as often as
+listing demands, or six times as often in disorder. All other pieces stay.
 
 A young lane whose vessels differ much in speed may have been cut into a fast and a slow slice. So until a vessel could have sailed about 6 km, a group joins a larger one
 if three quarters of its vessels share that one's water and course, at a speed within about three standard deviations. A narrow lane within a field stays apart.
@@ -121,7 +122,7 @@ it no preferred course; up to 2.5 times that in disorder. A group is listed if
 which in empty water takes about six vessels, or passes of one ferry. It must also be 1 km long,
 and have been sailed 4 times (8 in disorder), or have 16 vessels a piece, or one in every 8 km.
 In disorder those bars are multiplied by about 1 + ln(weeks), where the weeks are those watched between the group's first vessel and its last. The factor is at least 1, and below 9.
-A *scrap*, a piece of a few rows in a busy stream, is presumed to be old, so a group that passes without its scraps is listed too. All other rows count as `other`.
+A *scrap*, a piece of a few rows in a busy stream, is presumed to be old, so a group is also judged by the passes of its other pieces. Its scraps can then at most double those pieces' evidence and length. All other rows count as `other`.
 
 In a shower, a radar's false returns form short tracks that agree roughly. So in tidy water, a piece is neither joined nor listed if its courses spread by over 9 degrees,
 and its tracks have under a third of the rows that are usual at its craft.

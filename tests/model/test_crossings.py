@@ -86,3 +86,16 @@ def test_noisy_lanes_of_one_speed_that_cross_at_twenty_degrees_stay_apart(seed):
     rng, flows = np.random.default_rng(seed), ((3, (0, 15)), (3 * np.exp(0.35j), (12, 15)))
     rows = in_order(*(lane(rng, MIDDLE, *flow, 20, 1.0, sheer=4) for flow in flows))
     assert len(Fleet().fold("craft", *cut(rows)).map().patterns) == 2
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("craft", [1, 2])
+def test_a_thin_flow_that_crosses_a_busy_one_at_nine_degrees_is_listed(craft):
+    rng, here, fleet = np.random.default_rng(craft), 9000 + 9000j, Fleet()
+    thin = lane(rng, here, 6 * np.exp(1j * np.radians(9)), (0, 8), 60, an_hour=2)
+    rows = in_order(lane(rng, here, 6, (0, 8), 60, an_hour=300), thin)
+    sector = (rows[:, 1] > here.real) * (craft - 1)
+    for each in range(craft):
+        fleet.fold(f"craft-{each}", *cut(rows[sector == each]))
+    courses = sorted(each.course_deg for each in fleet.map("all").patterns)
+    assert courses == pytest.approx([81, 90], abs=1)

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import scenes
-from open_bugs import known, require
 from scenes import EAST, NORTH, SCENES, START_T, WEST, Fleet, clutter, fuse, lane, wanderers
 from sizes import FULL
 
@@ -171,9 +170,7 @@ def test_a_young_lane_keeps_its_listing_when_a_busy_stream_glimpses_it(scans, bu
     assert rows_by_course(fleet) == {0: 8 * busy_s, 270: 160}
 
 
-@pytest.mark.parametrize(
-    "busy_s", [0, pytest.param(45, marks=known("a scrap's way is presumed to be old"))]
-)
+@pytest.mark.parametrize("busy_s", [0, 45])
 def test_a_glimpse_completes_a_young_lane_that_is_too_short_without_it(busy_s):
     fleet = Fleet()
     for second in range(busy_s):
@@ -182,7 +179,7 @@ def test_a_glimpse_completes_a_young_lane_that_is_too_short_without_it(busy_s):
         hear(fleet, "other", -1, second, range(3, 8))
     for second in 63, 64:
         hear(fleet, "busy", -1, second, range(3))
-    require(rows_by_course(fleet).get(0, 0) == 8 * busy_s)
+    assert rows_by_course(fleet).get(0, 0) == 8 * busy_s
     assert rows_by_course(fleet).get(270) == 106
 
 
