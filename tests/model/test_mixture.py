@@ -76,7 +76,8 @@ def seat_of(velocity, *crowds):
     z = [np.tile(np.add(shape, (0, 0, *mean)), (n // 10, 1)) for mean, n in crowds]
     seats = np.repeat([*range(len(crowds)), -1], [*map(len, z), 1])
     every = atoms(np.vstack([*z, [0, 0, *velocity]]))
-    Mixture().seating(every, np.ones(len(seats), bool), seats).reseat(np.array([len(seats) - 1]))
+    seating = Mixture().seating(every, np.ones(len(seats), bool), seats, np.zeros(len(seats)))
+    seating.reseat(np.array([len(seats) - 1]))
     return seats[-1]
 
 

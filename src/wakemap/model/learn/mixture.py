@@ -57,7 +57,9 @@ class Mixture(msgspec.Struct):
                 self.prior.learn(_tempered(guests))
         return seats
 
-    def seating(self, atoms: Floats, vessels: NDArray[np.bool_], seats: Ints) -> Seating:
+    def seating(
+        self, atoms: Floats, vessels: NDArray[np.bool_], seats: Ints, last_t: Floats
+    ) -> Seating:
         """n_k = n WINDOW / (WINDOW + atoms settled anywhere since k began), plus k's `atoms`."""
         count, settled = self.settled[:, 0], _tempered(self.settled)
         first, last = self.used.T
@@ -67,7 +69,7 @@ class Mixture(msgspec.Struct):
         settled[:, POPULARITY] = now
         if len(atoms):
             self.prior.cover(atoms)
-        return Seating(self.prior, atoms, vessels, seats, settled, then - now, asleep)
+        return Seating(self.prior, atoms, vessels, seats, last_t, settled, then - now, asleep)
 
     def seat(self, seating: Seating, who: Ints) -> None:
         """Reseats these atoms. Those that move at once cannot see each other, so they go again."""

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model.learn import clutter
+from wakemap.model.learn import clutter, tide
 from wakemap.model.learn.moments import Ints, totals
 from wakemap.model.learn.prior import COLUMNS, POPULARITY, Prior, blurred
 from wakemap.model.settings import learn as settings
@@ -24,9 +24,10 @@ _CUTS = np.array([[0.0], [0.8], [-0.8]])  # In deviations: halves, or a fifth fr
 class Seating:
     """`seats` has each atom's table or -1, and is improved in place. Only `vessels` open tables.
 
-    `settled` is what each table holds besides these atoms. `idle` is the popularity that it has
-    lost since it was last in use. A table that is `asleep` takes no single atom: a few
-    strays of a passing lane must not make a closed one seem to run.
+    `last_t` is when each atom was last seen. `settled` is what each table holds besides these
+    atoms. `idle` is the popularity that it has lost since it was last in use. A table that is
+    `asleep` takes no single atom: a few strays of a passing lane must not make a closed one seem
+    to run.
     """
 
     def __init__(
@@ -35,12 +36,13 @@ class Seating:
         atoms: Floats,
         vessels: NDArray[np.bool_],
         seats: Ints,
+        last_t: Floats,
         settled: Floats,
         idle: Floats,
         asleep: NDArray[np.bool_],
     ) -> None:
         self.prior, self.atoms, self.vessels, self.seats = prior, atoms, vessels, seats
-        self.settled, self.idle, self.asleep = settled, idle, asleep
+        self.last_t, self.settled, self.idle, self.asleep = last_t, settled, idle, asleep
         self.tables = self._tables()
         self.loose = np.zeros(len(atoms))
         """The log intensity of false returns at each atom that may be one."""
@@ -134,6 +136,9 @@ class Seating:
         who, seats, owner = (column[hopeful[owner]] for column in (who, seats, owner))
         base = np.concatenate([self.settled[chosen], np.zeros_like(whole)])
         seats, halves = self._refine(who, seats, owner[:, None] + [0, size], base)
+        pairs = np.arange(2 * size).reshape(2, -1)
+        second = tide.removed(halves, pairs, self.atoms[who], seats, self.last_t[who])
+        whole, halves[size:] = whole + (second - halves[size:]), second
         scores = self._score(blurred(np.concatenate([halves, whole]), np.tile(whole[:, 0], 3)))
         gain = (1, 1, -1) @ scores.reshape(3, size)
         gain += np.bincount(owner, self.loose[who] * (seats < 0), size)
@@ -156,12 +161,17 @@ class Seating:
         options = self._nearest(tables, occupied)
         guest, option = ((options >= 0) & ~self.asleep[occupied, None]).nonzero()
         host = occupied.searchsorted(options[guest, option])
-        tables = np.concatenate([tables, tables[guest] + tables[host]])
+        both = occupied[np.array([host, guest])]
+        guests = tide.removed(self.tables, both, self.atoms, self.seats, self.last_t)
+        moved = np.flatnonzero(guests[:, 3] != tables[guest, 3])
+        seen = guest.copy()  # Each guest's row of `tables`, as it is without the tide.
+        seen[moved] = len(occupied) + len(guest) + np.arange(len(moved))
+        tables = np.concatenate([tables, guests + tables[host], guests[moved]])
         pieces = self.prior.fit(tables)
         scores, popularity = self.prior.score(tables, pieces), tables[:, POPULARITY]
-        gain = scores[len(occupied) :] - scores[guest] - scores[host]
+        gain = scores[len(occupied) :][: len(guest)] - scores[seen] - scores[host]
         odds = popularity[host] / (popularity[guest] + self.idle[occupied[guest]])
-        tail = self.prior.tail(pieces.take(host), pieces.take(guest), odds)
+        tail = self.prior.tail(pieces.take(host), pieces.take(seen), odds)
         good = np.flatnonzero((gain > 0) | (tail > 0) & (odds >= 1) & ~self.asleep[occupied[host]])
         pairs, used = [], set[int]()
         for pair in good[np.argsort(-gain[good], kind="stable")]:

@@ -66,6 +66,12 @@ TIDE = 0.15
 """The share by which a whole flow's speed may change in time, and it still be one flow."""
 TIDE_ATOMS = 150.0
 """A piece of this many atoms is taken to have seen half of that variance."""
+MOST_TIDE, TIDE_COURSE = 1.8, 0.25
+"""Two tables may be one flow at two tides if their speeds are within this factor, and their courses
+within so many radians. A sensor that gives knots for m/s is beyond that."""
+IN_TURN, MISSED_TURNS = 0.5, 10.0
+"""They take turns if their vessels alternate under this share as often as mixed ones would. So many
+missed turns halve the weight of their mean speeds."""
 MISSED = 20.0
 """A piece is asleep once it has missed this many of the atoms that its rate made likely."""
 WAKING_ATOMS = 5
