@@ -10,6 +10,7 @@ from wakemap.area import Floats
 from wakemap.batch import MAX_ROWS, SQUARE_M, Batch, Disc, Polygon, Squares, Watch, Water
 from wakemap.lab.accuracy.timetables import DAY_S, HOUR_S, MIDDLE, Harbour
 
+CRAFT = "craft-0", "craft-1", "craft-2"
 _DOCK, _BEAT_M, _PATROL_M_S = 8000 + 8000j, 2500, 2.0
 _CORNERS = np.array([-1 - 1j, 1 - 1j, 1 + 1j, -1 + 1j])
 
@@ -41,7 +42,7 @@ class Observer:
         first = int(rng.integers(24) if days else harbour.start_t // HOUR_S + rng.integers(2))
         shift = first, int(rng.integers(6, 14) if days else rng.integers(1, 4))
         return cls(
-            craft=f"craft-{rng.integers(3)}",
+            craft=one(*CRAFT),
             source=source,
             kind=kind,
             shape=one("disc", "squares") if kind == "ais" else one("disc", "disc", "polygon"),

@@ -8,6 +8,8 @@ from wakemap.area import Floats
 
 MONDAY_T, HOUR_S, DAY_S = 1_767_571_200, 3600, 86_400
 MIDDLE = 20_000 + 20_000j
+ASIDE_M = 50
+"""The deviation of a lane's vessels from its middle."""
 _HOUR = np.arange(24)
 _TIMETABLES = {
     "steady": np.ones(24),
@@ -42,7 +44,12 @@ class Lane:
         left_t = np.interp(turns, np.append(0, due[:-1]), hours * HOUR_S)
         speed = rng.uniform(4, 9) * rng.normal(1, 0.05, len(turns))
         return cls(
-            middle - way * length_m / 2, way, length_m, left_t, speed, rng.normal(0, 50, len(turns))
+            middle - way * length_m / 2,
+            way,
+            length_m,
+            left_t,
+            speed,
+            rng.normal(0, ASIDE_M, len(turns)),
         )
 
     def passing_t(self, along_m: float) -> Floats:
