@@ -81,7 +81,8 @@ class Decoder:
             same = False
             contents = bodies.read(current := migrate.current(body))
             outline = contents.components["id"].tobytes() + contents.cell_bytes
-            own = contents.components.tobytes(), Watch(current), bodies.noise_m_s(body), outline
+            watch = Watch(current, was.watch if was else None)
+            own = contents.components.tobytes(), watch, bodies.noise_m_s(body), outline
             if was and was.outline == outline:
                 streams[key] = _Decoded(body, *own, was.table, was.cells)
             else:

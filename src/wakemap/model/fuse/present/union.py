@@ -25,13 +25,19 @@ class Members(NamedTuple):
     layer: Ints
 
 
+def numbered(keys: Floats | Ints) -> Ints:
+    """Each key's place among the distinct ones. It is quick where equal keys come in runs."""
+    first = np.flatnonzero(np.diff(keys, prepend=keys[:1] - 1))
+    return np.unique(keys[first], return_inverse=True)[1].repeat(np.diff(first, append=len(keys)))
+
+
 def alike(point: Ints, what: Ints, points: int) -> tuple[Ints, Ints]:
     """Groups the points that are paired with the same numbers. Returns each point's group, and the
     pairs of one point of each group."""
     mixed = (what.astype(np.uint64) + np.uint64(1)) * _MIXING
     mixed = (mixed ^ mixed >> np.uint64(29)) * _MIXING >> np.uint64(24)
     names = np.bincount(point, mixed.astype(float), points)
-    group = np.unique(names).searchsorted(names)
+    group = numbered(names)
     (example := np.empty(points, np.int64))[group] = np.arange(points)
     return group, np.flatnonzero(example[group[point]] == point)
 

@@ -1,0 +1,80 @@
+"""How far each cell's vessels may be off, where a watch was guessed.
+
+The *high* reading takes it that no other source saw these vessels, and that their own sensor
+watched only while it had traffic there. The *low* one takes it that each sensor watched all its
+box, through every silence of up to a day.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.model.fuse.census import Census
+from wakemap.model.fuse.present.exposure import Exposure
+from wakemap.model.fuse.present.traffic import Traffic
+from wakemap.model.fuse.present.union import numbered
+from wakemap.model.fuse.watches import EVER
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import pulses, stays
+from wakemap.model.settings import present as settings
+
+
+class Factors(NamedTuple):
+    """On the vessels of each cell."""
+
+    low: Floats
+    high: Floats
+    may_be_blind: NDArray[np.bool_]
+    """Whether its traffic has fallen silent, which may be its sensor's silence."""
+
+
+def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) -> Factors | None:
+    """None if every watch is stated. `labels` has each component's pattern, or -1."""
+    watches, count = census.watches, len(cells.x)
+    roves, idles = np.reshape([(its.roves, its.idles) for its in watches.each], (-1, 2)).T > 0
+    guessed = np.flatnonzero(exposure.guessed_s > 1e-6)
+    if not (len(guessed) or roves.any() or idles.any()):
+        return None
+    low, high, may_be_blind = np.ones(count), np.ones(count), np.zeros(count, bool)
+    used_s, label = exposure.fleet[EVER], labels[cells.component]
+    # A pattern that falls silent in a large square may have lost its sensor.
+    squares = stays.tiles_of(cells.x, cells.y, settings.STATION_M) * (label >= 0)
+    place = numbered(label << 24 | squares)
+    pause_s = _least(place, pulses.silence_s(census.records)[cells.component])[place]
+
+    if len(at := guessed):
+        first_t, last_t = _least(place, cells.life[0]), -_least(place, -cells.life[1])
+        lives = np.array([first_t - settings.THIN_S, last_t + settings.THIN_S])
+        fewest_s = np.where(exposure.states_its_own, exposure.stated_s.clip(1), np.inf)
+        fewest_s = np.minimum(fewest_s, exposure.guessed.fewest_s(place, lives))
+        high[at] = np.maximum(used_s / _less(fewest_s, pause_s), 1)[at]
+        most_s, latest_t = exposure.guessed.most_s()
+        low[at] = np.minimum(used_s / (most_s + exposure.stated_s + 1), 1)[at]
+        silent_s = np.maximum(exposure.now, latest_t) - lives[1, place]
+        may_be_blind[at] = silent_s[at] > settings.GAP_S
+
+    if len(at := np.flatnonzero(idles[cells.stream])):
+        component, stream = cells.component[at], cells.stream[at]
+        own = numbered(place[at] << 24 | stream)
+        first_s, last_s = census.ago_s[:, component].astype(float)
+        first_s, last_s = -_least(own, -first_s)[own], _least(own, last_s)[own]
+        all_s = np.maximum(watches.shares[component] * watches.seconds[stream], first_s)
+        busy_s = _less(first_s - last_s + settings.THIN_S, pause_s[at])
+        high[at] = np.maximum(high[at], all_s / busy_s)
+        may_be_blind[at] |= last_s > settings.GAP_S
+
+    unsaid = (1 - pulses.shares(census.records).sum(axis=0)).clip(0) * roves[census.stream]
+    leeway = (settings.ROVING_LEEWAY**unsaid)[cells.component]
+    return Factors(low / leeway, high * leeway, may_be_blind)
+
+
+def _less(seconds: Floats, pause_s: Floats) -> Floats:
+    """The longest pause of some traffic may have been its sensor's."""
+    return np.maximum(seconds - pause_s, seconds * settings.LEAST_UNPAUSED)
+
+
+def _least(groups: Ints, values: Floats) -> Floats:
+    np.minimum.at(least := np.full(groups.max(initial=-1) + 1, np.inf), groups, values)
+    return least
