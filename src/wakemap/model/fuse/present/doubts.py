@@ -82,7 +82,9 @@ class Doubts:
         readings += zip(causes, (its * sharper for its in others), strict=True)
         side_m = settings.AROUND_M
         one = np.minimum(side_m / _SLOW_M_S / watched_s.clip(1), 1) * 1e6 / side_m**2
-        evidence = Evidence(passes, one, watched=1.0 * (watched_s > 0))
+        evidence = Evidence(
+            passes, one, doubt=settings.POINT_DOUBT * density, watched=1.0 * (watched_s > 0)
+        )
         return margins.around(density, self._when, evidence, readings)
 
     @cached_property

@@ -2,7 +2,7 @@
 
 The *high* reading takes it that no other source saw these vessels, and that their own sensor
 watched only while it had traffic there. The *low* one takes it that each sensor watched all its
-box, through every silence of up to a day.
+box, through every silence of up to a day, and that a caller which says nothing is two sensors.
 """
 
 from typing import NamedTuple
@@ -25,6 +25,8 @@ class Factors(NamedTuple):
     """On the vessels of each cell."""
 
     low: Floats
+    hours_low: Floats
+    """For one hour of the day, in which the guessed watches may have been the only ones."""
     high: Floats
     may_be_blind: NDArray[np.bool_]
     """Whether its traffic has fallen silent, which may be its sensor's silence."""
@@ -37,7 +39,7 @@ def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) ->
     guessed = np.flatnonzero(exposure.guessed_s > 1e-6)
     if not (len(guessed) or roves.any() or idles.any()):
         return None
-    low, high, may_be_blind = np.ones(count), np.ones(count), np.zeros(count, bool)
+    (low, hours_low, high), may_be_blind = np.ones((3, count)), np.zeros(count, bool)
     used_s, label = exposure.fleet[EVER], labels[cells.component]
     # A pattern that falls silent in a large square may have lost its sensor.
     squares = stays.tiles_of(cells.x, cells.y, settings.STATION_M) * (label >= 0)
@@ -52,6 +54,7 @@ def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) ->
         high[at] = np.maximum(used_s / _less(fewest_s, pause_s), 1)[at]
         most_s, latest_t = exposure.guessed.most_s()
         low[at] = np.minimum(used_s / (most_s + exposure.stated_s + 1), 1)[at]
+        hours_low[at] = np.minimum(exposure.guessed_s / (most_s + 1), low)[at]
         silent_s = np.maximum(exposure.now, latest_t) - lives[1, place]
         may_be_blind[at] = silent_s[at] > settings.GAP_S
 
@@ -65,9 +68,10 @@ def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) ->
         high[at] = np.maximum(high[at], all_s / busy_s)
         may_be_blind[at] |= last_s > settings.GAP_S
 
-    unsaid = (1 - pulses.shares(census.records).sum(axis=0)).clip(0) * roves[census.stream]
-    leeway = (settings.ROVING_LEEWAY**unsaid)[cells.component]
-    return Factors(low / leeway, high * leeway, may_be_blind)
+    unsaid = (1 - pulses.shares(census.records).sum(axis=0)).clip(0)
+    fewer = (settings.UNSAID_SENSORS**-unsaid)[cells.component]
+    more = (settings.ROVING_LEEWAY ** (unsaid * roves[census.stream]))[cells.component]
+    return Factors(low * fewer, hours_low * fewer, high * more, may_be_blind)
 
 
 def _less(seconds: Floats, pause_s: Floats) -> Floats:

@@ -16,7 +16,9 @@ from wakemap.model.settings import present as settings
 
 When = Period | float
 """A period, or a time of the week in Unix seconds."""
-Cause = Literal["few_vessels", "unwatched", "guessed_watch", "mixed_sensors", "changing"]
+Cause = Literal[
+    "few_vessels", "unwatched", "guessed_watch", "mixed_sensors", "changing", "other_days"
+]
 Reading = tuple[Cause, Any]
 """Why the counts may be otherwise, and those other counts."""
 
