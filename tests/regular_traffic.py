@@ -70,3 +70,9 @@ def gate(fleet_map, place=MIDDLE, half_m=400):
 
 def watched_s(fleet_map, place=MIDDLE):
     return fleet_map.watched([place.real], [place.imag])[0][0]
+
+
+def holds(fleet_map, truth):
+    """Whether the margin of all its vessels does."""
+    low, high, _ = fleet_map.margin()
+    return low <= truth <= high

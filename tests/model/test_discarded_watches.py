@@ -1,9 +1,9 @@
-"""A discard takes a craft's watch, and other rows may have relied on that."""
+"""A discard takes a craft's watch, and no other rows may have relied on that."""
 
 import numpy as np
 import pytest
 from model.test_repeats import sensed
-from open_bugs import known, require
+from open_bugs import require
 from passages import Fleet, batch_of, cut
 from regular_traffic import disc, gate, vessels
 
@@ -13,8 +13,8 @@ from wakemap.lab.accuracy.timetables import HOUR_S, MIDDLE, MONDAY_T
 
 
 def second_file(other_watch_s, days=1):
-    """Two AIS files of an hour a day go to two craft, and the first is discarded. Their ledger
-    stated the water only to that one. The other has since watched other water."""
+    """Two AIS files of an hour a day go to two craft, and the first is discarded. The other has
+    since watched other water."""
     rows, fleet, ledger = sensed((0, 1), every_s=60, an_hour=60), Fleet(), []
     a_day_on = np.array([24 * HOUR_S, 0, 0, 0, 0, 1000])
     rows = np.vstack([rows + day * a_day_on for day in range(days)])
@@ -32,21 +32,19 @@ def second_file(other_watch_s, days=1):
 
 
 @pytest.mark.parametrize("other_watch_s", [0, 20])
-def test_a_second_ais_file_keeps_its_vessels_and_its_gates_are_not_watched(other_watch_s):
+def test_a_second_ais_file_keeps_its_vessels_and_its_gates(other_watch_s):
     fleet = second_file(other_watch_s)
     for its in fleet.map(), fleet.map("all"):
         assert vessels(its) == pytest.approx(10, rel=0.15)
-        assert gate(its)["watched"] == 0
+        assert gate(its)["rightward"] == pytest.approx(30, rel=0.15)
 
 
-@known("its craft's watch of other water stands for the lost one")
 @pytest.mark.parametrize(("other_watch_s", "period"), [(300, "present"), (1200, "all")])
 def test_it_keeps_them_too_if_its_craft_has_watched_other_water_for_long(other_watch_s, period):
     require(2 < (found := vessels(second_file(other_watch_s).map(period))) < 35)
     assert found == pytest.approx(10, rel=0.15)
 
 
-@known("a piece's life stands for the lost watch, and includes the day between")
 @pytest.mark.parametrize("period", ["present", "all"])
 def test_it_keeps_them_too_if_its_two_hours_lie_a_day_apart(period):
     require(0.6 < (found := vessels(second_file(0, days=2).map(period))) < 11.5)

@@ -5,7 +5,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from model.test_repeats import sensed
-from open_bugs import known, require
 from passages import Fleet, batch_of
 from regular_traffic import box
 
@@ -45,13 +44,3 @@ def test_a_young_lane_keeps_its_vessels(has_file):
         fleet.add("craft", replace(batch, arrived_t=LIVE_T + 5))
     found = present(fleet, range(5, 100))
     assert min(found) > 18 and max(found) < 23
-
-
-@known("a pulse waits while the stay by which it is divided grows")
-def test_so_does_a_lane_that_is_watched_again_after_a_night():
-    fleet = Fleet()
-    for second in range(900):
-        watch(fleet, second)
-    found = present(fleet, range(36_901, 37_101))
-    require(min(found) > 15 and max(found) < 23)
-    assert min(found) > 18

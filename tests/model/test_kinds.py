@@ -1,10 +1,8 @@
 """Radar beside AIS: each counts for the vessels that it can see."""
 
-from itertools import product
-
 import numpy as np
 import pytest
-from open_bugs import known, require
+from open_bugs import require
 from passages import Fleet, cut
 from regular_traffic import (
     box,
@@ -44,16 +42,8 @@ def test_a_radar_at_a_rush_shows_only_the_vessels_that_ais_missed_then(hours, on
     assert vessels(fleet.map("all")) == pytest.approx(6 + 30 / 4, rel=0.15)
 
 
-@pytest.mark.parametrize(
-    ("receiver", "one_in"),
-    [
-        *product(("radar", "other"), (1, 3)),
-        ("other", 1000),
-        pytest.param(
-            "radar", 1000, marks=known("a receiver that has heard nothing lends its watch")
-        ),
-    ],
-)
+@pytest.mark.parametrize("one_in", [1, 3, 1000])
+@pytest.mark.parametrize("receiver", ["radar", "other"])
 def test_ais_does_not_thin_what_a_sensor_without_a_watch_sees(receiver, one_in):
     rows, fleet = reports(route(departures(range(-1, 3)))), Fleet()
     heard = rows[(rows[:, 5] + 1) % one_in == 0]
@@ -65,14 +55,7 @@ def test_ais_does_not_thin_what_a_sensor_without_a_watch_sees(receiver, one_in):
     assert [vessels(fleet.map()), vessels(fleet.map("all"))] == pytest.approx([10, 10], rel=0.15)
 
 
-@pytest.mark.parametrize(
-    ("ais", "states_its_watch"),
-    [
-        (False, False),
-        (True, False),
-        pytest.param(True, True, marks=known("chance passes for sight")),
-    ],
-)
+@pytest.mark.parametrize(("ais", "states_its_watch"), [(False, False), (True, False), (True, True)])
 def test_a_visitors_glimpse_of_one_vessel_does_not_discount_a_long_watch(ais, states_its_watch):
     rows = reports(route(departures(range(8), 1) + 3300, length_m=1500))
     hours = 8 - 1 / 12, 8

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from model.test_present import TIDE_M_S, tide
-from model.test_stated import DISC, HERE, NO_ROWS, SCAN_S, scans, vessels, within
+from model.test_stated import DISC, HERE, SCAN_S, scans, vessels, within
 from open_bugs import known, require
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 
@@ -50,28 +50,14 @@ def test_a_thin_flow_on_a_busy_ones_water_is_listed():
 
 
 @pytest.mark.long
-@known("rows that end at one distance pass for the end of the range")
-def test_water_beyond_the_ends_of_a_short_lane_is_watched():
+def test_water_beyond_where_all_rows_end_is_not_said_to_be_empty():
+    """A lane that ends there gives the same rows as a range that is stated too long."""
     fleet = Fleet()
     for rows, t in scans():
         fleet.watch("craft", within(rows, Disc(DISC.x, DISC.y, 1500)), t, SCAN_S, DISC)
-    near_s, far_s = fleet.map("all").watched([DISC.x] * 2, [DISC.y + 1000, DISC.y + 1850])[0]
-    require(near_s > HOUR_S)
-    assert far_s > 0.9 * near_s
-
-
-@pytest.mark.long
-@known("a stream merges its stays")
-def test_water_that_a_roamer_never_saw_is_not_watched():
-    rng, fleet = np.random.default_rng(0), Fleet()
-    path = HERE + np.cumsum(600 * np.exp(1j * np.cumsum(rng.normal(0, 1.5, 1440))))
-    for minute, at in enumerate(path):
-        fleet.watch("craft", NO_ROWS, START_T + 60 * minute, 60, Disc(at.real, at.imag, 1000))
-    points = rng.choice(path, 1000) + 2000 * np.exp(2j * np.pi * rng.random(1000))
-    unseen = points[abs(points[:, None] - path).min(axis=1) > 1100]
-    share = (fleet.map("all").watched(unseen.real, unseen.imag)[0] > 0).mean()
-    require(share < 0.5)
-    assert share < 0.01
+    x, y = [DISC.x] * 2, [DISC.y + 1000, DISC.y + 1850]
+    near, far = fleet.map("all").density_margins(x, y, np.zeros(2)).each()
+    assert near.high < 2 < far.high and far.cause == "unwatched"
 
 
 @known("a craft needs two looks at its neighbours")

@@ -42,15 +42,18 @@ def test_their_patterns_keep_ids_states_counts_dates_and_vessels(fleet, period, 
         [p.id, p.state, p.measurements, p.vessels, p.first_seen, p.last_seen]
         for p in fleet.map(period).patterns
     ]
-    assert found == [
-        [*old[:3], pytest.approx(old[3], rel=share), old[4], pytest.approx(old[5], abs=10)]
-        for old in STORED["patterns"][period]
-    ]
+    for own, old in zip(found, STORED["patterns"][period], strict=True):
+        assert own[:3] + own[4:] == [*old[:3], old[4], pytest.approx(old[5], abs=10)]
+        low, high, _ = fleet.map(period).margin(own[0])
+        assert low < old[3] < high
+        # The relief never saw the lane that had closed, and is no longer taken to have watched it.
+        assert own[3] == pytest.approx(old[3], rel=share if own[1] == "active" else 0.25)
 
 
 def test_the_rounding_of_their_pulses_adds_nothing_to_cells_that_are_up_to_date(fleet):
-    found = [each.vessels for each in fleet.map("all").patterns]
-    assert found == pytest.approx([old[3] for old in STORED["patterns"]["all"]], rel=0.012)
+    found = [each.vessels for each in fleet.map("all").patterns if each.state == "active"]
+    (old,) = (old[3] for old in STORED["patterns"]["all"] if old[1] == "active")
+    assert found == pytest.approx([old], rel=0.012)
 
 
 def test_a_stream_goes_on_from_one_and_any_version_leads_to_any_other(fleet):

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from open_bugs import known, require
+from open_bugs import require
 from passages import Fleet, cut, in_order
 from regular_traffic import departures, disc, observe, reports, route, vessels, watched_s
 
@@ -41,15 +41,15 @@ def test_it_has_stopped_if_a_stated_one_sees_its_lane_go_on(rush, ais):
 
 @pytest.mark.parametrize("beside_it", [False, True])
 def test_it_watches_on_if_its_lane_has_closed_and_a_stated_one_sees_another(beside_it):
+    """Its lull adds nothing to the hours of which the stated watch is sure."""
     closed, other = reports(thin(4), every_s=60), reports(thin(8, NORTH), every_s=60)
     both = in_order(closed, other + 1000 * np.eye(6)[5])
     fleet = Fleet().fold("night", *cut(between(closed, 0, 8), 600))
     water = disc() if beside_it else disc(NORTH, 2000)
     observe(fleet, "day", both, (0, 8), 600, water)
-    assert watched_s(fleet.map("all")) == pytest.approx(8 * HOUR_S * (1 + beside_it), rel=0.02)
+    assert watched_s(fleet.map("all")) == pytest.approx((8 + 4 * beside_it) * HOUR_S, rel=0.02)
 
 
-@known("a piece's first and last dates do not show that it sailed during a lull")
 def test_it_had_stopped_meanwhile_if_it_comes_back(rush):
     fleet = relieved(rush).fold("night", *cut(between(rush, 8, 12), 600))
     share = vessels(fleet.map("all")) / (len(between(rush, 0, 12)) / 720)
@@ -57,7 +57,6 @@ def test_it_had_stopped_meanwhile_if_it_comes_back(rush):
     assert share > 0.9
 
 
-@known("a sensor that misses all of one lane's vessels passes for relieved in all its water")
 def test_it_watches_on_if_only_the_stated_one_can_see_the_vessels_that_are_left(rush):
     closed = between(reports(thin(3, MIDDLE + 5000j), every_s=60), 0, 4) + 1000 * np.eye(6)[5]
     fleet = Fleet().fold("radar", *cut(in_order(between(rush, 0, 4), closed), 600))

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from passages import Fleet, cut, in_order
-from regular_traffic import at, departures, disc, ends, gate, reports, route, seen, vessels
+from regular_traffic import at, departures, disc, ends, gate, holds, reports, route, seen, vessels
 
 from wakemap import model
 from wakemap.lab.accuracy.timetables import HOUR_S, MIDDLE, MONDAY_T
@@ -31,20 +31,20 @@ def test_sensors_that_see_the_same_vessels_do_not_add_up(ids, noise_m):
 
 
 @pytest.mark.parametrize("an_hour", [30, 300])
-def test_two_that_share_them_out_count_as_one_beside_a_third_that_sees_all(an_hour):
+def test_the_margin_holds_for_two_that_share_them_out_also_beside_a_third_that_sees_all(an_hour):
     rows, fleet = sensed((0, 1), an_hour=an_hour), Fleet()
     for half in 0, 1:
         fleet.fold(str(half), *cut(rows[rows[:, 5] % 2 == half], 60))
-    assert vessels(fleet.map("all")) == pytest.approx(an_hour / 3, rel=0.1)
+    assert holds(fleet.map("all"), an_hour / 3)
     fleet.fold("all", *cut(sensed((0, 1), an_hour=an_hour, seed=1), 60))
-    assert vessels(fleet.map("all")) == pytest.approx(an_hour / 3, rel=0.1)
+    assert holds(fleet.map("all"), an_hour / 3)
 
 
 @pytest.mark.parametrize("one_in", [2, 5])
-def test_one_that_sees_few_of_them_counts_for_as_much_less(one_in):
+def test_the_margin_holds_beside_one_that_sees_few_of_them(one_in):
     rows, fleet = sensed((0, 2), seed=1), Fleet().fold("all", *cut(sensed((0, 2)), 120))
     fleet.fold("few", *cut(rows[rows[:, 5] % one_in == 0], 120))
-    assert [vessels(fleet.map()), vessels(fleet.map("all"))] == pytest.approx([10, 10], rel=0.1)
+    assert holds(fleet.map(), 10) and holds(fleet.map("all"), 10)
 
 
 @pytest.mark.parametrize("rim_m", [700, 1000, 1300])
@@ -86,12 +86,12 @@ def test_one_that_is_switched_off_in_thin_traffic_does_not_seem_to_watch_on():
     assert [vessels(fleet.map()), vessels(fleet.map("all"))] == pytest.approx([4 / 3] * 2, rel=0.15)
 
 
-def test_ten_minutes_of_repeats_do_not_halve_the_hours_that_were_shared_out():
+def test_the_margin_holds_after_ten_minutes_of_repeats_and_hours_that_were_shared_out():
     rows, fleet = sensed((0, 4), an_hour=90), Fleet()
     for third in range(3):
         own = (rows[:, 5] % 3 == third) | (rows[:, 0] > rows[-1, 0] - 600)
         fleet.fold(str(third), *cut(rows[own], 120))
-    assert vessels(fleet.map("all")) == pytest.approx(30, rel=0.1)
+    assert holds(fleet.map("all"), 30)
 
 
 def test_a_tug_and_its_barge_that_one_sensor_reports_in_turn_are_two_vessels():

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from open_bugs import known, require
+from open_bugs import require
 from passages import Fleet
 from regular_traffic import disc, vessels
 
@@ -29,7 +29,6 @@ def test_a_young_lane_counts_once_under_five_of_them(seed):
 
 
 @pytest.mark.long
-@known("one of the twelve still rises by 6%")
 def test_a_second_crafts_glimpse_adds_nothing_to_an_old_lane():
     def rise(seed):
         rng, fleet = np.random.default_rng(seed), Fleet()

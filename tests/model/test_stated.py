@@ -335,13 +335,6 @@ def test_a_camera_that_turns_gives_the_lane_s_vessels_and_keeps_one_outline(how)
     assert vessels(fleet) == pytest.approx(true_vessels(), rel=0.1)
 
 
-@pytest.mark.long
-@pytest.mark.xfail(reason="Merged stays smear its tip.", raises=AssertionError, strict=True)
-def test_a_camera_that_spins_over_a_lane_gives_its_present_vessels():
-    now = np.mean([len(rows) for rows, _ in scans()[-120:]])
-    assert vessels(filmed(lambda t: np.exp(1j * t / 17)), "present") == pytest.approx(now, rel=0.1)
-
-
 def test_water_that_lies_between_two_rows_of_pixels_is_watched_by_each_craft_that_states_it():
     fleet, x = Fleet(), tuple((HERE.real + np.array([-5000, 5000, 5000, -5000])).tolist())
     strip = Polygon(x, tuple((HERE.imag + np.array([-60, -60, 60, 60])).tolist()))

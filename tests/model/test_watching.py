@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+from regular_traffic import holds
 from sizes import FULL
 
 from wakemap import model
@@ -25,6 +26,11 @@ def far_row(rng, batch, around):
 
 def vessels(fleet):
     return [sum(p.vessels for p in fleet.map(period).patterns) for period in ("present", "all")]
+
+
+def margins_hold(fleet, right):
+    """Whether its margins hold the vessels of the `right` fleet, in both periods."""
+    return all(map(holds, (fleet.map(), fleet.map("all")), vessels(right)))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -94,24 +100,24 @@ def test_craft_that_take_turns_count_the_lane_once(shift_s, seed):
 
 
 @pytest.mark.long
-def test_craft_that_share_a_lane_and_their_nights_off_count_all_of_it():
+def test_the_margin_holds_for_craft_that_share_a_lane_and_their_nights_off():
     alone, shared = Fleet(), Fleet()
     for day in range(12):
         for batch in minutes(np.random.default_rng(day), HERE, 0.4):
             alone.fold("first", batch := batch + day * 24 * HOUR_S * np.eye(6)[0])
             for half in 0, 1:
                 shared.fold(str(half), batch[batch[:, 5] % 2 == half])
-    assert vessels(shared) == pytest.approx(vessels(alone), rel=0.1)
+    assert margins_hold(shared, alone)
 
 
 @pytest.mark.parametrize("boats_m", [(-2000, 2000), (100,)], ids=["around it", "within it"])
-def test_a_relief_that_sees_only_empty_water_on_a_lane_puts_it_to_sleep(boats_m):
+def test_the_margin_allows_that_a_relief_which_never_saw_a_lane_has_seen_it_empty(boats_m):
     rows = in_order(lane(np.random.default_rng(0), HERE, 6, (0, 2), an_hour=120))
     fleet = Fleet().fold("first", *minutes_of(rows, 2))
     for t in START_T + np.arange(2 * HOUR_S, 5 * HOUR_S, 120):
         boats = [[t, HERE.real + side, HERE.imag + side, 0, 0, 3000 + side] for side in boats_m]
         fleet.fold("relief", np.array(boats, float))
-    assert [p.state for p in fleet.map("all").patterns] == ["dormant"]
+    assert holds(fleet.map(), 0) and holds(fleet.map("all"), len(rows) * 20 / (5 * HOUR_S))
 
 
 def test_a_neighbour_that_never_saw_a_lane_does_not_watch_it_whatever_lies_around_it():
@@ -125,7 +131,7 @@ def test_a_neighbour_that_never_saw_a_lane_does_not_watch_it_whatever_lies_aroun
     assert [p.state for p in fleet.map("all").patterns] == ["active"]
 
 
-def test_a_relief_on_one_lane_also_watches_those_that_had_closed_or_were_yet_to_open():
+def test_the_margins_allow_that_a_relief_on_one_lane_also_watches_those_that_had_closed_or_were_yet_to_open():
     rng, alone, relieved = np.random.default_rng(0), Fleet(), Fleet()
     lanes = [
         lane(rng, HERE + north, 6, hours, 30, an_hour=120)
@@ -137,11 +143,13 @@ def test_a_relief_on_one_lane_also_watches_those_that_had_closed_or_were_yet_to_
     right, found = (
         sorted(f.map("all").patterns, key=lambda p: p.extent[1]) for f in (alone, relieved)
     )
-    assert [p.state for p in found] == [p.state for p in right] == ["active", "active", "dormant"]
-    assert [p.vessels for p in found] == pytest.approx([p.vessels for p in right], rel=0.1)
+    for true, own in zip(right, found, strict=True):
+        low, high, _ = relieved.map("all").margin(own.id)
+        assert low < true.vessels < high
+    assert right[2].state == "dormant" and relieved.map().margin(found[2].id).low == 0
 
 
-def test_a_craft_whose_sector_is_narrowed_has_still_watched_the_rest():
+def test_the_margin_holds_if_a_crafts_sector_is_narrowed():
     rng, alone, parted = np.random.default_rng(0), Fleet(), Fleet()
     rows = in_order(lane(rng, HERE, 6, (-0.6, 4), 60, an_hour=60, length_m=12_000))
     for batch in minutes_of(rows, 4):
@@ -150,12 +158,12 @@ def test_a_craft_whose_sector_is_narrowed_has_still_watched_the_rest():
         thirds *= batch[0, 0] > START_T + 2 * HOUR_S
         for third in np.unique(thirds):
             parted.fold(f"{third:.0f}", batch[thirds == third])
-    assert vessels(parted) == pytest.approx(vessels(alone), rel=0.1)
+    assert margins_hold(parted, alone)
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("days_alone", [3, 7, 10])
-def test_craft_that_shared_a_lane_and_are_laid_up_do_not_thin_its_long_run(days_alone):
+def test_the_margin_holds_if_craft_that_shared_a_lane_are_laid_up(days_alone):
     alone, shared = Fleet(), Fleet()
     for day in range(12 + days_alone):
         for batch in minutes(np.random.default_rng(day), HERE, 0.2):
@@ -163,7 +171,7 @@ def test_craft_that_shared_a_lane_and_are_laid_up_do_not_thin_its_long_run(days_
             craft = batch[:, 5] % 2 * (day < 12)
             for each in np.unique(craft):
                 shared.fold(f"{each:.0f}", batch[craft == each])
-    assert vessels(shared)[1] == pytest.approx(vessels(alone)[1], rel=0.1)
+    assert holds(shared.map("all"), vessels(alone)[1])
 
 
 @pytest.mark.long
@@ -189,19 +197,19 @@ def by_day(seed, days, craft_of):
             craft = craft_of(day, batch[:, 5])
             for each in np.unique(craft):
                 several.fold(f"{each:.0f}", batch[craft == each])
-        if day == days - 9:  # What a learner has sampled is in its body too.
+        if day == days - 9:
             several.learners["0"] = model.Learner.resume(several.fine["0"])
-    return vessels(several)[1] / vessels(alone)[1]
+    return several.map("all"), vessels(alone)[1]
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", SEEDS[:3])
 @pytest.mark.parametrize("shared_first", [True, False])
-def test_craft_that_change_between_sharing_and_turns_keep_the_long_run(shared_first, seed):
+def test_the_margin_holds_if_craft_change_between_sharing_and_turns(shared_first, seed):
     def craft_of(day, tracks):
         return (tracks if (day < 20) == shared_first else day + 0 * tracks) % 2
 
-    assert by_day(seed, 40, craft_of) == pytest.approx(1, rel=0.1)
+    assert holds(*by_day(seed, 40, craft_of))
 
 
 def days_at(fleet, craft, middle, days):

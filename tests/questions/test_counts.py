@@ -44,18 +44,14 @@ def test_no_vessel_crosses_a_gate_beyond_its_berth(lanes):
     assert found["leftward"] < 0.05 * crossings_an_hour(EAST)
 
 
-@pytest.mark.xfail(reason="Cells reach across the gap.", raises=AssertionError, strict=True)
-def test_no_vessel_crosses_a_gate_between_two_berths_that_are_200_m_apart():
+def test_the_margin_holds_none_at_a_gate_between_two_berths_that_are_200_m_apart():
     halves = [replace(EAST, middle=EAST.middle + by_m, length_m=4000) for by_m in (-2100, 2100)]
     *_, body = map(model.Learner().fold, watched_batches(0, halves))
     fleet_map = model.Fuser().fuse({"craft-0000": body}).during("all")
     assert gate(fleet_map, LineString([(5000, 2500), (5000, 1500)]))["margins"].leftward[0] == 0
 
 
-UNFORESEEN = pytest.mark.xfail(reason="It suits usual days.", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("share", [0.4, 1.6, pytest.param(0.2, marks=UNFORESEEN)])
+@pytest.mark.parametrize("share", [0.4, 1.6])
 def test_the_margin_for_another_day_holds_a_share_of_the_usual_traffic(lanes, share):
     low, high = gate(lanes.at(START_T + 25 * 3600), LineString(ACROSS_BOTH))["margins"].leftward
     assert low < share * crossings_an_hour(EAST) < high

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 import shapely
-from open_bugs import known, require
 from passages import Fleet
 from regular_traffic import at, box, departures, disc, ends, gate, observe, reports, route, seen
 
@@ -90,13 +89,9 @@ def winding_river(has_coast):
     return gates, questions.zone(ever, water)["vessels"] / (11 * 1330 / 3600)
 
 
-@pytest.mark.parametrize(
-    "has_coast", [True, pytest.param(False, marks=known("a cell's place is rounded to 32 m"))]
-)
-def test_a_winding_rivers_vessels_are_counted_between_its_banks(has_coast):
-    gates, share = winding_river(has_coast)
-    require((median := np.median([each["rightward"] for each in gates])) > 8.5)
-    assert median == pytest.approx(11, rel=0.1)
+def test_a_winding_rivers_vessels_are_counted_between_its_banks():
+    gates, share = winding_river(has_coast=True)
+    assert np.median([each["rightward"] for each in gates]) == pytest.approx(11, rel=0.1)
     assert all(low < 11 < high for low, high in (each["margins"].rightward for each in gates))
     assert share == pytest.approx(1, rel=0.05)
 

@@ -54,18 +54,18 @@ class Counter:
             places = places[np.unique(world.seeing(places, second)[0])]
             seen += np.bincount(self._square(places), minlength=squares)
         self._watched = float(np.mean(looks > 0))
-        self._xy, self._of = xy[looks > 0], square[looks > 0]
+        self.xy, self._of = xy[looks > 0], square[looks > 0]
         self._points = np.bincount(self._of, minlength=squares)
         self._km2 = self._points[self._points > 0] * point_km2
         exposure_km2 = np.bincount(square, looks, squares) * point_km2
         self._central = seen[self._points > 0] / exposure_km2[self._points > 0]
         each = [n * world.flows.steady_shares(k, xy) for k, n in enumerate(world.vessel_counts)]
         self.truth = np.sum(each, axis=0)[looks > 0] / point_km2
-        """The density at each point that `score` asks about."""
+        """The density at each of the points `xy`, which `score` asks about."""
         self._truth = self._by_square(self.truth)
 
     def score(self, long_run: Source, present: Source) -> Counts:
-        usual, now = long_run(self._xy), present(self._xy)
+        usual, now = long_run(self.xy), present(self.xy)
         vessels = float(self._truth @ self._km2)
         return Counts(
             watched=self._watched,

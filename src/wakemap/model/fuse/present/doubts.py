@@ -81,10 +81,10 @@ class Doubts:
         readings: list[Reading] = [("few_vessels", blurred)]
         readings += zip(causes, (its * sharper for its in others), strict=True)
         side_m = settings.AROUND_M
-        one = np.minimum(side_m / _SLOW_M_S / watched_s.clip(1), 1) * 1e6 / side_m**2
-        evidence = Evidence(
-            passes, one, doubt=settings.POINT_DOUBT * density, watched=1.0 * (watched_s > 0)
-        )
+        share = np.minimum(side_m / _SLOW_M_S / watched_s.clip(1), 1)
+        watched = (watched_s > 0) & ((share < 1) | (passes >= 1))  # For longer than a glimpse.
+        doubt = settings.POINT_DOUBT * density
+        evidence = Evidence(passes, share * 1e6 / side_m**2, doubt=doubt, watched=1.0 * watched)
         return margins.around(density, self._when, evidence, readings)
 
     @cached_property

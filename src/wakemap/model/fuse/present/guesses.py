@@ -17,7 +17,7 @@ from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.fuse.present.union import numbered
 from wakemap.model.fuse.watches import EVER
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import pulses, stays
+from wakemap.model.publish import hours, pulses, stays
 from wakemap.model.settings import present as settings
 
 
@@ -64,7 +64,8 @@ def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) ->
         first_s, last_s = census.ago_s[:, component].astype(float)
         first_s, last_s = -_least(own, -first_s)[own], _least(own, last_s)[own]
         all_s = np.maximum(watches.shares[component] * watches.seconds[stream], first_s)
-        busy_s = _less(first_s - last_s + settings.THIN_S, pause_s[at])
+        nights = np.maximum((first_s - last_s) // (hours.DAY * hours.HOUR_S), 1)
+        busy_s = _less(first_s - last_s + settings.THIN_S, nights * pause_s[at])
         high[at] = np.maximum(high[at], all_s / busy_s)
         may_be_blind[at] |= last_s > settings.GAP_S
 
