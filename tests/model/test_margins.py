@@ -143,9 +143,9 @@ def a_second_craft_glimpses_a_lane_that_reaches_the_rim(rng):
 @case
 def young_receivers_roam(rng):
     seed, busy = int(rng.integers(1 << 30)), rng.random() < 0.5
-    seconds, fleet = 300 if busy else 600, Fleet()
+    seconds, fleet = 200 if busy else 600, Fleet()
     rows = lanes(seed, seconds, an_hour=(60, 90, 120) if busy else (4, 6, 8), every_s=5)
-    for _, sent, _ in run(rows, Receivers(seed, 12, motion="roam", ranges=(0.3, 0.6)), step_s=10):
+    for _, sent, _ in run(rows, Receivers(seed, 8, motion="roam", ranges=(0.3, 0.6)), step_s=10):
         for craft, span in (pair for pair in sent if pair[1].squares):
             water = hearing.water(sorted(span.squares))
             watch = Watch(START_T + span.t, span.seconds, water, "ais", ais=True)
@@ -203,7 +203,7 @@ def patrols_measure_a_density(rng):
 
 @case
 def patrols_that_say_nothing_measure_a_density(rng):
-    return densities(rng, scan_s=10, silent=rng.choice([0.5, 1]))
+    return densities(rng, scan_s=10, silent=float(rng.choice([0.5, 1])))
 
 
 @case

@@ -46,8 +46,8 @@ def test_their_patterns_keep_ids_states_counts_dates_and_vessels(fleet, period, 
         assert own[:3] + own[4:] == [*old[:3], old[4], pytest.approx(old[5], abs=10)]
         low, high, _ = fleet.map(period).margin(own[0])
         assert low < old[3] < high
-        # The relief never saw the lane that had closed, and is no longer taken to have watched it.
-        assert own[3] == pytest.approx(old[3], rel=share if own[1] == "active" else 0.25)
+        # Nothing shows that the relief watched the lane that had closed, as 0.6.0 took it to.
+        assert own[1] == "dormant" or own[3] == pytest.approx(old[3], rel=share)
 
 
 def test_the_rounding_of_their_pulses_adds_nothing_to_cells_that_are_up_to_date(fleet):

@@ -111,13 +111,13 @@ def test_the_margin_holds_for_craft_that_share_a_lane_and_their_nights_off():
 
 
 @pytest.mark.parametrize("boats_m", [(-2000, 2000), (100,)], ids=["around it", "within it"])
-def test_the_margin_allows_that_a_relief_which_never_saw_a_lane_has_seen_it_empty(boats_m):
+def test_a_relief_that_sees_only_empty_water_on_a_lane_puts_it_to_sleep(boats_m):
     rows = in_order(lane(np.random.default_rng(0), HERE, 6, (0, 2), an_hour=120))
     fleet = Fleet().fold("first", *minutes_of(rows, 2))
     for t in START_T + np.arange(2 * HOUR_S, 5 * HOUR_S, 120):
         boats = [[t, HERE.real + side, HERE.imag + side, 0, 0, 3000 + side] for side in boats_m]
         fleet.fold("relief", np.array(boats, float))
-    assert holds(fleet.map(), 0) and holds(fleet.map("all"), len(rows) * 20 / (5 * HOUR_S))
+    assert [p.state for p in fleet.map("all").patterns] == ["dormant"]
 
 
 def test_a_neighbour_that_never_saw_a_lane_does_not_watch_it_whatever_lies_around_it():
@@ -131,7 +131,7 @@ def test_a_neighbour_that_never_saw_a_lane_does_not_watch_it_whatever_lies_aroun
     assert [p.state for p in fleet.map("all").patterns] == ["active"]
 
 
-def test_the_margins_allow_that_a_relief_on_one_lane_also_watches_those_that_had_closed_or_were_yet_to_open():
+def test_the_margins_hold_for_lanes_that_a_relief_on_another_may_also_have_watched():
     rng, alone, relieved = np.random.default_rng(0), Fleet(), Fleet()
     lanes = [
         lane(rng, HERE + north, 6, hours, 30, an_hour=120)

@@ -102,14 +102,14 @@ def test_a_sample_follows_a_rivers_bends():
 
 
 @pytest.mark.long
-def test_the_first_ferry_after_a_weekend_is_not_odd():
+def test_the_first_ferry_after_a_long_weekend_is_not_odd():
     hours = [24 * day + hour for day in range(5) for hour in range(8, 16)]
     lanes = (
-        route(departures(range(168), 3), length_m=2400),
+        route(departures(range(216), 3), length_m=2400),
         route(departures(hours, 4), MIDDLE, 2400, 4, 1j),
     )
     lanes[0].aside_m[:] *= 8
-    present = observe(Fleet(), "radar", reports(*lanes, every_s=60), (0, 168), 7200).map()
+    present = observe(Fleet(), "radar", reports(*lanes, every_s=60), (0, 216), 7200).map()
     assert len(present.patterns) == 1
     tracks = np.vstack([track(MIDDLE + 180j, 4j), track(MIDDLE - 180j, -4j)])
     ferry, other = questions.match(present, questions.Passes(present.cells), "ab", tracks)
