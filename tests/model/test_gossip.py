@@ -10,7 +10,7 @@ from exact_cells import FIRST, Exact, bend, posterior, sail
 from wakemap import model
 from wakemap.model.fuse.census import Decoder
 from wakemap.model.fuse.present import Present
-from wakemap.model.fuse.present.exposure import Tiles
+from wakemap.model.fuse.present.sheets import Tiles
 from wakemap.model.publish import body as bodies
 
 SECTOR = (0, 0, 2300, 2300)

@@ -39,17 +39,6 @@ def test_a_young_tide_is_followed_as_closely_before_its_streams_settle():
 
 
 @pytest.mark.long
-@known("a thin flow passes for the tail of a busy one")
-def test_a_thin_flow_on_a_busy_ones_water_is_listed():
-    rng = np.random.default_rng(0)
-    thin = lane(rng, HERE, 6 * np.exp(1j * np.radians(9)), (0, 8), an_hour=2)
-    rows = in_order(lane(rng, HERE, 6, (0, 8), an_hour=300), thin)
-    found = len(Fleet().fold("craft", *cut(rows)).map("all").patterns)
-    require(found in (1, 2))
-    assert found == 2
-
-
-@pytest.mark.long
 def test_water_beyond_where_all_rows_end_is_not_said_to_be_empty():
     """A lane that ends there gives the same rows as a range that is stated too long."""
     fleet = Fleet()

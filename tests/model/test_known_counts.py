@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from model.test_repeats import sensed
 from open_bugs import known, require
-from passages import Fleet, batch_of, cut
+from passages import Fleet, batch_of
 from regular_traffic import at, departures, disc, ends, gate, observe, reports, route, seen, vessels
 
 from wakemap import model, questions
