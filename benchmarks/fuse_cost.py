@@ -1,4 +1,5 @@
-"""What an operator's craft spends on the pattern list, five times a second, without a network.
+"""What an operator's craft spends on the pattern list with its margins, five times a second,
+without a network.
 
     python benchmarks/fuse_cost.py --craft 1000 --seconds 100
 
@@ -25,7 +26,9 @@ SPAN_S = 20
 
 def fuse_ms(fuser: model.Fuser, replica: dict[str, bytes]) -> float:
     started_s = time.thread_time()
-    fuser.fuse(replica)
+    fleet_map = fuser.fuse(replica)
+    for pattern in fleet_map.patterns:
+        fleet_map.margin(pattern.id)
     return 1e3 * (time.thread_time() - started_s)
 
 
@@ -45,11 +48,14 @@ def memory_mb(replica: dict[str, bytes]) -> float:
 @click.option("--world", "kind", type=click.Choice(list(KINDS)), default="fields12")
 @click.option("--craft", type=click.IntRange(3, 1000), default=300)
 @click.option("--seconds", type=click.IntRange(SPAN_S), default=100)
+@click.option("--silent", is_flag=True, help="No sensor states its watch.")
 @click.option("--seed", type=click.IntRange(0), default=0)
 @click.option("--processes", type=click.IntRange(1), default=os.cpu_count())
-def main(kind: str, craft: int, seconds: int, seed: int, processes: int) -> None:
+def main(kind: str, craft: int, seconds: int, silent: bool, seed: int, processes: int) -> None:
     size_m = 40_000 * math.sqrt(craft / 300)
-    world = make_world(kind, seed, Area(width_m=size_m, height_m=size_m), craft)
+    world = make_world(
+        kind, seed, Area(width_m=size_m, height_m=size_m), craft, silent=float(silent)
+    )
     fuser, replica, samples = model.Fuser(), dict[str, bytes](), list[float]()
 
     def read(now_s: int, bodies: dict[str, bytes]) -> None:

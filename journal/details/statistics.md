@@ -52,7 +52,7 @@ records. Beyond that the lightest cells merge. Only range-coded differences of u
 stored, with no checksum of their own. The decoder guesses that rows arrive at the old pace and that
 open stays go on, so such a step takes no bytes. The bodies of disjoint batches add up to one.
 The table of hours also has *timetables*: five bits for each of 24 hours and 7 days. The 64 largest components with half an hour of vessel time have one, and those with twelve hours another of their speed.
-So have the stays with gaps, which share up to 512 that differ. A caller that states no watch also has 32 *sightings* there. `model/migrate/` reads the formats of all earlier releases.
+So have the stays with gaps, which share up to 512 that differ. `model/migrate/` reads the formats of all earlier releases.
 
 Bytes, from `python benchmarks/steps.py fields12 mixed lanes --seed 51`:
 
@@ -97,19 +97,19 @@ the merged one keeps the spread of their centres. Each square of AIS has up to f
 | A range that is stated too long | It is cut, by up to 35%, if the rows end at one distance on two sides and go no farther on any |
 | A polygon that moves | It keeps its outline, and each turn of 6° begins a stay |
 | Rows without a watch, beside empty batches with one | They take that watch, if they lie in its water |
-| A caller without a watch beside AIS | AIS counts for less, if it heard plainly fewer vessels at the same time |
-| Radar beside AIS | Each pattern has the vessels of the kind that sees more of them in the same hours. The other's seconds count for as much less, also as silence |
+| AIS beside any other sensor | If AIS hears fewer of a pattern's vessels in the same hours, by over two deviations of chance, its seconds count for as much less, also as silence. The whole difference is another reading |
+| A crack between two outlines | A point is watched if the points 28 m to either side of it are |
+| A source whose name begins with `guessed` | It counts as stated. Its high reading is that it watched only while it had traffic, less its longest pause for each day |
 
-A caller that states no watch is *assumed* to stand still. All such callers are one source, so their
-times are united and not added. That is right where they share the vessels out, or take turns.
-The times of two add up once their sightings give 7 nats for their seeing the same vessels. A lull of one in which the other saw a vessel in its water was then an outage.
+A caller that states no watch is *assumed* to stand still, and all such callers of a craft are one source. A ledger's files are one source at all craft.
+These *guessed* sources add up where each has had traffic, and elsewhere their times are united. [The journal](../guessed-watches.md) has the reasons.
 
 | Question | Rule |
 |---|---|
-| When did it watch? | Through gaps of up to five minutes, unless they last over 15 s and 30 rows were due in them. If its vessels were seen to leave, through *lulls* of up to 12 hours. Lulls that begin together at three craft with few vessels each were an outage |
-| Where did it watch? | Beside its own traffic. Before and after a piece's life, also in the box around its rows, if that is under 10 km wide, and in the water of a craft whose traffic it took over |
+| When did it watch? | Through gaps of up to five minutes, unless they last over 15 s and 30 rows were due in them. If its vessels were seen to leave, through *lulls* of up to 12 hours. Lulls that begin together at three craft with few vessels each were an outage, and none counts while another watch is sure of that water |
+| Where did it watch? | Within 100 m of the hull of its traffic in each square. For a caller that ran only before or after it, also in the box around its rows, if that is under 10 km wide |
 | Has it gone elsewhere? | Yes, if its rows after an outage lie over 4 km from that box |
-| Does it move? | Yes, once the centre of its rows has shifted three times in about half an hour, by more than chance or their velocities explain. It has then watched only the discs around its rows, `status` names it, and it counts only where no stated watch has looked |
+| Does it move? | Yes, once the centre of its rows has shifted three times in about half an hour, by more than chance or their velocities explain. It has then watched only the discs around its rows, and `status` names it. Its high reading is 1.75 times its vessels |
 
 ## The present
 
@@ -122,7 +122,7 @@ The order of the rows plays no part in the vessel time. Each place's present is 
 | Traffic | The long run's, moved by n / (n + k) for n vessels towards the vessel time seen over that due: of the harbour, of each pattern, and of each 2 km of it |
 | Speed | The long run's, times a Gaussian process fitted to the pulses, if a change gains 4 nats, from over three vessels. Its variance is added to `mean_cov` |
 | Dormant | After twice the longest silence, and at least 30 minutes, of watched time; longer with under 32 passes. This judges patterns, and pieces or cells with 15 km of track |
-| `?at=` | Each hour's vessel time is held against that due from its exposure. The long run is corrected for the harbour, each pattern, and each stream's part of one: by the hour of the day, the day, and the hour of the week. A cell's long run is that of its own hours. An hour of the day that nobody watched is not watched. A route is left out after a fortnight's silence, and a new one's traffic is the mean of at least a fortnight |
+| `?at=` | Each hour's vessel time is held against that due from its exposure. The long run is corrected for the harbour, each pattern, and each stream's part of one: by the hour of the day, the day, and the hour of the week. A cell's long run is that of its own hours. An hour of the day that nobody watched is not watched. A route rests, and is dormant then, if under a quarter of its expected vessels have come in such hours or on that day. It is left out after a fortnight's silence, and a new one's traffic is the mean of at least a fortnight |
 
 `wakemap score --file FILE --ahead` scores each next half hour. On the New York week, with 12 craft:
 
@@ -171,7 +171,7 @@ real time, go on as if a leap ahead had not happened, or outlast a short leap te
 - A sensor that states no watch and sees nothing sends nothing. If its rows end all at once, it looks like a failed sensor, and its lanes stay. One that fails alone with under three vessels in sight looks like empty water.
 - If it moves, it is not noticed while it has under three vessels in sight, and the empty water that it crosses is not known as watched.
 - Where two lanes happen to end at the same distance within a stated range, and none goes farther, the water beyond passes for unwatched.
-- A stream keeps 96 outages of such sensors. Craft that shared the vessels out before those are read as if they had taken turns.
+- A stream keeps 96 outages of such sensors. Craft that share a lane's vessels out are read as if each saw them all, so only their margin holds the truth.
 - A ferry with 32 vessels in its first run, or a first pause of over 12 hours, is dormant in that pause.
 - Courses do not follow the present, nor speeds in a pattern with under about seven vessels an hour. Bad
   rows stay in cells that good traffic keeps awake, until `discard`.

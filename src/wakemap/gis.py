@@ -6,6 +6,7 @@ import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, fields
 from datetime import UTC, datetime
+from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 
 from wakemap.area import MARGIN_M, Area, Floats
 from wakemap.errors import WakemapError
-from wakemap.velocities import Densities, Velocities
+from wakemap.velocities import MAX_CELLS_ACROSS, Densities, Velocities
 
 Box = tuple[float, float, float, float]
 """West, south, east and north. Across the date line, east exceeds 180."""
@@ -131,6 +132,13 @@ def around(lon: Floats, lat: Floats) -> Box:
     """The box whose cells have these centres, two or more each way."""
     half_lon, half_lat = (lon[1] - lon[0]) / 2, (lat[1] - lat[0]) / 2
     return lon[0] - half_lon, lat[0] - half_lat, lon[-1] + half_lon, lat[-1] + half_lat
+
+
+def tiles(low: float, high: float, count: int) -> list[tuple[float, float, int]]:
+    """One axis of a grid, in the parts that a call for densities takes: their edges and cells."""
+    edges = np.linspace(low, high, count + 1).tolist()
+    cuts = pairwise([*range(0, count, MAX_CELLS_ACROSS), count])
+    return [(edges[first], edges[end], end - first) for first, end in cuts]
 
 
 def centres(box: Box, columns: int, rows: int) -> tuple[Floats, Floats]:

@@ -103,7 +103,8 @@ def a_young_lane_lies_far_from_a_rush_or_a_lull(rng):
     fleet = watching(Fleet(), "far", in_order(usual[0], last[0]), (0, 3), 120, disc(far))
     rows, truth = traffic(rng, hours := (3 - 1 / 24, 3), 60, 5, near)
     present = watching(fleet, "near", rows, hours, 5, disc(near)).map()
-    yield truth, questions.zone(present, shapely.Point(near.real, near.imag).buffer(4000))["margin"]
+    for pattern in (each for each in present.patterns if each.streams == ("near",)):
+        yield truth, present.margin(pattern.id)
 
 
 @case

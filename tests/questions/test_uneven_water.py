@@ -6,7 +6,7 @@ import shapely
 from passages import Fleet
 from regular_traffic import at, box, departures, disc, ends, gate, observe, reports, route, seen
 
-from wakemap import model, questions
+from wakemap import gis, model, questions
 from wakemap.area import Area
 from wakemap.lab.accuracy.timetables import MIDDLE
 from wakemap.questions import counting
@@ -160,3 +160,14 @@ def test_a_gate_in_watched_water_asks_for_the_watch_of_few_points(monkeypatch):
     )
     assert counting._sight(ever, crossings, np.full(100, 60)).min() == 1
     assert len(asked) <= 600
+
+
+def test_a_large_grid_has_the_densities_of_the_tiles_in_which_an_export_asks_for_it():
+    rows = reports(*(route(departures(range(-1, 1)), MIDDLE + 300j * k) for k in range(-9, 10)))
+    ever = observe(Fleet(), "radar", rows, (0, 1), 900, disc(range_m=5000)).map("all")
+    west, south = map(float, Area().to_lonlat(16_000, 16_000))
+    edges = west, south, west + 0.1, south + 0.06
+    whole = shares(ever, Area(), edges, 20, 220).density
+    low, high, rest = gis.tiles(south, edges[3], 220)[1]
+    last = shares(ever, Area(), (west, low, edges[2], high), 20, rest).density
+    assert last.any() and whole[-len(last) :].tolist() == last.tolist()

@@ -40,7 +40,23 @@ def shares(
     rows: int,
     only: Collection[str] = (),
 ) -> Shares:
-    """Of all traffic, or `only` of the patterns with these ids."""
+    """Of all traffic, or `only` of the patterns with these ids. The sample depends on the box, so
+    a large grid is counted in the same tiles in which a client would ask for it."""
+    west, south, east, north = box
+
+    def tile(across: tuple[float, float, int], up: tuple[float, float, int]) -> Floats:
+        edges = across[0], up[0], across[1], up[1]
+        own = _in_tile(fleet_map, area, edges, across[2], up[2], only)
+        return np.vstack(own).reshape(3, up[2], across[2])
+
+    meridians, parallels = gis.tiles(west, east, columns), gis.tiles(south, north, rows)
+    found = np.block([[tile(across, up) for across in meridians] for up in parallels])
+    return Shares(found[0].ravel(), found[1:].reshape(2, -1))
+
+
+def _in_tile(
+    fleet_map: FleetMap, area: Area, box: gis.Box, columns: int, rows: int, only: Collection[str]
+) -> Shares:
     cells, shape = fleet_map.cells, np.array([columns, rows])
     west, south, east, north = box
     to_cells = shape / (east - west, north - south)

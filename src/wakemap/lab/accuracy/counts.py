@@ -63,15 +63,15 @@ class Counter:
         self.truth = np.sum(each, axis=0)[looks > 0] / point_km2
         """The density at each of the points `xy`, which `score` asks about."""
         self._truth = self._by_square(self.truth)
+        self.vessels = float(self._truth @ self._km2)
 
     def score(self, long_run: Source, present: Source) -> Counts:
         usual, now = long_run(self.xy), present(self.xy)
-        vessels = float(self._truth @ self._km2)
         return Counts(
             watched=self._watched,
-            vessels=usual.vessels / vessels,
-            present_vessels=now.vessels / vessels,
-            central_vessels=float(self._central @ self._km2) / vessels,
+            vessels=usual.vessels / self.vessels,
+            present_vessels=now.vessels / self.vessels,
+            central_vessels=float(self._central @ self._km2) / self.vessels,
             error=self._error(self._by_square(usual.density)),
             present_error=self._error(self._by_square(now.density)),
             central_error=self._error(self._central),
