@@ -93,11 +93,16 @@ class Sensor(msgspec.Struct):
         least_s = _FIRST_INTERVAL_S if lost else _LEAST_INTERVAL_S * bool(len(self.recent))
         return position, velocity, max(interval_s, least_s)
 
-    def log_unfollowed(self) -> float:
-        """Rows of vessels that have no track yet: a second, m^2 and (m/s)^2."""
+    def log_rivals(self, log_clutter: Floats) -> Floats:
+        """The rows that belong to no track, a second, m^2 and (m/s)^2: false returns, or vessels
+        that have none yet. Fewer such vessels are allowed for if a noisy track could not beat them.
+        But false returns then count for more, or their chains would be confirmed as well."""
         position, velocity, interval_s = self.expected()
-        best_fit = -np.log(4 * np.pi**2 * position * velocity)
-        return float(min(settings.LOG_UNFOLLOWED, best_fit - settings.SURE) - np.log(interval_s))
+        best_fit = -np.log(4 * np.pi**2 * position * velocity * interval_s)
+        beaten = np.maximum(best_fit - settings.SURE, log_clutter + settings.CLUTTER_DOUBT)
+        return np.maximum(
+            log_clutter, beaten.clip(max=settings.LOG_UNFOLLOWED - np.log(interval_s))
+        )
 
     def note(self, rows: Floats, steps: Floats, likely: NDArray[np.bool_], has_ids: bool) -> None:
         """Of a batch that was followed as `expected`. Its rows are as in `recent`."""

@@ -16,8 +16,9 @@ LOG_NEWCOMERS = -12.0
 that fits it better."""
 LOG_UNFOLLOWED = -15.0
 """Vessels without a track yet, a m^2 and (m/s)^2. Where false returns are fewer, a track would else
-take its neighbours' rows. For a noisy sensor it is kept SURE below the best fit, or no track would
-ever be confirmed."""
+take its neighbours' rows."""
+CLUTTER_DOUBT = 1.5
+"""Nats. With none, a noisy radar confirms four times as many false returns."""
 SURE = 10.0
 """Nats of track score that show a vessel, and no chain of false returns."""
 CONFIRMED_HITS = 4
