@@ -32,7 +32,8 @@ def log_intensity(rows: Floats, false: Floats, area_m2: float) -> Floats:
     counts = np.bincount((patch + axis % _AXES)[:, size:].ravel(), minlength=patch.max() + _AXES)
     across = counts[(patch + (axis + _AXES // 2) % _AXES)[:, :size]]
     local = (np.maximum(across - 1, 0) * _AXES / _PATCHES_M**2).max(axis=0) / max(len(false), 1)
-    alike = np.bincount(ring[size:], minlength=len(_SPEED_EDGES))[ring[:size]] + 0.5
+    counts = np.bincount((ring * _AXES + axis % _AXES)[size:], minlength=len(_SPEED_EDGES) * _AXES)
+    alike = _AXES * counts[(ring * _AXES + (axis + _AXES // 2) % _AXES)[:size]] + 0.5
     return np.log(alike * np.maximum(local, 1 / area_m2) / _RING_AREAS[ring[:size]])
 
 

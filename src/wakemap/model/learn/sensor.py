@@ -65,9 +65,10 @@ class Sensor(msgspec.Struct):
                 batch.t.argsort(kind="stable")
             ]
             rows = np.vstack([self.recent[-_RECENT_ROWS:, [6, 1, 2, 3, 4]], rows])
-            pairs = turns.Pairs(rows[np.hypot(*rows[:, 3:].T) > settings.MOVING_M_S])
-            self.tick_s = pairs.tick_s(self.tick_s)
-            self.turn_s = 0.0 if self.tick_s else pairs.turn_s(self.turn_s)
+            pairs = turns.Pairs(rows)
+            if tick_s := pairs.tick_s(self.tick_s):
+                pairs = turns.Pairs(self.recent[:, :5])
+            self.tick_s, self.turn_s = tick_s, pairs.turn_s(self.turn_s)
         return self._spread(batch.t)
 
     def _spread(self, t: Floats) -> Floats:

@@ -13,25 +13,29 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
+from wakemap.model.settings.learn import MOVING_M_S
 
 _PROBES, _FEWEST = 48, 16
 _SHORTEST_S, _OFF, _MOST_TURNS, _AGREED, _AGREED_ROWS = 0.2, 0.05, 12, 0.2, 7
 _STILL_AGREED = 0.12  # A tenth agree by chance.
 _SAIL_S = 15.0
 """A difference of velocities counts as the distance that it makes in this time."""
-_IN_A_TURN, _AT_ONCE, _STILL_AT_ONCE = (1.3, 0.6), (2.0, 0.6), (3.0, 0.85)
-"""How far a repeat may lie, over a row of the turn before and over a neighbour."""
+_REPEAT, _KNOWN_REPEAT = (2.0, 0.6), (3.0, 0.85)
+"""How far a repeat may lie, as a multiple of the distance to the vessel's row of the turn before,
+and of that to a neighbour."""
 _AHEAD_M, _CROWD_M = 150, 250
 _SCAN_S = 2.0
 """Rows of one time may be of scans that are so far apart."""
 
 
 class Pairs:
-    """The newest of (n, 5) rows under way, which come last, each with all the others."""
+    """The newest of (n, 5) rows under way, which come last, each with all the others. Those of the
+    latest time are left out, since more of them may follow."""
 
     def __init__(self, rows: Floats) -> None:
+        rows = rows[np.hypot(*rows[:, 3:].T) > MOVING_M_S]
         t, (place, velocity) = rows[:, 0], np.ascontiguousarray(rows[:, 1:5]).view(complex).T
-        at = np.arange(len(t) - min(_PROBES, len(t) // 2), len(t))[:, None]
+        at = np.flatnonzero(t != t[-1:])[-min(_PROBES, len(t) // 2) :, None]
         self._t, self._ago_s, self._speed = t, abs(ago_s := t[at] - t), abs(velocity[at])
         off = place[at] - place - (velocity[at] + velocity) / 2 * ago_s
         off *= velocity[at].conj() / self._speed
@@ -54,7 +58,7 @@ class Pairs:
             return 0.0
         ago = self._ago_s / found_s
         # A large ship may give several plots, and two radars may see one vessel.
-        if self._are_repeats(ago < 1 - 2 * _OFF, abs(ago - 1) < 2 * _OFF, _IN_A_TURN):
+        if self._are_repeats(ago < 1 - 2 * _OFF, abs(ago - 1) < 2 * _OFF, _REPEAT):
             return 0.0
         own_s = best_s[abs(best_s / found_s - 1) < _OFF]
         return float(np.median(np.append(own_s, found_s)))
@@ -66,7 +70,7 @@ class Pairs:
             return 0.0
         tick_s = float(np.median(np.diff(times)))
         before = abs(self._ago_s / tick_s - 1) < 2 * _OFF
-        ratios, slack_s = _STILL_AT_ONCE if was_s else _AT_ONCE, min(tick_s / 2, _SCAN_S)
+        ratios, slack_s = _KNOWN_REPEAT if was_s else _REPEAT, min(tick_s / 2, _SCAN_S)
         return tick_s * self._are_repeats(self._ago_s == 0, before, ratios, slack_s)
 
     def _are_repeats(
