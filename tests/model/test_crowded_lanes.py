@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from passages import START_T, Fleet, cut, in_order, lane
-from regular_traffic import departures, reports, route, seen, vessels
+from regular_traffic import departures, disc, reports, route, seen, vessels
 
 from wakemap.lab.accuracy.timetables import MONDAY_T
 
@@ -36,7 +36,15 @@ def test_so_has_one_whose_vessels_are_hardly_farther_apart_than_its_noise(noise_
 
 @pytest.mark.parametrize(
     ("every_s", "tick_s", "batch_s", "noise_m"),
-    [(1, 2, 2, 5), (1, 2, 1, 5), (1, 2, 2, 1), (1, 2, 20, 5), (0.25, 1, 1, 5), (2, 10, 2, 5)],
+    [
+        (1, 2, 2, 5),
+        (1, 2, 1, 5),
+        (1, 2, 2, 1),
+        (1, 2, 20, 5),
+        (0.25, 1, 1, 5),
+        (2, 10, 2, 5),
+        (2.5, 30, 10, 5),
+    ],
 )
 def test_plots_count_once_if_their_times_are_coarser_than_their_scans(
     every_s, tick_s, batch_s, noise_m
@@ -55,6 +63,25 @@ def test_plots_count_once_if_their_times_are_coarser_than_their_scans(
         own[:, 0] -= own[:, 0] % tick_s
     found = vessels(Fleet().fold("craft", *batches, ids=False).map("all"))
     assert found == pytest.approx(len(rows) * every_s / (80 * tick_s), rel=0.06)
+
+
+def test_so_they_do_in_a_crowd_whose_ticks_come_in_parts():
+    rows = seen(reports(route(departures(range(-1, 1), 300)), every_s=1), MONDAY_T + 80, 80, None)
+    batches = cut(rows + np.random.default_rng(0).normal(0, (0, 5, 5, 0.1, 0.1, 0), rows.shape), 1)
+    for own in batches:
+        own[:, 0] -= own[:, 0] % 2
+    found = vessels(Fleet().fold("craft", *batches, ids=False).map("all"))
+    assert found == pytest.approx(len(rows) / 80, rel=0.1)
+
+
+@pytest.mark.parametrize("scans_at_once", [1, 2])
+def test_so_they_do_under_a_stated_watch(scans_at_once):
+    rows, fleet = reports(route(departures(range(-1, 1))), every_s=1), Fleet()
+    for t in MONDAY_T + np.arange(scans_at_once, 160, scans_at_once):
+        own = seen(rows, t, scans_at_once, None).copy()
+        own[:, 0] = np.ceil(own[:, 0] / 2) * 2
+        fleet.watch("craft", own, float(own[:, 0].max()), scans_at_once, disc(), ids=False)
+    assert vessels(fleet.map("all")) == pytest.approx(len(own) / scans_at_once, rel=0.1)
 
 
 def test_a_tug_and_its_barge_in_one_scan_are_two_vessels():

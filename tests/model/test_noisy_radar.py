@@ -1,9 +1,14 @@
 """Tracks from a noisy sensor that gives no ids."""
 
+from itertools import islice
+
 import numpy as np
+import pytest
 from passages import START_T
 
+from wakemap.area import Area
 from wakemap.batch import Batch
+from wakemap.lab.worlds import CLUTTER, make_world
 from wakemap.model.learn.tracks import Tracks
 
 VESSELS, SCANS = 24, 120
@@ -24,5 +29,20 @@ def test_a_fair_radar_follows_its_vessels():
     assert followed_share(20, 0.5) > 0.95
 
 
-def test_so_does_a_noisy_one():
-    assert followed_share(50, 1.2) > 0.95
+@pytest.mark.parametrize("noise", [(50, 1.2), (80, 1.4)])
+def test_so_does_a_noisy_one(noise):
+    assert followed_share(*noise) > 0.95
+
+
+def test_a_noisy_one_confirms_few_of_its_false_returns():
+    world = make_world(
+        "radar", 0, Area(width_m=4000, height_m=4000), 3, noise_m=(50, 50), noise_m_s=(1.2, 1.2)
+    )
+    tracks, confirmed = Tracks(), []
+    for (_, batch, labels), *_ in islice(world.traffic([1], START_T), 70):
+        atom = tracks.follow(batch).atom
+        confirmed.append(np.c_[labels, tracks.are_vessels()[atom]])
+        tracks.atoms = tracks.atoms[~tracks.overdue()]
+    labels, is_confirmed = np.vstack(confirmed[30:]).T
+    assert is_confirmed[labels >= 0].mean() > 0.95
+    assert is_confirmed[labels == CLUTTER].mean() < 0.04

@@ -74,8 +74,8 @@ def test_a_radar_that_misses_most_scans_loses_little_time_at_the_ends_of_its_tra
     assert sums.expected().problems(totals) == []
 
 
-@pytest.mark.parametrize(("every_s", "least"), [(20, 0.97), (60, 0.86)])
-def test_vessels_that_report_at_random_pay_for_both_ends_of_their_passes(every_s, least):
+@pytest.mark.parametrize("every_s", [20, 60, 100])
+def test_vessels_that_report_at_random_pay_for_both_ends_of_their_passes(every_s):
     rng, learner, sums = np.random.default_rng(2), model.Learner(), RowSums()
     rows = in_order(lane(rng, 0j, 6, (0, 0.5), 1, an_hour=240))
     reported = rows[rng.random(len(rows)) < 1 / every_s]
@@ -83,8 +83,18 @@ def test_vessels_that_report_at_random_pay_for_both_ends_of_their_passes(every_s
         watch = Watch(t, 30, Disc(0, 0, 2000), ais=True)
         sums.add("craft", n, batch := replace(batch_of(seen(reported, t, 30, None)), watch=watch))
         totals = model.totals(learner.fold(batch))
-    assert least < totals.cells[0] / len(rows) < 1.05
+    assert totals.cells[0] == pytest.approx(len(rows), rel=0.06)
     assert sums.expected().problems(totals) == []
+
+
+def test_ten_scans_that_share_a_whole_second_weigh_one():
+    learner, track = model.Learner(), np.tile(np.arange(VESSELS), 10)
+    for second in range(30):
+        x, one = 1000 + 2 * (second + np.arange(10).repeat(VESSELS) / 10), np.ones(len(track))
+        body = learner.fold(
+            Batch((START_T + second) * one, x, 500.0 * track, 2 * one, 0 * one, track)
+        )
+    assert model.totals(body).cells[0] == pytest.approx(30 * VESSELS, rel=0.03)
 
 
 def test_the_weigher_forgets_the_oldest_of_too_many_tracks():

@@ -153,8 +153,8 @@ class _Pace:
     shown_t: float = -math.inf
     pool: Floats = field(default_factory=_zeros)
     """The faded sums of the gaps' powers."""
-    pairs: Floats = field(default_factory=_zeros)
-    """Of successive gaps: their number, their unevenness and their seconds."""
+    pairs: Floats = field(default_factory=lambda: np.zeros(4))
+    """Of successive gaps: their number, their unevenness, their seconds and their passes."""
     first_t: float = math.nan
     given: dict[_Track, float] | None = field(default_factory=dict)
     """To each first row, during the first scans."""
@@ -191,9 +191,10 @@ class _Pace:
         more = []
         for track, gap_s in zip(tracks, gaps_s.tolist(), strict=True):
             if track.gap_s:
-                more.append((1, abs(gap_s - track.gap_s) / (gap_s + track.gap_s), gap_s))
+                more.append((1, abs(gap_s - track.gap_s) / (gap_s + track.gap_s), gap_s, 0))
             track.gap_s = gap_s
         self.pairs = self.pairs * math.exp(-len(more) / _COMPARED) + np.sum(more, axis=0)
+        self.pairs[3] += len(tracks) - len(more)
 
     def first_s(self, gaps_s: Floats, watch: Watch | None) -> tuple[float, float]:
         """The weight of a first row in a batch of these gaps, and what earlier ones are due."""
@@ -204,9 +205,10 @@ class _Pace:
         mean_s, by_length_s = (self.pool[1:] / self.pool[:2]).tolist()
         self.gap_s, both_ends_s = float(gaps_s.mean()), min(by_length_s, 2 * mean_s)
         self.look_s, self.shown_s = min(self.look_s, *gaps_s), min(self.shown_s, *gaps_s)
-        count, uneven, paid_s = self.pairs.tolist()
+        count, uneven, paid_s, passes = self.pairs.tolist()
         if count >= _POOLED_ROWS and min(uneven / _AT_RANDOM, paid_s / _SELDOM_S) > count:
-            return (both_ends_s := max(both_ends_s, 2 * paid_s / count)), both_ends_s
+            both_ends_s = max(both_ends_s, 2 * paid_s / max(count - passes, 0.6 * count))
+            return both_ends_s, both_ends_s
         return (both_ends_s, both_ends_s) if watch and not watch.ais else (self.gap_s, mean_s)
 
     def lacking_s(self, track: _Track, gap_s: float, first_s: float, due_s: float) -> float:
