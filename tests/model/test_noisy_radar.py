@@ -34,7 +34,7 @@ def test_so_does_a_noisy_one(noise):
     assert followed_share(*noise) > 0.95
 
 
-def test_a_noisy_one_confirms_few_of_its_false_returns():
+def test_a_noisy_one_among_false_returns_has_few_of_them_in_its_tracks():
     world = make_world(
         "radar", 0, Area(width_m=4000, height_m=4000), 3, noise_m=(50, 50), noise_m_s=(1.2, 1.2)
     )
@@ -45,4 +45,4 @@ def test_a_noisy_one_confirms_few_of_its_false_returns():
         tracks.atoms = tracks.atoms[~tracks.overdue()]
     labels, is_confirmed = np.vstack(confirmed[30:]).T
     assert is_confirmed[labels >= 0].mean() > 0.95
-    assert is_confirmed[labels == CLUTTER].mean() < 0.04
+    assert np.mean(labels[is_confirmed == 1] == CLUTTER) < 0.03
