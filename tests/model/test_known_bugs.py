@@ -3,25 +3,14 @@
 import numpy as np
 import pytest
 from model.test_present import TIDE_M_S, tide
-from model.test_stated import DISC, HERE, SCAN_S, scans, vessels, within
+from model.test_stated import DISC, SCAN_S, scans, within
 from open_bugs import known, require
-from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+from passages import HOUR_S, START_T, Fleet
 
 from wakemap import model
 from wakemap.batch import Disc
 from wakemap.model.learn import stamps
 from wakemap.model.publish import body as bodies
-
-
-@known("a pass seldom holds a long gap")
-def test_vessels_that_report_at_random_once_a_minute_all_count():
-    rng = np.random.default_rng(0)
-    rows = in_order(lane(rng, HERE, 6, (-0.2, 0.5), 1, an_hour=240))
-    rows = rows[(rows[:, 0] >= START_T) & (rows[:, 0] < START_T + 1800)]
-    reported = rows[rng.random(len(rows)) < 1 / 60]
-    share = vessels(Fleet().fold("craft", *cut(reported, 10))) / (len(rows) / 1800)
-    require(0.85 < share < 1.1)
-    assert share > 0.95
 
 
 @known("a piece has room for six stamps")

@@ -82,7 +82,8 @@ class Sensor(msgspec.Struct):
             self.tick = float(times[-1]), int(earlier[-1] + counts[-1]), before[-1]
         if not self.tick_s:
             return t
-        number = earlier[at] + np.tril(at[:, None] == at).sum(axis=1)
+        place = at.argsort(kind="stable").argsort() - (counts.cumsum() - counts)[at]
+        number = earlier[at] + place + 1
         return np.asarray(
             t + self.tick_s * (number / np.maximum(earlier + counts, self.tick[2])[at] - 1)
         )
