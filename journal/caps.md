@@ -9,9 +9,8 @@ Times are calculated for a batch a second and 18 boots a day. `lab/dst/caps.py` 
 |---|---|---|
 | A head's links weigh 432 | 48 boots | The oldest are sealed into a page |
 | A link weighs 288 | 17 minutes on an old feed; 280 feeds of uneven lengths | The boot takes a new name. Its feeds keep their order |
-| 4,800 spare pages | A month among 300 | The oldest move to [the shelf](a-shelf-for-old-pages.md). Wards and the save's disks keep theirs in the ledger |
+| 256 kB of pages and pieces in the ledger | Two days among 300 | They move to [the shelf](no-head-without-its-pages.md) |
 | 1,024 pieces | A week | The oldest go, but none that is [awaited](what-a-disk-awaits.md), or of a craft that has two heads, calls the roll, or is retired and not accounted for |
-| 4,096 awaited pieces of boots | A month with a craft gone and not retired, or a hand-over open | All older pieces are awaited no longer |
 | 1,024 single guests, shared among feeds | 17 minutes on an old feed | The same. Their blocks stay |
 | 4,096 pieces of a craft's guests that must stay | An hour on an old feed, while some craft is away | `refused`, with the advice to open a new feed; but not a feed's first 32 in each boot, or a repeat that skips |
 | 32,768 and 36,864 pieces of a craft that must stay | Eight hours of repeats; three years of a roll call | All guests are `refused`, and then all batches. The reply names the craft that are awaited |
@@ -22,7 +21,7 @@ Times are calculated for a batch a second and 18 boots a day. `lab/dst/caps.py` 
 | A message of 2.4 MB | A mend of two weeks on an old feed, all of it hidden from the other history | Its pages go ahead, in shares of up to 1 MB |
 | 131,071 heads and cards | None: a fleet has at most 10,000 craft | Further ones are dropped |
 
-One of these can still keep rows off the map: the awaited pieces of boots, after a rollback that leaves no trace, if the other history then stays hidden for over a month.
+None of these can keep rows off the map. A cap of 4,096 awaited pieces could, until [they moved to the shelf](no-head-without-its-pages.md).
 
 ## Caps that refuse
 
@@ -39,7 +38,7 @@ One of these can still keep rows off the map: the awaited pieces of boots, after
 | 64 steps and 48 landmarks of a stream; 8 saves that a keeper has missed | The whole head is sent |
 | 32 saves of a head, 512 batches of a learner, 65,536 logged steps, 16 MiB of a journal file | They are written whole, to a checkpoint or to the database |
 | 32 names in a question, 512 pieces and 512 other names on a card, 16 kB in a reply | The rest take their turn |
-| 4,096 looked-up links or dropped versions; 1,024 calls vouched for; 256 keepers' counts; 64 bequests | One more round trip or write |
+| 4,096 dropped versions; 1,024 calls vouched for; 256 keepers' counts; 64 bequests | One more round trip or write |
 | Parcels, parts of letters, neighbours, paths and askers | The sender repeats |
 | 4,096 places of calls, names of a boot, and feeds that were told to move | A reply has no `n`; an old feed's order is not enforced; one more `pending` |
 | 256 old feeds' gaps and first guests | A weak hint of an image is forgotten; a few more pieces stay single |

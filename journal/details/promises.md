@@ -11,23 +11,23 @@ the same in both cases, bit for bit. The same holds for a second running copy th
 A craft stops taking itself to have been off at the first sign: a newer card or head of its own, a token, or a feed of a boot that it does not know.
 `finished` can also be early for a retired craft that runs on unaware while another decides its calls.
 
-A craft awaits only those on the newest roster that it hears of, and no retired one. So its reads can also lack batches that only
-retired craft still have, until they hand over. A retired craft that is off looks like one that has sunk, and `retire` is promised to end the wait for that. After a lost disk, install a current bundle: with an old one, beside craft that were
+A craft awaits only those on the newest roster that it hears of, and a retired one only until it has handed over or is shut out. After a lost disk, install a current bundle: with an old one, beside craft that were
 retired without knowing it, it cannot tell that others have replaced them. Storm 447 once showed the like after 29 bad disks, in which all in reach had forgotten an added keeper.
 Calling the roll again for each longer roster would only shorten that, and would stop reads whenever a craft is added after a restore. The storms fail there with `ShortRoll`.
+A keeper's second copy can likewise answer in its place. The caller hears the same as if that keeper had been restored, and must then answer. Both take three bad disks.
 
 ## The waits
 
 These waits are longer than a user may expect, because a shorter one could give a wrong answer.
 
 - **After a lost or copied disk, reads await the last craft.** Any two craft may have saved with this one on an island.
-  `wakemap status` names the craft that are awaited and silent, and `wakemap retire` ends the wait for one that is gone for good.
+  `wakemap status` names the craft that are awaited and silent, and `wakemap retire --stolen` ends the wait for one that is gone for good.
 - **After a power cut of its whole neighbourhood, a craft's reads await two of its last keepers** for up to 8 s, in case its disk is an image. They also
   do for as long as a sensor's calls lie beyond a number that the disk lacks, and do not skip it.
 - **An added craft keeps no batch of an older one until three established craft know of it.** Of A, B and C, let C be off while D is added, and let A save with B and D.
   A and B then lose their disks, and meet C with their first bundles while D is away. Nothing there differs from a fleet of three that has lost two disks,
   in which A must answer reads. Those would lack A's own batch.
-- **A call on an old feed stays `pending` while no craft in reach has the list of its boot,** which takes a lost disk. Batches on a new feed are saved meanwhile.
+- **A call on an old feed stays `pending` while no craft in reach has the list of its boot,** which takes a lost shelf. Batches on a new feed are saved meanwhile.
   A sum of bounded size cannot name all its calls, so the craft in reach hold the same whether the call is in the sum or not. To say `saved`, they
   would have to count it exactly once even if the list never returns. Adding it doubles it in the first case, and leaving it out loses it in the second.
 - **Two running copies of one craft refuse reads,** and say so, until one is stopped. Both go on saving, since neither can tell a copy that is stopped from one

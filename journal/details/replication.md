@@ -37,19 +37,21 @@ whoever is off.
 ### Old links
 
 A head carries the links of its last 17 to 48 boots. Earlier ones are sealed into *pages* of 32, at about 22 bytes a boot. They are needed
-only to compare a head that is older than that, as when a craft returns after days. It fetches the pages from its neighbours, or else by its
-card. Meanwhile its reads *stand* at the head that they have shown. They wait if that is its own, or if it has crashed since the newer one came.
+only to compare a head that is older than that, as when a craft returns after days. But no craft can know which disk will need them, so [a head is taken only with all its pages](../no-head-without-its-pages.md).
+Until then it is *early*: it is not shown, stored, acknowledged or passed on, and gossip brings no more under its key. The craft asks whoever sent it, and then any neighbour.
+It forgets its early heads once no page has come for twice its patience, which is 4 to 20 s. Its first answer awaits them, but its saves do not.
 
 | What | Who keeps it | At 18 boots a day |
 |---|---|---|
-| Every page | The disks of the save that sealed it, their heirs, and the craft's *wards*: itself and the next four that serve | For good |
-| The newest 4,800 pages of the fleet, in equal shares | Every craft, in memory | A month among 300, and over a year among 16 |
-| All older pages | Every craft, on its *shelf*, `DATA/shelf.db` | For good |
+| Every page of a head | Every disk that has the head | For good |
 | Every piece of a craft that has two heads, calls the roll, or is retired and not accounted for | The disks that were given it | Until a minute after that has ended |
-| Every piece since all craft were last heard for 30 s, and no hand-over was open | The same | Up to 4,096 pieces of boots: a month |
+| Every piece since all craft were last heard for 30 s, and no hand-over was open | The same | Without a limit of time. At 36,864 pieces, after three years, that craft's batches are refused |
 | The last 1,024 other pieces, and 1,024 of the first guests of old feeds | The same | About a week |
 
-A head whose pages no craft has stays on its disk, and is not counted. A craft that has shown it refuses reads. Without its pieces, a second head is counted but cannot be mended.
+Pages and pieces go into the ledger with their head, and move to the *shelf*, `DATA/shelf.db`, 256 kB at a time. Memory has only the pieces' names.
+
+A stored head lacks a page only after a damaged disk or an upgrade. It stays and is counted, but the craft builds no save or mend on it until the page has come, or every craft has said that it lacks it.
+A second head that only a lost page could explain is *left out* of reads, and `status` says so. A craft that may have shown it refuses reads. Without its pieces, a second head is counted but cannot be mended.
 An old token is looked up in the pages. [Every cap](../caps.md) is listed with what reaches it.
 
 ## Spreading
@@ -101,7 +103,7 @@ bundle, and a peer of another release.
 
 | Where | What |
 |---|---|
-| `DATA/ledger.db` | SQLite with full sync: the craft's own head, its learner's checkpoint with at most 512 batches since, the heads that it keeps for others, pieces, pages, and the roster. `ledger.parity` and the journals' twins [mend small damage](../mending-a-ledger.md). Damaged files are moved to `ledger.damaged*`. A running craft then writes its ledger anew from memory, as it does if the files are removed. At a boot, a damaged journal counts as an old copy, and a damaged database as a lost disk |
+| `DATA/ledger.db` | SQLite with full sync: the craft's own head, its learner's checkpoint with at most 512 batches since, the heads that it keeps for others, the newest pieces and pages, and the roster. `ledger.parity` and the journals' twins [mend small damage](../mending-a-ledger.md). Damaged files are moved to `ledger.damaged*`. A running craft then writes its ledger anew from memory, as it does if the files are removed. At a boot, a damaged journal counts as an old copy, and a damaged database as a lost disk |
 | `DATA/ledger.recent*` | Four files of up to 16 MiB: short-lived records, and commits that the database lacks |
 | `DATA/ledger.canary-*`, `ledger.placed` | Empty files, by which a craft tells its folder from a copy |
 | `DATA/checkpoint` | The whole replica, rewritten at 2 kB/s, or 10 on radios, where the ledger has the steps since. It has what the craft has answered: without it, the craft catches up as after a lost disk |

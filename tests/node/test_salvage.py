@@ -3,7 +3,6 @@
 import shutil
 
 import pytest
-from open_bugs import known, require
 from replication.script import Script
 
 from wakemap.lab.dst.hosts import Disk, Host
@@ -65,10 +64,20 @@ def test_nothing_is_taken_from_another_fleet_s_folder(stores, tmp_path):
     assert not after_damage(tmp_path / "0", "another/0")
 
 
-@known("a head is written whole only every 32 saves, and a transaction takes that from the journal")
-def test_the_journal_has_a_head_just_after_a_transaction(stores, tmp_path):
+@pytest.mark.parametrize("saves", range(3))
+def test_the_journals_have_every_batch_just_after_a_transaction(stores, tmp_path, saves):
     s = Script(3)
-    stores[0].write_checkpoint(s.copies()[s.origin].checkpoint)
-    stores[0].commit({"large": bytes(300_000)})
-    require(s.put(s.feed, 2) == "saved")
-    assert after_damage(tmp_path / "0", "fleet/0")
+    old = s.copies()
+    assert s.put(s.feed, 2) == "saved"
+    for host, store in zip(s.hosts, stores, strict=True):
+        store.write_checkpoint(old[host].checkpoint)
+        store.commit({"large": bytes(300_000)})
+        store.commit({"large": b""})
+    for number in range(3, 3 + saves):
+        assert s.put(s.feed, number) == "saved"
+    s.stop(*s.hosts)
+    for host in s.hosts:
+        records = after_damage(tmp_path / str(host.me), f"fleet/{host.me}")
+        s.restore(host, Disk(records, old[host].checkpoint))
+    s.start(*s.hosts)
+    s.end(batches=2 + saves)

@@ -1,4 +1,4 @@
-"""The file of old pages."""
+"""The file of old pages and pieces."""
 
 import shutil
 import sqlite3
@@ -10,60 +10,90 @@ from random import Random
 
 import pytest
 
-from wakemap.client import Sensor
+from wakemap.client import Operator, Sensor
 from wakemap.node.storage.store import Store
-from wakemap.replication import SHELF
+from wakemap.replication import SHELF, STAMPS
 from wakemap.replication.state.links import depth_in, name_of
 
 
-def pages_of(craft, count=40):
-    found = (Random(craft * count + depth).randbytes(700) for depth in range(count))
-    return {name_of(b"p", craft, data, depth): data for depth, data in enumerate(found, 1)}
+def items_of(craft, count=40):
+    """Pages, and pieces under their names and serials."""
+    found = [Random(craft * count + depth).randbytes(700) for depth in range(count)]
+    pages = {name_of(b"p", craft, data, depth): data for depth, data in enumerate(found, 1)}
+    return pages | {name_of(b"o", craft, data) + bytes(6): data[::-1] for data in found}
 
 
-def shelve(store, pages):
-    store.commit({"state": b"kept", **{SHELF + name.hex(): data for name, data in pages.items()}})
+def shelve(store, items):
+    store.commit({"state": b"kept", **{SHELF + key.hex(): data for key, data in items.items()}})
 
 
-def test_pages_leave_the_ledger_and_come_back_in_runs_of_one_craft(tmp_path):
-    first, second = pages_of(1), pages_of(2)
+def found(store, keys):
+    return {key: data for key in keys if (data := store.shelf.get(key))}
+
+
+def test_pages_and_pieces_are_kept_beside_the_ledger(tmp_path):
+    items = items_of(1)
+    pieces = sorted(key for key in items if key.startswith(b"o"))
     with Store(tmp_path, "a") as store:
-        shelve(store, first | second)
+        shelve(store, items)
+        shelve(store, {pieces[0]: b""})
     with Store(tmp_path, "a") as store:
         assert store.records == {"state": b"kept"}
-        assert store.shelf.recall([[*first][9]], 3) == dict([*first.items()][7:10])
-        assert store.shelf.recall([[*second][1]], 24) == dict([*second.items()][:2])
-        assert store.shelf.recall([*pages_of(1, 7)], 24) == {}
+        assert found(store, [*items, *items_of(2)]).keys() == items.keys() - {pieces[0]}
+        assert sorted(store.shelf.piece_keys()) == pieces[1:]
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_damage_gives_no_false_page_and_is_made_good_by_fetching_again(tmp_path, seed):
-    pages, random, path = pages_of(1), Random(seed), tmp_path / "shelf.db"
+def test_damage_gives_nothing_false_and_is_made_good_by_fetching_again(tmp_path, seed):
+    items, random, path = items_of(1), Random(seed), tmp_path / "shelf.db"
     with Store(tmp_path, "a") as store:
-        shelve(store, pages)
-        with open(path, "r+b") as file:
-            file.seek(random.randrange(path.stat().st_size))
-            file.write(random.randbytes(random.choice((1, 30, 5000))))
-        assert store.shelf.recall([*pages], 1).items() <= pages.items()
+        shelve(store, items)
+    with open(path, "r+b") as file:
+        file.seek(random.randrange(path.stat().st_size))
+        file.write(random.randbytes(random.choice((1, 30, 5000))))
+    with Store(tmp_path, "a") as store:
+        store.shelf.piece_keys()
+        assert found(store, items).items() <= items.items()
         for _ in range(2):
-            shelve(store, pages)
-        assert store.shelf.recall([*pages], 1) == pages and store.shelf.takes_pages
+            shelve(store, items)
+        assert found(store, items) == items
+
+
+def test_a_damaged_file_keeps_all_that_can_be_read_but_its_stamps(tmp_path):
+    items, stamp, path = items_of(1), STAMPS + bytes(8), tmp_path / "shelf.db"
+    with Store(tmp_path, "a") as store:
+        shelve(store, items | {stamp: STAMPS})
+    path.write_bytes(path.read_bytes().replace(rotten := [*items.values()][5], bytes(len(rotten))))
+    with Store(tmp_path, "a") as store:
+        assert len(found(store, items)) == len(items) - 1
+        shelve(store, items_of(2))
+        assert len(found(store, items)) == len(items) - 1
+        assert store.shelf.get(stamp) is None
+
+
+def test_a_file_that_is_removed_under_a_running_craft_is_written_anew(tmp_path):
+    with Store(tmp_path, "a") as store:
+        shelve(store, items_of(1))
+        (tmp_path / "shelf.db").unlink()
+        shelve(store, items_of(2))
+    with Store(tmp_path, "a") as store:
+        assert found(store, items := items_of(1) | items_of(2)) == items
 
 
 def test_it_leaves_a_disk_s_last_room_to_the_ledger(tmp_path, monkeypatch):
     nearly_full = shutil.disk_usage(tmp_path)._replace(free=10 << 20)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: nearly_full)
     with Store(tmp_path, "a") as store:
-        shelve(store, pages_of(1))
-        assert not store.shelf.takes_pages
+        shelve(store, items_of(1))
+        assert not found(store, items_of(1))
     assert not (tmp_path / "shelf.db").exists()
 
 
 SMALL_CAPS = """
-import dataclasses, runpy
+import dataclasses, functools, runpy
 from wakemap.node import bodies, driver
-from wakemap.replication.saving import pages, writer
-pages._SPARE_PAGES, pages._WARDS, writer._HEAVIEST_LINK = 0, 1, 9
+from wakemap.replication import Craft, Limits
+driver.Craft = functools.partial(Craft, limits=Limits(unshelved_bytes=0, link_weight=9))
 driver.codec_of = lambda *given: dataclasses.replace(bodies.codec_of(*given), window=27)
 runpy.run_module("wakemap", run_name="__main__")
 """
@@ -81,7 +111,7 @@ def test_a_real_craft_fills_its_shelf_and_serves_another_from_it(make_fleet):
             suppress(sqlite3.Error),
             closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as db,
         ):
-            return {depth_in(name) for (name,) in db.execute("SELECT name FROM pages")}
+            return {depth_in(name) for (name,) in db.execute("SELECT name FROM pages") if name[:1] == b"p"}
         return set()
 
     def wait_for(holds):
@@ -104,3 +134,10 @@ def test_a_real_craft_fills_its_shelf_and_serves_another_from_it(make_fleet):
         stopped.add(fleet.running.craft[index].name)
     fleet.start(4)
     wait_for(lambda: shelved(4) >= {1, 2, 3, 4})
+    fleet.kill(3)
+    (Path(fleet.running.craft[3].data) / "shelf.db").unlink()
+    fleet.start(3)
+    wait_for(lambda: shelved(3) >= {1, 2, 3, 4})
+    for craft in fleet.running.craft[3:]:
+        with Operator(craft.api, fleet.running.operator_key, patience_s=30) as operator:
+            assert operator.status()["batches"] == 12

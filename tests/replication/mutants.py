@@ -33,6 +33,7 @@ from replication.removals import (
     without_ends,
     without_guests,
     without_heads,
+    without_items,
     without_lost_pages,
     without_tails,
 )
@@ -41,8 +42,7 @@ from replication.test_migrate import STORMS
 from replication.test_tangles import EDGE
 
 from wakemap.replication.saving.bequest import LAST
-from wakemap.replication.state import heads
-from wakemap.replication.state.cold import is_page
+from wakemap.replication.state.pages import is_page
 
 
 class Mutant(NamedTuple):
@@ -84,7 +84,7 @@ rule("a call that a head has is not folded", "saving.writer.Writer._find", only_
      "tails.test_so_is_one_that_a_restarted_origin_calls_saved", moment=1)
 rule("a call that may be in a missing page is not folded", "saving.writer.Writer._doubt",
      always(None),
-     "links.test_a_repeat_that_waits_for_a_lost_disk_to_catch_up_is_looked_for_in_the_pages")
+     "pages.test_a_call_that_only_a_page_out_of_reach_can_tell_waits_and_is_not_counted_again")
 rule("guests are added up in blocks", "saving.guests.BLOCK", value(1 << 40),
      "links.test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended", "origin")
 rule("a guest has a piece of its own", "saving.writer.Writer._is_next", always(True),
@@ -106,15 +106,13 @@ rule("saved is said once a boot would count it", "saving.ledger.Ledger.put_publi
      "reads.test_a_batch_is_called_saved_only_once_a_boot_would_count_it", fsync_s=0.3)
 rule("keepers have the boot's piece", "saving.keeper.Keeper.take",
      on_taking(lambda held, pieces: (replace(held, piece=b"", base=None, advances=()), pieces)),
-     "links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown")
+     "links.test_a_head_is_not_taken_from_a_craft_that_has_lost_its_pages")
 rule("keepers have the guests' pieces", "saving.keeper.Keeper.take", on_taking(without_guests),
      "links.test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended", "another")
-rule("keepers have the new pages", "saving.keeper.Keeper.take",
-     on_taking(lambda held, pieces: (held, [its for its in pieces if not is_page(its[0])])),
-     "links.test_a_page_that_is_sealed_among_strangers_outlives_its_craft_s_disk", 5, retired=False)
-rule("and hand them over", "saving.bequest.Bequeathing._is_bequeathed",
-     lambda _: lambda self, name: not is_page(name),
-     "links.test_a_page_that_is_sealed_among_strangers_outlives_its_craft_s_disk", 5, retired=True)
+rule("a keeper has all the pages", "saving.keeper.Keeper._has_pages", always(True),
+     "pages.test_a_keeper_acknowledges_no_save_before_it_has_the_pages")
+rule("and hands them over", "saving.bequest.Bequeathing._own_items", without_items(is_page),
+     "pages.test_a_retired_craft_hands_over_the_pages_of_a_head_that_it_has_only_heard_of")
 rule("a piece outlives its head", "saving.ledger.Ledger.release",
      lambda release: lambda self, stream, keep_pieces: release(self, stream, False),
      "links.test_the_pieces_of_earlier_boots_are_handed_over")
@@ -140,9 +138,8 @@ rule("that holds after a first save too", "saving.placement.Placement._first_spa
      "saves.test_a_craft_that_has_saved_still_awaits_a_machine_whose_cards_it_lacks")
 rule("a head is dropped only for one that contains it", "state.heads.contains", by_round,
      "restores.test_a_fork_is_mended_although_its_craft_is_gone")
-rule("a head that cannot be compared waits", "state.heads.sort_out",
-     lambda sort: lambda *args: heads.Sorted(sort(*args).placed),
-     "links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown")
+rule("a head is taken only with its pages", "state.replica.Replica._page_for", always(None),
+     "pages.test_no_disk_is_left_with_a_head_whose_pages_had_not_come")
 rule("a page that two heads share is not needed", "state.heads.contains", by_tips_alone,
      "links.test_rival_mends_become_one_although_a_page_that_both_have_is_lost")
 rule("a fine body that a tail has is not wanted", "saving.fetching.Fetching._due_for_mends",
@@ -161,7 +158,7 @@ rule("another craft mends for one that is gone", "saving.mending.Mending._is_its
      "restores.test_a_fork_is_mended_although_its_craft_is_gone")
 rule("a mend makes the whole", "saving.mending.Mending._add_piece",
      lambda add: lambda self, total, name: (add(self, total, name), total.lacking.clear()),
-     "links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown")
+     "links.test_a_head_is_not_taken_from_a_craft_that_has_lost_its_pages")
 rule("a boot's last head is kept", "saving.ledger.Ledger.pieces_of", without_heads,
      "links.test_a_boot_that_goes_on_after_a_mend_has_taken_its_first_batches_is_mended_again")
 rule("a mend opens pages", "saving.mending._MOST_LINKS", value(0),
@@ -172,7 +169,7 @@ rule("a coarse head is mended alone", "saving.mending.Mending._mend",
 rule("a lasting fork finishes rounds", "saving.writer.Writer._beside",
      lambda beside: lambda *args: None if beside(*args) else beside(*args),
      "links.test_a_fork_that_cannot_be_mended_leaves_version_bounded")
-rule("a head that is set aside holds no call", "state.replica.Replica.is_aside", always(False),
+rule("a head that is left out holds no call", "state.replica.Replica.is_left_out", always(False),
      "links.test_a_call_that_only_a_head_beyond_comparing_holds_does_not_stay_pending")
 rule("the pieces of the latest saves stay", "state.cold.Cold.trim",
      lambda trim: lambda self, latest: trim(self, ()),
@@ -195,7 +192,7 @@ rule("and beside a fork", "saving.retention.Retention._unsure",
      lambda _: lambda self: [*self._unaccounted(), *self._members.yet_to_hand_over],
      "links.test_a_disk_keeps_more_pieces_while_it_knows_of_a_fork")
 rule("a lost page stays wanted", "saving.fetching.Fetching._review_wants", without_lost_pages,
-     "links.test_a_head_that_is_set_aside_spreads_once_an_old_disk_brings_its_lost_page_back")
+     "links.test_a_head_that_is_left_out_is_counted_once_an_old_disk_brings_its_lost_page_back")
 rule("a feed that format 5 had ended takes no call", "state.heads.find", without_ends,
      "migrate.test_an_upgrade_loses_and_doubles_nothing", each=STORMS)
 rule("a retired craft's feed takes one window", "saving.writer.Writer._has_outstayed",
@@ -235,8 +232,7 @@ rule("a mender has the heads before their pieces", "saving.fetching.Fetching._du
 rule("no tail is left to an origin that calls the roll", "saving.saves.Saves._may_lack_its_tail",
      always(False),
      "giving_up.test_on_a_busy_channel_keepers_leave_no_tail_to_an_origin_that_has_forgotten_it")
-rule("reads await a fork that finished rounds rest on", "state.replica.Replica._await_beside",
-     always(None),
+rule("reads await a fork that finished rounds rest on", "state.links.Chain.beside", value([]),
      "giving_up.test_no_read_says_that_rounds_are_finished_without_the_fork_that_has_some")
 rule("an heir takes items only in their order", "saving.estate.Estate.on_bequest", from_any_item,
      "hand_over.test_an_heir_that_loses_its_disk_just_before_the_end_gets_all_again", in_range=None,
@@ -258,7 +254,7 @@ rule("a card is stored without its pieces", "state.registers.Card.stored",
      "giving_up.test_no_disk_is_left_with_a_piece_whose_card_came_before_its_head")
 rule("pieces are fetched", "saving.ledger.Ledger.piece",
      lambda piece: lambda self, name: piece(self, name) if is_page(name) else None,
-     "links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown")
+     "links.test_a_head_is_not_taken_from_a_craft_that_has_lost_its_pages")
 rule("a disk in doubt skips rounds", "saving.origin._UNHEARD_ROUNDS", value(0),
      "links.test_a_disk_in_doubt_finishes_no_round_and_writes_in_none_that_is_finished")
 rule("rounds are finished only by a writer that is sure", "saving.writer.Writer._beside",
@@ -290,20 +286,25 @@ rule("an answer names tails", "saving.roll.Roll.answer", only_published,
 rule("a roll call awaits silent craft", "saving.roll.Roll._is_heard",
      lambda heard: lambda self, craft: self._members.is_silent(craft) or heard(self, craft),
      "reads.test_a_lost_disk_awaits_every_craft_although_none_in_reach_has_heard_of_it")
-rule("a save's disks keep its pages", "state.cold.Cold.put",
-     lambda put: lambda self, name, data, is_spare=True: put(self, name, data, True),
-     "pages.test_keepers_that_are_no_wards_keep_the_pages_of_an_island")
-rule("a ward fetches all pages", "saving.pages.Pages._charges", always([]),
-     "pages.test_pages_outlive_any_number_of_disks_that_are_lost_in_turn")
-rule("reads are withheld for a head whose page is lost", "state.replica.Replica._note_aside",
-     lambda note: lambda self, *args: (note(self, *args), self.withheld.clear()),
-     "pages.test_a_craft_that_has_shown_a_head_whose_page_is_lost_refuses_reads_and_says_why")
-rule("reads stand at a head that is set aside", "state.replica.Replica._note_owed", always(None),
-     "links.test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown")
+rule("a roll call awaits a hand-over", "members.members.Members.yet_to_hand_over",
+     value(frozenset()),
+     "bad_disks.test_a_lost_disk_awaits_a_batch_that_only_retired_craft_hold", 0)
+rule("an heir answers anew", "saving.roll.Roll.answer_anew", always(None),
+     "bad_disks.test_a_lost_disk_awaits_a_batch_that_only_retired_craft_hold", each=range(16))
+rule("a caller's card is written", "saving.roll.Roll.restore", always(None),
+     "bad_disks.test_craft_that_lose_power_just_after_a_roll_call_still_know_its_round")
+rule("a shelf is known by its stamp", "state.shelf.Shelving.is_intact", value(True),
+     "pages.test_a_shelf_that_is_lost_under_a_running_craft_is_filled_again")
+rule("reads are withheld for a head that is left out", "state.replica.Replica._leave_out",
+     lambda leave: lambda self, *args: (leave(self, *args), self.owed.clear()),
+     "pages.test_every_craft_says_that_it_leaves_out_a_history_which_a_lost_page_hides")
+rule("a lost page is given up", "state.pages.Pages.give_up", always(None),
+     "pages.test_a_fleet_that_has_lost_every_page_counts_all_and_goes_on")
 rule("a retired craft hands over", "saving.bequest.Bequeathing.tick", always(None),
      "hand_over.test_an_island_that_is_retired_hands_over_when_it_returns", apart_s=20,
      restart=False, in_range=None)
-rule("it hands over its pieces", "saving.bequest.Bequeathing._is_bequeathed", always(False),
+rule("it hands over its pieces", "saving.bequest.Bequeathing._own_items",
+     without_items(lambda name: not is_page(name)),
      "links.test_the_pieces_of_earlier_boots_are_handed_over")
 rule("it hands over its tails", "saving.bequest.Bequeathing._own_items", without_tails,
      "hand_over.test_craft_that_are_retired_in_the_middle_of_a_save_lose_nothing",

@@ -7,7 +7,7 @@ from math import inf
 from msgspec import structs
 
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import is_page
+from wakemap.replication.state.pages import is_page
 
 
 def value(constant):
@@ -76,14 +76,21 @@ def without_guests(held, pieces):
 
 
 def without_tails(own_items):
-    def published_only(self):
+    def published_only(self, explained):
         held = self._ledger.held
         self._ledger.held = {s: its for s, its in held.items() if self._replica.knows(its.head)}
-        items = [*own_items(self)]
+        items = [*own_items(self, explained)]
         self._ledger.held = held
         return items
 
     return published_only
+
+
+def without_items(is_left_out):
+    def wrap(own_items):
+        return lambda *args: (its for its in own_items(*args) if not (its.name and is_left_out(its.name)))
+
+    return wrap
 
 
 def only_published(answer):
@@ -97,7 +104,7 @@ def only_published(answer):
 def without_lost_pages(review):
     def forgetful(self):
         review(self)
-        self._since = {n: at for n, at in self._since.items() if n not in self._replica.lost}
+        self._since = {n: at for n, at in self._since.items() if n not in self._pages.lost}
 
     return forgetful
 

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import pytest
 
+from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.checker import Call, counted, mapped
 from wakemap.lab.dst.clients import Reader, put
@@ -160,6 +161,16 @@ class Script(Fleet):
             self.retire(host.me, told, stolen)
         self.wait(0.01)  # The command returns once that craft has the roster on its disk.
 
+    def write_off(self, *hosts, told=None):
+        """As the manual says of craft that have sunk: they will never hand over."""
+        self.sink(*hosts)
+        self.retire_all(hosts, told, stolen=True)
+
+    def agree(self):
+        """Waits until all count the same, also those whose reads await a hand-over."""
+        running = [host for host in self.serving if host.craft]
+        assert self.clock.run_until(lambda: len({answer(h.craft).digest for h in running}) == 1, 30)
+
     def sink(self, *hosts):
         for host in hosts:
             self.destroy(host)
@@ -179,3 +190,26 @@ class Script(Fleet):
         for span_s in 0, 2:
             self.wait(span_s)
             assert found() == {due}, f"counted and on the map: {found()}, in place of {due}"
+
+
+def with_short_window(size, in_range=None, **options):
+    """A head then carries three boots, and a page has two."""
+    return Script(size, in_range, codec=replace(toy.CODEC, window=27), **options)
+
+
+def forget(s, kinds, hosts):
+    """They lose all pages (`p`), or all pieces."""
+    s.stop(*hosts)
+    for host in hosts:
+        prefixes = tuple(f"cold/{letter:x}" for letter in kinds.encode())
+        kept = {key: its for key, its in host.disk.records.items() if not key.startswith(prefixes)}
+        shelf = {key: its for key, its in host.disk.shelf.items() if chr(key[0]) not in kinds + "s"}
+        s.restore(host, replace(host.disk, records=kept, kept=0, shelf=shelf))
+    s.start(*hosts)
+
+
+def told(s, feed, number):
+    """The origin's reply at once, which the checker does not see, since it allows no `unknown`."""
+    replies = []
+    s.origin.step(lambda craft: craft.submit(feed, number, next(s.batches), replies.append))
+    return replies[0].state

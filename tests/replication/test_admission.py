@@ -149,8 +149,7 @@ def test_a_craft_with_a_lost_disk_joins_craft_that_its_bundle_lacks():
     s.wait(3)
     seeds = [keeper.address for keeper in s.keepers]
     for keeper in s.keepers:
-        s.destroy(keeper)
-        s.retire(keeper.me, told=added[0])
+        s.write_off(keeper, told=added[0])
     s.wait(5)
     s.wipe(s.origin)
     s.origin.settings = replace(s.origin.settings, seeds=seeds)

@@ -179,6 +179,27 @@ def test_nor_does_one_that_would_skip_no_further_than_the_disk_before(first_faul
     assert before <= round_
 
 
+def test_craft_that_lose_power_just_after_a_roll_call_still_know_its_round():
+    before, round_ = lost_beside_laid_up_craft(Script.lose_disks, lose_power=True)
+    assert before <= round_
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_a_lost_disk_awaits_a_batch_that_only_retired_craft_hold(seed):
+    """The checker watches every step, also those between a hand-over and the coming of its head."""
+    s = Script(6, seed=seed)
+    s.on_island(keepers := s.hosts[1:3])
+    s.stop(*keepers)
+    s.mend()
+    s.retire_all(keepers)
+    s.lose_disks(s.origin)
+    assert not s.ready(s.origin, 15)
+    assert s.awaited(s.origin) == keepers
+    s.start(*keepers)
+    assert s.clock.run_to(lambda: s.origin.craft.ready, 30)
+    assert s.counted(s.origin) == 2
+
+
 def test_a_fork_is_mended_although_the_first_three_menders_have_full_disks():
     s = Script(7)
     image, full = s.backup(s.origin), s.hosts[:3]

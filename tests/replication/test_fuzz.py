@@ -219,7 +219,7 @@ def test_one_stream_whose_steps_do_not_fit_does_not_block_the_others():
 
 @pytest.mark.parametrize(
     "place",
-    ["saving.ledger.Ledger._write", "state.heads.sort_out", "members.members.Members.on_card"],
+    ["saving.ledger.Ledger._write", "state.heads.outermost", "members.members.Members.on_card"],
 )
 def test_a_value_error_of_the_core_does_not_pass_for_a_malformed_message(place, monkeypatch):
     s = Script()

@@ -2,11 +2,11 @@
 
 import pytest
 from msgspec import structs
-from replication.script import LINKS, Script, all_in_range
-from replication.test_links import Histories, forget, forked_for_good, with_short_window
+from replication.script import LINKS, Script, all_in_range, forget, told, with_short_window
+from replication.test_links import Histories, forked_for_good
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import answer, pieces_in
+from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.hosts import Disk
 from wakemap.replication import LIMITS, Effects, Limits, round_of, wire
 from wakemap.replication.state.cold import Cold, fine_name
@@ -70,7 +70,7 @@ def test_a_batch_whose_piece_a_mender_has_fetched_is_counted_after_all_other_dis
     mender, *rest = s.hosts
     mender.checkpoint_every_s = 1000.0
     s.lose_disks(mender)
-    assert s.clock.run_until(lambda: pieces_in(mender.disk.records), 60)
+    assert s.clock.run_until(lambda: mender.disk.cold("ogh"), 60)
     s.stop(*s.hosts)
     s.lose_disks(*rest)
     s.start(mender)
@@ -259,10 +259,11 @@ def test_a_page_that_comes_to_a_silent_craft_after_all_have_lacked_it_doubles_an
     s.fly(6, 1)
     copies, late = s.copies(), s.hosts[-1]
     forget(s, "p", s.hosts)
-    assert s.decide(s.feed, 1, within_s=40) == "unknown"
+    s.wait(20)
+    assert told(s, s.feed, 1) == "unknown"
     s.restore(late, copies[late])
     s.wait(20)
-    assert s.put(s.feed, 1) == s.put(s.feed, 2) == "unknown"
+    assert told(s, s.feed, 1) == told(s, s.feed, 2) == "unknown"
     s.start(late)
     s.wait(10)
     assert s.decide(s.feed, 1) == s.decide(s.feed, 2) == "saved"
@@ -290,13 +291,13 @@ def test_a_craft_fetches_the_page_that_shows_a_head_to_hold_the_one_that_it_name
     for _ in range(30):
         past.boot()
     head = max(past.heads, key=lambda its: depth_of(its.chain.page))
-    sealed = past.cold.leaves(head.chain.page).links[0]
+    sealed = past.cold.pages.leaves(head.chain.page).links[0]
     chain = head.chain.finished(round_of(head.stream), [sealed.tip])
     io = Effects(0.0, past.random)
     replica = Replica(0, io, past.codec, Cold({}, io, 20), on_air=False)
-    replica.offer(structs.replace(head, chain=chain))
+    replica.offer_stored(structs.replace(head, chain=chain))
     assert replica.withheld
-    for name in replica.missing[7] & past.cold.items.keys():
-        replica.cold.put(name, past.cold.items[name])
+    for name in past.pages:
+        replica.cold.put(name, past.cold.get(name))
     replica.compare_again()
     assert not replica.withheld

@@ -8,7 +8,6 @@ from replication.script import LINKS, Script
 from replication.test_links import await_no_piece, forget
 from replication.test_tails import MOMENTS, interrupted
 
-from wakemap.lab.dst.answers import pieces_in
 from wakemap.lab.dst.world import Weather
 from wakemap.replication.saving.bequest import LAST
 
@@ -109,8 +108,7 @@ def test_a_batch_outlives_all_its_holders_and_a_power_cut(origin_too):
     s.wait(25)  # For a checkpoint.
     s.origin.crash()
     for host in [s.origin] * origin_too + s.keepers:
-        s.sink(host)
-        s.retire_all([host])
+        s.write_off(host)
         s.wait(3)
     s.wipe(s.origin)
     power_cut(s)
@@ -213,8 +211,7 @@ def test_a_pending_batch_outlasts_the_retirement_of_its_keepers(then):
     s = Script(6)
     s.partition([s.origin, s.keepers[0]])
     assert s.put(s.feed, 2) == "pending"
-    s.sink(*s.keepers[1:])
-    s.retire_all(s.keepers[1:], told=s.origin)
+    s.write_off(*s.keepers[1:], told=s.origin)
     if then == "move":
         s.move_folders(s.origin)
         s.wait(5)
@@ -365,12 +362,12 @@ def test_an_heir_stores_no_piece_of_a_head_that_it_has_only_heard_of():
         s.fresh(host=writer)
         s.partition(s.keepers)
     s.mend()
-    assert s.clock.run_until(lambda: pieces_in(s.origin.disk.records), 60)
+    assert s.clock.run_until(lambda: s.origin.disk.cold("ogh"), 60)
     assert s.counted(heir) == 3
     s.cut((s.origin, host) for host in s.hosts if host is not heir)
     s.network.drops = lambda _, __, message: getattr(message, "data", None) == LAST
     s.retire_all([s.origin], told=s.origin)
-    assert s.clock.run_to(lambda: pieces_in(heir.disk.records), 20)
+    assert s.clock.run_to(lambda: heir.disk.cold("ogh"), 20)
     s.stop(*s.hosts)
     s.lose_disks(*(host for host in s.hosts if host is not heir))
     s.start(heir)

@@ -4,7 +4,7 @@ from dataclasses import replace
 from itertools import permutations
 
 import pytest
-from replication.script import LINKS, Script
+from replication.script import LINKS, Script, all_in_range
 
 from wakemap.lab.dst import toy
 from wakemap.replication import Limits, wire
@@ -106,3 +106,16 @@ def test_a_long_message_that_was_lost_holds_up_no_save_of_another_stream():
     s.mend()
     s.stop(s.keepers[1])
     assert guests(range(14, 26))
+
+
+def test_on_radios_a_craft_that_has_stopped_hearing_anybody_is_chosen_as_a_keeper_no_more():
+    """The origin would else await it with each save, before it asked its one keeper to relay."""
+    s = Script(4, all_in_range)
+    deaf, relay, far = s.hosts[1:]
+    s.cut([(relay, deaf), (far, deaf), (s.origin, far), (far, s.origin)])
+    s.wait(15)
+    s.cut([*((host, deaf) for host in s.hosts), (s.origin, far), (far, s.origin)])
+    s.wait(15)
+    assert s.origin.craft.face.in_reach == 1
+    for _ in range(5):
+        s.save(s.origin, within_s=2)

@@ -8,14 +8,16 @@ from random import Random
 
 import pytest
 from msgspec import msgpack, structs
-from replication.script import LINKS, Script, all_in_range
+from replication.script import LINKS, Script, all_in_range, forget, told, with_short_window
 
 from wakemap.lab.dst import toy
+from wakemap.lab.dst.checker import Checker
 from wakemap.lab.dst.hosts import Disk
 from wakemap.replication import LIMITS, Effects, Limits, Summary, joined, round_of, wire
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Cold, Missing
+from wakemap.replication.state.cold import Cold
 from wakemap.replication.state.links import Call, Chain, Guests, Leaves, Link
+from wakemap.replication.state.pages import Missing
 from wakemap.replication.state.streams import new_stream
 
 
@@ -25,6 +27,7 @@ class Histories:
     def __init__(self, seed, window):
         self.random, self.codec = Random(seed), replace(toy.CODEC, window=window)
         self.cold = Cold({}, Effects(0.0, self.random), window)
+        self.pages = set()
         self.batch_of, self._batches = {}, count()
         self.heads = {Summary.nothing(7): (frozenset(), frozenset())}
         """Each with its calls, and its places."""
@@ -46,7 +49,7 @@ class Histories:
                 )
             old, head = head, codec.after(head, step)
             assert codec.read(codec.whole(head)) == head
-            self.cold.derive(old.chain, head.chain)
+            self.pages.update(self.cold.pages.derive(old.chain, head.chain))
             self.heads[head] = calls | {call}, places | {(stream, place)}
 
     def _next_call(self, stream, calls):
@@ -74,9 +77,9 @@ def test_any_heads_are_compared_and_counted_as_their_sets_of_calls_are(seed, win
         calls, places = (frozenset().union(*(past.heads[h][i] for h in some)) for i in (0, 1))
         is_within = past.heads[some[1]][1] <= past.heads[some[0]][1]
         assert heads.contains(past.cold, *some[:2]) == is_within
-        result = heads.sort_out(past.cold, some)
-        assert not result.aside
-        read = heads.reading(past.cold, tuple(result.placed), past.codec.rows)
+        placed = heads.outermost(past.cold, some)
+        assert not heads.beyond_comparing(past.cold, placed)
+        read = heads.reading(past.cold, tuple(placed), past.codec.rows)
         assert (read.batches, read.repeats) == (len(calls), len(places) - len(calls))
         assert sum(read.version.values()) + read.finished == len(places)
         mapped = b"".join(head.body for head in read.mapped)
@@ -92,13 +95,14 @@ def test_without_some_pages_heads_are_compared_rightly_or_not_at_all(seed):
     past = Histories(seed, 20)
     for _ in range(70):
         past.boot()
-    for name in past.random.sample(sorted(past.cold.items), len(past.cold.items) // 3):
-        del past.cold.items[name]
+    kept = Cold({}, Effects(0.0, past.random), 20)
+    for name in past.random.sample(sorted(past.pages), 2 * len(past.pages) // 3):
+        kept.put(name, past.cold.get(name))
     for _ in range(3000):
         head, other = past.random.sample([*past.heads][1:], 2)
         with suppress(Missing):
             is_within = past.heads[other][1] <= past.heads[head][1]
-            assert heads.contains(past.cold, head, other) == is_within
+            assert heads.contains(kept, head, other) == is_within
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -145,11 +149,6 @@ def await_no_piece(monkeypatch):
     monkeypatch.setattr(Cold, "clear", lambda cold, _: clear(cold, cold.serial))
 
 
-def with_short_window(size, in_range=None, **options):
-    """A head then carries three boots, and a page has two."""
-    return Script(size, in_range, codec=replace(toy.CODEC, window=27), **options)
-
-
 @LINKS
 def test_a_craft_that_was_off_for_many_pages_fetches_them_before_it_answers(in_range):
     s = with_short_window(5, in_range)
@@ -162,21 +161,8 @@ def test_a_craft_that_was_off_for_many_pages_fetches_them_before_it_answers(in_r
     s.end(batches=13)
 
 
-def test_on_radios_it_fetches_one_link_in_their_place():
-    s = with_short_window(6, all_in_range)
-    late = next(host for host in s.hosts if not any("held" in key for key in host.disk.records))
-    reader = s.read(late)
-    s.stop(late)
-    s.fly(12, 1)
-    s.start(late)
-    assert s.ready(late, 8)
-    assert s.read(late, reader)
-    assert late.craft.replica.cold.links
-    s.end(batches=13)
-
-
-def test_a_fork_that_lies_before_the_pages_of_most_craft_is_counted_and_mended():
-    s = with_short_window(8, limits=Limits(spare_pages=2, wards=2))
+def test_a_fork_that_lies_many_pages_back_is_counted_and_mended():
+    s = with_short_window(8)
     s.fly(4, 1)
     image, side = s.backup(s.origin), s.hosts[1:4]
     s.on_island(side, 2)
@@ -189,7 +175,7 @@ def test_a_fork_that_lies_before_the_pages_of_most_craft_is_counted_and_mended()
     assert s.read(s.hosts[5], reader)
 
 
-def test_reads_stand_while_a_craft_cannot_tell_whether_a_head_holds_what_it_has_shown():
+def test_a_head_is_not_taken_from_a_craft_that_has_lost_its_pages():
     s = with_short_window(7)
     image, side, rest = s.backup(s.origin), s.hosts[1:3], s.hosts[3:6]
     s.stop(messenger := s.hosts[6])
@@ -456,18 +442,6 @@ def test_a_disk_that_stays_in_doubt_for_any_number_of_boots_finishes_no_round():
     assert len(s.hosts[5].craft.face.readings[0].version) == 1
 
 
-def forget(s, kind, hosts):
-    """They lose all pages (`p`), or all pieces."""
-    s.stop(*hosts)
-    for host in hosts:
-        records = host.disk.records.items()
-        prefixes = tuple(f"cold/{letter:x}" for letter in kind.encode())
-        kept = {key: data for key, data in records if not key.startswith(prefixes)}
-        shelf = {} if "p" in kind else host.disk.shelf
-        s.restore(host, replace(host.disk, records=kept, kept=0, shelf=shelf))
-    s.start(*hosts)
-
-
 @pytest.mark.parametrize("flights", range(4))
 def test_a_copy_that_goes_on_after_a_mend_is_added_to_boots_in_a_page(flights):
     """Two running copies: one mends with the other's first batch, and the other goes on."""
@@ -524,26 +498,7 @@ def test_a_head_whose_fine_body_is_lost_settles_in_a_fork_that_cannot_be_mended(
     s.settle(finely=True)
 
 
-def on_an_island_without_pages():
-    s = with_short_window(6)
-    s.fly(6, 1)
-    s.copies()
-    s.partition(island := s.hosts[:3])
-    forget(s, "p", island)
-    s.fresh()
-    s.wait(60)
-    return s
-
-
-def test_a_repeat_that_only_a_page_out_of_reach_can_tell_waits_and_says_why():
-    s = on_an_island_without_pages()
-    assert "no craft in reach lists" in s.send(s.feed, 2).outcome.why
-    s.mend()
-    assert s.decide(s.feed, 1) == s.decide(s.feed, 2) == "saved"
-    s.end(batches=9)
-
-
-def test_a_head_that_is_set_aside_spreads_once_an_old_disk_brings_its_lost_page_back():
+def test_a_head_that_is_left_out_is_counted_once_an_old_disk_brings_its_lost_page_back():
     s = with_short_window(8)
     s.fly(1, 1)
     image, side, spare = s.backup(s.origin), s.hosts[1:3], s.hosts[7]
@@ -580,7 +535,8 @@ def test_a_call_that_only_a_head_beyond_comparing_holds_does_not_stay_pending():
     s.partition(s.hosts[:2])
     s.wait(5)
     s.mend()
-    assert s.decide(s.feed, 2, within_s=30) == "unknown"
+    s.wait(30)
+    assert told(s, s.feed, 2) == "unknown"
 
 
 def test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves(monkeypatch):
@@ -596,8 +552,16 @@ def test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves(monkeypa
     s.end(batches=3)
 
 
-def test_a_lost_disk_answers_without_a_history_whose_page_is_on_no_disk():
-    s = with_short_window(8)
+class _WithALostPage(Checker):
+    """It allows what the promises do once a page is on no disk, and the storms do not."""
+
+    def on_step(self, host, craft):
+        if host.me not in craft.face.left_out:
+            super().on_step(host, craft)
+
+
+def test_a_lost_disk_says_that_it_answers_without_a_history_whose_page_is_on_no_disk():
+    s = with_short_window(8, checker=_WithALostPage)
     s.fly(1, 1)
     image, side = s.backup(s.origin), s.hosts[1:3]
     s.on_island(side)
@@ -612,8 +576,7 @@ def test_a_lost_disk_answers_without_a_history_whose_page_is_on_no_disk():
     assert s.ready(s.origin, 60)
     s.wait(10)
     assert not any(s.ready(host) for host in side)  # Their reads would go backwards.
-    s.stop(*side)
-    s.end(batches=8)
+    assert (s.counted(s.origin), s.origin.craft.face.left_out) == (8, [0])
 
 
 def test_rival_mends_become_one_although_a_page_that_both_have_is_lost():
@@ -648,7 +611,7 @@ def test_a_page_that_is_sealed_among_strangers_outlives_its_craft_s_disk(flights
     s.wait(1)
     reader = s.read(first[0])
     s.partition([s.origin, *strangers])
-    s.network.drops = lambda _, __, message: isinstance(message, wire.Notes | wire.News)
+    s.network.drops = lambda _, __, message: isinstance(message, wire.News)
     s.fly(3, 1)
     s.lose_disks(s.origin)
     s.retire_all(strangers * retired, told=first[0])

@@ -9,9 +9,7 @@ from replication.script import LINKS, Script, all_in_range
 from replication.test_links import await_no_piece, with_short_window
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import has_lost_a_page, pieces_in
-from wakemap.lab.dst.hosts import pages_at
-from wakemap.replication import LIMITS, Effects, Limits, joined
+from wakemap.replication import Effects, Limits, joined
 from wakemap.replication.saving import calls
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.state import cold
@@ -53,7 +51,7 @@ def test_any_number_of_repeats_leave_no_row_off_the_map(fault, monkeypatch):
     s.end(batches=129)
     s.wait(70)
     most = 2 * s.limits.pieces + cold.BLOCK  # Loose ones, singles, and the parts of one block.
-    assert fault == "retired" or len(pieces_in(s.taker.disk.records)) <= most
+    assert fault == "retired" or len(s.taker.disk.cold("ogh")) <= most
 
 
 def test_after_a_rollback_that_leaves_no_trace_every_guest_stays_single():
@@ -67,12 +65,12 @@ def test_a_sweep_outlasts_boots_so_it_ends_though_no_boot_hears_all_craft():
     s = Script(5, limits=Limits(pieces=8, unwritten_pieces=8, sweep_written_every_s=5))
     s.restart(s.origin)
     save(s, range(2, 60))
-    assert len(pieces_in(s.origin.disk.records)) > 24
+    assert len(s.origin.disk.cold("ogh")) > 24
     for off in s.hosts[3:] * 2:
         s.stop(s.origin, off)
         s.start(*(host for host in s.hosts if host is not off))
         s.wait(45)
-    assert len(pieces_in(s.origin.disk.records)) <= 24
+    assert len(s.origin.disk.cold("ogh")) <= 24
 
 
 def test_single_guests_of_any_number_of_feeds_stay_while_there_is_room():
@@ -87,11 +85,14 @@ def test_single_guests_of_any_number_of_feeds_stay_while_there_is_room():
     assert kept == [0] * 4 + [24] + [40] * 25
 
 
-@pytest.mark.parametrize(("fault", "most_awaited"), [("lost", 2), ("image", LIMITS.awaited_pieces)])
-def test_nor_do_many_boots_while_a_bad_disk_s_keepers_are_off(fault, most_awaited):
-    s = after_a_hidden_history(fault, last=3, limits=Limits(pieces=4, awaited_pieces=most_awaited))
+@pytest.mark.parametrize("unshelved_bytes", [0, 1 << 20])
+@pytest.mark.parametrize("fault", ["lost", "image"])
+def test_nor_do_many_boots_while_a_bad_disk_s_keepers_are_off(fault, unshelved_bytes):
+    limits = Limits(pieces=2, unshelved_bytes=unshelved_bytes)
+    s = after_a_hidden_history(fault, last=3, limits=limits)
     save(s, [3])
     s.fly(20, 1)
+    s.wait(40)
     s.end(batches=23)
 
 
@@ -157,7 +158,22 @@ def test_a_mend_is_saved_although_its_pages_exceed_the_longest_message(in_range,
     s.lose_disks(s.origin)
     s.fly(18, 1)
     s.end(batches=21)
-    assert not has_lost_a_page(s.hosts[1].craft, 0, pages_at(s.hosts[1:]))
+    s.lose_disks(s.origin)
+    assert s.decide(s.feed, 1) == "saved"
+    s.end(batches=21)
+
+
+@pytest.mark.long
+def test_on_radios_each_share_of_those_pages_follows_as_soon_as_the_last_is_taken():
+    s = with_short_window(6, all_in_range, limits=Limits(link_weight=9, pages_bytes=(900, 900)))
+    s.settle(finely=True)
+    s.on_island(s.hosts[1:3])
+    s.wait(25)
+    s.partition(s.hosts[1:3])
+    s.lose_disks(s.origin)
+    for _ in range(260):
+        s.fresh()
+    s.end(batches=262)
 
 
 def test_no_fresh_batch_waits_for_those_pages(monkeypatch):

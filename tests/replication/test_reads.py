@@ -129,8 +129,7 @@ def test_a_new_disk_saves_at_once_and_names_the_craft_that_its_reads_await(in_ra
     assert s.decide(feed, 1) == s.decide(s.feed, 2) == "saved"
     assert not s.ready(s.origin, within_s=15)
     assert s.awaited(s.origin) == sorted(s.others, key=s.hosts.index)
-    s.sink(s.others[0])
-    s.retire(s.others[0].me, told=s.origin)
+    s.write_off(s.others[0], told=s.origin)
     s.end(batches=4)
     assert not s.checker.excused_reads
 
@@ -144,6 +143,9 @@ def test_after_a_lost_disk_reads_await_the_last_craft(end):
     assert s.origin.craft.face.waiting_for() == [s.roster.name(last.me)]
     if end == "it is retired":
         s.retire(last.me, told=s.keepers[0])
+        assert not s.ready(s.origin, within_s=20)
+        assert s.origin.craft.face.waiting_for() == [s.roster.name(last.me)]
+        s.retire(last.me, told=s.keepers[0], stolen=True)
     else:
         s.stop(s.origin, s.keepers[0])
         s.boot(last)

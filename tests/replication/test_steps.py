@@ -16,8 +16,9 @@ from wakemap.replication.effects import Effects
 from wakemap.replication.spread import runs
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.cold import Cold
+from wakemap.replication.state.entry import LOGGED_STEPS
 from wakemap.replication.state.registers import USUAL_STEP, Card, Codec, Presence
-from wakemap.replication.state.replica import LOGGED_STEPS, Replica
+from wakemap.replication.state.replica import Replica
 
 FIRST = heads.first(9)
 

@@ -25,7 +25,8 @@ def test_retired_keepers_turn_up_after_a_restore_with_a_batch_that_was_sent_agai
     s.retire_all(late)
     assert s.decide(feed, 1) == "saved"
     s.fly(flights=1)
-    s.settle()
+    s.agree()
+    assert not s.origin.craft.ready
     if then == "empty heir":
         s.partition([s.others[0], *late])
         s.lose_disks(s.others[0])
@@ -46,7 +47,7 @@ def test_a_retired_craft_brings_its_own_batches_to_a_restored_fleet():
     feed = s.fresh(2, retired)
     s.put_back(copies, off=[retired])
     s.retire_all([retired], told=s.origin)
-    s.settle()
+    s.agree()
     assert s.decide(feed, 2, s.origin) == "saved"
     s.boot(retired)
     s.end(batches=3)
@@ -66,7 +67,7 @@ def test_retired_keepers_bring_batches_that_their_origin_has_forgotten(disk, mov
     s.retire_all(late)
     if moved == "after":
         s.move_folders(*s.serving)
-    assert s.ready(s.origin, within_s=15)
+    assert s.ready(s.origin, within_s=15) == (disk == "image" and moved != "after")
     s.fly()
     for island in s.others[2:], s.keepers[:2]:
         s.on_island(island)
@@ -104,7 +105,7 @@ def test_a_lost_disk_saves_beside_craft_that_are_retired_and_unaware(retired, st
         s.lose_disks(s.origin) if before == "a lost disk" else s.move_folders(*s.serving)
     s.fly()
     unsure = s.fresh()
-    s.settle()
+    s.settle() if stolen or before == "nothing" else s.agree()
     s.partition([s.origin, *unaware])
     s.lose_disks(s.origin)
     s.start(*unaware)
@@ -145,7 +146,8 @@ def test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_nothing(as_imag
     added = [s.add() for _ in range(2)]
     s.retire_all(late, told=added[0])
     s.lose_disks(*wiped)
-    assert s.ready(s.origin, within_s=20)
+    assert not s.ready(s.origin, within_s=20)
+    assert s.awaited(s.origin) == late
     s.fly()
     s.start(*late)
     s.end(batches=1 + restores + 12)

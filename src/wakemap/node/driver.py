@@ -4,7 +4,7 @@ import asyncio
 import logging
 import sqlite3
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -29,7 +29,6 @@ from wakemap.replication import (
     Fold,
     Folded,
     Settings,
-    Shelved,
     Whole,
 )
 
@@ -66,11 +65,9 @@ class Driver:
         self._store = store
         self._loop = asyncio.get_running_loop()
         self.clock = Clock(self._craft_here)
-        self._io = Effects(self.clock.now(), Random())
+        self._io = Effects(self.clock.now(), Random(), store.shelf)
         self._io.age_s = self.clock.age_s
         self._io.real_clock = kernel.uptime
-        self._io.recall, self._recaller = self._recall, ThreadPoolExecutor(1, "shelf")
-        self._io.shelf_takes_pages = lambda: store.shelf.takes_pages
         checkpoint = store.read_checkpoint()
         settings = replace(settings, copied=settings.copied or store.lost_checkpoint)
         self.with_ids: Callable[[bytes], bytes] = bytes
@@ -106,7 +103,6 @@ class Driver:
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.on_advanced: Callable[[set[int]], None] = lambda keys: None
         """Also called, with none, for a new roster."""
-        self.on_tick: Callable[[Craft], None] = lambda _: None
         self.on_roster: Callable[[], None] = lambda: None
         self.keep_revocations: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         self.on_kept: Callable[[], None] = lambda: None
@@ -287,12 +283,7 @@ class Driver:
     def _tend_and_tick(self) -> None:
         if self._radio:
             self._radio.tend(time.monotonic())
-        self.on_tick(self._core)
         self._core.tick()
-
-    def _recall(self, names: Sequence[bytes], count: int, then: Callable[[Shelved], None]) -> None:
-        found = self._loop.run_in_executor(self._recaller, self._store.shelf.recall, names, count)
-        found.add_done_callback(lambda _: self._advance(lambda: then(found.result())))
 
     def _commit_forever(self) -> None:
         reread_at = time.monotonic() + _REREAD_EVERY_S * Random().uniform(0.5, 1)

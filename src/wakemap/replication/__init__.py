@@ -1,6 +1,6 @@
 from wakemap.replication import migrate
 from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.effects import SHELF, Effects, Fold, Folded, Shelved
+from wakemap.replication.effects import SHELF, Effects, Fold, Folded
 from wakemap.replication.face import Face
 from wakemap.replication.limits import LIMITS, Limits
 from wakemap.replication.recent import remember
@@ -13,13 +13,13 @@ from wakemap.replication.saving.calls import (
     Outcome,
     State,
 )
-from wakemap.replication.saving.ledger import provisioned, salvaged
+from wakemap.replication.saving.ledger import heads_in, provisioned, salvaged
 from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.spread.duty import duty_slowness
 from wakemap.replication.spread.pace import TICK_S
-from wakemap.replication.state.cold import is_true_page
 from wakemap.replication.state.heads import Reading
 from wakemap.replication.state.links import Call, FeedId
+from wakemap.replication.state.pages import is_page, is_true_page
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Codec,
@@ -31,6 +31,7 @@ from wakemap.replication.state.registers import (
     Summary,
     Whole,
 )
+from wakemap.replication.state.shelf import STAMPS
 from wakemap.replication.state.streams import (
     craft_name,
     home,
@@ -55,6 +56,7 @@ __all__ = [
     "QUORUM",
     "ROSTER_KEY",
     "SHELF",
+    "STAMPS",
     "TICK_S",
     "VERSION",
     "Call",
@@ -72,7 +74,6 @@ __all__ = [
     "Reading",
     "Register",
     "Settings",
-    "Shelved",
     "SignedRoster",
     "Site",
     "State",
@@ -80,7 +81,9 @@ __all__ = [
     "Whole",
     "craft_name",
     "duty_slowness",
+    "heads_in",
     "home",
+    "is_page",
     "is_true_page",
     "joined",
     "migrate",

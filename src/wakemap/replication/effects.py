@@ -5,28 +5,39 @@ is in flight at a time, and whatever must follow an fsync waits in `when_durable
 """
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import wraps
 from random import Random
 from statistics import median
-from typing import Any, NamedTuple, TypeVar, cast
-
-from wakemap.replication.state.links import Call
+from typing import Any, NamedTuple, Protocol, TypeVar, cast
 
 SLOW_DISK_S = 1.0  # An fsync takes milliseconds, and a sensor sends a batch a second.
 _LATE = 3.0
 """A disk that is always slow is still used, until a commit takes this many times its usual."""
 
 SHELF = "shelf/"
-"""Begins the key of a record that belongs on the shelf, by its name in hex. No boot is given it."""
-Shelved = dict[bytes, bytes]
-Recall = Callable[[Sequence[bytes], int, Callable[[Shelved], None]], None]
-"""Gives those of the pages that the shelf has, each in a run of up to so many, back in time."""
+"""Begins the key of a record that belongs on the shelf, by its key in hex. No boot is given it."""
 
-Rewrite = Callable[
-    [int, Callable[[Call], bool], Callable[[bytes], bytes | None]], list[bytes] | None
-]
+
+class Shelf(Protocol):
+    """What the records of `SHELF` have left on the disk. Writing those may fail in silence."""
+
+    def get(self, key: bytes) -> bytes | None:
+        """None also if it cannot be read."""
+
+    def piece_keys(self) -> Iterable[bytes]:
+        """All but those of pages."""
+
+
+class _NoShelf:
+    def get(self, key: bytes) -> None:
+        return None
+
+    def piece_keys(self) -> Iterable[bytes]:
+        return ()
+
+
 _Method = TypeVar("_Method", bound=Callable[..., Any])
 
 
@@ -70,9 +81,6 @@ class Fold(NamedTuple):
     """If not, the next fold replaces the new body, which therefore needs only its counts."""
     is_repeat: bool = False
     """The head has these rows already, so only the piece is used."""
-    call: Call = Call(0, 0, 0)
-    rewrite: Rewrite = lambda *_: None
-    """The pieces of a boot that this head holds. See `saving.parting`."""
 
 
 @dataclass(slots=True)
@@ -83,7 +91,7 @@ class _Commit:
 
 
 class Effects:
-    def __init__(self, now: float, random: Random) -> None:
+    def __init__(self, now: float, random: Random, shelf: Shelf | None = None) -> None:
         self.now = now
         """Seconds on a clock that never steps."""
         self.slowness = 1.0
@@ -92,8 +100,7 @@ class Effects:
         """The real seconds since one of those times."""
         self.real_clock: Callable[[], float] = lambda: self.now
         """For ages that come from elsewhere. It goes on while the craft is starved or suspended."""
-        self.recall: Recall = lambda names, count, then: then({})
-        self.shelf_takes_pages: Callable[[], bool] = lambda: True
+        self.shelf: Shelf = shelf or _NoShelf()
         self.random = random
         self.fault: Exception | None = None
         self.datagrams: list[tuple[str, bytes]] = []

@@ -1,6 +1,8 @@
 """What may be read of a craft's core. Nothing here changes it, or has an effect."""
 
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
+from math import inf
 from typing import cast
 
 from wakemap.replication.members.overlay import Overlay
@@ -9,12 +11,13 @@ from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.spread.airtime import Airtime
-from wakemap.replication.state.heads import Reading
+from wakemap.replication.state.heads import Reading, links_since
 from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.links import Tip
+from wakemap.replication.state.pages import Missing
 from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary
 from wakemap.replication.state.replica import Replica
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import owner, round_of
 from wakemap.roster import Roster
 
 
@@ -175,6 +178,25 @@ class Face(Part):
         if False in found and self._recovery.caught_up:
             return False
         return all(found) or None
+
+    @property
+    def left_out(self) -> list[int]:
+        """The craft of which reads leave a head out, since a page is lost."""
+        return sorted(self._replica.left_out)
+
+    def counts_since(self, craft: int, round_: int | None) -> dict[int, int] | None:
+        """The batches of its streams from that round on, or else of those that its heads name.
+        None while that takes a page that is on its way."""
+        found, since = dict[int, int](), inf if round_ is None else round_
+        for head in self._replica.shown(craft):
+            with suppress(Missing):
+                for link in links_since(self._ledger.cold, head.counts, since):
+                    if round_of(link.stream) >= (round_ or 0):
+                        found[link.stream] = max(link.batches, found.get(link.stream, 0))
+                continue
+            if craft in self._replica.missing:
+                return None
+        return found
 
     def streams(self) -> set[int]:
         """Those that its heads name."""

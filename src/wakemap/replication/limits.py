@@ -13,8 +13,6 @@ class Limits:
     """That takes 60 lost disks and 1,000 more that are lost or moved. It leaves a million boots."""
 
     # Pages.
-    wards: int = 5  # After two bad disks, a third may be off and still leave a choice.
-    spare_pages: int = 4800  # Some 4 MB: a month of 300 craft that boot 18 times a day.
     pages_bytes: tuple[int, int] = 256_000, 1_000_000  # Of a save's first share, and of any.
     names_asked: int = 32  # Of one question to a neighbour.
     names_shown: int = 512
@@ -22,8 +20,6 @@ class Limits:
 
     # Pieces.
     pieces: int = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
-    awaited_pieces: int = 4096
-    """Of the pieces of boots: a month. That takes a craft that is gone, and not retired."""
     unwritten_pieces: int = 256  # A boot awaits so many once more, which spares most commits.
     sweep_written_every_s: float = 60.0
     guests: int = 4096  # An hour of a sensor, and up to 20 MB.
@@ -32,6 +28,7 @@ class Limits:
     bodies_at_once: int = 128  # Of a mend. Each takes the model about a millisecond.
 
     # The disk.
+    unshelved_bytes: int = 256_000  # Of pages and pieces. Two days of 300 craft.
     advances: int = 32
     """Between two whole heads on disk. A whole is 30 times the bytes, and 3 times the work."""
     logged_after_a_read_s: float = 120.0
@@ -52,7 +49,6 @@ class Limits:
     guest_feeds: int = 256  # One that is forgotten has a few more single pieces.
     vouched_calls: int = 1024  # One that is forgotten waits for one more record.
     gaps: int = 256
-    links: int = 4096
     dropped_heads: int = 4096  # One that is forgotten is fetched once more.
     keepers: int = 256  # Of streams and keepers. One that is forgotten costs a round trip.
     bequests: int = 64  # One that is forgotten starts again.

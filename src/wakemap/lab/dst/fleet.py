@@ -149,6 +149,7 @@ class Fleet:
         copy = self._new_host(settings, backup.copy())
         self.checker.bad_disks += 1
         self.checker.rolled_back.add(host.me)
+        self.checker.copied.add(host.me)
         self.clock.log(f"{copy} is a second copy")
         self.boot(copy)
         return copy
@@ -216,22 +217,21 @@ class Fleet:
         self.network.set_weather(CALM)
         self.network.drops = None
 
-    def disagreements(self, hosts: Collection[Host], excused: Collection[int] = ()) -> list[str]:
+    def disagreements(self, hosts: Collection[Host]) -> list[str]:
         """The batches that wait at these, and the differences between those that answer."""
         faults = [
             f"{host} has not decided batches {undecided[:5]}"
             for host in hosts
-            if (undecided := [b for b in self.sensors[host.me].undecided if b not in excused])
+            if (undecided := [*self.sensors[host.me].undecided])
         ]
         ready = [(h, answer(h.craft).digest) for h in hosts if h.craft and h.craft.ready]
         return faults + [
             f"{h} differs from {ready[0][0]}" for h, its in ready if its != ready[0][1]
         ]
 
-    def unsettled(self, finely: bool = False, leaving_out: Collection[Craft] = ()) -> list[str]:
+    def unsettled(self, finely: bool = False) -> list[str]:
         """What keeps the running craft that are not retired from being whole, idle and alike."""
         running = [(host, host.craft) for host in self.serving if host.craft]
-        running = [its for its in running if its[1] not in leaving_out]
         heard = [host for host in self.hosts if host.craft and not self.roster.shuts_out(host.me)]
         faults = self.disagreements([host for host, _ in running])
         for host, craft in running:

@@ -1,7 +1,6 @@
 """One machine: a disk that outlives crashes, and the process that drives a `Craft` on it."""
 
-from collections import ChainMap
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import filterfalse
@@ -10,7 +9,7 @@ from random import Random
 from typing import Protocol
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import Answer, Pages, Token, answer, heard_in
+from wakemap.lab.dst.answers import Answer, Token, answer, heard_in
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication import (
     LIMITS,
@@ -23,8 +22,8 @@ from wakemap.replication import (
     Folded,
     Limits,
     Settings,
-    Shelved,
     Whole,
+    is_page,
 )
 
 _MAX_HELD_EVENTS = 256
@@ -45,11 +44,24 @@ class Disk:
     """Likewise: those of which it was one of the first three disks."""
     vouched: int = 0
     """Likewise: those that a craft on it has called saved, or counted in an answer."""
-    shelf: Shelved = field(default_factory=dict)
+    shelf: dict[bytes, bytes] = field(default_factory=dict)
     """It is never changed in place, so copies may share it."""
 
     def copy(self) -> "Disk":
         return replace(self, records=dict(self.records))
+
+    def get(self, key: bytes) -> bytes | None:
+        return self.shelf.get(key)
+
+    def piece_keys(self) -> list[bytes]:
+        return [key for key in self.shelf if not is_page(key)]
+
+    def cold(self, kinds: str) -> dict[bytes, bytes]:
+        """By name, all in its ledger and on its shelf whose names begin with one of these."""
+        recent = (its for its in self.records.items() if its[0].startswith("cold/"))
+        found = {key[:14]: data for key, data in self.shelf.items()}
+        found |= {bytes.fromhex(key.removeprefix("cold/")): data[6:] for key, data in recent}
+        return {name: data for name, data in found.items() if chr(name[0]) in kinds}
 
 
 class Observer(Protocol):
@@ -114,8 +126,7 @@ class Host:
         self._observer.on_boot(self)
         self.booted_at, self.paused_until, self.steps_to_live = self._clock.now, 0.0, inf
         self._zero, self._held = random.uniform(0, 1e5), 0
-        io = Effects(self._local_time(), Random(random.getrandbits(64)))
-        io.recall = self._recall
+        io = Effects(self._local_time(), Random(random.getrandbits(64)), self.disk)
         settings = replace(self.settings, copied=self.disk.copied)
         disk = self.disk
         self.craft = Craft(settings, io, self.codec, disk.records, disk.checkpoint, self.limits)
@@ -220,16 +231,6 @@ class Host:
             self._observer.on_durable(self, [whole.data for whole in self.disk.checkpoint])
             on_written()
 
-    def _recall(self, names: Sequence[bytes], count: int, then: Callable[[Shelved], None]) -> None:
-        shelf = self.disk.shelf
-        runs = (
-            sorted(its for its in shelf if name[:3] <= its <= name)[: -count - 1 : -1]
-            for name in names
-            if name in shelf
-        )
-        found = {name: shelf[name] for run in runs for name in run}
-        self._later(self._write_s(), lambda _: then(found))
-
     def _write_s(self) -> float:
         return self.fsync_s * self._writes.uniform(0.2, 1.8)
 
@@ -301,17 +302,11 @@ class Host:
 
     def _land(self, records: dict[str, bytes]) -> None:
         after = self.disk.records | records
-        for key in filterfalse(records.get, records):
-            del after[key]
         if moved := [key for key in records if key.startswith(SHELF)]:
-            pages = {bytes.fromhex(key.removeprefix(SHELF)): after.pop(key) for key in moved}
-            self.disk.shelf = self.disk.shelf | pages
+            values = {bytes.fromhex(key.removeprefix(SHELF)): after.pop(key) for key in moved}
+            self.disk.shelf = {key: its for key, its in (self.disk.shelf | values).items() if its}
+        for key in filterfalse(records.get, records):
+            after.pop(key, None)
         self.disk.records, self.disk.copied = after, False
         heard = heard_in(records) if self.settings.short_range else []  # Else its log has gaps.
         self._observer.on_durable(self, [*records.values()], heard)
-
-
-def pages_at(hosts: Iterable[Host]) -> Pages:
-    """Those that run."""
-    stores = ((host.craft.replica.cold.items, host.disk.shelf) for host in hosts if host.craft)
-    return ChainMap(*(store for both in stores for store in both))

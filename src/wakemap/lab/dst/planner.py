@@ -31,7 +31,7 @@ _WINDOWS = toy.CODEC.window, toy.CODEC.window // 6, toy.CODEC.window // 16
 """With a small one, a few boots stand for those of days."""
 _AGED_EVERY = 7
 """Those storms have every cap small, and craft that lose their disks after long lives."""
-_PIECES = *[dict[str, int]()] * 3, *[{"pieces": 8}] * 2, {"pieces": 8, "awaited_pieces": 4}
+_PIECES = *[dict[str, int]()] * 3, *[{"pieces": 8}] * 3
 _Cut = tuple[str, list[Any]]
 """A verb and its argument."""
 _WHOLE: _Cut = "cut", []

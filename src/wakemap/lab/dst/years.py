@@ -1,12 +1,13 @@
 """Days of 18 boots a craft, with a third off, one craft gone for good, and a daily partition.
 
 A flight lasts only the few simulated seconds in which a craft writes a checkpoint and tidies up.
-What the fleet keeps must level off, but for the pages that list the boots.
+What the fleet keeps must level off, but for the pages that list the boots, and for the pieces that
+await the craft that is gone.
 """
 
 from collections import deque
 
-from wakemap.lab.dst.answers import answer, pages_in
+from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.fleet import CONVERGE_S
 from wakemap.lab.dst.footprint import footprint_bytes
@@ -64,13 +65,15 @@ class Year:
         for host in fleet.hosts:
             host.write_checkpoint()
         disks = [host.disk for host in fleet.hosts]
-        pages = [[*pages_in(disk.records).values(), *disk.shelf.values()] for disk in disks]
-        ledgers = [dict(d.records.items() - pages_in(d.records).items()) for d in disks]
+        pages = [disk.cold("p").values() for disk in disks]
+        ledgers = [{k: v for k, v in d.records.items() if "cold/" not in k} for d in disks]
+        pieces = [disk.cold("ogh") for disk in disks]
         return {
             "entries in the version": max(len(answer(craft).version) for craft in crafts),
             "entries in a token": max(len(answer(craft).token) for craft in crafts),
             "records in a ledger": max(map(len, ledgers)),
             "bytes of ledger": max(sum(map(len, its.values())) for its in ledgers),
+            "pieces": max(map(len, pieces)),
             "bytes of pages": max(sum(map(len, its)) for its in pages),
             "bytes of checkpoint": max(sum(len(w.data) for w in d.checkpoint) for d in disks),
             "bytes of memory": max(map(footprint_bytes, crafts)),

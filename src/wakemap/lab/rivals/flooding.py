@@ -11,7 +11,7 @@ from unittest.mock import patch
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.relay import Relay
-from wakemap.replication.state.replica import Entry
+from wakemap.replication.state.entry import Entry
 
 _owe = Relay.on_change
 

@@ -6,6 +6,9 @@ checksum over all its records. Its `parity` is then written beside it, by which 
 
 Records that are deleted within minutes would be written twice for nothing. So a transaction leaves
 them in the journal's last few laps, each in a file of its own, and the seal says which are where.
+
+Each lap begins with the heads that the ledger holds. So the journal alone has them, should the
+database be damaged beyond mending.
 """
 
 import os
@@ -23,6 +26,7 @@ from wakemap.node.storage import sectors
 from wakemap.node.storage.journal import Journal
 from wakemap.node.storage.parity import Parity
 from wakemap.node.storage.stamps import Fate, Stamp
+from wakemap.replication import heads_in
 
 NAME = "ledger.db"
 JOURNALS = "ledger.recent"
@@ -68,13 +72,16 @@ def noticing_damage() -> Iterator[None]:
         raise
 
 
+def sealed(data: bytes, key: bytes = b"") -> bytes:
+    return zlib.crc32(data, zlib.crc32(key)).to_bytes(4) + data
+
+
 def checked(content: object) -> bytes:
-    data = msgpack.encode(content)
-    return zlib.crc32(data).to_bytes(4) + data
+    return sealed(msgpack.encode(content))
 
 
-def unchecked(data: bytes) -> bytes:
-    if data[:4] != zlib.crc32(data[4:]).to_bytes(4):
+def unchecked(data: bytes, key: bytes = b"") -> bytes:
+    if data != sealed(data[4:], key):
         raise Damaged("a checksum does not match")
     return data[4:]
 
@@ -246,12 +253,24 @@ class Database:
             )
 
     def commit(self, records: Mapping[str, bytes]) -> None:
-        try:
-            self._note(records, journaled := self._journal.append(records))
-        finally:
-            self._journal.stamp.renew()
+        self._begin_with_heads()
+        journaled = self._append(records)
+        self._note(records, journaled)
         if not journaled:
             self._transact(_EARLIER_LAPS)
+            self._begin_with_heads()
+
+    def _append(self, records: Mapping[str, bytes]) -> bool:
+        try:
+            return self._journal.append(records)
+        finally:
+            self._journal.stamp.renew()
+
+    def _begin_with_heads(self) -> None:
+        """A commit for each, since one may be too large for the journal."""
+        for its in [] if self._recent else heads_in(self.records):
+            if self._append(its):
+                self._note(its, journaled=True)
 
     def migrate(self, format_: int, records: Mapping[str, bytes]) -> None:
         """Replaces all records in one transaction."""

@@ -30,7 +30,7 @@ from wakemap.node.storage.shelf import ShelfFile
 from wakemap.node.storage.stamps import Fate
 from wakemap.replication import SHELF, Whole, salvaged
 
-FORMAT = 7
+FORMAT = 8
 CHECKPOINTED = "place/checkpointed"
 """The record which says that there was a checkpoint, so that a missing one has been lost."""
 RESTORED = "restored"
@@ -125,6 +125,7 @@ class Store:
             if not self.lost_checkpoint:
                 new.pop(CHECKPOINTED, None)
         if format_ < FORMAT:
+            new = {key: its for key, its in new.items() if key not in migrate.DISCARD_RECORDS}
             self._database.migrate(FORMAT, new)
             self.records = dict(self._database.records)
 
@@ -174,7 +175,9 @@ class Store:
         """
         self.check(thoroughly=False)
         if moved := dict.fromkeys(key for key in records if key.startswith(SHELF)):
-            self.shelf.put({bytes.fromhex(key.removeprefix(SHELF)): records[key] for key in moved})
+            self.shelf.write(
+                {bytes.fromhex(key.removeprefix(SHELF)): records[key] for key in moved}
+            )
             records = {key: value for key, value in records.items() if key not in moved}
         try:
             self._database.commit(records)
@@ -286,3 +289,4 @@ class Store:
 
     def _close(self) -> None:
         self._database.close()
+        self.shelf.close()

@@ -28,11 +28,10 @@ class GuestPieces(Part):
 
     def refusal(self, call: Call, is_guest: bool, is_needless: bool) -> Outcome | None:
         cold, craft = self._ledger.cold, owner(call.stream)
-        if cold.staying[craft] >= (self._limits.repeats if is_guest else self._limits.staying):
+        if cold.staying(craft) >= (self._limits.repeats if is_guest else self._limits.staying):
             return full(self._awaited(craft))
-        return (
-            NO_ROOM if is_needless and cold.staying_guests[craft] >= self._limits.guests else None
-        )
+        is_crowded = cold.staying(craft, only_guests=True) >= self._limits.guests
+        return NO_ROOM if is_needless and is_crowded else None
 
     def _awaited(self, craft: int) -> list[str]:
         """Those that have been gone longest. If none is, that craft's heads cannot be mended."""
@@ -50,13 +49,13 @@ class GuestPieces(Part):
             start = call.number - BLOCK**level + 1
             if call.number % BLOCK**level or start < first + MOST_IN_FLIGHT:
                 break
-            if not put_block(cold, codec, call, level):
+            if not _put_block(cold, codec, call, level):
                 break
             names.append(guest_name(call, level))
         return names
 
 
-def put_block(cold: Cold, codec: Codec, call: Call, level: int, is_anew: bool = False) -> bool:
+def _put_block(cold: Cold, codec: Codec, call: Call, level: int) -> bool:
     """Adds up the block that holds this call, if all its parts are at hand."""
     start = call.number - (call.number - 1) % BLOCK**level
     numbers = range(start, start + BLOCK**level, BLOCK ** (level - 1))
@@ -67,9 +66,7 @@ def put_block(cold: Cold, codec: Codec, call: Call, level: int, is_anew: bool = 
         block = codec.add([codec.patch(b"", data) for _, data in parts])
     except ValueError:
         return False
-    if (name := guest_name(call, level)) in cold.items and is_anew:
-        cold.drop(name)
-    cold.put(name, codec.diff(b"", block))
+    cold.put(guest_name(call, level), codec.diff(b"", block))
     return True
 
 

@@ -25,8 +25,9 @@ from wakemap.replication.saving.guests import cover
 from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Missing, fine_name, head_name, own_name
+from wakemap.replication.state.cold import fine_name, head_name, own_name
 from wakemap.replication.state.links import REPEAT, Call, Calls, Chain, depth_of, union
+from wakemap.replication.state.pages import Missing
 from wakemap.replication.state.registers import Summary, Whole
 from wakemap.replication.state.streams import epoch_of, home
 
@@ -47,6 +48,7 @@ class _Sum:
     """The names of pieces that it needs."""
     blocks: set[bytes] = field(default_factory=set)
     """Those that could stand for several of them."""
+    is_coarse: bool = False
 
     def has(self, guest: Call, rows: int) -> bool:
         """One that counts is in no link's own feeds, though a part may have forgotten that."""
@@ -66,6 +68,11 @@ class _Start:
     def is_within(self) -> bool:
         whole, part = self.whole, self.calls
         return union([whole, part]).places == whole.places and whole.keeps_all_of(part)
+
+
+def _settled(head: Summary) -> Summary:
+    is_coarse = head.chain.is_coarse or head.exact is None
+    return structs.replace(head.settle(), chain=structs.replace(head.chain, is_coarse=is_coarse))
 
 
 class Mending(Part):
@@ -95,22 +102,26 @@ class Mending(Part):
         fine = set[bytes]()
         for craft in sorted(mine):
             self.try_for(craft)
-            for head in self._replica.heads(craft):
+            for head in self._replica.shown(craft):
                 if self._with_fine(head).exact is None and self._quiet_s(head) > _QUIET_S:
                     fine.add(fine_name(head.tips[-1]))
         self._fetching.for_mends = fine.union(*self.wanted.values())
 
     def _is_due(self, craft: int) -> bool:
         """Another craft that serves may hold back a head for as long as it likes."""
-        keys = self._replica.head_keys.get(craft, ())
-        if len(keys) != 1 or craft in self._members.others:
-            return len(keys) > 1
-        return self._with_fine(self._replica.summaries[keys[0]]).exact is None
+        replica, keys = self._replica, self._replica.head_keys.get(craft, ())
+        if len(keys) == 1 and craft in self._members.others:
+            return False
+        found = replica.shown(craft)
+        if not found or any(self._ledger.cold.pages.awaited(head.chain) for head in found):
+            return False
+        is_alone = craft not in self._members.others and self._with_fine(found[0]).exact is None
+        return len(found) > 1 or is_alone
 
     def _is_its_turn(self, craft: int) -> bool:
         """One that is heard may yet be unable to save. Streams of format 5 share no call, so
         they can wait for a writer."""
-        members, found = self._members, self._replica.heads(craft)
+        members, found = self._members, self._replica.shown(craft)
         if len(found) > 1 and all(head.is_of_format_5 for head in found):
             return False
         heard = (other for other in members.others if not members.is_silent(other))
@@ -120,7 +131,7 @@ class Mending(Part):
         return turn < _MENDERS and quiet_s >= turn * _TURN_S
 
     def try_for(self, craft: int) -> None:
-        found, now = self._replica.heads(craft), self._io.now
+        found, now = self._replica.shown(craft), self._io.now
         tried_at, tried = self._tried.get(craft, (-inf, None))
         if not self._is_due(craft) or now - tried_at < _TRY_EVERY_S or self._saves.is_busy(craft):
             return
@@ -133,7 +144,7 @@ class Mending(Part):
             return
         state = (
             [head.rank for head in (*found, *usable)],
-            self._ledger.cold.serial,
+            self._ledger.cold.serial + self._ledger.cold.pages.added,
             self._has_waited(found),
             are_quiet,
             adder.rounds if adder else 0,
@@ -141,7 +152,7 @@ class Mending(Part):
         if state == tried:
             return
         self._tried[craft], self.wanted[craft] = (now, state), set()
-        with suppress(ValueError):  # A piece is not read until now, and may be malformed.
+        with suppress(ValueError, Missing):  # Either may have rotted since it was last read.
             if are_quiet and self._mend(craft, found, usable):
                 return
             for head in coarse:
@@ -172,7 +183,7 @@ class Mending(Part):
         names = (head_name(link.tip) for link in whole.links.values())
         earlier = {name: self._ledger.piece(name) for name in names}
         wholes = (msgpack.decode(data, type=Whole) for data in earlier.values() if data)
-        starts = [*map(Summary.settle, usable), *map(self._codec.read_summary, wholes)]
+        starts = [*map(_settled, usable), *map(self._codec.read_summary, wholes)]
         starts.sort(key=lambda head: -head.counts.batches)
         wanted = set[bytes]()
         for total in filter(None, self._sums(chains, starts, depth, wanted)):
@@ -181,7 +192,8 @@ class Mending(Part):
                     craft, Adder(self._codec, self._limits.bodies_at_once)
                 )
                 if (body := adder.total(total.bodies)) is not None:
-                    self._save(craft, found, whole, heads.totals(chains, parts, whole), body)
+                    counts = heads.totals(chains, parts, whole)
+                    self._save(craft, found, whole, counts, body, total.is_coarse)
                 return True
             wanted |= total.lacking | total.blocks
         self.wanted[craft] |= wanted
@@ -192,7 +204,7 @@ class Mending(Part):
             return False
         self.wanted[craft].add(whole.page.name)
         depth = depth_of(whole.page) - 1
-        return whole.page.name in cold.items and self._mend(craft, found, usable, depth)
+        return whole.page.name in cold and self._mend(craft, found, usable, depth)
 
     def _has_waited(self, found: tuple[Summary, ...]) -> bool:
         return min(map(self._quiet_s, found)) > _TURN_S
@@ -225,6 +237,7 @@ class Mending(Part):
             if (is_complete or not total.calls) and total.fits(part) and start.is_within:
                 total.calls.append(part)
                 total.bodies.append(head.body)
+                total.is_coarse |= head.chain.is_coarse
         for link in whole.links.values():
             part = Calls({link.stream: structs.replace(link, batches=link.own, guests=())})
             if link.own and not link.term and total.fits(part):
@@ -253,6 +266,7 @@ class Mending(Part):
         whole: Calls,
         counts: tuple[int, int],
         body: bytes,
+        is_coarse: bool,
     ) -> None:
         codec, n = self._codec, found[0].n
         tips = {tip.stream: tip for tip in sorted(tip for head in found for tip in head.tips)}
@@ -263,7 +277,7 @@ class Mending(Part):
             its for head in found for its in head.chain.unfinished if its[0] not in whole.links
         }
         beside = {tip for head in found for tip in head.chain.beside} - {*tips.values()}
-        chain = structs.replace(chain, unfinished=tuple(sorted(sealed)))
+        chain = structs.replace(chain, unfinished=tuple(sorted(sealed)), is_coarse=is_coarse)
         chain, pages = chain.finished(before, beside).sealed(codec.window)
         for name, data in pages.items():
             self._ledger.cold.put(name, data)

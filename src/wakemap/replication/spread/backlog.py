@@ -20,9 +20,9 @@ from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pieces import Outbox
 from wakemap.replication.spread.records import Record
 from wakemap.replication.state import landmarks
+from wakemap.replication.state.entry import Entry
 from wakemap.replication.state.landmarks import EVERY
 from wakemap.replication.state.registers import ROSTER_KEY, Whole, batches
-from wakemap.replication.state.replica import Entry
 from wakemap.replication.state.streams import home
 
 NOWHERE = -1

@@ -97,9 +97,9 @@ class Letters:
                     remember(self._early, craft, (message, beats), _SENT)
                     return []
                 self._acks.on_append(craft, _name(message))
-            elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes):
+            elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes | wire.Taken):
                 self._long.pop(craft, None)
-                if not isinstance(message, wire.Notes):
+                if isinstance(message, wire.Kept | wire.NeedWhole):
                     self._appends.on_answer(craft, message)
         return messages
 

@@ -2,8 +2,8 @@
 
 That finds whatever relaying has missed, so news crosses any two-way link in bounded time. A craft
 that has booted, or has had to leap, *hails* one neighbour, which then lists all at once. It has
-caught up once it holds all that was listed, settled or not. Until its first answer, it takes only
-listings that echo its own nonce. Others may be recordings.
+caught up once it holds all that was listed, settled or not, or lacks only its pages. Until its
+first answer, it takes only listings that echo its own nonce. Others may be recordings.
 
 A step that is missed shows with the next. Listings are more frequent when there is no next: once
 batches have stopped, and after a roll call, which changes every card once.
@@ -182,7 +182,8 @@ class Listings(Part):
         wants, lacks = self._wants, self._replica.lacks
         has_veteran = any(its.head.caught_up for its in self._may_list())
         for block, target in [*targets.items()]:
-            found = ((key, wants.completed(key, its)) for key, its in target.lacking.items())
+            due = (its for its in target.lacking.items() if its[0] not in self._replica.early.keys)
+            found = ((key, wants.completed(key, its)) for key, its in due)
             target.lacking = {key: its for key, its in found if lacks(key, its[0], its[1] & ~1)}
             is_lost = block >= self._blocks or not target.lacking.keys() <= wants.lacks.keys()
             if is_lost or (has_veteran and not target.is_a_veterans):

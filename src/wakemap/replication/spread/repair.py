@@ -20,8 +20,8 @@ from wakemap.replication.spread.probing import Probing
 from wakemap.replication.spread.relay import Relay
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import landmarks
+from wakemap.replication.state.entry import Entry
 from wakemap.replication.state.registers import ROSTER_KEY, Summary, Whole, batches
-from wakemap.replication.state.replica import Entry
 
 _WAIT_BEATS = 4
 _HURRIED_LEAPS, _ROOMY_LOAD = 2, 0.35

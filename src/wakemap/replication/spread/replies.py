@@ -18,7 +18,7 @@ from wakemap.replication.recent import remember, since
 from wakemap.replication.spread import runs, trails
 from wakemap.replication.spread.bridges import LACK_S, Bridges
 from wakemap.replication.spread.vectors import Vector
-from wakemap.replication.state.replica import LOGGED_STEPS, Entry
+from wakemap.replication.state.entry import LOGGED_STEPS, Entry
 
 REMEMBERED_S = 30.0  # Of a link that is not pulled. Its next pull then names every register.
 _MOST_ASKERS = 4096  # Only a bound on memory.
@@ -122,7 +122,8 @@ class Replies(Part):
         if not caught_up:
             extent = wire.Extent.ALL_OF_A_NEWCOMER
         lacking = (e for e in asker.lacking if lanes >> e.key % wire.LANES & 1)
-        far: list[_Lack] = [(-1, entry) for entry in lacking if entry.key not in given]
+        early = {*pull.early}
+        far: list[_Lack] = [(-1, e) for e in lacking if not (e.key in given or e.key in early)]
         patience = self._peers.patience
         short: list[runs.Run] = []
         logged: list[_Lack] = []
@@ -130,7 +131,7 @@ class Replies(Part):
         theirs = vector.ranked, vector.epochs, vector.marks
         for rank, own in scans.behind(*theirs, asker.own_slots, replica.epochs, replica.marks):
             entry, slot = replica.slots[own - 1], vector.ranked[rank]
-            if not lanes >> entry.key % wire.LANES & 1:
+            if not lanes >> entry.key % wire.LANES & 1 or entry.key in early:
                 continue
             epoch, mark = vector.epochs[slot], vector.marks[slot]
             if entry.mark - mark <= 2 * _SHORT_GAP and (steps := entry.steps_from(epoch, mark)):

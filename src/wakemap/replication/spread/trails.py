@@ -4,8 +4,8 @@ Without them, its taker could serve a neighbour that is one batch behind only wi
 one would then have no steps either, and on full links the wholes would never end.
 """
 
+from wakemap.replication.state.entry import Entry
 from wakemap.replication.state.registers import Summary, Whole, batches
-from wakemap.replication.state.replica import Entry
 from wakemap.replication.wire import Trail
 
 _SHARE = 0.03  # Of the whole's bytes.

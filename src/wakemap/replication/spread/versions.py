@@ -14,8 +14,8 @@ from msgspec import msgpack
 from wakemap.kernels import rice
 from wakemap.replication.spread.frames import Wholes
 from wakemap.replication.spread.records import place
+from wakemap.replication.state.entry import Entry
 from wakemap.replication.state.registers import ROSTER_KEY, Whole
-from wakemap.replication.state.replica import Entry
 from wakemap.replication.state.streams import COUNTS, FIRST_STREAM_KEY, LAST_KEY
 
 RANDOM = (1 << 32) - 1
