@@ -62,6 +62,8 @@ def test_a_damaged_folder_is_refused(tmp_path, file):
 def test_a_bundle_of_0_7_0_is_checked_by_the_roster_after_the_upgrade(tmp_path):
     with tarfile.open(Path(__file__).parents[1] / "released/0.7.0.tar.xz") as files:
         files.extractall(tmp_path, filter="data")
+    for path in tmp_path.glob("data/*/ledger.*"):
+        path.touch()  # As a craft leaves them. A copy would await the craft that was retired.
     with LocalFleet(tmp_path) as fleet:
         sound = (path := tmp_path / "bundles/craft-001/craft.json").read_bytes()
         fleet.kill(1)

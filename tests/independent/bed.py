@@ -188,10 +188,11 @@ class Bed:
         shutil.copytree(copy, bundles, dirs_exist_ok=True)
         shutil.rmtree(copy)
 
-    async def command(self, word, craft=(), apis=(), cut_off=False):
+    async def command(self, word, craft=(), apis=(), cut_off=False, stolen=False):
         """`discard`, `retire`, `keys` or `settle`. One that is `cut_off` must fail."""
         where = ["--fleet"] * (word == "settle") + [str(self.folder)]
         where += [f"--api={api}" for api in apis] + ["--late"] * (word == "discard")
+        where += ["--stolen"] * stolen
         sent, words = self._record.now(), [*wakemap(), word, *where, *map(self.name, craft)]
         done = await asyncio.to_thread(subprocess.run, words, capture_output=True, text=True)
         said = done.stdout + done.stderr

@@ -236,7 +236,7 @@ class Run:
 
     async def _sink(self, craft):
         await self.bed.kill([craft])
-        await self.bed.command("retire", [craft])
+        await self.bed.command("retire", [craft], stolen=True)
 
     async def _random_fault(self):
         bed, random = self.bed, self.random

@@ -10,6 +10,7 @@ import json
 import resource
 import shutil
 import signal
+import sys
 from pathlib import Path
 from unittest.mock import MagicMock
 
@@ -23,9 +24,12 @@ from straight_lanes import crossing_lanes
 
 from wakemap.admin.authority import Authority
 from wakemap.client import session
+from wakemap.credentials import Bundle
 from wakemap.lab.launcher import LocalFleet
 from wakemap.node.api.openapi import document
+from wakemap.node.reading.tokens import Tokens
 from wakemap.node.run import assemble
+from wakemap.replication import joined
 
 
 async def unserved():
@@ -221,6 +225,19 @@ async def a_forgotten_feed(call):
     await call.eventually(410, *PUT_BATCH, BATCH, 4, feed=feed)
 
 
+async def a_lost_batch(call):
+    """The token names a stream that no craft has, of a craft that is shut out."""
+    folder = call.fleet.folder
+    secret = Bundle.load(Authority(folder).bundle_folder(0)).token_secret
+    retire = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "wakemap", "retire", folder, "craft-001", "--stolen"
+    )
+    assert await retire.wait() == 0
+    lost = {"Wakemap-Token": Tokens(secret).token({joined(1, 10**6, 1): 1})}
+    await call.eventually(410, "GET", "/v1/status", headers=lost)
+    await asyncio.gather(*(call.expect(410, *key, headers=lost) for key in READS))
+
+
 async def another_crafts_feed(call):
     reply = await call.expect(503, *PUT_BATCH, BATCH, 1, feed=await call.feed(0))
     assert reply["state"] == "pending"
@@ -302,7 +319,7 @@ def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
     old = unpacked(HERE / "doubts/0.6.0.tar.xz", tmp_path / "old")
     shutil.rmtree(old / "data/craft-004")
     with LocalFleet(old) as fleet:
-        seen |= asyncio.run(tour(fleet, a_forgotten_feed))
+        seen |= asyncio.run(tour(fleet, a_forgotten_feed, a_lost_batch))
     assert seen == {
         (*key, int(status))
         for key, operation in OPERATIONS.items()

@@ -111,7 +111,11 @@ def test_a_real_craft_fills_its_shelf_and_serves_another_from_it(make_fleet):
             suppress(sqlite3.Error),
             closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as db,
         ):
-            return {depth_in(name) for (name,) in db.execute("SELECT name FROM pages") if name[:1] == b"p"}
+            return {
+                depth_in(name)
+                for (name,) in db.execute("SELECT name FROM pages")
+                if name[:1] == b"p"
+            }
         return set()
 
     def wait_for(holds):

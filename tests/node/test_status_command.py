@@ -7,6 +7,8 @@ import pytest
 from admin.test_fleet_life import run
 from calls import Caller, eventually, rows
 
+from wakemap.client import Operator
+
 
 @pytest.mark.long
 def test_a_craft_whose_disk_is_full_is_not_shown_as_sound(make_fleet):
@@ -23,3 +25,16 @@ def test_a_craft_whose_disk_is_full_is_not_shown_as_sound(make_fleet):
 
     assert "craft-003: this craft's disk" in eventually(status)
     assert "craft-003" in json.loads(eventually(lambda: status("--json")))["not_ready"]
+
+
+@pytest.mark.long
+def test_it_says_what_three_bad_disks_have_cost(make_fleet, monkeypatch):
+    fleet, status = make_fleet(3), Operator.status
+    assert "Off the map" not in run("status", "--fleet", fleet.folder).output
+    losses = {"off_map": {"craft-001": 1200}, "coarse": ["craft-002"], "left_out": ["craft-000"]}
+    assert not any(map(Caller(fleet.running).status().get, losses))
+    monkeypatch.setattr(Operator, "status", lambda operator: status(operator) | losses)
+    output = run("status", "--fleet", fleet.folder).output
+    assert "1,200 rows of craft-001 count as other" in output
+    assert "Some detail of craft-002 was given up" in output
+    assert "Batches of craft-000 may be missing" in output

@@ -24,7 +24,7 @@ from wakemap.node.api.watch import EventStream
 from wakemap.node.reading import views
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.writing import batches
-from wakemap.replication import Reading, owner, stream_name
+from wakemap.replication import Reading, joined, owner, stream_name
 from wakemap.roster import Roster
 
 A, B, RETIRED = 5 << 16 | 1, 9 << 16 | 1002, 3
@@ -51,13 +51,15 @@ class Replica:
 
 
 @asynccontextmanager
-async def watching(replica, query="", http="1.1"):
+async def watching(replica, query="", http="1.1", since=None, limit=1 << 16):
     """Gives the reader of the reply's body, and the craft's end of the connection."""
     transports = []
 
     async def handler(request):
         transports.append(request.transport)
-        watch = EventStream(request, replica.craft, replica.views, replica.recall, Tokens(b""))
+        watch = EventStream(
+            request, replica.craft, replica.views, replica.recall, Tokens(b""), since
+        )
         replica.views.watchers.add(watch.note)
         return await watch.serve()
 
@@ -65,7 +67,7 @@ async def watching(replica, query="", http="1.1"):
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
     app.router.add_get("/", handler)
     async with server.serving(app, listener, None), asyncio.timeout(30):
-        reader, writer = await asyncio.open_connection(*listener.getsockname())
+        reader, writer = await asyncio.open_connection(*listener.getsockname(), limit=limit)
         head = f"GET /{query} HTTP/{http}\r\nHost: craft\r\nAuthorization: Bearer key\r\n\r\n"
         writer.write(head.encode())
         await reader.readuntil(b"\r\n\r\n")
@@ -87,6 +89,37 @@ def test_a_watch_names_only_its_streams_and_only_when_their_counts_change():
             replica.publish({A: 2, B: 4})
             replica.publish({B: 5})
             assert await next_event(reader) == {stream_name(B): 5}
+
+    uvloop.run(scenario())
+
+
+def test_a_watch_tells_thousands_of_finished_streams_in_several_events():
+    async def scenario():
+        replica, crafts, rounds = Replica(), range(4, 9), range(1, 1502)
+        replica.craft.counts_since = lambda craft, first: {
+            joined(craft, round_, 1): 2 for round_ in rounds if round_ >= first
+        }
+        replica.publish({joined(c, 1501, 1): 2 for c in crafts}, before=1501, finished=3000)
+        since, sizes, told = {joined(craft, 1, 1): 2 for craft in crafts}, [], {}
+        async with watching(replica, since=since, limit=1 << 20) as (reader, _):
+            while len(told) < 5 * 1500:
+                sizes.append(len(event := await next_event(reader)))
+                told |= event
+        assert sizes == [3000, 3000, 1500]
+
+    uvloop.run(scenario())
+
+
+def test_a_snapshot_names_the_craft_that_have_rows_off_the_map_or_have_lost_detail():
+    async def scenario():
+        replica = Replica()
+        replica.publish({A: 1}, unmapped_rows=7)
+        replica.publish({B: 4})
+        before = replica.views.snapshot()
+        replica.publish({B: 4}, is_coarse=True)
+        after = replica.views.snapshot()
+        assert (before.off_map, before.coarse, after.coarse) == ({owner(A): 7}, [], [owner(B)])
+        assert before.fields["digest"] != after.fields["digest"]
 
     uvloop.run(scenario())
 

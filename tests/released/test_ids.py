@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from calls import Caller, rows
+from released.upgrading import write_off_the_sunk_craft
 
 from wakemap.lab.launcher import LocalFleet
 
@@ -14,6 +15,7 @@ from wakemap.lab.launcher import LocalFleet
 def test_ids_outlast_each_crafts_first_batch(tmp_path, release):
     with tarfile.open(Path(__file__).parent / f"{release}.tar.xz") as files:
         files.extractall(tmp_path, filter="data")
+    write_off_the_sunk_craft(tmp_path)
     with LocalFleet(tmp_path) as fleet:
         craft = Caller(fleet.running)
 

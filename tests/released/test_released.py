@@ -11,6 +11,7 @@ import aiohttp
 import pytest
 from calls import Caller, eventually, rows
 from released.record import POINT
+from released.upgrading import write_off_the_sunk_craft
 
 from wakemap.client import AsyncSensor
 from wakemap.lab.launcher import LocalFleet
@@ -54,6 +55,8 @@ def test_its_craft_give_the_same_answers_and_go_on(folder, checkpoints, restored
     said = json.loads((folder / "said.json").read_text())
     for path in () if checkpoints else folder.glob("data/*/checkpoint"):
         path.unlink()
+    if restored or not checkpoints or any(folder.glob("data/*/ledger.place-*")):
+        write_off_the_sunk_craft(folder)  # Release 0.6.0 told a copy by its inodes.
     with LocalFleet(folder) as fleet:
         craft = Caller(fleet.running)
         status = status_as_said(craft, said["status"])

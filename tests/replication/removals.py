@@ -88,7 +88,9 @@ def without_tails(own_items):
 
 def without_items(is_left_out):
     def wrap(own_items):
-        return lambda *args: (its for its in own_items(*args) if not (its.name and is_left_out(its.name)))
+        return lambda *args: (
+            its for its in own_items(*args) if not (its.name and is_left_out(its.name))
+        )
 
     return wrap
 

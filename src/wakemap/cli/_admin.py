@@ -116,7 +116,8 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
             f"Not handed over yet: {', '.join(late)}. A batch that only retired craft hold counts"
             " once one of them runs this release in reach of the fleet, so keep their disks."
             " Once it has been up, run `wakemap keys` to shut it out."
-            " If one is in other hands, repeat this with --stolen."
+            " If one is in other hands or gone for good, repeat this with --stolen:"
+            " until then, a craft with a lost or restored disk answers no read."
         )
 
 

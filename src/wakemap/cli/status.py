@@ -41,6 +41,9 @@ def command(target: _ask.Target, as_json: bool) -> None:
         _ask.print_json(status | local | {"members": members})
     else:
         _print([*_summary(status).items(), *troubles])
+        if retired := {name for who in recovering.values() for name in who} & {*status["retired"]}:
+            advice = "must hand over. If one never can, retire it with --stolen."
+            _print([("Awaited", f"{_names([*retired])} {advice}")])
         _print([("No answer", _names(silent))] if silent else [])
         _print([("Warning", doubt) for doubt in _health.warnings(members)])
         _health.print_table(members)
@@ -74,7 +77,26 @@ def _summary(status: shapes.Status) -> dict[str, str]:
         "Unreachable": _names(status["unreachable"]),
         "Retired": _names(status["retired"]),
         **({"On the air": f"{share:.2%} of the time"} if (share := status.get("on_air")) else {}),
+        **_losses(status),
     }
+
+
+def _losses(status: shapes.Status) -> dict[str, str]:
+    lines = {}
+    if off_map := status.get("off_map"):
+        rows = ", ".join(f"{count:,} rows of {name}" for name, count in sorted(off_map.items()))
+        lines["Off the map"] = (
+            f"{rows} count as other until two summaries are merged."
+            " If that lasts with every craft up, their partial sums are lost, and it is for good."
+        )
+    if coarse := status.get("coarse"):
+        lines["Coarse"] = f"Some detail of {_names(coarse)} was given up: no disk had it any more."
+    if left_out := status.get("left_out"):
+        lines["Not counted"] = (
+            f"Batches of {_names(left_out)} may be missing: no disk has the list of their boots."
+            " A backup of any craft's shelf.db brings them back."
+        )
+    return lines
 
 
 def _print(lines: Sequence[tuple[str, str]]) -> None:

@@ -1,10 +1,11 @@
 """An operator's session: reads that never go backwards, from whichever craft answers."""
 
 import asyncio
+import logging
 import math
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
+from contextlib import aclosing, suppress
 from datetime import datetime
 from typing import Any, cast
 from urllib.parse import quote, urlencode
@@ -28,7 +29,7 @@ from wakemap.client._http import (
 from wakemap.replies import Forecasts, Gate, Matches, Zone
 from wakemap.tracks import SECONDS
 
-_TOKENS_PER_READ, _NAMES_A_WATCH = 32, 200
+_TOKENS_PER_READ = 32
 _MAX_EVENT_BYTES = 1 << 22
 _ANY_READ = "/v1/area"
 """The cheapest that checks the key."""
@@ -37,6 +38,8 @@ _LONG_READS, _LONG_BYTES = ("/v1/density", "/v1/flows", "/v1/grid", "/v1/gate", 
 _HOLDS = 3
 _SLOW_S = 0.2
 """A failure that took longer is too dear to meet at one craft after another."""
+
+log = logging.getLogger(__name__)
 
 Reply = dict[str, Any]
 Period = str | None
@@ -67,7 +70,8 @@ def reflects(reply: Mapping[str, Any], stream: str, n: int) -> bool:
 class _Event(msgspec.Struct):
     version: dict[str, int]
     token: str = ""
-    finished: dict[str, dict[str, int]] = {}
+    position: str = ""
+    """The `id` of some, from which a later watch goes on."""
 
 
 class _Search:
@@ -120,6 +124,9 @@ class AsyncOperator:
     Calls take turns, so each carries the token of the one before: even concurrent callers get
     their replies in an order that never goes backwards. A call raises `Unavailable` after
     `patience_s`; but while some craft are untried, not before twice `timeout_s`.
+
+    Reads go back only if the fleet says that batches which they had counted are lost. The session
+    then logs a warning, notes them in `lost`, and goes on.
     """
 
     def __init__(
@@ -151,6 +158,8 @@ class AsyncOperator:
         self._announced: dict[str, int] = {}
         self._version: dict[str, int] = {}
         """That of the last read."""
+        self.lost: dict[str, int] = {}
+        """The streams that it had seen up to these counts, which no craft has any more."""
 
     @property
     def token(self) -> str:
@@ -279,7 +288,7 @@ class AsyncOperator:
         data: bytes | None,
         tokens: Iterable[str],
         called_s: float,
-        announced: Mapping[str, int],
+        announced: dict[str, int],
         events: Mapping[str, str],
     ) -> Reply:
         method = "GET" if data is None else "POST"
@@ -288,7 +297,7 @@ class AsyncOperator:
         failed_s, failure = self._failure
         if failed_s > since_s and 0 < self._patience_s < time.monotonic() - since_s + _SLOW_S:
             raise Unavailable(str(failure), failure.status, failure.reply)
-        token = ",".join(filter(None, [self._token, *tokens]))
+        token = ",".join(filter(None, [self._token, *(given := [*tokens])]))
         unsent = ",".join(dict.fromkeys(events.values()))
         is_long = len(data or b"") > _LONG_BYTES or path.startswith(_LONG_READS)
         alive = _ANY_READ if is_long else None
@@ -303,6 +312,11 @@ class AsyncOperator:
             if attempt.status == 200 and self._take(attempt.reply, announced, events):
                 self._answered_s = attempt.ended_s
                 return attempt.reply
+            if attempt.status == 410 and "lost" in attempt.reply and not given:
+                token = self._go_on_without(attempt.reply, announced)
+                continue
+            if attempt.status == 200 and unsent and not search.untried:
+                token, unsent = f"{token},{unsent}", ""  # Only the craft can tell if they are lost.
             if 400 <= attempt.status < 500 and attempt.status != 429 and not attempt.denied:
                 raise ClientError(attempt.error, attempt.status, attempt.reply)
             try:
@@ -310,6 +324,16 @@ class AsyncOperator:
             except Unavailable as error:
                 self._failure = time.monotonic(), error
                 raise
+
+    def _go_on_without(self, gone: Reply, announced: dict[str, int]) -> str:
+        """Returns the token that covers all the rest."""
+        log.warning("reads go back, since no craft has these batches any more: %s", gone["lost"])
+        self.lost |= gone["lost"]
+        for stream in gone["lost"]:
+            for table in announced, self._announced, self._event_tokens, self._version:
+                table.pop(stream, None)
+        self._token = str(gone["token"])
+        return self._token
 
     def _take(self, reply: Reply, announced: Mapping[str, int], events: Mapping[str, str]) -> bool:
         if "version" in reply:
@@ -362,7 +386,7 @@ class AsyncOperator:
         names = streams if isinstance(streams, str) else ",".join(streams)
         query = {"stream": names} if names else {}
         seen: dict[str, int] = {}
-        unfinished = set[str]()
+        position = "" if names else self._token
         search: _Search | None = self._search()
         while True:
             if (self.token or self._announced) and len(self._endpoints) > 1:
@@ -370,21 +394,17 @@ class AsyncOperator:
             endpoint, started_s = self._endpoints[self._current], time.monotonic()
             status, cause, denied = 0, "the stream of events ended", False
             try:
-                async for event in self._events_since(endpoint, query, search, unfinished):
-                    search = None
-                    if news := {
-                        stream: n
-                        for stream, n in event.version.items()
-                        if seen.get(stream, 0) < n >= self._version.get(stream, 0)
-                    }:
-                        seen |= news
-                        for stream, n in news.items():
-                            if n > self._announced.get(stream, 0):
-                                self._announced[stream], self._event_tokens[stream] = n, event.token
-                        yield news
+                async with aclosing(self._events(endpoint, query, search, position)) as events:
+                    async for event in events:
+                        search, position = None, event.position or position
+                        if news := self._news(event, seen):
+                            yield news
             except ClientError as error:
                 if error.status in (400, 404):
                     raise
+                if error.status == 410:
+                    position = error.reply.get("token", "")
+                    continue
                 status, cause, denied = error.status, error.reply["error"], error.status < 404
             except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
                 cause = str(error) or "no reply"
@@ -394,58 +414,45 @@ class AsyncOperator:
             await self._move_on(search, endpoint, attempt)
             await asyncio.sleep(0.02)  # Streams that end at once must not make it spin.
 
-    async def _events_since(
-        self,
-        endpoint: Endpoint,
-        query: dict[str, str],
-        search: _Search | None,
-        unfinished: set[str],
-    ) -> AsyncIterator[_Event]:
-        """A craft tells the last batch of a stream that has finished only if that is named."""
-        async with aclosing(self._events(endpoint, query, search)) as events:
-            async for event in events:
-                unfinished.update(() if query else event.version)
-                yield event
-                if not event.finished:
-                    continue
-                ended = [
-                    its for its in unfinished if is_finished({"finished": event.finished}, its)
-                ]
-                for start in range(0, len(ended), _NAMES_A_WATCH):
-                    some = ended[start : start + _NAMES_A_WATCH]
-                    yield await self._ends(endpoint, some)
-                    unfinished.difference_update(some)
-
-    async def _ends(self, endpoint: Endpoint, streams: list[str]) -> _Event:
-        events = self._events(endpoint, {"stream": ",".join(streams)}, None)
-        async with aclosing(events):
-            async for event in events:
-                if event.finished:
-                    return event
-        raise ConnectionResetError("the stream of events ended")
+    def _news(self, event: _Event, seen: dict[str, int]) -> dict[str, int]:
+        found = event.version.items()
+        news = {its: n for its, n in found if seen.get(its, 0) < n >= self._version.get(its, 0)}
+        seen |= news
+        for stream, n in news.items():
+            if n > self._announced.get(stream, 0):
+                self._announced[stream], self._event_tokens[stream] = n, event.token
+        return news
 
     async def _events(
-        self, endpoint: Endpoint, query: dict[str, str], search: _Search | None
+        self, endpoint: Endpoint, query: dict[str, str], search: _Search | None, since: str
     ) -> AsyncGenerator[_Event, None]:
         async with asyncio.timeout(search.timeout_s if search else self._timeout_s):
             response = await endpoint.http.get(
                 endpoint.api + "/v1/watch",
                 params=query,
-                headers=endpoint.headers | {"Accept": "text/event-stream", TOKEN_HEADER: ""},
+                headers=endpoint.headers | {"Accept": "text/event-stream", TOKEN_HEADER: since},
                 allow_redirects=False,
                 read_bufsize=_MAX_EVENT_BYTES,
                 timeout=aiohttp.ClientTimeout(sock_read=30),
             )
         async with response:
             if response.status != 200:
-                text = await response.text()
-                raise ClientError(f"{endpoint.api}: {text}", response.status, {"error": text})
+                reply = {"error": (text := await response.text())}
+                with suppress(msgspec.DecodeError):
+                    reply = msgspec.json.decode(text, type=Reply) | reply
+                raise ClientError(f"{endpoint.api}: {text}", response.status, reply)
             yield _Event({})
             guard = asyncio.create_task(self._close_if_silent(endpoint, response))
             try:
+                event, position = _Event({}), ""
                 async for line in response.content:
                     if line.startswith(b"data:"):
-                        yield msgspec.json.decode(line[5:], type=_Event)
+                        event = msgspec.json.decode(line[5:], type=_Event)
+                    elif line.startswith(b"id:"):
+                        position = line[3:].strip().decode()
+                    elif not line.strip() and (event.version or position):
+                        yield _Event(event.version, event.token, position)
+                        event, position = _Event({}), ""
             finally:
                 guard.cancel()
 

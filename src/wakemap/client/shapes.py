@@ -49,6 +49,9 @@ class Status(Read):
     holding_back: int
     on_air: float
     totals: Totals | None
+    off_map: dict[str, int]
+    coarse: list[str]
+    left_out: list[str]
 
 
 class Patterns(MapRead):

@@ -38,6 +38,13 @@ class Behind(Error):
     waiting_for: list[str]
 
 
+class Gone(Error):
+    """For a token, `lost` has the entries that no craft has any more. `token` covers the rest."""
+
+    lost: dict[str, Count] | UnsetType = UNSET
+    token: str | UnsetType = UNSET
+
+
 class Unsaved(Error):
     """With `unknown`, `counted` is false if the call is not counted and never will be."""
 
@@ -132,6 +139,13 @@ class Status(Read):
     """The share of the time since its boot for which this craft's radio has sent. 0 without one."""
     totals: model.Totals | None
     """The sums of all published statistics, once no stream holds any back."""
+    off_map: dict[str, Count]
+    """By craft, the rows that count in `other` since two of its summaries have not been merged.
+    That takes seconds. It lasts while the partial sums are out of reach, or for good if lost."""
+    coarse: list[str]
+    """The craft of whose rows some detail was given up, since every disk that had it was lost."""
+    left_out: list[str]
+    """The craft of which a summary is not counted, since all copies of a list of boots are lost."""
 
 
 SensorState = Literal["traffic", "quiet", "silent", "none", "unknown"]

@@ -270,5 +270,5 @@ def _heard(old: Mapping[str, bytes], wholes: Mapping[int, Whole], codec: Codec) 
 
 def _card(old: Whole) -> Whole:
     fields = msgpack.decode(old.data)
-    fields[3:] = ([note for note in notes if note[0] in _LASTING_NOTES] for notes in fields[3:])
+    fields[3:] = ([note for note in notes if note[0] in _LASTING_NOTES] for notes in fields[3:4])
     return replace(old, data=msgpack.encode(fields))

@@ -10,8 +10,7 @@ import msgspec
 from aiohttp import web
 
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
-from wakemap.node.inputs import MapQuery
-from wakemap.node.shapes import Behind, Columns, Error, Event, Feed, Points, Saved, Unsaved
+from wakemap.node.shapes import Behind, Columns, Error, Event, Feed, Gone, Points, Saved, Unsaved
 
 _REF = "#/components/schemas/{name}"
 _ENCODINGS = "application/json", "application/msgpack"
@@ -46,6 +45,7 @@ _PARTICULAR: dict[str, Replies] = {
 """By the call's name: the replies that follow from no rule of `Call.replies`."""
 _OF_READS: Replies = {
     400: ("A parameter is unknown or wrong, or the token is not of this fleet.", Error),
+    410: ("The token's batches are lost, or the map that `hold` names is not held.", Gone),
     429: ("Too many reads are waiting.", Error),
     503: ("The craft is catching up, retired, or behind the token.", Behind),
 }
@@ -82,8 +82,6 @@ class Call(NamedTuple):
             replies |= {status: (why, error) for status, why in _OF_BODIES.items()}
         if self.query:
             replies |= _OF_READS
-        if self.query and issubclass(self.query, MapQuery):
-            replies[410] = "The map that `hold` names is not held.", Error
         if self.takes_no_parameters:
             replies[400] = "A parameter was given.", Error
         if self.keys:

@@ -2,6 +2,7 @@
 
 import asyncio
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Mapping, Set
 from contextlib import suppress
 
@@ -13,19 +14,29 @@ from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Views, finished, name_of
 from wakemap.node.refusal import Refusal
-from wakemap.replication import Face, craft_name, owner, round_of, stream_named
+from wakemap.replication import Face, Reading, craft_name, owner, round_of, stream_named
 
 _KEEP_ALIVE_S = 10.0
+_FULL_EVENT = 2000  # Streams. An old token may be followed by millions.
 
 
 class EventStream:
     """Writes an event in the step that puts it on the disk: waking a task would double its cost.
 
     While the caller does not read, it holds only which craft have advanced.
+
+    It also tells the last batch of each stream that has finished since the caller's token, or else
+    since the call. The `id` of an event is a token from which a later call goes on.
     """
 
     def __init__(
-        self, request: web.Request, craft: Face, views: Views, recall: Recall, tokens: Tokens
+        self,
+        request: web.Request,
+        craft: Face,
+        views: Views,
+        recall: Recall,
+        tokens: Tokens,
+        since: Mapping[int, int] | None = None,
     ) -> None:
         self._tokens = tokens if http.TOKEN_HEADER in request.headers else None
         self._request, self._craft, self._views, self._recall = request, craft, views, recall
@@ -38,6 +49,16 @@ class EventStream:
         """An event that waits for the disk to have so many changes."""
         self._announced: dict[int, Mapping[int, int]] = {}
         """By craft."""
+        self._position = defaultdict[int, dict[int, int]](dict)
+        """The same, but as the caller's token has it for a craft that no event has named."""
+        for stream, n in (since or {}).items():
+            if stream >= 0:
+                self._position[owner(stream)][stream] = n
+        self._rounds = {c: min(map(round_of, its)) for c, its in self._position.items()}
+        """By craft, the first round in which a stream may have finished untold."""
+        if since is None:
+            self._rounds = {c: reading.before for c, reading in craft.readings.items()}
+        self._has_more = self._has_told = False
         self._finished: dict[int, dict[str, int]] = {}
         self._open = set(self._streams or ())
         """The named streams whose last batch may not have been announced."""
@@ -55,12 +76,14 @@ class EventStream:
                 self._woken.set()
             elif events := self._take_kept(due):
                 self._write(events)
+            if self._has_more:
+                self._woken.set()
 
     def _take_kept(self, take_more: bool) -> bytes:
         events = b""
         while True:
             if not self._unkept and take_more and (event := self._take_event()):
-                self._unkept = self._recall.keep(), event
+                self._unkept, take_more = (self._recall.keep(), event), not self._has_more
             if not (self._unkept and self._recall.has(self._unkept[0])):
                 return events
             events, self._unkept = events + self._unkept[1], None
@@ -72,6 +95,8 @@ class EventStream:
         response = web.StreamResponse(headers=headers)
         await response.prepare(self._request)
         self._begun = True
+        if self._tokens and not (self._craft.readings or self._streams):
+            self._write(self._id() + b"\n")
         while self._is_allowed():
             if (events := self._take_kept(True)) or not self._unkept:
                 self._write(events or b":\n\n")
@@ -82,7 +107,7 @@ class EventStream:
             except Refusal:
                 break
             with suppress(TimeoutError):
-                async with asyncio.timeout(_KEEP_ALIVE_S):
+                async with asyncio.timeout(0 if self._has_more else _KEEP_ALIVE_S):
                     await self._woken.wait()
             await self._request.writer.drain()
         return response
@@ -94,9 +119,15 @@ class EventStream:
         return roster is self._checked and self._craft.ready
 
     def _take_event(self) -> bytes | None:
-        version, ended, wanted, untold = {}, {}, self._streams, set()
+        version, ended, wanted, untold = dict[int, int](), {}, self._streams, set()
         for craft in self._pending & self._craft.readings.keys():
             reading, announced = self._craft.readings[craft], self._announced.get(craft, {})
+            last_ones = None if len(version) > _FULL_EVENT else self._last_batches(craft, reading)
+            if last_ones is None:
+                untold.add(craft)
+                continue
+            version |= last_ones
+            self._rounds[craft], self._position[craft] = reading.before, reading.version
             for stream, n in reading.version.items():
                 if n > announced.get(stream, 0) and (not wanted or stream in wanted):
                     version[stream] = n
@@ -113,13 +144,35 @@ class EventStream:
             if earlier and earlier != self._finished.get(craft):
                 self._finished[craft] = ended[craft_name(craft)] = earlier
         self._views.on_event(self._pending)
-        self._pending = untold
+        self._pending, self._has_more = untold, bool(untold) and len(version) > _FULL_EVENT
         event: dict[str, object] = {"version": {name_of(s): n for s, n in version.items()}}
         if version and self._tokens:
             event["token"] = self._tokens.token(version)
         if ended:
             event["finished"] = ended
-        return b"data: %b\n\n" % msgspec.json.encode(event) if version or ended else None
+        if not (version or ended):
+            return None
+        is_first, self._has_told = not self._has_told, True
+        mark = self._id() if (ended or is_first) and not wanted else b""
+        return b"%bdata: %b\n\n" % (mark, msgspec.json.encode(event))
+
+    def _id(self) -> bytes:
+        if not self._tokens:
+            return b""
+        position = {stream: n for its in self._position.values() for stream, n in its.items()}
+        return b"id: %b\n" % self._tokens.token(position).encode()
+
+    def _last_batches(self, craft: int, reading: Reading) -> dict[int, int] | None:
+        """Of that craft's streams that have finished untold. None until this craft can tell."""
+        first = self._rounds.get(craft)
+        if self._streams or not reading.finished or (first is not None and first >= reading.before):
+            return {}
+        if (counts := self._craft.counts_since(craft, first)) is None:
+            return None
+        told = self._position[craft]
+        return {
+            s: n for s, n in counts.items() if round_of(s) < reading.before and n > told.get(s, 0)
+        }
 
     def _last_batch(self, stream: int, most: int) -> int | None:
         """Of a stream that has left the version. None until the craft can tell."""

@@ -8,15 +8,16 @@ from wakemap.node.driver import Driver
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.views import Views, Watcher
 from wakemap.node.refusal import Refusal
-from wakemap.replication import owner
+from wakemap.replication import owner, stream_name
 
 _TOKEN_WAIT_S = 2.0
 _LOOK_EVERY_S = 0.25
-"""An old token may take a page, whose coming wakes no watcher."""
+"""After a lost shelf an old token may take a page, whose coming wakes no watcher."""
 _FEW_TOKENS = 200
 """More are decoded beside the loop: the most that fit a header take a second."""
 _MAX_WAITING = 512
 _NAMED_IN_ERROR = 8
+_HAND_OVER = ". A retired craft must hand over; if it never can, retire it with --stolen"
 
 
 class Admission:
@@ -33,6 +34,8 @@ class Admission:
             if len(waiting_for) > _NAMED_IN_ERROR:
                 named += f" and {len(waiting_for) - _NAMED_IN_ERROR} more"
             why = f"this craft is catching up, and waits for {named}; retry, or ask another"
+            if self._craft.roster.retired.intersection(self._craft.awaited()):
+                why += _HAND_OVER
             raise Refusal(503, why + self._driver.why_alone, waiting_for=waiting_for)
 
     @contextmanager
@@ -49,14 +52,14 @@ class Admission:
         """Returns once the replica may be read and covers the tokens. Nothing may yield after."""
         if not tokens or self._views.surely_covers(tokens):
             return self.require_ready()
-        lacking = self._behind(await self._decoded(tokens))
+        lacking = self._behind(version := await self.decoded(tokens))
         self.require_ready()
         if lacking:
-            await self._wait_for(lacking)
+            await self._wait_for(lacking, version)
             self.require_ready()
         self._views.expire()
 
-    async def _decoded(self, tokens: str) -> dict[int, int]:
+    async def decoded(self, tokens: str) -> dict[int, int]:
         try:
             if tokens.count(",") > _FEW_TOKENS:
                 return await asyncio.to_thread(self._tokens.version, tokens)
@@ -70,7 +73,7 @@ class Admission:
         generation = self._craft.roster.generation
         return lacking | {key: n for key, n in version.items() if key < 0 and generation(~key) < n}
 
-    async def _wait_for(self, lacking: dict[int, int]) -> None:
+    async def _wait_for(self, lacking: dict[int, int], version: dict[int, int]) -> None:
         woken = asyncio.Event()
         try:
             with self.watching(lambda _: woken.set()):
@@ -81,8 +84,31 @@ class Admission:
                         woken.clear()
                         lacking = self._behind(lacking)
         except TimeoutError:
-            streams = {stream for stream in lacking if stream >= 0}
-            names = sorted({self._craft.roster.name(owner(stream)) for stream in streams})
-            names += ["a newer roster"] * (len(streams) < len(lacking))
-            why = "this craft is behind the token; retry, or ask another"
-            raise Refusal(503, why, waiting_for=names) from None
+            raise self._refusal(lacking, version) from None
+
+    def _refusal(self, lacking: dict[int, int], version: dict[int, int]) -> Refusal:
+        streams, name = {s: n for s, n in lacking.items() if s >= 0}, self._craft.roster.name
+        with self._driver as core:
+            gone = core.gone(streams)
+        if gone:
+            names = ", ".join(sorted({name(owner(stream)) for stream in gone}))
+            why = (
+                f"the token names batches of {names} that no craft of the fleet has any more;"
+                " go on with this reply's `token`, which covers all the rest"
+            )
+            lost = {stream_name(stream): version[stream] for stream in sorted(gone)}
+            return Refusal(410, why, lost=lost, token=self._without(version, gone))
+        waiting_for = sorted({name(owner(stream)) for stream in streams})
+        waiting_for += ["a newer roster"] * (len(streams) < len(lacking))
+        why = "this craft is behind the token; retry, or ask another"
+        if any(self._craft.roster.shuts_out(owner(stream)) for stream in streams):
+            why += ". Its batches may be lost, which is known once every craft has been heard"
+        return Refusal(503, why, waiting_for=waiting_for)
+
+    def _without(self, version: dict[int, int], gone: set[int]) -> str:
+        """A stream also stands for earlier ones, so this craft's newest take its place."""
+        streams = {s: n for s, n in version.items() if s >= 0 and s not in gone}
+        for craft in {*map(owner, gone)} & self._craft.readings.keys():
+            own = self._craft.readings[craft].token
+            streams |= {stream: max(n, streams.get(stream, 0)) for stream, n in own.items()}
+        return self._tokens.token(streams, {~key: n for key, n in version.items() if key < 0})

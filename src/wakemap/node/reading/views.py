@@ -81,6 +81,7 @@ class _Share:
     version: dict[str, int]
     bodies: dict[str, bytes]
     unsettled: int
+    is_coarse: bool
     hash: int
 
     @classmethod
@@ -92,7 +93,8 @@ class _Share:
         unsettled = sum(not head.settled for head in reading.mapped if head.body)
         sums = {name: zlib.crc32(body) for name, body in bodies.items()}
         counts = version, finished(reading), reading.repeats
-        return cls(reading, version, bodies, unsettled, _hash((counts, sums, unsettled)))
+        content = counts, sums, unsettled, reading.is_coarse
+        return cls(reading, version, bodies, unsettled, reading.is_coarse, _hash(content))
 
 
 @dataclass(frozen=True)
@@ -108,6 +110,10 @@ class Snapshot:
     """How many streams have yet to be settled."""
     is_whole: bool
     """Whether the bodies have every row that they count in their cells."""
+    off_map: dict[int, int]
+    """By craft, the rows that are counted but are in no body, for want of a mend."""
+    coarse: list[int]
+    """The craft of which detail has been given up."""
     changes: int
     """The craft's, when this was taken."""
 
@@ -260,6 +266,8 @@ class Views:
             },
             holding_back=sum(its.unsettled for c, its in shares.items() if c not in roster.retired),
             is_whole=not any(its.unsettled or its.reading.unmapped_rows for its in shares.values()),
+            off_map={c: n for c, its in shares.items() if (n := its.reading.unmapped_rows)},
+            coarse=sorted(craft for craft, its in shares.items() if its.is_coarse),
             changes=self._craft.changes,
         )
         return self._snapshot

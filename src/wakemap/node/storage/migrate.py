@@ -17,8 +17,8 @@ CHAINED = 6
 """The first format whose records and checkpoint the core reads as they are."""
 PLACE_RECORDS = "place", "place/turn", "place/running"
 """By these and some empty files, release 0.6.0 told a copy."""
-DISCARD_RECORDS = "place/discard", "place/boots"
-"""By these, releases up to 0.8.0 dated a discard."""
+DEAD_RECORDS = "place/discard", "place/boots", "gaps"
+"""By these, releases up to 0.8.0 dated a discard, and filled their shelf."""
 _SAVED = "ledger.saved-"
 _OUTDATED = "retained/", "marks/", "model/"
 

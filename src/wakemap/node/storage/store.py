@@ -125,7 +125,7 @@ class Store:
             if not self.lost_checkpoint:
                 new.pop(CHECKPOINTED, None)
         if format_ < FORMAT:
-            new = {key: its for key, its in new.items() if key not in migrate.DISCARD_RECORDS}
+            new = {key: its for key, its in new.items() if key not in migrate.DEAD_RECORDS}
             self._database.migrate(FORMAT, new)
             self.records = dict(self._database.records)
 

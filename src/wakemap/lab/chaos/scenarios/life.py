@@ -75,7 +75,7 @@ async def _until_named(stage: Stage, craft: int, field: str, name: str) -> None:
 async def retire(stage: Stage) -> None:
     """A craft is retired while cut off. It returns, restarts and goes on trying, in vain.
 
-    Meanwhile a craft with an empty disk waits for it, and must answer once it is retired.
+    Meanwhile a craft with an empty disk waits for it, and must answer once it has handed over.
     """
     gone, waiting = stage.living[:1], stage.living[1:2]
     rest, (name,) = stage.others(gone), stage.trial.witness.names(gone)
@@ -86,10 +86,12 @@ async def retire(stage: Stage) -> None:
     await _until_named(stage, rest[-1], "unreachable", name)
     await _until_named(stage, waiting[0], "waiting_for", name)
     await stage.administer("retire", name)
-    await stage.expect("recover", rest)
-    await stage.trial.patiently(stage.trial.readers.poll(rest, lambda _, s: name in s["retired"]))
+    await _until_named(stage, waiting[0], "error", "A retired craft must hand over")
+    ready = stage.others([*gone, *waiting])
+    await stage.trial.patiently(stage.trial.readers.poll(ready, lambda _, s: name in s["retired"]))
     stage.mark("retired", gone)
     await stage.cut([], "heal")
+    await stage.expect("recover", rest)
     await sleep(4)
     stage.kill(gone)
     stage.start(gone)
