@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from admin.test_fleet_life import run
-from calls import Caller, eventually
+from calls import Caller, eventually, rows
 
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
@@ -62,18 +62,17 @@ def test_a_damaged_folder_is_refused(tmp_path, file):
 def test_a_bundle_of_0_7_0_is_checked_by_the_roster_after_the_upgrade(tmp_path):
     with tarfile.open(Path(__file__).parents[1] / "released/0.7.0.tar.xz") as files:
         files.extractall(tmp_path, filter="data")
-    for path in tmp_path.glob("data/*/ledger.*"):
-        path.touch()  # As a craft leaves them. A copy would await the craft that was retired.
-    with LocalFleet(tmp_path) as fleet:
+    with LocalFleet(tmp_path, idle=True) as fleet:  # As a copy, it awaits a retired craft.
+        fleet.start_all()
         sound = (path := tmp_path / "bundles/craft-001/craft.json").read_bytes()
         fleet.kill(1)
         move_north(path)
         fleet.start(1)
-        Caller(fleet.running, 1).status()
+        eventually(lambda: Caller(fleet.running, 1).get("/v1/roster")[0] == 200)
         path.write_bytes(sound)  # Only the craft's own copy is damaged.
-        assert run("keys", tmp_path).exit_code == 0
+        assert run("keys", tmp_path, "--api", fleet.running.craft[0].api).exit_code == 0
         eventually(lambda: "bundle is damaged" in (tmp_path / "logs/craft-001.log").read_text())
-        assert Caller(fleet.running, 0).status()
+        assert Caller(fleet.running, 0).save(rows())
 
 
 @pytest.mark.parametrize("damage", [{"discards": {"craft-000": 1}}, {"retired": [2]}])

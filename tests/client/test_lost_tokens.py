@@ -28,9 +28,8 @@ def test_a_session_is_told_that_its_batches_are_gone_and_goes_on(make_fleet, cap
     retire = "retire", fleet.folder, *(craft.name for craft in running.craft[3:]), "--stolen"
     subprocess.run([sys.executable, "-m", "wakemap", *retire], check=True)
 
-    status, gone, *_ = eventually(
-        lambda: (its := survivor.get("/v1/status", token))[0] != 503 and its
-    )
+    eventually(lambda: survivor.get("/v1/status", token)[0] != 503)
+    status, gone, _ = survivor.get("/v1/status", token)
     assert (status, gone["lost"]) == (410, {lost["stream"]: lost["n"]})
     assert running.craft[3].name in gone["error"]
     assert survivor.status(gone["token"])["measurements"] == 2

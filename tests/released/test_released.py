@@ -55,8 +55,7 @@ def test_its_craft_give_the_same_answers_and_go_on(folder, checkpoints, restored
     said = json.loads((folder / "said.json").read_text())
     for path in () if checkpoints else folder.glob("data/*/checkpoint"):
         path.unlink()
-    if restored or not checkpoints or any(folder.glob("data/*/ledger.place-*")):
-        write_off_the_sunk_craft(folder)  # Release 0.6.0 told a copy by its inodes.
+    write_off_the_sunk_craft(folder)
     with LocalFleet(folder) as fleet:
         craft = Caller(fleet.running)
         status = status_as_said(craft, said["status"])
@@ -82,6 +81,18 @@ def assert_its_authority_adds_a_craft(folder, craft):
     before = len(craft.get("/v1/fleet")[1]["craft"])
     subprocess.run([sys.executable, "-m", "wakemap", "add", folder], check=True)
     assert len(craft.get("/v1/fleet")[1]["craft"]) == before + 1
+
+
+@pytest.mark.long
+def test_a_restored_fleet_saves_and_says_how_to_end_its_wait_for_the_sunk_craft(tmp_path):
+    said = json.loads((unpacked(HERE / "0.8.0.tar.xz", tmp_path) / "said.json").read_text())
+    with LocalFleet(tmp_path, idle=True) as fleet:
+        fleet.start_all()
+        token = (craft := Caller(fleet.running)).save(rows(5))["token"]
+        eventually(lambda: craft.get("/v1/status")[1]["waiting_for"] == ["craft-004"])
+        assert "retire it with --stolen" in craft.get("/v1/status")[1]["error"]
+        write_off_the_sunk_craft(tmp_path, "--api", craft.api)
+        assert craft.status(token)["measurements"] == said["status"]["measurements"] + 5
 
 
 def test_a_call_that_an_earlier_release_called_absent_is_never_counted(tmp_path):

@@ -16,10 +16,9 @@ from wakemap.replication.state.registers import usual_batches
 HEAD = frames.Head(0, caught_up=True, able=True, has_more=False, load=0, beat_s=1)
 
 
-@patch("wakemap.lab.dst.clients._TIMEOUT_S", 15)
 def test_on_a_narrow_radio_a_save_begins_with_its_fourth_batch():
     fleet = chain(4, radio_kbit=40)
-    fleet.sensors[0].in_flight = 32
+    fleet.sensors[0].in_flight, fleet.sensors[0].timeout_s = 32, 15
     load(fleet, 10)
     heard, times = overheard(fleet), []
     for second in range(12):

@@ -1,7 +1,7 @@
 """Answers other craft's pulls.
 
-A narrow radio takes on no more wholes than its queue holds. Its other askers turn to their next
-link, where they would otherwise lose fragments and wait for seconds.
+A narrow radio takes on no more wholes than its queue holds. Its other nearby askers turn to their
+next link, where they would otherwise lose fragments and wait for seconds.
 """
 
 from array import array
@@ -88,7 +88,7 @@ class Replies(Part):
         if vector.keys is not base.keys:  # What it has dropped is contained in another.
             given |= dict.fromkeys({*base.keys} - {*vector.keys}, now)
         paths, is_bridge = self._peers.paths, address in self._peers.paths.bridges
-        if paths.is_booked_up(now) and not is_bridge:
+        if paths.is_booked_up(now) and paths.is_near_and_narrow(address):
             pull = replace(pull, wholes=False)
         news = self._news(asker, vector, pull, caught_up, given)
         if news.wholes and self._peers.narrow and not is_bridge:
