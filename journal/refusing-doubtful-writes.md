@@ -40,7 +40,7 @@ A batch that fails only on this craft's body stays refused. The alert fires, and
 
 A craft checks that its folder for revocations exists and is writable, but writes nothing there: one whose disk is full must still start, and answer reads.
 
-`wakemap pack` writes the archive under another name, empties the first data folder, and only then gives the archive its name. So a crash never leaves two usable first disks.
+`wakemap pack` writes the archive under another name, empties the first data folder, and only then gives the archive its name. So a crash never leaves two usable first disks, and the same command finishes the work.
 
 ## Not built
 

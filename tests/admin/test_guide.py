@@ -2,6 +2,8 @@
 
 import asyncio
 import re
+import shutil
+import sys
 import tarfile
 from pathlib import Path
 from types import SimpleNamespace
@@ -30,6 +32,19 @@ def test_a_crafts_archive_is_private_and_has_its_first_data_only_once(tmp_path, 
         assert ("as after a lost disk" in done.output) != has_data[-1]
         archive.unlink()
     assert has_data == [True, False]
+
+
+def test_a_pack_that_was_cut_short_is_finished_with_the_first_data(tmp_path, monkeypatch):
+    data = Authority.create(tmp_path, 3, Area()).data_folder(0)
+    command, rmtree = ("pack", tmp_path, "craft-000", tmp_path / "a.tar"), shutil.rmtree
+    with monkeypatch.context() as patch:
+        patch.setattr(shutil, "rmtree", lambda folder: rmtree(folder) or sys.exit(1))
+        assert run(*command).exit_code == 1
+    assert not (tmp_path / "a.tar").exists()
+    assert "lost disk" not in run(*command).output
+    with tarfile.open(tmp_path / "a.tar") as files:
+        assert "data/craft-000/ledger.db" in files.getnames()
+    assert not any(data.iterdir()) and not any(tmp_path.glob("*.part"))
 
 
 def test_sim_asks_before_it_fills_a_deployed_fleets_empty_map(tmp_path, monkeypatch):

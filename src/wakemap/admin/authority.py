@@ -27,9 +27,8 @@ from wakemap.errors import WakemapError
 from wakemap.node import challenges
 from wakemap.node.inputs import Decree
 from wakemap.node.links.addresses import refuse_link_local
-from wakemap.roster import FORMAT, MOST_IDS, Making, Roster, default_name
+from wakemap.roster import FORMAT, LEAST_DATE, MOST_IDS, Making, Roster, default_name
 
-_DATED = 1_000_000_000  # Releases up to 0.8.0 gave small numbers in place of times.
 FEWEST_CRAFT = 3
 MOST_CRAFT = 10_000
 MOST_PATTERN_NAMES = 100
@@ -266,17 +265,15 @@ class Authority(Folder):
         """Of two copies of the folder, the one with the later clock prevails, right or wrong."""
         now, folder = self.roster(), self.folder
         for name, own in (before.discards or {}).items():
-            if (generation := self._held.discards[name]) > own:
+            if self._held.discards[name] > own:
                 yield (
                     f"The last discard of {name} is now one that this folder had not recorded."
                     " If this folder's came after it, a clock was wrong, and the rows between the"
                     f" two are on the map. Then repeat it: wakemap discard {folder} {name}"
-                    + f" (it is dated {_date(generation)})"
-                    * (generation > _DATED)
                 )
         for kind in KEY_KINDS:
             old, new = (getattr(its, f"{kind}_key_hashes")[-1:] for its in (before, now))
-            if old != new and (making := self._held.makings.get(new[0], Making())).ms > _DATED:
+            if old != new and (making := self._held.makings.get(new[0], Making())).ms > LEAST_DATE:
                 yield (
                     f"The {kind} key that prevails is another copy's, dated"
                     f" {_date(making.ms / 1000)}, whose SHA-256 begins {new[0][:8]}. It is now in"

@@ -6,12 +6,16 @@ import tarfile
 from pathlib import Path
 
 from wakemap.admin.authority import Authority
-from wakemap.credentials import sync, write_private
+from wakemap.credentials import Bundle, sync, write_private
 from wakemap.errors import WakemapError
 
 
 def pack(authority: Authority, craft: int, archive: Path) -> bool:
-    """Whether the archive has the craft's data. Its name appears only once that is gone here."""
+    """Whether the archive has the craft's data.
+
+    The archive gets its name only once that data is gone here. A second call finishes one that was
+    cut short.
+    """
     name, data = authority.name(craft), authority.data_folder(craft)
     if craft not in authority.serving():
         raise WakemapError(f"{name} is retired; `wakemap add` makes a new craft")
@@ -19,18 +23,20 @@ def pack(authority: Authority, craft: int, archive: Path) -> bool:
         raise WakemapError(f"`wakemap up` runs {name} from {data}; stop that first")
     if archive.exists():
         raise WakemapError(f"{archive} exists, and may have a craft's only first data; use that")
+    fleet = Bundle.load(authority.bundle_folder(craft)).fleet
     data.mkdir(0o700, parents=True, exist_ok=True)
-    has_data = any(data.iterdir())
-    with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w") as files:
-        for folder in authority.bundle_folder(craft), data:
-            files.add(folder, folder.relative_to(authority.folder))
-    try:
-        write_private(draft := archive.with_name(archive.name + ".part"), packed.getvalue())
-    except OSError as error:
-        raise WakemapError(f"cannot write {archive}: {error.strerror}") from error
+    if not (draft := archive.with_name(f"{archive.name}.{fleet}-{craft}.part")).exists():
+        with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w") as files:
+            for folder in authority.bundle_folder(craft), data:
+                files.add(folder, folder.relative_to(authority.folder))
+        try:
+            write_private(draft, packed.getvalue())
+        except OSError as error:
+            raise WakemapError(f"cannot write {archive}: {error.strerror}") from error
     shutil.rmtree(data)
     data.mkdir(0o700)
     sync(data.parent)
     draft.replace(archive)
     sync(archive.parent)
-    return has_data
+    with tarfile.open(archive) as files:
+        return any(each.startswith(f"data/{name}/") for each in files.getnames())
