@@ -65,7 +65,9 @@ Seeds 1000 to 1399 passed, with 188,670 rows; 176 of them restored the folder, a
 
 ## The upgrade
 
-Old generations are small numbers and stay valid, but they date nothing. So a backlog that 0.8.0 recorded before one of its discards, and that is still unsent, is learned.
+Old generations are small numbers and stay valid, but they date nothing. I first dropped the old rosters' moments, and meant to ask for backlogs to be sent before the upgrade.
+That would have brought back [a mended fault](bugs/discard-misses-backlog-on-new-disk.md): a bad backlog that outlasts both a discard and an upgrade. So the roster carries those dates on unread, and `node/writing/migrate.py` gives one to the clocks' rule in place of the generation.
+Release 0.7.0 recorded no date, so a backlog from before one of its discards is learned.
 
 A discard that 0.8.0 held back has good and bad rows in one sum. To apply it at the first command would take weeks of good rows unasked, and to drop it would leave the bad ones in silence.
 So every command names it, and `keys` exits 1, until the administrator discards that craft again.

@@ -64,6 +64,7 @@ def join(newer: Roster, other: Roster) -> Roster:
         retired_hosts=(other.retired_hosts or {}) | (newer.retired_hosts or {}) or UNSET,
         handing_over=retired - shut_out,
         discards=dict(sorted(discards)) or UNSET,
+        discarded_at=(other.discarded_at or {}) | (newer.discarded_at or {}) or UNSET,
         sensor_key_hashes=sensor,
         operator_key_hashes=operator,
         makings={key: its for key, its in makings.items() if key in working} or UNSET,

@@ -1,6 +1,6 @@
 """The fleet's craft, its API keys and its patterns' names. The fleet's authority signs it."""
 
-from typing import Annotated, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
@@ -60,6 +60,8 @@ class Roster(msgspec.Struct, frozen=True):
     """The retired craft that were shut out before they had handed over, since release 0.8.0."""
     format: int = 8
     """The one that every craft writes. It never falls. Earlier releases' rosters name none."""
+    discarded_at: dict[str, list[Any]] | msgspec.UnsetType = msgspec.UNSET
+    """By name, when a release up to 0.8.0 last discarded it. See `node.writing.migrate`."""
 
     def revocations(self) -> "Roster":
         """One that adds to any other only its stolen craft, keys and discards. See `rivals`."""

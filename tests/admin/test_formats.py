@@ -38,6 +38,7 @@ def test_a_roster_of_release_0_8_0_keeps_its_discards(fleet):
     fleet.catch_up([signed(fleet, version=3, **old)])
     assert (fleet.roster().generations(), fleet.roster().format) == ({1: 2}, 8)
     assert run("keys", fleet.folder).exit_code == 0
+    assert Authority(fleet.folder).roster().discarded_at == old["discarded_at"]
 
 
 def test_neither_a_craft_nor_a_command_goes_on_in_a_later_format(fleet):

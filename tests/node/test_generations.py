@@ -155,6 +155,21 @@ def test_without_one_a_backlog_from_before_the_boot_is_dated_by_the_later_clock(
     assert machine.taken(601, 598, sensors_error_s=sensors_error_s) == [True, False]
 
 
+@pytest.mark.parametrize("release", ["0.6.0", "0.7.0", "0.8.0"])
+def test_an_earlier_releases_discard_takes_its_backlog_if_the_roster_dates_it(machine, release):
+    t = machine.t - 600
+    moments = {
+        "0.6.0": ["boot", t - 40, 40.0],
+        "0.7.0": ["id", None, 0],
+        "0.8.0": ["id", t, 0, True],
+    }
+    machine.craft.ready = False
+    machine.craft.roster = Roster(
+        2, ("a",), discards={"a": 1}, discarded_at={"a": moments[release]}
+    )
+    assert machine.taken(601, 598) == [release != "0.7.0", False]
+
+
 def test_with_neither_a_generation_nor_a_clock_a_backlog_is_learned(machine):
     """Its call is the same whether it was measured before the discard or after it."""
     machine.discard()

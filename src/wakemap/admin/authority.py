@@ -308,6 +308,7 @@ class Authority(Folder):
         held.stolen = both.stolen
         self._check()
         held.discards, held.fleets_format = dict(both.discards or {}), both.format
+        held.discarded_at = both.discarded_at or {}
         unsent = mine.pattern_names if theirs.version == mine.version else {}
         held.version, held.pattern_names = both.version, both.pattern_names | unsent
         held.ca = both.ca or ""

@@ -34,6 +34,7 @@ class Secrets(msgspec.Struct):
     """Hashes of keys that work, but were made after the backup that this file came from."""
     founders: int | msgspec.UnsetType = msgspec.UNSET
     discards: dict[str, int] = {}
+    discarded_at: dict[str, list[Any]] = {}
     pattern_names: dict[str, str] = {}
     added_hosts: dict[str, str] = {}
     ca: str = ""
@@ -90,6 +91,7 @@ class Secrets(msgspec.Struct):
             self.checksum,
             self.stolen,
             self.fleets_format,
+            dict(self.discarded_at) or msgspec.UNSET,
         )
 
     def changed(self) -> None:

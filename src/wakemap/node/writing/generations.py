@@ -11,6 +11,7 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
+from wakemap.node.writing.migrate import discard_t
 from wakemap.node.writing.received import Known, Received
 from wakemap.replication import Face, Fold, owner
 from wakemap.roster import Roster
@@ -65,14 +66,15 @@ class Generations:
             return fold._replace(rows=received.batch), heard.generation
         if craft != self._craft.me and shown < heard.generation:  # It retired without hearing.
             return fold._replace(rows=received.batch), shown
-        return fold._replace(rows=received.since(_age_s(heard, received))), heard.generation
+        age_s = _age_s(heard, discard_t(self._craft.roster, craft, heard.generation), received)
+        return fold._replace(rows=received.since(age_s)), heard.generation
 
 
-def _age_s(heard: _Heard, received: Received) -> float:
+def _age_s(heard: _Heard, given_t: float, received: Received) -> float:
     """The discard's, when the batch came. It is negative if the batch came first."""
     known_s = received.uptime_s - heard.uptime_s
     if received.known or heard.is_news:
         return known_s
-    # A generation is the second of its command. A clock by which that is yet to come is wrong.
-    ages_s = [now - heard.generation for now in received.clocks]
+    # The command came within the second after `given_t`. A clock that is not there yet is wrong.
+    ages_s = [now - given_t for now in received.clocks]
     return max((max(age_s - 1, known_s) for age_s in ages_s if age_s >= known_s), default=inf)
