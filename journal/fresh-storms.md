@@ -10,7 +10,7 @@ The aim was that 2,000 fresh storms pass. It is not met: on the final rules, nin
 | cc453ea0 | 209000 | 1,750 | 8 | 7 |
 | 3b49ca0c, with the same replication | 211000 | 250 | 1 | 0 |
 
-The first four runs were stopped for want of time. Fresh seeds begin at 212000.
+The first four runs were stopped for want of time. These seeds drew other faults than they do now that [faults are a plan](plans-of-faults.md).
 
 ## What they found
 
