@@ -14,8 +14,8 @@ from wakemap.readers.radar import Row
 from wakemap.readers.tracks import DEGREE_M
 
 _STEP_S, _LATELY_S, _SURE_S, _QUIET_S = 4.0, 30.0, 15.0, 12.0
-_MISS, _CLOCK_S, _FIX_M = 0.2, 1.0, 3.0
-"""A step may miss by this share, and by what a coarse clock and a fix's error explain."""
+_GROSS, _MISS, _CLOCK_S, _FIX_M = 0.5, 0.2, 1.0, 3.0
+"""A step is off if it misses by half, and by a fifth more than a coarse clock and a fix explain."""
 _WITNESSES, _MOST, _VESSELS = 3, 0.75, 4096
 _PACED_S, _RECALLED = 20.0, 20
 
@@ -92,7 +92,8 @@ class Gateway:
             and 0 < took_s <= LEG_S[1]
             and UNDER_WAY_M_S[0] < abs(made) < UNDER_WAY_M_S[1]
         ):
-            most_m_s = min(abs(made), abs(said)) * (_MISS + _CLOCK_S / took_s) + _FIX_M / took_s
+            share = max(_GROSS, _MISS + _CLOCK_S / took_s)
+            most_m_s = min(abs(made), abs(said)) * share + _FIX_M / took_s
             self._note(vessel, took_s, said / made, abs(said - made) > most_m_s)
         self._judge()
 
