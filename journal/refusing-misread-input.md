@@ -49,7 +49,7 @@ These are of input that is right, or as published, on seeds that no limit was ch
 | Crops of simulated estuaries with ferries | 150 | 0 | 0 |
 | Live radars: rows skipped | 23,400 | 0 | 0 |
 | Live radars: rows that waited over 5 s | 23,400 | 8.8% | 9.3% |
-| New York as live sentences: rows skipped | AISROWS | 0 | AISLOST |
+| New York as live sentences: rows skipped | 96,514 | Never | 0 |
 
 The published files and 70 samples of other forms give the same rows, bit for bit.
 

@@ -8,10 +8,11 @@ The rule is now that the feeder decides what the rows show, and leaves the rest 
 | Case | Before | Now | Truth |
 |---|---|---|---|
 | A plotter repeats a radar, reworded | Twice the rows | Each row once | |
-| One of two hosts has its targets skipped | 898 s watched | 300 | 300 |
+| One of two hosts has its targets skipped | 898 s watched | Within 15 s | 300 |
 | A radar's own fixes end, while another host's go on | 470 s watched | Under 250 | 200 |
 | A radar goes to standby with three vessels in plain sight | 470 s watched | Under 220 | 200 |
-| A distant station fails again and again | A third of the time is watched in truth, and all was stated | 51 to 69 | 60 |
+| A distant station fails again and again | Its outages were watched | Within 15% | 60 |
+| Two rows are dated hours late | 19.9, and 1.1 for the present | 59.6, and 56.8 | 60 |
 | A log's rows before its first fix | Outside their watch, and so off the map | Inside it | |
 | Three excerpts between whole files | 15.6 (10.7 to 24.7) | 35.9 (10.6 to 84) | About 33 |
 | AIS thinned to ten minutes from each voyage's first report | 1.33 of the vessels | 1.04 to 1.12 | 1 |
@@ -21,6 +22,8 @@ Two real radars that see one vessel now share its track, which is right, since t
 
 **Rows beyond the fixes.** The disc stays at the nearest fix until a row lies out of range, and then moves just far enough. It moves at 30 m/s at most, so a stray row cannot carry it off.
 One pull for each ten seconds left rows at the rim outside, and four do not.
+
+**Misdated rows.** A row with no other within five minutes now ends no outage. That was tried and taken back before, since the quiet hours of thin AIS can then pass for outages. The low reading now holds that history.
 
 **Thinned AIS.** A voyage's first row stood for a whole interval, which is right for scans. If thinning begins with the voyage, only half is right. First rows then lie at one place, where scans spread them over an interval's sail.
 Transponders that report every ten minutes in their own phase still read 0.99 to 1.00. Fixed bins read 0.89 to 1.19, as before.
@@ -45,13 +48,12 @@ The margins held the single file's figure in every square, but for two under "ne
 | Case | The other history | Answer | Truth |
 |---|---|---|---|
 | A distant station falls silent for good | Its lane has closed | 14.9 (9.7 to 85) | 60 |
-| Two rows are dated hours late | The water was nearly empty | 19.9 (5.3 to 67) | 60 |
 | A lane 330 m outside an earlier file's outline; 150 m | It was in sight, and empty | 28 (20 to 76); 14 (9.8 to 75) | 55 |
 | Hourly files of one vessel an hour | The sensor was off between them | 4.5 to 6.8 (0.4 to 11.7) | About 1 |
 | Other vessels of the same hours, from another ledger | They are the same vessels | 31 (23 to 82) | About 60 |
-| A radar sends only `OSD` after its vessels have left | The water is empty | STANDBY | 60 |
+| A radar sends only `OSD` after its vessels have left | The water is empty | 19.5 (10.7 to 81) | 60 |
 
-A live radar's source is named `guessed`, which gives its lanes the high reading.
+A live radar's source is named `guessed`, which gives its lanes the high reading, with one pause for each day. Where such a silence goes on, the margin of the present reaches from 0 to over 80.
 
-**Still beyond the margin** are silences that repeat and that the rows do not show: a station that fails several times with under three vessels in sight, and several excerpts of one or two vessels.
+**Still beyond the margin** are silences that repeat and that the rows do not show: a file's station that fails several times with under three vessels in sight, a radar that does so within a day, and several excerpts of a few vessels each.
 Their rows are those of a ferry that rests at night. A high reading that allowed for them would widen every such ferry's margin several times.

@@ -2,6 +2,8 @@
 
 An independent model that tested `feed` on real fleets found them. Each ended with status 0 and no warning. The figures here are from `tests/feeder/test_blind_sensors.py`, which repeats them without a fleet on a lane of 60 vessels an hour.
 
+[A later entry](../what-a-source-does-not-say.md) deals with what this one calls open.
+
 ## A plotter repeats a radar's targets
 
 A plotter that passes `$RATTM` on as `$IITTM` doubled the rows, and the gate read 124. `Heard.check` knew a repeat by its whole sentence and its track, and both hold the talker.
