@@ -3,12 +3,16 @@
 import asyncio
 import json
 import shutil
+import socket
+import subprocess
+import sys
 import time
-from itertools import product
+from itertools import count, product
 
 import pytest
 from admin.commands import copy_while_off, generation_at, lane, lanes, run, save_lane
 from calls import Caller, eventually, rows
+from readers.sentences import vdm
 
 from wakemap import rivals
 from wakemap.admin.authority import Authority
@@ -238,3 +242,37 @@ def test_a_discard_that_release_0_8_0_held_back_is_named_until_it_is_repeated(tm
     assert run("discard", tmp_path, "craft-000").exit_code == 0
     assert run("keys", tmp_path).exit_code == 0
     assert Authority(tmp_path).roster().generations().keys() == {0, 1}
+
+
+@pytest.mark.long
+def test_a_live_feed_teaches_the_discard_to_a_craft_that_was_restored(make_fleet, tmp_path, state):
+    fleet, vessels = make_fleet(3), count(211_000_000)
+    craft, ledger = Caller(fleet.running, 0), tmp_path / "ledger"
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        address = probe.getsockname()
+    where = "--fleet", fleet.folder, "--craft", "craft-000", "--state-dir", ledger
+    command = sys.executable, "-m", "wakemap", "feed", "udp://{}:{}".format(*address), *where
+
+    def save_some():
+        least = craft.status()["measurements"] + 40
+
+        def has_saved():
+            report = vdm(mmsi=next(vessels), lon=Area().lon, lat=Area().lat)
+            receiver.sendto(f"{report}\r\n".encode(), address)
+            return craft.status()["measurements"] > least
+
+        eventually(has_saved)
+
+    with subprocess.Popen(command) as feed, socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        try:
+            copy_while_off(fleet, fleet.folder, tmp_path / "old")
+            discard(fleet)
+            discarded = generation(craft)
+            save_some()
+            forget = lambda: shutil.rmtree(state / "wakemap")  # noqa: E731
+            copy_while_off(fleet, tmp_path / "old", fleet.folder, meanwhile=forget)
+            save_some()
+        finally:
+            feed.kill()
+    assert (generation_at(fleet, 0, 0), generation(craft)) == (0, discarded)
