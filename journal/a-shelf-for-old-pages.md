@@ -36,3 +36,5 @@ A disk with less than 128 MiB free shelves nothing, and fetches no old pages. At
 Gossip does not wait for pages. So a head can still cross a link that is cut just then, or that works only one way, and a backup can be taken before its craft has fetched them.
 An independent model also showed that a shelf which is lost under a running craft can keep a hole. `Shelf.put` should forget what it knows of the page before, which reshuffles the storms.
 `tests/replication/test_open_bugs.py` shows all three.
+
+Release 0.9.0 closed all three: it takes [no head without its pages](no-head-without-its-pages.md), and the core reads the shelf directly.

@@ -5,6 +5,6 @@ In storm 203316, with no bad disk, a craft that had fallen behind differed from 
 
 **Cause.** A craft that is no ward deleted pages by a count.
 
-**Fix.** It [moves them to a shelf](../a-shelf-for-old-pages.md), which costs room on the disk.
+**Fix.** It [moves them to a shelf](../a-shelf-for-old-pages.md), which costs room on the disk. Since 0.9.0 a craft takes [no head without its pages](../no-head-without-its-pages.md).
 
-**Tests.** `test_the_only_disk_with_a_late_head_explains_it_to_a_fleet_of_old_backups` and `test_two_craft_agree_although_one_has_missed_more_pages_than_memory_keeps` in `tests/replication/test_pages.py`, and `tests/node/test_shelf.py`.
+**Tests.** `test_the_only_disk_with_a_late_head_explains_it_to_a_fleet_of_old_backups` and `test_whoever_passes_a_head_on_has_its_pages` in `tests/replication/test_pages.py`, and `tests/node/test_shelf.py`.

@@ -18,7 +18,7 @@ The other idea was to keep the round beside the file of revocations, which a los
 
 **Left.** An independent model showed that craft on direct links forget that card if they lose power before their next checkpoint. `tests/replication/test_open_bugs.py` shows it.
 
-[A patch](../patches/write-a-callers-card.patch) has them write the caller's card before they answer. That test then passes, and so do the quick scenarios of bad disks and reads, and storms 0 to 149.
+[A patch](../patches/write-a-callers-card.patch) has them write the caller's card before they answer. That test then passes, and so do the quick scenarios of bad disks and reads, and storms 0 to 149. Release 0.9.0 [has it](../a-roll-call-awaits-hand-overs.md#the-callers-card).
 It is not in the code: its commits reshuffle the storms, so that 98 passes by chance, and there was no time to run the rest, real craft or a second reader.
 It costs each craft a commit for each roll call, and a card on disk for each craft that has ever called one. A slow or full disk still answers without writing, since it must not hold up another's reads.
 I first meant to await the log of what a craft has heard, but that does not count cards.

@@ -4,6 +4,7 @@ import shutil
 import sqlite3
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
@@ -52,7 +53,6 @@ def test_damage_gives_nothing_false_and_is_made_good_by_fetching_again(tmp_path,
         file.seek(random.randrange(path.stat().st_size))
         file.write(random.randbytes(random.choice((1, 30, 5000))))
     with Store(tmp_path, "a") as store:
-        store.shelf.piece_keys()
         assert found(store, items).items() <= items.items()
         for _ in range(2):
             shelve(store, items)
@@ -78,6 +78,36 @@ def test_a_file_that_is_removed_under_a_running_craft_is_written_anew(tmp_path):
         shelve(store, items_of(2))
     with Store(tmp_path, "a") as store:
         assert found(store, items := items_of(1) | items_of(2)) == items
+
+
+def test_all_beyond_a_long_run_of_deleted_pieces_and_a_damaged_part_is_kept(tmp_path):
+    deleted = [name_of(b"o", 3, b"") + serial.to_bytes(6) for serial in range(30_000)]
+    early, late, path = items_of(1), items_of(2), tmp_path / "shelf.db"
+    with Store(tmp_path, "a") as store:
+        for items in dict.fromkeys(deleted, b"piece"), early, late, dict.fromkeys(deleted, b""):
+            shelve(store, items)
+    data = bytearray(path.read_bytes())
+    start = data.find([*early.values()][20]) // 4096 * 4096
+    data[start : start + 4096] = b"\xff" * 4096
+    path.write_bytes(data)
+    with Store(tmp_path, "a") as store:
+        assert len(found(store, early)) < len(early)
+        shelve(store, items_of(4))
+        assert (tmp_path / "shelf.damaged").exists()
+        assert found(store, late) == late and len(found(store, early)) > len(early) - 10
+
+
+def test_reads_go_on_while_a_write_cannot_end(tmp_path):
+    """Another connection's lock stands for the disk that holds the write up."""
+    with Store(tmp_path, "a") as store, ThreadPoolExecutor(1) as writer:
+        shelve(store, items := items_of(1))
+        with closing(sqlite3.connect(tmp_path / "shelf.db", isolation_level=None)) as other:
+            other.execute("BEGIN EXCLUSIVE")
+            write = writer.submit(store.shelf.write, items_of(2))
+            assert all(found(store, items) == items for _ in range(20))
+            assert not write.done()
+        write.result()
+        assert found(store, items_of(2)) == items_of(2)
 
 
 def test_it_leaves_a_disk_s_last_room_to_the_ledger(tmp_path, monkeypatch):

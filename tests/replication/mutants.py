@@ -84,7 +84,7 @@ rule("a call that a head has is not folded", "saving.writer.Writer._find", only_
      "tails.test_so_is_one_that_a_restarted_origin_calls_saved", moment=1)
 rule("a call that may be in a missing page is not folded", "saving.writer.Writer._doubt",
      always(None),
-     "pages.test_a_call_that_only_a_page_out_of_reach_can_tell_waits_and_is_not_counted_again")
+     "pages.test_a_call_that_only_a_lost_page_could_tell_is_unknown_and_never_counted")
 rule("guests are added up in blocks", "saving.guests.BLOCK", value(1 << 40),
      "links.test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended", "origin")
 rule("a guest has a piece of its own", "saving.writer.Writer._is_next", always(True),
@@ -112,7 +112,7 @@ rule("keepers have the guests' pieces", "saving.keeper.Keeper.take", on_taking(w
 rule("a keeper has all the pages", "saving.keeper.Keeper._has_pages", always(True),
      "pages.test_a_keeper_acknowledges_no_save_before_it_has_the_pages")
 rule("and hands them over", "saving.bequest.Bequeathing._own_items", without_items(is_page),
-     "pages.test_a_retired_craft_hands_over_the_pages_of_a_head_that_it_has_only_heard_of")
+     "pages.test_a_retired_craft_hands_over_the_pages_of_a_head_that_it_has_only_heard_of", None)
 rule("a piece outlives its head", "saving.ledger.Ledger.release",
      lambda release: lambda self, stream, keep_pieces: release(self, stream, False),
      "links.test_the_pieces_of_earlier_boots_are_handed_over")
@@ -215,8 +215,6 @@ rule("a page is lost only by answers", "saving.fetching.Fetching.is_lost", by_si
 rule("so is a fine body", "saving.fetching.Fetching.is_lost", by_silence,
      "giving_up.test_a_mend_waits_for_the_fine_body_of_keepers_that_are_heard_but_cannot_publish",
      disk="lost")
-rule("or wait for a page", "saving.fetching.Fetching._awaits_a_page", always(False),
-     "giving_up.test_keepers_do_not_lack_the_fine_body_of_a_head_that_only_waits_for_a_page")
 rule("a fine body may yet be handed over", "saving.fetching.Fetching._awaits_a_hand_over",
      always(False),
      "giving_up.test_a_mend_waits_for_the_fine_body_of_keepers_that_have_yet_to_hand_over")
@@ -290,7 +288,7 @@ rule("a roll call awaits a hand-over", "members.members.Members.yet_to_hand_over
      value(frozenset()),
      "bad_disks.test_a_lost_disk_awaits_a_batch_that_only_retired_craft_hold", 0)
 rule("an heir answers anew", "saving.roll.Roll.answer_anew", always(None),
-     "bad_disks.test_a_lost_disk_awaits_a_batch_that_only_retired_craft_hold", each=range(16))
+     "bad_disks.test_it_also_awaits_one_that_their_heirs_have_yet_to_publish")
 rule("a caller's card is written", "saving.roll.Roll.restore", always(None),
      "bad_disks.test_craft_that_lose_power_just_after_a_roll_call_still_know_its_round")
 rule("a shelf is known by its stamp", "state.shelf.Shelving.is_intact", value(True),

@@ -212,4 +212,5 @@ def told(s, feed, number):
     """The origin's reply at once, which the checker does not see, since it allows no `unknown`."""
     replies = []
     s.origin.step(lambda craft: craft.submit(feed, number, next(s.batches), replies.append))
+    assert replies
     return replies[0].state

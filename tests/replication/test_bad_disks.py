@@ -3,7 +3,7 @@
 import pytest
 from replication.script import Script
 
-from wakemap.replication import round_of
+from wakemap.replication import round_of, wire
 
 
 def saves_within(s, host, span_s):
@@ -198,6 +198,23 @@ def test_a_lost_disk_awaits_a_batch_that_only_retired_craft_hold(seed):
     s.start(*keepers)
     assert s.clock.run_to(lambda: s.origin.craft.ready, 30)
     assert s.counted(s.origin) == 2
+
+
+def test_it_also_awaits_one_that_their_heirs_have_yet_to_publish():
+    s = Script(7)
+    s.partition([s.origin, *(keepers := s.keepers[:2])])
+    assert s.put(s.feed, 2) == "saved"
+    s.stop(*keepers)
+    s.lose_disks(s.origin)
+    s.wait(1)
+    s.mend()
+    s.retire_all(keepers)
+    s.wait(10)
+    s.network.drops = lambda _, __, message: isinstance(message, wire.Append | wire.Keep)
+    s.start(*keepers)
+    assert s.clock.run_until(lambda: all(s.heirs(host) for host in keepers), 30)
+    assert not s.ready(s.origin, 10)
+    s.end(batches=2)
 
 
 def test_a_fork_is_mended_although_the_first_three_menders_have_full_disks():

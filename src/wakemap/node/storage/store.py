@@ -75,6 +75,7 @@ class Store:
             self._recover()
             self.records = dict(self._database.records)
             self._migrate()
+            self.shelf.open()
         except (OSError, sqlite3.Error, Damaged) as error:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 raise WakemapError(
