@@ -1,6 +1,7 @@
 # The promises: reasons, and how they are checked
 
 [The manual](../../docs/promises.md) states the promises. This page says why their exception and their waits cannot be avoided, and what checks them.
+[A storm is a plan of faults](../plans-of-faults.md), which can be stored and shrunk.
 
 ## The one exception
 

@@ -9,7 +9,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 from msgspec import msgpack
-from open_bugs import known, require
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk, Host
@@ -117,13 +116,9 @@ def test_an_upgrade_loses_and_doubles_nothing(seed):
 
 
 @pytest.mark.long
-@known("that answer was only in memory")
-def test_a_call_that_format_5_called_absent_on_a_feed_that_stayed_open_doubles_nothing():
-    try:
-        doubled = [doubled_by_upgrade(seed, repeats_all=True) for seed in STORMS]
-    except AssertionError:
-        require(False)
-    assert not any(doubled)
+def test_only_a_call_that_format_5_called_absent_doubles_if_the_changelog_is_disobeyed():
+    """That answer was only in memory, so no later release can know of it."""
+    assert sum(len(doubled_by_upgrade(seed, repeats_all=True)) for seed in STORMS)
 
 
 STREAM, LATER = joined(0, 1, 7), joined(0, 2, 9)

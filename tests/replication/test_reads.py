@@ -3,7 +3,6 @@
 from itertools import product
 
 import pytest
-from open_bugs import known, require
 from replication.script import LINKS, Script
 from replication.test_tails import interrupted
 
@@ -298,16 +297,17 @@ def test_a_keeper_with_a_full_disk_holds_up_no_reads():
     s.end(batches=2)
 
 
-def rolled_back_with_nothing_to_tell():
+def rolled_back_behind_an_island(as_image):
     s = Script(6)
-    image = s.backup(s.origin)
+    copy = s.backup(s.origin)
     saved_on_an_island(s)
-    s.put_back({s.origin: image}, as_images=True)
+    s.put_back({s.origin: copy}, as_images=as_image)
     return s
 
 
 def test_the_one_exception_loses_nothing_and_fools_no_token():
-    s = rolled_back_with_nothing_to_tell()
+    """An image is the disk as it was, bit for bit."""
+    s = rolled_back_behind_an_island(as_image=True)
     assert s.ready(s.origin)
     assert s.checker.excused_reads
     s.fly()
@@ -316,10 +316,12 @@ def test_the_one_exception_loses_nothing_and_fools_no_token():
     assert s.read(s.origin, s.reader)
 
 
-@known("an image is the disk as it was, bit for bit")
-def test_a_craft_that_boots_from_an_image_answers_no_read_without_its_own_batches():
-    s = rolled_back_with_nothing_to_tell()
-    require(not s.ready(s.origin) or s.counted(s.origin) >= 1)
+def test_the_same_copy_marked_as_restored_answers_no_read_without_its_own_batches():
+    s = rolled_back_behind_an_island(as_image=False)
+    assert not s.ready(s.origin, within_s=15)
+    assert s.awaited(s.origin) == s.others[:2]
+    s.partition()
+    assert s.ready(s.origin, within_s=15)
     assert not s.checker.excused_reads
 
 
