@@ -10,6 +10,7 @@ import signal
 import subprocess
 import tarfile
 import time
+from collections import deque
 from contextlib import closing
 from threading import Thread
 
@@ -105,6 +106,23 @@ def test_a_file_that_comes_by_a_pipe_counts_once_and_leaves_no_spool(
     with path.open() as redirected:
         assert finish(feed("-", craft, stdin=redirected))["saved_earlier"] == 300
     assert len(craft.rows()) == 300 and not [*tmp_path.glob("wakemap/*pipe-*")]
+
+
+@pytest.mark.long
+def test_a_recent_log_whose_feeder_is_killed_half_way_does_not_pass_for_live(
+    feed, craft, tmp_path, now
+):
+    (log := tmp_path / "a.csv").write_bytes(table(range(-500, 0), now))
+    craft.script, craft.chance = deque(["saved"]), lambda: "refused"
+    with log.open() as text:
+        process = feed("-", craft, stdin=text)
+    until(craft.rows)
+    process.kill()
+    process.wait()
+    craft.chance = lambda: "saved"
+    with log.open() as text:
+        finish(feed("-", craft, stdin=text))
+    assert seconds(craft, now) == list(range(-500, 0)) and not [*tmp_path.glob("wakemap/*pipe-*")]
 
 
 @pytest.mark.long
@@ -256,6 +274,11 @@ def test_a_line_that_one_feeder_began_is_finished_by_the_next(
         assert times_of(line[cut:] + last, pipe, tmp_path) == [now - 5, now]
     else:
         assert times_of(head.encode() * (writer == "starts anew") + last, pipe, tmp_path) == [now]
+
+
+def test_a_named_pipes_new_writer_may_repeat_the_last_lines_of_a_table(pipe, tmp_path, now):
+    assert len(times_of(table(range(-300, 0), now), pipe, tmp_path)) == 300
+    assert times_of(table(range(-200, 1), now, ""), pipe, tmp_path) == [now]
 
 
 def test_a_named_pipes_header_serves_until_its_writer_begins_with_another(pipe, tmp_path, now):

@@ -191,7 +191,7 @@ class Backlog(Outbox):
         is_damaged = self._marked.syncs > self._syncs or self.path.with_suffix(".damaged").exists()
         with suppress(sqlite3.DatabaseError, TypeError, OverflowError):
             for name, offset in self.db.execute("SELECT * FROM decoded").fetchall():
-                note_decoded(self.path.with_name(name), _ALL if is_damaged else offset)
+                note_decoded(self.path.with_name(name), _ALL if is_damaged else offset, True)
 
     @staticmethod
     def heed_restored(folder: Path) -> None:

@@ -9,12 +9,15 @@
    it was the wrong one, so nothing sends it unasked.
 """
 
+import fcntl
 import mmap
 import re
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from wakemap.feeder import hours
+from wakemap.feeder.pace import IN_STEP_S
 from wakemap.feeder.pacing import PRESENT_S
 from wakemap.readers import _header, nmea, piped
 from wakemap.readers.options import FileOptions
@@ -35,32 +38,42 @@ class Leftovers:
     def __init__(self, state_dir: Path, options: FileOptions, say: Callable[[str], None]) -> None:
         self._folder, self._options, self._say = state_dir, options, say
 
+    @contextmanager
+    def _ended(self) -> Iterator[list[Spool]]:
+        """Feeders that start together look in turn, since each holds all these while it does."""
+        with (self._folder / "pipes.lock").open("a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield Spool.ended(self._folder)
+
     def join(self, own: Spool) -> Spool:
         """Rules 1 and 4. Returns the spool that now has the text."""
-        joined: list[Spool] = []
-        for spool in [*Spool.ended(self._folder), own]:
-            if (spool.state.pipe, spool.state.apis) != (own.state.pipe, own.state.apis):
-                spool.close()
-            elif not spool.size and spool is not own:
+        with self._ended() as spools:
+            joined: list[Spool] = []
+            for spool in [*spools, own]:
+                if (spool.state.pipe, spool.state.apis) != (own.state.pipe, own.state.apis):
+                    spool.close()
+                elif not spool.size and spool is not own:
+                    spool.delete()
+                elif joined and self._goes_on(joined[-1], spool):
+                    joined[-1].append(spool)
+                else:
+                    joined.append(spool)
+            *earlier, own = joined
+            for spool in earlier:
+                if spool.state.is_live or self.make_live_if_present(spool):
+                    spool.close()
+                    continue
+                tail = spool.size - TAIL_BYTES, spool.size
+                if spool.size > spool.state.saved and spool.read(*tail) != own.read(*tail):
+                    path = set_aside(spool, spool.size)
+                    self._say(f"An earlier feeder left {path} unsent. Feed it, or delete it.")
                 spool.delete()
-            elif joined and self._goes_on(joined[-1], spool):
-                joined[-1].append(spool)
-            else:
-                joined.append(spool)
-        *earlier, own = joined
-        for spool in earlier:
-            if spool.state.is_live or self.make_live_if_present(spool):
-                spool.close()
-                continue
-            tail = spool.size - TAIL_BYTES, spool.size
-            if spool.size > spool.state.saved and spool.read(*tail) != own.read(*tail):
-                path = set_aside(spool, spool.size)
-                self._say(f"An earlier feeder left {path} unsent. Feed it, or delete it.")
-            spool.delete()
         return own
 
     def _goes_on(self, old: Spool, new: Spool) -> bool:
         if not old.state.pipe or old.state.has_ended or new.state.is_live:
+            return False
+        if old.state.is_live and _repeated(old, new):
             return False
         head, lead = piped.context(old, old.size)
         opening, begun = new.read(0, piped.HEAD_BYTES), re.split(rb"[\r\n]", lead)[-1]
@@ -70,10 +83,10 @@ class Leftovers:
         headers = (at for at, its in enumerate(texts) if _header.names_fields(its, columns))
         if len(first) >= _LEAST_LINE and (head or lead).startswith(first):
             return False
-        if (at := next(headers, None)) is not None and not self._times(
-            head, lead, b"".join(its + b"\n" for its in lines[:at])
-        ):
-            return False
+        if (at := next(headers, None)) is not None:  # A new writer may print a greeting first.
+            before = b"".join(its + b"\n" for its in lines[:at])
+            if not self._times(head, lead, before):
+                return False
         whole = lead[: len(lead) - len(begun)]
         marks = rb"[!$]" if nmea.SENTENCE.search(line) else rb"[,;\t|]"
         if re.search(marks, begun) and self._times(head, whole, first + b"\n"):
@@ -89,12 +102,15 @@ class Leftovers:
 
     def make_live_if_present(self, spool: Spool) -> bool:
         """For a text that was cut short before its road was chosen."""
-        if spool.state.saved or spool.state.has_ended or spool.size >= FILE_BYTES_PER_S:
+        if spool.state.is_recording or spool.size >= FILE_BYTES_PER_S:
             return False
         times = self._times(spool.state.head, b"", spool.read(0, spool.size))
-        if is_present := bool(times) and max(abs(t - spool.written_t) for t in times) < PRESENT_S:
-            self.make_live(spool, 0)
-        return is_present
+        if not times or max(abs(t - spool.written_t) for t in times) > PRESENT_S:
+            return False
+        if hours.were_fed(self._folder, times[0], or_heard=max(times) - min(times) > IN_STEP_S):
+            return False
+        self.make_live(spool, 0)
+        return True
 
     def make_live(self, spool: Spool, offset: int) -> None:
         """The text before that offset is not to be decoded."""
@@ -103,36 +119,37 @@ class Leftovers:
 
     def resume(self, own: Spool, is_ours: Callable[[str], bool]) -> bool:
         """Rule 2. `is_ours` tells whether the rows now go to a fleet of that id."""
-        spools = Spool.ended(self._folder)
-        live = [its for its in spools if its.state.is_live and not its.is_copy]
-        ends = {its: _repeated(its, own) for its in live if own.size}
-        best = sorted(filter(ends.__getitem__, ends), key=ends.__getitem__, reverse=True)
-        if found := next((its for its in best if is_ours(its.state.fleet)), None):
-            before = max(found.state.before + found.size - ends[found], 0)
-            own.note(before=before, head=piped.head_of(found))
-            self.make_live(own, ends[found])
-            self._say(
-                f"An earlier feeder has read the first {ends[found]:,} bytes, so they are passed "
-                "over. Give --again to send them once more."
-            )
-            if found.decoded == found.size:
-                found.delete()
-        for spool in spools:
-            spool.close()
+        with self._ended() as spools:
+            live = [its for its in spools if its.state.is_live and not its.is_copy]
+            ends = {its: _repeated(its, own) for its in live}
+            best = sorted(filter(ends.__getitem__, ends), key=ends.__getitem__, reverse=True)
+            if found := next((its for its in best if is_ours(its.state.fleet)), None):
+                before = max(found.state.before + found.size - ends[found], 0)
+                own.note(before=before, head=piped.head_of(found))
+                self.make_live(own, ends[found])
+                self._say(
+                    f"An earlier feeder has read the first {ends[found]:,} bytes, so they are "
+                    "passed over. Give --again to send them once more."
+                )
+                if found.decoded == found.size:
+                    found.delete()
+            for spool in spools:
+                spool.close()
         return bool(found)
 
     def undecoded(self, own: Spool) -> list[Spool]:
         """Rule 3."""
-        found, spools = [], Spool.ended(self._folder)
-        spent = [its for its in spools if its.state.is_live and its.decoded == its.size]
-        for spool in spools:
-            is_kin = (spool.state.pipe, spool.state.apis) == (own.state.pipe, own.state.apis)
-            if spool in spent[:-_MOST_KEPT]:
-                spool.delete()
-            elif is_kin and spool.state.is_live and spool not in spent:
-                found.append(spool)
-            else:
-                spool.close()
+        with self._ended() as spools:
+            found = []
+            spent = [its for its in spools if its.state.is_live and its.decoded == its.size]
+            for spool in spools:
+                is_kin = (spool.state.pipe, spool.state.apis) == (own.state.pipe, own.state.apis)
+                if spool in spent[:-_MOST_KEPT]:
+                    spool.delete()
+                elif is_kin and spool.state.is_live and spool not in spent:
+                    found.append(spool)
+                else:
+                    spool.close()
         return found
 
 
@@ -140,7 +157,7 @@ def _repeated(old: Spool, new: Spool) -> int:
     """So many of the new text's first bytes are the last of the old one, perhaps after a header."""
     tail, length = old.read(old.size - TAIL_BYTES, old.size), old.state.before + old.size
     starts = [0, *(found.end() for found in re.finditer(rb"\n", tail[:-_LEAST_LINE]))]
-    if len(tail) < _LEAST_LINE:
+    if len(tail) < _LEAST_LINE or not new.size:
         return 0
     with mmap.mmap(new.fileno(), 0, prot=mmap.PROT_READ) as text:
         header = text.readline()

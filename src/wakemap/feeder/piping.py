@@ -76,6 +76,7 @@ class Piping:
             self._is_fast = True
         self._is_fast |= self._pipe.has_ended
         self._spool = self._leftovers.join(self._spool)
+        self._is_recording |= self._spool.state.is_recording
 
     def _take(self, seconds: float) -> int:
         spool, end_s = self._spool, time.monotonic() + seconds
@@ -109,7 +110,6 @@ class Piping:
             if self._is_unsent and is_due and now_s >= rested_s:
                 if self._resume():
                     return True
-                self._is_recording = True
                 self._feed_so_far(self._line_start(seen))
                 took_s = time.monotonic() - now_s  # Each pass reads it all, so they grow rarer.
                 rested_s, due_s = now_s + 3 * took_s, now_s + 3 * took_s + _EVERY_S
@@ -170,6 +170,8 @@ class Piping:
 
     def _feed_until(self, end: int, is_whole: bool) -> None:
         spool = self._spool
+        self._is_recording = True
+        spool.note(is_recording=True, has_ended=self._pipe.has_ended)
         is_all = self._pipe.has_ended and end == spool.size
         with self._taking():
             self._feed(spool.path if is_all else spool.copy(end, spool.folder / "part"), is_whole)

@@ -28,6 +28,8 @@ class State(msgspec.Struct):
     """Its path, or nothing if it has none."""
     apis: list[str]
     is_live: bool = False
+    is_recording: bool = False
+    """Whether any of it may have gone through the ledger."""
     has_ended: bool = False
     saved: int = 0
     """So many bytes of a recording are saved."""
@@ -155,12 +157,14 @@ class Spool:
         self.close()
 
 
-def note_decoded(folder: Path, offset: int) -> None:
+def note_decoded(folder: Path, offset: int, durably: bool = False) -> None:
     """By whoever has the backlog that took those rows. The spool may be another's, or gone."""
-    with suppress(FileNotFoundError):
-        if offset > _decoded(folder):
-            with open(os.open(folder / "decoded", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                file.write(offset.to_bytes(8))
+    path, flags = folder / "decoded", os.O_RDWR | os.O_CREAT
+    with suppress(FileNotFoundError), open(os.open(path, flags, 0o600), "r+b", 0) as file:
+        if offset > int.from_bytes(file.read()):
+            os.pwrite(file.fileno(), offset.to_bytes(8), 0)
+        if durably:
+            os.fsync(file)
 
 
 def _decoded(folder: Path) -> int:
