@@ -122,7 +122,7 @@ def test_each_cause_of_a_refusal_is_printed_as_the_craft_gives_it(feed):
 @pytest.mark.skipif(os.geteuid(), reason="only root can mount a small disk")
 def test_a_feed_on_a_full_card_exits_with_the_cause(tmp_path):
     fill = f"""mount -t tmpfs -o size=1m card {tmp_path}
-        (until [ -s {tmp_path}/live-*.mark -a -s {tmp_path}/*.fleet ]; do sleep 0.1; done
+        (until [ -s {tmp_path}/live-*.mark -a -s {tmp_path}/*.memo ]; do sleep 0.1; done
         cat /dev/zero > {tmp_path}/full) & exec "$@" """
     with serving(ScriptedCraft()) as craft, socket.socket(type=socket.SOCK_DGRAM) as probe:
         probe.bind(("127.0.0.1", 0))

@@ -30,6 +30,7 @@ from wakemap.feeder.piping import Piping
 from wakemap.readers import FileOptions, ports
 from wakemap.readers.live import LiveSource
 from wakemap.readers.reports import track_number
+from wakemap.readers.spool import Spool
 
 
 @pytest.fixture
@@ -274,6 +275,16 @@ def test_a_line_that_one_feeder_began_is_finished_by_the_next(
         assert times_of(line[cut:] + last, pipe, tmp_path) == [now - 5, now]
     else:
         assert times_of(head.encode() * (writer == "starts anew") + last, pipe, tmp_path) == [now]
+
+
+def test_a_few_bytes_that_equal_the_last_feeders_are_not_taken_for_them(pipe, tmp_path, now):
+    first, line = table([-10], now), table([0], now, "")
+    cut = line.index(b"0000") + 1
+    assert times_of(first + line[:cut], pipe, tmp_path) == [now - 10]
+    assert times_of(b"0", pipe, tmp_path) == []
+    assert times_of(line[cut + 1 :], pipe, tmp_path) == [now]
+    [spool] = Spool.ended(tmp_path)
+    assert spool.read(0, spool.size) == first + line
 
 
 def test_a_named_pipes_new_writer_may_repeat_the_last_lines_of_a_table(pipe, tmp_path, now):

@@ -30,7 +30,7 @@ _TRIAL_S = 5.0
 """A pipe without times of the present is live if it goes on for so long, and outruns no clock."""
 _QUIET_S, _SILENT_S, _EVERY_S = 3.0, 15.0, 20.0
 """What has come is fed after so long a pause of a recording, or of any other pipe; or so often."""
-_UNREAD_BYTES, _GRAIN_S = 1 << 16, 0.25
+_UNREAD_BYTES, _LARGE_BYTES, _GRAIN_S = 1 << 16, 1 << 26, 0.25
 
 
 class Piping:
@@ -208,10 +208,13 @@ class Piping:
         return True
 
     def _keep(self, end: int, cause: str) -> None:
-        """A pipe that ran as fast as a file can give its text again."""
-        self.problem = cause
-        if not self._is_fast:
-            self.problem += f"\nThe pipe's text is kept in {set_aside(self._spool, end)}."
+        """A large text that came as fast as a file would only fill the disk at each attempt."""
+        if not end:
+            self.problem = cause
+        elif self._is_fast and end > _LARGE_BYTES:
+            self.problem = f"{cause}\nThe pipe's text is not kept, so it must be piped again."
+        else:
+            self.problem = f"{cause}\nThe pipe's text is kept in {set_aside(self._spool, end)}."
 
     def _stop(self) -> bool:
         """Whether what it has is live, and so can still be sent."""

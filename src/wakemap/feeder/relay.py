@@ -73,7 +73,8 @@ class Relay:
         range_m: float | None,
     ) -> None:
         self._http, self._target, self._source, self._tally = http, target, source, tally
-        self._folder, source.has_room = folder, bool  # A pipe waits for a backlog.
+        self._folder = folder
+        source.detach()
         apis = frozenset(target.apis)
         self._label = Label(source.url, apis, range_m=range_m)
         self._machine, self._began_s = machine(), time.monotonic()
@@ -133,7 +134,7 @@ class Relay:
             await asyncio.gather(*tasks, return_exceptions=True)
             if stop.is_set():
                 self._source.stop()
-            self._source.on_rows, self._source.has_room = None, bool
+            self._source.detach()
             recorder.close()
             with ExitStack() as stack:
                 for backlog in {self._own, *self._lookouts}:

@@ -164,6 +164,10 @@ class LiveSource(asyncio.DatagramProtocol):
         """The craft's own, on the clock of the rows."""
         return self._streams.take_positions()
 
+    def detach(self) -> None:
+        """Until a recorder takes its rows, it holds them, and reads no pipe."""
+        self.on_rows, self.has_room = None, lambda: False
+
     def stop(self) -> None:
         """Gives the rows of all that it has read, and no more. A pipe keeps the rest."""
         for data in self._waiting if self.on_rows else ():

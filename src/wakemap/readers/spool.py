@@ -38,6 +38,8 @@ class State(msgspec.Struct):
     """The first lines of a live table."""
     before: int = 0
     """So many bytes of the same text came before its first, and were read by earlier runs."""
+    appending: tuple[str, int] | None = None
+    """The spool whose bytes it is taking, and the length of its own file before them."""
     mark: Identity | None = None
     """Of an empty file in its folder."""
 
@@ -54,6 +56,8 @@ class Spool:
         except BaseException:
             os.close(self._lock)
             raise
+        if (other := self.state.appending) and (folder.with_name(other[0]) / "state").exists():
+            os.ftruncate(self._file, other[1])
         if _decoded(folder) > self.size:  # After a power cut, or damage.
             write_private(folder / "decoded", self.size.to_bytes(8))
         self.written_t = os.fstat(self._file).st_mtime
@@ -119,14 +123,14 @@ class Spool:
         return (self.read(at, min(at + size, end)) for at in range(start, end, size))
 
     def append(self, other: "Spool") -> None:
-        """Moves the other's bytes here, unless a run that was then killed has done so."""
-        size = self.size
-        if self.read(size - other.size, size) != other.read(0, other.size):
-            with open(self._file, "ab", closefd=False) as file:
-                file.writelines(other.parts(0, other.size))
-            os.fsync(self._file)
+        """Moves the other's bytes here. After a kill half way, opening this spool undoes that."""
+        self.note(appending=(other.folder.name, self.kept_bytes))
+        with open(self._file, "ab", closefd=False) as file:
+            file.writelines(other.parts(0, other.size))
+        os.fsync(self._file)
         self.arrivals += [(self.size - other.size + end, at_s) for end, at_s in other.arrivals]
         other.delete()
+        self.note(appending=None)
 
     def copy(self, end: int, path: Path) -> Path:
         with path.open("wb") as file:
