@@ -50,6 +50,7 @@ Another machine's live radar refuses nothing, since two radars of one water are 
 
 ## Costs
 
+- The source did not shrink, as we had estimated that it would by 650 lines. This change and [the backlog's](a-backlogs-next-calls.md) deleted six files of 661 lines, and added seven of 985. The estimate had no place for `tail`, for a stop in each state, or for a wrong clock.
 - A recording waits its turn behind a file, and is held in memory as a file is. A source that outruns the clock for ever is fed ever more rarely.
 - `zcat` now needs room in `--state-dir`, and not only in `$TMPDIR`.
 - A live pipe writes its bytes once more, with a second `fsync` twice a second. Neither was timed.

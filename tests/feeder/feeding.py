@@ -9,10 +9,12 @@ from contextlib import closing, suppress
 from itertools import count
 
 import numpy as np
+import pytest
 import shapely
 from msgspec import msgpack
 from readers.sentences import T, framed, tagged, vdm
 
+from wakemap import model
 from wakemap.area import Area
 from wakemap.feeder.parcel import encoded, unpacked
 from wakemap.node.writing import batches
@@ -128,3 +130,14 @@ def watches_over_rows(craft, points=None):
             )
         covers += there & (watch["t"] - watch["seconds"] < t - 0.5) & (t - 0.5 <= watch["t"])
     return Counter(covers.tolist())
+
+
+def vessels_at(*craft):
+    """On the map of all time that their batches make."""
+    bodies = {}
+    for name, its in zip("ab", craft, strict=False):
+        learner = model.Learner()
+        for batch in its.folded:
+            bodies[name] = learner.fold(accepted(batch))
+    found = sum(its.vessels for its in model.Fuser().fuse(bodies).during("all").patterns)
+    return pytest.approx(found, rel=0.05)

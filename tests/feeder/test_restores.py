@@ -15,6 +15,7 @@ from feeder.feeding import (
     listening,
     report,
     says,
+    vessels_at,
     write_table,
 )
 from readers.eight_rows import WAKEMAP, until
@@ -201,6 +202,8 @@ def test_rows_of_a_lost_batch_that_two_files_bring_back_go_under_no_new_call(fee
         craft.restore(0)
         for rows in 100, 200:
             finish(feed(write_table(tmp_path / "a.csv", rows), craft))
+    for body in *bodies, *craft.folded:
+        body.pop("waited_s", None)
     assert ({call[0] for call in craft.calls}, craft.folded) == ({"f0"}, bodies)
 
 
@@ -279,7 +282,7 @@ def test_lost_batches_are_repeated_for_another_file_whose_hours_they_stated(feed
         table.write_text(table.read_text().replace(",3670", ",3680"))
         finish(feed(table, craft))
     assert len(craft.rows()) == 1000
-    assert sum(batch["watch"]["seconds"] for batch in craft.folded) == pytest.approx(100, abs=1)
+    assert vessels_at(craft) == 10
 
 
 @pytest.mark.long
