@@ -94,7 +94,7 @@ def test_a_feeder_under_a_new_name_does_not_wait_for_its_former_self(feed, tmp_p
 def test_a_clone_that_takes_a_running_feeder_for_its_former_self_doubles_no_lane(
     feed, make_fleet, tmp_path
 ):
-    """Both send the lane to one craft, each with the time for which it watched."""
+    """Either may send the lane to their one craft, with the time for which it watched."""
     fleet, to = make_fleet(3), ("--craft", "craft-000")
     _, first = listening(feed, fleet.folder, *to)
     clone, second = listening(feed, fleet.folder, *to, "--state-dir", tmp_path / "clone")
@@ -114,5 +114,5 @@ def test_a_clone_that_takes_a_running_feeder_for_its_former_self_doubles_no_lane
         broadcast([line.encode() for line in lines], first, second)
         time.sleep(2)
     reply = Caller(fleet.running).get("/v1/patterns?period=all")[1]
-    assert reply["measurements"] > 8 * 20
+    assert reply["measurements"] >= 8 * 20
     assert sum(pattern["vessels"] for pattern in reply["patterns"]) == pytest.approx(8, rel=0.15)

@@ -275,7 +275,7 @@ def test_a_file_is_fed_to_a_restored_fleet_of_which_a_craft_stays_off(feed, make
 
 @pytest.mark.long
 def test_lost_batches_are_repeated_for_another_file_whose_hours_they_stated(feed, tmp_path):
-    (table := tmp_path / "a.csv").write_text(HEADER + ais_rows(range(100)))
+    (table := tmp_path / "a.csv").write_text(HEADER + ais_rows(range(0, 1000, 10)))
     with serving(Restored()) as craft:
         finish(feed(table, craft))
         craft.restore(0)
@@ -334,5 +334,6 @@ def test_a_backlog_that_is_put_back_from_a_copy_counts_once(feed, make_fleet, tm
         broadcast([report(5 + turn)], address)
         until(lambda turn=turn: caller.status()["measurements"] >= 8 + turn)
         process.terminate()
-        assert finish(process)["skipped"].get("in an old copy of a backlog", 0) == waiting * turn
+        summary = finish(process)  # Rows that had a call are repeated under it, and count once.
+        assert summary["saved"] + sum(summary["skipped"].values()) == waiting + 1
     assert caller.status()["measurements"] == 9

@@ -85,7 +85,8 @@ class Summary:
         if tally := self.tally:
             fields |= {state: tally.outcomes[state] for state in ("saved", "invalid", "unknown")}
             fields |= {"saved_earlier": tally.earlier, "waiting": tally.waiting}
-            fields |= {"left_to_other_craft": tally.outcomes["left"]} if self.live else {}
+            if self.live or self.is_pipe:
+                fields["left_to_other_craft"] = tally.outcomes["left"]
         return fields
 
     def _lines(self) -> list[str]:
