@@ -10,6 +10,7 @@ import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 from passages import HOUR_S, START_T, Fleet, batch_of, cut, in_order, lane
@@ -218,9 +219,30 @@ class Mix:
         """Of the span that ends then."""
         return float(np.diff(np.clip(self.outage, ended_t - self.span_s, ended_t))[0])
 
+    @cached_property
+    def fleet(self):
+        return self.folded()
+
+    @cached_property
+    def right(self):
+        return described(Fleet().fold("first", *cut(self.rows, self.span_s)))
+
+    def misses(self):
+        """The lanes whose margins lack the vessels that the same rows give in order."""
+        maps, missed = (self.fleet.map(), self.fleet.map("all")), []
+        lanes = sorted(
+            (p for p in maps[1].patterns if p.extent[1] < 20_000), key=lambda p: p.extent[1]
+        )
+        for number, (own, (_, *true, _, _)) in enumerate(zip(lanes, self.right, strict=True)):
+            for name, its, vessels in zip(("now", "all"), maps, true, strict=True):
+                low, high, _ = its.margin(own.id)
+                missed += [f"{name}[{number}] {low:.1f} to {high:.1f} for {vessels:.1f}"] * (
+                    not low <= vessels <= high
+                )
+        return missed
+
     def errors(self):
-        right = described(Fleet().fold("first", *cut(self.rows, self.span_s)))
-        found = described(self.folded())
+        right, found = self.right, described(self.fleet)
         if [each[0] for each in found] != [each[0] for each in right]:
             return [f"states {[each[0] for each in found]}"]
         errors, dated = [], "either clock" not in self.faults
@@ -244,9 +266,10 @@ def described(fleet, south_of_m=20_000):
 
 def _tried(seed):
     mix = Mix(seed, "silent" in sys.argv, "unset" in sys.argv)
+    errors = mix.errors() and [*mix.errors(), *(f"outside: {each}" for each in mix.misses())]
     kind = "live" if mix.silent else "stated"
     setting = [f"{mix.every_s}/{mix.span_s} s", *[kind] * int(mix.stated)]
-    return mix.faults, setting + ["neighbour"] * int(mix.neighbour), mix.errors()
+    return mix.faults, setting + ["neighbour"] * int(mix.neighbour), errors
 
 
 if __name__ == "__main__":

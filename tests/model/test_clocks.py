@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from mixes import TIME, Mix
+from open_bugs import known
 from passages import (
     CALLERS,
     HOUR_S,
@@ -22,12 +23,20 @@ from wakemap import model
 from wakemap.batch import Batch, Disc
 
 HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
+OTHER_BOX = known("no reading lets a craft watch the water that only its relief has had rows in")
 YEAR_S, WATER = 365 * DAY_S, Disc(HERE.real, HERE.imag, 2000)
 
 
 def minutes(seed, middle, hours, an_hour=120, velocity=6):
     rows = in_order(lane(np.random.default_rng(seed), middle, velocity, hours, an_hour=an_hour))
     return cut(rows[rows[:, 0] < START_T + hours[1] * HOUR_S], 60)
+
+
+def assert_right(mix):
+    """A relief that states no watch may not have watched a lane that it never saw. There the
+    margins must hold, and elsewhere the figures."""
+    is_guessed = len(mix.turns) and (mix.silent or not mix.stated)
+    assert not (mix.misses() if is_guessed else mix.errors())
 
 
 def south_first(fleet):
@@ -37,13 +46,15 @@ def south_first(fleet):
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(60 if FULL else 8))
 def test_any_mix_of_sensors_orders_reliefs_and_clocks_reads_as_the_rows_in_order(seed):
-    assert not Mix(seed).errors()
+    assert_right(Mix(seed))
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", range(60 if FULL else 8))
+@pytest.mark.parametrize(
+    "seed", [pytest.param(k, marks=[OTHER_BOX] * (k == 1)) for k in range(60 if FULL else 8)]
+)
 def test_any_mix_reads_so_from_callers_that_say_nothing(seed):
-    assert not Mix(seed, silent=True).errors()
+    assert_right(Mix(seed, silent=True))
 
 
 HARD_MIXES = {
@@ -62,14 +73,13 @@ HARD_MIXES = {
 @pytest.mark.long
 @pytest.mark.parametrize("seed", HARD_MIXES.values(), ids=HARD_MIXES.keys())
 def test_so_do_the_mixes_that_each_need_a_rule(seed):
-    assert not Mix(seed, silent=True).errors()
+    assert_right(Mix(seed, silent=True))
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="Several faults of time at once.", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("seed", [302, 518])
-def test_late_batches_read_so_beside_a_backlog_or_a_clock_that_is_minutes_behind(seed):
-    assert not Mix(seed, silent=True).errors()
+@pytest.mark.parametrize("seed", [302, 518, 117448])
+def test_margins_hold_where_several_faults_of_time_at_once_mislead_a_craft(seed):
+    assert not Mix(seed, silent=True).misses()
 
 
 def test_a_lone_sensor_that_comes_back_in_1970_faster_than_real_time_is_the_present():

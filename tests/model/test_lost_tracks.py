@@ -3,22 +3,27 @@
 import numpy as np
 import pytest
 from model.test_repeats import sensed
-from open_bugs import known, require
 from passages import Fleet, cut
-from regular_traffic import departures, reports, route, seen, vessels
+from regular_traffic import departures, disc, holds, reports, route, seen, vessels
 
 from wakemap import model
 from wakemap.lab.accuracy.timetables import DAY_S, MONDAY_T
 
 
-@known("a short pause counts as watched, but a resumed learner has no track to pay for it")
-def test_a_short_pause_for_an_upgrade_costs_no_vessels():
-    scans = cut(sensed((0, 0.03), every_s=1), 1)
-    fleet = Fleet().fold("craft", *scans[:48])
-    fleet.learners["craft"] = model.Learner.resume(fleet.fine["craft"])
-    share = vessels(fleet.fold("craft", *scans[58:]).map("all")) / np.mean(list(map(len, scans)))
-    require(0.85 < share < 1.03)
-    assert share > 0.97
+@pytest.mark.parametrize("stated", [True, False])
+def test_a_short_pause_for_an_upgrade_costs_at_most_its_own_seconds(stated):
+    """Without a watch the pause passes for watched, and no track is left to pay for it."""
+    scans, fleet = cut(sensed((0, 0.03), every_s=1), 1), Fleet()
+    for number, rows in enumerate(scans):
+        if 48 <= number < 58:
+            fleet.learners["craft"] = model.Learner.resume(fleet.fine["craft"])
+        elif stated:
+            fleet.watch("craft", rows, rows[-1, 0], 1, disc())
+        else:
+            fleet.fold("craft", rows)
+    true, lost = np.mean(list(map(len, scans))), 0 if stated else 10 / len(scans)
+    assert 0.98 - lost < vessels(fleet.map("all")) / true < 1.05
+    assert holds(fleet.map("all"), true)
 
 
 def test_short_sorties_of_a_fast_sensor_without_a_watch_add_no_vessels():

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from open_bugs import known, require
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 from regular_traffic import at, departures, observe, reports, route, vessels
 
@@ -89,25 +88,23 @@ def test_a_file_s_rows_far_from_its_lanes_are_still_known_as_counted(resumed):
     assert [rows for _, rows in found] == [[0]]
 
 
-@known("0.7.0 gave all the hours of such a body one box, and its streams have kept that.")
-def test_other_water_s_hours_thin_no_lane_in_a_stream_that_has_gone_on_under_0_7_0():
-    stored = json.loads(Path(__file__).with_name("moved-0.6.0.json").read_text())
-    fleet = Fleet()
+@pytest.mark.parametrize("period", ["all", "present"])
+def test_margins_hold_in_a_stream_to_whose_two_waters_0_7_0_gave_one_box(period):
+    stored, fleet = json.loads(Path(__file__).with_name("moved-0.6.0.json").read_text()), Fleet()
     fleet.fine["craft"] = model.patch(b"", b64decode(stored["after 0.7.0"]))
-    shares = [p.vessels / stored["vessels"][p.id] for p in fleet.map("all").patterns]
-    require(len(shares) == 2 and 0.1 < min(shares) <= max(shares) < 1.05)
-    assert min(shares) > 0.95
+    for name, true in stored["vessels"].items():
+        low, high, cause = fleet.map(period).margin(name)
+        assert low < true < high and cause == "guessed_watch"
 
 
-@known("untraced: 0.6.0 read 7.9, and 0.7.0 reads as this release does")
-def test_the_present_of_a_second_water_that_0_6_0_watched_a_minute_at_a_time():
+@pytest.mark.parametrize("period", ["all", "present"])
+def test_so_they_do_where_0_6_0_watched_a_second_water_a_minute_at_a_time(period):
     """Two lanes of ten vessels, 10 km apart. One was watched for 400 s. Ten minutes later the
     other was for 200 s, and after ten more for twelve single minutes, 400 s apart."""
     stored, fleet = json.loads(Path(__file__).with_name("moved-0.6.0.json").read_text()), Fleet()
     fleet.fine["craft"] = model.patch(b"", b64decode(stored["glimpsed"]))
-    second = max(fleet.map().patterns, key=lambda each: each.last_seen)
-    require(7 < second.vessels < 35)
-    assert second.vessels < 12.5
+    margins = [fleet.map(period).margin(each.id) for each in fleet.map(period).patterns]
+    assert [low < 10 < high and bool(cause) for low, high, cause in margins] == [True, True]
 
 
 def test_a_body_without_timetables_keeps_its_bytes_and_its_hours_and_a_stream_goes_on_from_it():

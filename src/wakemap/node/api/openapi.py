@@ -32,7 +32,7 @@ _PARTICULAR: dict[str, Replies] = {
     "holdingBack": {503: ("The craft is catching up.", Behind)},
     "getCovered": {503: ("The craft is not ready.", Error)},
     "getLacking": {503: ("The craft cannot tell yet. Retry.", Error)},
-    "getPattern": {404: ("No pattern has, or had, this id.", Error)},
+    "getPattern": {404: ("No pattern has this id, or remembers it.", Error)},
     "getVelocity": {422: ("The position is incomplete or invalid.", Error)},
     "getCoastline": {404: ("There is none.", Error)},
     "putRoster": {
