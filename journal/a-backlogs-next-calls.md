@@ -34,6 +34,6 @@ Seals took a feed and an empty batch every ten minutes, and one at each stop. Cl
 ## Left
 
 - **An image whose craft cannot answer** has the bits of a plain restart, which must go on sending. The file `restored` makes it wait.
-- **A command's first run, before any craft has opened a feed for it,** names no call. A copy from that time counts twice. Nothing in the fleet can stand for a feeder that it has never met, short of a record of every backlog in the gossiped sums.
-- Two clones that inherit one backlog within the same second can both find its calls unmade.
+- **A command's first run, before any craft has opened a feed for it,** names no call. A known copy from that time is set aside, sent or not. An unmarked image counts twice.
+- **Two heirs of one backlog,** as on two clones, both send it if both have asked before either's claim is saved. A craft answers a call and its repeat alike, so the second cannot tell. The reply would have to name what it counted. `tests/feeder/test_copies.py` has the expected failure.
 - Damage voids the named calls, since an older page may name calls that the backlog itself has made.

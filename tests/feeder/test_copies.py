@@ -12,6 +12,7 @@ from calls import Caller
 from client.scripted import ScriptedCraft, serving
 from feeder import old_ledgers
 from feeder.feeding import broadcast, finish, listening, report, says
+from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T
 
@@ -90,6 +91,45 @@ def test_a_backlog_that_began_while_no_craft_could_save_is_known_by_its_claim(fe
         assert put_back(feed, craft, state)["saved"] == 1
         assert put_back(feed, craft, image)["skipped"] == {IN_A_COPY: 1}
     assert craft.rows() == [T, T + 1]
+
+
+def test_a_copy_from_before_any_craft_could_save_is_set_aside(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        craft.can_save = False
+        process, address = listening(feed, craft)
+        broadcast([report(0)], address)
+        says(process, "Waiting")
+        process.kill()
+        process.wait()
+        shutil.copytree(tmp_path / "wakemap", tmp_path / "image")
+        craft.can_save = True
+        assert put_back(feed, craft, tmp_path / "wakemap")["saved"] == 1
+        assert put_back(feed, craft, tmp_path / "image")["skipped"] == {IN_A_COPY: 1}
+    assert craft.rows() == [T]
+
+
+@known("a craft answers a claim and its repeat alike")
+def test_two_heirs_of_one_backlog_that_both_ask_before_either_claims_send_it_once(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        process, address = listening(feed, craft)
+        broadcast([report(0)], address)
+        until(craft.rows)
+        craft.chance = lambda: "refused"
+        for rows in range(1, 5):
+            broadcast([report(rows)], address)
+            until(lambda rows=rows: craft.news["backlog"] == rows)
+        process.kill()
+        process.wait()
+        folders = tmp_path / "wakemap", shutil.copytree(tmp_path / "wakemap", tmp_path / "clone")
+        heirs = [listening(feed, craft, "--state-dir", folder)[0] for folder in folders]
+        for heir in heirs:
+            says(heir, "Waiting")
+        craft.chance = lambda: "saved"
+        for heir in heirs:
+            heir.terminate()
+            finish(heir)
+    require({*craft.rows()} == {*range(T, T + 5)})
+    assert len(craft.rows()) == 5
 
 
 def test_no_backlog_is_set_aside_for_the_calls_of_another_that_its_feeder_carried(feed, tmp_path):

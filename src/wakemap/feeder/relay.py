@@ -248,7 +248,7 @@ class Relay:
                 if rows:
                     self._source.skipped.add(IN_A_COPY, count=rows)
                     self._source.skipped.notes[path.name] = (
-                        f"The backlog in {backlog.path} is an old copy, of which some or all has "
+                        f"The backlog in {backlog.path} is a copy, of which some or all may have "
                         f"been sent. So its {rows:,} rows are not sent again, but kept in {path}."
                     )
             backlog.adopt()
@@ -302,7 +302,7 @@ class Relay:
         """None for a copy that is in doubt, and must wait. A craft that has just booted cannot
         tell, so it asks once one can save."""
         if not ((label := backlog.label) and (label.claims or label.nexts)):
-            return False
+            return bool(label and label.lock and backlog.is_copy)
         able, notes = courier.able, self._source.skipped.notes
         while not stop.is_set():
             polled = await fleet.poll(fleet.target.craft, "/v1/feeds", None, 5)
