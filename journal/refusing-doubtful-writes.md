@@ -35,6 +35,7 @@ A sensor that means it adds `?outside=true`. `feed` always does, since it makes 
 | **Fold it into an empty learner. If that fails too it is `invalid`, and otherwise `refused`** | Chosen. The next fold starts from the body alone, so a passing fault costs one repeat |
 
 A batch that fails only on this craft's body stays refused. The alert fires, and a feeder goes to a stand-in.
+That price is real. Within the hour, a new fault in making a repeated call's piece held up a feeder with 800 rows, which counting would have hidden. Its rows waited on its disk.
 
 ## Starting a craft
 
