@@ -131,3 +131,5 @@ With 1,000 questions of each kind, over the whole length:
 
 So a gain of more than about 5% on the lane costs such a route over 5%. This case is also far worse than the 48% above: 4.5 times dead reckoning's error at ten minutes, since that is nearly exact on a straight line.
 The forecast is right to follow the lane, which all vessels that it knows have done. The bound of 5% can hold only for traffic that is like the map's, or that crosses it.
+
+The regions stay honest for the straight route that touches a bend. At ten minutes, 86% of its vessels lie in their 90% regions, and 99% in those of 95%.

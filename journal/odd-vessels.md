@@ -33,6 +33,9 @@ A test caught false evidence. In a strictly one-way lane the text said "3 of 62 
 
 No reversed track was found on New York, or in the invented estuary, where traffic runs both ways on the same water. In that estuary only 2% of stops were found, probably since slow tugs go everywhere.
 
+**The raw rows do no better.** We judged each reversed run of four reports by its distance, in place and velocity, from the nearest rows of other vessels. In the estuary that found 2.5% at 1.1% of false alarms, and on New York 5.2% at 4.5%.
+With finer scales it found 13% of both, at 8% and 12% of false alarms. So it is little more than chance. A reversed track on two-way water is a track that ordinary vessels sail, and the same reports cannot get two answers.
+
 | Found after two minutes of learning | Wrong way | Too fast | Off lane | Stopped | False alarms |
 |---|---|---|---|---|---|
 | `lanes` | 88% | 98% | 2% | 100% | 0% |

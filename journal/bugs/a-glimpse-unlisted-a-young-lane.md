@@ -1,4 +1,4 @@
-# A busy craft's glimpse took a young lane off the list (partly open)
+# A busy craft's glimpse took a young lane off the list
 
 CI found it: `test_shared_ais_loses_no_row_in_a_backlog_or_a_power_cut` counted none of a lane's 160 rows. That looked like a lost backlog, and we first suspected the feeder's ownership of water, and then a stale read after `settle`.
 Both guesses were wrong. One of 40 more runs failed in the same way, and its disks had every row. Its batches, folded again, showed 152 of them at one craft and 8 at another, all counted in `other`.
@@ -18,6 +18,6 @@ One scan of eight vessels so weighed as much as the other nineteen, and raised t
 
 **Cost.** The listing is worked out twice, which was [timed with another fix](a-young-lane-at-a-rim-reads-high.md). The 87 standing worlds on the seeds from 162000 score as before. Of 348 maps of New York's first two days, 21 gain a pattern or two.
 
-**Open.** A young lane that is too short without its scraps still needs their passes, so it stays unlisted.
+**Later.** A young lane that was too short without its scraps still needed their passes. [That is mended too](../what-is-listed.md#a-young-lane-that-needs-a-glimpse).
 
 **Tests.** The three tests of glimpses in `tests/model/test_patterns.py`. The test that failed is unchanged.

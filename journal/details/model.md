@@ -161,8 +161,9 @@ for the logarithm. A test compares the lists under other BLAS kernels, with nump
   lane, for some seconds.
 - Flows that differ only in speed are parted from about 1.8 times apart, at a 10% spread.
 - Many overlapping fields in rows that form no tracks may stay unlisted.
-- A flow with under a hundredth of another's traffic, on its water and within about ten degrees, is
-  taken for its tail.
+- A flow with under a hundredth of another's traffic, on its water and within about five standard
+  deviations of its course, is taken for its tail.
+- A tide that swings speeds by as much as two flows on one water differ can mix those flows.
 - Noisy rows without ids can double the error of a central learner that knows the labels.
 - An id gives 404 once more than six stamps of listed patterns have merged into one piece, unless some piece has adopted it. No bounded body can do
   better for long: an answer depends on the bodies alone, and telling n merged ids from all those that were never listed takes about 40 n bits.

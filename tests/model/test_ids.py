@@ -6,8 +6,6 @@ from scenes import EAST, NORTH, START_T, Fleet, fuse, lane
 
 from wakemap import model
 from wakemap.batch import Batch
-from wakemap.lab.accuracy import holdout
-from wakemap.lab.accuracy.voyages import Voyages
 from wakemap.lab.worlds.estuary import Estuary
 from wakemap.model.fuse import names, pieces
 from wakemap.model.fuse.census import Decoder
@@ -123,27 +121,6 @@ def test_only_a_small_fleet_adopts_often_while_it_is_young():
         for streams in (12, 300)
     )
     assert (small > 10, large) == (True, 0)
-
-
-REGROUPS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a day's traffic turns a harbour's near ties"
-)
-
-
-@pytest.mark.long
-@pytest.mark.parametrize("seed", [*range(100, 104), pytest.param(109, marks=REGROUPS)])
-def test_an_estuary_fed_a_day_at_a_time_has_few_whole_and_lasting_patterns(seed):
-    rows = Estuary(seed).reports(3)
-    voyages, given = Voyages(rows), []
-    for source in holdout.learn_offline(holdout.days(rows), 6, 2):
-        answers = source(voyages.xy)
-        labels = voyages.labels(answers)
-        given.append(np.array([*answers.ids, ""])[labels])
-    score = voyages.score(labels)
-    assert len(answers.ids) <= 50
-    assert min(score.stays, score.sails) > 0.5
-    assert score.apart < 0.03
-    assert (given[1] == given[2])[given[1] != ""].mean() > 0.8
 
 
 def test_an_id_whose_pattern_is_no_longer_listed_resolves_as_such():

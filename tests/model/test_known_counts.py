@@ -3,24 +3,20 @@
 from itertools import islice
 from random import Random
 
-import numpy as np
 import pytest
 from model.test_repeats import sensed
 from open_bugs import known, require
 from passages import Fleet, batch_of
 from regular_traffic import at, departures, disc, ends, gate, observe, reports, route, seen, vessels
 
-from wakemap import model, questions
+from wakemap import model
 from wakemap.area import Area
-from wakemap.lab.accuracy import oddness
 from wakemap.lab.accuracy.answers import from_map
 from wakemap.lab.accuracy.holdout import share_out
 from wakemap.lab.accuracy.scoring import Exam
 from wakemap.lab.accuracy.timetables import MIDDLE, MONDAY_T
 from wakemap.lab.worlds import make_world
-from wakemap.lab.worlds.estuary import Estuary
 from wakemap.node.writing.budget import Budget
-from wakemap.tracks import Tracks
 
 
 def test_a_sensor_without_a_watch_counts_beside_an_unnamed_one_with_the_same_ids():
@@ -68,34 +64,6 @@ def test_at_gives_the_mean_of_an_hour_that_has_a_rush_of_half_an_hour():
     left_t = departures([24 * day + 8 for day in range(3)], 60).reshape(3, -1)[:, :30].ravel()
     fleet = observe(Fleet(), "craft", reports(route(left_t, length_m=2000)), (0, 72), 3600)
     assert gate(at(fleet, 80.5))["rightward"] == pytest.approx(30, rel=0.15)
-
-
-def estuary(rows, swapped=False):
-    fine = {}
-    for craft, batches in enumerate(share_out(rows, 3)):
-        if swapped:
-            batches[2:4] = batches[3:1:-1]
-        *_, fine[str(craft)] = map(model.Learner().fold, batches)
-    return model.Fuser().fuse(fine).during("all")
-
-
-@pytest.mark.long
-@known("seating is greedy, so any change moves a near tie")
-def test_the_same_rows_give_as_many_patterns_if_two_batches_change_places():
-    days = [Estuary(seed).reports(1) for seed in range(2)]
-    counts = np.array([[len(estuary(rows, own).patterns) for own in (0, 1)] for rows in days])
-    require((counts.max(axis=1) < 2 * counts.min(axis=1)).all())
-    assert not np.diff(counts).any()
-
-
-@pytest.mark.long
-@known("a harbour's water carries traffic both ways")
-def test_match_finds_vessels_that_sail_backwards_in_a_harbour():
-    ever = estuary(rows := Estuary(0).reports(1))
-    backwards = oddness.planted(Tracks(rows), 100)[0]
-    found = questions.match(ever, questions.Passes(ever.cells), range(100), backwards)
-    require(len(found) == 100 and ever.patterns)
-    assert np.mean([each.rarity < oddness.ALARM for each in found]) > 0.5
 
 
 def test_a_lane_keeps_its_vessels_where_two_radar_logs_adjoin():

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from open_bugs import known
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 
 from wakemap import model
@@ -51,3 +52,11 @@ def test_patrols_in_a_tide_list_each_flow_once():
     aged = ageing.age_here(world, 3 * HOUR_S, range(4))
     fleet_map = model.Fuser().fuse({str(craft): its.coarse for craft, its in aged.items()})
     assert len(fleet_map.during("all").patterns) == len(world.flows)
+
+
+@pytest.mark.long
+@known("the slow flow at flood is as fast as the other at ebb")
+def test_two_flows_on_one_water_keep_their_own_speeds_in_a_tide():
+    rng = np.random.default_rng(0)
+    rows = in_order(tidal(rng, 4, 6), tidal(rng, 7.5, 6))
+    assert speeds(Fleet().fold("craft", *cut(rows, 120))) == pytest.approx([4, 7.5], rel=0.1)

@@ -35,32 +35,36 @@ def unseen_routes(turn):
     return [replace(random_arc(rng, 10_000, 1), length_m=12_000, turn=turn) for _ in range(100)]
 
 
-ALONG_A_LANE = pytest.mark.xfail(
-    reason="Its vessels are expected to turn with the lane.", raises=AssertionError, strict=True
-)
+def tried(fleet_map, arcs):
+    """By horizon, the median error over dead reckoning's. And for each vessel at ten minutes, the
+    share of the smallest region that holds it."""
+    parts = [batch.columns() for batch in watched_batches(1, arcs)]
+    rows = Batch(**{name: np.concatenate([part[name] for part in parts]) for name in parts[0]})
+    trial = Trial.of(Tracks(rows), 1000)
+    found = forecast(fleet_map, trial.reports, SECONDS)
+    start = trial.reports[:, -1, 1:3].T[:, None]
+    best = np.transpose([(each.x, each.y) for each in found], (1, 2, 0)) - start
+    pairs = zip(found, (start + trial.moved)[:, TEN_MINUTES].T, strict=True)
+    ranks = [density_and_rank(f, TEN_MINUTES, at)[1] for f, at in pairs if np.isfinite(at[0])]
+    return np.divide(trial.medians_m(best), trial.medians_m(trial.reckoned)), np.array(ranks)
 
 
 @pytest.mark.parametrize(
     ("arcs", "most"),
-    [
-        ([BEND], 0.25),
-        ([EAST, WEST], 1.05),
-        (unseen_routes(0), 1.05),
-        (unseen_routes(-0.8), 1.05),
-        pytest.param([replace(BEND, turn=0)], 1.05, marks=ALONG_A_LANE),
-    ],
+    [([BEND], 0.25), ([EAST, WEST], 1.05), (unseen_routes(0), 1.05), (unseen_routes(-0.8), 1.05)],
 )
 def test_other_vessels_beat_dead_reckoning_and_mostly_lie_in_their_regions(lanes, arcs, most):
-    parts = [batch.columns() for batch in watched_batches(1, arcs)]
-    rows = Batch(**{name: np.concatenate([part[name] for part in parts]) for name in parts[0]})
-    trial = Trial.of(Tracks(rows), 1000)
-    found, start = forecast(lanes, trial.reports, SECONDS), trial.reports[:, -1, 1:3].T[:, None]
-    best = np.transpose([(each.x, each.y) for each in found], (1, 2, 0)) - start
-    ratios = np.divide(trial.medians_m(best), trial.medians_m(trial.reckoned))
+    ratios, ranks = tried(lanes, arcs)
     assert ratios[TEN_MINUTES] < most and ratios.max() < 1.05
-    pairs = zip(found, (start + trial.moved)[:, TEN_MINUTES].T, strict=True)
-    ranks = [density_and_rank(f, TEN_MINUTES, at)[1] for f, at in pairs if np.isfinite(at[0])]
-    assert np.mean(np.less(ranks, 0.9)) > 0.85
+    assert np.mean(ranks < 0.9) > 0.85
+
+
+def test_a_new_route_that_touches_a_lane_is_expected_to_follow_it_but_lies_in_its_regions(lanes):
+    """Where they touch, its vessels report just what the lane's do."""
+    ratios, ranks = tried(lanes, [replace(BEND, turn=0)])
+    assert ratios.max() < 1.5
+    assert np.mean(ranks < 0.9) > 0.85
+    assert np.mean(ranks < 0.95) > 0.93
 
 
 def test_where_the_map_knows_nothing_it_is_dead_reckoning(lanes, empty):

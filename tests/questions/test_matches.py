@@ -1,8 +1,11 @@
 import numpy as np
 import pytest
 from ordered_traffic import BEND, EAST, WEST, reports
+from passages import Fleet, batch_of, cut, in_order, lane
 
 from wakemap import questions
+from wakemap.lab.accuracy import oddness
+from wakemap.tracks import Tracks
 
 
 def match(fleet_map, *tracks):
@@ -51,3 +54,18 @@ def test_nothing_is_odd_where_the_map_knows_nothing(lanes, empty):
 def test_a_vessel_is_too_fast_though_it_was_not_yet_on_the_lane_a_minute_ago(lanes, along_m):
     (found,) = match(lanes, reports(EAST, along_m, pace=51 / EAST.speed_m_s))
     assert found.rarity < 0.01 and found.reason == "too_fast"
+
+
+@pytest.mark.parametrize(("both_ways", "found"), [(False, 1), (True, 0)])
+def test_a_vessel_that_sails_backwards_is_odd_unless_others_sail_its_water_that_way(
+    both_ways, found
+):
+    """Its reports are then those of an ordinary vessel, so nothing can tell the two apart."""
+    rng = np.random.default_rng(0)
+    east, west = (in_order(lane(rng, 9000 + 9000j, v, (0, 4), 60, length_m=6000)) for v in (6, -6))
+    ever = Fleet().fold("craft", *cut(in_order(east, *[west] * both_ways))).map("all")
+    backwards = oddness.planted(Tracks(batch_of(east)), 100)[0]
+    matches = questions.match(ever, questions.Passes(ever.cells), range(100), backwards)
+    assert np.mean([each.rarity < oddness.ALARM for each in matches]) == pytest.approx(
+        found, abs=0.05
+    )

@@ -1,0 +1,74 @@
+# What is listed, and when it closes
+
+Four faults of the list showed only on real traffic. The 87 simulated worlds last 200 s, and no piece of theirs changed its pattern with these fixes. Figures are from the New York week, with no network unless real craft are named.
+
+## One stray row unlisted a whole map
+
+Two days of the Upper Bay, with 379 passages, gave one craft no pattern at all. A craft whose tables are full gives its least piece to the strays, and there that was one row.
+The listing took it for a rate, one row in ten seconds, and held that against each piece's two days. A piece of 64 vessels then expected up to 26,000 strays. Evidence is summed over craft, so one such craft also erased the others' patterns.
+
+Strays now count no more often than they occurred. Bounding their volume as well gained nothing.
+
+| | Before | Now |
+|---|---|---|
+| Patterns of those two days | 0 | 4 |
+| Patterns of three radars, before and after that file | 4, then 0 | 4, then 4 |
+| Of 15 loads that filled a craft's tables, those that lost over half their listed rows at some batch | 6 | 0 |
+
+The fault lasts one to three batches, so a random crop seldom ends in it. On 32 such crops the fix changed no figure.
+
+## A ferry of 25 knots read 11
+
+We first blamed the present's correction of speed, which there is exactly zero. The Rockaway ferry misses the week's last day, and had been silent for 22 hours, against a patience of 21. Its pieces were dropped as dormant.
+Two pieces of slow boats, last seen three days earlier, were too thin ever to be judged, and the field was solved from them.
+
+Now a pattern that has once rested for six hours may rest for three days. So may a piece that has run for six hours. Each pair below is for fixed sectors, and then for files of six hours.
+
+| | Before | Now |
+|---|---|---|
+| The heaviest speed on 1, 3, 6, 9, 12, 20 and 30 craft, kn | None, 8, 12, 10, 11, 11, 11 | 24, 23, 26, 25, 26, 26, 26 |
+| Of 77,668 rows of the next six hours, those 2 m/s worse than with `period=all` | 621; 170 | 296; 140 |
+| Those whose flow only `period=all` offers | 552; 194 | 348; 137 |
+| The log density of their velocities, nats | -3.957; -3.976 | -3.922; -3.975 |
+| The RMS error in the harbour's vessels | 5.07; 3.86 | 5.06; 3.86 |
+
+**This reverses an earlier decision.** A weekday ferry now stays active through its first weekend, and vessels are still expected on it. Two tests that asked for the opposite were rewritten.
+Three other rules failed. Never dropping a piece failed five tests of bad sensors, and a threshold of three hours failed one. Dropping the slow pieces too left 11 kn, from a neighbouring pattern.
+
+## A closed waterway was not named
+
+After a week with no passage through the Kill van Kull, nothing was called closed. Its pieces are 6.7 km long, and vessels still touched their ends. The measuring craft knew that the middle had been silent for 130 hours, but it judged each cell of 128 m alone, and most have too few passes.
+
+A piece's cells are now also judged together, in squares of 1,024 m. After three days and ten missed passes they get the dormant bit that cells already have, and the pattern gets the box `closed`.
+
+| A second week without | Routes named there before | Now |
+|---|---|---|
+| Kill van Kull | 0 | 2 |
+| Arthur Kill | 1 | 2 |
+| East River | 1 | 1 |
+| Narrows | 0 | 1 |
+| Hudson | 1 | 3 |
+
+In every box, traffic had fallen by at least two thirds, and three controls gave no box. Twelve real craft named both directions of the Kill van Kull. The thresholds were chosen on these five closures.
+We suspected that a stretch would pass for closed once its craft looked elsewhere, or was relieved, and would stay so after it reopened. None of that happens, and a test now holds it.
+
+The bit has no date, so the notice appears for any `--since`. That closure set 153 bits among 20,233 cells, whose cost on the air was not measured. The longer rests alone nearly double the present's density in the closed water, and the squares take it below the old figure.
+
+## The list grew with time alone
+
+The same week, fed a second time, took the list from 35 patterns to 49 on 12 craft. Nearly all the new ones had under a thousandth of the track, and 5 to 20 passes in two weeks. Listing asked for eight passes, however long they took.
+
+| A harbour's bar is multiplied by | After one week, and two |
+|---|---|
+| 1 | 35, 49 |
+| 1 + 0.7 ln(weeks) | 35, 42 |
+| **1 + ln(weeks)** | 35, 42 |
+| 1 + 1.44 ln(weeks) | 35, 41 |
+
+With [crossing ferries](crossing-ferries.md) parted, it is 46 and 54. Asking for eight passes in *each* week had given 42 for 51 in another load, but would never list a rare route.
+With the logarithm, a route of five passes a week is listed within eight weeks, and one of a pass a week within a year. So the list still grows, by routes that keep being sailed. The weeks end at a group's last vessel, so a route that closes is not unlisted for its age.
+
+## A young lane that needs a glimpse
+
+Five vessels at one craft were too short a lane, and too little evidence, without three that a busy craft had glimpsed. With them the lane was held to the passes of [an old way](bugs/a-glimpse-unlisted-a-young-lane.md).
+Letting such scraps count freely had once listed two vessels as a pattern. They may now at most double the evidence and the length of the other pieces, which alone set the passes. One fresh vessel has no evidence, so it still lists no old glimpses.
