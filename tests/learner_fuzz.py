@@ -8,15 +8,17 @@ its batches come discards, restarts, lost disks, and other streams that are fini
 
 import sys
 import warnings
+from dataclasses import replace
 from unittest.mock import patch
 
 import numpy as np
+from msgspec import structs
 
 from wakemap import model
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Disc, Watch
 from wakemap.model.learn import paths
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import tree
+from wakemap.model.publish import rounding, tree
 from wakemap.model.publish.statistics import Statistics
 
 ROUNDING = 0.011
@@ -60,6 +62,21 @@ def traffic(rng):
         along[gone := along > 0.4 * side] = -0.4 * side
 
 
+def sensed(rng):
+    """That traffic, with coarse times or not, and with a watch, ages and empty batches or not."""
+    tick_s, stated, live, empty = rng.choice([0, 0, 2, 60]), *(rng.random(3) < 0.4)
+    range_m, clock_s = rng.choice([3e3, 1e5]), rng.choice([0, -25, 70])
+    for batch in traffic(rng):
+        arrived_t = float(np.median(batch.t)) + clock_s - 40 * (rng.random() < 0.02)
+        batch = replace(batch, t=batch.t - batch.t % (tick_s or 1e-9), arrived_t=max(arrived_t, 0))
+        watch = Watch(float(batch.t.max()), 1, Disc(0, 0, range_m), age_s=0 if live else None)
+        if stated and empty and rng.random() < 0.3:
+            yield Batch.empty(structs.replace(watch, age_s=0), batch.arrived_t)
+        else:
+            ages_s = np.zeros(len(batch)) if live else None
+            yield replace(batch, watch=watch if stated else None, age_s=ages_s)
+
+
 class Stream:
     def __init__(self):
         self.learner, self.fine, self.coarse, self.seconds = model.Learner(), b"", b"", 0.0
@@ -71,6 +88,14 @@ class Stream:
             fine = self.learner.fold(batch, hint)
         self.check(fine, len(batch), cover.call_args.args[2].sum())
 
+    def piece(self):
+        """Its last batch, as a finished stream."""
+        alone = Stream()
+        alone.fine = self.learner.piece()
+        alone.seconds = model.totals(alone.fine).cells[0]
+        assert model.patch(b"", model.diff(b"", alone.fine)) == alone.fine
+        return alone
+
     def absorb(self, other, hint):
         fine = self.learner.absorb(other.fine, hint)
         self.check(fine, model.measurements(other.fine), other.seconds)
@@ -81,7 +106,10 @@ class Stream:
             assert model.measurements(new) == model.measurements(old) + rows
             assert model.patch(old, model.diff(old, new)) == new
         self.fine, self.coarse, self.seconds = fine, coarse, self.seconds + seconds
-        assert abs(model.totals(fine).cells[0] - self.seconds) <= ROUNDING * self.seconds
+        lightest = np.count_nonzero(bodies.rows(fine)[:, rounding.WEIGHT] == 0)
+        excess_s = model.totals(fine).cells[0] - self.seconds
+        assert -ROUNDING * self.seconds <= excess_s
+        assert excess_s <= ROUNDING * self.seconds + lightest * rounding.LEAST_SECONDS
         held = self.learner._statistics._state.tree
         assert held.table[:, 0].min(initial=1) > 0
         assert held.leaves.between(0, 1 << 62)[1][:, 0].min(initial=1) > 0
@@ -90,7 +118,7 @@ class Stream:
 
 def live(seed, batches):
     rng = np.random.default_rng(seed)
-    stream, waiting, generation, source = Stream(), [], 0, traffic(rng)
+    stream, waiting, generation, source = Stream(), [], 0, sensed(rng)
     rarely = rng.choice([0.002, 0.002, 0.03])
     for _ in range(batches):
         discard, restart, lose, cut, heal, move, adopt = rng.random(7) < rarely
@@ -106,11 +134,13 @@ def live(seed, batches):
             stream = Stream()
         if heal and waiting:
             both = [stream, waiting.pop()]
-            stream, finished = both[:: rng.choice([1, -1])]
+            stream, finished = both[:: rng.choice([1, -1]) if both[1].coarse else 1]
             stream.absorb(finished, hint)
         if move:
-            source = traffic(rng)
-        stream.fold(next(source), hint)
+            source = sensed(rng)
+        stream.fold(batch := next(source), structs.replace(hint, scattered=rng.random() < 0.05))
+        assert model.measurements((piece := stream.piece()).fine) == len(batch)
+        waiting += [piece] * (rng.random() < 0.05)
     for finished in waiting:
         stream.absorb(finished, model.Hint(generation=generation))
     assert model.patch(b"", model.diff(b"", stream.fine)) == stream.fine
