@@ -139,7 +139,8 @@ def live(seed, batches):
         if move:
             source = sensed(rng)
         stream.fold(batch := next(source), structs.replace(hint, scattered=rng.random() < 0.05))
-        assert model.measurements((piece := stream.piece()).fine) == len(batch)
+        piece = stream.piece()
+        assert model.measurements(piece.fine) == len(batch)
         waiting += [piece] * (rng.random() < 0.05)
     for finished in waiting:
         stream.absorb(finished, model.Hint(generation=generation))

@@ -43,7 +43,8 @@ def repeated(batches, saved, craft=5, with_a_head=False):
     for taker, batch in zip(takers, batches[saved:], strict=True):
         fine[taker] = heads[taker].fold(batch, model.Hint(scattered=True))
         pieces += [heads[taker].piece()] * (taker > 0 or not with_a_head)
-    merged = add([fine[0] if with_a_head else base, *pieces])
+    blocks = [add(pieces[k::2]) for k in (0, 1)]  # Craft keep their guests' pieces in sums.
+    merged = add([fine[0], *blocks] if with_a_head else [base, *pieces])
     assert model.measurements(merged) == sum(map(len, batches))
     return merged
 
