@@ -119,7 +119,7 @@ class Stream:
 def live(seed, batches):
     rng = np.random.default_rng(seed)
     stream, waiting, generation, source = Stream(), [], 0, sensed(rng)
-    rarely = rng.choice([0.002, 0.002, 0.03])
+    rarely, scattered = rng.choice([0.002, 0.002, 0.03]), rng.choice([0.05, 0.05, 1])
     for _ in range(batches):
         discard, restart, lose, cut, heal, move, adopt = rng.random(7) < rarely
         generation += int(discard and rng.random() < 0.5)
@@ -138,7 +138,9 @@ def live(seed, batches):
             stream.absorb(finished, hint)
         if move:
             source = sensed(rng)
-        stream.fold(batch := next(source), structs.replace(hint, scattered=rng.random() < 0.05))
+        stream.fold(
+            batch := next(source), structs.replace(hint, scattered=rng.random() < scattered)
+        )
         piece = stream.piece()
         assert model.measurements(piece.fine) == len(batch)
         waiting += [piece] * (rng.random() < 0.05)

@@ -1,11 +1,14 @@
 """Retries leave a sensor's scans out of order, or at several craft, or at copies of one."""
 
+from collections import defaultdict
 from dataclasses import replace
+from itertools import chain, product
 
 import numpy as np
 import pytest
 from msgspec import structs
 from passages import START_T, batch_of
+from regular_traffic import holds
 
 from wakemap import model
 from wakemap.batch import Disc, Watch
@@ -35,16 +38,32 @@ def test_late_scans_without_ids_or_a_watch_pay_for_no_second_twice(late_s, seed)
     assert model.totals(fine).cells[0] == pytest.approx(VESSELS * len(seconds), rel=0.03)
 
 
-def repeated(batches, saved, craft=5, with_a_head=False):
-    """A craft saves some, and is retired. The rest go to several others, and are merged."""
+def scattered(batches, saved, knowing):
+    """A craft saves some, and is retired. The rest go to five others, of which so many have its
+    body. Returns that body, their heads, and each one's pieces."""
     *_, base = map(model.Learner().fold, batches[:saved])
-    heads, fine, pieces = [model.Learner.resume(base) for _ in range(craft)], {}, []
-    takers = np.random.default_rng(0).integers(craft, size=len(batches) - saved).tolist()
+    learners = [model.Learner.resume(base if k < knowing else b"") for k in range(5)]
+    heads, pieces = {}, defaultdict(list)
+    takers = np.random.default_rng(0).integers(5, size=len(batches) - saved).tolist()
     for taker, batch in zip(takers, batches[saved:], strict=True):
-        fine[taker] = heads[taker].fold(batch, model.Hint(scattered=True))
-        pieces += [heads[taker].piece()] * (taker > 0 or not with_a_head)
-    blocks = [add(pieces[k::2]) for k in (0, 1)]  # Craft keep their guests' pieces in sums.
-    merged = add([fine[0], *blocks] if with_a_head else [base, *pieces])
+        heads[taker] = learners[taker].fold(batch, model.Hint(scattered=True))
+        pieces[taker].append(learners[taker].piece())
+    return base, heads, pieces
+
+
+MERGES = {
+    "pieces": (5, lambda base, heads, pieces: [base, *chain(*pieces.values())]),
+    "a head and sums of pieces": (
+        5,
+        lambda _, heads, its: [heads[0], *(add(its[k]) for k in range(1, 5))],
+    ),
+    "heads that began with nothing": (0, lambda base, heads, _: [base, *heads.values()]),
+}
+
+
+def repeated(batches, saved, merge="pieces"):
+    knowing, parts = MERGES[merge]
+    merged = add(parts(*scattered(batches, saved, knowing)))
     assert model.measurements(merged) == sum(map(len, batches))
     return merged
 
@@ -75,15 +94,30 @@ WAYS = {
 }
 
 
-@pytest.mark.parametrize("with_a_head", [False, True])
-@pytest.mark.parametrize("stated", [True, False])
-@pytest.mark.parametrize("way", WAYS)
-def test_a_retired_crafts_scans_are_on_the_map_and_count_once(way, stated, with_a_head):
+UNKNOWN_PACE = [
+    (way, False, "heads that began with nothing") for way in WAYS if "every_s" in WAYS[way]
+]
+
+
+@pytest.mark.parametrize(
+    ("way", "stated", "merge"),
+    [its for its in product(WAYS, (True, False), MERGES) if its not in UNKNOWN_PACE],
+)
+def test_a_retired_crafts_scans_are_on_the_map_and_count_once(way, stated, merge):
     batches = list(scans(120 if "five" in way else 45, stated=stated, **WAYS[way]))
-    merged = repeated(batches, 2 * len(batches) // 3, with_a_head=with_a_head)
+    merged = repeated(batches, 2 * len(batches) // 3, merge)
     records = model.components(merged)
     assert records["count"][records["id"] <= bodies.REST].sum() < VESSELS
     assert listed(merged) == pytest.approx([VESSELS] * 2, rel=0.05)
+
+
+@pytest.mark.parametrize(("way", "stated", "merge"), UNKNOWN_PACE)
+def test_with_neither_a_watch_nor_a_history_each_row_stands_for_a_second(way, stated, merge):
+    """Every fifth scan of a fast sensor looks like each scan of a slow one."""
+    merged = repeated(list(scans(210, stated=stated, **WAYS[way])), 180, merge)
+    true_s = VESSELS * (180 * WAYS[way]["every_s"] + 30)
+    assert model.totals(merged).cells[0] == pytest.approx(true_s, rel=0.05)
+    assert holds(model.Fuser().fuse({"craft": merged}).during("all"), VESSELS)
 
 
 def test_their_false_returns_are_no_vessels():
@@ -95,6 +129,13 @@ def test_their_false_returns_are_no_vessels():
 def test_a_watch_that_several_craft_have_saved_counts_once():
     merged = repeated(list(scans(60, parts=3)), 150)
     assert bodies.watched(merged).table["seconds"].sum() == pytest.approx(60, abs=1)
+
+
+def test_until_the_merge_it_counts_at_each_head_and_the_margin_holds():
+    base, heads, _ = scattered(list(scans(60, parts=3)), 150, knowing=0)
+    its = model.Fuser().fuse({str(k): body for k, body in enumerate([base, *heads.values()])})
+    assert holds(its, VESSELS) and holds(its.during("all"), VESSELS)
+    assert its.during("all").cells.vessels.sum() > 0.75 * VESSELS
 
 
 def copies(turns, **way):
