@@ -30,6 +30,7 @@ A copy is now known as a craft's folder is, [by its file's identity](telling-a-c
 ## Cost
 
 Seals took a feed and an empty batch every ten minutes, and one at each stop. Claims take one at each start, and one after each batch in doubt. The first rows on a new feed wait for one more save.
+A craft that opens feeds and saves nothing is now left after 25 s, and not 15. It gets no further claim while 16 are in doubt there.
 
 ## Left
 

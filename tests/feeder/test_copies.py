@@ -65,11 +65,13 @@ def test_a_copy_counts_once_though_its_feeder_ran_on_and_was_killed(feed, tmp_pa
         copy_while_it_runs(process, state, image)
         if way == "a new feed":
             craft.script.append("absent")
-        if way != "a stand-in":
+        if way == "a stand-in":  # Or the feeder would keep trying it, for 25 s each time.
+            craft.can_save = False
+        else:
             craft.chance = lambda: "saved"
         until(lambda: len(craft.rows() + other.rows()) == 5)
         process.kill()
-        craft.chance = lambda: "saved"
+        craft.chance, craft.can_save = lambda: "saved", True
         assert put_back(feed, craft, image, "--api", other.api)["skipped"] == {IN_A_COPY: 4}
     assert sorted(craft.rows() + other.rows()) == list(range(T, T + 5))
     [aside] = image.glob("aside-*.csv")

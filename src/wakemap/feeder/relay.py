@@ -40,6 +40,8 @@ _FORMER_S = 600.0
 _ASK_EVERY_S, _LAST_WORD_S, _INHERIT_EVERY_S = 2.0, 3.0, 30.0
 _CLAIM_S = 10.0
 """A claim that takes longer is in doubt, and so holds up no other batch."""
+_MOST_DOUBTED = 16
+"""Claims at one craft. One that opens feeds and saves nothing would get ever more."""
 IN_A_COPY = "in an old copy of a backlog"
 
 
@@ -79,6 +81,7 @@ class Relay:
         self._label = Label(source.url, apis, range_m=range_m)
         self._machine, self._began_s = machine(), time.monotonic()
         self._lookouts: dict[Backlog, Lookout] = {}
+        self._claims: list[Parcel] = []
         self._ask_now, self._remembering = asyncio.Event(), asyncio.Lock()
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
@@ -267,8 +270,10 @@ class Relay:
             (backlog.label or self._label).claims,
         )
         claimed = next((its for its in (craft, *courier.able) if its in claims), None)
-        if claimed and "watch" in like.body:
-            claim = backlog.claim(claimed, like, fresh.get(claimed))
+        self._claims = [its for its in self._claims if not its.is_settled]
+        doubted = sum(its.craft == claimed for its in self._claims)
+        if claimed and "watch" in like.body and doubted < _MOST_DOUBTED:
+            self._claims.append(claim := backlog.claim(claimed, like, fresh.get(claimed)))
             await backlog.flush()
             courier.send(backlog, [claim])
             with suppress(TimeoutError):
