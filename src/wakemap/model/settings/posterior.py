@@ -86,6 +86,9 @@ SECTORS = 8
 """Cells are pooled by pattern and by this many sectors of course. More only make more parts."""
 LEAST_PAIR, LEAST_PART = 5e-4, 0.003
 """A cell or a pool with less of a point's traffic is not worth its work, nor a tail its bytes."""
+FAINT_SHARE = 20 * LEAST_PAIR
+"""With less of a point's traffic, all of a pattern's cells may be under LEAST_PAIR. The top speed
+of the cells there is then that of other traffic, and does not bound it."""
 SLOPE_FADE, SLOPE_DOUBT = 0.05, 0.25
 """For each unit of q: how a cell's slopes fade, and the share of their variance that is added."""
 FEW_ALONG, FEW_ACROSS = 0.35, 0.1
