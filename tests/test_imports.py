@@ -15,7 +15,7 @@ LAYERS = [
     {"questions"},
     {"replication", "model"},
     {"fleet", "kernels"},
-    {"credentials", "gis"},
+    {"credentials", "gis", "ranges"},
     {"rivals", "replies", "tracks"},
     {"batch", "roster", "velocities"},
     {"area", "errors", "identity"},

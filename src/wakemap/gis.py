@@ -15,12 +15,15 @@ from numpy.typing import NDArray
 
 from wakemap.area import MARGIN_M, Area, Floats
 from wakemap.errors import WakemapError
+from wakemap.replies import REMEDIES
 from wakemap.velocities import MAX_CELLS_ACROSS, Densities, Velocities
 
 Box = tuple[float, float, float, float]
 """West, south, east and north. Across the date line, east exceeds 180."""
 MAX_GRID_POINTS = 250_000
 NOT_WATCHED = "not watched"
+NARROW = "none"
+"""In a grid, the `margin_cause` of a margin that is not wide."""
 _DEFAULT_GRID_POINTS = 160**2
 _SHORTEST_DEGREE_M = 110_500
 _DIGITS = {"weight": 5, "vx": 4, "vy": 4, "speed_kn": 2, "course_deg": 1, "density": 5}
@@ -67,12 +70,16 @@ class Grid:
 
 def _water_columns(densities: Densities, point: NDArray[np.intp]) -> dict[str, NDArray[Any]]:
     watched_s, last_t = densities.watched_s.ravel()[point], densities.last_watched.ravel()[point]
+    causes = densities.margin_cause.ravel()[point]
     dates = np.datetime_as_string(np.nan_to_num(last_t).round().astype("M8[s]"), timezone="UTC")
     return {
         "density": densities.density.ravel()[point].round(_DIGITS["density"]),
         "water": np.where(watched_s > 0, "watched", NOT_WATCHED),
         "watched_s": watched_s,
         "last_watched": np.where(np.isnan(last_t), "", dates),
+        "density_low": densities.density_low.ravel()[point],
+        "density_high": densities.density_high.ravel()[point],
+        "margin_cause": np.where(causes.astype(bool), causes, NARROW),
     }
 
 
@@ -174,15 +181,21 @@ def outlines(shape: Any, with_rough: bool = True) -> Iterator[tuple[list[Floats]
 
 def geojson(flows: dict[str, Any]) -> bytes:
     features = [
-        feature | {"properties": {k: _for_gis(k, v) for k, v in feature["properties"].items()}}
+        feature | {"properties": dict(_for_gis(feature["properties"]))}
         for feature in flows["features"]
     ]
     return msgspec.json.encode(flows | {"features": features}) + b"\n"
 
 
-def _for_gis(name: str, value: Any) -> Any:
+def _for_gis(properties: dict[str, Any]) -> Iterator[tuple[str, Any]]:
     """A GIS knows a time by its ISO form, and a shapefile has no lists."""
-    if name in ("first_seen", "last_seen"):
-        seconds = min(max(round(value), 0), 2**32)  # 0.2.0 stored any time that it was given.
-        return datetime.fromtimestamp(seconds, UTC)
-    return " ".join(map(str, value)) if isinstance(value, list) else value
+    for name, value in properties.items():
+        if name in ("first_seen", "last_seen"):
+            seconds = min(max(round(value), 0), 2**32)  # 0.2.0 stored any time that it was given.
+            yield name, datetime.fromtimestamp(seconds, UTC)
+        elif name == "vessels_margin":
+            yield from zip(("vessels_low", "vessels_high"), value, strict=True)
+        elif name == "margin_cause":
+            yield from ((name, value), ("remedy", REMEDIES.get(value)))
+        else:
+            yield name, " ".join(map(str, value)) if isinstance(value, list) else value

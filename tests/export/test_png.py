@@ -28,6 +28,7 @@ def test_land_is_drawn_where_it_is(tmp_path, west, east, ashore):
         water=lambda _: Densities(*np.ones((6, 2, 2))),
         patterns=dict,
         credit="",
+        causes=[],
         coastline=lambda: {"type": "Polygon", "coordinates": [ring]},
         flows=lambda: {"features": []},
     )

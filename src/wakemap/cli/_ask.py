@@ -13,7 +13,7 @@ import click
 import msgspec
 from dateutil import parser
 
-from wakemap import client
+from wakemap import client, ranges
 from wakemap.batch import LATEST_T
 from wakemap.cli import GIVEN_KEY
 from wakemap.cli._options import FILE, FOLDER, Command, Decorator
@@ -189,6 +189,11 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[str]], align: str
     for line in lines:
         cells = (f"{cell:{a}{w}}" for cell, a, w in zip(line, align, widths, strict=True))
         click.secho("  ".join(cells).rstrip(), bold=line is header or None)
+
+
+def explain_ranges(causes: Iterable[str | None]) -> None:
+    for line in ranges.advice(causes):
+        click.echo(line)
 
 
 def say_when(at: float | None) -> None:

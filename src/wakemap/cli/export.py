@@ -67,3 +67,4 @@ def command(
         click.echo(f"Wrote {file} from {source.credit}.")
         if unwatched := source.unwatched_share:
             click.echo(f"{unwatched:.0%} of the area, with any land, was not watched.")
+        _ask.explain_ranges(source.causes)

@@ -22,9 +22,10 @@ def command(places: dict[str, Any], target: _ask.Target, as_json: bool, **when: 
         if as_json:
             _ask.print_json(gate)
         else:
+            margins, causes = gate.margins, gate.margin_causes
             totals = {
-                "Rightward, an hour": (gate.rightward, gate.margins.rightward),
-                "Leftward, an hour": (gate.leftward, gate.margins.leftward),
+                "Rightward, an hour": (gate.rightward, margins.rightward, causes.rightward),
+                "Leftward, an hour": (gate.leftward, margins.leftward, causes.leftward),
             }
             print_counts(operator, gate, totals)
         _health.add_doubts(operator, as_json)

@@ -1,12 +1,13 @@
 """`wakemap status`: the fleet's counts, as one craft knows them."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import click
 
 from wakemap.cli import _ask, _health
 from wakemap.client import Attempt, Unavailable, session, shapes
+from wakemap.replies import LOSSES
 
 
 @click.command()
@@ -77,26 +78,21 @@ def _summary(status: shapes.Status) -> dict[str, str]:
         "Unreachable": _names(status["unreachable"]),
         "Retired": _names(status["retired"]),
         **({"On the air": f"{share:.2%} of the time"} if (share := status.get("on_air")) else {}),
-        **_losses(status),
+        **dict(_losses(status)),
     }
 
 
-def _losses(status: shapes.Status) -> dict[str, str]:
-    lines = {}
-    if off_map := status.get("off_map"):
-        rows = ", ".join(f"{count:,} rows of {name}" for name, count in sorted(off_map.items()))
-        lines["Off the map"] = (
-            f"{rows} count as other until two summaries are merged."
-            " If that lasts with every craft up, their partial sums are lost, and it is for good."
-        )
-    if coarse := status.get("coarse"):
-        lines["Coarse"] = f"Some detail of {_names(coarse)} was given up: no disk had it any more."
-    if left_out := status.get("left_out"):
-        lines["Not counted"] = (
-            f"Batches of {_names(left_out)} may be missing: no disk has the list of their boots."
-            " A backup of any craft's shelf.db brings them back."
-        )
-    return lines
+def _losses(status: shapes.Status) -> Iterator[tuple[str, str]]:
+    off_map = status.get("off_map", {})
+    rows = [f"{count:,} rows of {name}" for name, count in sorted(off_map.items())]
+    found = {
+        "off_map": rows,
+        "coarse": status.get("coarse", []),
+        "left_out": status.get("left_out", []),
+    }
+    for field, (title, sentence) in LOSSES.items():
+        if found[field]:
+            yield title, sentence.format(craft=_names(found[field]))
 
 
 def _print(lines: Sequence[tuple[str, str]]) -> None:

@@ -8,6 +8,7 @@ from typing import Any
 import click
 import numpy as np
 
+from wakemap import ranges
 from wakemap.area import KNOT_M_S
 from wakemap.cli import _ask, _health, _places
 from wakemap.client import shapes
@@ -71,7 +72,7 @@ def _print(
     labels = [f"{a:.8g},{b:.8g}" for a, b in zip(*(points[n] for n in axes), strict=True)]
     names = {pattern["id"]: pattern["name"] for pattern in listed}
     rows: list[list[str]] = []
-    waters = []
+    waters, causes = [], []
     for index, label in enumerate(labels):
         watched_s = reply["watched_s"][index]
         if candidates := reply["points"][index]:
@@ -79,18 +80,22 @@ def _print(
         else:
             none = "(no moving traffic seen)" if watched_s else f"({NOT_WATCHED})"
             rows.append([label, none, "", "", "", "", ""])
-        water = _water(reply["densities"][index], watched_s, reply["last_watched"][index])
-        waters.append([label, *water])
+        density = f"{reply['densities'][index]:.2f}"
+        if watched_s and (cause := reply["margin_causes"][index]):
+            density = ranges.span(reply["density_margins"][index])
+            causes.append(cause)
+        waters.append([label, *_water(density, watched_s, reply["last_watched"][index])])
     _ask.print_table(_HEADER, rows, "<<>>>>>")
     click.echo()
     _ask.print_table(_WATER_HEADER, waters, "<>><")
+    _ask.explain_ranges(causes)
 
 
-def _water(density: float, watched_s: float, last_t: float | None) -> list[str]:
+def _water(density: str, watched_s: float, last_t: float | None) -> list[str]:
     if not watched_s or last_t is None:
         return [NOT_WATCHED, "", ""]
     ago = _health.age(max(time.time() - last_t, 0))
-    return [f"{density:.2f}", _health.age(watched_s), f"{_ask.utc(last_t)} ({ago} ago)"]
+    return [density, _health.age(watched_s), f"{_ask.utc(last_t)} ({ago} ago)"]
 
 
 def _rows(

@@ -22,5 +22,6 @@ def command(places: dict[str, Any], target: _ask.Target, as_json: bool, **when: 
         if as_json:
             _ask.print_json(zone)
         else:
-            print_counts(operator, zone, {"Vessels under way": (zone.vessels, zone.margin)})
+            total = zone.vessels, zone.margin, zone.margin_cause
+            print_counts(operator, zone, {"Vessels under way": total})
         _health.add_doubts(operator, as_json)

@@ -16,6 +16,8 @@ from numpy.ma import masked_invalid
 from wakemap.area import Floats
 from wakemap.client import Densities, Velocities
 from wakemap.export.source import Source
+from wakemap.gis import NARROW
+from wakemap.replies import REMEDIES
 
 NO_PATTERN = "none"
 """The name of the layer for moving traffic that fits no pattern."""
@@ -79,6 +81,7 @@ def _write(source: Source, path: Path) -> None:
         heaviest = grid.found.heaviest()
         _name_heaviest(file, grid.found, ids)
         _describe_water(file, grid.found.densities, source)
+        _describe_margins(file, grid.found.densities)
         for name, (title, units, values_of) in _QUANTITIES.items():
             _field(file, name, title, units, ())[:] = masked_invalid(values_of(heaviest))
             layers = _field(file, f"pattern_{name}", f"{title} by pattern", units, ("pattern",))
@@ -117,6 +120,19 @@ def _describe_water(file: netCDF4.Dataset, known: Densities, source: Source) -> 
     last[:] = masked_invalid(known.last_watched)
 
 
+def _describe_margins(file: netCDF4.Dataset, known: Densities) -> None:
+    file["density"].ancillary_variables = "density_low density_high margin_cause"
+    for end, values in ("low", known.density_low), ("high", known.density_high):
+        title = f"{end} end of the 95% margin of density"
+        _field(file, f"density_{end}", title, "km-2", ())[:] = masked_invalid(values)
+    cause = _field(file, "margin_cause", "what widens a wide margin most", "", (), "i2")
+    cause.delncattr("units")
+    cause.flag_values = np.arange(len(REMEDIES) + 1, dtype="i2")
+    cause.flag_meanings = " ".join([NARROW, *REMEDIES])
+    cause.comment = "\n".join(f"{name}: {remedy}" for name, remedy in REMEDIES.items())
+    cause[:] = sum(flag * (known.margin_cause == name) for flag, name in enumerate(REMEDIES, 1))
+
+
 def _describe_patterns(file: netCDF4.Dataset, ids: list[str], source: Source) -> None:
     """`pattern` is the dimension's coordinate, by which xarray selects a layer. It is of
     characters: GDAL then numbers the bands, where strings would leave them all without a name."""
@@ -144,7 +160,7 @@ def _field(
     title: str,
     units: str,
     leading: tuple[str, ...],
-    kind: Literal["f4", "f8"] = "f4",
+    kind: Literal["f4", "f8", "i2"] = "f4",
 ) -> netCDF4.Variable:
     variable = file.createVariable(
         name,

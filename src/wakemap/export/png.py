@@ -12,8 +12,9 @@ from matplotlib.axes import Axes
 from matplotlib.collections import LineCollection
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
-from matplotlib.patches import Patch
+from matplotlib.patches import Patch, Rectangle
 
+from wakemap import ranges
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.client import Densities
 from wakemap.export import water
@@ -23,6 +24,7 @@ from wakemap.gis import NOT_WATCHED, Box, centres, outlines, unwrap
 _WATER, _LAND, _SHORE = "#f1f7fb", "#ece3c8", "#a39568"
 _HATCH, _STALE = "#b4c0c9", ("#e4e2f3", "#d3d0ea", "#c0bcdf")
 _STRONG_FIRST = [*range(0, 20, 2), *range(1, 20, 2)]
+_CLOSED, _FAINTEST = "#b3261e", 0.2
 _LEGEND_ROWS = 36
 _NEAR_DATE_LINE_DEG = 170  # As on the map.
 _VERTICES_PER_ARROW = 24
@@ -47,8 +49,6 @@ def write(source: Source, path: Path) -> None:
         return np.column_stack([unwrap(line[:, 0], source.area.lon), line[:, 1]])
 
     shades = _draw_water(axes, source.water(box), box, source.now_t)
-    if shades:
-        figure.legend(handles=shades, loc="outside lower center", ncols=len(shades), frameon=False)
     for rings, filled in outlines(source.coastline()):
         for ring, colour in zip(rings, chain([_LAND], repeat(_WATER)), strict=False):
             # A ring moves as a whole, or one that crosses the antipode would cross the picture.
@@ -59,12 +59,19 @@ def write(source: Source, path: Path) -> None:
                 if turned.min() <= east and turned.max() >= west:
                     axes.fill(turned, lat, fill=filled, closed=filled, fc=colour, ec=_SHORE, lw=0.6)
 
-    features = sorted(source.flows()["features"], key=lambda f: -f["properties"]["measurements"])
+    features = sorted(source.flows()["features"], key=lambda f: -f["properties"]["vessels"])
     entries = []
     for index, feature in enumerate(features):
+        pattern = feature["properties"]
         colour = colormaps["tab20"](_STRONG_FIRST[index % len(_STRONG_FIRST)])
-        _draw_flow(axes, [points(line) for (line,), _ in outlines(feature)], colour)
-        entries.append(Line2D([], [], color=colour, lw=3, label=_label(feature["properties"])))
+        lines = [points(line) for (line,), _ in outlines(feature)]
+        _draw_flow(axes, lines, (colour, _strength(pattern, source)))
+        entries.append(Line2D([], [], color=colour, lw=3, label=_label(pattern)))
+        if closed := source.patterns()[pattern["pattern"]]["closed"]:
+            corners = np.array(
+                [[closed["west"], closed["south"]], [closed["east"], closed["north"]]]
+            )
+            _draw_closed(axes, points(corners), pattern["name"] or pattern["pattern"])
     if entries:
         title = f"The busiest {_LEGEND_ROWS} of {len(entries)}" * (len(entries) > _LEGEND_ROWS)
         style: dict[str, Any] = {"frameon": False, "fontsize": "small", "title": title}
@@ -73,6 +80,10 @@ def write(source: Source, path: Path) -> None:
             text.set_parse_math(False)
     else:
         axes.text(0.5, 0.5, "No patterns yet", ha="center", transform=axes.transAxes)
+    advice = "\n".join(ranges.advice(source.causes))
+    below: dict[str, Any] = {"title": advice, "title_fontsize": "small", "frameon": False}
+    if shades or advice:
+        figure.legend(handles=shades, loc="outside lower center", ncols=len(shades) or 1, **below)
     figure.savefig(path, format="png", dpi=150, bbox_inches="tight")
 
 
@@ -110,9 +121,34 @@ def _label(pattern: dict[str, Any]) -> str:
         pattern["name"],
         f"{speed_kn:.1f} kn",
         f"{course_deg:03d}°T",
+        _vessels(pattern),
         dormant,
     )
     return "  ".join(filter(None, facts))
+
+
+def _strength(pattern: dict[str, Any], source: Source) -> float:
+    """A route fades while it is dormant, and at an hour at which it is quieter than usual."""
+    if pattern["state"] == "dormant" or not pattern["watched"]:
+        return _FAINTEST
+    usual = source.usual_vessels(pattern["pattern"]) * pattern["watched"]
+    return 1 if source.at is None else min(max(pattern["vessels"] / (usual + 1e-9), _FAINTEST), 1)
+
+
+def _vessels(pattern: dict[str, Any]) -> str:
+    if not pattern["watched"]:
+        return NOT_WATCHED
+    if pattern["margin_cause"]:
+        return f"{ranges.span(pattern['vessels_margin'])} vessels"
+    return f"{pattern['vessels']:.1f} vessels"
+
+
+def _draw_closed(axes: Axes, corners: Floats, title: str) -> None:
+    (west, south), (east, north) = corners
+    style: dict[str, Any] = {"fill": False, "color": _CLOSED, "linestyle": "--", "zorder": 3}
+    axes.add_patch(Rectangle((west, south), east - west, north - south, **style))
+    words: dict[str, Any] = {"color": _CLOSED, "size": "x-small", "parse_math": False}
+    axes.text(west, north, f"Closed: {title}", va="bottom", **words)
 
 
 def _draw_flow(axes: Axes, lines: list[Floats], colour: Any) -> None:
