@@ -38,14 +38,28 @@ def shows(page, at, colour, size=60):
     return bool((np.abs(pixels(page, *at, size) - colour).max(axis=1) < 25).any())
 
 
+def _opacities(page, sheet, at, size):
+    origin, (x, y) = page.locator("#map").bounding_box(), on_screen(page, *at)
+    read = "(canvas, box) => [...canvas.getContext('2d').getImageData(...box).data]"
+    box = [x - origin["x"] - size / 2, y - origin["y"] - size / 2, size, size]
+    return np.array(page.locator(sheet).evaluate(read, box)[3::4]) / 255
+
+
 def inked(page, sheet, at):
     """The share of a sheet's pixels around a place that have anything drawn on them."""
-    origin, (x, y) = page.locator("#map").bounding_box(), on_screen(page, *at)
-    read = (
-        "(canvas, [x, y]) => [...canvas.getContext('2d').getImageData(x - 15, y - 15, 30, 30).data]"
-    )
-    data = page.locator(sheet).evaluate(read, [x - origin["x"], y - origin["y"]])
-    return np.mean(np.array(data[3::4]) > 0)
+    return np.mean(_opacities(page, sheet, at, 30) > 0)
+
+
+def ink(page, sheet, at, size=30):
+    """The same, with each pixel weighed by its opacity."""
+    return _opacities(page, sheet, at, size).mean()
+
+
+def ask(page, question, *points):
+    page.get_by_role("button", name="Ask").click()
+    page.get_by_role("button", name=question).click()
+    for point in points:
+        page.mouse.click(*on_screen(page, *point))
 
 
 def await_water(page):

@@ -6,7 +6,7 @@ import time
 import numpy as np
 import pytest
 from calls import Caller
-from map_screen import PHONE, alter, cut_off, inked, on_screen, open_map, shows
+from map_screen import PHONE, alter, ask, cut_off, inked, on_screen, open_map, shows
 from playwright.sync_api import expect
 from watched_water import BUSY, STALE, UNWATCHED, WATCHED_S, watched_water
 
@@ -25,17 +25,12 @@ def fleet(scene):
     return scene[0]
 
 
-def ask(page, question, *points):
-    page.get_by_role("button", name="Ask").click()
-    page.get_by_role("button", name=question).click()
-    for point in points:
-        page.mouse.click(*on_screen(page, *point))
-
-
 def totals(page):
-    cells = page.locator("#probe tr", has_text="All traffic").locator("td")
-    expect(cells.first).to_be_visible()
-    return [float(text) for text in cells.all_inner_texts()[1:-1]]
+    """Each column's figure, which stands under its range if its margin is wide."""
+    expect(page.locator("#probe tr", has_text="All traffic")).to_be_visible()
+    rows = page.locator("#probe tr", has_text=re.compile("All traffic|Best guess"))
+    cells = [text.split("\t")[1:-1] for text in rows.all_inner_texts()]
+    return [float(column[-1] or column[0]) for column in zip(*cells, strict=True)]
 
 
 def test_a_gate_counts_each_way_and_goes_with_the_address(page, fleet):
@@ -205,6 +200,39 @@ def test_a_dropped_vessel_keeps_what_was_typed(page, fleet):
     page.mouse.click(*on_screen(page, *BUSY))
     expect(page.get_by_label("Course", exact=True)).to_have_value(re.compile("89|90|91"))
     assert page.get_by_label("Knots").input_value() == "3"
+
+
+@pytest.mark.long
+def test_a_second_vessel_changes_no_field_that_shows_a_figure(page, fleet):
+    open_map(page, fleet)
+    speed, course = page.get_by_label("Knots"), page.get_by_label("Course", exact=True)
+    ask(page, "Where will a vessel be", BUSY)
+    expect(course).to_have_value(re.compile("89|90|91"))
+    speed.fill("3")
+    page.locator("#probe-close").click()
+    ask(page, "Where will a vessel be")
+    assert (speed.input_value(), course.input_value()) == ("3", "")
+    page.mouse.click(*on_screen(page, *BUSY))
+    expect(course).to_have_value(re.compile("89|90|91"))
+    expect(page.locator("#probe")).to_contain_text("In 10 min")
+    assert speed.input_value() == "3"
+
+
+@pytest.mark.long
+def test_undo_takes_back_a_drag_and_then_a_click(page, fleet):
+    def drawn():
+        return page.evaluate("location.hash")
+
+    open_map(page, fleet)
+    ask(page, "in a zone", (2000, 3200), (5000, 3200), (5000, 5000))
+    triangle = drawn()
+    page.mouse.click(*on_screen(page, 2000, 5000))
+    square = drawn()
+    drag(page, on_screen(page, 5000, 3200), 80)
+    assert len({triangle, square, drawn()}) == 3
+    for before in square, triangle:
+        page.get_by_role("button", name="Undo").click()
+        assert drawn() == before
 
 
 @pytest.mark.long

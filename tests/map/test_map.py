@@ -200,7 +200,8 @@ def test_the_command_takes_the_printed_position_and_prints_the_same_figures(page
     position = page.locator("#probe-at").inner_text()
     for words in [position], position.split(), [position.replace("\u2032", "'")]:
         table = wakemap("velocity", *words, "--fleet", fleet.folder, "--craft", "craft-000")
-        printed = figures.findall(table.partition("\n")[2].partition("more)")[0])
+        candidates = table.partition("\n")[2].partition("\n\n")[0]
+        printed = figures.findall(candidates.partition("more)")[0])
         assert printed == figures.findall(page.locator("#probe table").inner_text())
 
 

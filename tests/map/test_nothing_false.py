@@ -133,24 +133,33 @@ def test_a_fleet_that_is_restored_from_copies_has_heard_no_sensor(tmp_path):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("watched", "shares"), [(1, ("90%", "10%")), (0, ("?", "100%"))])
-def test_the_lists_shares_are_those_of_the_chosen_hour(page, fleet, watched, shares):
+@pytest.mark.parametrize(("watched", "counts"), [(1, ("9.0", "1.0")), (0, ("?", "1.0"))])
+def test_the_lists_vessels_are_those_of_the_chosen_hour(page, fleet, watched, counts):
     def rush(reply):
         for each in reply["patterns"]:
             is_east = abs(each["course"] - 90) < 5
             each |= {"vessels": 9, "watched": watched} if is_east else {"vessels": 1, "watched": 1}
+            each["margin_cause"] = None
 
     alter(page, "patterns.at", rush)
     open_map(page, fleet)
     page.get_by_role("button", name="Hour", exact=True).click()
-    for course, share in zip((EAST, NORTH), shares, strict=True):
-        expect(legend_row(page, course).locator(".quiet")).to_have_text(share)
+    for course, count in zip((EAST, NORTH), counts, strict=True):
+        expect(legend_row(page, course).locator(".vessels")).to_have_text(count)
 
 
 @pytest.mark.long
-def test_no_pattern_leaves_the_list_without_an_event(page, fleet):
+@pytest.mark.parametrize("event", ["has left the list", "merged into"])
+def test_no_pattern_leaves_the_list_or_returns_without_an_event(page, fleet, event):
+    def drop(reply):
+        gone = reply["patterns"].pop()["id"]
+        reply["patterns"][0]["aliases"] = [gone] if event == "merged into" else []
+
     open_map(page, fleet)
     expect(page.locator("#legend li")).to_have_count(2)
-    alter(page, "patterns", lambda reply: reply["patterns"].pop())
+    alter(page, "patterns", drop)
     alter(page, "fleet", lambda reply: reply.update(digest="another"))
-    expect(page.locator("#events")).to_contain_text("has left the list")
+    expect(page.locator("#events")).to_contain_text(event)
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator("#events")).to_contain_text("is back in the list")
+    expect(page.locator("#events")).not_to_contain_text("New pattern")

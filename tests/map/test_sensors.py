@@ -105,3 +105,35 @@ def test_a_watch_without_rows_makes_a_stopped_sensors_water_stale(page, tmp_path
         expect(page.locator("#water-key")).to_contain_text("Not watched lately")
         assert inked(page, "#water-watched", (5000, 2000)) > 0
         assert inked(page, "#water-watched", QUIET) == 0
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("speed", [0, 15], ids=["standing", "on patrol"])
+def test_a_lost_craft_that_saw_no_vessel_has_its_water_marked_with_an_age(page, tmp_path, speed):
+    with LocalFleet(tmp_path, 4, AREA) as fleet:
+        for ago_s in range(200, -1, -10):
+            watch(fleet, 1, at=(QUIET[0] + speed * ago_s, QUIET[1]), ago_s=ago_s, seconds=10)
+        craft = Caller(fleet.running)
+        assert craft.write("POST", "/v1/settle")[0] == 202
+        eventually(lambda: craft.status()["batches"] == 21 and not craft.status()["holding_back"])
+        assert craft.get("/v1/fleet")[1]["craft"][1]["moves"] == bool(speed)
+        open_map(page, fleet)
+        beside = QUIET[0], QUIET[1] - 600
+        assert inked(page, "#sectors", beside) == 0
+        fleet.kill(1)
+        expect(page.locator("#absent")).to_contain_text(re.compile(r"reach, data \d+ s old"))
+        assert inked(page, "#sectors", beside) > 0.2
+        assert inked(page, "#sectors", (4000, 2000)) == 0
+
+
+@pytest.mark.long
+def test_the_line_between_two_sectors_is_watched(page, tmp_path):
+    with LocalFleet(tmp_path, 3, AREA) as fleet:
+        for craft, (west, east) in enumerate([(333, 4000), (4000, 7777)]):
+            sector = {"x": [west, east, east, west], "y": [1111, 1111, 7000, 7000]}
+            with Sensor(fleet.running.craft[craft].api, fleet.running.sensor_key) as sensor:
+                saved = sensor.send(watch={"t": time.time(), "seconds": 60, "polygon": sector})
+            Caller(fleet.running).status(saved.token)
+        open_map(page, fleet)
+        page.locator("#map").press("Enter")
+        expect(page.locator("#probe")).to_contain_text("Last watched")

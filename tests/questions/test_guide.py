@@ -27,7 +27,7 @@ def test_the_guide(tmp_path):
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     with LocalFleet(tmp_path / "harbour", 3):
         print(said := run("sh", "bash", "-ec"), printed := run("python", sys.executable, "-c"))
-    zones = re.findall(r"All traffic +(\S+)\n|best guess +(\S+)\n", said)
+    zones = re.findall(r"All traffic +([\d.]+)\n|best guess +([\d.]+)\n", said)
     by_day, by_night = (float(narrow or wide) for narrow, wide in zones[-2:])
     assert by_day > 2 * by_night > 0
     assert "0 new and 0 closed" in said and said.count("Stopped in a fairway") == 1

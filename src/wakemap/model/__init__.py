@@ -30,6 +30,7 @@ from wakemap.model.publish.stays import MIGRATED, is_file, source_number
 from wakemap.model.publish.water import (
     filed_in,
     is_assumed_to_move,
+    last_water,
     moves,
     owned_until,
     owned_water,
@@ -61,6 +62,7 @@ __all__ = [
     "in_water",
     "is_assumed_to_move",
     "is_file",
+    "last_water",
     "margins",
     "measurements",
     "moves",

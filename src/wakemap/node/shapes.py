@@ -163,6 +163,8 @@ class Member(Struct):
     of it was counted here, unless that came in a backlog. It `moves` if it watches one place
     after another, and its `sector` then says little. With `watch_unsaid`, its rows show that it
     moves, but its batches do not say what was watched. `last_watched` is its newest row or watch.
+    If it is out of reach or has no `sector`, `last_water` is the box around what it watched in the
+    five minutes up to then.
     Its `sensor` has `traffic` if it sent rows within about two minutes. It is `quiet` if it sent
     none, but a batch or a receiver's line came, and `silent` if nothing did. It is `none` if
     nothing ever has, and `unknown` out of reach, or just after this craft's start."""
@@ -184,6 +186,7 @@ class Member(Struct):
     moves: bool = False
     watch_unsaid: bool = False
     last_watched: float | None = None
+    last_water: Box | None = None
     sensor: SensorState = "none"
 
 

@@ -68,6 +68,16 @@ def watched_hours(body: bytes, sources: set[int]) -> Floats:
     return np.column_stack([table["start"], table["end"]])[np.isin(table["source"], [*sources])]
 
 
+def last_water(body: bytes, within_s: float) -> tuple[float, float, float, float] | None:
+    """The box around all that it watched within so long of its last watch: x0, y0, x1 and y1."""
+    if not len(table := bodies.watched(body).table):
+        return None
+    table = table[table["end"] >= table["end"].max() - within_s]
+    middle = np.array([table["x"], table["y"]])
+    reach = np.array([table["rx"], table["ry"]]) + np.sqrt(3 * np.array([table["xx"], table["yy"]]))
+    return (*(middle - reach).min(axis=1).tolist(), *(middle + reach).max(axis=1).tolist())
+
+
 def is_assumed_to_move(body: bytes) -> bool:
     """Whether it has a caller that says nothing, and whose rows show that it moves."""
     sensor, shape = bodies.tables(body).stays[:, :2].T

@@ -20,6 +20,7 @@ from wakemap.node.reading import answers, sensing
 from wakemap.replication import Face, Health, Site, owner
 
 _STALE_S = 8.0  # Two heartbeats have been missed.
+_LAST_WATER_S = 300.0  # For so long, the map shows watched water as fresh.
 
 
 def describe(
@@ -27,24 +28,22 @@ def describe(
 ) -> dict[str, Any]:
     sectors, age_s = defaultdict(list), craft.age_s
     saved_at: dict[int, float] = {}
-    newest: dict[int, tuple[float, bytes]] = {}
-    watched_t = defaultdict[int, int](int)
+    newest = defaultdict[int, tuple[int, bytes]](lambda: (0, b""))
     news_at, silences = craft.news_at(), sensors.silences()
     for stream, summary in craft.summaries.items():
         at, (its_t, _) = craft.advanced_at(stream), model.progress([summary.body])
-        watched_t[owner(stream)] = max(watched_t[owner(stream)], its_t)
+        newest[owner(stream)] = max(newest[owner(stream)], (its_t, summary.body))
         if sector := model.sector(summary.body):
             sectors[owner(stream)].append(
                 (sector.x0, sector.y0, sector.x1, sector.y1, sector.last_t)
             )
-            own = sector.last_t, summary.body
-            newest[owner(stream)] = max(own, newest.get(owner(stream), own))
         if at is not None:
             saved_at[owner(stream)] = max(at, saved_at.get(owner(stream), at))
     silent, retired, listed = set(craft.silent()), craft.roster.retired, []
     for one in sorted({craft.me, *craft.others, *retired}):
         reachable, card = one not in silent and one not in retired, craft.cards.get(one)
         address = card and card.presence.address  # Empty for a craft with only a radio.
+        watched_t, body = newest[one]
         member = shapes.Member(
             name=craft.roster.name(one),
             host=addresses.split(address)[0] if address else None,
@@ -52,7 +51,7 @@ def describe(
             confirmed=one == craft.me or one in retired or craft.sure_of(one, not reachable),
             retired=one in retired,
             sensor=sensing.state(silences.get(one, []), reachable),
-            last_watched=watched_t[one] or None,
+            last_watched=watched_t or None,
         )
         if card:
             member.news_age_s = age_s(news_at[one])
@@ -63,9 +62,12 @@ def describe(
             x0, y0, x1, y1, last_t = zip(*sectors[one], strict=True)
             member.sector = answers.box(area, min(x0), min(y0), max(x1), max(y1))
             member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
-            _, body = newest[one]
-            member.moves, member.watch_unsaid = model.moves(body), model.is_assumed_to_move(body)
             member.saved_s_ago = age_s(saved_at[one]) if one in saved_at else None
+        if watched_t:
+            member.moves, member.watch_unsaid = model.moves(body), model.is_assumed_to_move(body)
+            if not (reachable and member.sector):
+                water = model.last_water(body, _LAST_WATER_S)
+                member.last_water = answers.box(area, *water) if water else None
         listed.append(member)
     since_boot = sensing.Silence(age_s(craft.booted_at), False)
     silence = sensing.shortest(chain.from_iterable(silences.values()), since_boot)

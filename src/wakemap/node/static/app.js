@@ -9,6 +9,7 @@ import { Fleet } from "./fleet.js";
 import { Flows } from "./flows.js";
 import { Legend } from "./legend.js";
 import { Link } from "./link.js";
+import { Losses } from "./losses.js";
 import { Probe } from "./probe.js";
 import { Session } from "./session.js";
 import { hourOfWeek } from "./units.js";
@@ -43,6 +44,7 @@ class View {
     this.fleet = new Fleet(this.map);
     this.water = new Water(this.map, session, this.fleet, this.legend);
     this.probe = new Probe(this.map, session, this.legend, this.fleet);
+    this.losses = new Losses(session);
     this.map.fire("repaint");
     addEventListener("keydown", (event) => event.key === "Escape" && this.#closeTopmost(event));
   }
@@ -69,6 +71,7 @@ class View {
     this.water.refresh();
     this.#hasCoastline ||= await this.coastline.load(session);
     await this.probe.refresh();
+    await this.losses.refresh();
   }
 
   /** Hides what is not of the chosen period, and says when the lines have fallen behind. */

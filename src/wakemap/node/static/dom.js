@@ -1,5 +1,7 @@
 // Building the page. Strings become text nodes, so no name or message is ever read as markup.
 
+import { REMEDIES } from "./words.js";
+
 export const byId = (id) => document.getElementById(id);
 
 export function el(tag, className, ...children) {
@@ -15,6 +17,12 @@ export const button = (value, ...children) => Object.assign(el("button", "", ...
 export const row = (tag, className, ...cells) => el("tr", className, ...cells.map((cell) => el(tag, "", cell)));
 
 export const note = (text) => el("p", "quiet", text);
+
+export const remedy = (cause) => REMEDIES[cause].replaceAll("`", "");
+
+/** A note for each distinct cause of some wide margins. Narrow ones have the cause null. */
+export const remedies = (...causes) =>
+  [...new Set(causes.filter(Boolean))].map((cause, n) => el("p", "quiet", n ? "Also, " : "A range is a wide 95% margin: ", `${remedy(cause)}.`));
 
 /** Sets an element's children, changing only what differs: focus, scrolling and clicks survive. */
 export function patch(parent, ...children) {

@@ -5,6 +5,7 @@ import { button, byId, el, paint, patch } from "./dom.js";
 import { record } from "./events.js";
 import { Sheet, label } from "./sheet.js";
 import { age, moment, names, percent, position } from "./units.js";
+import { isStale } from "./water.js";
 
 const FRESH_S = 60;
 const SILENT_S = 120;
@@ -37,8 +38,8 @@ export class Fleet {
       this.#describeCursor();
     });
     byId("absent").onclick = ({ target }) => {
-      const { sector } = this.#craft.find(({ name }) => name === target.value) ?? {};
-      if (sector) map.fitBounds(boundsOf(sector, map.getCenter().lng).pad(0.5), { maxZoom: 14 });
+      const { sector, last_water: water } = this.#craft.find(({ name }) => name === target.value) ?? {};
+      if (sector || water) map.fitBounds(boundsOf(sector ?? water, map.getCenter().lng).pad(0.5), { maxZoom: 14 });
     };
   }
 
@@ -46,6 +47,8 @@ export class Fleet {
     const listed = new Set(this.#craft.map(({ name }) => name));
     this.#craft = craft.map((one) => ({ ...one, reach: this.#reach(one) }));
     this.#heardMs = performance.now();
+    this.#clockT = clockT;
+    this.newestT = Math.min(Math.max(...craft.map(({ last_watched: t }) => t ?? -Infinity)), Math.max(clockT, Date.now() / 1000));
     const [near, checking, lost] = ["in", "checking", "lost"].map((reach) => this.#having(reach));
     const all = near.length + checking.length + lost.length;
     const canSave = all - lost.length >= DISKS_TO_SAVE;
@@ -74,11 +77,9 @@ export class Fleet {
       byId("split-what"),
       el("strong", "", `${lost.length} of ${all} craft out of reach.`),
       canSave ? "" : el("strong", "", ` Nothing can be saved here: that takes ${DISKS_TO_SAVE} craft.`),
-      `${lost.length && lost.length <= 3 ? ` ${namesOf(lost)}.` : ""}${lost.some(({ sector, moves }) => sector && !moves) ? " Red cross-hatching shows what was last heard." : ""}`,
+      `${lost.length && lost.length <= 3 ? ` ${namesOf(lost)}.` : ""}${lost.some((one) => this.#boxes(one).length) ? " Red cross-hatching shows what was last heard." : ""}`,
     );
     const newest = Math.max(...craft.map(({ last_t: t }) => t ?? -Infinity));
-    this.#clockT = clockT;
-    this.newestT = Math.min(Math.max(...craft.map(({ last_watched: t }) => t ?? -Infinity)), Math.max(clockT, Date.now() / 1000));
     patch(byId("newest"), Number.isFinite(newest) ? `The newest is of ${moment(newest)}.` : "");
     this.refresh();
   }
@@ -113,7 +114,7 @@ export class Fleet {
   #describeCursor() {
     const at = this.#cursor;
     if (!at) return;
-    const here = this.#craft.find(({ sector, moves }) => sector && !moves && boundsOf(sector, at.lng).contains(at));
+    const here = this.#craft.find((craft) => this.#boxes(craft).some((box) => boundsOf(box, at.lng).contains(at)));
     byId("cursor").value = position(at) + (here ? ` · ${this.#describe(here)}` : "");
   }
 
@@ -128,8 +129,16 @@ export class Fleet {
     return this.#craft.filter((craft) => craft.reach === reach);
   }
 
-  #ageS({ data_age_s: ageS }) {
-    return ageS === null ? Infinity : ageS + (performance.now() - this.#heardMs) / 1000;
+  /** What is drawn of a craft. One that moves has no water of its own. Once it is lost, what it
+   * watched last is marked until that water shows its own age. */
+  #boxes({ sector, last_water: water, last_watched: lastT, moves, reach }) {
+    if (reach !== "lost") return moves ? [] : [sector ?? water].filter(Boolean);
+    return (moves ? [!isStale(lastT, this) && water] : [sector, water]).filter(Boolean);
+  }
+
+  /** Of its newest row or watch. */
+  #ageS({ data_age_s: rowS, last_watched: watchedT }) {
+    return Math.min(rowS ?? Infinity, watchedT ? this.#clockT - watchedT : Infinity) + (performance.now() - this.#heardMs) / 1000;
   }
 
   #state(craft) {
@@ -143,14 +152,14 @@ export class Fleet {
   }
 
   #describe(craft) {
-    const data = craft.data_age_s === null ? "no data yet" : `data ${this.#age(craft)}`;
+    const data = this.#ageS(craft) === Infinity ? "no data yet" : `data ${this.#age(craft)}`;
     return `${craft.name}: ${craft.reach === "in" ? "" : `${REACH[craft.reach]}, `}${[data, SENSOR[craft.sensor], ...troubles(craft)].filter(Boolean).join(", ")}`;
   }
 
   #draw(context, sheet) {
     const colours = Object.fromEntries(Object.entries(COLOUR).map(([state, name]) => [state, paint(name)]));
-    // A craft that moves has no water of its own. The age of the water says what it has left.
-    const placed = this.#craft.filter(({ sector, moves }) => sector && !moves).map((c) => [c, this.#state(c), sheet.rectangle(c.sector)]);
+    const drawn = this.#craft.filter((craft) => this.#boxes(craft).length);
+    const placed = drawn.map((craft) => [craft, this.#state(craft), around(this.#boxes(craft).map((box) => sheet.rectangle(box)))]);
     const outline = (wanted) => {
       const path = new Path2D();
       for (const [, state, rectangle] of placed) if (state === wanted) path.rect(...rectangle);
@@ -185,6 +194,12 @@ const troubles = ({ link_loss: loss, behind_s: behindS, receiver_silent_s: silen
     silentS && `receiver silent for ${age(silentS)} or more`,
     unsaid && "moves, and does not say what it watches",
   ].filter(Boolean);
+
+/** Of rectangles as `[left, top, width, height]`. */
+function around(rectangles) {
+  const { min, max } = L.bounds(rectangles.flatMap(([left, top, width, height]) => [[left, top], [left + width, top + height]]));
+  return [min.x, min.y, max.x - min.x, max.y - min.y];
+}
 
 /** Crossed, since single lines mean water that nobody has watched. */
 function hatch(context, { x: width, y: height }, region, strokeStyle) {

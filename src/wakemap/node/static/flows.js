@@ -9,6 +9,7 @@ const PX_PER_M = 5; // A dash moves this many pixels for each metre that a vesse
 const DASH_PERIOD_PX = 90;
 const ARROW_GAP_PX = 150;
 const LABEL_ROOM_PX = 46;
+const LABELLED_STRENGTH = 0.3;
 const KEEP_RIGHT_PX = 1.5; // Parts opposed flows on the same water.
 
 export class Flows {
@@ -49,7 +50,6 @@ export class Flows {
   }
 
   #drawLines(context, sheet) {
-    const mean = this.#features.reduce((sum, f) => sum + f.properties.measurements, 0) / this.#features.length;
     this.#strokes = this.#features.flatMap(({ geometry, properties }) => {
       const look = this.#legend.look(properties.pattern);
       if (!look) return [];
@@ -60,16 +60,16 @@ export class Flows {
         colour,
         id: properties.pattern,
         measurements: properties.measurements,
-        bold: look.glowing || (this.#legend.picked && !look.faded) ? 1.7 : Math.min(1.7, Math.max(0.7, 1.15 * Math.cbrt(properties.measurements / mean))),
+        bold: look.glowing || (this.#legend.picked && !look.faded) ? 1.7 : look.bold,
         speedPxS: Math.round(properties.line_speeds_m_s[index] * PX_PER_M),
       }));
     });
-    for (const { path, arrows, colour, bold, faded, glowing, dormant } of this.#strokes) {
+    for (const { path, arrows, colour, bold, strength, faded, glowing, dormant } of this.#strokes) {
       context.strokeStyle = context.fillStyle = colour;
       if (glowing && !faded) stroke(context, path, 9, 0.14);
       context.setLineDash(dormant ? [1, 5] : []);
-      stroke(context, path, 1.3 * bold, faded ? 0.12 : dormant ? 1 : 0.6);
-      context.globalAlpha = faded ? 0.12 : 1;
+      stroke(context, path, 1.3 * bold, faded ? 0.12 : strength * (dormant ? 1 : 0.6));
+      context.globalAlpha = faded ? 0.12 : strength;
       context.fill(arrows);
     }
   }
@@ -84,8 +84,9 @@ export class Flows {
   #drawLabels(context, sheet) {
     const [halo, done] = [paint("--water"), new Set()];
     const order = (a, b) => b.named - a.named || b.measurements - a.measurements || b.shown.length - a.shown.length;
-    for (const { id, title, named, colour, shown, faded } of this.#strokes.toSorted(order)) {
-      if (faded || done.has(id) || !shown.length) continue;
+    this.#drawClosed(context, sheet, halo);
+    for (const { id, title, named, colour, shown, faded, strength } of this.#strokes.toSorted(order)) {
+      if (faded || strength < LABELLED_STRENGTH || done.has(id) || !shown.length) continue;
       context.font = `${named ? "700 13px" : "600 11px"} system-ui, sans-serif`;
       const text = shortened(context, title, sheet.size.x - 16);
       const [width, room] = [context.measureText(text).width, named ? 16 : LABEL_ROOM_PX];
@@ -103,15 +104,31 @@ export class Flows {
     context.strokeRect(...sheet.rectangle(picked.extent));
   }
 
+  /** A box around the stretches that a pattern's traffic has left. */
+  #drawClosed(context, sheet, halo) {
+    const alarm = paint("--alarm");
+    context.font = "600 11px system-ui, sans-serif";
+    for (const { properties } of this.#features) {
+      const { closed, faded, title } = this.#legend.look(properties.pattern) ?? {};
+      if (!closed || faded) continue;
+      const [left, top, width, height] = sheet.rectangle(closed);
+      context.setLineDash([4, 4]);
+      Object.assign(context, { strokeStyle: alarm, lineWidth: 1.5, globalAlpha: 1 }).strokeRect(left, top, width, height);
+      context.setLineDash([]);
+      const [text, x, y] = [shortened(context, `Closed: ${title}`, sheet.size.x - 16), left + width / 2, top - 9];
+      if (sheet.reserve(x, y, context.measureText(text).width, 14)) label(context, text, x, y, alarm, halo);
+    }
+  }
+
   #drawDashes(context, timeS) {
-    for (const { path, colour, bold, faded, dormant, speedPxS, phase } of this.#strokes) {
+    for (const { path, colour, bold, strength, faded, dormant, speedPxS, phase } of this.#strokes) {
       if (faded || dormant) continue;
       context.strokeStyle = colour;
       const head = (timeS * speedPxS + phase * DASH_PERIOD_PX) % DASH_PERIOD_PX;
       for (const [length, width, alpha] of [[26, 2, 0.4], [9, 2.6, 0.9]]) {
         context.setLineDash([length, DASH_PERIOD_PX - length]);
         context.lineDashOffset = length - head;
-        stroke(context, path, width * bold, alpha);
+        stroke(context, path, width * bold, alpha * strength);
       }
     }
   }

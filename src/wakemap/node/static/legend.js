@@ -2,13 +2,14 @@
 
 import { address, hour, period } from "./address.js";
 import { colours } from "./colours.js";
-import { arrow, button, byId, el, patch } from "./dom.js";
+import { arrow, button, byId, el, patch, remedies, remedy } from "./dom.js";
 import { announce, record } from "./events.js";
-import { count, course, knots, moment, percent } from "./units.js";
+import { count, course, knots, moment, percent, span } from "./units.js";
 
 const NEW_FOR_MS = 30_000;
 const SETTLING_MS = 5000;
 const REMEMBERED = 2000;
+const FAINTEST = 0.15;
 const SPELLED = { æ: "ae", œ: "oe", ß: "ss", ø: "o", ł: "l", đ: "d", ı: "i" };
 
 export class Legend {
@@ -19,6 +20,9 @@ export class Legend {
   /** By id: those that the period leaves out, and only a search shows. */
   #dormant = new Map();
   #colours = new Map();
+  /** The vessels under way in the long run, by id, and their mean. */
+  #usual = new Map();
+  #usualMean = 0;
   /** By id, also for patterns that have gone. */
   #bornMs = new Map();
   #looks = "";
@@ -69,7 +73,17 @@ export class Legend {
       dormant: pattern.state === "dormant",
       faded: (this.picked ?? pattern) !== pattern,
       glowing: performance.now() - this.#bornMs.get(id) < NEW_FOR_MS,
+      // All periods share one scale, or the quietest hour would be as bold as the busiest.
+      bold: tenths(Math.min(1.7, Math.max(0.7, 1.15 * Math.cbrt(pattern.vessels / (this.#usualMean || 1))))),
+      strength: hour() === null || pattern === this.picked ? 1 : this.#strengthThen(pattern),
+      closed: pattern.state === "dormant" ? null : pattern.closed,
     };
+  }
+
+  /** A route fades at an hour at which it is quieter than usual. */
+  #strengthThen({ id, state, vessels, watched }) {
+    if (state === "dormant" || !watched) return FAINTEST;
+    return Math.max(FAINTEST, tenths(Math.min(1, vessels / watched / (this.#usual.get(id) || 1e-9))));
   }
 
   /** `asked` is the query of the reply's time. `ever` has the dormant patterns too. */
@@ -81,14 +95,11 @@ export class Legend {
     const dormant = ever.filter(({ id, state }) => state === "dormant" && !this.#listed.has(id));
     this.#dormant = new Map(dormant.toSorted(namedThenBusiest).map((pattern) => [pattern.id, pattern]));
     this.#colours = colours([...patterns, ...dormant]);
-    const woken = patterns.filter(({ id, aliases, state }) => state !== "dormant" && !before.has(id) && [id, ...aliases].some((one) => asleep.has(one)));
-    if (asked === this.#asked) for (const one of woken) record(`${titleOf(one)} runs again`);
-    const left = [...before.values()].filter(({ id }) => !patterns.some((one) => [one.id, ...one.aliases].includes(id)));
-    if (asked === this.#asked) for (const one of left) record(`${titleOf(one)} has left the list`);
-    const born = patterns.filter((pattern) => this.#enrol(pattern, asked === this.#asked && !woken.includes(pattern) && before));
+    this.#usual = new Map(ever.map(({ id, vessels }) => [id, vessels]));
+    this.#usualMean = total(ever, "vessels") / ever.length;
+    if (asked === this.#asked) this.#tell(before, asleep);
     this.#asked = asked;
-    if (born.length > 3) announce(`${born.length} new patterns`);
-    else for (const one of born) announce(`New pattern ${titleOf(one)}: ${knots(one.speed)}, ${course(one.course)}`, this.#colours.get(one.id));
+    for (const { id } of patterns) if (!this.#bornMs.has(id)) this.#bornMs.set(id, -Infinity);
     for (const id of this.#bornMs.keys()) {
       if (this.#bornMs.size > REMEMBERED && !this.#listed.has(id)) this.#bornMs.delete(id);
     }
@@ -100,24 +111,41 @@ export class Legend {
     this.#render();
   }
 
-  /** Remembers a pattern, as the heir of any that merged into it. True if it is news. */
-  #enrol(pattern, before) {
-    const merged = pattern.aliases.filter((alias) => before && before.has(alias) && !this.#listed.has(alias));
-    const isNew = before && !this.#bornMs.has(pattern.id) && !merged.length;
-    const bornMs = this.#bornMs.get(pattern.id) ?? this.#bornMs.get(merged[0]) ?? -Infinity;
-    this.#bornMs.set(pattern.id, isNew ? performance.now() : bornMs);
-    // The pieces of a newborn pattern find each other within seconds, which is no news.
-    const settled = merged.filter((alias) => performance.now() - this.#bornMs.get(alias) > SETTLING_MS);
-    if (settled.length) announce(`${settled.join(", ")} merged into ${titleOf(pattern)}`, this.#colours.get(pattern.id));
-    return isNew;
+  /** Tells how the list differs from the one `before`, when the patterns `asleep` were dormant. */
+  #tell(before, asleep) {
+    const [patterns, born] = [[...this.#listed.values()], []];
+    for (const old of before.values()) {
+      if (!patterns.some(({ id, aliases }) => [id, ...aliases].includes(old.id))) record(`${titleOf(old)} has left the list`);
+    }
+    for (const pattern of patterns) {
+      const { id, aliases, state, closed } = pattern;
+      const merged = aliases.filter((alias) => before.has(alias) && !this.#listed.has(alias));
+      if (before.has(id)) {
+        if (state !== "dormant" && !closed !== !before.get(id).closed) record(`${titleOf(pattern)} ${closed ? "is closed in part" : "is open again"}`);
+      } else if (state !== "dormant" && [id, ...aliases].some((one) => asleep.has(one))) record(`${titleOf(pattern)} runs again`);
+      else if (this.#bornMs.has(id)) record(`${titleOf(pattern)} is back in the list`);
+      else if (merged.length) this.#bornMs.set(id, this.#bornMs.get(merged[0]));
+      else {
+        this.#bornMs.set(id, performance.now());
+        born.push(pattern);
+      }
+      // The pieces of a newborn pattern find each other within seconds, which is no news.
+      const settled = merged.filter((alias) => performance.now() - this.#bornMs.get(alias) > SETTLING_MS);
+      if (settled.length) announce(`${settled.join(", ")} merged into ${titleOf(pattern)}`, this.#colours.get(id));
+    }
+    if (born.length > 3) announce(`${born.length} new patterns`);
+    else for (const one of born) announce(`New pattern ${titleOf(one)}: ${knots(one.speed)}, ${course(one.course)}`, this.#colours.get(one.id));
   }
 
   #render() {
     const [all, picked, list] = [[...this.#listed.values()], this.picked, byId("legend")];
-    const [wanted, moving] = [plain(byId("search").value).split(/[\s\p{P}]+/u).filter(Boolean), total(all.filter(({ watched }) => watched !== 0), "vessels")];
+    const wanted = plain(byId("search").value).split(/[\s\p{P}]+/u).filter(Boolean);
     const found = wanted.length ? search([...all, ...this.#dormant.values()], wanted) : all;
     const focused = list.contains(document.activeElement) && document.activeElement.value;
-    patch(list, ...found.map((pattern) => this.#row(pattern, moving, pattern === picked)));
+    patch(list, ...found.map((pattern) => this.#row(pattern, pattern === picked)));
+    const counted = (picked ? [picked] : found).filter(({ id, watched }) => watched && this.#listed.has(id));
+    patch(byId("remedy"), ...remedies(commonest(counted.map(({ margin_cause: cause }) => cause).filter(Boolean))));
+    byId("columns").hidden = !found.length;
     if (focused) [...list.querySelectorAll("button")].find(({ value }) => value === focused)?.focus({ preventScroll: true });
     hintAtMore();
     byId("unfound").hidden = !wanted.length || found.length > 0;
@@ -131,26 +159,35 @@ export class Legend {
     this.#looks = looks;
   }
 
-  #row(pattern, moving, picked) {
-    const { title, colour, dormant, glowing } = this.look(pattern.id);
+  #row(pattern, picked) {
+    const { title, colour, dormant, glowing, closed } = this.look(pattern.id);
+    const [vessels, ...meaning] = this.#dormant.has(pattern.id) ? [""] : vesselsOf(pattern);
     const row = button(
       pattern.id,
       arrow(colour, pattern.course),
       el("span", "name", title),
       el("span", "", knots(pattern.speed)),
       el("span", "", course(pattern.course)),
-      el("span", "quiet", this.#dormant.has(pattern.id) ? "" : pattern.watched === 0 ? "?" : percent(pattern.vessels / (moving || 1))),
+      el("span", "vessels", vessels),
     );
-    row.className = dormant ? "dormant" : glowing ? "new" : "";
+    row.className = dormant ? "dormant" : glowing ? "new" : closed ? "part-closed" : "";
     row.ariaPressed = picked;
     row.title = [
       `${pattern.name ? `${pattern.name}, id ` : ""}${pattern.id}: ${count(pattern.measurements)} measurements`,
-      ...(this.#dormant.has(pattern.id) ? [] : [pattern.watched === 0 ? "Never watched at this hour" : `${pattern.vessels.toFixed(1)} vessels under way`]),
+      ...meaning,
+      ...(closed ? ["Its traffic has left the stretch in the red box"] : []),
       `First seen ${moment(pattern.first_seen)}`,
       `Last seen ${moment(pattern.last_seen)}`,
     ].join("\n");
     return el("li", "", row);
   }
+}
+
+/** The list's cell, and then lines that explain it. */
+function vesselsOf({ vessels, vessels_margin: margin, margin_cause: cause, watched }) {
+  if (!watched) return ["?", "Never watched at this hour"];
+  if (!cause) return [vessels.toFixed(vessels < 10 ? 1 : 0), `Vessels under way, with a 95% margin of ${span(margin)}`];
+  return [span(margin), `Vessels under way. The best guess is ${vessels.toFixed(1)}, but ${remedy(cause)}`];
 }
 
 /** Phones draw no scroll bar. */
@@ -165,6 +202,13 @@ function hintAtMore() {
 const chosenTime = () => (hour() === null ? period() : "hour");
 
 const titleOf = ({ name, id }) => name ?? id;
+
+const tenths = (value) => Math.round(10 * value) / 10;
+
+function commonest(values) {
+  const times = (value) => values.filter((one) => one === value).length;
+  return [...new Set(values)].sort((a, b) => times(b) - times(a))[0];
+}
 
 const total = (patterns, what) => patterns.reduce((sum, pattern) => sum + pattern[what], 0);
 

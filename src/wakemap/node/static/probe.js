@@ -2,10 +2,10 @@
 // else the answer to a sketch.
 
 import { address, period, periodName, when } from "./address.js";
-import { arrow, button, byId, el, note, patch, row } from "./dom.js";
+import { arrow, button, byId, el, note, patch, remedies, row } from "./dom.js";
 import { Sketch } from "./sketch.js";
 import { tallies } from "./tallies.js";
-import { age, course, courseOf, density, knots, margins, moment, near, percent, position, speedMargin } from "./units.js";
+import { age, course, courseOf, density, knots, margins, moment, near, percent, position, span, speedMargin } from "./units.js";
 import { isStale } from "./water.js";
 
 const RARE = 0.01;
@@ -126,18 +126,20 @@ export class Probe {
     return el("span", "who", arrow(colour, courseDeg), pattern ? button(pattern, title) : "No pattern");
   };
 
-  #answer({ candidates, density: perKm2, watched_s: watchedS, last_watched: lastT }) {
+  #answer({ candidates, density: perKm2, density_margin: margin, margin_cause: cause, watched_s: watchedS, last_watched: lastT }) {
     if (!watchedS) {
       const why = candidates.length ? "These figures come from the water nearby." : "No sensor has looked here, so it is not known to be empty.";
       return [el("p", "", el("strong", "", "Not watched. "), why), ...(candidates.length ? this.#table(candidates) : [])];
     }
     const watched = el("p", "", "Last watched ", this.#since(lastT), ` ago, and for ${age(watchedS)} in all.`);
     watched.title = moment(lastT);
-    if (!candidates.length) return [watched, note(period() === "all" ? "The fleet has seen no moving traffic here." : "By what it saw then, the fleet expects no moving traffic here.")];
-    return [watched, ...this.#table(candidates, note(`${perKm2 < 0.01 ? "Under 0.01" : density(perKm2)} moving vessels per km².`))];
+    const figure = cause ? span(margin) : perKm2 < 0.01 ? "Under 0.01" : density(perKm2);
+    const busy = [el("p", "density", `${figure} moving vessels per km².`), ...remedies(cause)];
+    if (candidates.length) return [watched, ...this.#table(candidates), ...busy];
+    return [watched, note(period() === "all" ? "The fleet has seen no moving traffic here." : "By what it saw then, the fleet expects no moving traffic here."), ...busy];
   }
 
-  #table(candidates, ...notes) {
+  #table(candidates) {
     const head = el("thead", "", row("th", "", "Pattern", "Share", "Speed", "Course"));
     const common = candidates.filter(({ weight }, rank) => !rank || weight >= RARE);
     const rare = candidates.length - common.length;
@@ -156,7 +158,6 @@ export class Probe {
     return [
       el("table", "", head, ...bodies),
       ...(rare ? [note(`And ${rare} more, each under ${percent(RARE)} of the traffic.`)] : []),
-      ...notes,
       note("Margins are 95%: how far one vessel strays, and how well the average is known."),
     ];
   }

@@ -5,7 +5,7 @@
 
 import { address } from "./address.js";
 import { byId } from "./dom.js";
-import { record } from "./events.js";
+import { announce, record } from "./events.js";
 
 const TIMEOUT_MS = 20_000;
 const LONG_TIMEOUT_MS = 120_000;
@@ -75,7 +75,8 @@ export class Session {
   /** It gives up only when nothing has come for `timeoutMs`. */
   async #fetch(path, type, timeoutMs, post) {
     const headers = { Accept: type, Authorization: `Bearer ${sessionStorage.operatorKey}` };
-    if (sessionStorage.token) headers["Wakemap-Token"] = sessionStorage.token;
+    const { token } = sessionStorage;
+    if (token) headers["Wakemap-Token"] = token;
     const call = new AbortController();
     const wait = () => setTimeout(() => call.abort(new Error("The craft has stopped answering.")), timeoutMs);
     let timer = wait();
@@ -84,7 +85,15 @@ export class Session {
     });
     const { ok, status, body } = response;
     if (!ok) {
-      const { error = `The craft answered ${status}.`, waiting_for: waitingFor } = await response.json().catch(() => ({}));
+      const { error = `The craft answered ${status}.`, waiting_for: waitingFor, lost, token: rest } = await response.json().catch(() => ({}));
+      if (lost && rest !== token) {
+        // No craft will ever have all that the token names. The reply's token covers the rest.
+        if (sessionStorage.token === token) {
+          sessionStorage.token = rest;
+          announce("Some batches that this screen has shown are lost, so its counts may fall.", "var(--alarm)");
+        }
+        return this.#fetch(path, type, timeoutMs, post);
+      }
       throw Object.assign(new Error(REWORDED.find(([said]) => said.test(error))?.[1] ?? error), { status, waitingFor });
     }
     const transform = (chunk, out) => {

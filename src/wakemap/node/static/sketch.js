@@ -15,6 +15,7 @@ const STEPS = 10;
 const ON_PIN_PX = 16;
 const REPORTS_AGO_S = [90, 60, 30, 0];
 const DEVIATIONS_90 = Math.sqrt(2 * Math.log(10));
+const UNKNOWN = { vx: 0, vy: 10 * KNOT_M_S };
 const REST_MS = { least: 2000, perMsRead: 30 };
 export const LEAST_CHANCE = 0.05;
 
@@ -31,25 +32,32 @@ export class Sketch {
   #isDragged = false;
   #asked = {};
   #fields = [...byId("vessel").elements];
-  #typed = new Set();
+  /** The fields that hold the speed and course of the traffic, which nobody typed. */
+  #filled = new Set();
+  #isFilling = false;
+  /** The points before each click and drag, and whether the shape was open. */
+  #history = [];
 
   constructor(map, session, changed) {
     [this.#map, this.#session, this.#changed] = [map, session, changed];
     this.#sheet = new Sheet(map, "sketch", 460, (context, sheet) => this.#draw(context, sheet));
     byId("vessel").oninput = ({ target }) => {
-      this.#typed.add(target);
+      this.#filled.delete(target);
       this.#edited();
     };
     byId("extend").onclick = () => this.#open(!this.#isOpen);
     byId("undo").onclick = () => {
-      this.#pins.pop()?.remove();
-      this.#open(this.kind === "zone");
+      const { points, isOpen } = this.#history.pop() ?? { points: this.#points.slice(0, -1), isOpen: this.kind === "zone" };
+      for (const pin of this.#pins.splice(0)) pin.remove();
+      for (const point of points) this.#pin(point);
+      this.#open(isOpen);
       this.#edited();
     };
     this.kind = Object.keys(KINDS).find((kind) => address.numbers(kind)) ?? null;
     const degrees = address.numbers(this.kind)?.slice(0, 2 * KINDS[this.kind].most) ?? [];
     while (degrees.length > 1) this.#pin(degrees.splice(0, 2));
     address.numbers("sailing", 3)?.forEach((value, n) => (this.#fields[n].value = value));
+    if (this.kind === "vessel" && this.#pins.length) this.#fill();
   }
 
   get title() {
@@ -60,6 +68,7 @@ export class Sketch {
   get hint() {
     if (this.#pins.length < KINDS[this.kind].least) return KINDS[this.kind].hint;
     if (this.#isDragged) return "Let go of the pin for the answer.";
+    if (this.#isFilling) return "Asking the craft…";
     return this.kind === "vessel" && this.#fields.find((field) => !field.validity.valid)?.title;
   }
 
@@ -81,7 +90,9 @@ export class Sketch {
   /** Begins one of that kind, or with null only ends this one. */
   begin(kind) {
     for (const pin of this.#pins.splice(0)) pin.remove();
-    if (kind !== this.kind) this.#typed.clear();
+    for (const field of this.#filled) field.value = "";
+    this.#filled.clear();
+    this.#history = [];
     this.kind = kind;
     this.#open(kind === "zone");
     this.#edited();
@@ -93,10 +104,15 @@ export class Sketch {
     const onScreen = (place) => this.#map.latLngToContainerPoint(place);
     if (this.#points.some((pin) => onScreen(pin).distanceTo(onScreen(point)) < ON_PIN_PX)) return this.#finish();
     if (this.isShape && !this.#isOpen) return;
+    this.#remember(this.kind === "zone");
     if (this.#pins.length === KINDS[this.kind].most) this.#pins.pop().remove();
     this.#pin(point);
     this.#open(this.kind === "zone");
     this.#edited();
+  }
+
+  #remember(isOpen) {
+    this.#history.push({ points: this.#points, isOpen });
   }
 
   #open(isOpen) {
@@ -107,19 +123,30 @@ export class Sketch {
     if (this.isShape) this.#open(false);
   }
 
-  /** In what was not typed, a vessel starts out as the heaviest traffic there sails. A further click moves it. */
-  async #drop(point) {
-    const former = this.#pins.pop()?.remove();
+  /** A further click moves the vessel. */
+  #drop(point) {
+    this.#pins.pop()?.remove();
     this.#pin(point);
+    this.#fill();
     this.#edited();
-    if (former) return;
-    const query = `lon=${near(point.lng, 0)}&lat=${point.lat}&${when()}`;
-    const usual = (await this.#session.read(`v1/velocity?${query}`).catch(() => null))?.candidates[0];
-    if (!usual || this.kind !== "vessel" || this.#isDragged) return;
-    const [speed, course] = this.#fields;
-    if (!this.#typed.has(speed)) speed.value = (Math.hypot(usual.vx, usual.vy) / KNOT_M_S).toFixed(1);
-    if (!this.#typed.has(course)) course.value = Math.round(courseOf(usual.vx, usual.vy) + 360) % 360;
-    this.#edited();
+  }
+
+  /** An empty field takes the speed or course of the heaviest traffic at the vessel. No other changes. */
+  async #fill() {
+    const [[speed, course], [pin]] = [this.#fields, this.#pins];
+    if (speed.value && course.value) return;
+    this.#isFilling = true;
+    const { lng, lat } = pin.getLatLng();
+    const reply = await this.#session.read(`v1/velocity?lon=${near(lng, 0)}&lat=${lat}&${when()}`).catch(() => null);
+    this.#isFilling = false;
+    if (pin !== this.#pins[0]) return;
+    const { vx, vy } = reply?.candidates[0] ?? UNKNOWN;
+    for (const [field, value] of [[speed, (Math.hypot(vx, vy) / KNOT_M_S).toFixed(1)], [course, Math.round(courseOf(vx, vy) + 360) % 360]]) {
+      if (field.value) continue;
+      field.value = value;
+      this.#filled.add(field);
+    }
+    this.#edited(this.#isDragged);
   }
 
   /** The craft's replies by call, or null if the question has changed meanwhile. The same one is asked again only after a rest. */
@@ -164,6 +191,7 @@ export class Sketch {
   #pin(point) {
     const pin = L.marker(point, { icon: L.divIcon({ className: "pin movable", iconSize: [18, 18] }), draggable: true, keyboard: false });
     pin.on({ click: () => this.#finish(), dragstart: () => this.#edited(true), drag: () => this.#sheet.redraw(), dragend: () => this.#edited() });
+    pin.on("dragstart", () => this.#remember(this.#isOpen));
     this.#pins.push(pin.addTo(this.#map));
   }
 

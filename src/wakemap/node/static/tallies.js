@@ -1,8 +1,8 @@
 // The answers to a sketch, for the click panel. `who(pattern, courseDeg)` makes a pattern's label.
 
-import { arrow, el, note, row } from "./dom.js";
+import { arrow, el, note, remedies, row } from "./dom.js";
 import { LEAST_CHANCE } from "./sketch.js";
-import { knots, percent, position } from "./units.js";
+import { knots, percent, position, span } from "./units.js";
 
 const RARE = 0.01;
 const ODD = 0.01;
@@ -12,30 +12,39 @@ const figure = (value) => String(value >= 100 ? Math.round(value) : Number((Math
 
 const range = (margin) => margin.map(figure).join("–");
 
-/** `sides` have each column's heading, field and margin. */
+/** `sides` have each column's heading, field and margin, and the margin's cause if it is wide. */
 function counts(reply, sides, who, meaning) {
   if (!reply.watched) return [el("p", "", el("strong", "", "Not watched. "), "No sensor has looked here, so it is not known to be empty.")];
   const figures = (own) => sides.map(([, field]) => figure(own[field]));
   const total = (own) => sides.reduce((sum, [, field]) => sum + own[field], 0);
   const common = reply.patterns.filter((own) => total(own) >= RARE * total(reply));
+  const line = (className, title, cell) => {
+    const cells = sides.map(([, field, margin, cause]) => cell(figure(reply[field]), margin, cause));
+    return cells.some(Boolean) ? [row("td", className, title, ...cells, "")] : [];
+  };
+  const totals = [
+    ...line("", "All traffic", (guess, margin, cause) => (cause ? span(margin) : guess)),
+    ...line("quiet margins", "95% margin", (_, margin, cause) => (cause ? "" : range(margin))),
+    ...line("quiet", "Best guess", (guess, _, cause) => (cause ? guess : "")),
+  ];
   const table = el(
     "table",
     "tally",
     el("thead", "", row("th", "", "Pattern", ...sides.map(([heading]) => heading), "Speed")),
-    el("tbody", "", row("td", "", "All traffic", ...figures(reply), ""), row("td", "quiet margins", "95% margin", ...sides.map(([, , margin]) => range(margin)), "")),
+    el("tbody", "", ...totals),
     ...common.map((own) => el("tbody", "", row("td", "", who(own.pattern, null), ...figures(own), knots(own.speed)))),
   );
   const partly = el("p", "", el("strong", "", `Only ${percent(reply.watched)} of it was watched. `), "The rest may have more traffic.");
-  return [...(reply.watched < 0.995 ? [partly] : []), table, note(meaning)];
+  return [...(reply.watched < 0.995 ? [partly] : []), table, note(meaning), ...remedies(...sides.map(([, , , cause]) => cause))];
 }
 
 export const tallies = {
   gate({ gate: reply }, who, { rightwardDeg }) {
-    const side = (field, deg) => [Object.assign(el("span", "side", arrow("inherit", deg), "an hour"), { title: field }), field, reply.margins[field]];
+    const side = (field, deg) => [Object.assign(el("span", "side", arrow("inherit", deg), "an hour"), { title: field }), field, reply.margins[field], reply.margin_causes[field]];
     return counts(reply, [side("rightward", rightwardDeg), side("leftward", rightwardDeg + 180)], who, "The vessels that cross the line each way.");
   },
 
-  zone: ({ zone: reply }, who) => counts(reply, [["Vessels", "vessels", reply.margin]], who, "The vessels under way in it, on average."),
+  zone: ({ zone: reply }, who) => counts(reply, [["Vessels", "vessels", reply.margin, reply.margin_cause]], who, "The vessels under way in it, on average."),
 
   vessel({ forecast, match }, who) {
     const [[vessel], [{ patterns, rarity, text }], { seconds }] = [forecast.vessels, match.vessels, forecast];

@@ -19,6 +19,13 @@ export const count = (n) => n.toLocaleString("en-GB");
 
 export const density = (perKm2) => String(Number(perKm2.toPrecision(2)));
 
+/** A wide margin, rounded outwards to one or two digits of its high end. `ranges.py` does the same. */
+export function span([low, high]) {
+  const decimals = high >= 10 ? 0 : high >= 0.3 ? 1 : 2;
+  const [least, most] = [low, high].map((end) => Number((end * 10 ** decimals).toFixed(6)));
+  return [Math.floor(least), Math.max(Math.ceil(most), 1)].map((end) => (end / 10 ** decimals).toFixed(end ? decimals : 0)).join("–");
+}
+
 export const percent = (share) => (share && share < 0.005 ? "<1%" : `${Math.round(share * 100)}%`);
 
 export const names = (all) => all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` and ${all.length - NAMED} more` : "");

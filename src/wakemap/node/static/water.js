@@ -113,7 +113,8 @@ export class Water {
     if (states.has("unwatched")) entries.push(entry("unwatched", "Not watched"));
     if (states.has("stale")) entries.push(entry("dotted", "Not watched lately"));
     const most = this.#mostDense();
-    if (most && isShaded()) entries.push(entry("ramp", `${density(most / 10 ** DECADES)} to ${density(most)} vessels per km²`));
+    const guess = this.#grid?.densities.some((perKm2, cell) => perKm2 && this.#grid.margin_causes[cell]) ? ", at a best guess" : "";
+    if (most && isShaded()) entries.push(entry("ramp", `${density(most / 10 ** DECADES)} to ${density(most)} vessels per km²${guess}`));
     patch(byId("water-key"), ...entries);
   }
 
