@@ -84,6 +84,15 @@ def a_sensor_that_says_nothing_fails_in_thin_traffic(rng):
 
 
 @case
+def a_lane_opens_once_a_sensor_that_says_nothing_has_been_relieved(rng):
+    (old, _), opened = traffic(rng, (0, 3), 30, 60), rng.uniform(2.2, 2.6)
+    new, vessels = traffic(rng, (opened, 3), 120, 60, HERE + 3000j)
+    fleet = Fleet().fold("first", *cut(during(old, 0, 2), 300))
+    ever = fleet.fold("relief", *cut(in_order(during(old, 2, 3), new), 300)).map("all")
+    yield vessels * (3 - opened) / 3, ever.margin(ever.ids[-1])
+
+
+@case
 def a_radar_that_may_idle_is_in_standby_each_night(rng):
     days = [traffic(rng, (24 * day, 24 * day + 8), 20, 60) for day in range(3)]
     rows = in_order(*(own for own, _ in days))
