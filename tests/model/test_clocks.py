@@ -5,7 +5,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from mixes import TIME, Mix
-from open_bugs import known
 from passages import (
     CALLERS,
     HOUR_S,
@@ -23,7 +22,6 @@ from wakemap import model
 from wakemap.batch import Batch, Disc
 
 HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
-OTHER_BOX = known("no reading lets a craft watch the water that only its relief has had rows in")
 YEAR_S, WATER = 365 * DAY_S, Disc(HERE.real, HERE.imag, 2000)
 
 
@@ -50,9 +48,7 @@ def test_any_mix_of_sensors_orders_reliefs_and_clocks_reads_as_the_rows_in_order
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    "seed", [pytest.param(k, marks=[OTHER_BOX] * (k == 1)) for k in range(60 if FULL else 8)]
-)
+@pytest.mark.parametrize("seed", range(60 if FULL else 8))
 def test_any_mix_reads_so_from_callers_that_say_nothing(seed):
     assert_right(Mix(seed, silent=True))
 

@@ -218,18 +218,16 @@ def patrols_that_say_nothing_measure_a_density(rng):
 
 @case
 def a_roamers_merged_stays_cover_water_that_it_never_saw(rng):
-    """Any traffic may sail there, so the margin must be as wide as where nobody watched."""
+    """A lane of ten vessels a square kilometre may run there."""
     path = HERE + np.cumsum(600 * np.exp(1j * np.cumsum(rng.normal(0, 1.5, 720))))
     fleet = Fleet()
     for minute, place in enumerate(path.tolist()):
         fleet.watch("craft", np.zeros((0, 6)), START_T + 60 * minute, 60, disc(place, 1000))
     points = rng.choice(path, 500) + 2000 * np.exp(2j * np.pi * rng.random(500))
-    unseen = np.append(points[abs(points[:, None] - path).min(axis=1) > 1100], -1e5)
-    *found, nowhere = (
-        fleet.map("all").density_margins(unseen.real, unseen.imag, 0 * unseen.real).each()
-    )
+    unseen = points[abs(points[:, None] - path).min(axis=1) > 1100]
+    found = fleet.map("all").density_margins(unseen.real, unseen.imag, 0 * unseen.real).each()
     assert np.mean([each.cause == "unwatched" for each in found]) >= 0.93
-    return ((nowhere.high, each) for each in found)
+    return ((10, each) for each in found)
 
 
 def held(name, seeds):

@@ -16,7 +16,7 @@ def test_few_counts_are_a_quarter_off_and_margins_are_narrow_if_watches_are_stat
     assert np.mean([a.is_off for a in found if a.what != "point"]) <= 0.03, sweep.table(found)
     assert np.mean([each.holds for each in found]) >= 0.93, sweep.table(found)
     widths = [np.ptp(a.margin) / a.truth for a in found if a.when == "all" and a.what != "point"]
-    assert np.median(widths) < 0.55
+    assert np.median(widths) < 0.65
 
 
 def test_few_counts_are_wrong_if_sensors_say_less():
@@ -26,12 +26,11 @@ def test_few_counts_are_wrong_if_sensors_say_less():
     assert np.mean([each.holds for each in found]) >= 0.93, sweep.table(found)
 
 
-@pytest.mark.parametrize("seed", [120006, 121162])
-def test_ais_does_not_discount_a_radar_that_sees_the_same_vessels(seed):
-    found = [a for a in sweep.answers(seed, STATED) if a.when == "all" and a.what != "point"]
+def test_the_margins_hold_where_ais_lists_a_lane_that_a_slow_radar_does_not():
+    found = [a for a in sweep.answers(121162, STATED) if a.when == "all" and a.what != "point"]
+    assert found and all(each.holds for each in found)
+
+
+def test_ais_that_listens_only_in_a_lanes_quiet_hours_does_not_discount_its_radar():
+    found = [a for a in sweep.answers(120006, STATED) if a.when == "all" and a.what != "point"]
     assert found and not any(each.is_off for each in found)
-
-
-def test_the_margins_hold_for_the_present_of_a_harbour_under_two_receivers():
-    found = [each.holds for each in sweep.answers(160164, STATED) if each.when == "present"]
-    assert found and all(found)

@@ -81,7 +81,14 @@ class Doubts:
         readings: list[Reading] = [("few_vessels", blurred)]
         readings += zip(causes, (its * sharper for its in others), strict=True)
         side_m = settings.AROUND_M
-        share = np.minimum(side_m / _SLOW_M_S / watched_s.clip(1), 1)
+        # A guessed watch may be overstated, and most of all at its rim.
+        guessed = [
+            its for its, cause in zip(others, causes, strict=True) if cause == "guessed_watch"
+        ]
+        more = np.max([blurred, *guessed], axis=0) / blurred.clip(1e-30)
+        sure_s = watched_s / more.clip(1, settings.SHARPER) ** 2
+        share = side_m / _SLOW_M_S / sure_s.clip(1)  # Of a vessel, for one more pass.
+        share = np.where(watched_s > 0, share.clip(max=1), share)
         watched = (watched_s > 0) & ((share < 1) | (passes >= 1))  # For longer than a glimpse.
         doubt = settings.POINT_DOUBT * density
         evidence = Evidence(passes, share * 1e6 / side_m**2, doubt=doubt, watched=1.0 * watched)
