@@ -9,7 +9,7 @@ Release 0.8.0 saved several kinds of wrong input with exit 0. An independent mod
 | A radar with 15 m of noise whose courses are 90 degrees off | A warning, since noise left too few steady legs | Refused |
 | 760 of 800 rows skipped | Exit 0 | Refused |
 | A table in which half of the ids are MMSIs | Half of the vessels | Refused without `--ais` or `--no-ais` |
-| A live gateway that doubles all AIS speeds | Every row saved | Skipped from each vessel's second report |
+| A live gateway that doubles all AIS speeds | Every row saved | None is saved |
 | `20240601_080000`; the ids `1_11` and `11_1` | Refused with useless advice; one track | Read; two tracks |
 | GeoParquet; JSON | Advice that lost the positions; a wrong cause | Read; refused with a command that converts it |
 
@@ -69,8 +69,11 @@ In a log, only lines with `VDM` or `TTM` can be damaged, because old instruments
 
 Sentences were trusted, since a fault of all vessels was taken for one of the clock. A recording that is played too fast does look the same, and its map is right. The reports' own seconds tell the two apart.
 
-I did not let sentences wait for a trial at the start, as a radar's rows do. A feeder that is 30 s late loses its squares to its neighbours. They wait only while three vessels' last steps are off.
-So each vessel's first report is sent. Nothing can be held against it until the second comes.
+My first version let sentences wait only once three vessels' last steps were off. On real craft, eight vessels got 18 rows past it, and those made a pattern of 17.5 knots, which nothing ever corrected.
+So a feeder's first sentences now wait until a vessel under way has reported twice, or for 12 s. The same run then saves nothing. A restarted feeder's first row is counted after 8 s, for 6.
+
+They do not wait for a radar's 45 s, since a feeder that is 30 s late loses its squares to its neighbours. So a gateway whose vessels all report less often than every 10 s still gets up to two reports of each past.
+The feeder then says that rows are skipped, and why, and `discard` takes the others out.
 
 A course that is off is now mended even in a lone vessel, since no clock can turn it.
 

@@ -21,7 +21,7 @@ EAST_DEG_S = 7.83e-5
 @pytest.fixture
 def heard(monkeypatch):
     """Vessels sail east at ten knots, and each `says` what it will. Gives the rows that are sent,
-    the longest that any waited, and the feeder's warnings."""
+    the longest that any waited after the first minute, and the feeder's warnings."""
 
     def hear(says, vessels=6, every_s=5, pace=1, reports=60):
         now_s, rows, waited_s = 0.0, [], 0
@@ -37,7 +37,7 @@ def heard(monkeypatch):
                 source.datagram_received(tagged(line, T + now_s).encode(), ("127.0.0.1", 1))
             recorder.tick()
             for entry in spool.read():
-                rows, waited_s = rows + entry.rows, max(waited_s, now_s - entry.heard[1])
+                rows, waited_s = rows + entry.rows, max(waited_s, (s > 60) * (now_s - entry.heard[1]))
         return nmea.to_reports(rows), waited_s, " ".join(source.skipped.notes.values())
 
     return hear
@@ -47,7 +47,7 @@ def misses(reports):
     return abs((reports.vx + 1j * reports.vy) / (10 * KNOT_M_S) - 1)
 
 
-@pytest.mark.parametrize("every_s", [5, 10, 60])
+@pytest.mark.parametrize("every_s", [3, 5, 10, 60])
 @pytest.mark.parametrize(
     ("fault", "cause"),
     [
@@ -57,13 +57,11 @@ def misses(reports):
         ({"course": 1.6}, "courses are 88 degrees"),
     ],
 )
-def test_a_gateway_that_spoils_all_velocities_gets_only_first_reports_past(
-    heard, fault, cause, every_s
-):
-    """A first report has no step to be held against, nor have the first two steps a third."""
+def test_a_gateway_that_spoils_all_velocities_sends_no_row(heard, fault, cause, every_s):
+    """But for the first two reports of each vessel, if they are too far apart to wait for."""
     reports, _, said = heard(lambda *_: fault, every_s=every_s)
     assert cause in said
-    assert len(reports) <= (6 + 2 if every_s < 45 else 2 * 6 + 2)
+    assert len(reports) <= (0 if every_s <= 10 else 2 * 6)
 
 
 def test_a_gateway_that_goes_wrong_and_is_mended_costs_only_the_rows_between(heard):
@@ -74,7 +72,7 @@ def test_a_gateway_that_goes_wrong_and_is_mended_costs_only_the_rows_between(hea
 
 
 @pytest.mark.parametrize("pace", [1, 2.5, 0.5])
-def test_right_reports_never_wait_though_a_recording_is_played_at_another_pace(heard, pace):
+def test_right_reports_soon_wait_no_more_though_a_recording_is_played_at_another_pace(heard, pace):
     reports, waited_s, _ = heard(lambda *_: {}, pace=pace)
     assert len(reports) == 360 and misses(reports).max() < 0.01 and not waited_s
 

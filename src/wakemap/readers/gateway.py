@@ -51,6 +51,10 @@ class Gateway:
         self._off, self._t = 0, 0.0
         self._suspect_t: float | None = None
         self._heard_s = -math.inf
+        self._first_s: float | None = None
+        """When the first vessel under way was heard."""
+        self._has_passed = False
+        """Whether any such has since made a step that is not off."""
 
     @property
     def is_wrong(self) -> bool:
@@ -58,8 +62,11 @@ class Gateway:
 
     @property
     def is_on_trial(self) -> bool:
-        is_heard = time.monotonic() - self._heard_s < _QUIET_S
-        return self._suspect_t is not None and is_heard and not self.is_wrong
+        """Even a few wrong rows make a pattern, so the first wait for their vessels' next."""
+        if self._suspect_t is not None:
+            return time.monotonic() - self._heard_s < _QUIET_S and not self.is_wrong
+        is_early = self._first_s is not None and time.monotonic() - self._first_s < _QUIET_S
+        return is_early and not self._has_passed
 
     @property
     def fault(self) -> str:
@@ -79,6 +86,8 @@ class Gateway:
         t, lon, lat, vx, vy, vessel, _ = row
         if len(self._last) > _VESSELS:
             self._last.clear()
+        if (moves := math.hypot(vx, vy) > UNDER_WAY_M_S[0]) and self._first_s is None:
+            self._first_s = time.monotonic()
         last = self._last.setdefault(vessel, row)
         if abs(took_s := t - last[0]) < _STEP_S:
             return
@@ -95,6 +104,7 @@ class Gateway:
             share = max(_GROSS, _MISS + _CLOCK_S / took_s)
             most_m_s = min(abs(made), abs(said)) * share + _FIX_M / took_s
             self._note(vessel, took_s, said / made, abs(said - made) > most_m_s)
+        self._has_passed |= moves and not self._steps.get(vessel, (0, 0, False))[2]
         self._judge()
 
     def _note(self, vessel: int, took_s: float, ratio: complex, is_off: bool) -> None:
