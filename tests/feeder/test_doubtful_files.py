@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import shapely
 from msgspec import structs
+from open_bugs import known
 from passages import HOUR_S, START_T, Fleet, batch_of, in_order, lane
 
 from wakemap import questions
@@ -47,11 +48,25 @@ def test_hourly_files_of_sparse_traffic(seed, vessels):
     assert low < an_hour(rows, 24) < high
 
 
-@pytest.mark.parametrize("cropped", [[(2, 8)], [(2, 5), (6, 9)], [(1, 3), (4, 6), (7, 9)]])
-def test_small_excerpts_whose_vessels_stay_within_them(cropped):
+THRICE = [(1, 3), (4, 6), (7, 9)]
+REPEATED = known("the margin allows for one silence, and so few vessels do not show an excerpt")
+
+
+@pytest.mark.parametrize(
+    ("cropped", "vessels"),
+    [
+        ([(2, 8)], 50),
+        ([(2, 5), (6, 9)], 50),
+        (THRICE, 50),
+        ([(2, 8)], 2),
+        pytest.param(THRICE, 2, marks=REPEATED),
+    ],
+)
+def test_small_excerpts_whose_vessels_stay_within_them(cropped, vessels):
     """The other lane may have been empty in their hours, or cropped away."""
     rng, fleet, ledger = np.random.default_rng(0), Fleet(), []
     west, east = ais(rng, WEST, (0, 10), 30), ais(rng, EAST, (0, 10), 5)
+    east[:, 5] = 201_000_000 + east[:, 5] % vessels
     edges = [0, *np.ravel(cropped), 10]
     for file, (first, last) in enumerate(pairwise(edges)):
         rows = east if file % 2 else in_order(west, east)

@@ -4,6 +4,7 @@ import time
 
 import numpy as np
 import pytest
+from open_bugs import known
 from readers.sentences import T, tagged, vdm
 from readers.spool import Spool
 
@@ -21,7 +22,7 @@ EAST_DEG_S = 7.83e-5
 @pytest.fixture
 def heard(monkeypatch):
     """Vessels sail east at ten knots, and each `says` what it will. Gives the rows that are sent,
-    the longest that any waited after the first minute, and the feeder's warnings."""
+    their longest wait after the first minute, and the warnings."""
 
     def hear(says, vessels=6, every_s=5, pace=1, reports=60):
         now_s, rows, waited_s = 0.0, [], 0
@@ -37,7 +38,10 @@ def heard(monkeypatch):
                 source.datagram_received(tagged(line, T + now_s).encode(), ("127.0.0.1", 1))
             recorder.tick()
             for entry in spool.read():
-                rows, waited_s = rows + entry.rows, max(waited_s, (s > 60) * (now_s - entry.heard[1]))
+                rows, waited_s = (
+                    rows + entry.rows,
+                    max(waited_s, (s > 60) * (now_s - entry.heard[1])),
+                )
         return nmea.to_reports(rows), waited_s, " ".join(source.skipped.notes.values())
 
     return hear
@@ -62,6 +66,11 @@ def test_a_gateway_that_spoils_all_velocities_sends_no_row(heard, fault, cause, 
     reports, _, said = heard(lambda *_: fault, every_s=every_s)
     assert cause in said
     assert len(reports) <= (0 if every_s <= 10 else 2 * 6)
+
+
+@known("they would have to wait so long that their feeder lost its squares")
+def test_nor_does_it_send_the_first_reports_that_are_a_minute_apart(heard):
+    assert not len(heard(lambda *_: {"speed": 19.4}, every_s=60)[0])
 
 
 def test_a_gateway_that_goes_wrong_and_is_mended_costs_only_the_rows_between(heard):
