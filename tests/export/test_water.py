@@ -139,7 +139,7 @@ def test_the_whole_earth_may_be_asked_about(craft):
 
 def test_the_command_says_it_too(run):
     said = [run("velocity", "--x", x, "--y", y) for x, y in zip(X, Y, strict=True)]
-    assert ["not watched" in each for each in said] == [False, False, False, True]
+    assert ["(not watched)" in each for each in said] == [False, False, False, True]
     assert ["no moving traffic seen" in each for each in said] == [False, True, True, False]
     assert "(3 h ago)" in said[2]
 

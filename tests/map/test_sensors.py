@@ -127,13 +127,15 @@ def test_a_lost_craft_that_saw_no_vessel_has_its_water_marked_with_an_age(page, 
 
 
 @pytest.mark.long
-def test_the_line_between_two_sectors_is_watched(page, tmp_path):
+def test_two_sectors_have_their_boxes_and_the_line_between_them_is_watched(page, tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
         for craft, (west, east) in enumerate([(333, 4000), (4000, 7777)]):
             sector = {"x": [west, east, east, west], "y": [1111, 1111, 7000, 7000]}
             with Sensor(fleet.running.craft[craft].api, fleet.running.sensor_key) as sensor:
                 saved = sensor.send(watch={"t": time.time(), "seconds": 60, "polygon": sector})
-            Caller(fleet.running).status(saved.token)
+            member = Caller(fleet.running).get("/v1/fleet", saved.token)[1]["craft"][craft]
+            box = [member["last_water"][edge] for edge in ("x0", "y0", "x1", "y1")]
+            assert box == pytest.approx([west, 1111, east, 7000], abs=30)
         open_map(page, fleet)
         page.locator("#map").press("Enter")
         expect(page.locator("#probe")).to_contain_text("Last watched")

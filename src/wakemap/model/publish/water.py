@@ -8,7 +8,17 @@ from wakemap.area import Floats
 from wakemap.batch import SQUARE_M, Squares
 from wakemap.model import migrate
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish.stays import AIS, ASSUMED, BOX, DISC, LULL, MIGRATED, is_file
+from wakemap.model.publish.stays import (
+    AIS,
+    ASSUMED,
+    BOX,
+    DISC,
+    LULL,
+    MIGRATED,
+    POLYGON,
+    is_file,
+    outlines_of,
+)
 from wakemap.model.settings import present as settings
 
 
@@ -70,12 +80,20 @@ def watched_hours(body: bytes, sources: set[int]) -> Floats:
 
 def last_water(body: bytes, within_s: float) -> tuple[float, float, float, float] | None:
     """The box around all that it watched within so long of its last watch: x0, y0, x1 and y1."""
-    if not len(table := bodies.watched(body).table):
+    table, corners = bodies.watched(body)
+    if not len(table):
         return None
     table = table[table["end"] >= table["end"].max() - within_s]
+    high = np.array([table["rx"], table["ry"]])
+    low, (number, turn) = -high, outlines_of(table)
+    for at in np.flatnonzero(table["shape"] == POLYGON):
+        outline = corners[corners[:, 0] == number[at], 1:] @ (1, 1j) * turn[at] * table["rx"][at]
+        xy = np.array([outline.real, outline.imag])
+        low[:, at], high[:, at] = xy.min(axis=1, initial=0), xy.max(axis=1, initial=0)
     middle = np.array([table["x"], table["y"]])
-    reach = np.array([table["rx"], table["ry"]]) + np.sqrt(3 * np.array([table["xx"], table["yy"]]))
-    return (*(middle - reach).min(axis=1).tolist(), *(middle + reach).max(axis=1).tolist())
+    swept = np.sqrt(3 * np.array([table["xx"], table["yy"]]))
+    low, high = (middle - swept + low).min(axis=1), (middle + swept + high).max(axis=1)
+    return (*low.tolist(), *high.tolist())
 
 
 def is_assumed_to_move(body: bytes) -> bool:
