@@ -33,9 +33,9 @@ class Machine:
         if forgets:
             self.bodies = {}
         roster = Roster(1, ("a", "b"), discards={} if forgets else dict(self.discards))
-        self.craft = SimpleNamespace(me=0, ready=False, roster=roster)
+        self.craft = SimpleNamespace(me=0, ready=False, roster=roster, in_doubt=forgets)
         self.generations = Generations(self.craft, int, lambda: self.t - self.booted_t)
-        self.craft.ready = True
+        self.craft.ready, self.craft.in_doubt = True, False
 
     def give(self, name="a"):
         self.discards[name] = Roster(1, (), discards=self.discards).next_generation(self.t)
@@ -193,6 +193,19 @@ def test_one_that_comes_while_a_craft_catches_up_is_news_only_from_the_command(m
     machine.craft.ready = False
     machine.hear(by_command)
     assert machine.taken(700, 500) == [True, by_command]
+
+
+def test_one_that_returns_to_a_restored_craft_is_no_news_but_a_new_command_is(machine):
+    machine.discard()
+    machine.t += 600
+    machine.boot(forgets=True)
+    machine.t += 10
+    machine.hear()
+    assert machine.taken(700, 500) == [True, False]
+    machine.error_s = 3600
+    machine.discard()
+    machine.t += 10
+    assert machine.taken(11, 9, sensors_error_s=3600) == [True, False]
 
 
 def test_a_retired_crafts_calls_are_learned_once_any_shows_that_it_had_heard(machine):

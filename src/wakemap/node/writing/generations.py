@@ -21,7 +21,8 @@ class _Heard(NamedTuple):
     generation: int = 0
     uptime_s: float = -inf
     is_news: bool = False
-    """If not, it came with the boot or its catching up, and may have been given long ago."""
+    """If not, it may have been given long ago: it came with the boot or its catching up, or it
+    has returned to a craft whose disk was bad."""
 
 
 class Generations:
@@ -33,12 +34,14 @@ class Generations:
         """By craft, its last discard."""
         self._roster: Roster | None = None
         self._latest = 0
+        self._may_have_forgotten = craft.in_doubt
         self.note()
 
     def note(self, by_command: bool = False) -> None:
         """Call it whenever the roster may have changed."""
         if (roster := self._craft.roster) is not self._roster:
-            is_news = by_command or (self._craft.ready and self._roster is not None)
+            was_current = self._roster is not None and not self._may_have_forgotten
+            is_news = by_command or (was_current and self._craft.ready)
             self._roster = roster
             for craft, generation in roster.generations().items():
                 self._hear(craft, generation, is_news)

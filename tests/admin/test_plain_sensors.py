@@ -1,0 +1,91 @@
+"""Discards and sensors that state no generation, as those that were written for release 0.8.0."""
+
+import shutil
+import time
+
+import pytest
+from admin.commands import copy_while_off, generation_at, lane, lanes, run, save_lane
+from calls import Caller, eventually, rows
+from open_bugs import known, require
+
+pytestmark = pytest.mark.long
+BAD, GOOD, MARK = 3000.0, 9000.0, 15000.0
+
+
+@pytest.fixture(autouse=True)
+def state(tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(folder := tmp_path_factory.mktemp("state")))
+    return folder
+
+
+def discard(fleet):
+    require(run("discard", fleet.folder, "craft-000").exit_code == 0)
+    time.sleep(1)  # A generation gives only the command's second.
+
+
+def put_lane(craft, feed, y, since_s=None):
+    for number, batch in enumerate(lane(y), 1):
+        waited = {"waited_s": time.monotonic() - since_s} if since_s else {}
+        require(craft.put(feed, number, batch | waited)[0] == 200)
+
+
+def mapped(craft, y):
+    """Once a later lane has reached the map."""
+    save_lane(craft, MARK)
+    craft.write("POST", "/v1/settle")
+    eventually(lambda: not craft.status()["holding_back"] and lanes(craft, MARK)[0], 30)
+    return lanes(craft, y)[0]
+
+
+def bring_back(fleet):
+    require(generation_at(fleet, 0, 0) == 0)
+    require(run("keys", fleet.folder).exit_code == 0)
+    eventually(lambda: generation_at(fleet, 0, 0))
+
+
+def test_a_good_backlog_stays_when_keys_brings_a_discard_back(make_fleet, tmp_path, state):
+    craft = Caller((fleet := make_fleet(3)).running, 0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    bad = craft.feed(), BAD, time.monotonic()
+    discard(fleet)
+    good = craft.feed(), GOOD, time.monotonic()
+    copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=lambda: shutil.rmtree(state))
+    bring_back(fleet)
+    for backlog in bad, good:
+        put_lane(craft, *backlog)
+    assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)
+
+
+@known("nothing tells rows that were saved since a restore from those before it")
+def test_rows_that_are_saved_before_a_forgotten_discard_returns_stay(make_fleet, tmp_path, state):
+    craft = Caller((fleet := make_fleet(3)).running, 0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    discard(fleet)
+    copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=lambda: shutil.rmtree(state))
+    save_lane(craft, GOOD)
+    bring_back(fleet)
+    assert mapped(craft, GOOD)
+
+
+@known("no roster names the calls that a discard took")
+def test_discarded_calls_without_ages_stay_so_when_repeated_after_a_restore(make_fleet, tmp_path):
+    craft = Caller((fleet := make_fleet(3)).running, 0)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    put_lane(craft, feed := craft.feed(), BAD)
+    discard(fleet)
+    copy_while_off(fleet, tmp_path, fleet.folder)
+    put_lane(craft, feed, BAD)
+    assert not mapped(craft, BAD)
+
+
+@known("nothing shows that the retired craft had heard of its discard")
+def test_good_calls_in_doubt_stay_if_their_craft_retires_without_a_save(make_fleet):
+    fleet = make_fleet(4)
+    leaving, staying = Caller(fleet.running, 0), Caller(fleet.running, 1)
+    staying.status(leaving.save(rows(5))["token"])
+    feed = leaving.feed()
+    discard(fleet)
+    fleet.kill(0)
+    require(run("retire", fleet.folder, "craft-000", "--stolen").exit_code == 0)
+    put_lane(staying, feed, GOOD)
+    assert mapped(staying, GOOD)
