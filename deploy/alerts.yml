@@ -39,7 +39,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} saves nothing until its disk works."}
       - alert: ModelFails
         expr: increase(wakemap_model_failures_total[1h]) > 0
-        annotations: {summary: "{{ $labels.instance }} refuses batches that it cannot learn. Report its log."}
+        annotations: {summary: "{{ $labels.instance }} met a fault in its model, and may refuse batches. Report its log."}
       - alert: MessagesRejected
         expr: rate(wakemap_rejected_messages_total[5m]) > 0
         for: 15m

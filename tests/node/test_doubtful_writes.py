@@ -22,12 +22,14 @@ FAULTY_MODEL = """
 import sys
 from wakemap import cli, model
 
-fold, has_failed = model.Learner.fold, []
+fold, failures = model.Learner.fold, iter(range(2))
 
 def faulty(learner, batch, *more):
-    if 77 in batch.vx or (55 in batch.vx and not has_failed and not has_failed.append(1)):
+    fine = fold(learner, batch, *more)
+    is_passing = 55 in batch.vx and next(failures, None) is not None
+    if 77 in batch.vx or is_passing or (66 in batch.vx and model.measurements(fine) > len(batch)):
         raise ArithmeticError
-    return fold(learner, batch, *more)
+    return fine
 
 model.Learner.fold = faulty
 cli.main()
@@ -104,6 +106,10 @@ def test_a_batch_that_the_model_fails_on_is_not_called_saved(make_fleet):
     assert (reply["state"], "the model failed" in reply["error"]) == ("refused", True)
     token = craft.put(feed, 2, once)[1]["token"]
     assert eventually(lambda: craft.status(token))["measurements"] == 6
+    with Sensor.of_fleet(fleet.folder, "craft-000") as sensor:  # These fail on its body for good.
+        for speed in 66.0, 66.0, 66.0, 5.0:
+            token = sensor.send(rows(vx=[speed] * 3)).token
+    assert Caller(fleet.running, 1).status(token)["measurements"] == 18
 
 
 @pytest.mark.parametrize("more", [(), ("--radio", "lo"), ("--radio-kbit", 64)])
