@@ -8,6 +8,7 @@ import tarfile
 from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
 from admin.test_fleet_life import run
 
 from wakemap.admin.authority import Authority
@@ -45,6 +46,15 @@ def test_a_pack_that_was_cut_short_is_finished_with_the_first_data(tmp_path, mon
     with tarfile.open(tmp_path / "a.tar") as files:
         assert "data/craft-000/ledger.db" in files.getnames()
     assert not any(data.iterdir()) and not any(tmp_path.glob("*.part"))
+
+
+@pytest.mark.long
+def test_pack_leaves_the_data_of_a_craft_that_was_started_by_hand(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    Authority(fleet.folder).list_craft([])  # As if `wakemap node` had started them.
+    refused = run("pack", fleet.folder, "craft-000", tmp_path / "a.tar")
+    assert (refused.exit_code, "stop that first" in refused.output) == (1, True)
+    assert (fleet.folder / "data/craft-000/ledger.db").exists() and not any(tmp_path.iterdir())
 
 
 def test_sim_asks_before_it_fills_a_deployed_fleets_empty_map(tmp_path, monkeypatch):

@@ -2,12 +2,26 @@
 
 import io
 import shutil
+import sqlite3
 import tarfile
+from contextlib import closing
 from pathlib import Path
 
 from wakemap.admin.authority import Authority
 from wakemap.credentials import Bundle, sync, write_private
 from wakemap.errors import WakemapError
+from wakemap.node.storage import database
+
+
+def _is_in_use(data: Path) -> bool:
+    """A craft locks its ledger, however it was started."""
+    ledger = f"{(data / database.NAME).resolve().as_uri()}?mode=ro"
+    try:
+        with closing(sqlite3.connect(ledger, timeout=0, uri=True)) as db:
+            db.execute("PRAGMA schema_version")
+    except sqlite3.Error as error:
+        return error.sqlite_errorcode == sqlite3.SQLITE_BUSY
+    return False
 
 
 def pack(authority: Authority, craft: int, archive: Path) -> bool:
@@ -19,8 +33,8 @@ def pack(authority: Authority, craft: int, archive: Path) -> bool:
     name, data = authority.name(craft), authority.data_folder(craft)
     if craft not in authority.serving():
         raise WakemapError(f"{name} is retired; `wakemap add` makes a new craft")
-    if any(its.name == name for its in authority.local_craft()):
-        raise WakemapError(f"`wakemap up` runs {name} from {data}; stop that first")
+    if _is_in_use(data):
+        raise WakemapError(f"a craft is running on {data}; stop that first")
     if archive.exists():
         raise WakemapError(f"{archive} exists, and may have a craft's only first data; use that")
     fleet = Bundle.load(authority.bundle_folder(craft)).fleet
