@@ -251,7 +251,8 @@ class Lags(msgspec.Struct):
         if not near.any():
             return None
         noisy_m_s = KNOT_M_S + _NOISE_STEPS * np.median(np.hypot(vx[near], vy[near]))
-        still, moved = self._by_places(float(np.median(np.abs(took_s.imag * velocity)[near])))
+        noise_m = float(np.median(np.abs(took_s.imag * velocity)[near]))
+        still, moved = self._by_places(noise_m, batch.track is not None)
         least_m_s, speed = np.where(moved, KNOT_M_S, noisy_m_s), np.hypot(*new[4:])
         on = near & ~still & (np.minimum(speed[:, None], np.abs(velocity)) > least_m_s)
         under_way = on.any(axis=1) | (speed > noisy_m_s) & ~(near & still).any(axis=1)
@@ -262,14 +263,16 @@ class Lags(msgspec.Struct):
         move = Move(float(batch.t.min()), float(batch.t.max()), float(np.median(lags_s[on])))
         return move if abs(move.by_s) > settings.THIN_S else None
 
-    def _by_places(self, noise_m: float) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    def _by_places(self, noise_m: float, has_ids: bool) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
         """The vessels of the newest batch that an earlier one has in the same place, and those that
-        it has as far astern as their velocities say."""
+        it has elsewhere. Without ids, those must lie as far astern as their velocities say."""
         other, ago_s, x, y, _, _ = self.sailing[:, :, None] - self.earlier[0][:, None]
         way, sailed = x + 1j * y, (self.sailing[4] + 1j * self.sailing[5])[:, None] * ago_s
         telling = (other == 0) & (np.abs(sailed) > (least_m := _NOISE_PLACES * noise_m + 1))
         still = (telling & (np.abs(way) < least_m / 2)).any(axis=1)
-        moved = (telling & (np.abs(way - sailed) < np.abs(sailed) / 2)).any(axis=1)
+        astern = telling & (np.abs(way - sailed) < np.abs(sailed) / 2)
+        left = (other == 0) & (np.abs(way) > np.maximum(least_m, KNOT_M_S * ago_s))
+        moved = (left if has_ids else astern).any(axis=1)
         return still, moved & ~still
 
     def _tried(
