@@ -1,5 +1,7 @@
 # A craft that restarted with a slightly slow clock counted those seconds' vessels twice
 
+**What was open here is [now mended](../clocks-by-their-evidence.md#a-clock-that-is-set-back).** The rest of this entry is as of 0.8.0.
+
 An independent model found it [among wrong clocks](../reports/the-core-among-300-craft.md). After a step of 40 s, a lane of 16 without ids read 27.7, as in 0.7.0.
 
 **Cause.** `FleetTime` corrects nothing under 120 s, and `_by_age` followed any shift over 10 s. So dates stepped back into watched seconds, which count once, while the new rows weighed in full.

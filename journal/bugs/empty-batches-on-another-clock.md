@@ -1,5 +1,7 @@
 # A clock that was 20 s off nearly doubled the vessels
 
+**What was open here is [now mended](../clocks-by-their-evidence.md#empty-batches).** The rest of this entry is as of 0.8.0.
+
 An independent model that tested the client found it. A live sensor with traffic in half of its seconds read 3.9 vessels for 2.17, and 101 watched seconds for 175. So did 0.7.0.
 
 **Cause.** A watch without `t` is dated by its newest row, and by its arrival if it has none. Small lags are not corrected, so the two kinds overlapped, counted once there, and left gaps elsewhere.

@@ -1,5 +1,7 @@
 # A merge summed one watch several times
 
+**[A later design](../scans-that-go-to-several-learners.md) mends what was left here.** The rest of this entry is as of 0.8.0.
+
 An independent model that tested the core found it. A sensor sent each scan in three batches with one watch. Its craft was retired, and the calls in doubt were repeated at four others. After the merge it read 9.7 vessels for 12, and 138 watched seconds for 120.
 
 **Cause.** Each craft's piece stated the watch, and `Kept.absorb` added their seconds.

@@ -1,4 +1,6 @@
-# A noisy radar without ids loses its tracks (open, new since 0.7.0)
+# A noisy radar without ids loses its tracks
+
+**This is [now mended](../rows-that-name-no-vessel.md#a-noisy-radar).** The rest of this entry is as of 0.8.0.
 
 We found it while asking why `radar` scores worse than in 0.7.0. On seeds 162003 to 162017, 10 of 15 worlds are exact, for 14, and the RMSE is 0.159 m/s, for 0.143. The code of the worlds is unchanged.
 

@@ -1,5 +1,7 @@
 # A radar without ids counts too few vessels
 
+**The crowd that was left here is [now mended](../rows-that-name-no-vessel.md#a-crowd).** The rest of this entry is as of 0.8.0.
+
 This is partly mended. `tests/model/test_crowded_lanes.py` has the case, and [the first attempts](../measured-watching.md#crowded-lanes-without-ids) have the cause.
 
 **Where the time goes.** In `radar` 118103, with 30 craft for 200 s, the rows of true vessels weigh 0.79 of the true vessel time. The map reads 0.80, and a central counter 1.00.

@@ -1,5 +1,7 @@
 # Reports that come seldom and at random count too few vessels
 
+**What was left here is [now mended](../rows-that-name-no-vessel.md#reports-at-random).** The rest of this entry is as of 0.8.0.
+
 The scores of the simulated worlds showed it. **It is mended in part.**
 
 **Cause.** A first row pays for both ends of its pass. For random reports those add up to two mean gaps. AIS, and callers without a watch, were given one, since vessels with different steady paces look random when their gaps are pooled.

@@ -1,5 +1,7 @@
 # A retired craft's calls, repeated at five others, turned 20 vessels into 43
 
+**[A later design](../scans-that-go-to-several-learners.md) mends what was left here.** The rest of this entry is as of 0.8.0.
+
 An independent model that checked a record of the whole fleet found it.
 
 **Cause.** Each craft saw every fifth scan, and its rows paid for the four between. The mend added all five up.

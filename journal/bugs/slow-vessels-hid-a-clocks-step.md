@@ -1,5 +1,7 @@
 # Slow vessels hid a clock's step
 
+**What was open here is [now mended](../clocks-by-their-evidence.md#a-step-among-slow-vessels).** The rest of this entry is as of 0.8.0.
+
 An independent model that tested [the fixes of dates](../reports/fixes-of-counts-and-dates.md) found it. A radar's clock stepped 300 s while all its vessels made 2.5 knots, with 0.35 m/s of noise. Its lane's dates stayed 300 s off. Release 0.7.0 was right.
 
 **Cause.** [The fix for moored vessels](moored-vessels-redate-a-late-batch.md) let only those vote that exceed a knot by twice their noise, which is 3.3 knots here.

@@ -1,5 +1,7 @@
 # Two unnamed sensors with the same ids counted as one
 
+**[A wider rule](../rows-that-name-no-vessel.md#a-placeholder) has replaced this fix.**
+
 It was a listed bug of 0.6.0. The weigher pays for each second of an id once, so the second sensor's vessels weighed nothing.
 
 For a while it was ten times worse, at 0.05 of the truth. A source that alternates between two waters passes for moving, so each of its rows is a first one, and it showed neither a gap nor a look.

@@ -16,8 +16,9 @@ that was learned on both sides of a partition becomes one without further input.
 A track is a Kalman filter, whose noise and report interval are learned, and learned anew once rows stop
 forming tracks. With ids, a jump or ten
 minutes of silence starts a new one; so does a misfit after 10 s, unless all reports are that slow. Without, a row goes to the likeliest track of its sensor, which adds up the
-log odds against the false returns there. Four rows and 10 nats *confirm* a vessel. Where reports
+log odds against the false returns there. False returns are counted across a row's course, so that a lane's own unconfirmed vessels are not among them. Four rows and 10 nats *confirm* a vessel. Where reports
 with ids are 10 s or more apart, one row does. A new id continues a confirmed track that it fits closely, so a vessel that a radar loses and finds again counts once.
+It continues any track that has no id. An id that is in two places at once [counts as none](../rows-that-name-no-vessel.md).
 
 Some of a craft's tracks may come from a worse sensor. A track whose successive changes of velocity undo each other has a noise of its own,
 if that has five times the craft's variance. Its velocities are then smoothed down to the craft's noise before they are summed.

@@ -5,15 +5,16 @@
 ## Statistics
 
 A row is z = (x, y, vx, vy), weighted by w, the seconds that its source has watched since its track's latest earlier row, clipped to
-0.02 to 120, or to the stated time of one slower scan, up to 600. After a longer gap, of up to 600 s, a vessel under way may have sailed unheard or lain at
+0.002 to 120, or to the stated time of one slower scan, up to 600. After a longer gap, of up to 600 s, a vessel under way may have sailed unheard or lain at
 its berth, so its row pays for more of the gap if its speed needs that for the distance made good. Each second of a track is paid for once, so a late or repeated row within such seconds weighs
-0.02. A row with none in the 600 s before it pays up to the track's next, if that is within 600 s and came in an earlier batch, and
+0.002. A row with none in the 600 s before it pays up to the track's next, if that is within 600 s and came in an earlier batch, and
 else gets the latest mean gap of its source's vessels under way. If its sensor states a watch and is not AIS, that mean is weighted by length, up to twofold, to make up for the scans that it misses at a track's ends.
 Small batches of one such sensor pool their gaps. Such a row stands for at least one *look*, the watched time from one scan to the next, once two batches have shown that, or a new source's first of five rows in several scans or a short one.
 During a source's first eight scans, each later row also pays what its track's first row has turned out to lack.
 A vessel is new to a source if its moving water has just come over it. So is one that it has missed for seven of its usual gaps, if the sensor moves or the vessel has come from outside. Neither holds for AIS.
-Rows without a track id are weighed by the tracker's tracks, and a first one gets the tracker's interval. If such rows show a radar's turn, a batch's weigh at least that on average.
-If a vessel's successive gaps differ as random ones do, and are over 10 s, a first row gets twice their mean. Two vessels that the tracker follows under one id, out of each other's reach, are weighed apart. A sensor that hears
+A row without a track id pays for the track that the tracker takes it for, and a first one gets the tracker's interval. An id that has been in two places at once counts as none.
+If such rows show a radar's turn, a batch's weigh at least that on average. If one time holds several scans, its rows are spread evenly over the step of the times.
+If a vessel's successive gaps differ as random ones do, and are over 10 s, a first row gets twice their mean, which is raised for the long gaps that a short pass cannot hold. A sensor that hears
 more reports than it sends gives each row's `seconds` itself, up to an hour.
 
 A *cell* holds the sums w, wz and wzzᵀ of one component, and two sums for the slope of speed within
@@ -91,6 +92,7 @@ the merged one keeps the spread of their centres. Each square of AIS has up to f
 
 | Case | Rule |
 |---|---|
+| Two histories of one craft that are merged | Their watches add up, as two craft's would, but for a file's. Those of a retired craft's repeated calls are united, and their rows weigh the stream's mean |
 | A watch that is stated twice | A source's second counts once in each water. Water is the same if over half of it is |
 | Several sensors, or craft | Their exposures add up, as their rows do. Track ids are each source's own |
 | A row outside its water | It is only counted, unless it is within 20 m |
@@ -142,7 +144,7 @@ When each day of that week is held out in turn, `?at=` misses the vessels of its
 
 A row is dated when it comes.
 
-1. A live row has an `age_s`. Its date is the craft's clock less that age, so its sensor's clock may be wrong. A clock that runs on is taken to have fallen behind only after ten seconds, since a call may have waited. One that agreed with the craft's keeps its times if the craft's is set back by under two minutes.
+1. A live row has an `age_s`. Its date is the craft's clock less that age, so its sensor's clock may be wrong. A clock that runs on is taken to have fallen behind only after ten seconds, since a call may have waited. If a batch then seems to arrive before a time that its sensor has watched, a clock was set back, and its rows without ids weigh nothing. An empty batch of a source whose rows have no ages follows that source's last watch, if those rows were within 1,000 s of the craft's clock.
 2. A craft whose clock is unset, or two minutes off the median of the live streams, goes by that median. A stream whose newest rows came over 90 s late has no vote. A tie goes to the time that it went by before. With no such streams, an unset one leaves each row its `t`.
 3. A caller that gives no ages is live on a wrong clock if it has a *lag*, which is then added to its times.
 4. Any other row keeps its `t`. If that is behind, the row is history: it adds traffic and watched time, and ages nothing.
@@ -154,7 +156,7 @@ A lag is measured against the craft's clock, if the fleet or the stream has conf
 | It keeps step, from over a minute ahead or 1,000 s behind, and fills no gap in the stream's rows | Three batches and 20 s. These are then moved, unless they lie among other rows |
 | With no confirmed clock, it leads by 40 minutes to two hours, as fresh rows lead a backlog | As long as its lead, since no backlog lasts longer |
 | With no confirmed clock, the whole stream keeps step with the fleet from over 40 minutes away | Five minutes. It is moved back if it loses the pace within 40 more |
-| Three or more vessels that were last seen sail on (six, without ids), but their clock has stepped by over a minute: back, or past a confirmed clock | One batch |
+| Three or more vessels that were last seen under way sail on (six, without ids), but their clock has stepped by over a minute: back, or past a confirmed clock | One batch |
 | It leaps 40 minutes past a confirmed clock, or eight days past any | One batch |
 | It is dated before 2001, and the fleet is not | One batch |
 
