@@ -96,7 +96,7 @@ the merged one keeps the spread of their centres. Each square of AIS has up to f
 | A watch that is stated twice | A source's second counts once in each water. Water is the same if over half of it is |
 | Several sensors, or craft | Their exposures add up, as their rows do. Track ids are each source's own |
 | A row outside its water | It is only counted, unless it is within 20 m |
-| A range that is stated too long | It is cut, by up to 35%, if the rows end at one distance on two sides and go no farther on any |
+| A range that is stated too long | After five minutes it is cut, by up to 35%, if the rows end at one distance on two sides and go no farther on any |
 | A polygon that moves | It keeps its outline, and each turn of 6° begins a stay |
 | Rows without a watch, beside empty batches with one | They take that watch, if they lie in its water |
 | AIS beside any other sensor | If AIS hears fewer of a pattern's vessels in the same hours, by over two deviations of chance, its seconds count for as much less, also as silence. The whole difference is another reading |

@@ -22,7 +22,7 @@ def test_a_short_pause_for_an_upgrade_costs_at_most_its_own_seconds(stated):
         else:
             fleet.fold("craft", rows)
     true, lost = np.mean(list(map(len, scans))), 0 if stated else 10 / len(scans)
-    assert 0.98 - lost < vessels(fleet.map("all")) / true < 1.05
+    assert 0.98 - lost < vessels(fleet.map("all")) / true < 1.02
     assert holds(fleet.map("all"), true)
 
 

@@ -131,6 +131,20 @@ def test_a_watch_that_several_craft_have_saved_counts_once():
     assert bodies.watched(merged).table["seconds"].sum() == pytest.approx(60, abs=1)
 
 
+def test_a_young_crafts_range_is_not_cut_to_where_its_vessels_have_come_so_far():
+    """They sail outward on two sides, and only the repeated scans have them near the rim."""
+    batches, way = [], np.resize([1, -1], VESSELS)
+    for second in range(40):
+        x = 9000 + way * (1150 - 60 * (np.arange(VESSELS) // 2) + 10 * second)
+        rows = np.transpose(
+            np.broadcast_arrays(START_T + second, x, 9030, 10 * way, 0, range(VESSELS))
+        )
+        batches.append(
+            replace(batch_of(rows), watch=Watch(START_T + second, 1, Disc(9000, 9000, 1600)))
+        )
+    assert bodies.watched(repeated(batches, 30)).table["rx"].tolist() == [1600]
+
+
 def test_until_the_merge_it_counts_at_each_head_and_the_margin_holds():
     base, heads, _ = scattered(list(scans(60, parts=3)), 150, knowing=0)
     its = model.Fuser().fuse({str(k): body for k, body in enumerate([base, *heads.values()])})

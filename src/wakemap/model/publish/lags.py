@@ -263,7 +263,9 @@ class Lags(msgspec.Struct):
         move = Move(float(batch.t.min()), float(batch.t.max()), float(np.median(lags_s[on])))
         return move if abs(move.by_s) > settings.THIN_S else None
 
-    def _by_places(self, noise_m: float, has_ids: bool) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    def _by_places(
+        self, noise_m: float, has_ids: bool
+    ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
         """The vessels of the newest batch that an earlier one has in the same place, and those that
         it has elsewhere. Without ids, those must lie as far astern as their velocities say."""
         other, ago_s, x, y, _, _ = self.sailing[:, :, None] - self.earlier[0][:, None]

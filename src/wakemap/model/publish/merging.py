@@ -73,10 +73,7 @@ class Kept(msgspec.Struct):
         near = (table[_KIND] == new[_KIND]) & continues(table, new["start"], new["end"])
         old = table["seconds"] > max(settings.STATION_S, _FEW_WATCHES * new["seconds"])
         strictly = np.where(old, min(leeway, _AT_REST), leeway)
-        change = strictly * settings.RANGE_CHANGE
-        if overlaps and outline is None:  # The other's range may have been cut to where rows end.
-            change = np.where(table["rx"] < new["rx"], 1 - settings.LEAST_REACH, change)
-        near &= np.abs(table["rx"] - new["rx"]) <= change * new["rx"]
+        near &= np.abs(table["rx"] - new["rx"]) <= strictly * settings.RANGE_CHANGE * new["rx"]
         reach_m = leeway * settings.MOVED * np.sqrt(new["rx"] ** 2 + new["xx"] + new["yy"])
         usual_m = reach_m * strictly / leeway + _WANDER * np.sqrt(table["xx"] + table["yy"])
         near &= np.hypot(table["x"] - new["x"], table["y"] - new["y"]) <= usual_m.clip(max=reach_m)
