@@ -1,14 +1,17 @@
 """A feed leaves a report only to an owner whose own saved watch covers it."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from feeder.test_watching import AREA, accepted, ships
 from readers.sentences import T
 
 from wakemap.feeder import ages, lookout, owners
 from wakemap.feeder.backlog import Entry
+from wakemap.feeder.owners import Owners
 from wakemap.readers import Skipped
 
 SECONDS = 600
@@ -74,3 +77,20 @@ def test_a_recording_leaves_no_row_to_an_owner_and_owns_no_water(beside, pace, i
     found = beside(running, rows, is_pipe)
     assert sent(found) == [pace * s - 10**7 for s in range(0, SECONDS, 2)]
     assert not any(batch.watch.water.grades for batch in found[2:])
+
+
+def test_the_last_watch_of_an_owner_that_is_off_vouches_for_nothing_since(monkeypatch):
+    """After a power cut, an earlier watch is seen first, and its last only half a minute on."""
+
+    async def poll(*_):
+        said = {"name": "1 1", "stream": "s", "tag": 1, "listened_s": 30, "is_alone": True}
+        said |= {"column": [19], "row": [19], "grades": [7], "until_t": until_t, "batches": until_t}
+        reply = {"name": "0 1", "craft": 2, "owners": [said]}
+        return {"craft": SimpleNamespace(status=200, reply=reply)}
+
+    known, vouched = Owners(SimpleNamespace(poll=poll), "ais x"), []
+    monkeypatch.setattr(time, "clock_gettime", lambda _: now_s)
+    for now_s, until_t in (100, 1000), (130, 1010), (200, 1105):  # noqa: B007
+        asyncio.run(known.ask("craft", {}))
+        vouched.append(known.all[0].from_s)
+    assert vouched == [np.inf, np.inf, 170]

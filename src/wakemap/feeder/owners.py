@@ -2,7 +2,8 @@
 
 An owner is known by its own saved watches alone, since its craft's batches may be a radar's or a
 file's. No two clocks need agree: its clock is set against this feed's uptime by the watch that
-took least long to become known here.
+took least long to become known here. The first two that are seen may both be from before a
+power cut, so it vouches for nothing until a third has come.
 """
 
 import math
@@ -25,6 +26,7 @@ _DRIFT_S = 1.0
 class _Known(NamedTuple):
     said: dict[str, Any]
     owner: Owner
+    advances: int = 0
 
 
 class Owners:
@@ -45,7 +47,7 @@ class Owners:
 
     async def ask(self, craft: str, news: dict[str, Any]) -> None:
         """Without an answer, the owners fall silent."""
-        waters = {said["tag"]: owner.grades for said, owner in self._known.values()}
+        waters = {said["tag"]: owner.grades for said, owner, _ in self._known.values()}
         body, asked_s = news | {"source": self._source, "known": list(waters)}, uptime_s()
         attempt = (await self._fleet.poll([craft], "/v1/water", body))[craft]
         if attempt.status != 200 or "owners" not in attempt.reply:
@@ -60,9 +62,16 @@ class Owners:
                 grades = dict(zip(squares.tolist(), said["grades"], strict=True))
             key = said["name"], said["stream"]
             owner = Owner(key[0], grades, math.inf, asked_s, asked_s, said.get("is_alone", False))
-            owner = self._followed(known[key], said, owner) if key in known else owner
-            self._known[key] = _Known(said, owner)
-        self._asked_s, self.all = asked_s, [owner for _, owner in self._known.values()]
+            advances = 0
+            if before := known.get(key):
+                owner = self._followed(before, said, owner)
+                advances = before.advances + (said.get("until_t") != before.said.get("until_t"))
+            self._known[key] = _Known(said, owner, advances)
+        self._asked_s = asked_s
+        self.all = [
+            owner if advances > 1 else owner._replace(from_s=math.inf)
+            for _, owner, advances in self._known.values()
+        ]
 
     def _followed(self, before: _Known, said: dict[str, Any], new: Owner) -> Owner:
         """`new` is as if it were first seen now."""
