@@ -18,7 +18,7 @@ export const row = (tag, className, ...cells) => el("tr", className, ...cells.ma
 
 export const note = (text) => el("p", "quiet", text);
 
-export const remedy = (cause) => REMEDIES[cause].replaceAll("`", "");
+export const remedy = (cause) => REMEDIES[cause].replace(/`(.*?)`/g, "“$1”");
 
 /** A note for each distinct cause of some wide margins. Narrow ones have the cause null. */
 export const remedies = (...causes) =>
