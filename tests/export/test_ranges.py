@@ -107,3 +107,14 @@ def test_a_picture_has_the_ranges_one_remedy_and_a_closed_stretch(folder, tmp_pa
     for pattern in first, second:
         assert f"{ranges.span(pattern['vessels_margin'])} vessels" in words
     assert words.count(REMEDY) == 1 and f"Closed: {first['id']}" in words
+
+
+def test_the_list_names_a_stretch_that_has_closed(run, monkeypatch):
+    def closing(operator, *when, patterns=Operator.patterns, **at):
+        reply = patterns(operator, *when, **at)
+        reply["patterns"][0] |= {"name": "Kill", "closed": box(AREA, 4000, 4000, 5000, 5000)}
+        return reply
+
+    assert "closed" not in run("patterns")
+    monkeypatch.setattr(Operator, "patterns", closing)
+    assert "Kill is closed in part, within -4.0000,53.8000 to " in run("patterns")

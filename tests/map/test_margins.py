@@ -1,12 +1,12 @@
 """The page shows a wide margin as a range, names closed stretches, and tells of losses."""
 
-import re
+import shutil
 
 import pytest
 from calls import Caller, eventually
 from map_screen import EAST, NORTH, alter, ask, ink, legend_row, on_screen, open_map, wakemap
 from playwright.sync_api import expect
-from straight_lanes import AREA, OPEN_WATER
+from straight_lanes import AREA, OPEN_WATER, crossing_lanes, send_lane
 
 from wakemap import ranges
 from wakemap.node.reading.answers import box
@@ -90,21 +90,22 @@ def test_what_bad_disks_have_cost_is_said(page, fleet):
     expect(page.locator("#losses")).to_be_hidden()
 
 
-def test_the_page_goes_on_when_its_tokens_batches_are_lost(page, fleet):
-    rest = Caller(fleet.running).status()["token"]
-
-    def refuse(route):
-        if route.request.headers.get("wakemap-token") != "of-lost-batches":
-            return route.fallback()
-        route.fulfill(status=410, json={"error": "lost", "lost": {"craft-9": 4}, "token": rest})
-
-    page.route(re.compile("/v1/"), refuse)
-    address = f"{fleet.running.craft[0].api}/#key={fleet.running.operator_key}"
-    with page.expect_request(lambda request: request.headers.get("wakemap-token") == rest):
-        page.goto(f"{address}&token=of-lost-batches")
-    expect(page.locator("#legend li")).to_have_count(2)
-    expect(page.locator("#events li", has_text="are lost")).to_have_count(1)
-    expect(page.locator("#stale")).to_be_hidden()
+def test_the_page_goes_on_when_its_tokens_batches_are_lost(page, tmp_path):
+    with crossing_lanes(tmp_path, craft=6, cuttable=True) as fleet:
+        running, survivor = fleet.running, Caller(fleet.running)
+        fleet.partition([range(3), range(3, 6)])
+        eventually(lambda: len(survivor.status()["unreachable"]) == 3)
+        token = send_lane(fleet, 3, (4000, 6500), 14, 270)
+        for index in range(3, 6):
+            fleet.kill(index)
+            shutil.rmtree(running.craft[index].data)
+        fleet.heal()
+        page.goto(f"{running.craft[0].api}/#key={running.operator_key}&token={token}")
+        expect(page.locator("#stale")).to_contain_text("lacks data")
+        wakemap("retire", fleet.folder, *(craft.name for craft in running.craft[3:]), "--stolen")
+        expect(page.locator("#legend li")).to_have_count(2)
+        expect(page.locator("#events li", has_text="are lost")).to_have_count(1)
+        expect(page.locator("#stale")).to_be_hidden()
 
 
 def test_the_page_and_the_command_show_a_plain_sensors_lanes_alike(page, fleet):
