@@ -1,6 +1,18 @@
 # Fresh storms
 
-The aim was that 2,000 fresh storms pass. It is not met: on the final rules, nine of 2,000 fail.
+The aim is that 2,000 fresh storms pass.
+
+## Since a head needs its pages
+
+At 354ca783, seeds 220000 to 221999 all pass, and the checker [excuses nothing for a page](no-head-without-its-pages.md). The first 600 had also passed on a draft; the other 1,400 had never been run.
+That bounds the rate of failures at about 3 in 2,000, with 95% confidence.
+
+Two things are easier than they were below. After more than two bad disks, the checker excuses a read that a keeper's second copy has misled, since no rule can mend that.
+And a storm's healing retires with `--stolen` each retired craft that no longer exists, [as the manual now says](a-roll-call-awaits-hand-overs.md).
+
+## In 0.8.0
+
+The rest of this page is about that release. On its final rules, nine of 2,000 failed.
 
 | Code | First seed | Storms | Failed | For want of a page |
 |---|---|---|---|---|
