@@ -72,3 +72,27 @@ With the logarithm, a route of five passes a week is listed within eight weeks, 
 
 Five vessels at one craft were too short a lane, and too little evidence, without three that a busy craft had glimpsed. With them the lane was held to the passes of [an old way](bugs/a-glimpse-unlisted-a-young-lane.md).
 Letting such scraps count freely had once listed two vessels as a pattern. They may now at most double the evidence and the length of the other pieces, which alone set the passes. One fresh vessel has no evidence, so it still lists no old glimpses.
+
+## The simulated worlds
+
+Seeds 179000 to 179002 were scored once, at b323acc3, which also has [the tide](tides.md), [the crossings](crossing-ferries.md) and changes to tracks. **The aim of 80 exact worlds was missed by three.**
+
+| | 0.8.0 | Now |
+|---|---|---|
+| Exact sets of 87 | 76 | **77** |
+| True patterns matched, of 755 | 741 | 743 |
+| RMSE, m/s | 0.136 | 0.133 |
+| Bytes a step | 3.2 | 3.2 |
+
+Only `forks` errs plainly more, by 0.269 m/s for 0.247. Of the ten wrong worlds, three are of `many`, which has over twenty patterns. Seven have lanes that are joined, swapped or partly taken in, and three have a spare pattern.
+
+Nothing was aimed at that count. On the seeds from 177000, 45 of 52 recorded worlds were exact, and we drew six of the wrong ones. Their lanes share water, course and speed for a stretch, and in two even each piece's true lane was not exact.
+[Earlier work](swaps-and-slices.md) had tried a dozen rules for such cases on 728 worlds, so 52 could not have shown a better one.
+
+## Real craft, and the cost
+
+Ten fresh crops of the week were each fed to 1, 3 and 12 real craft. Every load listed over 80% of its moving rows: 98% on average, and 83% at the least. The adjusted Rand index between two loads of one crop is 0.49, so where routes are cut still depends on the sectors.
+The Upper Bay's two days give four patterns on one real craft, and twelve give the Rockaway ferry 26 knots.
+
+A fuse of `fields12` on 100 craft takes 32 ms, for 0.8.0's 34, in one run of each. Grouping and listing alone were timed in turn, 25 times. They take as long as before for 3,468 pieces of fields, and 5.7 ms for 5.3 in a world of lanes.
+For New York on 30 craft they take 28 ms for 24, since a harbour is seated twice.
