@@ -45,6 +45,7 @@ The price is the last column above: a discard takes all until both the craft and
 
 **Sensors that state nothing.** Their backlog from before the boot is dated against the generation's second, by the craft's clock and the sensor's. A clock by which the command is yet to come is ignored, and with none left the rows are learned.
 To take them would cost a once-discarded craft its backlog at every power cut. A discard that a running craft hears as news needs no clock.
+In a boot from a restored or lost disk, only the command itself is news. We first took any discard for news once the craft had caught up, so one that `keys` brought back [took a good backlog](reports/trial-of-pages-discards-and-keys.md).
 
 **Retired craft.** Another craft saves their calls in doubt, perhaps long after a late discard that they never heard. Those calls stay in the old generation until the summary, the feed or the batch shows that the craft had heard.
 Release 0.8.0 recorded in the roster that a craft had confirmed. Without that, a sensor that states nothing loses its calls in doubt if its craft saved no batch between the discard and the retirement. Such calls are most likely from before the discard.
