@@ -45,7 +45,7 @@ The pages had tens of kilobytes, so this says nothing about a year of 300 craft.
 
 ## Discards
 
-A Python `Sensor` held backlogs through a late discard, a restore of the whole fleet on new machines, and a lost disk. Two craft's clocks jumped between boots.
+A Python `Sensor` held backlogs through a late discard, a restore of the whole fleet on new machines, and a lost disk. Two craft's clocks jumped between boots, by a shift of Python's `time.time`.
 Its two bad lanes had to go, and its four later lanes had to stay.
 
 | Sensor | Craft | Clock errors, s | Result |
