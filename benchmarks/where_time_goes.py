@@ -4,10 +4,13 @@
 
 It needs Linux and `py-spy`. The kernel gives each craft's time on a core, and in the queue for one.
 Its time on the disk is the share of samples in which one of its threads awaits the disk. A few
-craft's stacks are sampled too, and each sample goes to the part of wakemap that it lies in.
+craft's stacks are sampled too, and each sample goes to the part of wakemap that it lies in. Only a
+thread that holds Python's lock is sampled: one that has just been woken would else seem to work
+where it slept, for as long as it is queued.
 """
 
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -21,7 +24,7 @@ import numpy as np
 
 from wakemap.lab.bench.plan import Plan
 
-PROFILED, SAMPLES_PER_S, MOST_FUNCTIONS = 8, 25, 8
+PROFILED, SAMPLES_PER_S, MOST_FUNCTIONS = 8, 100, 8
 PARTS = {
     "model/fuse": "fusing and solving",
     "questions/": "fusing and solving",
@@ -45,9 +48,11 @@ def threads(pid, file):
 
 
 def scheduled_s(pid):
-    """On a core, and in the queue for one."""
+    """On a core, in the queue for one, and the part of the first that was in the kernel."""
     times = [line.split()[:2] for line in threads(pid, "schedstat")]
-    return np.array(times, float).reshape(-1, 2).sum(axis=0) / 1e9
+    ticks = sum(int(stat.rpartition(") ")[2].split()[12]) for stat in threads(pid, "stat"))
+    on_core_s, queued_s = np.array(times, float).reshape(-1, 2).sum(axis=0) / 1e9
+    return on_core_s, queued_s, ticks / os.sysconf("SC_CLK_TCK")
 
 
 def awaits_disk(pid):
@@ -57,11 +62,11 @@ def awaits_disk(pid):
 def profile(pid, seconds, path):
     options = "--nonblocking", "--full-filenames", "--nolineno", "--format=raw", f"--output={path}"
     command = "py-spy", "record", f"--pid={pid}", f"--duration={seconds}", f"--rate={SAMPLES_PER_S}"
-    return subprocess.Popen([*command, *options], stdout=subprocess.DEVNULL)
+    return subprocess.Popen([*command, "--gil", *options], stdout=subprocess.DEVNULL)
 
 
 def measure(pids, seconds):
-    """By craft: the shares of the time on a core, in the queue for one, and awaiting the disk."""
+    """By craft: the shares of the time that `scheduled_s` gives, and that awaiting the disk."""
     began_s, before = time.monotonic(), [scheduled_s(pid) for pid in pids.values()]
     samples = []
     while time.monotonic() < began_s + seconds:
@@ -86,7 +91,8 @@ def describe_stacks(paths):
 
 def describe(run, shares, stacks):
     warm = run["phases"]["warm"]
-    times = {"first saves": run["first_saves"], "a save": warm["save"]}
+    times = {"first saves": run["first_saves"], "a sensor's own lateness": warm["sensor_lateness"]}
+    times["a save, with that"] = warm["save"]
     times |= {f"a batch at {share} of the craft": its for share, its in warm["spread"].items()}
     times |= {"a batch at all craft": warm["freshness"], **warm["queries"]}
     times |= {"all batches, after the last": run["drained"]}
@@ -100,11 +106,12 @@ def describe(run, shares, stacks):
     groups["most often last"] = [name for name, _ in last.most_common(len(shares) // 10 or 1)]
     for title, names in groups.items():
         if names := set(names) & shares.keys():
-            on_core, queued, on_disk = np.mean([shares[name] for name in names], axis=0)
+            on_core, queued, in_kernel, on_disk = np.mean([shares[name] for name in names], axis=0)
             was_last = sum(last[name] for name in names) / max(last.total(), 1)
             print(
-                f"{len(names)} {title}: {on_core:.1%} on a core, {queued:.1%} queued for one,"
-                f" {on_disk:.1%} on the disk; last for {was_last:.0%} of the batches"
+                f"{len(names)} {title}: {on_core:.1%} on a core ({in_kernel:.1%} in the kernel),"
+                f" {queued:.1%} queued for one, {on_disk:.1%} on the disk;"
+                f" last for {was_last:.0%} of the batches"
             )
             describe_stacks(stacks.get(title, ()))
 
@@ -115,8 +122,11 @@ def main(options, folder):
     seconds, warm_up_s = int(given["--seconds"]), int(given["--warm-up"])
     bench = subprocess.Popen([*command, "--json", folder / "report"], stderr=subprocess.PIPE)
     for line in bench.stderr:
+        sys.stderr.buffer.write(line)
         if line.startswith(b"Sending"):
             break
+    else:
+        sys.exit(bench.wait())
     time.sleep(warm_up_s)
     running = json.loads((folder / "run/fleet/running.json").read_text())
     pids = {craft["name"]: craft["pid"] for craft in running["craft"] if craft["pid"]}
