@@ -18,7 +18,10 @@ from wakemap.area import Area
 from wakemap.batch import MAX_ROWS, Polygon, Watch
 from wakemap.feeder import hearing
 from wakemap.lab.accuracy.counts import Counter
+from wakemap.lab.accuracy.shares import share_out
 from wakemap.lab.worlds import make_world
+from wakemap.lab.worlds.estuary import Estuary
+from wakemap.tracks import WITHIN_S, Tracks
 
 HERE, LENGTH_M = 20_000 + 20_000j, 4000
 CASES = {}
@@ -190,6 +193,25 @@ def a_river_winds_and_the_fleet_has_no_coastline(rng):
     for z in river[500:3500:300, None] + way[500:3500:300, None] * (-28j, 28j):
         line = shapely.LineString(np.c_[z.real, z.imag])
         yield truth, questions.gate(ever, line)["margins"].rightward
+
+
+@case
+def gates_lie_near_the_berths_of_a_harbour(rng):
+    rows = Estuary(int(rng.integers(1 << 20))).reports(1)
+    *_, fine = map(model.Learner().fold, share_out(rows, 1)[0])
+    ever, tracks = model.Fuser().fuse({"craft": fine}).during("all"), Tracks(rows)
+    t, (place, velocity) = tracks.table[:, 0], tracks.table[:, 1:5].copy().view(complex).T
+    legs = np.flatnonzero((np.diff(tracks.vessel) == 0) & (np.diff(t) <= WITHIN_S))
+    stops = legs[(abs(velocity[legs]) > 1.5) & (abs(velocity[legs + 1]) < 0.3)] + 1
+    for berth in place[rng.choice(stops, 30)]:
+        at = rng.choice(np.flatnonzero((abs(place - berth) < 400) & (abs(velocity) > 1.5)))
+        half = rng.uniform(100, 400) * 1j * velocity[at] / abs(velocity[at])
+        start, end = (place[[legs, legs + 1]] - place[at]) / half  # The gate is from -1 to 1.
+        start, end = np.array([start, end])[:, (start.imag > 0) & (end.imag <= 0)]
+        crossings = np.sum(abs(start + (end - start) * start.imag / (start - end).imag) < 1)
+        z = place[at] + half * np.array([-1, 1])
+        found = questions.gate(ever, shapely.LineString(np.c_[z.real, z.imag]))
+        yield crossings * HOUR_S / np.ptp(t), found["margins"].rightward
 
 
 def densities(rng, **knobs):
