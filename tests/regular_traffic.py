@@ -72,7 +72,12 @@ def watched_s(fleet_map, place=MIDDLE):
     return fleet_map.watched([place.real], [place.imag])[0][0]
 
 
-def holds(fleet_map, truth):
-    """Whether the margin of all its vessels does."""
-    low, high, _ = fleet_map.margin()
-    return low <= truth <= high
+def is_useful(margin, truth, most=4):
+    """Whether it holds the truth, and ends within so many times that. Any margin can be widened
+    until it holds."""
+    return margin[0] <= truth <= margin[1] <= most * truth
+
+
+def holds(fleet_map, truth, most=4):
+    """Whether the margin of all its vessels does, and is useful."""
+    return is_useful(fleet_map.margin(), truth, most)

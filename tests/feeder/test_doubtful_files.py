@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 import shapely
 from msgspec import structs
-from open_bugs import known
+from open_bugs import known, require
 from passages import HOUR_S, START_T, Fleet, batch_of, in_order, lane
+from regular_traffic import is_useful
 
 from wakemap import questions
 from wakemap.lab.accuracy.shares import share_out
@@ -44,8 +45,7 @@ def test_hourly_files_of_sparse_traffic(seed, vessels):
     rows, fleet, ledger = ais(np.random.default_rng(seed), WEST, (0, 24), vessels), Fleet(), []
     for hour in np.unique(rows[:, 0] // HOUR_S):
         feed(fleet, rows[rows[:, 0] // HOUR_S == hour], ledger)
-    (low, high), _ = crossing(fleet, WEST)
-    assert low < an_hour(rows, 24) < high
+    assert is_useful(crossing(fleet, WEST)[0], an_hour(rows, 24), most=15 / vessels)
 
 
 THRICE = [(1, 3), (4, 6), (7, 9)]
@@ -72,8 +72,9 @@ def test_small_excerpts_whose_vessels_stay_within_them(cropped, vessels):
         rows = east if file % 2 else in_order(west, east)
         hour = (rows[:, 0] - START_T) / HOUR_S
         feed(fleet, rows[(first <= hour) & (hour < last)], ledger)
-    (low, high), cause = crossing(fleet, WEST)
-    assert low < an_hour(west, 10) < high and cause
+    margin, cause = crossing(fleet, WEST)
+    require(margin[1] > 0.6 * an_hour(west, 10))
+    assert is_useful(margin, an_hour(west, 10), most=6) and cause
 
 
 def test_other_vessels_of_the_same_hours_from_another_ledger():
@@ -82,5 +83,5 @@ def test_other_vessels_of_the_same_hours_from_another_ledger():
     both = ais(rng, WEST, (0, 3), 30), ais(rng, WEST, (0, 3), 30)
     for rows, name in zip(both, ("file ann", "file bob"), strict=True):
         feed(fleet, rows, [], name)
-    (low, high), cause = crossing(fleet, WEST)
-    assert low < an_hour(np.vstack(both), 3) < high and cause
+    margin, cause = crossing(fleet, WEST)
+    assert is_useful(margin, an_hour(np.vstack(both), 3), most=2) and cause

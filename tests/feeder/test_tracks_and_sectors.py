@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 import shapely
 from passages import START_T, Fleet, batch_of, in_order
+from regular_traffic import is_useful
 
 from wakemap import model, questions
 from wakemap.area import Area
@@ -189,6 +190,5 @@ def test_a_lane_beside_another_files_outline_is_divided_by_its_own_hours(aside_m
         *_, fine = map(learner.fold, share_out(rows, 1, ledger=ledger)[0])
     line = shapely.LineString([(10_000, 8900 + aside_m), (10_000, 9100 + aside_m)])
     found = questions.gate(model.Fuser().fuse({"craft": fine}).during("all"), line)
-    low, high = found["margins"].rightward
-    assert low < 60 * 3600 / 3940 < high
+    assert is_useful(found["margins"].rightward, 60 * 3600 / 3940, most=2.5)
     assert aside_m < 350 or 48 < found["rightward"] < 66

@@ -31,10 +31,13 @@ def minutes(seed, middle, hours, an_hour=120, velocity=6):
 
 
 def assert_right(mix):
-    """A relief that states no watch may not have watched a lane that it never saw. There the
-    margins must hold, and elsewhere the figures."""
-    is_guessed = len(mix.turns) and (mix.silent or not mix.stated)
-    assert not (mix.misses() if is_guessed else mix.errors())
+    """A relief that states no watch may not have watched a lane that it never saw. That can
+    change the lane's state, and its long run within the margin, but no date and no present."""
+    errors = mix.errors()
+    if len(mix.turns) and (mix.silent or not mix.stated):
+        assert not mix.misses()
+        errors = [each for each in errors if not each.startswith(("states", "all"))]
+    assert not errors
 
 
 def south_first(fleet):

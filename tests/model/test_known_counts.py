@@ -56,7 +56,7 @@ def test_a_timetables_margin_holds_on_the_day_after_the_clocks_change():
         3600,
     )
     low, high = gate(at(fleet, 24 * 63 + 7.5))["margins"].rightward
-    assert low < 20 < high
+    assert low < 20 < high < 80
     assert gate(at(fleet, 24 * 63 + 8.5))["margins"].rightward[0] == 0
 
 

@@ -252,15 +252,26 @@ def a_roamers_merged_stays_cover_water_that_it_never_saw(rng):
     return ((10, each) for each in found)
 
 
-def held(name, seeds):
+WIDEST = {
+    "a_sensor_that_says_nothing_fails_in_thin_traffic": 10,
+    "a_lane_opens_once_a_sensor_that_says_nothing_has_been_relieved": 10,
+    "a_roamers_merged_stays_cover_water_that_it_never_saw": np.inf,
+}
+"""How many times the truth a case's usual margin may reach, if that is over 3.5."""
+
+
+def shares(name, seeds):
+    """The two ends of each margin, over its truth."""
     found = (pair for seed in seeds for pair in CASES[name](np.random.default_rng(seed)))
-    return [margin[0] <= truth <= margin[1] for truth, margin in found]
+    return np.transpose([np.divide(margin[:2], truth) for truth, margin in found])
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("name", CASES)
 def test_the_margin_holds_if(name):
-    assert np.mean(held(name, range(2 if FULL else 1))) >= 0.93
+    low, high = shares(name, range(2 if FULL else 1))
+    assert np.mean((low <= 1) & (high >= 1)) >= 0.93
+    assert np.median(high) <= WIDEST.get(name, 3.5)
 
 
 @pytest.mark.parametrize(("said", "cause"), [("", None), ("guessed radar", "guessed_watch")])

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
-from regular_traffic import at, departures, observe, reports, route, vessels
+from regular_traffic import at, departures, is_useful, observe, reports, route, vessels
 
 from wakemap import model
 
@@ -93,8 +93,8 @@ def test_margins_hold_in_a_stream_to_whose_two_waters_0_7_0_gave_one_box(period)
     stored, fleet = json.loads(Path(__file__).with_name("moved-0.6.0.json").read_text()), Fleet()
     fleet.fine["craft"] = model.patch(b"", b64decode(stored["after 0.7.0"]))
     for name, true in stored["vessels"].items():
-        low, high, cause = fleet.map(period).margin(name)
-        assert low < true < high and cause == "guessed_watch"
+        margin = fleet.map(period).margin(name)
+        assert is_useful(margin, true, most=25) and margin.cause == "guessed_watch"
 
 
 @pytest.mark.parametrize("period", ["all", "present"])
@@ -104,7 +104,7 @@ def test_so_they_do_where_0_6_0_watched_a_second_water_a_minute_at_a_time(period
     stored, fleet = json.loads(Path(__file__).with_name("moved-0.6.0.json").read_text()), Fleet()
     fleet.fine["craft"] = model.patch(b"", b64decode(stored["glimpsed"]))
     margins = [fleet.map(period).margin(each.id) for each in fleet.map(period).patterns]
-    assert [low < 10 < high and bool(cause) for low, high, cause in margins] == [True, True]
+    assert [is_useful(its, 10, most=6) and bool(its.cause) for its in margins] == [True, True]
 
 
 def test_a_body_without_timetables_keeps_its_bytes_and_its_hours_and_a_stream_goes_on_from_it():
