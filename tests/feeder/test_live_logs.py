@@ -6,6 +6,7 @@ import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import broadcast, finish, listening, report, spooled, write_table
+from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T, tagged, vdm
 
@@ -34,6 +35,20 @@ def test_the_log_of_this_ledgers_live_source_is_refused(feed, tmp_path, fate):
         said = finish(feed(log_of(tmp_path / "log", lines), craft), code=1)
         assert "live source" in said["stderr"]
         assert finish(feed(tmp_path / "log", craft, "--as-new"))["saved"] == 5
+
+
+@known("only a pipe's rows are compared with the ledger's files")
+def test_a_replay_by_udp_of_a_file_that_this_ledger_has_fed_is_not_counted_again(feed, tmp_path):
+    lines = [*map(report, range(5))]
+    with serving(ScriptedCraft()) as craft:
+        require(finish(feed(log_of(tmp_path / "log", lines), craft))["saved"] == 5)
+        process, address = listening(feed, craft)
+        broadcast([*lines, report(5)], address)
+        until(lambda: T + 5 in craft.rows())
+        process.terminate()
+        finish(process)
+    require({*craft.rows()} == {*range(T, T + 6)} and len(craft.rows()) <= 11)
+    assert len(craft.rows()) == 6
 
 
 def test_files_of_other_hours_water_sensors_or_fleets_go_in_beside_a_live_source(feed, tmp_path):

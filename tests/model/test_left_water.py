@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 from passages import Fleet
 from regular_traffic import box, departures, disc, ends, gate, reports, route, seen, vessels
 
@@ -68,3 +69,10 @@ def misdated():
 def test_a_patrols_merged_stays_do_not_date_all_their_water_by_their_last_visit():
     late, early = misdated()
     assert late < 0.015 and early < 0.025
+
+
+@pytest.mark.long
+@known("a stream's stays cannot hold every visit")
+def test_a_patrol_dates_all_its_water_to_within_an_hour():
+    require((share := sum(misdated())) < 0.04)
+    assert share == 0

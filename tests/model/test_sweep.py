@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 
 from wakemap.lab.accuracy import sweep
 
@@ -34,3 +35,10 @@ def test_the_margins_hold_where_ais_lists_a_lane_that_a_slow_radar_does_not():
 def test_ais_that_listens_only_in_a_lanes_quiet_hours_does_not_discount_its_radar():
     found = [a for a in sweep.answers(120006, STATED) if a.when == "all" and a.what != "point"]
     assert found and not any(each.is_off for each in found)
+
+
+@known("untraced: the worst of 200 seeds for the present")
+def test_the_margins_hold_for_the_present_of_a_harbour_under_two_receivers():
+    found = [a for a in sweep.answers(160164, STATED) if a.when == "present" and a.what != "point"]
+    require(found and all(0.5 < each.found / each.truth < 1.5 for each in found))
+    assert all(each.holds for each in found)

@@ -44,15 +44,23 @@ def test_pages_and_pieces_are_kept_beside_the_ledger(tmp_path):
         assert sorted(store.shelf.piece_keys()) == pieces[1:]
 
 
+@pytest.mark.parametrize("is_open", [False, True])
 @pytest.mark.parametrize("seed", range(40))
-def test_damage_gives_nothing_false_and_is_made_good_by_fetching_again(tmp_path, seed):
+def test_damage_gives_nothing_false_and_is_made_good_by_fetching_again(tmp_path, seed, is_open):
     items, random, path = items_of(1), Random(seed), tmp_path / "shelf.db"
+
+    def damage():
+        with open(path, "r+b") as file:
+            file.seek(random.randrange(path.stat().st_size))
+            file.write(random.randbytes(random.choice((1, 30, 5000))))
+
     with Store(tmp_path, "a") as store:
         shelve(store, items)
-    with open(path, "r+b") as file:
-        file.seek(random.randrange(path.stat().st_size))
-        file.write(random.randbytes(random.choice((1, 30, 5000))))
+    if not is_open:
+        damage()
     with Store(tmp_path, "a") as store:
+        if is_open:
+            damage()
         assert found(store, items).items() <= items.items()
         for _ in range(2):
             shelve(store, items)

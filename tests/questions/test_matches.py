@@ -1,10 +1,12 @@
 import numpy as np
 import pytest
+from open_bugs import known, require
 from ordered_traffic import BEND, EAST, WEST, reports
 from passages import Fleet, batch_of, cut, in_order, lane
 
-from wakemap import questions
-from wakemap.lab.accuracy import oddness
+from wakemap import model, questions
+from wakemap.lab.accuracy import holdout, oddness
+from wakemap.lab.worlds.estuary import Estuary
 from wakemap.tracks import Tracks
 
 
@@ -69,3 +71,17 @@ def test_a_vessel_that_sails_backwards_is_odd_unless_others_sail_its_water_that_
     assert np.mean([each.rarity < oddness.ALARM for each in matches]) == pytest.approx(
         found, abs=0.05
     )
+
+
+@pytest.mark.long
+@known("untraced: many are lawful where they fall, but nothing shows that most are")
+def test_most_vessels_that_speed_stray_or_drift_in_a_harbour_are_odd():
+    rows, fine = Estuary(0).reports(1), {}
+    for craft, batches in enumerate(holdout.share_out(rows, 3)):
+        *_, fine[str(craft)] = map(model.Learner().fold, batches)
+    ever, rarities = model.Fuser().fuse(fine).during("all"), []
+    for runs in oddness.planted(Tracks(rows), 100)[1:]:
+        matches = questions.match(ever, questions.Passes(ever.cells), range(100), runs)
+        rarities += [each.rarity for each in matches]
+    require((found := np.mean(np.less(rarities, oddness.ALARM))) > 0.1)
+    assert found > 0.5

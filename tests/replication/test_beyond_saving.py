@@ -1,6 +1,7 @@
 """What the fleet says once every copy of something is gone, or a craft has been stolen."""
 
 import pytest
+from open_bugs import known
 from replication.script import LINKS, Script, forget
 
 from wakemap.lab.dst import toy
@@ -25,8 +26,8 @@ def test_rows_whose_pieces_are_all_lost_are_counted_and_said_to_be_off_the_map()
     assert {its.unmapped_rows for its in readings(s)} == {toy.rows_in(off_the_map)}
 
 
-@pytest.mark.parametrize("after_s", [0, 60])
-def test_a_backup_brings_back_a_fine_body_or_else_every_craft_says_that_it_was_given_up(after_s):
+def with_a_backup(after_s):
+    """It has the fine body that three lost disks had, and returns so much later."""
     s = Script(5)
     keepers, witness = s.hosts[1:3], s.hosts[3]
     s.on_island(keepers)
@@ -43,8 +44,19 @@ def test_a_backup_brings_back_a_fine_body_or_else_every_craft_says_that_it_was_g
     s.fly(2, 1)
     s.settle(finely=True)
     s.end(batches=4)
+    return s
+
+
+@pytest.mark.parametrize("after_s", [0, 60])
+def test_a_backup_brings_back_a_fine_body_or_else_every_craft_says_that_it_was_given_up(after_s):
+    s = with_a_backup(after_s)
     is_rough = {toy.is_rough(body) for host in s.hosts for body in answer(host.craft).mapped}
     assert is_rough == {its.is_coarse for its in readings(s)} == {after_s > 0}
+
+
+@known("no second mend is made, though the pieces that it needs are kept for a week")
+def test_a_backup_that_is_a_minute_late_brings_it_back_too():
+    assert not any(its.is_coarse for its in readings(with_a_backup(60)))
 
 
 def gone(s, host, token, within_s):

@@ -86,3 +86,12 @@ def test_removing_a_rule_is_caught(rule, monkeypatch):
     with pytest.raises(Violation, match="backwards"):
         for seed in range(40):
             storm(seed, None)
+
+
+def test_a_craft_on_direct_links_that_nobody_reads_logs_nothing():
+    fleet = Fleet(5)
+    fleet.settle()
+    for _ in range(10):
+        fleet.save(*fleet.hosts)
+        fleet.clock.run(1)
+    assert not any(key.startswith("heard/") for host in fleet.hosts for key in host.disk.records)

@@ -42,9 +42,10 @@ def test_everything_spreads_in_every_tangle(seed):
 @pytest.mark.long
 def test_everything_spreads_in_time_on_links_where_it_once_was_late(path, request):
     if path.stem == "10487":
-        reason = "on narrow links that lose 15%, one run in eight has a card 2 s late"
-        request.applymarker(pytest.mark.xfail(reason=reason, raises=tangles.Late, strict=True))
-    assert tangles.play(Plan.parse(path.read_text())) <= 30
+        request.applymarker(
+            known("on narrow links that lose 15%, one run in eight is seconds late")
+        )
+    assert tangles.play(Plan.parse(path.read_text()), within_s=40) <= 30
 
 
 @pytest.mark.parametrize(("rtt_s", "narrow"), [(0.3, False), (1.0, False), (0.3, True)])

@@ -222,7 +222,7 @@ def draw(seed: int) -> Plan:
     return Plan(fleet, steps)
 
 
-def play(plan: Plan, trace: Trace | None = None) -> float:
+def play(plan: Plan, trace: Trace | None = None, within_s: float = CONVERGE_S) -> float:
     """The longest that anything took to spread. Raises Violation."""
     fleet, links, took_s = Tangle(**plan.fleet, trace=trace), list[Ways](), [0.0]
 
@@ -243,7 +243,7 @@ def play(plan: Plan, trace: Trace | None = None) -> float:
             case "renew_roster", [craft]:
                 fleet.renew_roster(fleet.hosts[craft])
             case "spread", []:
-                took_s.append(fleet.spreads())
+                took_s.append(fleet.spreads(within_s))
             case _:
                 raise ValueError(f"no such step: {step}")
 
