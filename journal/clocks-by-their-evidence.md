@@ -48,7 +48,7 @@ The proofs are in [dating once](dating-once.md#what-no-craft-can-tell-apart). In
 
 | Case | The two worlds | What the product does |
 |---|---|---|
-| Several wrong clocks, with no ages | A clock that is behind, or a backlog | MIXES |
+| Several wrong clocks, with no ages | A clock that is behind, or a backlog | Of 40 fresh mixes from 176000, six are over a tenth off or have a wrong state, and every margin holds. Five of them have a relief |
 | The first batch after a boot | A slow clock, or a fleet whose clocks were fast | Only that batch is misdated |
 | A step that under three vessels sail across, or six without ids | A step, or a late batch in which other vessels lie near those places | It keeps its dates, as a late batch does |
 | A pause for an upgrade, without a watch | The vessels sailed on, or had just left. The body is the same | It loses at most the pause's vessel time, once, within the margin |

@@ -70,7 +70,7 @@ These are the shares of rows in confirmed tracks, on 24 sectors of three `radar`
 
 | The floor | True rows | False returns | Lone vessels | Exact worlds of 12, from seed 176002 |
 |---|---|---|---|---|
-| Fixed, as in 0.8.0 | 0.964 | 0.6% | 0.68, 0.25 | BASE_RADAR |
+| Fixed, as in 0.8.0 | 0.964 | 0.6% | 0.68, 0.25 | 11 |
 | 10 nats under the best fit | 0.993 | **2.5%** | 1.00, 0.85 | **9** |
 | The same, but 1 nat over the false returns | 0.992 | 1.0% | 0.99, 0.32 | |
 | The same, with 2 nats | 0.989 | 0.7% | 0.94, 0.27 | |
@@ -91,6 +91,20 @@ A first row pays for both ends of its pass, which add up to two mean gaps. But a
 
 ## Scores and costs
 
-SCORES
+These are of `benchmarks/kinds.py`, on seeds 176000 and 176001 of every kind that stands, and twelve more of `radar`. "Now" has these changes and those of [merges](scans-that-go-to-several-learners.md) and [clocks](clocks-by-their-evidence.md), on the first version of the guessed watches. The join is nearly that of 0.8.0.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| Exact worlds, of 70 | 65 | 64 |
+| RMSE, m/s | 0.136 | 0.133 |
+| Of the 14 `radar` worlds: exact; RMSE | 13; 0.167 | 13; 0.146 |
+| Coverage of `cov`; of `mean_cov` | 0.96; 0.99 | 0.96; 0.99 |
+| Bytes of a step | 3.2 | 3.2 |
+| The sweep's answers that are over a quarter off, on 24 seeds: all time; `at`; the present | 0.8%; 2.8%; 0% | 1.2%; 2.7%; 0% |
+
+The world that was lost is of `spread`. `many` also errs more, by 0.256 for 0.222, and `forks` less, by 0.157 for 0.206. Their sensors give ids. In four sectors of `spread` the tracks were as many as before, and one sector's vessel time moved by 0.3%,
+probably by the lighter repeats. So we take these for near ties that fell the other way, which two seeds cannot prove.
+
+A fold was timed in one loop, three times in turn, on busy cores. `fields12` took 5.9 to 6.3 ms before and 5.0 to 6.8 after, and `untracked` 6.0 to 6.7 and 5.6 to 6.8. `radar` took 7.9 to 9.5 and 9.4 to 9.7, so it may cost a tenth more.
 
 **Tests.** `test_placeholders.py`, `test_crowded_lanes.py`, `test_noisy_radar.py` and `test_weights.py`, in `tests/model/`.
