@@ -74,7 +74,7 @@ These are milliseconds of processor time for the pattern list of 300 craft, afte
 | Standing, with watches | 124 to 141 | 76 to 84 | 10 to 11 | 290 to 314; 251 to 275 |
 | Standing, without | 52 to 55 | 78 to 83 | 41 to 42 | 220 to 231; **292 to 301** |
 
-The last row is a loss. The first version took 397 ms there, and 116 more for margins. Grouping the points that the same stations see, before any other work, took that to 104 and 52 with equal answers. What is left is spread evenly over some twenty steps.
-Most of the patrols' gain is from no longer looking for cracks among all streams' stays. For standing craft, testing all outlines in one pass took the list from 211 to 83, and keeping a stream's geometry while its water stays the same took off about ten more.
+The last row is a loss. The figures that follow are single runs under a profiler. The first version took 397 ms there, and 116 more for margins. Grouping the points that the same stations see, before any other work, took that to 104 and 52 with equal answers. What is left is spread evenly over some twenty steps.
+Most of the patrols' gain is from no longer looking for cracks among all streams' stays. For standing craft, testing all outlines in one pass, and sorting few points into no tiles, took the list from 211 to about 85, and keeping a stream's geometry while its water stays the same took off about ten more.
 
 In a fleet's first 40 s the join dominates. There `benchmarks/fuse_cost.py` gives 157 ms for 165 among standing craft, and 39 for 42 among patrols, in one run each, with margins only on the new side.

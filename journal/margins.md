@@ -25,7 +25,7 @@ Within 300 m of New York's berths, margins held 76 to 81% of counts. [A larger s
 | The traffic that passes an end of the gate | 0.18 to 0.19, but misses rise from 4% to 15% |
 | The turn between two reports | 0.20 to 0.14 |
 
-The first is near zero on a tidy lane, so it widens only water where vessels manoeuvre. The gate in the East River that read 4.6 for 2.9 is such water. We had suspected the weights of rows after long gaps, but the raw rows' own flux there is no higher than the crossings. The excess comes from sampling cells of 660 m that hold both berthing and passing vessels, and the figure still has it.
+The first is near zero on a tidy lane, so it widens only water where vessels manoeuvre. The gate in the East River that read 4.6 for 2.9 is such water. We had suspected the weights of rows after long gaps, but the raw rows' own flux there is no higher than the crossings. The excess probably comes from sampling cells of 660 m that hold both berthing and passing vessels, and the figure still has it.
 
 | Further error | The case that needed it |
 |---|---|
