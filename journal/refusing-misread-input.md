@@ -91,6 +91,7 @@ It takes two parts. Rows wait once four vessels in five have turned or sped up a
 The second replaces the live source's check by stretches of 20 s. The check for jolts stays, since a swap of axes turns each vessel another way.
 
 **What is left.** A drift is sent until it outgrows the positions' noise. Until then the rows are also those of a right sensor with that noise, so no check could refuse them.
+That does not cover the first 12 degrees, which pass among exact positions too.
 
 One wrong target that appears among right ones is sent for up to 40 s. Holding every row for 45 s would end that, so it is a choice. I did not build it, since AIS from the same source would wait behind those rows, and lose its squares.
 Those rows make no pattern, leave the lane's velocity within 1%, and leave its vessels within their margin.

@@ -260,18 +260,18 @@ WIDEST = {
 """How many times the truth a case's usual margin may reach, if that is over 3.5."""
 
 
-def shares(name, seeds):
-    """The two ends of each margin, over its truth."""
+def tried(name, seeds):
+    """The truths, and their margins' two ends."""
     found = (pair for seed in seeds for pair in CASES[name](np.random.default_rng(seed)))
-    return np.transpose([np.divide(margin[:2], truth) for truth, margin in found])
+    return np.transpose([(truth, *margin[:2]) for truth, margin in found])
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("name", CASES)
 def test_the_margin_holds_if(name):
-    low, high = shares(name, range(2 if FULL else 1))
-    assert np.mean((low <= 1) & (high >= 1)) >= 0.93
-    assert np.median(high) <= WIDEST.get(name, 3.5)
+    truth, low, high = tried(name, range(2 if FULL else 1))
+    assert np.mean((low <= truth) & (truth <= high)) >= 0.93
+    assert np.median(high[truth > 0] / truth[truth > 0]) <= WIDEST.get(name, 3.5)
 
 
 @pytest.mark.parametrize(("said", "cause"), [("", None), ("guessed radar", "guessed_watch")])

@@ -7,6 +7,7 @@ from itertools import chain, product
 import numpy as np
 import pytest
 from msgspec import structs
+from open_bugs import known, require
 from passages import START_T, batch_of
 from regular_traffic import holds
 
@@ -167,6 +168,14 @@ def copies(turns, **way):
 def test_copies_of_a_craft_that_get_its_scans_in_turn_count_each_vessel_once(count, at_a_time, way):
     merged = copies(np.arange(120) // at_a_time % count, **way)
     assert listed(merged) == pytest.approx([VESSELS] * 2, rel=0.06)
+
+
+@known("their watches add up, as those of two sensors that each see all")
+def test_so_do_copies_that_each_get_the_same_half_of_every_scan():
+    halves = list(scans(60, parts=2))
+    fine = [[*map(model.Learner().fold, halves[half::2])][-1] for half in (0, 1)]
+    require((found := listed(add(fine))[0]) > 0.45 * VESSELS)
+    assert found == pytest.approx(VESSELS, rel=0.06)
 
 
 def test_so_they_do_after_a_restart_and_more_scans():

@@ -2,6 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 from ordered_traffic import EAST, SPAN_S, START_T, WEST, watched_batches
 from shapely import LineString, Polygon, box
 
@@ -44,11 +45,15 @@ def test_no_vessel_crosses_a_gate_beyond_its_berth(lanes):
     assert found["leftward"] < 0.05 * crossings_an_hour(EAST)
 
 
-def test_the_margin_holds_none_at_a_gate_between_two_berths_that_are_200_m_apart():
-    halves = [replace(EAST, middle=EAST.middle + by_m, length_m=4000) for by_m in (-2100, 2100)]
+@pytest.mark.parametrize("gap_m", [200, pytest.param(100, marks=known("cells reach across it"))])
+def test_the_margin_holds_none_at_a_gate_between_two_berths(gap_m):
+    by_m = 2000 + gap_m / 2
+    halves = [replace(EAST, middle=EAST.middle + way * by_m, length_m=4000) for way in (-1, 1)]
     *_, body = map(model.Learner().fold, watched_batches(0, halves))
     fleet_map = model.Fuser().fuse({"craft-0000": body}).during("all")
-    assert gate(fleet_map, LineString([(5000, 2500), (5000, 1500)]))["margins"].leftward[0] == 0
+    low, _ = gate(fleet_map, LineString([(5000, 2500), (5000, 1500)]))["margins"].leftward
+    require(low < 0.5 * crossings_an_hour(EAST))
+    assert low == 0
 
 
 @pytest.mark.parametrize("share", [0.4, 1.6])
