@@ -30,6 +30,7 @@ We did not leave resting routes out, because they are still listed and can be pi
 A resting ferry's line had a speed of 4.4 m/s, beside its pattern's 9.25. We guessed that its field shrank towards the prior, but on water of its own the speed was right.
 The cause is the cap on an answer's speed, which is that of the fastest cell with over 0.05% of the point's traffic. A pattern is offered from 0.01%, and its share is spread over several cells.
 On a busy slow ferry's water, none of the resting one's cells counted, and it was held to the slow one's speed: its line read 7.07 for 9.21 in our case. Under 1% of the traffic, a pattern is now capped only by its own fastest piece.
+On one fresh seed of 29 kinds of world, with 12 craft for 120 s, that changed one printed score: the RMSE of `birth` went from 1.538 to 1.531 m/s.
 A cap from each pattern's own cells would be tidier. It needs one more array of points by cells in every query, and would move every answer near a faster lane, so we did not build it.
 
 ## A lost craft's water
