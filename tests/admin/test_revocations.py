@@ -14,7 +14,6 @@ from wakemap import credentials, rivals
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle, key_hash
-from wakemap.node import revocations
 from wakemap.node.bodies import codec_of
 from wakemap.node.revocations import Revocations
 
@@ -132,14 +131,13 @@ def test_a_write_that_hangs_stops_nothing_else_and_one_that_fails_is_repeated(ch
         has_written.set()
 
     async def scenario():
-        following = asyncio.create_task(kept.follow(lambda: held, asyncio.Event()))
+        following = asyncio.create_task(kept.follow(lambda: held, asyncio.Event(), retry_s=0.01))
         await asyncio.sleep(0.05)
         has_gone_on.set()
         await asyncio.to_thread(has_written.wait, 30)
         following.cancel()
 
     monkeypatch.setattr(credentials, "write_private", write)
-    monkeypatch.setattr(revocations, "_RETRY_S", 0.01)
     asyncio.run(scenario())
     assert tries == [True, True]
 

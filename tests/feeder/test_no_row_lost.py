@@ -113,9 +113,8 @@ def test_a_live_feed_saves_while_a_files_feed_is_paused_in_a_commit(feed, tmp_pa
             until(lambda: counted(craft) == [0, 9])
 
 
-def test_a_source_without_reports_says_what_it_gives(monkeypatch):
-    monkeypatch.setattr(live, "_QUIET_S", 0)
-    source = live.LiveSource("udp://:10110", FileOptions(), (), False)
+def test_a_source_without_reports_says_what_it_gives():
+    source = live.LiveSource("udp://:10110", FileOptions(), (), False, quiet_s=0)
     assert ("silent" in source.silence, source.has_heard) == (True, False)
     source.datagram_received(b"!AIVDM,1,1,,A,1*00\n", ("127.0.0.1", 1))
     assert ("damaged line" in source.silence, source.has_heard) == (True, True)

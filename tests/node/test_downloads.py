@@ -171,7 +171,7 @@ AT_ONCE = {"gate": 1, "zone": 1, "flows": 1, "grid": 1, "density": 2}
 AT_ONCE |= dict.fromkeys(["patterns", *BODIES], 3)
 
 
-def handler_of(monkeypatch, call, with_map, make_body=None):
+def handler_of(monkeypatch, call, with_map, make_body=None, **limits):
     async def read_body(*_):
         return make_body() if make_body else BODIES.get(call, Positions(**CORNERS))
 
@@ -180,7 +180,7 @@ def handler_of(monkeypatch, call, with_map, make_body=None):
     reads = Reads(Area(), *(MagicMock() for _ in range(6)), downloads.Downloads(), MagicMock())
     reads.turn = lambda *_: nullcontext(SimpleNamespace(with_map=with_map))
     reads.in_worker = Views().in_worker
-    handler = getattr(Questions(Area(), reads), call, None) or getattr(reads, call)
+    handler = getattr(Questions(Area(), reads, **limits), call, None) or getattr(reads, call)
     return partial(handler, make_mocked_request("GET", "/?at=1700000000"))
 
 
@@ -215,7 +215,6 @@ def test_a_crowd_is_refused_although_the_fuse_lies_behind_other_jobs(monkeypatch
 
 @pytest.mark.parametrize(("job_s", "jobs"), [(0, 32), (3600, 1)])
 def test_other_reads_get_a_turn_during_a_long_gate(monkeypatch, job_s, jobs):
-    monkeypatch.setattr("wakemap.node.api.questions._JOB_S", job_s)
     monkeypatch.setattr("wakemap.questions.gate_in_steps", lambda *_: iter([{}] * 31 + [{"n": 1}]))
     monkeypatch.setattr("wakemap.replies.Gate", dict)
 
@@ -224,7 +223,7 @@ def test_other_reads_get_a_turn_during_a_long_gate(monkeypatch, job_s, jobs):
 
     in_worker = AsyncMock(side_effect=lambda work: work())
     monkeypatch.setattr(Views, "in_worker", in_worker)
-    assert b'"n":1' in asyncio.run(handler_of(monkeypatch, "gate", with_map)()).body
+    assert b'"n":1' in asyncio.run(handler_of(monkeypatch, "gate", with_map, job_s=job_s)()).body
     assert in_worker.call_count == jobs
 
 

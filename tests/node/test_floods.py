@@ -13,12 +13,11 @@ from wakemap.node.refusal import Refusal
 
 @pytest.mark.parametrize("call", [reads.Reads.grid, reads.Reads.velocities])
 def test_a_read_that_finds_no_room_is_refused_before_its_points_are_worked_out(call, monkeypatch):
-    monkeypatch.setattr(reads, "_MAX_ANSWERING", 0)
     for owner, costly in (Area, "to_xy"), (reads, "read_body"):
         monkeypatch.setattr(owner, costly, lambda *_: pytest.fail("it came before the refusal"))
 
     async def read():
-        api = reads.Reads(Area(), *(MagicMock() for _ in range(8)))
+        api = reads.Reads(Area(), *(MagicMock() for _ in range(8)), most_answering=0)
         await call(api, make_mocked_request("GET", "/"))
 
     with pytest.raises(Refusal) as refused:

@@ -31,14 +31,14 @@ A, B, RETIRED = 5 << 16 | 1, 9 << 16 | 1002, 3
 
 
 class Replica:
-    def __init__(self):
-        self.readings = {}
+    def __init__(self, **timing):
+        self.readings, self.timing = {}, views.Timing(**timing)
         roster = Roster(1, (), frozenset({RETIRED}), operator_key_hashes=(key_hash("key"),))
         self.craft = SimpleNamespace(
             readings=self.readings, roster=roster, ready=True, me=1, changes=0, vouched=-1
         )
         self.recall = SimpleNamespace(keep=lambda: 0, has=lambda changes: True)
-        self.views = views.Views(self.craft, Tokens(b"secret"))
+        self.views = views.Views(self.craft, Tokens(b"secret"), timing=self.timing)
 
     def publish(self, counts, **fields):
         for stream, n in counts.items():
@@ -186,7 +186,6 @@ def test_a_snapshot_of_two_histories_counts_each_call_and_row_once():
 
 
 def test_a_map_that_nobody_reads_is_dropped_and_built_again(monkeypatch):
-    monkeypatch.setattr(views, "_FORGET_AFTER_S", 0.01)
 
     class Fuser:
         def __init__(self, land):
@@ -198,7 +197,7 @@ def test_a_map_that_nobody_reads_is_dropped_and_built_again(monkeypatch):
     monkeypatch.setattr(model, "Fuser", Fuser)
 
     async def scenario():
-        replica = Replica()
+        replica = Replica(forget_after_s=0.01)
         first = await replica.views.with_map(lambda _, fleet_map: weakref.ref(fleet_map))
         async with asyncio.timeout(30):
             while first():
@@ -266,12 +265,10 @@ def test_nothing_from_before_a_craft_was_ready_is_shared(fused):
     uvloop.run(scenario())
 
 
-def test_maps_are_fused_ahead_only_while_reads_keep_coming(fused, monkeypatch):
-    monkeypatch.setattr(views, "_AHEAD_APART_S", 0)
-    monkeypatch.setattr(views, "_AHEAD_FOR_S", 60)
+def test_maps_are_fused_ahead_only_while_reads_keep_coming(fused):
 
     async def scenario():
-        replica = Replica()
+        replica = Replica(ahead_apart_s=0, ahead_for_s=60)
         for n, reads, maps in (1, 1, 1), (2, 0, 1), (3, 1, 2), (4, 0, 3):
             replica.publish({A: n, B: 1})
             for _ in range(reads):
@@ -279,7 +276,7 @@ def test_maps_are_fused_ahead_only_while_reads_keep_coming(fused, monkeypatch):
             await asyncio.sleep(0.05)
             await replica.views.in_worker(int)
             assert len(fused) == maps
-        monkeypatch.setattr(views, "_AHEAD_FOR_S", 0)
+        replica.timing.ahead_for_s = 0
         replica.publish({A: 5})
         await asyncio.sleep(0.05)
         assert len(fused) == 3
@@ -309,13 +306,12 @@ def test_after_an_event_a_read_takes_in_only_the_craft_that_it_named(fused):
 
 
 @pytest.mark.parametrize("cause", ["status", "a second"])
-def test_events_wait_for_the_next_snapshot_where_a_fuse_is_too_slow(fused, monkeypatch, cause):
-    monkeypatch.setattr(views, "_SLOW_READ_S", 0)
-    monkeypatch.setattr(views, "_AHEAD_FOR_S", 60)
-    monkeypatch.setattr(views, "_MOST_BEHIND_S", 60 if cause == "status" else 1)
+def test_events_wait_for_the_next_snapshot_where_a_fuse_is_too_slow(fused, cause):
 
     async def scenario():
-        replica = Replica()
+        replica = Replica(
+            slow_read_s=0, ahead_for_s=60, most_behind_s=60 if cause == "status" else 1
+        )
         replica.craft.me = 7
         replica.publish({A: 1, B: 1})
         async with watching(replica) as (reader, _):
@@ -335,14 +331,12 @@ def test_events_wait_for_the_next_snapshot_where_a_fuse_is_too_slow(fused, monke
 @pytest.mark.long
 def test_a_watched_craft_keeps_up_with_a_reader_when_its_fuses_wait_for_a_processor(monkeypatch):
     """Each fuse takes a little longer than an operator's pace allows, and next to no CPU."""
-    monkeypatch.setattr(views, "_AHEAD_FOR_S", 60)
-    monkeypatch.setattr(views, "_MOST_BEHIND_S", 60)
     fuses = []
     fuser = SimpleNamespace(fuse=lambda *_: fuses.append(time.sleep(0.21)))
     monkeypatch.setattr(model, "Fuser", lambda land: fuser)
 
     async def scenario():
-        replica = Replica()
+        replica = Replica(ahead_for_s=60, most_behind_s=60)
         replica.craft.me = 7
         replica.publish({A: 1, B: 1})
         async with watching(replica) as (reader, _):

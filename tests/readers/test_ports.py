@@ -108,8 +108,7 @@ def test_an_ipv6_sender_is_not_awaited_on_ipv4():
 def test_a_named_sender_is_followed_to_its_new_address(monkeypatch):
     hosts, networks = {"mast": "10.7.0.1"}, live._networks
     monkeypatch.setattr(live, "_networks", lambda name: networks(hosts[name]))
-    monkeypatch.setattr(live, "_LOOK_UP_S", 0.01, raising=False)
-    source = LiveSource("udp://127.0.0.1:10177", FileOptions(), ["mast"], False)
+    source = LiveSource("udp://127.0.0.1:10177", FileOptions(), ["mast"], False, look_up_s=0.01)
 
     def is_taken(host, line):
         source.datagram_received(line, (host, 1))

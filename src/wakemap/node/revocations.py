@@ -17,8 +17,6 @@ from wakemap.errors import WakemapError
 from wakemap.replication import SignedRoster
 from wakemap.roster import Roster
 
-_RETRY_S = 2.0
-
 log = logging.getLogger(__name__)
 
 
@@ -49,13 +47,15 @@ class Revocations:
             log.warning("ignoring %s: %s", self._path, error)
         return self._bundle.roster
 
-    async def follow(self, held: Callable[[], SignedRoster], news: asyncio.Event) -> None:
+    async def follow(
+        self, held: Callable[[], SignedRoster], news: asyncio.Event, retry_s: float = 2.0
+    ) -> None:
         """Keeps each new roster, and tries again after a failure."""
         while True:
             news.clear()
             await self.keep_aside(held)
             with suppress(TimeoutError):
-                async with asyncio.timeout(_RETRY_S if self._is_news(held()) else None):
+                async with asyncio.timeout(retry_s if self._is_news(held()) else None):
                     await news.wait()
 
     async def keep_aside(self, held: Callable[[], SignedRoster]) -> None:

@@ -30,7 +30,7 @@ DEFAULT_PORT = 10110
 SENT_BY_ANOTHER = "radar target that another feed sends"
 _SILENCE_S = 120.0
 """A TCP source that says nothing for this long is dialled again."""
-_QUIET_S, _RUNS_S = 50.0, 10.0
+_RUNS_S = 10.0
 _TWICE = "sends that to the same craft, and its rows would count twice"
 _SHARED = (
     "Another program listens on port {}, so only broadcasts are read. If the sensor sends to this "
@@ -40,7 +40,6 @@ _TAKEN = (
     "another program listens there, and only one would get the datagrams. Have the sensor send to "
     "another port too, or name the broadcast address or group that it sends to"
 )
-_LOOK_UP_S = 2.0
 _GPSD_WATCH = b'?WATCH={"enable":true,"nmea":true};\n'
 _GPSD_NOTE = "This is gpsd, which drops TTM and tag blocks: a radar needs a feed of its own."
 
@@ -64,8 +63,12 @@ class LiveSource(asyncio.DatagramProtocol):
         senders: Sequence[str],
         joined: bool,
         piped: Piped | None = None,
+        quiet_s: float = 50.0,
+        look_up_s: float = 2.0,
     ) -> None:
-        """`senders` may send by UDP, besides this machine. If `joined`, all are on one craft."""
+        """`senders` may send by UDP, besides this machine. If `joined`, all are on one craft.
+        Their names are looked up every `look_up_s`. A silence is named after `quiet_s`."""
+        self._quiet_s, self._look_up_s = quiet_s, look_up_s
         try:
             parts = urlsplit(url if _is_url(url) else "")
             self._host, self._port = parts.hostname, parts.port or DEFAULT_PORT
@@ -142,7 +145,7 @@ class LiveSource(asyncio.DatagramProtocol):
     @property
     def silence(self) -> str:
         """Why no report has come for a while, if none has."""
-        if (now := time.monotonic()) - self._reported_s < _QUIET_S:
+        if (now := time.monotonic()) - self._reported_s < self._quiet_s:
             return ""
         skipped = self.skipped.counts - self._skipped_before
         cause = f"it gives only: {skipped.most_common(1)[0][0]}" if skipped else "it is silent"
@@ -292,7 +295,7 @@ class LiveSource(asyncio.DatagramProtocol):
     async def _follow_senders(self) -> None:
         """A name that cannot be looked up for now keeps its addresses."""
         while self._named:
-            await asyncio.sleep(_LOOK_UP_S)
+            await asyncio.sleep(self._look_up_s)
             for name in self._named:
                 with suppress(SourceError):
                     self._named[name] = await asyncio.to_thread(_networks, name)

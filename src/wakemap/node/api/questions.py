@@ -34,8 +34,6 @@ _PLACES_AT_ONCE = 500
 """A forecast takes 50 kB for each vessel and time, while it is made."""
 _FEW_VESSELS = 10
 """So many wait for no large answer, and are sent at a time."""
-_JOB_S = 0.25
-"""After so long, a gate's job takes no further step."""
 
 Names = list[int | str]
 _Body = TypeVar("_Body")
@@ -68,8 +66,9 @@ def _as_400() -> Iterator[None]:
 
 
 class Questions:
-    def __init__(self, area: Area, reads: Reads) -> None:
-        self._area, self._reads = area, reads
+    def __init__(self, area: Area, reads: Reads, job_s: float = 0.25) -> None:
+        """After `job_s`, a gate's job takes no further step."""
+        self._area, self._reads, self._job_s = area, reads, job_s
         self._made = WeakKeyDictionary[FleetMap, dict[type, Any]]()
         self._counting, self._of_few = Line(), Line(SHORT_JOBS)
 
@@ -116,7 +115,7 @@ class Questions:
         async with self._reads.turn(request, query) as maps, self._counting.turn(maps):
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
             steps = questions.gate_in_steps(fleet_map, line, north)
-            while not (found := await self._reads.in_worker(partial(_some_of, steps))):
+            while not (found := await self._reads.in_worker(partial(_some_of, steps, self._job_s))):
                 pass  # Other reads get their turn in between.
         return http.reply(request, replies.Gate(**snapshot.fields | query.fields(), **found))
 
@@ -193,8 +192,8 @@ class Questions:
             return await http.reply_in_parts(request, empty, "vessels", count, lists)
 
 
-def _some_of(steps: Iterator[dict[str, Any]]) -> dict[str, Any]:
-    until_s = time.monotonic() + _JOB_S
+def _some_of(steps: Iterator[dict[str, Any]], job_s: float) -> dict[str, Any]:
+    until_s = time.monotonic() + job_s
     return next(found for found in steps if found or time.monotonic() >= until_s)
 
 

@@ -31,20 +31,9 @@ from wakemap.node.reading.tokens import Tokens
 from wakemap.replication import Face, Reading, craft_name, owner, stream_name
 from wakemap.roster import Roster
 
-_FORGET_AFTER_S = 20.0
-"""Under load so much has changed by then that fusing from nothing is no slower."""
 _TOKENS_REMEMBERED = 4
-_MOST_BEHIND_S = 1.0
-_AHEAD_FOR_S = 1.0
-"""For reads that come closer together than this. Rarer ones would leave maps unused."""
-_AHEAD_APART_S = 0.5
-"""A file's batches come far faster than reads."""
 _FEW_NAMED = 4
 """With more craft named between two reads, a map fused ahead saves the next read little."""
-_SLOW_READ_S = 0.16
-"""By the clock, which counts waits for a processor too. With the rest of a call, a fuse for each
-read could then not keep up with five reads a second. At 0, a craft that is both read and watched
-needs less CPU, but its events are a second late: journal/waiting-events.md."""
 _SMOOTHING = 0.1
 """The weight of the latest fuse, so that the first few, from nothing, make no event wait."""
 
@@ -137,8 +126,26 @@ def _remove(entries: dict[_T, Any], keys: Iterable[_T]) -> None:
         del entries[key]
 
 
+@dataclass
+class Timing:
+    forget_after_s: float = 20.0
+    """Under load so much has changed by then that fusing from nothing is no slower."""
+    most_behind_s: float = 1.0
+    ahead_for_s: float = 1.0
+    """For reads that come closer together than this. Rarer ones would leave maps unused."""
+    ahead_apart_s: float = 0.5
+    """A file's batches come far faster than reads."""
+    slow_read_s: float = 0.16
+    """By the clock, which counts waits for a processor too. With the rest of a call, a fuse for
+    each read could then not keep up with five reads a second. At 0, a craft that is both read and
+    watched needs less CPU, but its events are a second late: journal/waiting-events.md."""
+
+
 class Views:
-    def __init__(self, craft: Face, tokens: Tokens, land: Any = None) -> None:
+    def __init__(
+        self, craft: Face, tokens: Tokens, land: Any = None, timing: Timing | None = None
+    ) -> None:
+        self._timing = timing or Timing()
         self._craft = craft
         self._tokens = tokens
         self._land = land
@@ -173,7 +180,7 @@ class Views:
     def on_advanced(self, keys: set[int]) -> None:
         self._unread |= (crafts := set(map(owner, keys)))
         may_be_own = self._craft.me in crafts or crafts & self._craft.roster.retired
-        self.expire(0 if may_be_own else _MOST_BEHIND_S)
+        self.expire(0 if may_be_own else self._timing.most_behind_s)
         self._tell(crafts)
 
     def _tell(self, crafts: Set[int]) -> None:
@@ -185,8 +192,13 @@ class Views:
 
     def events_wait(self) -> bool:
         """If so, the watchers are called again with the next snapshot."""
-        now, slow = time.monotonic(), self._fusing_read_s > _SLOW_READ_S
-        if not self._telling and slow and self._unread and now < self._read_at + _AHEAD_FOR_S:
+        now, slow = time.monotonic(), self._fusing_read_s > self._timing.slow_read_s
+        if (
+            not self._telling
+            and slow
+            and self._unread
+            and now < self._read_at + self._timing.ahead_for_s
+        ):
             in_s = max(self._expires_at - now, 0)
             self._telling = asyncio.get_running_loop().call_later(in_s, self.snapshot)
         return bool(self._telling)
@@ -278,7 +290,7 @@ class Views:
         needed = self.shared()
         if kind:
             before, self._read_at = self._read_at, time.monotonic()
-            if self._read_at - before < _AHEAD_FOR_S:
+            if self._read_at - before < self._timing.ahead_for_s:
                 self._asked[kind] = self._read_at, answer
                 self._ahead = self._ahead or asyncio.create_task(self._fuse_ahead())
 
@@ -298,18 +310,20 @@ class Views:
         if self._forgetting:
             self._forgetting.cancel()
         self._forgetting = asyncio.get_running_loop().call_later(
-            _FORGET_AFTER_S, self.in_worker, self._forget
+            self._timing.forget_after_s, self.in_worker, self._forget
         )
         return await self.in_worker(work)
 
     async def _fuse_ahead(self) -> None:
         while self._asked:
-            await asyncio.sleep(_AHEAD_APART_S)
+            await asyncio.sleep(self._timing.ahead_apart_s)
             while (in_s := self._expires_at - time.monotonic()) > 0:
                 self._expiring.clear()
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._expiring.wait(), min(in_s, _FORGET_AFTER_S))
-            since = time.monotonic() - _AHEAD_FOR_S
+                    await asyncio.wait_for(
+                        self._expiring.wait(), min(in_s, self._timing.forget_after_s)
+                    )
+            since = time.monotonic() - self._timing.ahead_for_s
             self._asked = {kind: last for kind, last in self._asked.items() if last[0] > since}
             for _, answer in list(self._asked.values()):
                 with suppress(Exception):  # The next such read reports it.
