@@ -254,6 +254,16 @@ class Mix:
         return errors
 
 
+def assert_right(mix):
+    """A relief that states no watch may not have watched a lane that it never saw. That can
+    change the lane's state, and its long run within the margin, but no date and no present."""
+    errors = mix.errors()
+    if len(mix.turns) and (mix.silent or not mix.stated):
+        assert not mix.misses()
+        errors = [each for each in errors if not each.startswith(("states", "all"))]
+    assert not errors
+
+
 def described(fleet, south_of_m=20_000):
     """By lane: its state, its vessels now and in the long run, and its first and last time."""
     ever, now = fleet.map("all"), fleet.map()

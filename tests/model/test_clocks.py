@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from mixes import TIME, Mix
+from mixes import TIME, Mix, assert_right
 from passages import (
     CALLERS,
     HOUR_S,
@@ -28,16 +28,6 @@ YEAR_S, WATER = 365 * DAY_S, Disc(HERE.real, HERE.imag, 2000)
 def minutes(seed, middle, hours, an_hour=120, velocity=6):
     rows = in_order(lane(np.random.default_rng(seed), middle, velocity, hours, an_hour=an_hour))
     return cut(rows[rows[:, 0] < START_T + hours[1] * HOUR_S], 60)
-
-
-def assert_right(mix):
-    """A relief that states no watch may not have watched a lane that it never saw. That can
-    change the lane's state, and its long run within the margin, but no date and no present."""
-    errors = mix.errors()
-    if len(mix.turns) and (mix.silent or not mix.stated):
-        assert not mix.misses()
-        errors = [each for each in errors if not each.startswith(("states", "all"))]
-    assert not errors
 
 
 def south_first(fleet):
