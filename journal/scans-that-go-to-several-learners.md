@@ -14,8 +14,9 @@ No copy can tell by itself. Every other scan of a fast sensor is just what a sen
 A guessed watch has one table of spells, so the seconds and the box that two histories share become one more stay, of another source. That costs bytes only after such a merge, and a body keeps 32 at most.
 On real craft the lane now reads 24.3. With no network, two or three copies that take 1 to 60 scans at a time read within 6%, and so do copies with sensors of their own.
 
-**The price is an open bug, which 0.8.0 did not have.** Copies that each get the same part of every scan read half, and with a stated watch that can lie outside the margin. Their bodies are those of two copies whose own sensors see one lane.
-Uniting stated watches again would mend that, and double those copies and scans under 0.9 s that come in turn. We took clones with sensors of their own to be commoner. The lead is the history before the copy, whose vessels are the sum of both in one case and those of each in the other.
+**The price.** Copies that each get the same part of every scan read half, where 0.8.0 was right. Their bodies are those of two copies whose own sensors see one lane, which 0.8.0 doubled.
+An independent model found that the margin of a stated watch missed that: 80 within 48 to 127, for 160. A merged stay has more seconds than its span, so a reader can see the overlap with no new field, and the margin now holds both readings.
+Holding both copies against the history before them could mend the figure too. That was not tried.
 
 ## A retired craft's calls
 

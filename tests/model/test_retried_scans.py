@@ -7,7 +7,6 @@ from itertools import chain, product
 import numpy as np
 import pytest
 from msgspec import structs
-from open_bugs import known, require
 from passages import START_T, batch_of
 from regular_traffic import holds
 
@@ -170,12 +169,32 @@ def test_copies_of_a_craft_that_get_its_scans_in_turn_count_each_vessel_once(cou
     assert listed(merged) == pytest.approx([VESSELS] * 2, rel=0.06)
 
 
-@known("their watches add up, as those of two sensors that each see all")
-def test_so_do_copies_that_each_get_the_same_half_of_every_scan():
-    halves = list(scans(60, parts=2))
-    fine = [[*map(model.Learner().fold, halves[half::2])][-1] for half in (0, 1)]
-    require((found := listed(add(fine))[0]) > 0.45 * VESSELS)
-    assert found == pytest.approx(VESSELS, rel=0.06)
+@pytest.mark.parametrize("stated", [True, False])
+@pytest.mark.parametrize("count", [2, 3])
+def test_the_margin_allows_that_each_copy_got_the_same_part_of_every_scan(count, stated):
+    """Their bodies are those of copies whose own sensors each see all of a thinner lane."""
+    fine, every, ids = [], 160, np.arange(160)
+    for part in range(count):
+        learner, own = model.Learner(), ids[part::count]
+        for second in range(30):
+            columns = (
+                START_T + second,
+                8000 + 20 * own + 6 * second,
+                9000 + 50 * (own % 7),
+                6,
+                0,
+                own,
+            )
+            watch = Watch(START_T + second, 1, WATER) if stated else None
+            body = learner.fold(
+                replace(batch_of(np.transpose(np.broadcast_arrays(*columns))), watch=watch)
+            )
+        fine.append(body)
+    merged = add(fine)
+    for body in merged, model.Learner.resume(merged).absorb(b""):
+        its = model.Fuser().fuse({"craft": body})
+        assert holds(its, every) and holds(its.during("all"), every)
+        assert holds(its.during("all"), every / count, 4 * count) and its.margin().cause
 
 
 def test_so_they_do_after_a_restart_and_more_scans():
