@@ -36,6 +36,7 @@ def join(newer: Roster, other: Roster) -> Roster:
     hosts = {name: host for name, host in (other.added_hosts or {}).items() if name in added}
     nonces = {name: nonce for name, nonce in (other.nonces or {}).items() if name in added}
     discards = *(newer.discards or {}).items(), *(other.discards or {}).items()
+    confirmations = *(newer.confirmations or {}).items(), *(other.confirmations or {}).items()
     makings = (other.makings or {}) | (newer.makings or {})
     revocations = *(newer.revoked_before_ms or {}).items(), *(other.revoked_before_ms or {}).items()
     revoked_before_ms = dict(sorted(revocations))
@@ -64,6 +65,7 @@ def join(newer: Roster, other: Roster) -> Roster:
         retired_hosts=(other.retired_hosts or {}) | (newer.retired_hosts or {}) or UNSET,
         handing_over=retired - shut_out,
         discards=dict(sorted(discards)) or UNSET,
+        confirmations=dict(sorted(confirmations)) or UNSET,
         discarded_at=(other.discarded_at or {}) | (newer.discarded_at or {}) or UNSET,
         sensor_key_hashes=sensor,
         operator_key_hashes=operator,

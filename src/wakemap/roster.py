@@ -24,6 +24,20 @@ class Making(NamedTuple):
     """The salts of the keys that it was made to replace."""
 
 
+class Confirmation(NamedTuple):
+    """A craft's reply to its discard: where its calls stood. The greater is the newer."""
+
+    generation: int = 0
+    stream: int = 0
+    """Of its last boot that had a batch."""
+    calls: tuple[tuple[int, int, int], ...] = ()
+    """The last that had come on each of its latest feeds: a stream, a serial and a number."""
+
+    def covers(self, call: tuple[int, int, int]) -> bool:
+        """Whether that call had come before the discard, whatever a repeat of it says."""
+        return any(last[:2] == call[:2] and call[2] <= last[2] for last in self.calls)
+
+
 class Roster(msgspec.Struct, frozen=True):
     """A craft's id is its position in `names`, for good: a retired craft keeps its place."""
 
@@ -62,6 +76,8 @@ class Roster(msgspec.Struct, frozen=True):
     """The one that every craft writes. It never falls. Earlier releases' rosters name none."""
     discarded_at: dict[str, list[Any]] | msgspec.UnsetType = msgspec.UNSET
     """By name, when a release up to 0.8.0 last discarded it. See `node.writing.migrate`."""
+    confirmations: dict[str, Confirmation] | msgspec.UnsetType = msgspec.UNSET
+    """By name, of the last discard that the craft itself answered."""
 
     def revocations(self) -> "Roster":
         """One that adds to any other only its stolen craft, keys and discards. See `rivals`."""
@@ -69,6 +85,7 @@ class Roster(msgspec.Struct, frozen=True):
             0,
             (),
             discards=self.discards,
+            confirmations=self.confirmations,
             sensor_key_hashes=self.sensor_key_hashes,
             operator_key_hashes=self.operator_key_hashes,
             new_keys=self.new_keys,

@@ -27,7 +27,7 @@ from wakemap.errors import WakemapError
 from wakemap.node import challenges
 from wakemap.node.inputs import Decree
 from wakemap.node.links.addresses import refuse_link_local
-from wakemap.roster import FORMAT, LEAST_DATE, MOST_IDS, Making, Roster, default_name
+from wakemap.roster import FORMAT, LEAST_DATE, MOST_IDS, Confirmation, Making, Roster, default_name
 
 FEWEST_CRAFT = 3
 MOST_CRAFT = 10_000
@@ -308,7 +308,7 @@ class Authority(Folder):
         held.stolen = both.stolen
         self._check()
         held.discards, held.fleets_format = dict(both.discards or {}), both.format
-        held.discarded_at = both.discarded_at or {}
+        held.discarded_at, held.confirmations = both.discarded_at or {}, both.confirmations or {}
         unsent = mine.pattern_names if theirs.version == mine.version else {}
         held.version, held.pattern_names = both.version, both.pattern_names | unsent
         held.ca = both.ca or ""
@@ -403,8 +403,20 @@ class Authority(Folder):
         self._held.discards |= dict.fromkeys(map(self.name, crafts), generation)
         self._held.changed()
 
+    def confirm(self, craft: int, confirmation: Confirmation) -> None:
+        self._held.confirmations[self.name(craft)] = confirmation
+        self._held.changed()
+
+    def hold_back(self, craft: int, known: int) -> None:
+        """Its last discard leaves the roster, for the generation that the fleet has `known`."""
+        held, name = self._held, self.name(craft)
+        held.withheld[name] = held.discards.pop(name), None, None
+        if known:
+            held.discards[name] = known
+        held.changed()
+
     def held_back(self) -> list[str]:
-        """The craft whose discards release 0.8.0 held back, and no other has followed."""
+        """The craft whose discards are held back, if no other has followed."""
         held = self._held
         return [name for name, its in held.withheld.items() if its[0] > held.discards.get(name, 0)]
 

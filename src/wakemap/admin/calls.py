@@ -14,6 +14,7 @@ from wakemap.client import Attempt, Endpoint
 from wakemap.errors import WakemapError
 from wakemap.node import challenges
 from wakemap.node.inputs import Decree
+from wakemap.roster import Confirmation
 
 _PATH = "/v1/roster"
 _AT_ONCE = 256
@@ -34,7 +35,9 @@ class Reply(msgspec.Struct):
     heirs: list[tuple[int, int]] = []
     apis: list[tuple[int, str]] = []
     measurements: list[tuple[int, int]] = []
+    last_boots: list[tuple[int, int]] = []
     t: float | None = None
+    confirmation: Confirmation | None = None
     bequest: list[bytes] | None = None
 
 

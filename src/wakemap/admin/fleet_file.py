@@ -9,7 +9,7 @@ import msgspec
 from wakemap import credentials
 from wakemap.admin import certificates
 from wakemap.area import Area
-from wakemap.roster import Making, Roster
+from wakemap.roster import Confirmation, Making, Roster
 
 FLEET_FILE = "fleet.json"
 FILE_FORMAT = 3
@@ -35,6 +35,7 @@ class Secrets(msgspec.Struct):
     founders: int | msgspec.UnsetType = msgspec.UNSET
     discards: dict[str, int] = {}
     discarded_at: dict[str, list[Any]] = {}
+    confirmations: dict[str, Confirmation] = {}
     pattern_names: dict[str, str] = {}
     added_hosts: dict[str, str] = {}
     ca: str = ""
@@ -59,7 +60,7 @@ class Secrets(msgspec.Struct):
     seen_certificates: dict[str, bytes] = {}
     """By name, the one in the bundle from which the craft last ran."""
     withheld: dict[str, tuple[int, Any, Any]] = {}
-    """By name, a discard that release 0.8.0 held back. Only its generation is used."""
+    """By name, a discard that is held back. Only its generation is used."""
     fleets_format: int = 8
 
     def own_checksum(self) -> int:
@@ -92,6 +93,7 @@ class Secrets(msgspec.Struct):
             self.stolen,
             self.fleets_format,
             dict(self.discarded_at) or msgspec.UNSET,
+            dict(self.confirmations) or msgspec.UNSET,
         )
 
     def changed(self) -> None:

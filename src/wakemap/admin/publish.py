@@ -12,14 +12,15 @@ from tempfile import TemporaryDirectory
 
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
+from wakemap.admin.discarding import hold_back_forgotten
 from wakemap.admin.retiring import Leaving, await_hand_over, warn_of_lost_hand_overs
 from wakemap.errors import WakemapError
 
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
 _NOT_CAUGHT_UP = "If %s is a restored copy, run `wakemap keys` before you hand out its files: %s"
 _HELD_BACK = (
-    "Release 0.8.0 held back a discard of %s, which had saved rows since a restore. They cannot be"
-    " parted now, so both are on the map. To take both: wakemap discard %s %s"
+    "A discard of %s is held back, since a restore forgot it and the craft has saved rows since."
+    " They cannot be parted, so both are on the map. To take both: wakemap discard %s %s"
 )
 _ONLY_A_TRIAL = (
     "{}. To tell the craft that `wakemap up` runs here now, and those at the hosts by a later"
@@ -52,6 +53,7 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
             if not given and (added := [api for api in _listed(authority) if api not in apis]):
                 reached |= replies(asyncio.run(calls.attempts(added)))
                 _catch_up(authority, list(reached.values()))
+        hold_back_forgotten(authority, reached.values())
         for name in authority.held_back():
             log.warning(_HELD_BACK, name, folder, name)
         warn_of_lost_hand_overs(authority, reached.values())

@@ -1,5 +1,6 @@
 """The bodies of the API's replies. `/openapi.json` is generated from these, docstrings included."""
 
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
@@ -101,6 +102,8 @@ class RosterNews(Struct):
     """Those that acknowledged this craft's last save."""
     measurements: list[tuple[Count, Count]]
     """Each is a craft, and how many of its measurements this one counts."""
+    last_boots: list[tuple[Count, Count]]
+    """Of each summary of any craft: its last stream that has a batch, and its generation."""
     t: float
     """This craft's clock, in Unix time."""
 
@@ -109,6 +112,8 @@ class RosterHeld(Struct):
     roster_version: Count
     bequest: list[bytes] | None
     """Of a retired craft, if asked: what it hands over."""
+    confirmation: tuple[Count, Count, Sequence[tuple[Count, Count, Count]]] | None
+    """Of a discard: its generation, the craft's last stream, and its latest feeds' last calls."""
 
 
 class Health(Struct):

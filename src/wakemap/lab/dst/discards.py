@@ -8,6 +8,9 @@ each row is checked against the last command for its craft, and no row is excuse
 
 Every boot has a wrong clock. Any disk may be lost or put back, with or without the craft's memory
 of discards. The fleet's folder may be put back too, and a craft may retire with calls in doubt.
+
+*Plain* sensors state no generation, and a row of theirs may have no age. Their clocks are right,
+and their craft remember discards. See `_may_return` for the rows that nothing could tell.
 """
 
 from collections.abc import Callable, Collection, Iterator
@@ -29,11 +32,12 @@ from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Trace
 from wakemap.node.writing.generations import Generations
 from wakemap.node.writing.received import Known, Received
-from wakemap.replication import MOST_IN_FLIGHT, Craft, Fold, Folded, Outcome
-from wakemap.roster import Roster
+from wakemap.replication import MOST_IN_FLIGHT, Craft, FeedId, Fold, Folded, Outcome, owner
+from wakemap.roster import Confirmation, Roster
 
 _EPOCH_T = 1.7e9
 _TICK_S, _ASK_EVERY_S = 0.1, 2.0
+_PROMISED_FEEDS = 4
 
 
 class _Body(Struct, array_like=True):
@@ -73,7 +77,9 @@ class _Row:
     craft: int
     measured_at: float
     has_age: bool
-    known: Known
+    known: Known | None
+    called_at: float = -inf
+    """The last time."""
 
 
 @dataclass
@@ -82,6 +88,14 @@ class _Command:
     given_at: float
     heard_at: float = inf
     """By its craft's sensor, from that craft."""
+    named: frozenset[int] = frozenset()
+    """The batches of its craft's latest feeds, if that had them and answered the command."""
+
+
+def _may_return(batch: int, row: _Row, command: _Command) -> bool:
+    """Its call had the bytes of a fresh one, and no reply to the command could have named it."""
+    is_bare = row.known is None and not row.has_age
+    return is_bare and row.called_at > command.given_at and batch not in command.named
 
 
 class _Checker(Checker):
@@ -94,9 +108,15 @@ class _Checker(Checker):
         """By craft, the last."""
         self.known: dict[int, Known] = {}
         """By each craft's sensor."""
+        self.are_plain = False
+        self.feeds: dict[int, FeedId] = {}
+        """By batch."""
+        self.opened_in: dict[FeedId, int] = {}
+        """The generation in each feed's name."""
 
     def on_call(self, call: Call) -> None:
         self.calls.append(call)
+        self.feeds[call.batch], self.rows[call.batch].called_at = call.feed, self._clock.now
 
     def on_step(self, host: Host, craft: Craft) -> None:
         """Nothing is seen on the way."""
@@ -114,7 +134,8 @@ class _Checker(Checker):
                 row = self.rows[batch]
                 command = self.commands.get(row.craft, _Command(0, -inf, -inf))
                 is_mapped = batch in body.mapped and body.generation >= command.generation
-                if is_mapped and row.measured_at < command.given_at:
+                is_bad = row.measured_at < command.given_at
+                if is_mapped and is_bad and not _may_return(batch, row, command):
                     return f"row {batch} has escaped: {row}, {command}"
                 if not is_mapped and row.measured_at > command.heard_at:
                     return f"row {batch} was taken: {row}, {command}"
@@ -146,23 +167,36 @@ class _Host(Host):
 
     def _tend(self, craft: Craft) -> None:
         self._later(_TICK_S, self._tend)
-        self.generations.note()
+        self.note(craft)
+
+    def note(self, craft: Craft, by_command: bool = False) -> None:
+        self.generations.note(by_command)
         self.memory = craft.face.signed_roster.signed
 
-    def _answer_its_sensor(self, _: Craft) -> None:
+    def _answer_its_sensor(self, craft: Craft) -> None:
         self._later(_ASK_EVERY_S, self._answer_its_sensor)
+        self.note(craft)
         checker, replied = self._observer, self.generations.known()
         known = max(replied, checker.known.get(self.me, Known()), key=lambda its: its.latest)
         checker.known[self.me] = known
         if (command := checker.commands.get(self.me)) and known.generation == command.generation:
-            command.heard_at = min(command.heard_at, self.now)
+            dated_at = command.generation + 1 - _EPOCH_T if checker.are_plain else -inf
+            command.heard_at = min(command.heard_at, max(self.now, dated_at))
 
-    def rows_of(self, batch: int) -> Received:
-        row, one = self._observer.rows[batch], np.ones(1)
-        age_s, t = self.now - row.measured_at, _EPOCH_T + self._error_s + self.now
+    def on_feed(self, feed: FeedId) -> None:
+        if self.craft:
+            self._observer.opened_in[feed] = self.craft.face.roster.generation(self.me)
+
+    def rows_of(self, batch: int, feed: FeedId, number: int) -> Received:
+        checker = self._observer
+        row, one = checker.rows[batch], np.ones(1)
+        error_s = 0 if checker.are_plain else self._error_s
+        age_s, t = self.now - row.measured_at, _EPOCH_T + error_s + self.now
         columns = one * (t - age_s), one * batch, one, one, one, np.ones(1, np.int64)
         rows = Batch(*columns, None, one * age_s if row.has_age else None, None, t)
-        return Received(rows, self._uptime_s(), row.known, 0 if row.has_age else age_s)
+        waited_s = 0 if row.has_age or checker.are_plain else age_s
+        named = checker.opened_in[feed], (*feed, number)
+        return Received(rows, self._uptime_s(), row.known, waited_s, *named)
 
     def _fold(self, fold: Fold) -> Folded | None:
         fold, generation = self.generations.judge(fold)
@@ -172,11 +206,19 @@ class _Host(Host):
 
 
 class Discards:
-    def __init__(self, seed: int, trace: Trace | None = None) -> None:
+    def __init__(
+        self,
+        seed: int,
+        trace: Trace | None = None,
+        are_plain: bool = False,
+        may_forget: bool = True,
+    ) -> None:
+        """A craft that `may_forget` discards comes back on a new machine now and then."""
         self.fleet = fleet = Fleet(4 + seed % 2, seed, trace, None, _Checker, _Host, _CODEC)
         self._clock, self._random = fleet.clock, fleet.clock.random
         self._hosts = [host for host in fleet.hosts if isinstance(host, _Host)]
         self._checker = self._hosts[0]._observer
+        self._checker.are_plain, self._may_forget = are_plain, may_forget
         self._copies: dict[Host, Disk] = {}
         self._folder_copy = fleet.roster
         self._lost_folders: list[Roster] = []
@@ -231,7 +273,7 @@ class Discards:
 
     def _measure(self, craft: int) -> None:
         if self._is_loaded:
-            known = self._checker.known.get(craft, Known())
+            known = None if self._checker.are_plain else self._checker.known.get(craft, Known())
             row = _Row(craft, self._clock.now, self._random.random() < 0.7, known)
             self._checker.rows[self.fleet.sensors[craft].submit()] = row
             self._clock.after(self._random.expovariate(5.0), partial(self._measure, craft))
@@ -254,13 +296,29 @@ class Discards:
         def obey(craft: Craft) -> None:
             self._give(host, craft)
             craft.offer_roster(toy.sign_roster(self.fleet.roster))
-            host.generations.note(by_command=True)
-            craft.io.when_durable(lambda: replies.append(host))
+            host.note(craft, by_command=True)
+            self._checker.commands[host.me].named = self._of_latest_feeds(craft)
+            craft.io.when_durable(partial(replies.append, craft.confirmation()))
 
-        replies: list[_Host] = []
+        def confirm(craft: Craft) -> None:
+            own = {self.fleet.roster.name(host.me): replies[0]}
+            self._catch_up(structs.replace(self.fleet.roster, confirmations=own))
+            craft.offer_roster(toy.sign_roster(self.fleet.roster))
+            host.note(craft)
+
+        replies: list[Confirmation] = []
         if host.craft:
             host.step(obey)
             self._clock.run_until(lambda: bool(replies), CONVERGE_S)
+        if replies:
+            host.step(confirm)
+
+    def _of_latest_feeds(self, craft: Craft) -> frozenset[int]:
+        heads = (head for key, head in craft.face.summaries.items() if owner(key) == craft.me)
+        bodies, feeds = (_read(head.body) for head in heads), self._checker.feeds
+        batches = sorted((its for body in bodies for its in body.mapped + body.other), reverse=True)
+        latest = [*dict.fromkeys(map(feeds.get, batches))][:_PROMISED_FEEDS]
+        return frozenset(batch for batch in batches if feeds[batch] in latest)
 
     def _discard_late(self, host: _Host) -> None:
         self._give(host, self._hosts[-1].craft)
@@ -303,7 +361,7 @@ class Discards:
         host.fsync_s = self._random.choice((0.002, 0.15))
 
     def _on_bad_disk(self, host: _Host) -> None:
-        if self._random.random() < 0.5:  # On a new machine.
+        if self._random.random() < 0.5 and self._may_forget:
             host.memory = None
         self._reboot(host)
 

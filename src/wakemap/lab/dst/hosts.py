@@ -18,6 +18,7 @@ from wakemap.replication import (
     Codec,
     Craft,
     Effects,
+    FeedId,
     Fold,
     Folded,
     Limits,
@@ -191,7 +192,10 @@ class Host:
         if self.steps_to_live <= 0:
             self.crash()
 
-    def rows_of(self, batch: int) -> object:
+    def on_feed(self, feed: FeedId) -> None:
+        """Its craft has opened that."""
+
+    def rows_of(self, batch: int, feed: FeedId, number: int) -> object:
         """Here a batch's rows are its number."""
         return batch
 

@@ -63,6 +63,7 @@ class Rosters:
         with self._driver as core:
             craft, own_heirs = core.face, core.bequeathing.heirs
         notes = [(c, note) for c in craft.cards for note in craft.cards[c].presence.notes]
+        heads = craft.summaries.values()
         heirs = [
             (giver, heir)
             for heir, note in notes
@@ -77,6 +78,7 @@ class Rosters:
             [(c, note.api) for c, note in notes if isinstance(note, Site)],
             list(craft.keepers),
             self._measurements(),
+            [(its.last_boot, model.generation(its.body)) for its in heads if its.last_boot],
             time.time(),
         )
         return reply(request, news)
@@ -96,7 +98,7 @@ class Rosters:
         return await self._obey(request, decree)
 
     async def _obey(self, request: web.Request, decree: inputs.Decree) -> web.Response:
-        items = None
+        items = confirmation = None
         with self._driver as craft:
             try:
                 self._bundle.check_against(offered := self._bundle.open_roster(decree.roster))
@@ -107,6 +109,8 @@ class Rosters:
                         409, "the fleet has a newer roster; `wakemap keys DIR` catches up"
                     )
                 self._generations.note(decree.discard)
+                if decree.discard:
+                    confirmation = craft.confirmation()
                 if decree.bequest:
                     giver, item = self._bundle.open_bequest(decree.bequest)
                     craft.estate.take(giver, item)
@@ -127,7 +131,7 @@ class Rosters:
                 await self._driver.keep_revocations()
         except TimeoutError:
             raise Refusal(503, "this craft's disk is slow or full; tell another") from None
-        return reply(request, shapes.RosterHeld(held.version, items))
+        return reply(request, shapes.RosterHeld(held.version, items, confirmation))
 
     async def ca(self, request: web.Request) -> web.Response:
         """The authority's certificate that names the retired craft; empty if none is."""

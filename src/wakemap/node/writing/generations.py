@@ -4,14 +4,15 @@ A row is learned only on proof: its batch states that generation, or the row is 
 boot's knowledge of the discard. Any other row is only counted. A batch that states a later
 generation than the craft knows teaches it that, so a restore cannot make a discard take good rows.
 
-Only a batch that states nothing needs a clock. See journal/a-row-states-its-generation.md.
+The roster has each craft's `Confirmation`, which speaks for a sensor that states nothing. Only such
+a sensor needs a clock. See journal/a-row-states-its-generation.md.
 """
 
 from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
-from wakemap.node.writing.migrate import discard_t
+from wakemap.node.writing.migrate import confirmation, discard_t
 from wakemap.node.writing.received import Known, Received
 from wakemap.replication import Face, Fold, owner
 from wakemap.roster import Roster
@@ -67,8 +68,11 @@ class Generations:
         heard = self._hear(craft, shown)
         if received.known and received.known.follows(craft, heard.generation):
             return fold._replace(rows=received.batch), heard.generation
-        if craft != self._craft.me and shown < heard.generation:  # It retired without hearing.
-            return fold._replace(rows=received.batch), shown
+        confirmed = confirmation(self._craft.roster, craft)
+        if confirmed.covers(received.call):
+            return fold._replace(rows=received.since(-inf)), heard.generation
+        if craft != self._craft.me and max(shown, confirmed.generation) < heard.generation:
+            return fold._replace(rows=received.batch), shown  # It retired without hearing.
         age_s = _age_s(heard, discard_t(self._craft.roster, craft, heard.generation), received)
         return fold._replace(rows=received.since(age_s)), heard.generation
 

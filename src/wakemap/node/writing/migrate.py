@@ -1,9 +1,9 @@
-"""Dates a discard of release 0.8.0 or earlier, for a backlog that such a release recorded."""
+"""What the roster says of a discard, which release 0.8.0 or an earlier one may have given."""
 
 import time
 
 from wakemap.node.host import kernel
-from wakemap.roster import LEAST_DATE, Roster
+from wakemap.roster import LEAST_DATE, Confirmation, Roster
 
 
 def discard_t(roster: Roster, craft: int, generation: int) -> float:
@@ -15,3 +15,11 @@ def discard_t(roster: Roster, craft: int, generation: int) -> float:
             case [_, float(booted_at), uptime_s, *_]:
                 return float(booted_at + uptime_s)
     return generation
+
+
+def confirmation(roster: Roster, craft: int) -> Confirmation:
+    name, generation = roster.name(craft), roster.generation(craft)
+    match (roster.discarded_at or {}).get(name):
+        case [_, _, _, True, _, _, calls, *_] if generation < LEAST_DATE:
+            return Confirmation(generation, 0, tuple(map(tuple, calls)))
+    return (roster.confirmations or {}).get(name, Confirmation())

@@ -37,6 +37,8 @@ class Received:
     """The least age of all its rows."""
     feeds_generation: int = 0
     """Its craft's, when that opened the feed."""
+    call: tuple[int, int, int] = 0, 0, 0
+    """Its feed's stream and serial, and its number."""
 
     @property
     def clocks(self) -> tuple[float, float]:
