@@ -2,6 +2,8 @@
 
 import json
 import shutil
+from contextlib import contextmanager
+from random import Random
 
 import pytest
 from calls import Caller, eventually, rows
@@ -16,6 +18,9 @@ from wakemap.cli import _wakemap
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.node.storage.store import CHECKPOINTED, Store
+from wakemap.replication import Effects
+from wakemap.replication.state.cold import Cold
+from wakemap.replication.state.links import WINDOW, name_of
 
 pytestmark = pytest.mark.long
 ISLAND = "craft-000", "craft-001", "craft-002"
@@ -58,6 +63,30 @@ def test_the_command_carries_what_craft_in_its_reach_cannot_send(split):
     assert "Not handed over" not in run("retire", split.folder, *ISLAND).output
     assert not Authority(split.folder).roster().handing_over
     assert counts_without_the_island(split)
+
+
+def test_the_command_carries_a_month_of_pieces(split):
+    """Two for each of 18 boots a day, of this craft and two that it keeps for."""
+    fleet = Bundle.load(split.folder / "bundles/craft-000").fleet
+    random = Random(0)
+    pieces = {name_of(b"o", 0, n.to_bytes(2)): random.randbytes(7000) for n in range(3240)}
+
+    @contextmanager
+    def cold_of(craft):
+        split.kill(craft)
+        with Store(split.folder / f"data/craft-00{craft}", f"{fleet}/{craft}") as disk:
+            yield Cold(disk.records, io := Effects(0.0, random, disk.shelf), WINDOW)
+            disk.commit(io.take_commit() or {})
+
+    with cold_of(0) as cold:
+        for name, piece in pieces.items():
+            cold.put(name, piece)
+    split.start(0)
+    Caller(split.running).status()
+    assert "Not handed over" not in run("retire", split.folder, *ISLAND[:2]).output
+    for heir in range(2, 5):
+        with cold_of(heir) as cold:
+            assert dict(cold.named(pieces)) == pieces
 
 
 def test_one_heir_on_the_island_is_not_enough(split):

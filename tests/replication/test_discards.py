@@ -15,6 +15,11 @@ def test_a_discard_takes_the_rows_from_before_it_and_no_others(seed):
     Discards(seed).run()
 
 
+@pytest.mark.parametrize("seed", SEEDS[:15])
+def test_so_it_does_for_sensors_that_state_nothing(seed):
+    Discards(seed, are_plain=True, may_forget=False).run()
+
+
 @pytest.mark.parametrize(
     ("part", "name", "broken", "verdict"),
     [

@@ -39,6 +39,7 @@ class Reply(msgspec.Struct):
     t: float | None = None
     confirmation: Confirmation | None = None
     bequest: list[bytes] | None = None
+    after: bytes = b""
 
 
 class Calls:

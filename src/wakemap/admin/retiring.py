@@ -68,16 +68,20 @@ def await_hand_over(
 def _carry(
     authority: Authority, calls: Calls, heirs: Sequence[str], leaving: Leaving, craft: int
 ) -> bool:
-    """A summary at a time, for the limit on a body. An heir that misses one gets no more.
+    """An item at a time, for the limit on a body. An heir that misses one gets no more.
 
     Whether any has it all.
     """
-    roster = authority.signed_roster()
-    for reply in leaving.ask({craft}, roster=roster, hand_over=True).values():
-        for item in reply.bequest or ():
+    roster, after = authority.signed_roster(), b""
+    while heirs:
+        reply = leaving.ask({craft}, roster=roster, hand_over=True, after=after).get(craft)
+        if reply is None or reply.bequest is None:
+            break
+        for item in reply.bequest:
             decree = {"roster": roster, "bequest": authority.sign_bequest(craft, item)}
             heirs = list(replies(asyncio.run(calls.attempts(heirs, **decree))))
-        return reply.bequest is not None and bool(heirs)
+        if not (after := reply.after):
+            return bool(heirs)
     return False
 
 

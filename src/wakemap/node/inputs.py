@@ -90,6 +90,8 @@ class Decree(msgspec.Struct, omit_defaults=True):
     """One item of such a reply, signed by the authority, to keep."""
     discard: bool = False
     """The roster discards this craft's rows now."""
+    after: bytes = b""
+    """With `hand_over`, as the last reply gave it."""
 
 
 class Positions(msgspec.Struct, kw_only=True):

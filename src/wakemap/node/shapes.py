@@ -111,7 +111,9 @@ class RosterNews(Struct):
 class RosterHeld(Struct):
     roster_version: Count
     bequest: list[bytes] | None
-    """Of a retired craft, if asked: what it hands over."""
+    """Of a retired craft, if asked: a share of what it hands over."""
+    after: bytes
+    """Asks for the next share, if there is one."""
     confirmation: tuple[Count, Count, Sequence[tuple[Count, Count, Count]]] | None
     """Of a discard: its generation, the craft's last stream, and its latest feeds' last calls."""
 

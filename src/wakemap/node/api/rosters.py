@@ -98,7 +98,7 @@ class Rosters:
         return await self._obey(request, decree)
 
     async def _obey(self, request: web.Request, decree: inputs.Decree) -> web.Response:
-        items = confirmation = None
+        items, after, confirmation = None, b"", None
         with self._driver as craft:
             try:
                 self._bundle.check_against(offered := self._bundle.open_roster(decree.roster))
@@ -122,7 +122,7 @@ class Rosters:
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
             if decree.hand_over and craft.me in held.retired:
-                items = craft.bequeathing.items()
+                items, after = craft.bequeathing.items(decree.after)
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)
         try:
@@ -131,7 +131,7 @@ class Rosters:
                 await self._driver.keep_revocations()
         except TimeoutError:
             raise Refusal(503, "this craft's disk is slow or full; tell another") from None
-        return reply(request, shapes.RosterHeld(held.version, items, confirmation))
+        return reply(request, shapes.RosterHeld(held.version, items, after, confirmation))
 
     async def ca(self, request: web.Request) -> web.Response:
         """The authority's certificate that names the retired craft; empty if none is."""
