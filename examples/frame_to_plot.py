@@ -19,11 +19,11 @@ fleet, picture = sys.argv[1:]
 # Forty vessels round a bend at about 5 m/s. Each reports every 10 s.
 rng = np.random.default_rng(0)
 vessels = pd.DataFrame({"radius": rng.normal(4000, 150, 40), "speed": rng.normal(5, 0.3, 40)})
-times = pd.DataFrame({"elapsed": np.arange(0, 1200, 10)})
-frame = times.merge(vessels.reset_index(names="track"), how="cross")
-angle = frame.elapsed * frame.speed / frame.radius
+seconds = pd.DataFrame({"second": np.arange(0, 1200, 10)})
+frame = seconds.merge(vessels.reset_index(names="track"), how="cross")
+angle = frame.second * frame.speed / frame.radius
 frame = frame.assign(
-    t=time.time() - 1200 + frame.elapsed,
+    t=time.time() - 1200 + frame.second,
     x=frame.radius * np.cos(angle),
     y=frame.radius * np.sin(angle),
     vx=-frame.speed * np.sin(angle) + rng.normal(0, 0.2, len(frame)),
