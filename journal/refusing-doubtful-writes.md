@@ -13,7 +13,7 @@ The difficulty is that ordinary input must go on working. A sensor may send no `
 |---|---|
 | Refuse every unknown field | No. The API promises that `ignored` names unused columns |
 | Refuse a name one edit from a field | No. That misses `track_id` and `age`, and refuses `batch` and `match`, which are one edit from `watch` |
-| **Refuse a name that resembles a field which is missing, if its value has that field's type** | Chosen. `difflib` at 0.75 catches `tracks`, `trak`, `track_id`, `wach`, `watched`, `age` and `second`. A column named `batch` is no mapping, so it passes |
+| **Refuse a name that resembles a field which is missing, if its value has that field's type** | Chosen. `difflib` at 0.75 catches `tracks`, `trak`, `track_id`, `wach`, `watched` and `age`. It also took `second` for `seconds`, which refused an example of release 0.8.0, so that field is left out. A column named `batch` is no mapping, so it passes |
 
 The Python client drops unused columns before it sends, so it makes the same check.
 

@@ -42,7 +42,6 @@ cli.main()
         *(({name: [1] * 3}, "track") for name in ("tracks", "Track", "trak", "track_id")),
         *(({name: DISC}, "watch") for name in ("wach", "WATCH", "watched")),
         ({"age": [0] * 3}, "age_s"),
-        ({"second": [1] * 3}, "seconds"),
     ],
 )
 def test_a_near_miss_of_a_field_is_refused_by_the_craft_and_by_the_client(given, meant):
@@ -58,6 +57,7 @@ def test_a_near_miss_of_a_field_is_refused_by_the_craft_and_by_the_client(given,
     [
         {name: [1] * 3 for name in ("mmsi", "name", "speed", "heading", "range", "type", "id")},
         {"batch": [7] * 3, "match": [0] * 3, "sensor": [1] * 3, "status": [0] * 3},
+        {"hour": [12] * 3, "minute": [30] * 3, "second": [1] * 3},
         {"track": [1] * 3, "track_id": [2] * 3},
     ],
 )

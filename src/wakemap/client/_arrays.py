@@ -152,7 +152,7 @@ def _columns(data: Any, names: set[Any]) -> tuple[Columns, set[str]]:
     for name in (used := names.intersection([*required, "track"])):
         if np.ma.isMaskedArray(data[name]):
             _refuse(np.ma.getmaskarray(data[name]), f"{name} is masked")
-    _refuse_near_misses(names - used, [n for n in ("track", *_DURATIONS) if n not in names])
+    _refuse_near_misses(names - used, [n for n in ("track", "age_s") if n not in names])
     columns = {name: _numbers(name, data[name]) for name in required}
     if "track" in names:
         columns["track"] = _tracks(data["track"])

@@ -37,11 +37,12 @@ _LONGEST_S = 86_400
 """Of a watch, or of a row. A mistaken unit would thin the water's density for good."""
 _NAMED, _NAME_LENGTH = 32, 100
 _OPTIONAL: dict[type | tuple[type, ...], list[str]] = {
-    list: ["track", "age_s", "seconds"],
+    list: ["track", "age_s"],
     dict: ["watch"],
     (int, float, str): ["waited_s", "generation"],
 }
-"""By the type of their values, the fields that a batch may lack."""
+"""By the type of their values, the fields that a batch may lack, and whose near misses are
+refused. `seconds` is not among them, since tables often have a column `second`."""
 _TOO_FAR = f"lies over {MARGIN_M / 1e3:g} km from the area"
 _Indices = Annotated[
     list[Annotated[int, Meta(ge=-(1 << 20), le=1 << 20)]],
