@@ -372,12 +372,11 @@ def test_a_fleet_that_has_lost_every_page_counts_all_and_goes_on():
 @LINKS
 def test_a_head_that_only_one_disk_has_reaches_the_others_without_its_lost_pages(in_range):
     s = with_shelves(4, in_range)
-    old = {host: s.backup(host) for host in s.hosts[1:]}
     s.fly(6, 1)
     s.wait(20)
-    s.stop(*old)
+    s.stop(*s.hosts[1:])
     forget(s, "p", [s.origin])
-    s.put_back(old)
+    s.lose_disks(*s.hosts[1:])
     s.wait(30)
     assert [s.counted(host) for host in s.hosts] == [7] * 4
     s.end(batches=7)
