@@ -23,7 +23,7 @@ def simulate(seeds, **environment):
 
 LEFT_OUT = pytest.mark.xfail(
     reason="an empty disk's saves are left out, with a summary that only a lost page explains",
-    raises=Violation,
+    raises=pytest.RaisesExc(Violation, match="^backwards"),
     strict=True,
 )
 SEEDS = [pytest.param(seed, marks=[LEFT_OUT] if seed == 398 else []) for seed in range(524)]
