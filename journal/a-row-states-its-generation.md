@@ -48,12 +48,12 @@ To take them would cost a once-discarded craft its backlog at every power cut. A
 In a boot from a restored or lost disk, only the command itself is news. We first took any discard for news once the craft had caught up, so one that `keys` brought back [took a good backlog](reports/trial-of-pages-discards-and-keys.md).
 
 **Retired craft.** Another craft saves their calls in doubt, perhaps long after a late discard that they never heard. Those calls stay in the old generation until the summary, the feed or the batch shows that the craft had heard.
-Release 0.8.0 recorded in the roster that a craft had confirmed. Without that, a sensor that states nothing loses its calls in doubt if its craft saved no batch between the discard and the retirement. Such calls are most likely from before the discard.
+We first did without the roster's record that a craft had confirmed. That cost a sensor that states nothing its calls in doubt, so [the record is back](a-craft-confirms-its-discard.md).
 
 **Rival folders.** Two copies no longer give one generation twice. If a clock is wrong, the command that was really later can lose. Both orders give the same two rosters, so the folder that loses is told, and asked to repeat its discard.
 
 `lab/dst/discards.py` now has retirements with calls in doubt, restored folders, new machines, and a wrong clock in every boot. Its judge excuses nothing.
-Seeds 1000 to 1399 passed, with 188,670 rows; 176 of them restored the folder, and all retired a craft. Four broken rules are each caught within 30 seeds. Its links are direct, and all its sensors state their generation.
+Seeds 1000 to 1399 passed, with 188,670 rows; 176 of them restored the folder, and all retired a craft. Four broken rules are each caught within 30 seeds. Its links are direct, and all sensors of those runs stated their generation.
 
 ## What cannot be mended
 
@@ -61,7 +61,7 @@ Seeds 1000 to 1399 passed, with 188,670 rows; 176 of them restored the folder, a
 |---|---|---|
 | `--late` takes good rows until its craft hears | [A cut-off craft has the same disk in both orders](late-discards.md#no-late-discard-is-always-exact) | It refuses without `--late`, and says what that takes |
 | The backlog of a sensor that states nothing, after both machines have lost the time | Its call has the same bytes whether it was measured before the discard or after it | It is learned, and the manual says to discard again |
-| A call with no age and no generation is repeated after the discard | It has the bytes of a new call. Release 0.8.0 named the last calls of four feeds in the roster, which caught those that a restore had lost | It is learned. `feed` and the Python client give both |
+| A call with no age and no generation is repeated after the discard | It has the bytes of a new call | It is learned, unless [its craft's confirmation names it](a-craft-confirms-its-discard.md). `feed` and the Python client give both |
 | Two folders' discards under wrong clocks | See above | The next command says so |
 
 ## The upgrade

@@ -98,6 +98,14 @@ the second, and if all its disks then vanish, so do those batches. Nor did 0.5.0
 What the old test showed still holds in this form: a craft that any call of the command has reached saves no more, since that call is now the
 roster itself. `test_a_power_cut_at_any_call_of_the_command_loses_nothing`, in `tests/admin/test_retiring.py`, cuts the power of all after such calls.
 
+## Carrying a month of pieces
+
+The command once got all pieces in one reply, and gave each to the heirs in a call of its own. Then the cap on pieces went. With 3,240 pieces of 7 kB, which is a month beside a craft that is away, that reply had 23 MB.
+It still worked on one machine. But a call has 4 s, so by arithmetic it needed a link of 45 Mbit/s, and would have failed at every try on a slower one.
+
+The pieces now go in shares of 128 kB, in the order of their names, and each share is one item. The test took 17 s where it had taken 64 s, in one run each on a busy machine. We tried no slow link.
+The first reply still has all the summaries, and the pages of the few craft for which it may be the last to have any.
+
 ## The price, and what is left
 
 - `retire` takes 1 to 4 s more, and 10 s for a craft that has just gone silent.

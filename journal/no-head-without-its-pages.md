@@ -55,6 +55,12 @@ Calls on its boots get `unknown`. A second head that only this page could explai
 Our first version let a craft that had shown the smaller head leave it out too. The checker at once found a read that went backwards at a good disk, so such a craft still refuses reads.
 We had also expected a disk to take no head while it lacked a page. But two rival mends then never became one while a craft was gone. A page that a stored head lacks anyway now holds up no other.
 
+At first a card named as lacked only what another craft wanted. So if one disk alone had such a head, it gave the page up, and no other craft could. They never took the head, and counted 0 batches for its 7.
+In storm 398 that also kept three roll calls open for good. A card now names the pages that its craft has given up, too.
+
+That storm then runs on into the limit above, and is an expected failure. An empty disk had saved eight batches, which were mended with a small old summary. The large one came later, with its page lost, and the mend was left out.
+That craft had answered no read, so it does not refuse: it answers without batches that it had called saved, and `status` names it. The eight could be kept, since their rounds follow the lost page, but only by a mend that takes some pieces of a summary and leaves the others. We did not build that.
+
 `tests/replication/test_upgraded_pages.py` opens four fleets that 0.8.0 left in these states.
 
 ## The shelf

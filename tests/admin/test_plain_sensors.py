@@ -22,8 +22,8 @@ def state(tmp_path_factory, monkeypatch):
     return folder
 
 
-def discard(fleet):
-    require(run("discard", fleet.folder, "craft-000").exit_code == 0)
+def discard(fleet, *options):
+    require(run("discard", fleet.folder, "craft-000", *options).exit_code == 0)
     time.sleep(1)  # A generation gives only the command's second.
 
 
@@ -119,12 +119,16 @@ def test_discarded_calls_without_ages_stay_so_when_repeated_after_a_restore(make
     assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)
 
 
-def test_good_calls_in_doubt_stay_if_their_craft_retires_without_a_save(make_fleet):
+@pytest.mark.parametrize(
+    "is_late", [False, pytest.param(True, marks=known("no craft confirms a late discard"))]
+)
+def test_good_calls_in_doubt_stay_if_their_craft_retires_without_a_save(make_fleet, is_late):
     fleet = make_fleet(4)
     leaving, staying = Caller(fleet.running, 0), Caller(fleet.running, 1)
     staying.status(leaving.save(rows(5))["token"])
     feed = leaving.feed()
-    discard(fleet)
+    discard(fleet, *(("--late", "--api", fleet.running.craft[1].api) if is_late else ()))
+    eventually(lambda: generation_at(fleet, 0, 0))
     fleet.kill(0)
     require(run("retire", fleet.folder, "craft-000", "--stolen").exit_code == 0)
     put_lane(staying, feed, GOOD)

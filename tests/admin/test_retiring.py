@@ -65,7 +65,7 @@ def test_the_command_carries_what_craft_in_its_reach_cannot_send(split):
     assert counts_without_the_island(split)
 
 
-def test_the_command_carries_a_month_of_pieces(split):
+def test_the_command_carries_a_month_of_pieces_in_small_replies(split, monkeypatch):
     """Two for each of 18 boots a day, of this craft and two that it keeps for."""
     fleet = Bundle.load(split.folder / "bundles/craft-000").fleet
     random = Random(0)
@@ -83,7 +83,16 @@ def test_the_command_carries_a_month_of_pieces(split):
             cold.put(name, piece)
     split.start(0)
     Caller(split.running).status()
+    attempts, sizes = Calls.attempts, []
+
+    async def measured(*arguments, **decree):
+        found = await attempts(*arguments, **decree)
+        sizes.extend(sum(map(len, its.reply.get("bequest") or ())) for its in found)
+        return found
+
+    monkeypatch.setattr(Calls, "attempts", measured)
     assert "Not handed over" not in run("retire", split.folder, *ISLAND[:2]).output
+    assert 0 < max(sizes) < 200_000
     for heir in range(2, 5):
         with cold_of(heir) as cold:
             assert dict(cold.named(pieces)) == pieces

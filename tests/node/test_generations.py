@@ -1,9 +1,11 @@
 """A row is learned only on proof that it came after its craft's last discard."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 from calls import rows
+from msgspec import structs
 
 from wakemap import model
 from wakemap.area import Area
@@ -15,7 +17,7 @@ from wakemap.node.writing import batches
 from wakemap.node.writing.generations import Generations
 from wakemap.node.writing.received import Known
 from wakemap.replication import Fold, joined
-from wakemap.roster import Roster
+from wakemap.roster import Confirmation, Roster
 
 TOKENS = Tokens(b"secret")
 WATCH = {"x": 1200, "y": 31000, "range_m": 9000, "seconds": 100}
@@ -168,6 +170,22 @@ def test_an_earlier_releases_discard_takes_its_backlog_if_the_roster_dates_it(ma
         2, ("a",), discards={"a": 1}, discarded_at={"a": moments[release]}
     )
     assert machine.taken(601, 598) == [release != "0.7.0", False]
+
+
+@pytest.mark.parametrize("release", ["0.8.0", "today"])
+def test_a_repeat_is_taken_if_its_craft_confirmed_that_call(machine, release):
+    roster = Roster(2, ("a",), discards={"a": 1})
+    if release == "today":
+        named = {"confirmations": {"a": Confirmation(1, 5, ((5, 1, 2),))}}
+    else:
+        named = {"discarded_at": {"a": ["id", machine.t, 0, True, None, 3, [[5, 1, 2]], False]}}
+    machine.craft.roster = structs.replace(roster, **named)
+    machine.generations.note()
+    machine.t += 10
+    received = machine.receive(rows(1, track=[1]))
+    calls = (5, 1, 1), (5, 1, 2), (5, 1, 3), (5, 2, 1), (6, 1, 1)
+    tracks = [machine.fold(replace(received, call=call)).track[0] for call in calls]
+    assert [track == ONLY_COUNTED for track in tracks] == [True, True, False, False, False]
 
 
 def test_with_neither_a_generation_nor_a_clock_a_backlog_is_learned(machine):

@@ -5,6 +5,7 @@ import pytest
 from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.discards import Discards
 from wakemap.node.writing.received import Known, Received
+from wakemap.roster import Confirmation
 
 pytestmark = pytest.mark.long
 SEEDS = range(30)
@@ -17,7 +18,14 @@ def test_a_discard_takes_the_rows_from_before_it_and_no_others(seed):
 
 @pytest.mark.parametrize("seed", SEEDS[:15])
 def test_so_it_does_for_sensors_that_state_nothing(seed):
-    Discards(seed, are_plain=True, may_forget=False).run()
+    Discards(seed, are_plain=True).run()
+
+
+def test_for_those_the_checker_finds_calls_that_a_confirmation_leaves_out(monkeypatch):
+    monkeypatch.setattr(Confirmation, "covers", lambda *_: False)
+    with pytest.raises(Violation, match="has escaped"):
+        for seed in SEEDS:
+            Discards(seed, are_plain=True).run()
 
 
 @pytest.mark.parametrize(

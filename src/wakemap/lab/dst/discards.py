@@ -218,7 +218,7 @@ class Discards:
         self._clock, self._random = fleet.clock, fleet.clock.random
         self._hosts = [host for host in fleet.hosts if isinstance(host, _Host)]
         self._checker = self._hosts[0]._observer
-        self._checker.are_plain, self._may_forget = are_plain, may_forget
+        self._checker.are_plain = are_plain
         self._copies: dict[Host, Disk] = {}
         self._folder_copy = fleet.roster
         self._lost_folders: list[Roster] = []
@@ -361,7 +361,7 @@ class Discards:
         host.fsync_s = self._random.choice((0.002, 0.15))
 
     def _on_bad_disk(self, host: _Host) -> None:
-        if self._random.random() < 0.5 and self._may_forget:
+        if self._random.random() < 0.5 and not self._checker.are_plain:  # On a new machine.
             host.memory = None
         self._reboot(host)
 
