@@ -212,6 +212,23 @@ def test_a_log_that_tail_follows_counts_once_through_restarts(
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("shown", [99, 4])
+def test_tail_counts_once_though_feeders_are_killed_in_their_first_second(feed, craft, now, shown):
+    """Each run is given so many last lines of a log that grows by two."""
+    for rows in range(4, 12, 2):
+        out, into = os.pipe()
+        with open(out, "rb") as reader, open(into, "wb", buffering=0) as writer:
+            process = feed("-", craft, stdin=reader)
+            writer.write(lines(range(rows)[-shown:], now))
+            until(lambda: not select.select([reader], [], [], 0)[0])
+            if rows in (4, 10):
+                until(lambda rows=rows: now + rows - 1 in craft.rows())
+            process.kill() if rows < 10 else process.terminate()
+            process.wait(60)
+    assert seconds(craft, now) == list(range(10))
+
+
+@pytest.mark.long
 def test_tail_is_refused_if_its_feeders_folder_is_an_old_copy(feed, craft, tmp_path, now):
     def follow(rows, *options):
         (log := tmp_path / "log").write_bytes(lines(range(-300, rows * 20 - 300, 20), now))

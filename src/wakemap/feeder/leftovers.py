@@ -4,7 +4,8 @@
    same spool, and is live if it was.
 2. A text that repeats the end of a live pipe's, as `tail` gives it, is live from there on.
    A copy of a spool does not show where that end is, so it does not count.
-3. Bytes that a live run had not decoded go before the new text.
+3. Bytes that a live run had not decoded go before the new text. A run that was killed before it had
+   chosen its road is judged as it would have judged itself, unless the new text has all its bytes.
 4. A recording that is not all saved is moved to a file, and named. It may have been stopped because
    it was the wrong one, so nothing sends it unasked.
 """
@@ -35,8 +36,15 @@ def set_aside(spool: Spool, end: int) -> Path:
 
 
 class Leftovers:
-    def __init__(self, state_dir: Path, options: FileOptions, say: Callable[[str], None]) -> None:
-        self._folder, self._options, self._say = state_dir, options, say
+    def __init__(
+        self,
+        state_dir: Path,
+        options: FileOptions,
+        say: Callable[[str], None],
+        is_ours: Callable[[str], bool],
+    ) -> None:
+        """`is_ours` tells whether the rows now go to a fleet of that id."""
+        self._folder, self._options, self._say, self._is_ours = state_dir, options, say, is_ours
 
     @contextmanager
     def _ended(self) -> Iterator[list[Spool]]:
@@ -51,23 +59,25 @@ class Leftovers:
             joined: list[Spool] = []
             for spool in [*spools, own]:
                 if (spool.state.pipe, spool.state.apis) != (own.state.pipe, own.state.apis):
-                    spool.close()
-                elif not spool.size and spool is not own:
+                    continue
+                if not spool.size and spool is not own:
                     spool.delete()
                 elif joined and self._goes_on(joined[-1], spool):
                     joined[-1].append(spool)
                 else:
                     joined.append(spool)
             *earlier, own = joined
-            for spool in earlier:
-                if spool.state.is_live or self.make_live_if_present(spool):
-                    spool.close()
-                    continue
+            for spool in (its for its in earlier if not its.state.is_live):
                 tail = spool.size - TAIL_BYTES, spool.size
                 if spool.size > spool.state.saved and spool.read(*tail) != own.read(*tail):
+                    is_resumed = not spool.state.is_recording and self._resume(spool, spools)
+                    if is_resumed or self.make_live_if_present(spool):
+                        continue
                     path = set_aside(spool, spool.size)
                     self._say(f"An earlier feeder left {path} unsent. Feed it, or delete it.")
                 spool.delete()
+            for spool in {*spools} - {own}:
+                spool.close()
         return own
 
     def _goes_on(self, old: Spool, new: Spool) -> bool:
@@ -117,25 +127,31 @@ class Leftovers:
         note_decoded(spool.folder, offset)
         spool.note(is_live=True)
 
-    def resume(self, own: Spool, is_ours: Callable[[str], bool]) -> bool:
-        """Rule 2. `is_ours` tells whether the rows now go to a fleet of that id."""
+    def resume(self, own: Spool) -> bool:
+        """Rule 2."""
         with self._ended() as spools:
-            live = [its for its in spools if its.state.is_live and not its.is_copy]
-            ends = {its: _repeated(its, own) for its in live}
-            best = sorted(filter(ends.__getitem__, ends), key=ends.__getitem__, reverse=True)
-            if found := next((its for its in best if is_ours(its.state.fleet)), None):
-                before = max(found.state.before + found.size - ends[found], 0)
-                own.note(before=before, head=piped.head_of(found))
-                self.make_live(own, ends[found])
+            if passed := self._resume(own, spools):
                 self._say(
-                    f"An earlier feeder has read the first {ends[found]:,} bytes, so they are "
+                    f"An earlier feeder has read the first {passed:,} bytes, so they are "
                     "passed over. Give --again to send them once more."
                 )
-                if found.decoded == found.size:
-                    found.delete()
             for spool in spools:
                 spool.close()
-        return bool(found)
+        return bool(passed)
+
+    def _resume(self, new: Spool, spools: list[Spool]) -> int:
+        """How many of its bytes are passed over."""
+        live = [its for its in spools if its.state.is_live and not its.is_copy]
+        ends = {its: _repeated(its, new) for its in live}
+        best = sorted(filter(ends.__getitem__, ends), key=ends.__getitem__, reverse=True)
+        if not (found := next((its for its in best if self._is_ours(its.state.fleet)), None)):
+            return 0
+        before = max(found.state.before + found.size - ends[found], 0)
+        new.note(before=before, head=piped.head_of(found))
+        self.make_live(new, ends[found])
+        if found.decoded == found.size:
+            found.delete()
+        return ends[found]
 
     def undecoded(self, own: Spool) -> list[Spool]:
         """Rule 3."""

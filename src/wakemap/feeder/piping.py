@@ -46,8 +46,7 @@ class Piping:
     ) -> None:
         """`is_ours` tells whether what went live to the fleet of that id need not go again."""
         self._pipe, self._folder, self._options, self._say = pipe, state_dir, options, say
-        self._feed, self._is_ours = feed, is_ours
-        self._leftovers = Leftovers(state_dir, options, say)
+        self._feed, self._leftovers = feed, Leftovers(state_dir, options, say, is_ours)
         migrate.spool_named_pipe(state_dir, State(pipe.name, apis))
         Backlog.hand_back_all(state_dir)
         self._spool = Spool.new(state_dir, State(pipe.name, apis))
@@ -88,7 +87,7 @@ class Piping:
         return spool.size - size
 
     def _resume(self) -> bool:
-        return self._leftovers.resume(self._spool, self._is_ours)
+        return self._leftovers.resume(self._spool)
 
     def _follow(self, is_dry: bool) -> bool:
         """Whether it has proved live."""
