@@ -21,7 +21,7 @@ SECONDS = 600
 def beside(monkeypatch):
     """Runs a feed beside an owner, of which its craft says `said(s)`. Gives the feed's batches."""
 
-    def run(said, rows=ships, is_pipe=False):
+    def run(said, rows=ships, is_pipe=False, seconds=SECONDS):
         async def poll(*_):
             water = {"column": [19], "row": [19], "grades": [7], "tag": 1, "listened_s": 255}
             owner = {"name": "1 1", "stream": "s"} | water | said(s)
@@ -32,10 +32,10 @@ def beside(monkeypatch):
             monkeypatch.setattr(module, "uptime_s", lambda: 1000.0 + s)
         known, found = owners.Owners(SimpleNamespace(poll=poll), "x"), []
         feed = lookout.Lookout(AREA, "x", None, Skipped(), *[True] * is_pipe)
-        for s in range(0, SECONDS, 2):
+        for s in range(0, seconds, 2):
             asyncio.run(known.ask("", {}))
             entry = 1000.0 + s, Entry((0, 0, T + s), rows(s)[:1])
-            parcels = feed.take([entry], known.all, s == SECONDS - 2)
+            parcels = feed.take([entry], known.all, s == seconds - 2)
             found += [accepted(parcel.to_send()) for parcel in parcels]
         return found
 
@@ -94,3 +94,22 @@ def test_the_last_watch_of_an_owner_that_is_off_vouches_for_nothing_since(monkey
         asyncio.run(known.ask("craft", {}))
         vouched.append(known.all[0].from_s)
     assert vouched == [np.inf, np.inf, 170]
+
+
+@pytest.mark.parametrize(
+    "news",
+    [
+        [(0, 6, 41), (2, 26, 64), (32, 26, 73)],
+        [(0, 25, 64), (2, 26, 64), (8, 26, 70), (32, 27, 71)],
+        [(0, 6, 41), (2, 25, 64), (4, 26, 64), (10, 26, 70), (32, 27, 71)],
+    ],
+)
+def test_nor_do_any_number_that_come_as_craft_boot(beside, news):
+    """From that second on, the owner has so many batches, and a watch that ends then. This craft's
+    own disk has the oldest, its keepers have later ones, and the owner's craft has the last."""
+
+    def said(s):
+        _, batches, until_t = max(its for its in news if its[0] <= s)
+        return {"batches": batches, "until_t": T + until_t, "is_alone": True}
+
+    assert sent(beside(said, seconds=40)) == list(range(0, 40, 2))

@@ -2,8 +2,9 @@
 
 An owner is known by its own saved watches alone, since its craft's batches may be a radar's or a
 file's. No two clocks need agree: its clock is set against this feed's uptime by the watch that
-took least long to become known here. The first two that are seen may both be from before a
-power cut, so it vouches for nothing until a third has come.
+took least long to become known here. The first that are seen may all be from before a power cut,
+and come one by one as craft boot. So it vouches for nothing until its watch has advanced twice, and
+an advance counts only if it is no such late news.
 """
 
 import math
@@ -19,6 +20,8 @@ from wakemap.feeder.ownership import Owner
 _KEPT_S = 600.0
 _UNSTATED_S = 30.0
 """A craft spreads its count of batches at once, and what they watched at its next review."""
+_SPREAD_S = 10.0
+"""For a count of batches to reach every craft."""
 _DRIFT_S = 1.0
 """Between two clocks, from one review to the next."""
 
@@ -26,7 +29,20 @@ _DRIFT_S = 1.0
 class _Known(NamedTuple):
     said: dict[str, Any]
     owner: Owner
+    first_s: float
+    first_t: float
+    """When it was first seen, and the end of its watch then."""
+    counted_s: float = -math.inf
+    """When its count of batches last changed."""
     advances: int = 0
+
+    def then(self, said: dict[str, Any], owner: Owner, now_s: float) -> "_Known":
+        """A watch is late news if its batches were known early, before it could have ended."""
+        until_t, before = said.get("until_t", 0), self.said
+        counted_s = now_s if said["batches"] != before["batches"] else self.counted_s
+        is_news = counted_s - self.first_s >= min(until_t - self.first_t - _DRIFT_S, _SPREAD_S)
+        advances = self.advances + (is_news and until_t != before.get("until_t", 0))
+        return self._replace(said=said, owner=owner, counted_s=counted_s, advances=advances)
 
 
 class Owners:
@@ -47,7 +63,7 @@ class Owners:
 
     async def ask(self, craft: str, news: dict[str, Any]) -> None:
         """Without an answer, the owners fall silent."""
-        waters = {said["tag"]: owner.grades for said, owner, _ in self._known.values()}
+        waters = {it.said["tag"]: it.owner.grades for it in self._known.values()}
         body, asked_s = news | {"source": self._source, "known": list(waters)}, uptime_s()
         attempt = (await self._fleet.poll([craft], "/v1/water", body))[craft]
         if attempt.status != 200 or "owners" not in attempt.reply:
@@ -62,15 +78,14 @@ class Owners:
                 grades = dict(zip(squares.tolist(), said["grades"], strict=True))
             key = said["name"], said["stream"]
             owner = Owner(key[0], grades, math.inf, asked_s, asked_s, said.get("is_alone", False))
-            advances = 0
             if before := known.get(key):
-                owner = self._followed(before, said, owner)
-                advances = before.advances + (said.get("until_t") != before.said.get("until_t"))
-            self._known[key] = _Known(said, owner, advances)
+                self._known[key] = before.then(said, self._followed(before, said, owner), asked_s)
+            else:
+                self._known[key] = _Known(said, owner, asked_s, said.get("until_t", 0))
         self._asked_s = asked_s
         self.all = [
-            owner if advances > 1 else owner._replace(from_s=math.inf)
-            for _, owner, advances in self._known.values()
+            it.owner if it.advances > 1 else it.owner._replace(from_s=math.inf)
+            for it in self._known.values()
         ]
 
     def _followed(self, before: _Known, said: dict[str, Any], new: Owner) -> Owner:
