@@ -7,9 +7,10 @@ import signal
 import subprocess
 import tarfile
 
+import msgspec
 import pytest
 from calls import Caller
-from client.scripted import ScriptedCraft, serving
+from client.scripted import ScriptedCraft, reply, serving
 from feeder import old_ledgers
 from feeder.feeding import broadcast, finish, listening, report, says
 from open_bugs import known, require
@@ -17,6 +18,7 @@ from readers.eight_rows import until
 from readers.sentences import T
 
 from wakemap.feeder.relay import IN_A_COPY
+from wakemap.node.reading.turns import Turn, Turns
 from wakemap.readers import read_file
 
 pytestmark = pytest.mark.long
@@ -110,26 +112,55 @@ def test_a_copy_from_before_any_craft_could_save_is_set_aside(feed, tmp_path):
     assert craft.rows() == [T]
 
 
-@known("a craft answers a claim and its repeat alike")
+class TakingTurns(ScriptedCraft):
+    async def start(self):
+        self.turns = Turns()
+        return await super().start()
+
+    async def _covered(self, request):
+        turn = msgspec.msgpack.decode(await request.read())["turn"]
+        return reply(200, busy=not self.turns.take(msgspec.convert(turn, Turn)))
+
+
+def held_up(feed, craft):
+    """A feeder that has saved one row, and has four more that its craft refuses."""
+    process, address = listening(feed, craft)
+    broadcast([report(0)], address)
+    until(craft.rows)
+    craft.chance = lambda: "refused"
+    for rows in range(1, 5):
+        broadcast([report(rows)], address)
+        until(lambda rows=rows: craft.news["backlog"] == rows)
+    return process
+
+
+def race(craft, *feeders):
+    for process in feeders:
+        next(line for line in process.stderr if "Waiting" in line or "Another feeder" in line)
+    craft.chance = lambda: "saved"
+    for process in feeders:
+        process.terminate()
+        finish(process)
+
+
 def test_two_heirs_of_one_backlog_that_both_ask_before_either_claims_send_it_once(feed, tmp_path):
-    with serving(ScriptedCraft()) as craft:
-        process, address = listening(feed, craft)
-        broadcast([report(0)], address)
-        until(craft.rows)
-        craft.chance = lambda: "refused"
-        for rows in range(1, 5):
-            broadcast([report(rows)], address)
-            until(lambda rows=rows: craft.news["backlog"] == rows)
-        process.kill()
+    with serving(TakingTurns()) as craft:
+        (process := held_up(feed, craft)).kill()
         process.wait()
         folders = tmp_path / "wakemap", shutil.copytree(tmp_path / "wakemap", tmp_path / "clone")
-        heirs = [listening(feed, craft, "--state-dir", folder)[0] for folder in folders]
-        for heir in heirs:
-            says(heir, "Waiting")
-        craft.chance = lambda: "saved"
-        for heir in heirs:
-            heir.terminate()
-            finish(heir)
+        race(craft, *(listening(feed, craft, "--state-dir", folder)[0] for folder in folders))
+        later = [put_back(feed, craft, folder)["skipped"] for folder in folders]
+    assert craft.rows() == list(range(T, T + 5))
+    assert sorted(later, key=len) == [{}, {IN_A_COPY: 4}]
+
+
+@known("a feeder takes no turn for its own backlog")
+def test_a_clone_of_a_feeder_that_runs_on_and_is_held_up_sends_nothing_twice(feed, tmp_path):
+    with serving(TakingTurns()) as craft:
+        copy_while_it_runs(
+            process := held_up(feed, craft), tmp_path / "wakemap", tmp_path / "clone"
+        )
+        race(craft, process, listening(feed, craft, "--state-dir", tmp_path / "clone")[0])
     require({*craft.rows()} == {*range(T, T + 5)})
     assert len(craft.rows()) == 5
 

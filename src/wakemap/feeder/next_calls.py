@@ -9,19 +9,24 @@
    it looks like any restart, and goes on.
 5. A command's first run names nothing until a craft has opened a feed. A known copy from that time
    is set aside.
+6. A craft answers a claim and its repeat alike. So heirs on two clones take turns: each takes the
+   backlog's turn before it asks, and keeps it while it has the backlog.
 """
 
 import asyncio
 import secrets
 from collections.abc import Iterable
+from pathlib import Path
 from typing import NamedTuple
 
 from wakemap.client import repeat
 from wakemap.feeder.fleet import Fleet
+from wakemap.readers.reports import track_number
 
 CLAIMED_CRAFT = 3
 """A backlog names a claim at its own craft, and at the first that would stand in."""
 _TIMEOUT_S, _ASKED_CRAFT = 5.0, 8
+_TURN_S = 90.0
 
 
 class Call(NamedTuple):
@@ -50,6 +55,23 @@ def unused(calls: Calls) -> Calls:
         craft: call._replace(number=(1 << 41) + secrets.randbits(44))
         for craft, call in calls.items()
     }
+
+
+async def take_turn(fleet: Fleet, craft: list[str], backlog: Path, machine: str) -> bool:
+    """Its place lies before all time, so it meets no file's. Two that each get only some of the
+    craft both give way."""
+
+    async def is_busy(seconds: float) -> bool:
+        turn = {"feeder": f"{heir:x}", "least": place, "most": place, "seconds": seconds}
+        asked = {"t": [], "x": [], "y": [], "sources": [], "turn": turn}
+        polled = await fleet.poll(craft, "/v1/covered", asked, _TIMEOUT_S)
+        return any(its.reply.get("busy") for its in polled.values())
+
+    heir = track_number(ascii([machine, backlog.resolve()]))
+    place = -1.0, float(track_number(backlog.name)), 0.0
+    if is_anothers := await is_busy(_TURN_S):
+        await is_busy(0)
+    return not is_anothers
 
 
 async def in_doubt(fleet: Fleet, able: list[str], *named: Calls) -> list[str] | None:

@@ -9,6 +9,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ from wakemap.feeder import next_calls
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Entry, Label
 from wakemap.feeder.courier import Courier, Tally
+from wakemap.feeder.coverage import witnesses
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.memo import Memo, machine
@@ -232,6 +234,8 @@ class Relay:
             if await drained.in_thread(drained.is_empty):
                 del self._lookouts[drained]
                 await asyncio.to_thread(drained.close)
+            else:
+                courier.spawn(self._keep_turn(fleet, courier, drained))
         found = Backlog.left_to(self._folder, self._label, self._source.skipped.notes)
         while backlog := await asyncio.to_thread(next, found, None):
             lookout = self._lookouts[backlog] = self._lookout(fleet, backlog.label or self._label)
@@ -301,6 +305,10 @@ class Relay:
         async with self._remembering:
             await asyncio.to_thread(self._memo.write, self._memo_path)
 
+    async def _keep_turn(self, fleet: Fleet, courier: Courier, backlog: Backlog) -> None:
+        asked = witnesses(replace(fleet, reached=courier.able))
+        await next_calls.take_turn(fleet, asked, backlog.path, self._machine)
+
     async def _is_old_copy(
         self, fleet: Fleet, courier: Courier, backlog: Backlog, stop: Stop
     ) -> bool | None:
@@ -315,7 +323,14 @@ class Relay:
                 break
             self._tally.trouble = next(iter(polled.values())).error
             await stop.pause(0.5)
+        asked = witnesses(replace(fleet, reached=able))
+        has_turn = await next_calls.take_turn(fleet, asked, backlog.path, self._machine)
         doubted = await next_calls.in_doubt(fleet, able, label.claims, label.nexts)
+        if doubted is not None and not has_turn:
+            notes[backlog.path.stem] = (
+                f"Another feeder has a copy of the backlog in {backlog.path}, so this one waits."
+            )
+            return None
         if doubted and backlog.is_copy:
             notes[backlog.path.stem] = (
                 f"The backlog in {backlog.path} is a copy, and may have been sent. It waits until "
