@@ -27,6 +27,19 @@ Random numbers alone would have been simpler. But each is a guest, with a piece 
 
 A copy is now known as a craft's folder is, [by its file's identity](telling-a-copy.md). Dropping that test altogether would also have ended the wait after `chmod`, but a plain copy would then count twice whenever its craft was off.
 
+## Two heirs
+
+Two heirs of one backlog, as on two clones, both sent it if both had asked before either's claim was saved. A craft answers a call and its repeat alike, so the second could not tell.
+
+| Option | Verdict |
+|---|---|
+| The reply says whether this very request was folded | A lone heir whose first reply is lost would set good rows aside |
+| The claim carries a random name, which the reply gives back | The craft needs a new field and a memory, and the loser must withdraw batches that are on their way |
+| Heirs take turns, as files do | Chosen. A craft needs nothing new, and the loser has sent nothing |
+
+An heir takes the turn before it asks, and renews it every 30 s while it has the backlog. The other tries as often, and sets its rows aside once the first one's claim is counted.
+A restart on the same machine and folder has the same turn. If an heir is killed and its folder is moved, the next may wait for two minutes.
+
 ## Cost
 
 Seals took a feed and an empty batch every ten minutes, and one at each stop. Claims take one at each start, and one after each batch in doubt. The first rows on a new feed wait for one more save.
@@ -35,6 +48,6 @@ A craft that opens feeds and saves nothing is now left after 25 s, and not 15. I
 ## Left
 
 - **An image whose craft cannot answer** has the bits of a plain restart, which must go on sending. The file `restored` makes it wait.
-- **A command's first run, before any craft has opened a feed for it,** names no call. A known copy from that time is set aside, sent or not. An unmarked image counts twice.
-- **Two heirs of one backlog,** as on two clones, both send it if both have asked before either's claim is saved. A craft answers a call and its repeat alike, so the second cannot tell. The reply would have to name what it counted. `tests/feeder/test_copies.py` has the expected failure.
+- **A command that has never sent a batch** names no call, also if it has only kept reports in another's water. A known copy from that time is set aside, sent or not. An unmarked image counts twice.
+- **A clone of a feeder that runs on** sends its backlog too, if both are held up and the clone asks before the original's next call is saved. The original takes no turn, since it would have to await one before each call. `tests/feeder/test_copies.py` has the expected failure. Two heirs can still meet if their craft reboots between the first one's turn and its claim, or if they reach no craft in common.
 - Damage voids the named calls, since an older page may name calls that the backlog itself has made.

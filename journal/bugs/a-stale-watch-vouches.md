@@ -1,10 +1,19 @@
 # An owner's watch from before a power cut vouches for later reports
 
-**Symptom.** One run in nine of the test of an owner that stays off after a power cut counted 160 rows of 240. The fleet's own count was 80 short, which is ten seconds of reports.
+**Symptom.** One run in nine of the test of an owner that stays off after a power cut counted 160 rows of 240.
 
-**Cause, as far as it is known.** A feed takes the first watch that it sees of an owner to end now. If it then learns the owner's last watch from before the cut, ten seconds later by that clock, it believes that the owner listened for ten seconds after the restart.
-A feed that stops before any fresh watch corrects that leaves those reports to the owner. We found this by reading, and a unit test shows it. Seven more runs did not repeat the loss, so it is not proved to be that run's cause.
+**Cause.** A feed takes the first watch that it sees of an owner to end now. If it then learns a later watch from before the cut, it believes that the owner listened for that much longer after the restart.
+A feed that stops before any fresh watch corrects that leaves those reports to the owner.
 
-**Fix.** An owner vouches for nothing until its watch has advanced twice. A feed that stops sooner sends its rows, which may double a few and loses none. Three stale watches in a row would still deceive it.
+This was first found by reading. We then took the fix out and logged each watch and each report that was left. Two runs of ten failed, with 40 and 22 rows lost.
+In both, the dead owner's watch advanced when its craft booted, by 3 and 9 s, and the log showed those rows being left to it at the stop.
 
-**Test.** `test_the_last_watch_of_an_owner_that_is_off_vouches_for_nothing_since`, in `tests/feeder/test_owners.py`.
+**The first fix was not enough.** It let an owner vouch once its watch had advanced twice. But the logs showed more places that hold a watch: the feed's own craft has an old one on disk, the keepers have later ones, and the owner's craft has the last.
+In one run the watch advanced while the owner's craft was still off. Unit tests with such series lost rows, though no real run was seen to.
+
+**Fix.** An advance counts only if the owner's count of batches has changed since it was first seen, and late enough: after the watch could have ended, or after 10 s. Watches of batches that were known from the start thus never count.
+A feed that stops sooner sends its rows, which may double a few and loses none. Two old watches, each with a batch that becomes known that late, would still deceive it.
+
+A bound by wall clocks was rejected, since an owner whose clock is behind would never vouch.
+
+**Tests.** The last two in `tests/feeder/test_owners.py`.

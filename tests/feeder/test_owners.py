@@ -99,9 +99,9 @@ def test_the_last_watch_of_an_owner_that_is_off_vouches_for_nothing_since(monkey
 @pytest.mark.parametrize(
     "news",
     [
-        [(0, 6, 41), (2, 26, 64), (32, 26, 73)],
-        [(0, 25, 64), (2, 26, 64), (8, 26, 70), (32, 27, 71)],
-        [(0, 6, 41), (2, 25, 64), (4, 26, 64), (10, 26, 70), (32, 27, 71)],
+        [(0, 6, 41), (2, 26, 64), (22, 26, 73)],
+        [(0, 25, 64), (2, 26, 64), (8, 26, 70), (22, 27, 71)],
+        [(0, 6, 41), (2, 25, 64), (4, 26, 64), (10, 26, 70), (22, 27, 71)],
     ],
 )
 def test_nor_do_any_number_that_come_as_craft_boot(beside, news):
@@ -112,4 +112,4 @@ def test_nor_do_any_number_that_come_as_craft_boot(beside, news):
         _, batches, until_t = max(its for its in news if its[0] <= s)
         return {"batches": batches, "until_t": T + until_t, "is_alone": True}
 
-    assert sent(beside(said, seconds=40)) == list(range(0, 40, 2))
+    assert sent(beside(said, seconds=28)) == list(range(0, 28, 2))

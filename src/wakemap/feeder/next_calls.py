@@ -7,8 +7,7 @@
 3. An heir asks about all of them. If one is counted, it has an old copy, and sets the rows aside.
 4. A craft that is away cannot tell. Its heir then waits if it knows that it has a copy. Otherwise
    it looks like any restart, and goes on.
-5. A command's first run names nothing until a craft has opened a feed. A known copy from that time
-   is set aside.
+5. A command names nothing until it sends its first batch. A known copy from that time is set aside.
 6. A craft answers a claim and its repeat alike. So heirs on two clones take turns: each takes the
    backlog's turn before it asks, and keeps it while it has the backlog.
 """
