@@ -9,10 +9,10 @@ This was first found by reading. We then took the fix out and logged each watch 
 In both, the dead owner's watch advanced when its craft booted, by 3 and 9 s, and the log showed those rows being left to it at the stop.
 
 **The first fix was not enough.** It let an owner vouch once its watch had advanced twice. But the logs showed more places that hold a watch: the feed's own craft has an old one on disk, the keepers have later ones, and the owner's craft has the last.
-In one run the watch advanced while the owner's craft was still off. Unit tests with such series lost rows, though no real run was seen to.
+The owner's restarted feeder then adds a batch from before the cut. In two of eight further runs the dead owner's watch advanced twice, which the first fix would have trusted.
 
-**Fix.** An advance counts only if the owner's count of batches has changed since it was first seen, and late enough: after the watch could have ended, or after 10 s. Watches of batches that were known from the start thus never count.
-A feed that stops sooner sends its rows, which may double a few and loses none. Two old watches, each with a batch that becomes known that late, would still deceive it.
+**Fix.** An advance counts only if the owner's count of batches has changed since it was first seen, and late enough: after the watch could have ended, or after 10 s. Nor does one count if it comes 20 s after its supposed end.
+A feed that stops sooner sends its rows, which may double a few and loses none. Two old watches would still deceive it if each came with a new batch, and about when a live owner's would.
 
 A bound by wall clocks was rejected, since an owner whose clock is behind would never vouch.
 

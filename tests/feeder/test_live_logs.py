@@ -1,11 +1,12 @@
 """A live source's log is refused, and other files go in beside that source."""
 
+import subprocess
 import time
 
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
-from feeder.feeding import broadcast, finish, listening, report, spooled, write_table
+from feeder.feeding import broadcast, finish, listening, report, says, spooled, write_table
 from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T, tagged, vdm
@@ -86,6 +87,23 @@ def test_real_craft_refuse_the_log_of_another_ledgers_live_ais(feed, make_fleet,
     finish(process)
     said = finish(feed(log_of(tmp_path / "log", lines), fleet.folder, *to), code=1)
     assert "live source" in said["stderr"]
+
+
+@known("a pipe of the last 15 minutes is live, and only its own ledger knows what was read")
+def test_a_young_log_that_another_ledger_has_followed_is_not_counted_again(
+    feed, make_fleet, tmp_path
+):
+    fleet, now = make_fleet(3), int(time.time())
+    lines = [tagged(vdm(mmsi=367000000 + n, second=(now + n) % 60), now + n) for n in range(-5, 0)]
+    log = log_of(tmp_path / "log", [*map(str.encode, lines), b""])
+    for ledger in "ann", "bob":
+        with subprocess.Popen(["tail", "-f", log], stdout=subprocess.PIPE) as tail:
+            process = feed("-", fleet.folder, "--state-dir", tmp_path / ledger, stdin=tail.stdout)
+            says(process, "Ctrl-C")
+            tail.kill()
+        process.communicate(timeout=60)
+    require((counted := Caller(fleet.running).status()["measurements"]) >= 5)
+    assert counted == 5
 
 
 def test_a_file_warns_while_its_craft_do_not_hear_the_whole_fleet(feed, make_fleet, tmp_path):

@@ -102,6 +102,7 @@ def test_the_last_watch_of_an_owner_that_is_off_vouches_for_nothing_since(monkey
         [(0, 6, 41), (2, 26, 64), (22, 26, 73)],
         [(0, 25, 64), (2, 26, 64), (8, 26, 70), (22, 27, 71)],
         [(0, 6, 41), (2, 25, 64), (4, 26, 64), (10, 26, 70), (22, 27, 71)],
+        [(0, 24, 52), (24, 25, 53), (26, 26, 54)],
     ],
 )
 def test_nor_do_any_number_that_come_as_craft_boot(beside, news):

@@ -37,10 +37,12 @@ class _Known(NamedTuple):
     advances: int = 0
 
     def then(self, said: dict[str, Any], owner: Owner, now_s: float) -> "_Known":
-        """A watch is late news if its batches were known early, before it could have ended."""
+        """A watch is late news if its batches were known before it could have ended, or if it comes
+        long after that."""
         until_t, before = said.get("until_t", 0), self.said
         counted_s = now_s if said["batches"] != before["batches"] else self.counted_s
         is_news = counted_s - self.first_s >= min(until_t - self.first_t - _DRIFT_S, _SPREAD_S)
+        is_news &= now_s - owner.stated_s < 2 * _SPREAD_S
         advances = self.advances + (is_news and until_t != before.get("until_t", 0))
         return self._replace(said=said, owner=owner, counted_s=counted_s, advances=advances)
 
@@ -79,7 +81,8 @@ class Owners:
             key = said["name"], said["stream"]
             owner = Owner(key[0], grades, math.inf, asked_s, asked_s, said.get("is_alone", False))
             if before := known.get(key):
-                self._known[key] = before.then(said, self._followed(before, said, owner), asked_s)
+                owner = self._followed(before, said, owner)
+                self._known[key] = before.then(said, owner, uptime_s())
             else:
                 self._known[key] = _Known(said, owner, asked_s, said.get("until_t", 0))
         self._asked_s = asked_s
