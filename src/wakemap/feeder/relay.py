@@ -188,6 +188,8 @@ class Relay:
                 if stop.is_set() and not is_ending:
                     self._source.stop()
                     self._recorder.tick()
+                    self._own.on_trial.clear()  # Its last rows too may be an owner's.
+                    await self._turn(courier, owners, is_ending=False)
                     await self._await_owners(owners, stop)
                     is_ending = True
                 if is_ending:
