@@ -150,7 +150,7 @@ def test_a_feed_on_a_full_card_exits_with_the_cause(tmp_path):
             )
         )
     assert process.returncode == 1
-    assert re.search("is full.*--state-dir", process.communicate()[1])
+    assert re.search("(is full|No space left).*--state-dir", process.communicate()[1])
 
 
 def test_a_tcp_source_is_dialled_again_when_it_hangs_up(feed):

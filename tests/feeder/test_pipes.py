@@ -316,10 +316,14 @@ def test_a_named_pipes_header_serves_until_its_writer_begins_with_another(pipe, 
     assert times_of(b"".join([b"Starting\n", *turned]), pipe, tmp_path) == [now]
 
 
-def test_a_frame_of_mavlink_that_one_feeder_began_is_finished_by_the_next(pipe, tmp_path, now):
+@pytest.mark.parametrize("byte", [*b"a,\n"])
+def test_a_frame_of_mavlink_that_one_feeder_began_is_finished_by_the_next(
+    pipe, tmp_path, now, byte
+):
+    """Its MMSI has a byte that would mean something in a table."""
     from readers.test_mavlink import clock, frame, vessel  # It skips without the extra.
 
-    first, cut, last = (frame(vessel(367_000_001 + n)) for n in range(3))
+    first, cut, last = (frame(vessel(0x15DF_F800 + 256 * n + byte)) for n in range(3))
     assert len(times_of(frame(clock(now - T)) + first + cut[:20], pipe, tmp_path)) == 1
     assert len(times_of(cut[20:] + frame(clock(now - T + 1)) + last, pipe, tmp_path)) == 2
 

@@ -20,7 +20,7 @@ from pathlib import Path
 from wakemap.feeder import hours
 from wakemap.feeder.pace import IN_STEP_S
 from wakemap.feeder.pacing import PRESENT_S
-from wakemap.readers import _header, nmea, piped
+from wakemap.readers import _header, mavlink, nmea, piped
 from wakemap.readers.options import FileOptions
 from wakemap.readers.ports import FILE_BYTES_PER_S
 from wakemap.readers.reports import SourceError
@@ -98,6 +98,8 @@ class Leftovers:
             if not self._times(head, lead, before):
                 return False
         whole = lead[: len(lead) - len(begun)]
+        if mavlink.ANY_FRAME.search(lead) and not nmea.SENTENCE.search(line):
+            begun = b""  # Frames have any bytes, and their checksums tell where one was cut.
         marks = rb"[!$]" if nmea.SENTENCE.search(line) else rb"[,;\t|]"
         if re.search(marks, begun) and self._times(head, whole, first + b"\n"):
             new.note(head=piped.head_of(old))  # The line that was begun has been given up.
