@@ -16,4 +16,7 @@ A feed that stops sooner sends its rows, which may double a few and loses none. 
 
 A bound by wall clocks was rejected, since an owner whose clock is behind would never vouch.
 
+**After the fix,** none of twenty runs lost a row. One ran out of time, with all its missing rows still kept on disk. A report for which nobody vouches waits for 95 s and the feeder's own wait, which was 27.1 s of a possible 27.7.
+The test allowed only 60 s from its last report, so it now allows those 123 s. Two of ten earlier runs had come within 20 s of the old limit. Sending such reports sooner, once the owner is known to have restarted, was not tried.
+
 **Tests.** The last two in `tests/feeder/test_owners.py`.

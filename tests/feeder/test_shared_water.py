@@ -7,7 +7,7 @@ import time
 from collections import Counter
 
 import pytest
-from calls import Caller
+from calls import Caller, eventually
 from feeder.feeding import HEADER, ais_rows, boat_log, broadcast, finish, listening, write_table
 from feeder.harbour import OFF_S, Harbour
 from readers.eight_rows import WAKEMAP, until
@@ -123,7 +123,8 @@ def test_shared_ais_loses_no_row_in_a_backlog_or_a_power_cut(fault, feed, make_f
             restart_feed(i)
     hear(4, {0: [0, 1], 90: [0]})
     fleet.wait_ready()
-    until(lambda: caller.status()["measurements"] >= sent.total())
+    # A report for which no owner vouches is kept for 95 s, and up to 28 s more among four craft.
+    eventually(lambda: caller.status()["measurements"] >= sent.total(), within_s=95 + 28)
     for process in feeds:
         process.terminate()
     assert [finish(process)["waiting"] for process in feeds] == [0, 0]
