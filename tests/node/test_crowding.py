@@ -8,6 +8,7 @@ import pytest
 
 from wakemap.node.api import writes
 from wakemap.node.host import crowding
+from wakemap.node.writing.received import Received
 from wakemap.replication import Outcome, State, joined
 
 
@@ -57,7 +58,8 @@ def test_a_repeat_does_not_take_the_turn_of_a_fresh_batch(monkeypatch):
     now = SimpleNamespace(s=0.0)
     monkeypatch.setattr(writes, "time", SimpleNamespace(monotonic=lambda: now.s))
     monkeypatch.setattr(writes, "read_body", AsyncMock())
-    monkeypatch.setattr(writes, "batches", MagicMock(remarks=lambda _: {}))
+    batches = MagicMock(receive=lambda *_: Received(MagicMock(), 0.0), remarks=lambda *_: {})
+    monkeypatch.setattr(writes, "batches", batches)
     monkeypatch.setattr(writes, "reply", lambda _, fields: fields["state"])
     counted, saved = set(), Outcome(State.SAVED)
     driver, tokens = MagicMock(), MagicMock()
