@@ -3,4 +3,75 @@
 ## The question
 
 With 300 real craft on 32 cores, do craft compute, queue for a core, await the disk, or wait for each other? Which are last, and why?
-It needs 32 cores that do nothing else, so it ran on one borrowed machine of that size.
+That needs 32 cores which do nothing else, so it ran on one borrowed virtual machine: 32 AMD EPYC cores, 64 GiB and one ext4 disk. This is the main job's full size.
+The code is 659f60c7, which has the new saving, margins and exposure, and no other speed work.
+
+```sh
+python benchmarks/where_time_goes.py --craft 300 --no-maps --world patrol --age 3 --operators 4 --seconds 65 --seed 180002
+python benchmarks/where_time_goes.py --craft 300 --no-maps --seconds 90 --seed 180003
+python benchmarks/where_time_goes.py --craft 300 --no-maps --world patrol --age 3 --operators 0 --seconds 150 --warm-up 60 --seed 180004 \
+    --range-km 5 --loss 0.1 --kbit 300
+```
+
+Each ran twice. A cell gives the second run, and then the first in brackets where that differs much. The first runs' sampler was cruder (see below), and the machine had just started.
+Every run's counts were exact.
+
+## The table
+
+Sensors send in real time, so a run lasts as long as its traffic. What can be short or long is the way of each batch and each query.
+
+| | Patrols, direct links, 4 operators | Standing, direct links, 20 operators | Patrols on radios, no operator | The limit |
+|---|---|---|---|---|
+| **How long it took** | | | | |
+| Traffic; then until all agree, s | 65; 8.1 | 90; 7.5 | 150; 8.6 (15.1) | The traffic; one batch's way |
+| Cores of all craft; of the harness | 16.6 (19.9); 1.4 | 24.5; 2.7 | 8.4; 1.5 | About 4 |
+| The busiest channel, kbit/s | | | 62 | 22 |
+| **Phases: half of the craft; 90%; the last, s** | | | | |
+| The first save | 1.4; 2.7; 60 | 0.9; 2.7; 3.6 | 3.5; 10.5; 143 | 0.015 |
+| A typical batch is at | 0.52; 0.67; 1.40 | 14.2; 14.4; 15.1 (32.3; 32.5; 32.8) | 4.2; 5.2; 6.4 | 0.02 direct, 0.1 by radio |
+| The slowest 1% of batches are at | 0.67; 0.83; 1.76 | 19.6; 19.7; 20.0 (37) | 7.4; 8.5; 10.6 | The same |
+| After the traffic ends, all batches are at | 0.66; 0.77; 0.87 | 16.4; 16.5; 16.7 (32) | 7.1; 8.1; 9.9 (16) | The same |
+| **Requests: typical; the slowest 1%, ms** | | | | |
+| A save | 24; 84 (46; 382) | 13,700; 19,100 (31,800; 36,200) | 2,470; 5,520 | 15 |
+| The part of it before the harness had sent the batch | 1; 7 | **13,600; 19,000** | 1; 33 | 0 |
+| A point | 15; 304 (49; 838) | 280; 1,440 (436; 2,080) | | 3 |
+| A list | 6; 308 (20; 763) | 263; 1,430 (410; 2,020) | | 1 |
+| **A craft that nobody asks** | 295 of them | 279 | 190 | |
+| On a core; the part in the kernel | 5.0%; 0.7% | 5.6%; 0.8% | 3.9%; 0.3% | 1.2% |
+| Queued for a core; awaiting the disk | 0.4%; 0.5% (5.6%; 2.9%) | 11.6%; 1.7% | 0.0%; 0.2% | |
+| Waiting for the next batch, pull or frame | 94% | 81% | 96% | |
+| Of its Python: replication; learning; HTTP | 35%; 14%; 13% | 29%; 17%; 22% | 28%; 32%; 10% | |
+| Sending and receiving; steps; the disk; the rest | 7%; 5%; 12%; 14% | 6%; 7%; 10%; 10% | 5%; 8%; 5%; 13% | |
+| **A craft that is asked** | 5 | 21 | 1, for large answers | |
+| On a core; queued for one; awaiting the disk | 35%; 1%; 0.2% (42%; 17%; 1.5%) | 42%; 44%; 0.7% | 56%; 0%; 0% | 3% |
+| Fusing and solving, of its Python | 66% | 74% | Not sampled | |
+| **Who was last to have a batch** | The five asked craft, for 98% of batches | The 21 asked craft, for 73% | A tenth of the craft, for 59% | |
+
+**How the limits were counted.** They are estimates. A save is one fold and three syncs, which the earlier profile of the interfaces put at 15 ms. With a fan-out of four, news reaches 300 craft in five hops, each of about a millisecond.
+By radio it crosses about twelve ranges, and a frame of 200 bytes takes 5 ms at 300 kbit/s. An unread craft's floor of 12 ms a second, the 3 ms of a point and the channel's 22 kbit/s are those of the earlier designs.
+The limits of delay and of load cannot both be had: craft pull and broadcast at a slow beat in order to spare the channel.
+
+**How the time was measured.** The kernel's `schedstat` gives the time on a core and in the queue, summed over a craft's threads. The disk's share is that of samples in which a thread was in uninterruptible sleep.
+Waiting is what is left. `py-spy` sampled up to eight craft of each kind. All shares are of the warm phase, when 90% of the craft have long been under way.
+
+## Why the last were last
+
+- **On direct links it is more work.** The asked craft are last for nearly every batch, and double its way, from 0.67 s at 90% of the craft to 1.4 s at all. They fuse the whole map for most reads, and announce only what reads reflect.
+- **On radios it is not their processor or disk,** which the last craft use no more than the others. They are probably those at the edge, which are most hops away. Their places were not looked up.
+- **The last first saves** among patrols are presumably those of craft that left their docks during the run.
+
+## What this says to do
+
+1. **Give an asked craft less to do.** Fusing is two thirds of its work, and causes the whole tail. Among patrols, sampling the watched discs (`stays._in_discs` and its callers) is the largest part, and among standing craft the posterior's Cholesky factors.
+2. **Give every craft less to do.** Unasked craft use four times their floor, and fill half of the machine. No function has over 6%, so this needs fewer wakings and messages, and no kernel. Their HTTP is mostly the benchmark's own `/v1/watch` at every craft.
+3. **On radios, craft wait for their beat.** A save takes 2.5 s of the 6.4 s, with idle processors. That is coordination, and each second that it gains costs bytes.
+
+## Two wrong guesses
+
+**The saves of 14 to 32 s are not the craft's.** Nearly all of that time passes before the harness sends the batch. Its few processes each drive dozens of sensors, and on a full machine they get no more of it than a craft does.
+The earlier figures of 26 to 75 s were probably the same. A third run gave the harness real-time priority. Saves then took 0.54 s, and 0.88 s for the slowest 1%.
+But the asked craft were then queued for 96% of the time, and 23% of the queries were dropped. Craft also awaited the disk for 60% of the time, which was not traced: 300 craft share one disk, and the priority may have starved its threads.
+So the machine is indeed too small for this load today, and the harness only decides whether saves or queries show it.
+
+**Sampling every running thread blamed the disk and the event loop** for 63% of an unasked craft's time. A thread that has been woken, and is queued, counts as running at the place where it slept.
+The script now samples only the thread that holds Python's lock, and takes the kernel's share from the kernel. That leaves out numpy's work without the lock.
