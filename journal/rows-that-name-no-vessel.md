@@ -108,3 +108,9 @@ probably by the lighter repeats. So we take these for near ties that fell the ot
 A fold was timed in one loop, three times in turn, on busy cores. `fields12` took 5.9 to 6.3 ms before and 5.0 to 6.8 after, and `untracked` 6.0 to 6.7 and 5.6 to 6.8. `radar` took 7.9 to 9.5 and 9.4 to 9.7, so it may cost a tenth more.
 
 **Tests.** `test_placeholders.py`, `test_crowded_lanes.py`, `test_noisy_radar.py` and `test_weights.py`, in `tests/model/`.
+
+## The seating keeps its own count of false returns
+
+Counting false returns only across a row's course was meant for the tracker, but the seating called the same function. It then seated unconfirmed vessels sooner, and sometimes with a parallel lane 470 m away.
+Twelve crossing lanes had two joined in 7 of 60 worlds, for 5 in 0.8.0, and one of the new two is a seed of `test_patterns.py`. The seating now counts all courses again, and those two are right.
+The scores above were taken before this change.

@@ -18,10 +18,12 @@ _BUCKETS = 4093  # A prime, into which patches are hashed.
 _AXES = 4  # Of course, 45 degrees apart.
 
 
-def log_intensity(rows: Floats, false: Floats, area_m2: float) -> Floats:
+def log_intensity(rows: Floats, false: Floats, area_m2: float, only_across: bool) -> Floats:
     """At (n, 4) rows, the log of the (m, 4) `false` ones per m^2 and per (m/s)^2.
 
-    It is an even rate over the sector, or that of a denser patch around the row.
+    It is an even rate over the sector, or that of a denser patch around the row. The even rate
+    may also be judged `only_across` the row's course. A tracker needs that, or a lane's unconfirmed
+    vessels would keep each other so. Seating does not: it would give them to a parallel lane.
     """
     z = np.concatenate([rows, false])
     size, (x, y, vx, vy) = len(rows), z.T
@@ -33,8 +35,10 @@ def log_intensity(rows: Floats, false: Floats, area_m2: float) -> Floats:
     across = counts[(patch + (axis + _AXES // 2) % _AXES)[:, :size]]
     local = (np.maximum(across - 1, 0) * _AXES / _PATCHES_M**2).max(axis=0) / max(len(false), 1)
     counts = np.bincount((ring * _AXES + axis % _AXES)[size:], minlength=len(_SPEED_EDGES) * _AXES)
-    alike = _AXES * counts[(ring * _AXES + (axis + _AXES // 2) % _AXES)[:size]] + 0.5
-    return np.log(alike * np.maximum(local, 1 / area_m2) / _RING_AREAS[ring[:size]])
+    alike = counts.reshape(-1, _AXES).sum(axis=1)[ring[:size]]
+    if only_across:
+        alike = _AXES * counts[(ring * _AXES + (axis + _AXES // 2) % _AXES)[:size]]
+    return np.log((alike + 0.5) * np.maximum(local, 1 / area_m2) / _RING_AREAS[ring[:size]])
 
 
 def on_a_common_course(vx: Floats, vy: Floats) -> NDArray[np.bool_]:

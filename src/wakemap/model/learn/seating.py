@@ -49,7 +49,9 @@ class Seating:
         if not vessels.all():
             rows = atoms[~vessels, 1:5]
             loose = rows[seats[~vessels] < 0]
-            self.loose[~vessels] = clutter.log_intensity(rows, loose, prior.area_m2)
+            self.loose[~vessels] = clutter.log_intensity(
+                rows, loose, prior.area_m2, only_across=False
+            )
 
     @property
     def occupied(self) -> Ints:
