@@ -102,8 +102,8 @@ These are of `benchmarks/kinds.py`, on seeds 176000 and 176001 of every kind tha
 | Bytes of a step | 3.2 | 3.2 |
 | The sweep's answers that are over a quarter off, on 24 seeds: all time; `at`; the present | 0.8%; 2.8%; 0% | 1.2%; 2.7%; 0% |
 
-The world that was lost is of `spread`. `many` also errs more, by 0.256 for 0.222, and `forks` less, by 0.157 for 0.206. Their sensors give ids. In four sectors of `spread` the tracks were as many as before, and one sector's vessel time moved by 0.3%,
-probably by the lighter repeats. So we take these for near ties that fell the other way, which two seeds cannot prove.
+**That run had a fault, which I first took for chance.** It lost a world of `spread`, and `many` erred by 0.256 for 0.222, though their sensors give ids. The seating shares the tracker's estimate of false returns, so it had changed too,
+and a test of twelve crossing lanes showed it. The seating now has its old estimate. `spread`, `many` and `forks` then score exactly as in 0.8.0, and the two `radar` worlds of those seeds are exact and err by 0.147, for 0.161. The other 62 worlds and the sweep were not run again.
 
 A fold was timed in one loop, three times in turn, on busy cores. `fields12` took 5.9 to 6.3 ms before and 5.0 to 6.8 after, and `untracked` 6.0 to 6.7 and 5.6 to 6.8. `radar` took 7.9 to 9.5 and 9.4 to 9.7, so it may cost a tenth more.
 
