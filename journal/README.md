@@ -25,6 +25,23 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [Sharing AIS out by water](owned-water.md) | One feeder sends each square's reports. |
 | [Deterministic simulation of the replication core](simulation.md) | How the rules of saving are tested. |
 
+## The rules that 0.9.0 changed
+
+| Entry | In short |
+|---|---|
+| [No head without its pages](no-head-without-its-pages.md) | A summary is taken only with its whole list of boots. |
+| [A roll call awaits hand-overs](a-roll-call-awaits-hand-overs.md), and [saying what is gone](saying-what-is-gone.md) | A lost disk waits for retired craft too, and lost batches get an answer. |
+| [A row states its generation](a-row-states-its-generation.md), and [a craft confirms its discard](a-craft-confirms-its-discard.md) | A discard needs no clock. They replace the three entries below on dating and sparing. |
+| [A key for each craft](a-key-for-each-craft.md), and [refusing doubtful writes](refusing-doubtful-writes.md) | Rows cannot be taken out of a sum, so the defaults refuse. |
+| [One road for recordings](one-road-for-recordings.md), [a backlog's next calls](a-backlogs-next-calls.md), and [a feeder's name and clocks](a-feeders-name-and-clocks.md) | They replace receipts and seals. |
+| [Refusing misread input](refusing-misread-input.md), and [what a source does not say](what-a-source-does-not-say.md) | What the rows contradict is refused, and what they leave open goes into the margin. |
+| [Guessed watches](guessed-watches.md), [margins](margins.md), and [ranges on screen](ranges-and-hours-on-screen.md) | The margin is promised, and not the figure. |
+| [Rows that name no vessel](rows-that-name-no-vessel.md), [scans that go to several learners](scans-that-go-to-several-learners.md), and [clocks by their evidence](clocks-by-their-evidence.md) | What a row weighs, and when it was measured. |
+| [What is listed](what-is-listed.md), [tides](tides.md), and [crossing ferries](crossing-ferries.md) | The list follows the traffic. |
+| [Plans of faults](plans-of-faults.md), and [three pools](three-pools.md) | A change of the core redraws no storm, and the suite uses the whole machine. |
+| [Rolling upgrades](rolling-upgrades.md) | What format 8 provides for them. They are not built. |
+| [Where the time goes](where-the-time-goes.md) | Asked craft fuse, and cause the whole tail. |
+
 ## The rules that 0.8.0 changed
 
 | Entry | In short |
