@@ -18,12 +18,16 @@ The fault tests are as strict as before, and the storms are stricter. The tests 
 | Scenarios of wards, spare pages and reads that stand | Rightly gone. `replication/test_pages.py` asserts their outcomes |
 | The independent checker ignores `left_out` when it compares craft | Right. The promises say that it describes one craft |
 | Memory may grow by 200 bytes a piece, for 100 a boot | Up to four times looser, and rightly. To drop those pieces was the bug |
-| The judge of discards | Stricter. One bound now waits for the sensor to hear, which is the design's stated price. All its sensors state a generation, so it cannot see the faults of those that do not |
+| The judge of discards | Stricter. One bound now waits for the sensor to hear, which is the design's stated price. Sensors that state no generation have a judge of their own, below |
 | `lab/sums.py` follows two changed weights | As strict. Its tolerances are the same |
 | A reordering link's bytes are a mean of four seeds | Right. The bound on each run is an expected failure |
 | Tangle 10487 became an expected failure with no bound | **Weaker.** It had gone from 32 s to 36 s unseen. It is now held under 40 s |
 | A shelf was damaged only while it was closed | **Weaker.** It is again damaged while open too, and passes |
 | The test that an unread craft logs nothing was deleted | **Weaker,** for no cause. It is back, and passes |
+| Storm 398 became an expected failure | **Weaker, for an open bug:** a craft's reads go backwards after 38 bad disks, which the promises rule out. Its mark took any violation, and now takes only that one. The rest of that storm is not run |
+| The judge of plain sensors excuses a repeated call without an age | Right. The excuse is just the case of [its proof](../a-craft-confirms-its-discard.md#what-cannot-be-mended). That mode has right clocks and no craft that forgets, so the open cases lie outside it |
+| Shared AIS may take 123 s to be saved after a fault, for 60 | Right. The feeder keeps a report for 45 + 30 + 20 s, and up to 20 ln 4 more, as in 0.8.0. The old wait was under that, and the counts are as exact. The manual does not give this longer wait |
+| A full card may be reported as "No space left" | As strict. The message must still name `--state-dir` |
 | Expected failures of pipes, seals, plotters, salvage, watches and roll calls | Fixed. Their successors demand exact rows or counts |
 | Tests that a water is stated once now check `vessels` within 5% | Right. Every craft is told the whole watch |
 | Expected failures of keys and radios now assert the harm | Turned round, with their former bounds. See the proofs below |
@@ -70,7 +74,9 @@ No storm asks whether a token's batches are gone, so only scenarios check that a
 | Claim | Verdict |
 |---|---|
 | A list of boots is lost on every disk; lists of boots grow | Both hold. The status names the first, and the promises state the second |
-| Sensors that state no generation can lose rows to a discard | **Fails.** Release 0.8.0 got [three such cases](trial-of-pages-discards-and-keys.md) right |
+| Sensors that state no generation can lose rows to a discard | **Fails.** Release 0.8.0 got [three such cases](trial-of-pages-discards-and-keys.md) right. [Confirmations](../a-craft-confirms-its-discard.md) have since mended one, and narrowed two |
+| A call without an age, which no confirmation names, counts as fresh | Holds. Both histories have the same call, disks and roster, and a bounded roster cannot name every feed. The manual says so |
+| Batches that the model fails on can bend counts beyond their margins | **No proof and no test.** An alert says so |
 | A replay by UDP passes for a second sensor | **No proof.** The ledger knows those rows, and uses that for a pipe. Five rows counted twice, with no refusal |
 | Bundles open early recordings, and two images exceed the duty | Choices, and not necessities. Neither loses a row or falsifies an answer |
 | A table with only some MMSIs | Holds, and it is refused |
@@ -79,13 +85,13 @@ No storm asks whether a token's batches are gone, so only scenarios check that a
 | A new route that touches a lane; a holiday; several sensors that say nothing | Each holds. The regions, the definition of `at` and the cause `guessed_watch` say so |
 | Two close berths look like one lane | **Fails.** Their rows show the gap, and only their cells do not. The margin misses |
 | `last_watched` is an hour off at 4% of points | **No proof,** and no margin. The stated watches determine it |
-| Two copies that each get half of every scan read low | **Fails.** They read 80 for 160, in a margin of 48 to 127, where 0.8.0 read 159.9 |
+| Two copies that each get half of every scan read low | **Failed.** They read 80 for 160, in a margin of 48 to 127, where 0.8.0 read 159.9. The margin has since been mended, and holds within four times the truth |
 | A young tide's velocities | **Not an honest margin.** Its 95% regions hold 88% |
 | A merged id can be forgotten | Holds for a bounded body, and the 404 says so |
 | A placeholder id is a vessel until it is in two places | Holds. A barge gives the same rows |
 | A wrong clock looks like a backlog | Holds for each pair that [the entry](../dating-once.md#what-no-craft-can-tell-apart) lists. No reply flags such dates |
 
-Each claim that fails or lacks a proof now has an expected failure, except the backlog without a clock, which a passing test pins.
+Each claim that still fails or lacks a proof has an expected failure, but for two. A passing test pins the backlog without a clock, and nothing pins the batches that the model fails on.
 
 ## The promises
 
