@@ -1,66 +1,70 @@
-# What is open in 0.8.0
+# What is open before 0.9.0
 
-This is the working list for whoever carries on. [Known issues](../docs/known-issues.md) has the open bugs with their tests; this page adds the order and the leads, and
-[the last check](the-last-check-of-0.8.0.md) says what has not been run. K numbers are those of the list of 0.7.0's known bugs. Each of the [testers' reports](reports/) ends with more leads. Delete each line as it is done.
+This is the working list for whoever carries on. [Known issues](../docs/known-issues.md) has the open bugs with their tests, and this page adds the order and the leads.
+[The independent reading](reports/reading-of-tests-and-proofs.md) says why each is not closed. Delete each line as it is done.
 
-## Worse than in 0.7.0
+Fresh seeds begin at 180100 for worlds, and at 223000 for storms.
+
+## Losses and doubles
+
+The list is not finished. **Worse** marks what 0.8.0 got right.
 
 | What | Lead |
 |---|---|
-| Lists of boots grow for ever. [Nine of 2,000 fresh storms](fresh-storms.md) fail, seven for want of a page | [The shelf](a-shelf-for-old-pages.md) halved those. Pass on the heads at which reads stand |
-| A clock's step is missed among fewer than about ten slow vessels, or without ids | [A history of places](bugs/slow-vessels-hid-a-clocks-step.md) |
-| A radar without a `watch` that misses one lane's boats passes for relieved: 9.5 for 4.3 | [The fix](bugs/a-relieved-sensor-watched-on.md) stays, since a true relief is commoner. Their rows are the same |
-| Where a file's vessels weave between sectors, a short lane with half its reports missing reads 0.84 for 1.00, and New York on 300 craft may read 4 to 9% lower | [The weighing](bugs/a-lane-that-sectors-cut-lengthwise.md) could take only the vessels that weave |
-| A lane 300 to 350 m outside another file's outline reads 15 for 60, as nearer ones always did | The cost of mending [a sector's moving edge](bugs/a-lane-that-sectors-cut-lengthwise.md) |
-| A noisy radar without ids loses tracks, and 39 of 44 `radar` worlds are exact, for 43 | [One patch](bugs/noisy-radars-lose-their-tracks.md) mends the tracks, but lists more wrong patterns |
-| A patrol's density errs 1.55 times a central counter's, for 1.47, and 1.54 for 1.50 | [Two seeds](counting-however-observed.md#the-latest-scores), so perhaps chance |
-| The first fuse of 300 patrols in one water takes 7 s, for 4 before [the fix of rims](bugs/a-young-lane-at-a-rim-reads-high.md) | `Exposure._at_points` |
-| After a restore, a newer disk can bring discarded rows back | [Four cases](discarded-rows-that-stay.md), and a patch that took good rows. Seed 115 of the discards' simulation fails as the pinned 140 does |
-| A tracker's table that names only some vessels by MMSI reads 60 for 120 | [No attempt](bugs/sensors-that-seem-to-watch.md); `Table._by_ais` parts it by row |
-| Under a duty of 1%, a young line's retirement takes 12 s, for 3 | `node/test_tight_duty.py` |
-| 300 craft take a fifth more processor time. Forecasts and gates take three to four times as long, as timed once on busy cores | [The costs](what-the-fixes-cost.md); `Stays._in_polygons`, for gates |
-| An old feed is refused after about 3,600 calls while a craft is off | [A proof](waits-that-stay.md) that holds only for this design, by [its reader](reports/fixes-of-dates-and-old-bodies.md) |
+| Storm 398: after 38 bad disks and a lost page, a blank disk answers without 8 batches that it had called saved | A mend that takes the pieces of the left-out summary's later boots ([the storm](no-head-without-its-pages.md)) |
+| **Worse:** after a whole fleet is restored with old bundles, a forgotten discard takes a plain sensor's good rows | Only sums that are kept apart, or refusing writes until a command, [can close it](a-craft-confirms-its-discard.md) |
+| **Worse:** `discard --late` takes a plain sensor's calls in doubt if its craft retires without a save | Let a later command confirm the discard |
+| **Worse:** a backlog with no generation and no right clock escapes, where it stated `watch.booted`. It has no failing test | Only feeders of 0.8.0 stated that |
+| A clone of a running feeder can send its backlog too | The original awaits its own turn before each call |
+| A pipe's first rows count again if another ledger has sent them live | Ask `/v1/covered` about them |
+| A replay by UDP or TCP counts a file's rows again, and so does a radar's log from another ledger | The ledger knows those hours, and uses them for pipes |
+| A late backup brings back no detail | A second mend, since pieces are kept for a week |
+| A dead owner's old watches can still vouch for shared AIS. One test lost 80 rows in 2 runs of 10 before [two mends](bugs/a-stale-watch-vouches.md), and in none of 20 after | The rule is a heuristic. Start at `Owners` |
 
-## Losses and doubles that have a fix left to try
-
-- **Saving:** K3 has had no attempt; a mend could count only the lost piece's rows. K18 had [one](waits-that-stay.md). Checksums on records would let a database itself be salvaged.
-  [A patch](patches/write-a-callers-card.patch) ends saves into a finished round, and passes 150 storms. It is not in the code, since it reshuffles the storms that the tests pin.
-- **Discards:** K12 can be narrowed by sparing later boots, but only the wall clock dates a boot. [More](a-discard-that-returns.md#what-is-left). That simulation has no radios, retirements or wrong clocks.
-- **`feed`:** [two attempts](vouching-by-report.md) at K6 and K7 failed, and K90 waits on them. K7 needs a new gossiped register. Progress that is kept in the sums would close what seals leave open.
-  Four [doubles around pipes](receipts-of-pipes.md), and the frame or tag that a pipe's restart cuts, have had no attempt. Nor have [a kill in a pipe's first second](bugs/a-pipes-first-second.md), and a plotter that rewords a radar's targets.
-
-## Security
-
-[What is left](what-no-key-can-do.md): K78, a save that is gossiped back, K80 and K85, each after one attempt; that at K78 only modelled the airtime. The proof for K82 under the present key holds only for a first answer.
-K84's old `ca.pem` has had no attempt. API keys work after `--stolen` until they are replaced, as the command says. Refusing to date a key while clocks disagree would let one unset clock block a revocation.
+No storm checks that a 410 is never false. The storms' excuse for a keeper's second copy is wider than its proof, and the 52 storms that could use it pass without it.
+The 2,000 fresh storms ran before the last changes of `fetching.py`. The shelf has no parity, and an empty disk's fetching has not run among 300 radios.
 
 ## Wrong answers
 
-- **The sweep** meets its 3% on the seeds from 161000, and misses it on those from 160000: 3.6% for the present, and 3.1% with `at`. The worst are 160164, 160154, 160049 and 160194. 78 and 79 of 87 worlds are exact on the last two sets of seeds, for a target of 80.
-- [Counts that stay wrong](counts-that-stay-wrong.md) has the state of each K number, and of the later finds. K32 and parts of K36, K47 and K48 have had no attempt, and the arguments for K26, K39, K41 and K42 no reader. That for K44 holds only for creeping faults.
-- [Empty batches beside a clock that is seconds off](bugs/empty-batches-on-another-clock.md) had one fix, which was taken back. So were watching the time between hourly files, [twin tracks](twin-tracks.md) and a fix of K49.
-- [A very narrow lane on a sector's cut](bugs/a-lane-that-sectors-cut-lengthwise.md) can read low, and [exact watches at rims](bugs/a-young-lane-at-a-rim-reads-high.md) did not mend that. In a grown file it reads high again once its craft watch other water; a ledger could keep its cuts. A radar's log beside an AIS file, and logs without ids that adjoin, have had no attempt.
-- [Sensors that seem to watch](bugs/sensors-that-seem-to-watch.md): a radar in standby and one station's outage have had no attempt, and stray dates and late fixes one each.
-- [A lane at a rim](bugs/a-young-lane-at-a-rim-reads-high.md) still rises by up to 8% after a glimpse. Reading the pixels at a tile's edge exactly mends some of that.
-- [A far rush hour](bugs/a-far-rush-hour-moves-a-young-lane.md) moves a young lane, and [a young lane that needs a glimpse](bugs/a-glimpse-unlisted-a-young-lane.md) stays unlisted. Neither has had an attempt.
-- [A clock that is set back a little](bugs/a-slow-clock-at-boot-counted-twice.md) is mended only for a sensor with a right clock of its own. [Pulses after a break](bugs/a-pulse-waited-while-its-watch-grew.md) have a patch that changes ordinary bodies.
+| What | Lead |
+|---|---|
+| **Worse:** craft that share a lane's vessels out, and state no watch, read half. None of those 15 cases was won back, and four have useless margins | [Guessed watches](guessed-watches.md) |
+| **Worse:** after a relief without a watch, a closed lane can stay `active`, with a margin that holds 0. Two copies that share each scan read half, within the margin | The same, and [the copies](scans-that-go-to-several-learners.md) |
+| 77 of 87 worlds are exact, for a target of 80. That was scored with a fault of the seating that is now mended | Score again first. No fix has aimed at this count |
+| Repeated silences among few vessels fall outside the margin | A high reading from the sum of a busy lane's long pauses |
+| A gate between close berths; `last_watched` of patrols; seed 160164's present | [Margins](margins.md) |
+| A wrong gateway's first reports, and a slow drift, are saved | Let a feeder claim its squares while its rows wait |
+| Two flows merge in a strong tide, and a young tide's `mean_cov` is too narrow | Seat each vessel by its pieces' present speeds ([tides](tides.md)) |
+| `match` finds a third of odd vessels; a flow line runs along an island without a coastline | Untraced; split a cell by a gap in its leaves |
+| Batches that are learned apart bend a young map. It has no test | [The figures](refusing-doubtful-writes.md) |
+| A repeated week still lengthens New York's list by a sixth, and crossing ferries by a fifth | [What is listed](what-is-listed.md) |
+
+Margins became wider too. New York's gates reach 40% to either side, for 28%, also with a stated watch. A plain fleet's low edge fell from 0.77 to 0.39 of the truth.
+The tide was mended in four small worlds, and the run of 48 patrols that showed it was not repeated. Moving worlds were not scored after the learner's changes.
+
+## Tests and structure
+
+- **The source grew.** Outside `lab` it has about 63,600 lines, for 60,553 before and a limit of 61,000. The designs deleted what they replaced, but spools, margins and new checks of input added more.
+  `readers/` has three new detectors beside the old ones, and a pipe's road has many rules.
+- **Six test files still patch private constants:** `admin/test_trust`, `feeder/test_pipes`, `lab/test_accuracy`, `node/test_downloads`, `node/test_server` and `node/test_store`. A few mutants swap one on purpose.
+- Tests of delivery have not been searched for assertions on the learned map, which belong on recorded batches.
+- The suite has not passed in 25 minutes three times running. [Its longest tests](three-pools.md) simulate 300 radios.
+- Not begun: `docs/architecture.md`, the README's rewrite, effects as one value, the split of `model/publish/` and `members/`, aiohttp's public server, the field's words, and the index of `bugs/` and `patches/`.
+- The table of waits in the known issues does not yet give symptom, condition and remedy. A merge of thousands of scattered repeats stalls its craft, and has no test.
+- Tangle 10487 is late in one run of eight, and its expected failure can flip with any change of traffic. Two of `chaos/test_limits.py` lie at 30 s, and are not strict.
+- `chains.pml` has no reads, pieces, pages or hand-overs. The storms' wider window on radios remains.
+
+## Speed, and the rest of the release
+
+[Where the time goes](where-the-time-goes.md) says what to do first: asked craft fuse the whole map, and cause the whole tail.
+The benchmark's harness falls behind on a full machine, so it must be given its share before saves are timed there.
+
+- A warm read among 300 standing craft that state no watch takes a third longer than in 0.8.0. New York's listing takes 28 ms, for 24.
+- While a craft is gone and not retired, partial sums now add about 270 MB a year.
+- Not begun: the sheet, the radios' load, [rolling upgrades](rolling-upgrades.md), shore stations, the map's past, the library, and the final check.
+- `docs/benchmarks.md` still has 0.8.0's figures.
 
 ## Waits
 
-- K53 and K54 take just 30 s in the model, on one seed. K58, K62, K64, K66, K68, K70 and repeats through a relay have had no attempt.
-- Two founders beside added craft save nothing, and [one attempt](waits-that-stay.md) failed. K60, a lost disk that awaits a craft that is off, stays.
-- A craft decodes every large body before it refuses it, so among 700 callers a 429 took 25 s. It could refuse by `Content-Length` while the line is long.
-- Among 300 real craft, [delays before a power cut](what-the-fixes-cost.md#300-patrols) are untraced. In an overloaded fleet, restarted craft took [four to six minutes](reports/the-core-among-300-craft.md#leads) to catch up.
-
-## Tests
-
-- **Seen, but with no test:** K74 and K76, each [seen once on a protocol that is gone](eased-tests-read-again.md); a lane that a merge unlisted, which did not repeat in twelve merges; K66 at the edge of contact; and the untraced leads of the last reports, such as [extreme dates at other craft](reports/the-core-with-clients-cut-off.md) that once made a lane of 16 read 24.7.
-- **Still weaker:** the storms' wider window on radios, without which 38 of 38 passed (K91), and their excuse of a lost page (K96); no scenario demands a read of an image during its cut (K95). `test_duty.py` demands 79% of the share, for 85%, which is the cost of K86.
-  Two expected failures of `chaos/test_limits.py` are not strict, since they lie at exactly 30 s.
-- `chains.pml` has no reads, pieces, pages or hand-overs (K102). Its boots could also begin from an unsaved head, in which its reader found no fault.
-- **Any change of replication reshuffles the storms,** and any change of it or of the model moves `chaos/test_limits.py` by 2 s. Run both after the last such change.
-- Scenarios miss their 60 s of progress at a load of 150 on 32 cores, so run nothing heavy beside the suite. It takes 40 to 50 minutes, for an aim of 30.
-- The outside scripts that made pages by a feed for each batch no longer reach the rules of pages.
-- What flatters the figures (K99) is stated in the benchmarks, and is not mended. Their figures with a dagger, and the flash's daily writes, are still 0.7.0's. Nothing of K104's real hardware has been tried.
-
-Fresh seeds begin at 163000 for worlds, and at 212000 for storms.
+These are as in 0.8.0: two founders beside added craft save nothing, a lost disk awaits a craft that is off ([the attempts](waits-that-stay.md)), and among 700 callers a 429 takes 25 s.
+Among 300 real craft, [delays before a power cut](what-the-fixes-cost.md#300-patrols) are untraced. An old feed is refused after about 3,600 calls while a craft is off.
