@@ -7,3 +7,18 @@ Each answer is one step of a card. A stream's missed step shows with the next, b
 For 40 beats after a roll call, craft now list as often as when batches have stopped. Two seeds went from 67 and 30 s to 15 and 19.
 The cost is 2% of the channel, for 0.3%, during those beats.
 `test_radios_whose_frames_collide_catch_up_in_30_s` in `tests/chaos/test_limits.py` shows it.
+
+## It came back, and is open
+
+In release 0.9.0 that scenario takes 61 s, where 0.8.0 took 22. The disk is full after 22 s, and the rest goes on one answer. At 33 s, that answer was on its own craft's card and at no other craft. We did not find why no neighbour had it.
+
+| Variant | Seeds 1; 2; 3; 4, in seconds |
+|---|---|
+| As released | 61; 38; 20; 25 |
+| The caller's card is not written before the answer, as in 0.8.0. That is unsafe | 24; 24; 21; 22 |
+| The answer waits for the next tick | Over 32; over 32; 20; 23 |
+| The 40 beats count only while the channel has room | 61; 42 |
+| A craft speaks of its new answer for four more beats | Did not end in the time given; 39; 20; 25 |
+| [Listings take 4% for 120 beats](../patches/list-more-after-a-roll-call.patch) | 32; 20 |
+
+So the write may be the cause, or it may only move which frames collide: four seeds cannot tell. The last variant helps, but still misses 30 s, and we have not measured what it costs.
