@@ -25,3 +25,17 @@ No seed, size or limit of any test changed for this. On fewer than 16 cores ther
 - **Fixed cores for each pool.** The pools end at different times, and a pool's cores would then idle. Priorities hand them over at once.
 - **One `pytest` with a scheduler of its own.** Every worker collects every test, and a worker without root cannot raise its priority again.
 
+## The first run
+
+It had no durations to go by, and other work shared the machine for its first twenty minutes.
+
+| Pool | Tests | Minutes of workers | Minutes of processor | Took, minutes |
+|---|---|---|---|---|
+| Fault scenarios | 138 | 74 | 124 | 16.5 |
+| Other tests on real craft | 3,213 | 196 | 81 | 17.8 |
+| Simulations | 3,529 | 351 | 216 | **35.7** |
+
+So the whole needs about 420 minutes of a core, or 13 minutes of this machine. The processor time leaves out children that no test waited for.
+The simulations were nearly all done after 22 minutes. But the models of 300 radios take up to 14 minutes each on one core, and had started last, two of them on one worker. That is why the durations are stored.
+
+None of the 13 failures was of timing, although the load reached 90. Each repeated by itself, or was a race in the product.

@@ -75,3 +75,31 @@ So the machine is indeed too small for this load today, and the harness only dec
 
 **Sampling every running thread blamed the disk and the event loop** for 63% of an unasked craft's time. A thread that has been woken, and is queued, counts as running at the place where it slept.
 The script now samples only the thread that holds Python's lock, and takes the kernel's share from the kernel. That leaves out numpy's work without the lock.
+
+## The two commands, beside 0.8.0
+
+Old and new ran in turn, three times each, on a machine of 32 cores that did nothing else. The new code is 5b3d4251. Every run's counts were exact. Times are in milliseconds, in the order of the runs.
+
+`wakemap bench --craft 300 --world patrol --age 3 --operators 4 --seconds 65 --warm-up 30 --no-maps --seed 180002`
+
+| | 90056d54 | 5b3d4251 |
+|---|---|---|
+| Queries dropped, of 700 | 544, 466, 474 | 0, 0, 0 |
+| A point, p50; p99 | Never | 24, 24, 25; 374, 295, 352 |
+| A save, p50; p99 | 553, 44, 45; 2,197, 100, 150 | 42, 39, 41; 81, 69, 73 |
+| Cores | 24.6, 22.8, 23.0 | 19.0, 17.7, 18.9 |
+| The largest craft, MB | 344, 405, 342 | 256, 264, 231 |
+
+`wakemap bench --craft 300 --seconds 90 --seed 180003`
+
+| | 90056d54 | 5b3d4251 |
+|---|---|---|
+| Queries dropped, of 6,000 | 1,732, 6, 0 | 0, 0, 0 |
+| A point, p50; p99 | 9,696, 574, 753; never, 4,911, 6,474 | 602, 288, 416; 4,142, 1,794, 2,395 |
+| A save, p50, nearly all of it the harness's lateness | 57,800, 28,100, 26,600 | 39,900, 20,800, 29,200 |
+| Cores | 23.6, 24.5, 24.6 | 24.4, 24.3, 24.4 |
+| All craft after the check, GB | 30.5 to 32.2 | **34.6 to 34.7** |
+| Patterns right; RMSE, m/s | 12 of 12; 0.199 | 12 of 12; 0.198 |
+
+Reads got better in both, and so did cores among patrols. Saves and cores among standing craft are unchanged within their ranges, and that load still fills the machine. A craft that has built its map holds about a tenth more.
+The host held up the old code's first run of each, so those are not typical.
