@@ -66,5 +66,7 @@ The benchmark's harness falls behind on a full machine, so it must be given its 
 
 ## Waits
 
+**Perhaps worse:** on a busy radio, an empty disk's roll call took 38 to 103 s in three runs. [It is untraced](bugs/roll-call-awaits-missed-cards.md), and its test passes only because the recorded traffic has since changed. Any change of the model may turn that test red.
+
 These are as in 0.8.0: two founders beside added craft save nothing, a lost disk awaits a craft that is off ([the attempts](waits-that-stay.md)), and among 700 callers a 429 takes 25 s.
 Among 300 real craft, [delays before a power cut](what-the-fixes-cost.md#300-patrols) are untraced. An old feed is refused after about 3,600 calls while a craft is off.
