@@ -62,7 +62,7 @@ class _Apart:
     piece: bytes
     """As they were before the first of these batches."""
     learning: _Learning = field(default_factory=_Learning)
-    made: tuple[bytes, bytes] | None = None
+    made: tuple[bytes, bytes | None] | None = None
     """As they are with the last."""
 
 
@@ -134,7 +134,11 @@ class Learners:
             apart = _Apart(self._adoption.with_ids(fold.fine, fold.body), fold.piece or b"")
         hint = structs.replace(self._hint(home(self._craft.me), fold.body, generation), adopted=())
         alone = apart.learning.fold(apart.learning.fine, fold.rows, hint)
-        apart.made = fine, piece = add([apart.fine, alone]), add([apart.piece, alone])
+        fine, learner = add([apart.fine, alone]), apart.learning.learner
+        if fold.piece is None and learner:  # A guest's piece is its batch alone.
+            apart.made, piece = (fine, None), learner.piece()
+        else:
+            apart.made = fine, piece = fine, add([apart.piece, alone])
         folded, self._apart = Folded(self._publish(fold, fine), fine, piece), apart
         return folded
 
