@@ -48,7 +48,7 @@ The tide was mended in four small worlds, and the run of 48 patrols that showed 
   `readers/` has three new detectors beside the old ones, and a pipe's road has many rules.
 - **Six test files still patch private constants:** `admin/test_trust`, `feeder/test_pipes`, `lab/test_accuracy`, `node/test_downloads`, `node/test_server` and `node/test_store`. A few mutants swap one on purpose.
 - Tests of delivery have not been searched for assertions on the learned map, which belong on recorded batches.
-- The suite has not passed in 25 minutes three times running. [Its longest tests](three-pools.md) simulate 300 radios.
+- The suite takes about 20 minutes, but has not passed three times running. [Its longest tests](three-pools.md) simulate 300 radios.
 - Not begun: `docs/architecture.md`, the README's rewrite, effects as one value, the split of `model/publish/` and `members/`, aiohttp's public server, the field's words, and the index of `bugs/` and `patches/`.
 - The table of waits in the known issues does not yet give symptom, condition and remedy. A merge of thousands of scattered repeats stalls its craft, and has no test.
 - Tangle 10487 is late in one run of eight, and its expected failure can flip with any change of traffic. Two of `chaos/test_limits.py` lie at 30 s, and are not strict.
@@ -67,6 +67,8 @@ The benchmark's harness falls behind on a full machine, so it must be given its 
 ## Waits
 
 **Perhaps worse:** on a busy radio, an empty disk's roll call took 38 to 103 s in three runs. [It is untraced](bugs/roll-call-awaits-missed-cards.md), and its test passes only because the recorded traffic has since changed. Any change of the model may turn that test red.
+
+**Worse, or bad luck:** under a duty, 300 simulated patrols agree 58 s after a power cut. That test passed on 0.8.0 and on 5b3d4251, and is now an expected failure. [It is untraced](bugs/late-streams-after-a-power-cut.md).
 
 These are as in 0.8.0: two founders beside added craft save nothing, a lost disk awaits a craft that is off ([the attempts](waits-that-stay.md)), and among 700 callers a 429 takes 25 s.
 Among 300 real craft, [delays before a power cut](what-the-fixes-cost.md#300-patrols) are untraced. An old feed is refused after about 3,600 calls while a craft is off.
