@@ -68,7 +68,7 @@ The benchmark's harness falls behind on a full machine, so it must be given its 
 
 **Perhaps worse:** on a busy radio, an empty disk's roll call took 38 to 103 s in three runs. [It is untraced](bugs/roll-call-awaits-missed-cards.md), and its test passes only because the recorded traffic has since changed. Any change of the model may turn that test red.
 
-**Worse, or bad luck:** under a duty, 300 simulated patrols agree 58 s after a power cut. That test passed on 0.8.0 and on 5b3d4251, and is now an expected failure. [It is untraced](bugs/late-streams-after-a-power-cut.md).
+**Worse, or bad luck:** under a duty, 300 simulated patrols agree 58 s after a power cut. Two other seeds take 32 and 24 s. That test passed on 0.8.0 and on 5b3d4251, and is now an expected failure, which any change of the recorded traffic can flip. [It is untraced](bugs/late-streams-after-a-power-cut.md).
 
 These are as in 0.8.0: two founders beside added craft save nothing, a lost disk awaits a craft that is off ([the attempts](waits-that-stay.md)), and among 700 callers a 429 takes 25 s.
 Among 300 real craft, [delays before a power cut](what-the-fixes-cost.md#300-patrols) are untraced. An old feed is refused after about 3,600 calls while a craft is off.
