@@ -26,6 +26,6 @@ So the write may be the cause, or it may only move which frames collide: four se
 **The test then passed again, and that is luck.** Its traffic is recorded through the model, and a later fix of the seating changed that recording by a few bytes. With no change of replication, seeds 1 to 6 now take 21, 16, 17, 28, 25 and 26 s.
 Before that fix, one more run took 103 s. So the cause is still there, and no test shows it.
 
-Two more guesses were wrong. On the old recording, having every craft say where a card with an answer is gave 66, 49, 20 and 23 s.
+Two more guesses were wrong. On the old recording, [having every craft say where a card with an answer is](../patches/speak-of-an-answer.patch) gave 66, 49, 20 and 23 s.
 [Doing so for the caller's card](../patches/speak-of-a-roll-call.patch) seemed a cure, with six seeds under 28 s, until the control on the new recording was as good. On the old one, seed 2 still took 38 s.
 Only more listings have helped: with the first of these two, they gave 30, 20, 22 and 19 s. So a word does not do for a card what a listing does, which is the lead.
