@@ -46,3 +46,7 @@ With the durations, and an idle machine, the whole of `.ci/run` took 20 minutes:
 
 Three tests failed. Two were deterministic. The third was the guide's: its stopped vessel has a rarity of 0.0098 to 0.010, for a limit of 0.01, and the order of the week's batches decides the side.
 It has the same 0.0098 in 0.8.0. The kept disks showed that in two minutes. The guide's command now allows 0.015.
+
+## The third run
+
+On a8c0171b, all of `.ci/run` passed in a fresh clone, in 19 minutes: 6,918 tests passed, and 50 were skipped or expected to fail. That is one green run, of the three in a row that are wanted.
