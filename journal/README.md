@@ -280,50 +280,6 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 - [The eased tests of spreading](eased-tests-of-spreading.md)
 - [The model's eased tests, put back](eased-tests-of-the-model.md)
 
-## Bugs
+## Bugs and patches
 
-Each file in [bugs/](bugs/) says who found one bug, how it showed, its cause, its fix and its test. Bugs with a common cause point to an entry above.
-
-## Patches
-
-These were built and are not in the code. Search the entries for a patch's name to learn why.
-
-- [a-deaf-owners-last-reports.patch](patches/a-deaf-owners-last-reports.patch)
-- [a-first-key-that-is-drawn.patch](patches/a-first-key-that-is-drawn.patch)
-- [a-life-for-a-lost-watch.patch](patches/a-life-for-a-lost-watch.patch)
-- [a-test-of-crowded-lanes.patch](patches/a-test-of-crowded-lanes.patch)
-- [adapted-bug-scripts-0.8.0.patch](patches/adapted-bug-scripts-0.8.0.patch)
-- [a-lone-row-ends-no-outage.patch](patches/a-lone-row-ends-no-outage.patch)
-- [a-range-only-beside-fixes.patch](patches/a-range-only-beside-fixes.patch)
-- [adapted-bug-scripts.patch](patches/adapted-bug-scripts.patch)
-- [added-craft-sponsor-each-other.patch](patches/added-craft-sponsor-each-other.patch)
-- [an-origin-awaits-its-marks.patch](patches/an-origin-awaits-its-marks.patch)
-- [an-unwatched-pause.patch](patches/an-unwatched-pause.patch)
-- [claims-of-pipes.patch](patches/claims-of-pipes.patch)
-- [clients-among-patrols.patch](patches/clients-among-patrols.patch)
-- [copied-backlogs-by-time.patch](patches/copied-backlogs-by-time.patch)
-- [date-each-boot.patch](patches/date-each-boot.patch)
-- [early-rows-lose-the-choice.patch](patches/early-rows-lose-the-choice.patch)
-- [empty-batches-on-the-rows-clock.patch](patches/empty-batches-on-the-rows-clock.patch)
-- [fewer-rules-of-saving.patch](patches/fewer-rules-of-saving.patch)
-- [frames-on-direct-links.patch](patches/frames-on-direct-links.patch)
-- [gaps-between-files.patch](patches/gaps-between-files.patch)
-- [greetings-in-empty-frames.patch](patches/greetings-in-empty-frames.patch)
-- [hours-that-look-alike-help-each-other.patch](patches/hours-that-look-alike-help-each-other.patch)
-- [ids-that-steady-the-join.patch](patches/ids-that-steady-the-join.patch)
-- [join-fitted-to-lanes.patch](patches/join-fitted-to-lanes.patch)
-- [longer-logs.patch](patches/longer-logs.patch)
-- [missed-reports-in-turn.patch](patches/missed-reports-in-turn.patch)
-- [one-row-a-scan.patch](patches/one-row-a-scan.patch)
-- [patrols-and-power-cuts.patch](patches/patrols-and-power-cuts.patch)
-- [pay-a-crossing-by-its-distance.patch](patches/pay-a-crossing-by-its-distance.patch)
-- [pulses-that-keep-up-after-a-break.patch](patches/pulses-that-keep-up-after-a-break.patch)
-- [reads-await-a-hand-over.patch](patches/reads-await-a-hand-over.patch)
-- [room-for-noisy-tracks.patch](patches/room-for-noisy-tracks.patch)
-- [scraps-set-no-bar.patch](patches/scraps-set-no-bar.patch)
-- [settlings-await-only-nearby-saves.patch](patches/settlings-await-only-nearby-saves.patch)
-- [successors.patch](patches/successors.patch)
-- [twin-tracks.patch](patches/twin-tracks.patch)
-- [vouching-by-report.patch](patches/vouching-by-report.patch)
-- [weighing-whole-tracks.patch](patches/weighing-whole-tracks.patch)
-- [write-a-callers-card.patch](patches/write-a-callers-card.patch)
+[The notes on single bugs](bugs/README.md) are listed by component. [The patches](patches/README.md) are designs that were built and are not in the code.
