@@ -7,7 +7,6 @@ from random import Random
 import pytest
 
 from wakemap.errors import WakemapError
-from wakemap.node.storage import journal
 from wakemap.node.storage import store as module
 from wakemap.node.storage.database import Damaged
 from wakemap.node.storage.store import Store
@@ -119,26 +118,25 @@ def test_a_commit_that_fails_writes_nothing_and_can_be_repeated(folder, count):
         assert store.records == RECORDS | more
 
 
-def crashed(folder, copy, *commits):
+def crashed(folder, copy, *commits, **options):
     """The folder as a power cut after these commits leaves it."""
-    with Store(folder, "me") as store:
+    with Store(folder, "me", **options) as store:
         for records in commits:
             store.commit(records)
         return shutil.copytree(folder, copy)
 
 
 def test_a_crash_loses_no_commit_and_revives_none_however_often_the_journal_is_reused(
-    folder, tmp_path, monkeypatch
+    folder, tmp_path
 ):
-    monkeypatch.setattr(journal, "_MOST_BYTES", 40_000)
     random, expected = Random(2), dict(RECORDS)
     for life in range(60):
         sizes = random.choices((0, 10, 4060, 9000, 50_000), (3, 3, 3, 3, 1), k=random.randrange(9))
         commits = [{f"kept/{random.randrange(6)}": random.randbytes(size)} for size in sizes]
-        folder = crashed(folder, tmp_path / str(life), *commits)
+        folder = crashed(folder, tmp_path / str(life), *commits, journal_bytes=40_000)
         for records in commits:
             expected |= records
-        with Store(shutil.copytree(folder, tmp_path / f"{life}.read"), "me") as store:
+        with Store(shutil.copytree(folder, tmp_path / f"{life}.read"), "me", 40_000) as store:
             assert store.records == {key: value for key, value in expected.items() if value}
         assert (folder / "ledger.recent").stat().st_size <= 40_000
 
@@ -164,7 +162,7 @@ def test_a_journal_and_its_twin_make_up_for_each_other(folder, tmp_path):
     random, expected = Random(3), dict(RECORDS)
     for life in range(40):
         commits = [{f"{life}/{i}": random.randbytes(random.randrange(1, 12_000))} for i in range(4)]
-        folder = crashed(folder, tmp_path / str(life), *commits)
+        folder = crashed(folder, tmp_path / str(life), *commits, journal_bytes=40_000)
         expected |= {key: value for records in commits for key, value in records.items()}
         path = folder / random.choice(["ledger.recent", "ledger.recent-twin"])
         at = random.randrange(len(data := path.read_bytes()))
@@ -211,13 +209,12 @@ LARGE = {"model/1/state": bytes(300_000)}
 
 @pytest.mark.parametrize("seed", range(6))
 def test_short_lived_records_outlast_any_number_of_laps_crashes_and_failures(
-    folder, tmp_path, monkeypatch, seed
+    folder, tmp_path, seed
 ):
-    monkeypatch.setattr(journal, "_MOST_BYTES", 20_000)
     random, expected = Random(seed), dict(RECORDS)
     keys = [f"{kind}/{i}" for kind in ("heard", "kept") for i in range(18)]
     for life in range(25):
-        with Store(folder, "me") as store:
+        with Store(folder, "me", journal_bytes=20_000) as store:
             assert store.records == {key: value for key, value in expected.items() if value}
             for _ in range(random.randrange(30)):
                 sizes = random.choices((0, 10, 3000, 30_000), (5, 5, 5, 1), k=2)

@@ -145,7 +145,7 @@ def names(folder: Path, holder: str) -> bool:
 class Database:
     """Holds a lock on the folder until it is closed. It reads its files only as it opens them."""
 
-    def __init__(self, folder: Path, holder: str, newest_format: int) -> None:
+    def __init__(self, folder: Path, holder: str, newest_format: int, journal_bytes: int) -> None:
         self._folder, self._holder, self._newest_format = folder, holder, newest_format
         self.format = newest_format
         self.is_whole = True
@@ -165,7 +165,9 @@ class Database:
             opened.callback(self._db.close)
             self._db.text_factory = bytes
             paths = _journals_in(folder)
-            self._journals = [opened.enter_context(closing(Journal(its))) for its in paths]
+            self._journals = [
+                opened.enter_context(closing(Journal(its, journal_bytes))) for its in paths
+            ]
             self._read()
             self._descriptor, self._stamp = descriptor, Stamp(path, descriptor)
             self._dates_reads = self._stamp.dates_reads()

@@ -27,7 +27,7 @@ from wakemap.node.storage import sectors
 from wakemap.node.storage.sectors import PAGE
 from wakemap.node.storage.stamps import Stamp
 
-_MOST_BYTES = 16 << 20
+JOURNAL_BYTES = 16 << 20
 """It outlasts the batches between two checkpoints of a learner, which never reach the database."""
 _LARGEST_COMMIT = 256 << 10
 """A larger one is such a checkpoint. It would be written twice."""
@@ -45,7 +45,8 @@ class Commits(NamedTuple):
 
 
 class Journal:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, most_bytes: int = JOURNAL_BYTES) -> None:
+        self._most_bytes = most_bytes
         with ExitStack() as opened:
             self._file = opened.enter_context(_open(path))
             self._twin = opened.enter_context(_open(path.with_name(f"{path.name}-twin")))
@@ -68,7 +69,7 @@ class Journal:
         self.stamp.note_own_read()
         twin, commits, are_mended = b"", list[bytes](), False
         with suppress(OSError):
-            twin = os.pread(self._twin.fileno(), _MOST_BYTES, 0)
+            twin = os.pread(self._twin.fileno(), self._most_bytes, 0)
         if lap is None:
             lap = (_commit_at(data, 0, data[:8]) or _commit_at(twin, 0, twin[:8]))[:8]
         self.begin(lap)
@@ -96,7 +97,7 @@ class Journal:
         if 2 * PAGE < _padded(len(content)) <= _LARGEST_COMMIT:
             content = zlib.compress(content, 1)
         size = _padded(len(content))
-        if not self._lap or size > min(_LARGEST_COMMIT, _MOST_BYTES - self._end):
+        if not self._lap or size > min(_LARGEST_COMMIT, self._most_bytes - self._end):
             return False
         head = _HEAD.pack(self._lap, len(content), zlib.crc32(content))
         if os.pwrite(self._file.fileno(), (head + content).ljust(size, b"\0"), self._end) < size:

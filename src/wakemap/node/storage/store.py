@@ -26,6 +26,7 @@ from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.node.storage import database, migrate
 from wakemap.node.storage.database import Damaged, Database, checked, unchecked
+from wakemap.node.storage.journal import JOURNAL_BYTES
 from wakemap.node.storage.shelf import ShelfFile
 from wakemap.node.storage.stamps import Fate
 from wakemap.replication import SHELF, Whole, salvaged
@@ -56,9 +57,8 @@ def _start_again(name: str, fate: Fate) -> str:
 class Store:
     """Holds a lock on the folder until it is closed. The ledger is for one thread at a time."""
 
-    def __init__(self, folder: Path, holder: str) -> None:
-        self._folder = folder
-        self._holder = holder
+    def __init__(self, folder: Path, holder: str, journal_bytes: int = JOURNAL_BYTES) -> None:
+        self._folder, self._holder, self._journal_bytes = folder, holder, journal_bytes
         self.shelf = ShelfFile(folder)
         self.records: dict[str, bytes] = {}
         self.lost_checkpoint = False
@@ -136,8 +136,8 @@ class Store:
             (self._folder / _NEXT).replace(self._folder / database.NAME)
         for _ in range(_READINGS - 1):
             with suppress(Damaged):  # SQLite says so of a read that fails, too.
-                return Database(self._folder, self._holder, FORMAT)
-        return Database(self._folder, self._holder, FORMAT)
+                return Database(self._folder, self._holder, FORMAT, self._journal_bytes)
+        return Database(self._folder, self._holder, FORMAT, self._journal_bytes)
 
     def _set_aside(self) -> None:
         """They are not deleted: a bad sector must not be handed out again."""
@@ -230,7 +230,7 @@ class Store:
     def _reread(self) -> None:
         own, self._is_sound = self._database, False
         own.close()
-        found = Database(self._folder, self._holder, FORMAT)
+        found = Database(self._folder, self._holder, FORMAT, self._journal_bytes)
         if found.is_whole and not found.is_mended and found.records == own.records:
             self._database, self._is_sound = found, True
             return
