@@ -10,11 +10,12 @@ import subprocess
 from base64 import b64encode
 from contextlib import AsyncExitStack, suppress
 from itertools import product
+from math import inf
 from pathlib import Path
 
 import pytest
 from admin.commands import run
-from aiohttp import ClientError, web
+from aiohttp import ClientError, ClientSession, web
 from calls import eventually
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, pkcs12
@@ -25,6 +26,7 @@ from wakemap.admin.authority import Authority
 from wakemap.admin.publish import changing
 from wakemap.area import Area
 from wakemap.client import AsyncOperator, Endpoint, _trust, session
+from wakemap.client._trust import Connector, Timing
 from wakemap.credentials import CRAFT_HEADER
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
@@ -34,6 +36,10 @@ def serving(pem):
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.load_cert_chain(pem)
     return context
+
+
+def timed_session(ca, timing):
+    return ClientSession(connector=Connector(ca and Path(ca), timing))
 
 
 def as_any_program(ca):
@@ -112,11 +118,7 @@ def test_a_craft_may_take_the_host_that_a_retired_one_was_named_after(tmp_path):
     assert trusts(fleet.ca, fleet.bundle_folder(heir) / "api.pem", "tender")
 
 
-def test_a_session_leaves_a_craft_that_is_retired_meanwhile_and_believes_no_forgery(
-    tmp_path, monkeypatch
-):
-    monkeypatch.setattr(_trust, "_ASK_EVERY_S", 0.0)
-    monkeypatch.setattr(_trust, "_FIRST_WAIT_S", 30.0)
+def test_a_session_leaves_a_craft_that_is_retired_meanwhile_and_believes_no_forgery(tmp_path):
     fleet = Authority.create(tmp_path, 4, Area(), ["127.0.0.1"] * 4)
     old_ca = shutil.copy(fleet.ca, tmp_path / "old.pem")
     held = json.loads((tmp_path / "fleet.json").read_text())
@@ -141,7 +143,8 @@ def test_a_session_leaves_a_craft_that_is_retired_meanwhile_and_believes_no_forg
     async def scenario():
         async with AsyncExitStack() as stack:
             apis = [await start(stack, craft) for craft in (0, 1)]
-            operator = AsyncOperator(await stack.enter_async_context(session(old_ca)), apis, "key")
+            http = timed_session(old_ca, Timing(ask_every_s=0, first_wait_s=30))
+            operator = AsyncOperator(await stack.enter_async_context(http), apis, "key")
             assert await operator.status() == {"craft": 0}
             fleet.retire(0)
             served[1] = fleet.roster().ca.encode()
@@ -287,13 +290,13 @@ def test_under_another_authority_only_the_heir_is_trusted_at_a_retired_crafts_ho
     assert attempt.status == 200 if shows == "the heir's" else "retired" in attempt.error
 
 
-def test_a_client_finds_the_one_craft_that_knows_and_ends_a_busy_stream(tmp_path, monkeypatch):
-    monkeypatch.setattr(_trust, "_LOOK_EVERY_S", 0.02)
+def test_a_client_finds_the_one_craft_that_knows_and_ends_a_busy_stream(tmp_path):
+    timing = Timing(look_every_s=0.02)
     fleet = Authority.create(tmp_path, 4, Area(), ["localhost"] * 4)
     pems = [fleet.bundle_folder(craft) / "api.pem" for craft in (0, 1)]
 
     async def scenario():
-        async with AsyncExitStack() as stack, session(fleet.ca) as http:
+        async with AsyncExitStack() as stack, timed_session(fleet.ca, timing) as http:
             stolen = await stand_in(stack, pems[0])
             events = await http.get(f"{stolen}/v1/watch")
             fleet.retire(0)
@@ -302,7 +305,9 @@ def test_a_client_finds_the_one_craft_that_knows_and_ends_a_busy_stream(tmp_path
                 (deaf := stack.enter_context(socket.socket())).bind(("127.0.0.1", 0))
                 apis.append("https://{}:{}".format(*deaf.getsockname()))
             http.connector.apis.update(apis)
-            http.connector._asked_at -= _trust._ASK_EVERY_S  # One more round is due.
+            timing.ask_every_s = 0  # One more round is due.
+            await asyncio.sleep(2 * timing.look_every_s)
+            timing.ask_every_s = inf
             async with asyncio.timeout(15):
                 await events.read()
 
@@ -343,7 +348,6 @@ def test_java_is_given_a_certificate_that_only_its_craft_still_has(fleet, tmp_pa
 )
 def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch, shows, host):
     """But for one that shows the certificates of a serving craft on its own host."""
-    monkeypatch.setattr(_trust, "_FIRST_WAIT_S", 30)
     hosts = [f"127.0.0.{number}" for number in (2, 3, 4, host)]
     fleet, false = (Authority.create(tmp_path / name, 4, Area(), hosts) for name in "ab")
     fleet.retire(3)
@@ -365,7 +369,7 @@ def test_a_client_without_ca_pem_refuses_a_retired_craft(tmp_path, monkeypatch, 
     said = {craft: (fleet.roster().ca.encode, shown[craft]) for craft in (0, 1)} | {3: thief[shows]}
 
     async def scenario():
-        async with AsyncExitStack() as stack, session() as http:
+        async with AsyncExitStack() as stack, timed_session(None, Timing(first_wait_s=30)) as http:
             apis = [await stand_in(stack, pems[c], *said[c], hosts[c]) for c in said]
             every = [Endpoint(http, api, "key") for api in apis]
             return [await its.call("GET", "/v1/status", 30) for its in every]
@@ -385,18 +389,15 @@ def test_retire_says_which_clients_go_on_trusting_the_craft(tmp_path):
     assert "image of their whole machine, trust it until they hear" in said
 
 
-def test_a_client_that_knows_only_a_stolen_craft_needs_the_new_ca_pem_to_refuse_it(
-    tmp_path, monkeypatch
-):
+def test_a_client_that_knows_only_a_stolen_craft_needs_the_new_ca_pem_to_refuse_it(tmp_path):
     """With the old one it gets the same bytes as before the theft."""
-    monkeypatch.setattr(_trust, "_FIRST_WAIT_S", 30)
     fleet = Authority.create(tmp_path, 4, Area(), ["127.0.0.1"] * 4)
     old_ca = shutil.copy(fleet.ca, tmp_path / "old.pem")
     fleet.retire(3)
     fleet.save()
 
     async def is_trusted(ca):
-        async with AsyncExitStack() as stack, session(ca) as http:
+        async with AsyncExitStack() as stack, timed_session(ca, Timing(first_wait_s=30)) as http:
             api = await stand_in(stack, fleet.bundle_folder(3) / "api.pem", host="127.0.0.1")
             return (await Endpoint(http, api, "key").call("GET", "/v1/status", 30)).status == 200
 

@@ -13,6 +13,7 @@ import time
 from base64 import b64decode
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import dataclass
 from itertools import islice
 from math import inf
 from pathlib import Path
@@ -28,14 +29,21 @@ from yarl import URL
 from wakemap.client._retirements import Retirements, is_a_fleet, retired_in
 from wakemap.credentials import CRAFT_HEADER
 
-_ASK_EVERY_S = 20.0
 _CRAFT_ASKED, _MOST_AT_ONCE = 3, 128
-_LOOK_EVERY_S = 1.0
-_FIRST_WAIT_S = 1.0
 _TIMEOUT = aiohttp.ClientTimeout(total=5)
 _LONGEST_BYTES = 1 << 20
 _Server = tuple[URL, bytes]
 """An address, and the certificate that it serves."""
+
+
+@dataclass
+class Timing:
+    ask_every_s: float = 20.0
+    """For news of retirements."""
+    first_wait_s: float = 1.0
+    """For that news, before the first call after a pause."""
+    look_every_s: float = 1.0
+    """At the craft of long calls."""
 
 
 class Retired(aiohttp.ClientConnectionError):
@@ -71,9 +79,10 @@ def _shown(reply: aiohttp.ClientResponse) -> x509.Certificate | None:
 
 
 class Connector(aiohttp.TCPConnector):
-    def __init__(self, ca: Path | None) -> None:
+    def __init__(self, ca: Path | None, timing: Timing | None = None) -> None:
         """Without `ca`, it trusts what the system does."""
         authorities = x509.load_pem_x509_certificates(ca.read_bytes()) if ca else []
+        self._timing = timing or Timing()
         self._ca, self._retirements = ca, Retirements(authorities)
         self._context: ssl.SSLContext | bool = context(authorities) if ca else True
         super().__init__(limit=0, ssl=self._context)
@@ -113,7 +122,7 @@ class Connector(aiohttp.TCPConnector):
     async def _guard(self) -> None:
         """Ends a stream of events, or any long call, once its craft is retired."""
         while self._in_use:
-            await asyncio.sleep(_LOOK_EVERY_S)
+            await asyncio.sleep(self._timing.look_every_s)
             await self._keep_up()
             for transport, server in list(self._in_use.items()):
                 try:
@@ -144,9 +153,9 @@ class Connector(aiohttp.TCPConnector):
     async def _keep_up(self) -> None:
         """After a pause, calls wait a moment for the news. Otherwise it comes in the background."""
         now, is_idle = time.monotonic(), not self._asking or self._asking.done()
-        if is_idle and (age_s := now - self._asked_at) > _ASK_EVERY_S:
+        if is_idle and (age_s := now - self._asked_at) > (every_s := self._timing.ask_every_s):
             self._asked_at, self._asking = now, asyncio.create_task(self._ask())
-            self._wait_until = now + _FIRST_WAIT_S * (age_s > 2 * _ASK_EVERY_S)
+            self._wait_until = now + self._timing.first_wait_s * (age_s > 2 * every_s)
         if self._asking and not self._asking.done() and now < self._wait_until:
             await asyncio.wait([self._asking], timeout=self._wait_until - now)
 
