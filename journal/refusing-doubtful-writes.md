@@ -34,8 +34,8 @@ A sensor that means it adds `?outside=true`. `feed` always does, since it makes 
 | Always `invalid` | No. A fault in the learner's state would make a feeder throw good rows away |
 | **Fold it into an empty learner. If that fails too it is `invalid`, and otherwise `refused`** | Chosen. The next fold starts from the body alone, so a passing fault costs one repeat |
 
-At first, a batch that failed only on this craft's body stayed refused. Within the hour, a new fault in making a repeated call's piece held up a feeder with 800 rows.
-A sensor that knows one craft has no stand-in, so it would have waited for good. Such a batch is now learned *apart*, from nothing, and added to the body as a mend adds a piece. The table above applies if that fails too.
+A batch that fails only on this craft's body stays refused. That once held up a feeder with 800 rows, by a new fault in making a repeated call's piece.
+So for a while such a batch was learned *apart*, from nothing, and added to the body as a mend adds a piece.
 
 We made the last 60 of 120 batches fail, and counted the vessels on the map. Each figure is one run.
 
@@ -45,11 +45,14 @@ We made the last 60 of 120 batches fail, and counted the vessels on the map. Eac
 | Each batch is learned by itself | 72.9 | 38.3 | 62.1 | 234.7 |
 | **Batches that fail in a row share one learner** | 74.0 | 48.8 | 67.4 | 166.6 |
 
-One batch does not show what its rows weigh, which is why the first way fails. Faults that come and go still get that way, and so do repeated calls on old feeds.
-With every tenth batch failing, the patrol read 100 vessels for 168 after two minutes, and 201 for 207 after six. With every sixtieth it was within 1%. No margin allows for this, but the alert fires.
+One batch does not show what its rows weigh, which is why the first way fails. Faults that come and go still got that way, and so did repeated calls on old feeds.
+With every tenth batch failing, the patrol read 100 vessels for 168 after two minutes, and 201 for 207 after six. With every sixtieth it was within 1%. No margin allowed for this.
+
+**So learning apart is gone again.** It answered `saved` for a batch that the model had not learned as it should, and bent the map for good. A refusal costs only time, since the sensor keeps its rows and may send them to any other craft.
+A wider margin was the other way out. But the error depends on a fault that nobody has seen yet, so no run could have shown such a margin to be honest.
 
 We also weighed a probe: fold a made-up batch into the body, and call the real one `invalid` if that works. A fault that only real traffic meets would then have thrown every live row away.
-A body to which nothing can be added still refuses every batch, and its craft must be retired.
+A body to which nothing can be added refuses every batch, until a release mends the fault or its craft is retired.
 
 ## Starting a craft
 

@@ -22,7 +22,7 @@ FAULTY_MODEL = """
 import sys
 from wakemap import cli, model
 
-fold, failures = model.Learner.fold, iter(range(2))
+fold, failures = model.Learner.fold, iter(range(1))
 
 def faulty(learner, batch, *more):
     fine = fold(learner, batch, *more)
@@ -106,10 +106,12 @@ def test_a_batch_that_the_model_fails_on_is_not_called_saved(make_fleet):
     assert (reply["state"], "the model failed" in reply["error"]) == ("refused", True)
     token = craft.put(feed, 2, once)[1]["token"]
     assert eventually(lambda: craft.status(token))["measurements"] == 6
-    with Sensor.of_fleet(fleet.folder, "craft-000") as sensor:  # These fail on its body for good.
-        for speed in 66.0, 66.0, 66.0, 5.0:
-            token = sensor.send(rows(vx=[speed] * 3)).token
-    assert Caller(fleet.running, 1).status(token)["measurements"] == 18
+    path, lasting = f"/v1/feeds/{feed}/batches/3", rows(vx=[66.0] * 3)  # It fails on this body.
+    for _ in range(2):
+        reply = call(craft.api, "PUT", path, fleet.running.sensor_key, lasting)[1]
+        assert (reply["state"], "the model failed" in reply["error"]) == ("refused", True)
+    token = Caller(fleet.running, 1).save(lasting)["token"]
+    assert craft.status(token)["measurements"] == 9
 
 
 @pytest.mark.parametrize("more", [(), ("--radio", "lo"), ("--radio-kbit", 64)])

@@ -131,29 +131,20 @@ def test_a_batch_that_the_model_fails_on_is_not_counted_and_its_repeat_is_learne
     assert model.Fuser().fuse({"a": origin.bodies[1]}).other < sum(map(len, traffic)) / 2
 
 
-@pytest.mark.long
 @pytest.mark.parametrize("is_guest", [False, True])
-@pytest.mark.parametrize("failing", [range(20, 21), range(20, 50)])
-def test_batches_that_fail_only_on_this_body_are_learned_apart(monkeypatch, failing, is_guest):
-    sound, origin, fold = Origin(), Origin(), model.Learner.fold
+def test_so_is_one_that_it_fails_on_only_with_this_body(monkeypatch, is_guest):
+    origin, fold, (*earlier, last) = Origin(), model.Learner.fold, batches(5)
 
     def faulty(learner, *more):
         fine = fold(learner, *more)
-        return 1 / 0 if model.measurements(fine) > before else fine
+        return 1 / 0 if model.measurements(fine) > len(last) else fine
 
-    for number, batch in enumerate(batches(60)):
-        before, fails = model.measurements(origin.bodies[1]), number in failing
-        piece = sound.save(batch, is_guest=is_guest and fails)
-        with monkeypatch.context() as patch:
-            patch.setattr(model.Learner, "fold", faulty if fails else fold)
-            made = origin.save(batch, is_guest=is_guest and fails)
-        assert model.measurements(made) == model.measurements(piece)
-    assert origin.learners.failures == len(failing)
-    found, true = (model.Fuser().fuse({"a": its.bodies[1]}) for its in (origin, sound))
-    assert model.measurements(origin.bodies[1]) == model.measurements(sound.bodies[1])
-    assert found.other <= true.other + 400
-    vessels = [sum(its.vessels for its in m.during("all").patterns) for m in (found, true)]
-    assert vessels[0] == pytest.approx(vessels[1], rel=0.05)
+    for batch in earlier:
+        origin.save(batch)
+    monkeypatch.setattr(model.Learner, "fold", faulty)
+    asked = Fold(STREAM, *origin.bodies, None if is_guest else origin.piece, last, None)
+    assert learners.can_learn(last)
+    assert [origin.learners.fold(asked, 0) for _ in range(2)] == [None, None]
 
 
 def test_a_piece_holds_its_boots_own_feeds_and_a_guest_its_batch_alone():

@@ -3,8 +3,7 @@
 The head's learner goes on from boot to boot, by its `BatchLog`. The piece's starts from nothing at
 each boot, and is not stored. Either is resumed from the body whenever it did not make that itself.
 
-Batches that the model fails on there are learned apart, and added as a mend adds a piece. So a
-fault that lasts stalls no sensor. See journal/refusing-doubtful-writes.md.
+A batch that the model fails on is not counted. See journal/refusing-doubtful-writes.md.
 """
 
 import asyncio
@@ -12,13 +11,13 @@ import logging
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from msgspec import structs
 
 from wakemap import model
 from wakemap.batch import Batch
-from wakemap.node.bodies import add, check
+from wakemap.node.bodies import check
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
 from wakemap.node.writing.adoption import Adoption
 from wakemap.node.writing.budget import Budget
@@ -54,18 +53,6 @@ class _Learning:
         return finer
 
 
-@dataclass(slots=True)
-class _Apart:
-    """Batches in a row share a learner. Each by itself would misjudge what its rows weigh."""
-
-    fine: bytes
-    piece: bytes
-    """As they were before the first of these batches."""
-    learning: _Learning = field(default_factory=_Learning)
-    made: tuple[bytes, bytes | None] | None = None
-    """As they are with the last."""
-
-
 def can_learn(batch: Batch) -> bool:
     """From nothing. If not, the batch is at fault, and no repeat will be learned."""
     with suppress(Exception):
@@ -91,9 +78,8 @@ class Learners:
         self._replay_s = 0.0
         """The processor time of the head's folds since the last checkpoint."""
         self._fleet_time = model.FleetTime()
-        self._apart = _Apart(b"", b"")
         self.failures = 0
-        """Folds that the model failed on, whether or not they were then learned apart."""
+        """Folds that the model failed on."""
 
     async def restore(self) -> None:
         """Folds the log again, a batch at a time, so that the craft serves others meanwhile.
@@ -116,31 +102,13 @@ class Learners:
         return model.Hint(stamp, generation, adopted, *times, fleet_time.outvoted)
 
     def fold(self, fold: Fold, generation: int) -> Folded | None:
-        """None if the model fails both ways. The next fold then goes on from the body alone."""
+        """None if the model fails. The next fold then goes on from the body alone."""
         try:
             return self._learn(fold, fold.rows, fold.piece or b"", generation)
         except Exception:
-            log.exception("the model failed on a batch; learning it apart")
+            log.exception("the model failed on a batch, so it is not counted")
             self.failures += 1
-        try:
-            return None if fold.is_repeat else self._learn_apart(fold, generation)
-        except Exception:
-            log.exception("the model failed on it again, so it is not counted")
-        return None
-
-    def _learn_apart(self, fold: Fold, generation: int) -> Folded:
-        apart, self._apart = self._apart, _Apart(b"", b"")
-        if apart.made != (fold.fine, fold.piece):
-            apart = _Apart(self._adoption.with_ids(fold.fine, fold.body), fold.piece or b"")
-        hint = structs.replace(self._hint(home(self._craft.me), fold.body, generation), adopted=())
-        alone = apart.learning.fold(apart.learning.fine, fold.rows, hint)
-        fine, learner = add([apart.fine, alone]), apart.learning.learner
-        if fold.piece is None and learner:  # A guest's piece is its batch alone.
-            apart.made, piece = (fine, None), learner.piece()
-        else:
-            apart.made = fine, piece = fine, add([apart.piece, alone])
-        folded, self._apart = Folded(self._publish(fold, fine), fine, piece), apart
-        return folded
+            return None
 
     def _publish(self, fold: Fold, fine: bytes) -> bytes:
         if not fold.ends_step:
