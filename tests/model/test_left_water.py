@@ -2,10 +2,11 @@
 
 import numpy as np
 import pytest
-from open_bugs import known, require
+import shapely
 from passages import Fleet
 from regular_traffic import box, departures, disc, ends, gate, reports, route, seen, vessels
 
+from wakemap import questions
 from wakemap.lab.accuracy.timetables import HOUR_S, MIDDLE, MONDAY_T
 from wakemap.model.learn import mixture, tracks
 
@@ -52,27 +53,38 @@ def test_a_craft_that_has_no_room_for_more_pieces_keeps_the_vessels_of_the_oldes
     assert fleet.map("all").cells.seconds.sum() == pytest.approx(40 * 2 * len(rows), rel=0.05)
 
 
-def misdated():
-    """The shares of a patrol's water whose `last_watched` is over an hour late, and early."""
-    rng, fleet, times = np.random.default_rng(1), Fleet(), np.array(ends(0, 12, 60))
+def patrolled(seed):
+    """A patrol's map, some points that it has watched, and a function of a range that says when it
+    last had each within that range."""
+    rng, fleet, times = np.random.default_rng(seed), Fleet(), np.array(ends(0, 12, 60))
     goals = MIDDLE + rng.uniform(-8000, 8000, (60, 2)) @ (1, 1j)
     path = np.interp(8 * (times - MONDAY_T), abs(np.diff(goals, prepend=goals[0])).cumsum(), goals)
     for t, place in zip(times.tolist(), path.tolist(), strict=True):
         fleet.watch("craft", np.zeros((0, 6)), t, 60, disc(place, 1800))
     points = rng.choice(path, 2000) + 1400 * np.exp(2j * np.pi * rng.random(2000))
-    last_t = fleet.map().watched(points.real, points.imag)[1]
-    surely_t, perhaps_t = ((times * (abs(points[:, None] - path) < m)).max(1) for m in (1450, 2150))
-    return np.mean(last_t > perhaps_t + HOUR_S), np.mean(last_t < surely_t - HOUR_S)
+    return fleet.map(), points, lambda m, z=points: (times * (abs(z[:, None] - path) < m)).max(1)
 
 
 @pytest.mark.long
 def test_a_patrols_merged_stays_do_not_date_all_their_water_by_their_last_visit():
-    late, early = misdated()
-    assert late < 0.015 and early < 0.025
+    fleet_map, points, within = patrolled(1)
+    last_t = fleet_map.watched(points.real, points.imag)[1]
+    assert np.mean(last_t > within(2150) + HOUR_S) < 0.015
+    assert np.mean(last_t < within(1450) - HOUR_S) < 0.025
 
 
 @pytest.mark.long
-@known("a stream's stays cannot hold every visit")
-def test_a_patrol_dates_all_its_water_to_within_an_hour():
-    require((share := sum(misdated())) < 0.04)
-    assert share == 0
+@pytest.mark.parametrize("seed", [1, 2])
+def test_the_margin_holds_a_patrols_last_watch_and_is_mostly_minutes_wide(seed):
+    fleet_map, points, within = patrolled(seed)
+    (low, high), truth = fleet_map.last_watched_margins(points.real, points.imag).T, within(1800)
+    held, last_t = (low <= truth) & (truth <= high), fleet_map.watched(points.real, points.imag)[1]
+    assert held.mean() > 0.97 and held[abs(last_t - truth) > HOUR_S].mean() > 0.9
+    assert np.nanmedian(high - low) < 900 and np.mean(high - low > HOUR_S) < 0.4
+
+    for end in points[:20]:
+        line = end + np.linspace(0, 300, 30)
+        found = questions.gate(fleet_map, shapely.linestrings(line.real, line.imag))
+        low, high = found["last_watched_margin"]
+        assert low <= found["last_watched"] <= high
+        assert low <= within(1800, line).min() <= high
