@@ -1,5 +1,6 @@
 """`running.json`: where a fleet's craft are, and the keys to talk to them."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -26,6 +27,12 @@ class Running(msgspec.Struct, frozen=True):
     craft: list[RunningCraft]
     area: Area = Area()
     ca: str | None = None
+    shore: list[RunningCraft] = []
+    """The stations, which are not in `craft`."""
+
+    @property
+    def members(self) -> list[RunningCraft]:
+        return [*self.craft, *self.shore]
 
     @staticmethod
     def load(folder: Path | str) -> "Running":
@@ -37,3 +44,8 @@ class Running(msgspec.Struct, frozen=True):
 
     def save(self, folder: Path) -> None:
         write_json(folder / RUNNING_FILE, self)
+
+
+def takes_no_batches(station: str, craft: Sequence[str]) -> str:
+    such_as = f", such as {' or '.join(craft[:2])}" * bool(craft)
+    return f"{station} is a shore station, which takes no batches; send them to a craft{such_as}"

@@ -59,6 +59,7 @@ def join(newer: Roster, other: Roster) -> Roster:
         founders=newer.founders or (other.founders if added else UNSET),
         added_hosts=(newer.added_hosts or {}) | hosts or UNSET,
         nonces=(newer.nonces or {}) | nonces or UNSET,
+        shore=newer.stations | {s for s in other.stations if s >= len(newer.names)} or UNSET,
         retired=retired,
         stolen=newer.stolen | other.stolen,
         ca=(names_more and other.ca) or newer.ca,

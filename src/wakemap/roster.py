@@ -78,6 +78,8 @@ class Roster(msgspec.Struct, frozen=True):
     """By name, when a release up to 0.8.0 last discarded it. See `node.writing.migrate`."""
     confirmations: dict[str, Confirmation] | msgspec.UnsetType = msgspec.UNSET
     """By name, of the last discard that the craft itself answered."""
+    shore: frozenset[int] | msgspec.UnsetType = msgspec.UNSET
+    """See `stations`."""
 
     def revocations(self) -> "Roster":
         """One that adds to any other only its stolen craft, keys and discards. See `rivals`."""
@@ -104,6 +106,7 @@ class Roster(msgspec.Struct, frozen=True):
             founders=self.founders,
             added_hosts=self.added_hosts,
             nonces=self.nonces,
+            shore=self.shore,
         )
 
     def disputes(self, other: "Roster", craft: int) -> bool:
@@ -132,6 +135,11 @@ class Roster(msgspec.Struct, frozen=True):
         """It is above every craft's, so the clock only orders commands that are unaware of each
         other."""
         return max(int(t), max((self.discards or {}).values(), default=0) + 1)
+
+    @property
+    def stations(self) -> frozenset[int]:
+        """The ids of members that take no batches and keep none. That never changes for an id."""
+        return self.shore or frozenset()
 
     @property
     def pattern_names(self) -> dict[str, str]:

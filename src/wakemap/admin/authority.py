@@ -89,7 +89,9 @@ class Authority(Folder):
         hosts: Sequence[str] = (),
         coastline: bytes | None = None,
         peer_port: int = PEER_PORT,
+        shore: int = 0,
     ) -> "Authority":
+        """The last of the `hosts` are those of the `shore` stations."""
         if (folder / FLEET_FILE).exists():
             raise WakemapError(f"{folder} already holds a fleet; choose another folder")
         if not FEWEST_CRAFT <= craft <= MOST_CRAFT:
@@ -97,8 +99,9 @@ class Authority(Folder):
                 f"a fleet has {FEWEST_CRAFT} to {MOST_CRAFT:,} craft, not {craft}:"
                 " a batch is saved on three disks"
             )
-        if hosts and len(hosts) != craft:
-            raise WakemapError(f"{len(hosts)} hosts for {craft} craft; give one for each")
+        if hosts and len(hosts) != craft + shore:
+            members = f"{craft} craft" + f" and {shore} ashore" * bool(shore)
+            raise WakemapError(f"{len(hosts)} hosts for {members}; give one for each")
         held = Secrets(
             FILE_FORMAT,
             secrets.token_hex(8),
@@ -114,8 +117,8 @@ class Authority(Folder):
         held.checksum = held.own_checksum()
         if coastline:
             authority.set_coastline(coastline)
-        for index in range(craft):
-            authority._enrol(None, hosts[index] if hosts else None)
+        for index in range(craft + shore):
+            authority._enrol(None, hosts[index] if hosts else None, index >= craft)
         with _writing(folder):
             authority._write_first_files()
         return authority
@@ -203,7 +206,7 @@ class Authority(Folder):
             self._may_be_old = False
 
     def _hears_most(self) -> bool:
-        return 2 * len(self.silent.intersection(self.serving())) < len(self.serving())
+        return 2 * len(self.silent.intersection(self.crafts())) < len(self.crafts())
 
     def has_other_authorities(self) -> bool:
         """Whether some craft seem to run with `--tls`."""
@@ -295,6 +298,7 @@ class Authority(Folder):
         held = self._held
         held.added_hosts = (followed.added_hosts or {}) | held.added_hosts
         held.nonces = (followed.nonces or {}) | held.nonces
+        held.stations |= followed.stations.difference(range(len(held.names)))
         for name in followed.names[len(held.names) :]:
             held.names.append(name)
             held.hosts.append(host if is_host(host := held.added_hosts.get(name, "")) else None)
@@ -314,9 +318,9 @@ class Authority(Folder):
         held.ca = both.ca or ""
         api_keys.take_in(held, both, self.clocks_ahead_s)
 
-    def _enrol(self, name: str | None, host: str | None) -> int:
-        held = self._held
-        name = name or default_name(len(held.names))
+    def _enrol(self, name: str | None, host: str | None, is_station: bool) -> int:
+        held, craft = self._held, len(self._held.names)
+        name = name or (f"shore-{len(held.stations):03d}" if is_station else default_name(craft))
         if not _NAME.fullmatch(name):
             raise WakemapError(f"{name!r} is no name for a craft; use letters, digits, '-' and '.'")
         if same := next((its for its in held.names if its.lower() == name.lower()), None):
@@ -329,8 +333,9 @@ class Authority(Folder):
         held.names.append(name)
         held.hosts.append(None)
         held.with_mailbox |= {name}
-        self.move(len(held.names) - 1, host)
-        return len(held.names) - 1
+        held.stations = held.stations.union([craft] * is_station)
+        self.move(craft, host)
+        return craft
 
     def move(self, craft: int, host: str | None) -> None:
         refuse_link_local(host or "")
@@ -346,8 +351,8 @@ class Authority(Folder):
                     f"ca.pem refuses {host}, since a retired craft was named {name}; choose another"
                 )
 
-    def add(self, name: str | None, host: str | None) -> int:
-        silent = sorted(self.silent.intersection(serving := self.serving()))
+    def add(self, name: str | None, host: str | None, is_station: bool = False) -> int:
+        silent = sorted(self.silent.intersection(serving := self.crafts()))
         if self._may_be_old and silent and len(serving) > FEWEST_CRAFT:  # Or none can be retired.
             raise WakemapError(
                 f"{self.folder} may be a restored copy, and half the fleet or more is out of reach"
@@ -355,7 +360,7 @@ class Authority(Folder):
                 " id. Reach them or retire them first"
             )
         self._held.founders = self._held.founders or len(self._held.names)
-        craft = self._enrol(name, host)
+        craft = self._enrol(name, host, is_station)
         self._held.nonces[self._held.names[craft]] = secrets.randbits(32)
         if host:
             self._held.added_hosts[self._held.names[craft]] = host
@@ -365,15 +370,17 @@ class Authority(Folder):
     def retire(self, craft: int) -> None:
         if craft in self._held.retired:
             return
-        if len(self.serving()) <= FEWEST_CRAFT:
+        if len({*self.crafts()} - {craft}) < FEWEST_CRAFT:
             raise WakemapError(f"a fleet needs {FEWEST_CRAFT} craft to save; add another first")
         self._held.retired.append(craft)
-        self._held.handing_over |= {craft}
+        self._held.handing_over |= {craft} - self._held.stations  # A station holds nothing alone.
         self._held.changed()
 
     def has_left_in_good_order(self, craft: int) -> bool:
         held = self._held
-        return craft in held.retired and craft not in held.handing_over | held.stolen
+        return (
+            craft in held.retired and craft not in held.handing_over | held.stolen | held.stations
+        )
 
     def is_known_as_stolen(self, craft: int) -> bool:
         return craft in self._held.stolen - self._held.presumed

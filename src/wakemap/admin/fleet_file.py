@@ -62,6 +62,7 @@ class Secrets(msgspec.Struct):
     withheld: dict[str, tuple[int, Any, Any]] = {}
     """By name, a discard that is held back. Only its generation is used."""
     fleets_format: int = 8
+    stations: frozenset[int] = frozenset()
 
     def own_checksum(self) -> int:
         return credentials.checksum(self.fleet, self.area, self.token_secret)
@@ -94,6 +95,7 @@ class Secrets(msgspec.Struct):
             self.fleets_format,
             dict(self.discarded_at) or msgspec.UNSET,
             dict(self.confirmations) or msgspec.UNSET,
+            shore=self.stations or msgspec.UNSET,
         )
 
     def changed(self) -> None:

@@ -64,6 +64,17 @@ class Folder:
     def serving(self) -> dict[int, str]:
         return {i: name for i, name in enumerate(self._held.names) if i not in self._held.retired}
 
+    def crafts(self) -> list[int]:
+        """Those that serve, and are no stations."""
+        return [craft for craft in self.serving() if not self.is_station(craft)]
+
+    def is_station(self, craft: int | None) -> bool:
+        return craft in self._held.stations
+
+    def seeds(self, craft: int) -> list[int]:
+        """No station is one, so the craft find each other without them."""
+        return seeds_of(craft, sorted({*self.crafts(), craft}))
+
     def name(self, craft: int) -> str:
         """Empty for one that this folder does not know."""
         return self._held.names[craft] if craft < len(self._held.names) else ""
@@ -104,7 +115,7 @@ class Folder:
             credentials.sign_certificate(held.signing_key, craft, private_key),
             self.signed_roster(),
             held.hosts[craft],
-            self._seeds(craft, list(self.serving())),
+            self._seeds(craft),
             held.packed_coastline,
             held.peer_port,
             self._packed_hosts(),
@@ -118,6 +129,8 @@ class Folder:
         self._write_sensor_key(craft)
 
     def _write_sensor_key(self, craft: int) -> None:
+        if self.is_station(craft):
+            return
         path = self.bundle_folder(craft) / credentials.SENSOR_KEY_FILE
         key = credentials.sign_sensor_key(self._held.signing_key, craft, self.key("sensor"))
         if not path.exists() or path.read_bytes() != key.encode() + b"\n":
@@ -127,8 +140,8 @@ class Folder:
         hosts = zip(self._held.names, self._held.hosts, strict=True)
         return _packed(msgspec.json.encode({name: host for name, host in hosts if host}))
 
-    def _seeds(self, craft: int, serving: list[int]) -> tuple[str, ...]:
-        hosts = (self._held.hosts[seed] for seed in seeds_of(craft, serving))
+    def _seeds(self, craft: int) -> tuple[str, ...]:
+        hosts = (self._held.hosts[seed] for seed in self.seeds(craft))
         return tuple(join(host, self._held.peer_port) for host in hosts if host)
 
     def _write_derived(self) -> None:
@@ -159,9 +172,9 @@ class Folder:
         """Brings the bundles here up to date, for craft that start from them later."""
         roster, land = self.signed_roster(), self._held.packed_coastline
         hosts = self._packed_hosts()
-        for craft in (serving := list(self.serving())):
+        for craft in self.serving():
             if (folder := self.bundle_folder(craft)).exists():
-                old, seeds = Bundle.load(folder), self._seeds(craft, serving)
+                old, seeds = Bundle.load(folder), self._seeds(craft)
                 new = msgspec.structs.replace(
                     old, roster=roster, packed_coastline=land, seeds=seeds, packed_hosts=hosts
                 )
@@ -170,7 +183,8 @@ class Folder:
                 self._write_sensor_key(craft)
 
     def listed_craft(self) -> list[RunningCraft]:
-        return Running.load(self.folder).craft if (self.folder / RUNNING_FILE).exists() else []
+        """And the stations."""
+        return Running.load(self.folder).members if (self.folder / RUNNING_FILE).exists() else []
 
     def local_craft(self) -> list[RunningCraft]:
         """Those that `wakemap up` started."""
@@ -197,9 +211,12 @@ class Folder:
         else:
             (self.folder / RUNNING_FILE).unlink(missing_ok=True)
 
-    def running(self, craft: list[RunningCraft]) -> Running:
-        ca = str(self.ca) if any(c.api.startswith("https") for c in craft) else None
-        return Running(self.key("sensor"), self.key("operator"), craft, self.area, ca)
+    def running(self, members: list[RunningCraft]) -> Running:
+        ca = str(self.ca) if any(its.api.startswith("https") for its in members) else None
+        stations = {*map(self.name, self._held.stations)}
+        craft = [its for its in members if its.name not in stations]
+        shore = [its for its in members if its.name in stations]
+        return Running(self.key("sensor"), self.key("operator"), craft, self.area, ca, shore)
 
 
 def api_at(host: str) -> str:

@@ -107,7 +107,10 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
     hoped = roster.handing_over - authority.silent | told.keys()
     if not roster.handing_over:
         return
-    handed = await_hand_over(authority, calls, staying, leaving, hoped) & roster.handing_over
+    heirs = [api for api in staying if not authority.is_station(reached[api].craft)]
+    handed = (
+        await_hand_over(authority, calls, heirs or staying, leaving, hoped) & roster.handing_over
+    )
     if not (staying or handed):
         raise WakemapError("it has reached only retired craft, and they have not handed over")
     authority.handed_over = handed

@@ -94,7 +94,7 @@ def warn_of_lost_hand_overs(authority: Authority, reached: Collection[Reply]) ->
 
 def carry_again(authority: Authority, craft: int, given: Sequence[str]) -> bool:
     """From one that has handed over before, for a fleet that was restored. It stays shut out."""
-    heirs = [api for api, its in authority.reached.items() if its in authority.serving()]
+    heirs = [api for api, its in authority.reached.items() if its in authority.crafts()]
     apis, ca = authority.old_address(craft)
     with TemporaryDirectory() as scratch:
         (lenient := Path(scratch) / "ca.pem").write_bytes(ca)

@@ -32,10 +32,15 @@ def _change(function: Command) -> click.Command:
 @_change
 @click.option("--name", help="The new craft's name.  [default: the next craft-NNN]")
 @click.option("--host", help="Its host name or IP address, if it runs on another machine.")
-def add(folder: Path, name: str | None, host: str | None, apis: tuple[str, ...]) -> None:
-    """Add a craft to a fleet, with no restart of the others."""
+@click.option(
+    "--shore", is_flag=True, help="Make a station, which answers reads and takes no batch."
+)
+def add(
+    folder: Path, name: str | None, host: str | None, shore: bool, apis: tuple[str, ...]
+) -> None:
+    """Add a craft or a shore station to a fleet, with no restart of the others."""
     with changing(folder, apis) as authority:
-        craft = authority.add(name, host)
+        craft = authority.add(name, host, shore)
         authority.provision(craft)
     bundle = authority.bundle_folder(craft)
     click.echo(f"Added {authority.serving()[craft]}, with its bundle in {bundle}.")
@@ -85,10 +90,11 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
             authority.retire(craft)
         if stolen:
             authority.shut_out(crafts.keys())
-    click.echo(f"Retired {', '.join(names)}. The fleet has {len(authority.serving())} craft.")
+    click.echo(f"Retired {', '.join(names)}. The fleet has {len(authority.crafts())} craft.")
     if not stolen:
         for craft in filter(authority.roster().shuts_out, crafts.keys() - authority.handed_over):
-            click.echo(f"{crafts[craft]} {_hand_over_again(authority, craft, apis)}.")
+            if not authority.is_station(craft):
+                click.echo(f"{crafts[craft]} {_hand_over_again(authority, craft, apis)}.")
     awaited = authority.roster().handing_over - authority.handed_over
     click.echo(
         "Hand out the new ca.pem, browser.pem and java.p12. A client with an old one may still"
@@ -135,6 +141,10 @@ def discard(
     with changing(folder, apis) as authority:
         crafts = {authority.find(name): name for name in names}
         authority.refuse_trial("discard")
+        for station in filter(authority.is_station, crafts):
+            raise WakemapError(
+                f"nothing is discarded: {crafts[station]} is a station, with no rows"
+            )
         away = ", ".join(
             crafts[c] for c in sorted(discarding.out_of_reach(authority, crafts.keys()))
         )

@@ -1,5 +1,6 @@
 """The options by which a command finds its craft, and the ways that answers are printed."""
 
+import asyncio
 import functools
 import os
 import re
@@ -27,6 +28,11 @@ class Target(client.Target):
     def operator(self, patience_s: float = 3.0) -> Operator:
         """A session that gives up soon enough for someone waiting at a terminal."""
         return Operator(self.apis, self.key, ca=self.ca, patience_s=patience_s)
+
+
+async def _preferring_stations(target: Target) -> Target:
+    async with client.session(target.ca) as http:
+        return await target.with_stations_first(http)
 
 
 def _read_key(path: Path) -> str:
@@ -87,7 +93,10 @@ def options(role: Role, required: bool = True) -> Decorator:
             if fleet:
                 found = Target.of_fleet(fleet, role, craft)
                 found = replace(found, key=key, reread_key=reread) if key else found
-                return command(target=replace(found, ca=ca or found.ca), **rest)
+                found = replace(found, ca=ca or found.ca)
+                if found.stations:
+                    found = asyncio.run(_preferring_stations(found))
+                return command(target=found, **rest)
             if not api:
                 if required:
                     raise click.UsageError("say where the fleet is: --fleet DIR or --api URL")

@@ -4,12 +4,13 @@ import click
 
 from wakemap.admin import shore
 from wakemap.area import Area
-from wakemap.cli._options import FILE, FOLDER, Command
+from wakemap.cli._options import FILE, FOLDER, Command, count
 from wakemap.errors import MissingExtra
 
 _MAX_SIDE_KM = 400
 
 folder = click.argument("folder", metavar="DIR", type=FOLDER)
+stations = count("--shore", 0, 100, "How many shore stations, which take no batches.  [default: 0]")
 
 
 def _pair(text: str, separator: str) -> tuple[float, float]:

@@ -65,7 +65,8 @@ def wrong_clocks(members: list[Member]) -> Iterator[str]:
 
 
 def _old_news(fleet: dict[str, Any]) -> Iterator[str]:
-    others = [c for c in fleet["craft"] if not c["retired"] and c["name"] != fleet["served_by"]]
+    crafts = (c for c in fleet["craft"] if not (c["retired"] or c.get("station")))
+    others = [c for c in crafts if c["name"] != fleet["served_by"]]
     lost = [c for c in others if (c.get("news_age_s") or 0) > _OLD_NEWS_S]
     if not lost:
         return
@@ -107,6 +108,6 @@ def _row(craft: Member) -> list[str]:
         news,
         loss if craft["link_loss"] else "low",
         f"over {age(craft['behind_s'])}" if craft["behind_s"] else "no",
-        _SENSOR.get(craft.get("sensor", ""), "?"),
+        "(a station)" if craft.get("station") else _SENSOR.get(craft.get("sensor", ""), "?"),
         "(no live feed)" if silent_s is None else heard,
     ]

@@ -19,12 +19,14 @@ _NEXT = """The fleet holds no traffic yet. In another terminal, send it some:
 @click.command("up")
 @_fleet.folder
 @click.option("--craft", type=int, help="How many craft, if DIR holds no fleet yet.")
+@_fleet.stations
 @_fleet.area_options
 @_fleet.coastline
 @_options.radio_kbit("the craft's own")
 def command(
     folder: Path,
     craft: int | None,
+    shore: int | None,
     size_km: str | None,
     centre: str | None,
     coastline: Path | None,
@@ -37,11 +39,14 @@ def command(
     area = _fleet.area(size_km, centre)
     try:
         if area and craft and not coastline and not (folder / FLEET_FILE).exists():
-            Authority.create(folder, craft, area, (), _fleet.shoreline(area))
-        with LocalFleet(folder, craft, area, coastline=coastline, radio_kbit=radio_kbit) as fleet:
+            Authority.create(folder, craft, area, (), _fleet.shoreline(area), shore=shore or 0)
+        with LocalFleet(
+            folder, craft, area, coastline=coastline, radio_kbit=radio_kbit, shore=shore
+        ) as fleet:
+            first = (fleet.running.shore or fleet.running.craft)[0]
             click.echo(
                 f"{len(fleet.running.craft)} craft are running; see {folder / 'running.json'}.\n"
-                f"The map is at {fleet.running.craft[0].api}/ and its key in {folder}/operator.key."
+                f"The map is at {first.api}/ and its key in {folder}/operator.key."
             )
             if fleet.is_empty():
                 click.echo(_NEXT.format(shlex.quote(str(folder))))

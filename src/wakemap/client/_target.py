@@ -14,9 +14,10 @@ import msgspec
 from wakemap.area import Area
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode
 from wakemap.errors import WakemapError
-from wakemap.fleet import Running
+from wakemap.fleet import Running, takes_no_batches
 
 Role = Literal["sensor", "operator"]
+_AT_ONCE_S = 0.5
 
 
 class _Greeting(msgspec.Struct, frozen=True):
@@ -34,6 +35,8 @@ class Target:
     area: Area | None = None
     reread_key: Callable[[], str] | None = None
     """Gives the key as its file has it now, if it came from one."""
+    stations: tuple[str, ...] = ()
+    """Those of `craft` that are known to be."""
 
     @property
     def apis(self) -> list[str]:
@@ -41,17 +44,25 @@ class Target:
 
     @classmethod
     def of_fleet(cls, folder: Path, role: Role, craft: str | None = None) -> Self:
-        """All the craft, or the one named, of the fleet that runs in `folder`."""
+        """All the craft, or the one named, of the fleet that runs in `folder`.
+
+        An operator also gets its stations.
+        """
         running = Running.load(folder)
-        apis = {one.name: one.api for one in running.craft if craft in (None, one.name)}
+        stations = tuple(one.name for one in running.shore if craft in (None, one.name))
+        if role == "sensor" and craft in stations:
+            raise ClientError(takes_no_batches(craft, [one.name for one in running.craft]))
+        listed = running.members if role == "operator" else running.craft
+        apis = {one.name: one.api for one in listed if craft in (None, one.name)}
         if craft is not None and not apis:
             raise ClientError(
                 f"{folder} has no {craft}, or has retired it; its running.json lists the craft"
             )
         key_of, ca = attrgetter(f"{role}_key"), Path(running.ca) if running.ca else None
-        return cls(
+        found = cls(
             apis, key_of(running), ca, folder, running.area, lambda: key_of(Running.load(folder))
         )
+        return replace(found, stations=stations if role == "operator" else ())
 
     def only(self, names: Iterable[str]) -> Self:
         return replace(self, craft={name: self.craft[name] for name in names})
@@ -77,6 +88,11 @@ class Target:
         data = None if body is None else encode(body)
         calls = [Endpoint(http, a, self.key).call(method, path, timeout_s, data) for a in self.apis]
         return dict(zip(self.craft, await asyncio.gather(*calls), strict=True))
+
+    async def with_stations_first(self, http: aiohttp.ClientSession) -> Self:
+        """Only those that answer at once, so that one which is off holds nobody up."""
+        health = await self.only(self.stations).poll(http, "/healthz", _AT_ONCE_S)
+        return self.only([*(name for name in health if health[name].status == 200), *self.craft])
 
     async def order_settling(self, http: aiohttp.ClientSession, craft: Iterable[str]) -> None:
         """Through the first of these that takes the order. It passes that on to all."""

@@ -85,7 +85,9 @@ class Demo:
         coastline = folder / "coastline.geojson"
         coastline.write_bytes(msgspec.json.encode(land(self._world)))
         self.folder = folder / "fleet"
-        self._fleet = LocalFleet(self.folder, craft, _AREA, cuttable=True, coastline=coastline)
+        self._fleet = LocalFleet(
+            self.folder, craft, _AREA, cuttable=True, coastline=coastline, shore=1
+        )
 
     def __enter__(self) -> "Demo":
         self._fleet.__enter__()
@@ -96,15 +98,15 @@ class Demo:
 
     @property
     def maps(self) -> list[str]:
-        """The map's address at a craft in the west, and at one in the east."""
+        """The map's address at the station, which is in the west, and at a craft in the east."""
         running = self._fleet.running
-        return [f"{running.craft[s[0]].api}/#key={running.operator_key}" for s in self._sides]
+        both = running.shore[0], running.craft[self._sides[1][0]]
+        return [f"{its.api}/#key={running.operator_key}" for its in both]
 
     def play(self, speed: int = 1) -> Result:
         running, oracle = self._fleet.running, Oracle()
-        west, east = (
-            Operator(running.craft[side[0]].api, running.operator_key) for side in self._sides
-        )
+        both = running.shore[0], running.craft[self._sides[1][0]]
+        west, east = (Operator(its.api, running.operator_key) for its in both)
         pace = Pace(_END_S // speed, load=speed)
         with west, east, Simulation(running, self._world, pace, oracle.record) as traffic:
             traffic.start()
@@ -114,7 +116,7 @@ class Demo:
             _wait(traffic, _CUT_S)
             self._old = {pattern["id"] for pattern in west.patterns()["patterns"]}
             self._say(f"The fleet has learned {len(self._old)} patterns.")
-            self._fleet.partition(self._sides)
+            self._fleet.partition([[*self._sides[0], len(running.craft)], self._sides[1]])
             sizes = [len(side) for side in self._sides]
             self._say(f"PARTITION: {sizes[0]} craft in the west lose {sizes[1]} in the east.")
 

@@ -20,7 +20,6 @@ from yarl import URL
 from wakemap.admin.authority import Authority
 from wakemap.admin.coastline import read as read_coastline
 from wakemap.admin.fleet_file import FLEET_FILE
-from wakemap.admin.folder import seeds_of
 from wakemap.area import Area
 from wakemap.credentials import API_PORT, PEER_PORT, Bundle, write_json
 from wakemap.errors import WakemapError
@@ -76,7 +75,7 @@ def _describe(authority: Authority, block: int, craft: int) -> RunningCraft:
     api, peer = (f"{host(block, craft)}:{port}" for port in (API_PORT, authority.peer_port))
     command = [sys.executable, "-P", "-m", "wakemap", "node", str(authority.bundle_folder(craft))]
     command += ["--data", data, "--api", api, "--peer", peer]
-    for seed in seeds_of(craft, list(serving)):
+    for seed in authority.seeds(craft):
         command += ["--seed", f"{host(block, seed)}:{authority.peer_port}"]
     return RunningCraft(serving[craft], 0, f"http://{api}", peer, data, command)
 
@@ -103,7 +102,7 @@ def _ask(craft: RunningCraft, key: str, method: str, path: str) -> Any:
 class LocalFleet:
     """Makes the fleet if the folder has none. As a context manager, starts it and stops it.
 
-    Methods take a craft's position in `running.craft`. With `cuttable`, the craft run under
+    Methods take a craft's position in `running.members`. With `cuttable`, the craft run under
     `commands._cuttable`, so that `partition` needs no firewall. With `air`, they have only its
     radios. When `idle`, entering starts none, and `start_all` is the caller's to call.
     """
@@ -121,6 +120,7 @@ class LocalFleet:
         idle: bool = False,
         radio_kbit: float | None = None,
         duty: float | None = None,
+        shore: int | None = None,
     ) -> None:
         self.folder = Path(folder).resolve()
         if (self.folder / FLEET_FILE).exists():
@@ -129,8 +129,14 @@ class LocalFleet:
             raise WakemapError(f"{folder} holds no fleet yet; say with --craft how many to make")
         else:
             land = read_coastline(coastline, area or Area())
-            self._authority = Authority.create(self.folder, craft, area or Area(), (), land)
-        size = len(self._authority.serving())
+            self._authority = Authority.create(
+                self.folder, craft, area or Area(), (), land, shore=shore or 0
+            )
+        size = len(self._authority.crafts())
+        if shore not in (None, stations := len(self._authority.serving()) - size):
+            raise WakemapError(
+                f"the fleet in {folder} has {stations} ashore, not {shore}; see `add`"
+            )
         if craft not in (None, size):
             raise WakemapError(f"the fleet in {folder} has {size} craft, not {craft}; see `add`")
         if area not in (None, self._authority.area):
@@ -158,7 +164,7 @@ class LocalFleet:
             if self._cuttable:
                 self.heal()
             self.running = self._authority.running([self._describe(block, c) for c in serving])
-            self._namespaces = self._seat(self.running.craft)
+            self._namespaces = self._seat(self.running.members)
             if not self._idle:
                 self.form()
             cleanup.callback(self._unlist)
@@ -175,7 +181,8 @@ class LocalFleet:
             self._wait(self._knows_all, None, patience_s, "hear from all the others")
         stranded = self._air.stranded(only) if self._air and only else set()
         save_s = 30 if self._air and only is None else max(patience_s, 30)
-        self._wait(self._can_save, self._processes.keys() - stranded, save_s, "save")
+        savers = (self._processes.keys() & range(len(self.running.craft))) - stranded
+        self._wait(self._can_save, savers, save_s, "save")
 
     def __exit__(self, *_: object) -> None:
         self._cleanup.close()
@@ -206,7 +213,7 @@ class LocalFleet:
         return described
 
     def _log(self, index: int) -> Path:
-        return self.folder / "logs" / f"{self.running.craft[index].name}.log"
+        return self.folder / "logs" / f"{self.running.members[index].name}.log"
 
     def _seat(self, craft: Iterable[RunningCraft]) -> list[str]:
         hosts = [(URL(c.api).host or "", c.peer.rpartition(":")[0]) for c in craft]
@@ -219,8 +226,8 @@ class LocalFleet:
         """Returns when the first one started, by `time.monotonic()`."""
 
         def start() -> float:
-            indices = range(len(self.running.craft)) if only is None else only
-            commands = [self._command(self.running.craft[i]) for i in indices]
+            indices = range(len(self.running.members)) if only is None else only
+            commands = [self._command(self.running.members[i]) for i in indices]
             namespaces = [self._namespaces[i] for i in indices if self._namespaces]
             forked = fork(commands, list(map(self._log, indices)), namespaces)
             for index, process in zip(indices, forked, strict=True):
@@ -233,7 +240,7 @@ class LocalFleet:
 
     def start(self, index: int) -> None:
         """Starts one craft again, by its command alone."""
-        craft = self.running.craft[index]
+        craft = self.running.members[index]
         self._seat([craft])
         place = self._air.inside(URL(craft.api).host or "") if self._air else nullcontext()
         with open(self._log(index), "ab") as log, place:
@@ -243,14 +250,16 @@ class LocalFleet:
 
     def _started(self, index: int, process: "Forked | subprocess.Popen[bytes]") -> None:
         self._processes[index] = process
-        craft = self.running.craft[index]
-        self.running.craft[index] = msgspec.structs.replace(craft, pid=process.pid)
+        listed = self.running.craft
+        if index >= len(listed):
+            listed, index = self.running.shore, index - len(listed)
+        listed[index] = msgspec.structs.replace(listed[index], pid=process.pid)
 
     def pid(self, index: int) -> int:
         return self._processes[index].pid
 
     def pids(self) -> dict[str, int]:
-        return {self.running.craft[i].name: p.pid for i, p in self._processes.copy().items()}
+        return {self.running.members[i].name: p.pid for i, p in self._processes.copy().items()}
 
     def kill(self, index: int, sig: int = signal.SIGKILL) -> None:
         """Signals the craft. After SIGKILL or SIGTERM, waits until it is gone."""
@@ -260,7 +269,7 @@ class LocalFleet:
 
     def reap(self) -> dict[str, int]:
         """The craft that have ended, each with its exit status, or minus the signal."""
-        polled = {self.running.craft[i].name: p.poll() for i, p in self._processes.items()}
+        polled = {self.running.members[i].name: p.poll() for i, p in self._processes.items()}
         return {name: status for name, status in polled.items() if status is not None}
 
     def _stop(self) -> None:
@@ -280,7 +289,7 @@ class LocalFleet:
 
     def partition(self, sides: Iterable[Iterable[int]]) -> None:
         """Craft on different sides stop hearing each other."""
-        peers = [[self.running.craft[index].peer for index in side] for side in sides]
+        peers = [[self.running.members[index].peer for index in side] for side in sides]
         write_json(self._cuts, {peer: side for side, some in enumerate(peers) for peer in some})
 
     def heal(self) -> None:
@@ -305,7 +314,7 @@ class LocalFleet:
 
     def _call(self, index: int, method: str, path: str) -> Any:
         key = self.running.sensor_key if method == "POST" else self.running.operator_key
-        return _ask(self.running.craft[index], key, method, path)
+        return _ask(self.running.members[index], key, method, path)
 
     def _wait(
         self,
@@ -323,7 +332,7 @@ class LocalFleet:
                 for index in late:
                     if self._processes[index].poll() is not None or time.monotonic() > deadline:
                         said = self._log(index).read_text(errors="replace").strip()
-                        name, last_line = self.running.craft[index].name, said.rpartition("\n")[2]
+                        name, last_line = self.running.members[index].name, said.rpartition("\n")[2]
                         raise WakemapError(f"{name} does not {what}: {last_line}")
                 if late:
                     time.sleep(0.05)

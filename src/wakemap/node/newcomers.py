@@ -43,7 +43,7 @@ async def seek(driver: Driver, bundle: Bundle) -> None:
     craft, port = driver.craft, bundle.peer_port
 
     def unheard() -> frozenset[int]:
-        return craft.others.difference(craft.cards).union(craft.silent())
+        return craft.everyone.difference(craft.cards).union(craft.silent())
 
     async def locate(other: int, host: str, is_hosts_turn: bool) -> None:
         found = []

@@ -281,8 +281,9 @@ async def _report(driver: Driver, link: _Link | None, troubles: Callable[[], lis
     said = ""
     while not (link and link.has_moved()):
         await asyncio.sleep(_REPORT_EVERY_S)
-        alone = driver.craft.in_reach < 2 and not driver.craft.retired
-        causes = [". It reaches fewer than two craft", *troubles()] if alone else []
+        least, words = (1, "no") if driver.craft.is_station else (2, "fewer than two")
+        alone = driver.craft.in_reach < least and not driver.craft.retired
+        causes = [f". It reaches {words} craft", *troubles()] if alone else []
         driver.why_alone = " | ".join(causes)
         if (state := _state(driver.craft)) and state + driver.why_alone != said:
             log.info("%s", said := state + driver.why_alone)

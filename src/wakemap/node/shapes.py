@@ -174,7 +174,8 @@ class Member(Struct):
     five minutes up to then.
     Its `sensor` has `traffic` if it sent rows within about two minutes. It is `quiet` if it sent
     none, but a batch or a receiver's line came, and `silent` if nothing did. It is `none` if
-    nothing ever has, and `unknown` out of reach, or just after this craft's start."""
+    nothing ever has, and `unknown` out of reach, or just after this craft's start. A shore
+    `station` takes no batches."""
 
     name: str
     host: str | None
@@ -195,6 +196,7 @@ class Member(Struct):
     last_watched: float | None = None
     last_water: Box | None = None
     sensor: SensorState = "none"
+    station: bool = False
 
 
 class BoxedArea(Box):

@@ -120,14 +120,23 @@ class Face(Part):
         return self._members.others
 
     @property
+    def everyone(self) -> frozenset[int]:
+        return self._members.everyone
+
+    @property
+    def is_station(self) -> bool:
+        return self._members.is_station
+
+    @property
     def in_reach(self) -> int:
-        return len(self._peers.up)
+        """Of the craft."""
+        return len(self.others.intersection(self._peers.up))
 
     @property
     def awaited_machines(self) -> list[int]:
         """Craft that may be elsewhere, while all in reach are on this machine."""
-        members = self._members
-        here = [members.machine(craft) == members.my_machine for craft in self._peers.up]
+        members, up = self._members, self.others.intersection(self._peers.up)
+        here = [members.machine(craft) == members.my_machine for craft in up]
         return sorted(members.away()) if len(here) >= QUORUM and all(here) else []
 
     @property

@@ -50,7 +50,7 @@ def command(
     def say(text: str) -> None:
         click.echo(click.style(f"{time.monotonic() - started_s:4.0f} s  ", dim=True) + text)
 
-    say(f"Starting {craft} craft, each its own process.")
+    say(f"Starting {craft} craft and a shore station, each its own process.")
     try:
         with (
             tempfile.TemporaryDirectory(prefix="wakemap-demo-") as folder,

@@ -4,12 +4,12 @@ from collections.abc import Collection, Iterable
 from dataclasses import replace
 from itertools import count, permutations
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.checker import Checker, Stall, Violation
-from wakemap.lab.dst.clients import Sensor
+from wakemap.lab.dst.clients import NoSensor, Sensor
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, Clock, InRange, Network, Trace
 from wakemap.replication import LIMITS, Codec, Craft, HandedOver, Limits, Settings, provisioned
@@ -29,7 +29,9 @@ class Fleet:
         kind: type[Host] = Host,
         codec: Codec = toy.CODEC,
         limits: Limits = LIMITS,
+        stations: int = 0,
     ) -> None:
+        """The last so many of `size` are `stations`."""
         self._kind, self._codec, self.limits = kind, codec, limits
         self.seeds = 3
         """How many addresses a craft is started with."""
@@ -40,7 +42,8 @@ class Fleet:
         self.checker = checker(self.clock, self.network, self.hosts)
         self.sensors: list[Sensor] = []
         self.batches = count()
-        self.roster = Roster(1, tuple(map(default_name, range(size))))
+        self.checker.stations = shore = frozenset(range(size - stations, size))
+        self.roster = Roster(1, tuple(map(default_name, range(size))), shore=shore or UNSET)
         self._addresses = (f"10.0.0.{i}:1" for i in count())
         for craft in range(size):
             self._provision(craft)
@@ -51,6 +54,10 @@ class Fleet:
     def serving(self) -> list[Host]:
         return [host for host in self.hosts if host.me not in self.roster.retired]
 
+    def is_craft(self, host: Host) -> bool:
+        """A station's disk is no bad one, whatever becomes of it."""
+        return host.me not in self.roster.stations
+
     def _new_host(self, settings: Settings, disk: Disk) -> Host:
         host = self._kind(
             settings, disk, self._codec, self.clock, self.network, self.checker, self.limits
@@ -59,7 +66,8 @@ class Fleet:
         return host
 
     def _provision(self, craft: int) -> Host:
-        self.sensors.append(Sensor(craft, self.clock, self.checker, self.hosts, self.batches))
+        sensor = NoSensor if craft in self.roster.stations else Sensor
+        self.sensors.append(sensor(craft, self.clock, self.checker, self.hosts, self.batches))
         settings = Settings(craft, next(self._addresses), craft, toy.sign_roster(self.roster))
         on_air = self.network.in_range is not None
         settings = replace(settings, short_range=on_air, direct=not on_air)
@@ -120,7 +128,7 @@ class Fleet:
         host.crash()
         kind = "a copy" if backup.copied else "an image" if backup.records else "an empty disk"
         self.clock.log(f"{host} gets {kind}")
-        self.checker.bad_disks += 1
+        self.checker.bad_disks += self.is_craft(host)
         if backup.records and not backup.copied:
             self.checker.rolled_back.add(host.me)
         host.disk = backup.copy()
@@ -147,7 +155,7 @@ class Fleet:
         """Starts a second copy of a craft, at another address."""
         settings = replace(host.settings, address=next(self._addresses))
         copy = self._new_host(settings, backup.copy())
-        self.checker.bad_disks += 1
+        self.checker.bad_disks += self.is_craft(host)
         self.checker.rolled_back.add(host.me)
         self.checker.copied.add(host.me)
         self.clock.log(f"{copy} is a second copy")
@@ -157,7 +165,9 @@ class Fleet:
     def destroy(self, host: Host) -> None:
         """Its disk counts as bad, unless it already does, as a second copy or by a theft."""
         twice = any(other.me == host.me and other is not host for other in self.hosts)
-        self.checker.bad_disks += not (twice or self.roster.shuts_out(host.me))
+        self.checker.bad_disks += self.is_craft(host) and not (
+            twice or self.roster.shuts_out(host.me)
+        )
         self.sell(host)
 
     def sell(self, host: Host) -> None:
@@ -171,19 +181,22 @@ class Fleet:
         notes = (n for o in self.serving if o.craft for n in o.craft.members.notes(o.me))
         return sum(isinstance(note, HandedOver) and host.me in note.crafts for note in notes)
 
-    def add(self) -> Host:
+    def add(self, is_station: bool = False) -> Host:
         craft = len(self.roster.names)
         names = (*self.roster.names, default_name(craft))
-        self._change_roster(names=names, founders=self.roster.founders or craft)
+        self.checker.stations = shore = self.roster.stations.union([craft] * is_station)
+        founders = self.roster.founders or craft
+        self._change_roster(names=names, founders=founders, shore=shore or UNSET)
         host = self._provision(craft)
         self.boot(host)
         return host
 
     def retire(self, craft: int, told: Host, stolen: bool = False) -> None:
         self.clock.log(f"craft {craft} is retired, through {told}")
-        self.checker.retired.add(craft)
-        self.checker.bad_disks += stolen and any(host.me == craft for host in self.hosts)
-        handing_over = self.roster.handing_over - {craft} | (set() if stolen else {craft})
+        crafts = {craft} - self.roster.stations
+        self.checker.retired |= crafts
+        self.checker.bad_disks += stolen and any(host.me in crafts for host in self.hosts)
+        handing_over = self.roster.handing_over - crafts | (set() if stolen else crafts)
         self._change_roster(retired=self.roster.retired | {craft}, handing_over=handing_over)
         self.announce_roster(told)
 
@@ -250,8 +263,9 @@ class Fleet:
             raise Stall(f"no progress in {within_s:g} s: " + "; ".join(self.unsettled(finely)))
 
     def save(self, *hosts: Host, within_s: float = 3.0) -> None:
-        """Has one fresh batch saved at each."""
-        fresh = [(self.sensors[host.me], self.sensors[host.me].submit()) for host in hosts]
+        """Has one fresh batch saved at each craft."""
+        sensors = [self.sensors[host.me] for host in hosts if self.is_craft(host)]
+        fresh = [(sensor, sensor.submit()) for sensor in sensors]
 
         def late() -> list[int]:
             return [sensor.me for sensor, batch in fresh if batch not in sensor.saved_at]

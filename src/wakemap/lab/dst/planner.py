@@ -38,11 +38,14 @@ _WHOLE: _Cut = "cut", []
 
 
 class Planner:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, stations: int = 0) -> None:
+        """The `stations` join the seed's craft, and suffer the same faults."""
         self.struck: Counter[str] = Counter()
         self._seed, self._clock = seed, Clock(seed)
         self._random = self._clock.random
         self._size, self._reach = _FLEETS[seed % len(_FLEETS)]
+        self._stations = range(self._size, self._size + stations)
+        self._size += stations
         self._is_aged = seed % _AGED_EVERY == 1
         self._bad_disks, self._most_bad_disks = 0, _BAD_DISKS[seed % len(_BAD_DISKS)]
         self._craft_at = {machine: machine for machine in range(self._size)}
@@ -64,6 +67,8 @@ class Planner:
             "window": random.choice(_WINDOWS[self._is_aged :]),
             "limits": caps.shrunk(self._seed, self._is_aged) | random.choice(_PIECES),
         }
+        if self._stations:
+            fleet["stations"] = len(self._stations)
         for _ in range(random.choice((1, 1, 2))):
             self._rage(random.uniform(8, 25))
             if random.random() < 0.5:
@@ -384,7 +389,8 @@ class Planner:
         serving, craft_at = self._serving, self._craft_at
         staying = {craft_at[its] for its in serving} - {craft_at[its] for its in leaving}
         least = self._crafts - 3 if self._reach and self._crafts > _MAX_CRAFT else 3
-        return len(staying) >= least and all(its in serving for its in leaving)
+        can_save = len(staying.difference(self._stations)) >= 3
+        return can_save and len(staying) >= least and all(its in serving for its in leaving)
 
     def retire(self, machine: int) -> None:
         """It may be off, and hear of it much later."""

@@ -40,7 +40,7 @@ def describe(
         if at is not None:
             saved_at[owner(stream)] = max(at, saved_at.get(owner(stream), at))
     silent, retired, listed = set(craft.silent()), craft.roster.retired, []
-    for one in sorted({craft.me, *craft.others, *retired}):
+    for one in sorted({craft.me, *craft.everyone, *retired}):
         reachable, card = one not in silent and one not in retired, craft.cards.get(one)
         address = card and card.presence.address  # Empty for a craft with only a radio.
         watched_t, body = newest[one]
@@ -50,6 +50,7 @@ def describe(
             reachable=reachable,
             confirmed=one == craft.me or one in retired or craft.sure_of(one, not reachable),
             retired=one in retired,
+            station=one in craft.roster.stations,
             sensor=sensing.state(silences.get(one, []), reachable),
             last_watched=watched_t or None,
         )

@@ -195,7 +195,7 @@ class Listeners:
         now, doubted = craft.roster.generations(), defaultdict[int, list[int]](list)
         known = dict(enumerate(map(dict, asked.generations)))
         last = [(each, Discard(now[each])) for each in now]
-        reply = Covered([], [], [], last, unheard=len(craft.silent()))
+        reply = Covered([], [], [], last, unheard=len(craft.others.intersection(craft.silent())))
         for index, (token, *_, then) in enumerate(asked.watches):
             for origin in now.keys() & map(owner, self._streams(token)):
                 if then not in known:

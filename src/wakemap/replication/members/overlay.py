@@ -104,7 +104,7 @@ class Overlay(Part):
         links, self._skipped = list[int](), 0
         for ring in range(RINGS):
             # In a large fleet a repeat is rare, and skipping it would overload the next craft.
-            taken = links if len(self._members.others) < _SMALL_FLEET else []
+            taken = links if len(self._members.everyone) < _SMALL_FLEET else []
             craft = self._ring_links[ring] = self._next_in_ring(ring, taken)
             if craft is not None:
                 links.append(craft)
@@ -138,7 +138,7 @@ class Overlay(Part):
     def _hunt(self) -> None:
         """With too few craft in reach, pings the whole fleet in a burst, and then slowly."""
         peers = self._peers
-        if len(self._up()) >= min(_FEWEST_LINKS, len(self._members.others)):
+        if len(self._up()) >= min(_FEWEST_LINKS, len(self._members.everyone)):
             self._hunt_ticks = 0
             return
         if self._io.now - self._hunted_at < peers.rtt_s:  # Replies to the last round may be near.
@@ -192,4 +192,4 @@ class Overlay(Part):
             if (craft := ring[place % len(ring)]) in sought and craft not in self.links:
                 self._peers.seek(craft, _REVIEW_EVERY_S)
         if sought:
-            self._ping_seeds(every_s, map(self._peers.address, self._members.others))
+            self._ping_seeds(every_s, map(self._peers.address, self._members.everyone))

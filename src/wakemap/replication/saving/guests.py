@@ -36,7 +36,8 @@ class GuestPieces(Part):
     def _awaited(self, craft: int) -> list[str]:
         """Those that have been gone longest. If none is, that craft's heads cannot be mended."""
         members = self._members
-        absent = sorted(members.yet_to_hand_over.union(members.silent()), key=members.silent_s)
+        silent = members.others.intersection(members.silent())
+        absent = sorted(members.yet_to_hand_over | silent, key=members.silent_s)
         return [*map(members.roster.name, absent[:-4:-1] or [craft])]
 
     def keep(self, call: Call, piece: bytes) -> list[bytes]:
