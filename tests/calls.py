@@ -32,7 +32,7 @@ class Caller:
     """One craft of a running fleet, with the right key for each call."""
 
     def __init__(self, running, index=0, context=None):
-        self.api, self.running, self.context = running.craft[index].api, running, context
+        self.api, self.running, self.context = running.members[index].api, running, context
 
     def get(self, path, token=None):
         headers = {"Wakemap-Token": token} if token else {}
