@@ -94,9 +94,8 @@ def test_adjusted_rand_agrees_with_scikit_learn():
     assert adjusted_rand(a, b) == pytest.approx(adjusted_rand_score(a, b))
 
 
-def test_the_central_gp_is_far_better_than_one_vessel_and_improves(world, exam, monkeypatch):
-    monkeypatch.setattr(central, "_INDUCING", 100)
-    early, late = central.central_rmse(world, [10, 120])
+def test_the_central_gp_is_far_better_than_one_vessel_and_improves(world, exam):
+    early, late = central.central_rmse(world, [10, 120], inducing=100)
     one_vessel = np.sqrt(((exam.passes.velocity - exam.passes.mean) ** 2).sum(axis=1).mean())
     assert late < early
     assert late < one_vessel / 4

@@ -23,7 +23,6 @@ _WINDOW_S = 30
 """A track's rows are averaged over this long."""
 _MEMORIES = (1, 2, 4, 8, 16)
 """In a tide, it remembers whichever of these numbers of windows does best."""
-_INDUCING = 500
 _CHUNK = 1000
 _LENGTHS_M = 500 * 2.0 ** np.arange(8)
 _NOISE_RATIOS = 10.0 ** np.arange(-6, 0.1, 0.5)
@@ -33,8 +32,11 @@ _TRACK_RATIOS = (0.0, 0.3, 3.0, 30.0)
 _LABEL, _TRACK, _XY, _VELOCITY = 0, 1, slice(2, 4), slice(4, 6)
 
 
-def central_rmse(world: World, times_s: Sequence[int], threads: int = 1) -> list[float]:
-    """The RMSE on `world.fresh(t)` after the traffic up to each of the rising times."""
+def central_rmse(
+    world: World, times_s: Sequence[int], threads: int = 1, inducing: int = 500
+) -> list[float]:
+    """The RMSE on `world.fresh(t)` after the traffic up to each of the rising times. Each pattern
+    has at most so many `inducing` points."""
     tracked = World(
         world.kind, replace(world.recipe, tracked=1), world.seed, world.area, len(world.sectors)
     )
@@ -49,19 +51,21 @@ def central_rmse(world: World, times_s: Sequence[int], threads: int = 1) -> list
             table = np.concatenate(segments[-memory:])
             patterns = np.intersect1d(passes.pattern, table[:, _LABEL].astype(int))
             with ThreadPoolExecutor(threads) as pool:
-                each = pool.map(partial(_errors, world, end_s, table, passes), patterns)
+                each = pool.map(partial(_errors, world, end_s, table, passes, inducing), patterns)
                 found.append(float(np.sqrt((np.concatenate(list(each)) ** 2).sum(axis=1).mean())))
         results.append(min(found))
     return results
 
 
-def _errors(world: World, at_s: float, table: Floats, passes: Passes, pattern: int) -> Floats:
+def _errors(
+    world: World, at_s: float, table: Floats, passes: Passes, most: int, pattern: int
+) -> Floats:
     mine, data = passes.pattern == pattern, table[table[:, _LABEL] == pattern]
     rng = np.random.default_rng(pattern)
     probes = rng.choice(data[:, _XY], 1500) + rng.normal(0, 30, (1500, 2))
     probes = probes[world.flows.density(pattern, probes) > 0]
     truth = world.velocity(pattern, probes, at_s)
-    return _tuned_gp(data, probes, truth, passes.xy[mine]) - passes.mean[mine]
+    return _tuned_gp(data, probes, truth, passes.xy[mine], most) - passes.mean[mine]
 
 
 def _rows(world: World) -> Iterator[Floats]:
@@ -80,10 +84,10 @@ def _track_means(rows: Floats) -> Floats:
     return np.column_stack([rows[first, :2], means / np.bincount(track)[:, None]])
 
 
-def _tuned_gp(data: Floats, probes: Floats, truth: Floats, wanted: Floats) -> Floats:
+def _tuned_gp(data: Floats, probes: Floats, truth: Floats, wanted: Floats, most: int) -> Floats:
     """The posterior mean at `wanted`, of the setting that is nearest to `truth` at `probes`."""
     xy, level = data[:, _XY], data[:, _VELOCITY].mean(axis=0)
-    inducing = _spread_out(xy[:: len(xy) // 20_000 + 1])
+    inducing = _spread_out(xy[:: len(xy) // 20_000 + 1], most)
     track = np.unique(data[:, _TRACK], return_inverse=True)[1]
     members = sparse.csc_array((np.ones(len(xy)), (track, np.arange(len(xy)))))
     sizes, m = np.bincount(track), len(inducing)
@@ -117,10 +121,10 @@ def _tuned_gp(data: Floats, probes: Floats, truth: Floats, wanted: Floats) -> Fl
     return best
 
 
-def _spread_out(xy: Floats) -> Floats:
+def _spread_out(xy: Floats, most: int) -> Floats:
     """Farthest-point sampling."""
     chosen, gap = [0], np.full(len(xy), np.inf)
-    for _ in range(min(_INDUCING, len(xy)) - 1):
+    for _ in range(min(most, len(xy)) - 1):
         gap = np.minimum(gap, cdist(xy[chosen[-1:]], xy)[0])
         chosen.append(int(gap.argmax()))
     return xy[chosen]
