@@ -25,9 +25,8 @@ from wakemap.model.settings import present as settings
 def owned_water(body: bytes) -> dict[int, Squares]:
     """The squares that each of its sources owns, by `source_number`, as of its last review."""
     table, now, owned = bodies.watched(body).table, bodies.header(body)["review_t"], {}
-    table = table[
-        (table["shape"] == BOX) & (table["mark"] > 0) & (table["end"] >= now - settings.OWNED_S)
-    ]
+    table = table[(table["shape"] == BOX) & (table["sensor"] != ASSUMED)]
+    table = table[(table["mark"] > 0) & (table["end"] >= now - settings.OWNED_S)]
     for source in np.unique(table["source"]).tolist():
         own = table[table["source"] == source]
         own = own[np.unique(own["x"] + 1j * own["y"], return_index=True)[1]]
