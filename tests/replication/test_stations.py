@@ -1,7 +1,9 @@
 """A shore station spreads and answers, and no rule of saving relies on it."""
 
+from itertools import permutations
+
 import pytest
-from replication.script import LINKS, Script, all_in_range
+from replication.script import LINKS, Script, all_in_range, with_short_window
 from sizes import FULL
 
 from wakemap.lab.dst.planner import Planner
@@ -73,6 +75,16 @@ def test_craft_that_only_a_station_joins_save_through_it(in_range):
     s.cut((a, b) for a in craft for b in craft if a is not b)
     assert s.decide(s.feed, 2, within_s=30) == "saved"
     assert s.checker.holders(1) == [0, 1, 2]
+
+
+@LINKS
+def test_a_save_finds_one_keeper_on_each_side_of_a_station(in_range):
+    s = with_short_window(4, in_range, stations=1)
+    origin, near, far, station = s.hosts
+    links = {origin, near}, {origin, station}, {station, far}
+    s.cut(way for way in permutations(s.hosts, 2) if {*way} not in links)
+    s.fly(5)
+    s.end(11)
 
 
 @LINKS
