@@ -80,7 +80,7 @@ class Appends:
         groups = defaultdict(list)
         for (keeper, stream), owed in self._owed.items():
             append = _oldest(owed.append)
-            groups[append.n, stream, append.is_afresh].append((keeper, owed, append))
+            groups[append.n, stream, append.is_afresh, append.relay].append((keeper, owed, append))
         for (n, *_), group in sorted(groups.items(), reverse=True):
             if any(owed.is_due(n, keepers[keeper], now) for keeper, owed, _ in group):
                 longest = max((append for *_, append in group), key=lambda a: len(a.advances))

@@ -137,14 +137,17 @@ class Backlog(Part):
         if is_news:
             self._offers[entry.key] = OFFERS if entry.is_stream else 1
 
+    def offer(self, key: int) -> None:
+        self._offers.setdefault(key, 1)
+
     def on_rival(self, entry: Entry) -> None:
-        self._offers.setdefault(entry.key, 1)
+        self.offer(entry.key)
         self._rivalled.add(entry.key)
 
     def greet(self, newcomer: int) -> None:
         """It should know before its first save that its head has been settled."""
         if (head := self._replica.summaries.get(home(newcomer))) and head.settled:
-            self._offers.setdefault(head.key, 1)
+            self.offer(head.key)
 
     def owe(self, entry: Entry, new: Debt) -> None:
         """A change that a few steps cannot tell."""
@@ -165,7 +168,7 @@ class Backlog(Part):
                 if entry and (epoch, mark) < (entry.epoch, entry.mark):
                     self._asked.setdefault(entry, {})[asker] = ask
                 elif ask.urge:  # The asker takes this craft to have more than it does.
-                    self._offers.setdefault(key, 1)
+                    self.offer(key)
 
     def _forget(self, entry: Entry, askers: list[Neighbour]) -> None:
         asks = self._asked[entry]
@@ -260,7 +263,7 @@ class Backlog(Part):
                     return
                 self._send(draft, entry, part, base)
             else:
-                self._offers.setdefault(entry.key, 1)
+                self.offer(entry.key)
             del self._asked[entry]
             self._put_off = None
 

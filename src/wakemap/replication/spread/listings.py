@@ -5,8 +5,8 @@ that has booted, or has had to leap, *hails* one neighbour, which then lists all
 caught up once it holds all that was listed, settled or not, or lacks only its pages. Until its
 first answer, it takes only listings that echo its own nonce. Others may be recordings.
 
-A step that is missed shows with the next. Listings are more frequent when there is no next: once
-batches have stopped, and after a roll call, which changes every card once.
+A step that is missed shows with the next. Once batches have stopped there is no next, so listings
+are more frequent.
 """
 
 from dataclasses import dataclass
@@ -18,12 +18,10 @@ from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.frames import Version
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.wants import Wants
-from wakemap.replication.state.registers import RollCall
 
 _BLOCK = 64
 FLOWING_SHARE, STOPPED_SHARE = 0.003, 0.02
 """Of the channel, for the listings of all on it: while batches flow, and once they have stopped."""
-_ANSWERING_BEATS = 40  # After a roll call.
 _MOST_KBIT = 300  # A faster radio has no more to list.
 _MOST_BYTES = 120  # For each beat.
 _DUTY_SHARE = 0.1
@@ -62,8 +60,6 @@ class Listings(Part):
         self._targets: dict[int, _Target] | None = {}
         """By block, while it is catching up."""
         self._blocks = 1
-        self._calls: dict[tuple[int, RollCall], int] = {}
-        """For how many beats it has known of each."""
 
     @property
     def _own_blocks(self) -> int:
@@ -99,11 +95,7 @@ class Listings(Part):
         now, airtime, self._sent = self._io.now, self._airtime, 0
         self._hails = {n: its for n, its in self._hails.items() if now - its[1] < 2 * n.head.beat_s}
         if self._neighbours.all:
-            self._calls = {
-                its: self._calls.get(its, 0) + 1 for its in self._members.noted(RollCall)
-            }
-            is_answering = any(beats <= _ANSWERING_BEATS for beats in self._calls.values())
-            has_no_next = is_answering or self._wants.have_batches_stopped()
+            has_no_next = self._wants.have_batches_stopped()
             share = STOPPED_SHARE if has_no_next and airtime.has_room(now) else FLOWING_SHARE
             all_bytes = share * 125 * min(airtime.radio.kbit, _MOST_KBIT) * airtime.usual_beat_s
             senders = min(self._neighbours.fewest_ways**2, self._neighbours.all.bit_count())

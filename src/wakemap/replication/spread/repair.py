@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import OnExchanged, frames, records, runs, trails, versions
 from wakemap.replication.spread.airtime import Airtime
+from wakemap.replication.spread.answers import Answers
 from wakemap.replication.spread.backlog import NOWHERE, Backlog
 from wakemap.replication.spread.frames import Version
 from wakemap.replication.spread.listings import Listings
@@ -53,6 +54,7 @@ class Repair(Part):
         self._outbox, self._inbox, self._look_soon = parts.outbox, parts.inbox, look_soon
         self.wants = wants = Wants(shared, parts.neighbours, parts.airtime)
         self._listings = Listings(shared, parts.neighbours, parts.airtime, wants, on_exchanged)
+        self._answers = Answers(shared, parts.neighbours, wants, parts.backlog)
         self._probing, self._emit = Probing(shared, parts.airtime), emit
         self._pupil: Neighbour | None = None
         """The last that took this craft as its tutor, until nothing is owed."""
@@ -78,6 +80,8 @@ class Repair(Part):
 
     def ask(self, draft: frames.Draft, is_beat: bool, leaving: int) -> None:
         """Adds all that is short. On a channel in use, hurried asks would only collide."""
+        if is_beat and self.wants.caught_up:
+            self._answers.on_beat()
         if is_due := is_beat or self._airtime.is_quiet(self._io.now) or self._hurries():
             self._untold = 0
             self.wants.ask(draft, self._inbox.coming(self._io.now))
