@@ -58,8 +58,7 @@ We had also expected a disk to take no head while it lacked a page. But two riva
 At first a card named as lacked only what another craft wanted. So if one disk alone had such a head, it gave the page up, and no other craft could. They never took the head, and counted 0 batches for its 7.
 In storm 398 that also kept three roll calls open for good. A card now names the pages that its craft has given up, too.
 
-That storm then runs on into the limit above, and is an expected failure. An empty disk had saved eight batches, which were mended with a small old summary. The large one came later, with its page lost, and the mend was left out.
-That craft had answered no read, so it does not refuse: it answers without batches that it had called saved, and `status` names it. The eight could be kept, since their rounds follow the lost page, but only by a mend that takes some pieces of a summary and leaves the others. We did not build that.
+That storm then ran on into the limit above: an empty disk's eight saves were left out with a small old summary. [A mend now takes the part that is sure](mending-what-is-sure.md).
 
 `tests/replication/test_upgraded_pages.py` opens four fleets that 0.8.0 left in these states.
 

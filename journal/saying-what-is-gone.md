@@ -24,7 +24,7 @@ The client goes on with that token, and logs a warning. We did not make it raise
 | `left_out` | A head is not counted, for want of [a lost page](no-head-without-its-pages.md) | |
 
 We checked the argument that a late backup cannot bring back detail. It holds only for a disk of bounded size: a fleet that kept every piece since the mend could add them to the backup's body.
-Pieces are kept for about a week, so that would work for a while. We did not build it, since the detail is that of one unsettled summary, after three bad disks.
+Pieces are kept for about a week, so that works for a while. [It has since been built](mending-what-is-sure.md#a-backup-that-comes-late).
 
 ## A damaged database
 

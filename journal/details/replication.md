@@ -51,7 +51,9 @@ It forgets its early heads once no page has come for twice its patience, which i
 Pages and pieces go into the ledger with their head, and move to the *shelf*, `DATA/shelf.db`, 256 kB at a time. Memory has only the pieces' names.
 
 A stored head lacks a page only after a damaged disk or an upgrade. It stays and is counted, but the craft builds no save or mend on it until the page has come, or every craft has said that it lacks it.
-A second head that only a lost page could explain is *left out* of reads, and `status` says so. A craft that may have shown it refuses reads. Without its pieces, a second head is counted but cannot be mended.
+A second head that only a lost page could explain is *left out* of reads, and `status` says so. A mend adds those of its calls that the page cannot list, as guests of a new link.
+A craft refuses reads if it may have shown that head, or has called one of its other calls saved. Without its pieces, a second head that can be compared is counted but cannot be mended.
+A head that has taken a coarse body names the head whose fine one was lost. Its craft keeps asking for that, and [mends again](../mending-what-is-sure.md) if it comes.
 An old token is looked up in the pages. [Every cap](../caps.md) is listed with what reaches it.
 
 ## Spreading
@@ -90,7 +92,8 @@ the 8 s above stretch with it. [The journal](../frames-that-stand-alone.md) has 
 | Other packets | Keys, rosters and hand-overs await their turn, with one place for each addressee, and alternate with frames. Under `--duty`, the direct link sends nothing whose route is the radio, API callers behind it get its savings, or else a quarter of the duty, and whatever else the interface has sent is charged to the account | `node/links/` |
 | Names | A step is named by its craft and five or six bits of its version. Up to 64 such names share a checksum of their full names, and count only if it fits. A reader for whom it does not asks their sender | `records` |
 | Relaying | A craft passes a step on while enough neighbours may still lack it. A neighbour counts for more if it hears few craft, so a step crosses a lone bridge up to three times. A craft whose next step of a stream is overdue says so, and is answered | `relay` |
-| Listing | Each craft lists its versions in turn, 64 craft at a time, which shows whatever has been missed. That goes seven times as fast once batches have stopped, and for 40 beats after a roll call. A craft that boots or meets strangers has one neighbour list all at once. After a boot it answers reads once it holds all that was listed in reply to its own nonce | `listings`, `versions` |
+| Listing | Each craft lists its versions in turn, 64 craft at a time, which shows whatever has been missed. That goes seven times as fast once batches have stopped. A craft that boots or meets strangers has one neighbour list all at once. After a boot it answers reads once it holds all that was listed in reply to its own nonce | `listings`, `versions` |
+| Answers | From six beats after it hears a roll call, a craft asks a neighbour on each beat for up to eight cards of running craft that do not show their answer yet | `answers` |
 | Repair | A craft that is behind asks on every beat, and for all that is long it asks one neighbour, its *tutor*. Past 64 batches it gets a *leap*: the difference from a version that both hold, up to 3,000 batches back. Where neither works, it gets the whole. Lost pieces are asked for by number | `wants`, `backlog`, `pieces` |
 | A faster radio | A tutor times the echo of a long frame. If that proves the radio faster than `--radio-kbit`, the backlog uses up to 1,000 kbit/s as its rate | `probing` |
 | Pauses | A fleet of over 150 waits five beats between saves, at most 3.5 s, and then for the next batch. So 300 craft on 300 kbit/s save four batches at a time, and one step carries them all. A full channel, or a fleet of over 500, stretches that to at most 7 s. A small fleet with a beat under 0.45 s makes no pause | `pauses` |

@@ -1,11 +1,11 @@
 """What the fleet says once every copy of something is gone, or a craft has been stolen."""
 
 import pytest
-from open_bugs import known
-from replication.script import LINKS, Script, forget
+from replication.script import LINKS, Script, forget, with_short_window
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer
+from wakemap.lab.dst.checker import Checker
 
 
 def readings(s):
@@ -26,37 +26,161 @@ def test_rows_whose_pieces_are_all_lost_are_counted_and_said_to_be_off_the_map()
     assert {its.unmapped_rows for its in readings(s)} == {toy.rows_in(off_the_map)}
 
 
-def with_a_backup(after_s):
-    """It has the fine body that three lost disks had, and returns so much later."""
-    s = Script(5)
+def without_a_fine_body(in_range=None):
+    """Three disks are lost that had it. `late` is a backup of one of them."""
+    s = with_short_window(5, in_range)
     keepers, witness = s.hosts[1:3], s.hosts[3]
     s.on_island(keepers)
     s.stop(s.origin)
     s.partition([*keepers, witness])
     assert s.clock.run_until(lambda: s.counted(witness) == 2, 5)
     s.stop(*keepers)
-    backup = s.backup(keepers[0])
+    s.late = {keepers[0]: s.backup(keepers[0])}
     s.mend()
     s.lose_disks(s.origin, *keepers)
-    s.wait(after_s)
-    s.put_back({keepers[0]: backup})
-    s.wait(60)
-    s.fly(2, 1)
-    s.settle(finely=True)
-    s.end(batches=4)
     return s
 
 
-@pytest.mark.parametrize("after_s", [0, 60])
-def test_a_backup_brings_back_a_fine_body_or_else_every_craft_says_that_it_was_given_up(after_s):
-    s = with_a_backup(after_s)
-    is_rough = {toy.is_rough(body) for host in s.hosts for body in answer(host.craft).mapped}
-    assert is_rough == {its.is_coarse for its in readings(s)} == {after_s > 0}
+def is_coarse(s):
+    """Every craft's map is, and says so; or none."""
+    s.settle(finely=True)
+    found = {toy.is_rough(body) for host in s.serving for body in answer(host.craft).mapped}
+    assert found == {its.is_coarse for its in readings(s)}
+    return found.pop()
 
 
-@known("no second mend is made, though the pieces that it needs are kept for a week")
-def test_a_backup_that_is_a_minute_late_brings_it_back_too():
-    assert not any(its.is_coarse for its in readings(with_a_backup(60)))
+def test_a_backup_that_is_in_time_spares_the_map_a_coarse_body():
+    s = without_a_fine_body()
+    s.put_back(s.late)
+    s.wait(60)
+    s.end(batches=2)
+    assert not is_coarse(s)
+
+
+@LINKS
+@pytest.mark.parametrize("flights", [0, 7])
+def test_a_late_one_brings_the_detail_back_with_all_that_was_saved_since(flights, in_range):
+    s = without_a_fine_body(in_range)
+    s.wait(60)
+    s.fly(flights, 2)
+    assert is_coarse(s)
+    s.put_back(s.late)
+    s.wait(60)
+    s.end(batches=2 + 2 * flights)
+    assert not is_coarse(s)
+
+
+def test_it_does_so_while_the_craft_goes_on_saving():
+    s = without_a_fine_body()
+    s.wait(60)
+    s.put_back(s.late)
+    for _ in range(30):
+        s.save(s.origin)
+        s.wait(1)
+    assert not any(its.is_coarse for its in readings(s))
+    s.end(batches=32)
+    assert not is_coarse(s)
+
+
+def test_and_after_the_craft_has_been_retired():
+    s = without_a_fine_body()
+    s.wait(60)
+    s.fly(2, 1)
+    s.retire_all([s.origin])
+    assert is_coarse(s)
+    s.put_back(s.late)
+    s.wait(60)
+    s.end(batches=4)
+    assert not is_coarse(s)
+
+
+def test_the_map_stays_coarse_and_says_so_once_a_later_boot_s_piece_is_gone():
+    s = without_a_fine_body()
+    s.wait(60)
+    s.fly(3, 1)
+    s.wait(40)
+    forget(s, "o", s.hosts)
+    s.put_back(s.late)
+    s.wait(60)
+    s.fresh()
+    s.end(batches=6)
+    assert is_coarse(s)
+
+
+def beside_a_lost_page(batches, in_range=None):
+    """Six boots are only on craft that are off and have lost their pages. The origin is blank.
+
+    Two craft are restored to before those boots. They will refuse reads, having shown that past.
+    """
+    s = with_short_window(6, in_range)
+    s.settle(finely=True)
+    old, s.restored, s.away = s.copies(), s.hosts[1:3], s.hosts[3:]
+    s.fly(6, batches)
+    s.wait(70)  # Until no keeper holds an earlier head, from which pages could be made.
+    s.with_pages = {s.away[0]: s.copies()[s.away[0]]}
+    forget(s, "p", s.away)
+    s.stop(*s.hosts)
+    s.put_back({host: old[host] for host in s.restored})
+    s.lose_disks(s.origin)
+    return s
+
+
+@LINKS
+def test_a_blank_disk_s_saves_stay_counted_when_a_summary_comes_whose_page_is_lost(in_range):
+    """They went on from an old summary, which cannot be compared with that one."""
+    s = beside_a_lost_page(12, in_range)
+    feed = s.fresh(5)
+    s.restart(s.origin)
+    assert s.decide(feed, 6) == "saved"
+    s.fresh(2)
+    s.start(*s.away)
+    assert s.ready(s.origin, 60) and s.counted(s.origin) == 81
+    s.lose_disks(*s.restored)
+    s.end(batches=81)
+    assert {s.decide(feed, number) for number in range(1, 8)} == {"saved"}
+    s.fly(3, 1)
+    s.end(batches=85)
+    assert {(*host.craft.face.left_out,) for host in s.hosts} == {(0,)}
+
+
+def test_of_a_smaller_summary_whose_page_is_lost_the_later_boots_are_counted():
+    s = beside_a_lost_page(1)
+    s.fresh(8)
+    s.start(*s.away)
+    assert s.ready(s.origin, 60)
+    assert (s.counted(s.origin), s.origin.craft.face.left_out) == (1 + 8 + 3, [0])
+
+
+def with_a_call_in_doubt():
+    """The lost page is of the boot that opened this feed."""
+    s = beside_a_lost_page(1)
+    assert s.decide(s.feed, 2) == "saved"
+    s.fresh(3)
+    s.start(*s.away)
+    s.wait(60)
+    assert [s.counted(host) for host in s.hosts] == [7 + 3] * 6
+    return s
+
+
+def test_a_blank_disk_refuses_reads_if_a_lost_page_may_list_a_batch_that_it_saved_or_not():
+    s = with_a_call_in_doubt()
+    for _ in range(2):
+        assert not s.ready(s.origin, 20)
+        assert "empty this data folder" in s.origin.craft.face.waiting_for()[0]
+        s.restart(s.origin)
+    s.lose_disks(s.origin, *s.restored)
+    s.fresh()
+    s.end(batches=11)
+    assert s.origin.craft.face.left_out == [0]
+
+
+def test_a_backup_with_that_page_then_has_every_batch_counted_once():
+    s = with_a_call_in_doubt()
+    s.fly(2, 1)
+    s.put_back(s.with_pages)
+    s.wait(30)
+    s.end(batches=13)
+    assert not any(host.craft.face.left_out for host in s.hosts)
 
 
 def gone(s, host, token, within_s):
@@ -113,9 +237,16 @@ def test_a_token_that_is_only_late_is_put_on_no_card():
     assert not host.craft.face.cards[host.me].presence.notes
 
 
+class _WithoutWitnesses(Checker):
+    """It does not hold a lost disk's reads to what craft have that are off."""
+
+    def on_boot(self, host):
+        pass
+
+
 def test_a_keeper_s_second_copy_ends_a_roll_call_only_until_that_keeper_returns():
     """The caller hears the same as if that keeper had been restored, and must then answer."""
-    s = Script(5)
+    s = Script(5, checker=_WithoutWitnesses)
     keeper, other = s.hosts[1:3]
     image = s.backup(keeper)
     s.on_island([keeper, other])

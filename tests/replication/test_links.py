@@ -11,7 +11,6 @@ from msgspec import msgpack, structs
 from replication.script import LINKS, Script, all_in_range, forget, told, with_short_window
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.checker import Checker
 from wakemap.lab.dst.hosts import Disk
 from wakemap.replication import LIMITS, Effects, Limits, Summary, joined, round_of, wire
 from wakemap.replication.state import heads
@@ -552,16 +551,8 @@ def test_a_disk_with_no_room_for_pieces_keeps_those_of_its_latest_saves(monkeypa
     s.end(batches=3)
 
 
-class _WithALostPage(Checker):
-    """It allows what the promises do once a page is on no disk, and the storms do not."""
-
-    def on_step(self, host, craft):
-        if host.me not in craft.face.left_out:
-            super().on_step(host, craft)
-
-
 def test_a_lost_disk_says_that_it_answers_without_a_history_whose_page_is_on_no_disk():
-    s = with_short_window(8, checker=_WithALostPage)
+    s = with_short_window(8)
     s.fly(1, 1)
     image, side = s.backup(s.origin), s.hosts[1:3]
     s.on_island(side)

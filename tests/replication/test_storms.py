@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 from sizes import FULL
 
-from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.planner import Planner
 from wakemap.lab.dst.plans import Plan
 from wakemap.lab.dst.storm import Storm
@@ -21,15 +20,7 @@ def simulate(seeds, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
-LEFT_OUT = pytest.mark.xfail(
-    reason="an empty disk's saves are left out, with a summary that only a lost page explains",
-    raises=pytest.RaisesExc(Violation, match="^backwards"),
-    strict=True,
-)
-SEEDS = [pytest.param(seed, marks=[LEFT_OUT] if seed == 398 else []) for seed in range(524)]
-
-
-@pytest.mark.parametrize("seed", SEEDS if FULL else SEEDS[:8])
+@pytest.mark.parametrize("seed", range(524 if FULL else 8))
 def test_every_promise_holds_in_every_storm(seed):
     plan = Planner(seed).draw()
     print(plan)  # It shows if the storm fails.

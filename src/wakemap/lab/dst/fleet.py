@@ -157,7 +157,6 @@ class Fleet:
         copy = self._new_host(settings, backup.copy())
         self.checker.bad_disks += self.is_craft(host)
         self.checker.rolled_back.add(host.me)
-        self.checker.copied.add(host.me)
         self.clock.log(f"{copy} is a second copy")
         self.boot(copy)
         return copy

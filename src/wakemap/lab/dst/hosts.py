@@ -205,11 +205,18 @@ class Host:
         self._observer.on_fold(fold.rows)
         return toy.fold(fold.body, fold.fine, fold.piece, fold.rows)
 
-    def read(self, token: Token, done: Callable[[Answer], None]) -> None:
-        """As the API does it. In place of a 503, `done` is never called."""
+    def read(
+        self,
+        token: Token,
+        done: Callable[[Answer], None],
+        behind: Callable[[Token, set[int]], None] = lambda lacking, gone: None,
+    ) -> None:
+        """As the API does it. In place of a 503 or a 410, `done` is never called."""
 
         def ask(craft: Craft) -> None:
-            if not craft.lacks(token) and craft.ready:
+            if lacking := craft.lacks(token):
+                behind(lacking, craft.gone(lacking))
+            elif craft.ready:
                 self._reads.append((craft.face.changes, answer(craft), done))
 
         self.step(ask)

@@ -8,11 +8,13 @@
    the next two that are heard. Slow disks come last. It waits for all other writers to be quiet.
 4. A coarse body takes the place of a fine one only if that is lost: see `fetching`. If the whole
    cannot be made, or another head is still being written, such a head is mended alone.
+   Its craft goes on asking for the fine head, and mends again if a backup brings that.
+5. Of a head that reads leave out, it adds what is sure: see `remnant`.
 """
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from math import inf
 
@@ -26,9 +28,10 @@ from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import fine_name, head_name, own_name
-from wakemap.replication.state.links import REPEAT, Call, Calls, Chain, depth_of, union
+from wakemap.replication.state.links import REPEAT, Call, Calls, Chain, Tip, depth_of, union
 from wakemap.replication.state.pages import Missing
 from wakemap.replication.state.registers import Summary, Whole
+from wakemap.replication.state.remnant import Remnant
 from wakemap.replication.state.streams import epoch_of, home
 
 _QUIET_S = 2.0
@@ -48,7 +51,7 @@ class _Sum:
     """The names of pieces that it needs."""
     blocks: set[bytes] = field(default_factory=set)
     """Those that could stand for several of them."""
-    is_coarse: bool = False
+    coarse: set[Tip] = field(default_factory=set)
 
     def has(self, guest: Call, rows: int) -> bool:
         """One that counts is in no link's own feeds, though a part may have forgotten that."""
@@ -71,8 +74,8 @@ class _Start:
 
 
 def _settled(head: Summary) -> Summary:
-    is_coarse = head.chain.is_coarse or head.exact is None
-    return structs.replace(head.settle(), chain=structs.replace(head.chain, is_coarse=is_coarse))
+    coarse = head.chain.coarse + head.tips[-1:] * (head.exact is None)
+    return structs.replace(head.settle(), chain=structs.replace(head.chain, coarse=coarse))
 
 
 class Mending(Part):
@@ -105,6 +108,10 @@ class Mending(Part):
             for head in self._replica.shown(craft):
                 if self._with_fine(head).exact is None and self._quiet_s(head) > _QUIET_S:
                     fine.add(fine_name(head.tips[-1]))
+        for craft in (self._members.me, *self._members.roster.retired):
+            fine.update(
+                head_name(tip) for head in self._replica.shown(craft) for tip in head.chain.coarse
+            )
         self._fetching.for_mends = fine.union(*self.wanted.values())
 
     def _is_due(self, craft: int) -> bool:
@@ -116,7 +123,16 @@ class Mending(Part):
         if not found or any(self._ledger.cold.pages.awaited(head.chain) for head in found):
             return False
         is_alone = craft not in self._members.others and self._with_fine(found[0]).exact is None
-        return len(found) > 1 or is_alone
+        return (
+            len(found) > 1 or is_alone or self._may_refine(found[0]) or bool(self._remnant(craft))
+        )
+
+    def _may_refine(self, head: Summary) -> bool:
+        return any(head_name(tip) in self._ledger.cold for tip in head.chain.coarse)
+
+    def _remnant(self, craft: int) -> Remnant | None:
+        remnant = self._replica.remnants.get(craft)
+        return remnant if remnant and remnant.uncounted else None
 
     def _is_its_turn(self, craft: int) -> bool:
         """One that is heard may yet be unable to save. Streams of format 5 share no call, so
@@ -138,12 +154,14 @@ class Mending(Part):
         if (adder := self._adders.get(craft)) and adder.is_busy:
             return
         usable = [head for head in map(self._with_fine, found) if self._is_usable(head)]
+        if len(self._replica.heads(craft)) == 1 and not usable:
+            return
         coarse = [h for h in usable if h.exact is None and self._quiet_s(h) >= _QUIET_S]
         are_quiet = min(map(self._quiet_s, found)) >= _QUIET_S
-        if (len(found) == 1 and not usable) or not (are_quiet or coarse):
+        if not (are_quiet or coarse):
             return
         state = (
-            [head.rank for head in (*found, *usable)],
+            [head.rank for head in (*self._replica.heads(craft), *usable)],
             self._ledger.cold.serial + self._ledger.cold.pages.added,
             self._has_waited(found),
             are_quiet,
@@ -153,7 +171,9 @@ class Mending(Part):
             return
         self._tried[craft], self.wanted[craft] = (now, state), set()
         with suppress(ValueError, Missing):  # Either may have rotted since it was last read.
-            if are_quiet and self._mend(craft, found, usable):
+            remnant = self._remnant(craft)
+            depth = remnant.depth if remnant else inf
+            if are_quiet and self._mend(craft, found, usable, remnant, depth):
                 return
             for head in coarse:
                 self._mend(craft, (head,), [head])
@@ -175,25 +195,33 @@ class Mending(Part):
         return head.exact is not None or self._fetching.is_lost(fine_name(head.tips[-1]))
 
     def _mend(
-        self, craft: int, found: tuple[Summary, ...], usable: list[Summary], depth: float = inf
+        self,
+        craft: int,
+        found: tuple[Summary, ...],
+        usable: list[Summary],
+        remnant: Remnant | None = None,
+        depth: float = inf,
     ) -> bool:
         """False if it must wait. What it waits for is then `wanted`."""
         cold, chains = self._ledger.cold, [*map(self._codec.chain, found)]
         whole = union(parts := heads.opened(cold, chains, depth))
-        names = (head_name(link.tip) for link in whole.links.values())
-        earlier = {name: self._ledger.piece(name) for name in names}
+        coarse = {tip for chain in chains for tip in chain.coarse}
+        tips = *(link.tip for link in whole.links.values()), *sorted(coarse)
+        earlier = {name: self._ledger.piece(name) for name in map(head_name, tips)}
+        only_refines = len(found) == 1 and not remnant and all(h.exact is not None for h in usable)
         wholes = (msgpack.decode(data, type=Whole) for data in earlier.values() if data)
         starts = [*map(_settled, usable), *map(self._codec.read_summary, wholes)]
         starts.sort(key=lambda head: -head.counts.batches)
         wanted = set[bytes]()
-        for total in filter(None, self._sums(chains, starts, depth, wanted)):
+        for total in filter(None, self._sums(chains, starts, remnant, depth, wanted)):
+            if only_refines and not total.coarse < coarse:
+                continue
             if not total.lacking:
                 adder = self._adders.setdefault(
                     craft, Adder(self._codec, self._limits.bodies_at_once)
                 )
                 if (body := adder.total(total.bodies)) is not None:
-                    counts = heads.totals(chains, parts, whole)
-                    self._save(craft, found, whole, counts, body, total.is_coarse)
+                    self._save(craft, found, parts, remnant, body, total.coarse)
                 return True
             wanted |= total.lacking | total.blocks
         self.wanted[craft] |= wanted
@@ -204,26 +232,37 @@ class Mending(Part):
             return False
         self.wanted[craft].add(whole.page.name)
         depth = depth_of(whole.page) - 1
-        return whole.page.name in cold and self._mend(craft, found, usable, depth)
+        return whole.page.name in cold and self._mend(craft, found, usable, remnant, depth)
 
     def _has_waited(self, found: tuple[Summary, ...]) -> bool:
         return min(map(self._quiet_s, found)) > _TURN_S
 
     def _sums(
-        self, chains: list[Chain], starts: list[Summary], depth: float, wanted: set[bytes]
+        self,
+        chains: list[Chain],
+        starts: list[Summary],
+        remnant: Remnant | None,
+        depth: float,
+        wanted: set[bytes],
     ) -> Iterator[_Sum | None]:
-        """From each of those heads on, and then from pieces alone."""
+        """From each of those heads on, and then from pieces alone. A start that cannot be compared
+        with the greater ones is left aside, and its page is wanted."""
         cold = self._ledger.cold
-        try:
-            parts = heads.opened(cold, [*chains, *map(self._codec.chain, starts)], depth)
-        except Missing as page:
-            wanted.add(page.name)
-        else:
-            whole = union(parts[: len(chains)])
-            usable = [_Start(*its, whole) for its in zip(starts, parts[len(chains) :], strict=True)]
-            for start in usable:
-                yield self._sum(whole, [start, *usable])
-        yield self._sum(union(heads.opened(cold, chains, depth)), [])
+        while True:
+            try:
+                parts = heads.opened(cold, [*chains, *map(self._codec.chain, starts)], depth)
+                break
+            except Missing as page:
+                if not starts:
+                    raise
+                wanted.add(page.name)
+                starts = starts[:-1]
+        whole = union(parts[: len(chains)])
+        whole = remnant.added_to(whole) if remnant else whole
+        usable = [_Start(*its, whole) for its in zip(starts, parts[len(chains) :], strict=True)]
+        for start in usable:
+            yield self._sum(whole, [start, *usable])
+        yield self._sum(whole, [])
 
     def _sum(self, whole: Calls, usable: list[_Start]) -> _Sum | None:
         """From the first head on. None if no piece could make it whole."""
@@ -237,7 +276,7 @@ class Mending(Part):
             if (is_complete or not total.calls) and total.fits(part) and start.is_within:
                 total.calls.append(part)
                 total.bodies.append(head.body)
-                total.is_coarse |= head.chain.is_coarse
+                total.coarse.update(head.chain.coarse)
         for link in whole.links.values():
             part = Calls({link.stream: structs.replace(link, batches=link.own, guests=())})
             if link.own and not link.term and total.fits(part):
@@ -263,13 +302,20 @@ class Mending(Part):
         self,
         craft: int,
         found: tuple[Summary, ...],
-        whole: Calls,
-        counts: tuple[int, int],
+        parts: list[Calls],
+        remnant: Remnant | None,
         body: bytes,
-        is_coarse: bool,
+        coarse: set[Tip],
     ) -> None:
-        codec, n = self._codec, found[0].n
+        codec, n, whole = self._codec, found[0].n, union(parts)
         tips = {tip.stream: tip for tip in sorted(tip for head in found for tip in head.tips)}
+        if remnant and (remnant := replace(remnant, counted=whole)).uncounted:
+            link = remnant.link(self._new_stream(craft))
+            whole, tips[link.stream] = (
+                union([whole, Calls({link.stream: link}, None, whole.ended)]),
+                link.tip,
+            )
+        counts = heads.totals([*map(codec.chain, found)], parts, whole)
         before, stream = max(head.chain.before for head in found), self._new_stream(craft)
         chain = Chain(stream, (*whole.links.values(),), n, codec.rows(body), *counts, before)
         chain = structs.replace(chain, page=whole.page, tips=(*tips.values(),), ended=whole.ended)
@@ -277,7 +323,7 @@ class Mending(Part):
             its for head in found for its in head.chain.unfinished if its[0] not in whole.links
         }
         beside = {tip for head in found for tip in head.chain.beside} - {*tips.values()}
-        chain = structs.replace(chain, unfinished=tuple(sorted(sealed)), is_coarse=is_coarse)
+        chain = structs.replace(chain, unfinished=tuple(sorted(sealed)), coarse=(*sorted(coarse),))
         chain, pages = chain.finished(before, beside).sealed(codec.window)
         for name, data in pages.items():
             self._ledger.cold.put(name, data)
