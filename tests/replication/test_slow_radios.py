@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from replication.script import Script, all_in_range
 
+from wakemap.lab.dst.world import Weather
 from wakemap.replication.spread import frames
 
 
@@ -47,6 +48,7 @@ def test_a_roll_call_ends_soon_although_all_copies_of_a_card_s_step_were_lost(mi
 def on_slow_radios(size):
     """A save is followed by a pause of 3.5 s."""
     s = Script(size, all_in_range)
+    s.network.set_weather(Weather(kbit=40))
     for host in s.hosts:
         host.settings = replace(host.settings, radio_kbit=40)
         s.restart(host)
