@@ -168,13 +168,17 @@ def test_a_line_is_cut_at_the_date_line(vx):
     assert all(np.abs(np.diff(part.lonlat[:, 0])).max() < 0.01 for part in (before, after))
 
 
-@pytest.mark.parametrize(("island_m", "offsets_m"), [(80, [-173, 173]), (5000, [0])])
+@pytest.mark.parametrize(
+    ("land_m", "hours", "offsets_m"),
+    [(80, 2, [-173, 173]), (5000, 2, [-173, 173]), (80, 0.5, [-140, 140])],
+)
 def test_lines_pass_an_island_of_the_coastline_but_follow_a_river_that_it_lacks(
-    island_m, offsets_m
+    land_m, hours, offsets_m
 ):
-    rows = lane(np.random.default_rng(0), 9000 + 8700j, 6, (0, 2), every_s=60, length_m=6000)
+    """Half an hour's vessels are too few to show the island by themselves."""
+    rows = lane(np.random.default_rng(0), 9000 + 8700j, 6, (0, hours), every_s=60, length_m=6000)
     fleet = Fleet().fold("craft", *cut(in_order(rows[np.abs(rows[:, 2] - 8700) > 80])))
-    fleet_map = model.Fuser(lambda xy: np.abs(xy[:, 1] - 8700) < island_m).fuse(fleet.fine)
+    fleet_map = model.Fuser(lambda xy: np.abs(xy[:, 1] - 8700) < land_m).fuse(fleet.fine)
     (lines,) = flow_lines(fleet_map, AREA)
     x, y = AREA.to_xy(*np.vstack([line.lonlat for line in lines]).T)
     assert np.ptp(x) > 5000

@@ -47,6 +47,14 @@ class Leaves(msgspec.Struct):
         held = np.abs(sums[:, 0]) >= EMPTY_SECONDS
         return self.keys[first:last][held], sums[held]
 
+    def within(self, starts: Ints, stops: Ints) -> tuple[Ints, Ints, Floats]:
+        """The leaves with weight in some ranges of keys: each one's range, key and sums."""
+        first = self.keys.searchsorted(starts)
+        lengths = self.keys.searchsorted(stops) - first
+        sums = self.pool[self.slots[at := moments.runs(first, lengths)]]
+        held = sums[:, 0] >= EMPTY_SECONDS
+        return np.arange(len(starts)).repeat(lengths)[held], self.keys[at[held]], sums[held]
+
     def totals(self, starts: Ints, stops: Ints) -> Floats:
         """The total of each range of keys."""
         first = self.keys.searchsorted(starts)

@@ -1,14 +1,12 @@
-"""What the model is known to get wrong. Each test says what would be right."""
+"""Cells are cut where their traffic lies on both sides of empty water."""
 
 import numpy as np
-from open_bugs import known
 from passages import Fleet, cut, in_order, lane
 
 from wakemap import model
 from wakemap.area import Area
 
 
-@known("both channels share cells, and a cell is one Gaussian")
 def test_no_flow_line_runs_along_a_narrow_island_that_no_coastline_shows():
     rows = lane(np.random.default_rng(0), 9000 + 9000j, 6, (0, 2), every_s=60, length_m=6000)
     rows, area = in_order(rows[np.abs(rows[:, 2] - 9000) > 80]), Area()

@@ -1,0 +1,67 @@
+"""Finds the cells whose traffic lies on both sides of water that has little or none.
+
+One Gaussian would fill that water: between two berths, or over an island between two channels. Its
+quarters may fit no better, so `significance` cannot tell. Its leaves can. Each is spread evenly
+over the extent that its moments give, along the cell's course and across it.
+
+Along the course, slow traffic counts for less. So a halt is a gap too, however near its berths are.
+"""
+
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.model.learn import moments
+from wakemap.model.learn.moments import Ints
+
+LEAST_PASSES = 8
+"""Fewer cannot show a gap."""
+_STEP_M, _STEPS_A_CELL, _EDGES = 16, 64, np.arange(-48, 49)
+_ALONG, _ACROSS = range(2)
+_AXIS, _STEPS = np.repeat([_ALONG, _ACROSS], (4, 3)), np.array([4, 7, 12, 20, 6, 9, 16])
+"""The gaps that are looked for."""
+_SHARE = np.array([0.5, 0.15])[_AXIS, None, None]
+"""A gap has under this share of the traffic beside it. A leaf blurs one that lies within it."""
+_NATS = np.array([7, 5])[_AXIS, None, None]
+"""The evidence that it takes, against a Poisson count of passes or rows."""
+_FAR_EDGES = (np.arange(len(_EDGES)) + _STEPS[:, None]).clip(max=len(_EDGES) - 1)[:, None]
+
+
+def sides(size_m: Floats, sums: Floats, cell: Ints, leaves: Floats, row_s: float) -> Floats:
+    """On which side of its cell's clearest gap each of the `leaves` lies: -1 or 1, or 0 if in it.
+    It is NaN if there is no gap. `cell` has each one's, in order. Rows are `row_s` apart."""
+    _, mean, cov = moments.gaussians(sums)
+    speed, step_m = np.hypot(*mean[:, 2:].T), (size_m / _STEPS_A_CELL).clip(_STEP_M)
+    ahead = mean[:, 2:] / speed[:, None]
+    axes = (np.array([ahead, ahead[:, ::-1] * (-1, 1)]) / step_m[:, None])[:, cell]
+
+    _, own_mean, own_cov = moments.gaussians(leaves)
+    middle = np.einsum("ani,ni->an", axes, own_mean[:, :2] - mean[cell, :2])
+    width = np.sqrt(12 * np.einsum("ani,nij,anj->an", axes, own_cov[:, :2, :2], axes).clip(0.01))
+    before = ((_EDGES - middle[..., None]) / width[..., None] + 0.5).clip(0, 1)
+    sailed_m = np.tile(np.hypot(*leaves[:, 3:5].T), (2, 1))
+    sailed_m[_ALONG] *= (np.hypot(*own_mean[:, 2:].T) / speed[cell]) ** 2
+    upto_m = np.add.reduceat(before * sailed_m[..., None], moments.starts(cell), axis=1)[_AXIS]
+
+    # A pass counts once, if it has a row there.
+    length_m = np.sqrt(12 * np.einsum("ni,nij,nj->n", ahead, cov[:, :2, :2], ahead).clip(0))
+    pass_m = np.where(_AXIS[:, None] == _ALONG, np.outer(_STEPS, step_m), length_m)
+    within_m = np.take_along_axis(upto_m, _FAR_EDGES, axis=2) - upto_m
+    nats = _evidence(within_m / np.maximum(pass_m, speed * row_s)[..., None]).swapaxes(0, 1)
+
+    kind, edge = np.divmod(nats.reshape(len(sums), -1).argmax(axis=1)[cell], len(_EDGES))
+    own = _AXIS[kind], np.arange(len(cell))
+    beyond = middle[own] - _EDGES[edge] - _STEPS[kind] / 2
+    side = np.sign(beyond) * (2 * abs(beyond) > width[own] + _STEPS[kind] * (own[0] == _ALONG))
+    return np.where(nats[cell, kind, edge] > 0, side, np.nan)
+
+
+def _evidence(count: Floats) -> Floats:
+    """The nats to spare, that each stretch has fewer than the busiest on either side of it."""
+    count = count.clip(1e-9)
+    before, after = (
+        np.maximum.accumulate(count[..., ::way], axis=2)[..., ::way] for way in (1, -1)
+    )
+    beside = np.minimum(before, after)
+    beside = np.maximum(beside - np.sqrt(beside), count)  # The busiest is so by chance too.
+    nats = count * np.log(count / beside) + beside - count
+    return np.where(count < _SHARE * beside, nats - _NATS, -1)
