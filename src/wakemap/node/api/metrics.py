@@ -28,7 +28,8 @@ from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
 from wakemap.node.reading import sensing
 from wakemap.node.reading.answers import Describer
-from wakemap.node.reading.views import Snapshot, Views
+from wakemap.node.reading.snapshots import Snapshot
+from wakemap.node.reading.views import Views
 from wakemap.node.reading.water import Listeners
 from wakemap.node.shapes import SensorState
 from wakemap.node.writing.learners import Learners

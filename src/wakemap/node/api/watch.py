@@ -11,8 +11,9 @@ from aiohttp import HttpVersion11, web
 
 from wakemap.node.api import http
 from wakemap.node.reading.recall import Recall
+from wakemap.node.reading.snapshots import finished, name_of
 from wakemap.node.reading.tokens import Tokens
-from wakemap.node.reading.views import Views, finished, name_of
+from wakemap.node.reading.views import Views
 from wakemap.node.refusal import Refusal
 from wakemap.replication import Face, Reading, craft_name, owner, round_of, stream_named
 
@@ -57,7 +58,7 @@ class EventStream:
         self._rounds = {c: min(map(round_of, its)) for c, its in self._position.items()}
         """By craft, the first round in which a stream may have finished untold."""
         if since is None:
-            self._rounds = {c: reading.before for c, reading in craft.readings.items()}
+            self._rounds = {c: reading.before for c, reading in views.readings.items()}
         self._has_more = self._has_told = False
         self._finished: dict[int, dict[str, int]] = {}
         self._open = set(self._streams or ())
@@ -66,21 +67,20 @@ class EventStream:
         """The roster that last accepted the caller's key."""
         self._begun = False
         self._woken = asyncio.Event()
-        self.note(craft.readings.keys())
+        self.note(views.readings.keys())
 
     def note(self, advanced: Set[int]) -> None:
         self._pending |= advanced if self._streams is None else advanced & self._owners
-        due = bool(self._pending) and not self._views.events_wait()
-        if due or self._unkept:
+        if self._pending or self._unkept:
             if not self._begun or self._protocol.writing_paused or not self._is_allowed():
                 self._woken.set()
-            elif events := self._take_kept(due):
+            elif events := self._take_kept():
                 self._write(events)
             if self._has_more:
                 self._woken.set()
 
-    def _take_kept(self, take_more: bool) -> bytes:
-        events = b""
+    def _take_kept(self) -> bytes:
+        events, take_more = b"", True
         while True:
             if not self._unkept and take_more and (event := self._take_event()):
                 self._unkept, take_more = (self._recall.keep(), event), not self._has_more
@@ -95,10 +95,10 @@ class EventStream:
         response = web.StreamResponse(headers=headers)
         await response.prepare(self._request)
         self._begun = True
-        if self._tokens and not (self._craft.readings or self._streams):
+        if self._tokens and not (self._views.readings or self._streams):
             self._write(self._id() + b"\n")
         while self._is_allowed():
-            if (events := self._take_kept(True)) or not self._unkept:
+            if (events := self._take_kept()) or not self._unkept:
                 self._write(events or b":\n\n")
             self._woken.clear()
             try:
@@ -120,8 +120,11 @@ class EventStream:
 
     def _take_event(self) -> bytes | None:
         version, ended, wanted, untold = dict[int, int](), {}, self._streams, set()
-        for craft in self._pending & self._craft.readings.keys():
-            reading, announced = self._craft.readings[craft], self._announced.get(craft, {})
+        for craft in self._pending & (readings := self._views.readings).keys():
+            reading, announced = readings[craft], self._announced.get(craft, {})
+            newest = self._craft.readings.get(craft)
+            if not newest or finished(newest) != finished(reading):
+                continue  # Only the replica has finished streams' counts. The cut will follow it.
             last_ones = None if len(version) > _FULL_EVENT else self._last_batches(craft, reading)
             if last_ones is None:
                 untold.add(craft)

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from wakemap.node.driver import Driver
 from wakemap.node.reading.tokens import Tokens
@@ -56,8 +57,13 @@ class Admission:
         self.require_ready()
         if lacking:
             await self._wait_for(lacking, version)
-            self.require_ready()
-        self._views.expire()
+        if not (is_shown := partial(self._views.catch_up, version, self._craft.changes))():
+            woken = asyncio.Event()
+            with self.watching(lambda _: woken.set()):
+                while not is_shown():
+                    woken.clear()
+                    await woken.wait()
+        self.require_ready()
 
     async def decoded(self, tokens: str) -> dict[int, int]:
         try:

@@ -2,13 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Hashable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
 from wakemap import model
-from wakemap.node.reading.views import Answer, Snapshot, Views
+from wakemap.node.reading.snapshots import Snapshot
+from wakemap.node.reading.views import Answer, Views
 from wakemap.node.refusal import Refusal
 
 NEW = "new"
@@ -22,7 +23,7 @@ _T = TypeVar("_T")
 
 
 class Maps(Protocol):
-    async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T: ...
+    async def with_map(self, answer: Answer[_T]) -> _T: ...
 
 
 @dataclass
@@ -40,7 +41,7 @@ class _Held:
     def wanted_until(self) -> float:
         return self.used_at + _GIVES_WAY_AFTER_S * bool(self.series)
 
-    async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T:
+    async def with_map(self, answer: Answer[_T]) -> _T:
         return await self.views.in_worker(lambda: answer(self.snapshot, self.fused))
 
 

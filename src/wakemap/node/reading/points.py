@@ -13,7 +13,8 @@ from wakemap.node.reading import answers
 from wakemap.node.reading.downloads import Downloads, Portions
 from wakemap.node.reading.held import Maps
 from wakemap.node.reading.lines import SHORT_JOBS, Line
-from wakemap.node.reading.views import Snapshot, Views
+from wakemap.node.reading.snapshots import Snapshot
+from wakemap.node.reading.views import Views
 
 _CHEAP_POINTS = 20
 """So many wait in no line."""

@@ -2,7 +2,6 @@
 restart goes back behind it. `replication.state.heard` has the rule."""
 
 import asyncio
-from collections.abc import Hashable
 from typing import TypeVar
 
 from wakemap.node.driver import Driver
@@ -50,11 +49,11 @@ class Recall:
         if self._driver.disk_fails:
             await self.wait(self._driver.craft.changes)
 
-    async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T:
+    async def with_map(self, answer: Answer[_T]) -> _T:
         """As that of `Views`."""
         self._driver.keep(self._views.shared().changes)  # The disk works while the map is fused.
         changes, answered = await self._views.with_map(
-            lambda snapshot, fused: (snapshot.changes, answer(snapshot, fused)), kind
+            lambda snapshot, fused: (snapshot.changes, answer(snapshot, fused))
         )
         await self.wait(changes)
         return answered

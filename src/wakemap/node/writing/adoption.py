@@ -11,7 +11,8 @@ import time
 from typing import cast
 
 from wakemap import model
-from wakemap.node.reading.views import Snapshot, Views
+from wakemap.node.reading.snapshots import Sources
+from wakemap.node.reading.views import Views
 from wakemap.replication import Face, home, stream_name
 
 _MOST_BUSY = 0.05
@@ -52,9 +53,8 @@ class Adoption:
         name = next((n for head in heads if "." not in (n := stream_name(head.stream))), None)
         if not (fine and name):
             return fine
-        now = self._views.snapshot()
         records = model.components(cast(bytes, adopted := bytearray(fine)))
-        for component, id_ in model.Fuser().fuse(now.bodies, now.generations).adoptions(name):
+        for component, id_ in model.Fuser().fuse(*self._views.newest()).adoptions(name):
             records["adopted"][records["id"] == component] = id_
         return bytes(adopted)
 
@@ -75,11 +75,11 @@ class Adoption:
     async def _find(self, name: str) -> None:
         began = time.monotonic()
 
-        def find(fused: Snapshot, fleet_map: model.FleetMap) -> None:
+        def find(fused: Sources, fleet_map: model.FleetMap) -> None:
             self._found = fused.bodies.get(name, b""), fleet_map.adoptions(name)
 
         try:
-            await self._views.with_map(find)
+            await self._views.with_newest_map(find)
         except Exception:
             log.exception("could not fuse the map to adopt its ids")
         self._rested_at = began + (time.monotonic() - began) / _MOST_BUSY

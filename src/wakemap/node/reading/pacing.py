@@ -1,0 +1,73 @@
+"""When a craft that is being read fuses its next map, so that fuses take a bounded share of it.
+
+They are timed by the clock, which counts waits for a processor too. So a busy craft rests longer.
+"""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from math import inf
+from typing import NamedTuple
+
+
+class Timing(NamedTuple):
+    shared_for_s: float = 1.0
+    """Reads share a snapshot for so long after the cut has gone beyond it."""
+    asked_for_s: float = 4.0
+    """Maps are fused in the background while reads come closer together than this."""
+    forget_after_s: float = 20.0
+    """Without reads, the map and the fuser's earlier work are then dropped."""
+    least_rest_s: float = 0.5
+    usual_share: float = 0.1
+    """Of the time, for fuses in the background."""
+    most_rest_s: float = 2.5
+    """Rather than rest longer, and let answers trail further, they take up to `most_share`."""
+    most_share: float = 0.25
+    awaited_share: float = 0.5
+    """For all fuses, while reads wait for them."""
+    credit_s: float = 2.0
+    """Of that share, what was not used within so long may be used at once."""
+
+
+class Pacing:
+    """Of one fuser. Its first fuse is from nothing, and says little about the next."""
+
+    def __init__(self, timing: Timing, clock: Callable[[], float] = time.monotonic) -> None:
+        self._timing, self._clock = timing, clock
+        self._reads = 0
+        self._read_at = self._due_at = self._rested_at = -inf
+        self._began_at = -inf
+        self._has_fused = self._is_series = False
+
+    @contextmanager
+    def reading(self) -> Iterator[None]:
+        self._is_series = self.is_read or self._clock() < self._read_at + self._timing.asked_for_s
+        self._reads += 1
+        try:
+            yield
+        finally:
+            self._reads, self._read_at = self._reads - 1, self._clock()
+
+    @property
+    def is_read(self) -> bool:
+        return bool(self._reads)
+
+    @property
+    def is_asked(self) -> bool:
+        """Whether another read is to be expected. A lone one is no reason to fuse again."""
+        is_recent = self.is_read or self._clock() < self._read_at + self._timing.asked_for_s
+        return self._is_series and is_recent
+
+    def next_at(self, is_awaited: bool) -> float:
+        return self._rested_at if is_awaited else max(self._rested_at, self._due_at)
+
+    def begin_fuse(self) -> None:
+        self._began_at = self._clock()
+
+    def end_fuse(self) -> None:
+        timing, now = self._timing, self._clock()
+        took_s, self._has_fused = (now - self._began_at) * self._has_fused, True
+        usual_s, least_s = (took_s * (1 / s - 1) for s in (timing.usual_share, timing.most_share))
+        self._due_at = now + max(timing.least_rest_s, min(usual_s, timing.most_rest_s), least_s)
+        paid_until = max(self._rested_at, self._began_at - timing.credit_s)
+        self._rested_at = paid_until + took_s / timing.awaited_share
