@@ -1,6 +1,6 @@
-# Reads from a sheet: measured and planned, but not built
+# Reads from a sheet: the plan
 
-**Nothing here is in the product.** Speed work waits until no loss or wrong answer has a fix left to try.
+This was the plan. [Reads from a cut](reads-from-a-cut.md) has what was built from it.
 
 ## The problem
 

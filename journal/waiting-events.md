@@ -1,5 +1,7 @@
 # When events wait for the map
 
+**This rule is gone.** Events now show [the cut that reads show](reads-from-a-cut.md).
+
 ## The problem
 
 Every read must reflect the events before it. So a craft that is both watched and read [fuses for every read](shared-maps.md).

@@ -64,7 +64,7 @@ class Replica:
         )
         self.recall = SimpleNamespace(keep=lambda: 0, has=lambda changes: True)
         timing = Timing(**timing)
-        self.views = Views(self.craft, Tokens(b"secret"), None, timing, lambda _: self.fuser)
+        self.views = Views(self.craft, Tokens(b"secret"), None, timing, lambda *_: self.fuser)
 
     def publish(self, counts, shape=None, **fields):
         """Without a `shape`, the steps only count."""

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
 from math import inf
+from threading import Lock
 from typing import Any, NamedTuple, TypeVar
 
 from wakemap import model
@@ -42,7 +43,7 @@ class Views:
         tokens: Tokens,
         land: Any = None,
         timing: Timing | None = None,
-        new_fuser: Callable[[Any], model.Fuser] = model.Fuser,
+        new_fuser: Callable[[Any, Any], model.Fuser] = model.Fuser,
     ) -> None:
         self._timing = timing or Timing()
         self._craft, self._land, self._new_fuser = craft, land, new_fuser
@@ -66,7 +67,7 @@ class Views:
         self._next: asyncio.TimerHandle | None = None
         self._next_at = inf
         self._forgetting: asyncio.TimerHandle | None = None
-        self._fuser = new_fuser(land)
+        self._fuser = new_fuser(land, Lock())
         self._answering = ThreadPoolExecutor(1, "answer")
         self._fusing = ThreadPoolExecutor(1, "fuse")
         self.watchers: set[Watcher] = set()
@@ -252,7 +253,7 @@ class Views:
     def _forget(self) -> None:
         if self._is_fusing or self._pacing.is_read:
             return self._keep_fuser()
-        self._fuser = self._new_fuser(self._land)
+        self._fuser = self._new_fuser(self._land, Lock())
         self._pacing = Pacing(self._timing)
         self._on_moved(self._release())
         self._in_background(memory.give_back)

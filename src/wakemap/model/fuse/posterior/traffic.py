@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from functools import cached_property
-from threading import Lock
 from typing import NamedTuple
 
 import numpy as np
@@ -13,9 +12,6 @@ from wakemap.model.fuse.posterior import footprints, splines
 from wakemap.model.fuse.posterior.equations import Equations, spacing_m, update
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.settings import posterior as settings
-
-_SOLVING = Lock()
-"""Maps share their equations, and one may be read while another thread prepares the next."""
 
 
 class Traffic(NamedTuple):
@@ -88,14 +84,9 @@ class Water:
 def solve(patterns: Sequence[tuple[Traffic, Water]]) -> list[Field]:
     """Their fields. Few cells have changed as a rule, so all are absorbed together."""
     keys = [_conditions(own) for own, _ in patterns]
-    with _SOLVING:
-        return _solve(keys, [water for _, water in patterns])
-
-
-def _solve(keys: Sequence[tuple[float, float, bool]], waters: Sequence[Water]) -> list[Field]:
     due = [
         (key, water)
-        for key, water in zip(keys, waters, strict=True)
+        for key, (_, water) in zip(keys, patterns, strict=True)
         if not water.solved or water.solved[0] != key
     ]
     update(
@@ -105,7 +96,7 @@ def _solve(keys: Sequence[tuple[float, float, bool]], waters: Sequence[Water]) -
     )
     for key, water in due:
         water.solved = key, Field(water.equations, *key[:2])
-    return [water.solved[1] for water in waters if water.solved]
+    return [water.solved[1] for _, water in patterns if water.solved]
 
 
 def _conditions(own: Traffic) -> tuple[float, float, bool]:
