@@ -59,10 +59,6 @@ The judge allows one kind of escape: a row without an age, whose call came after
 
 Such calls are learned, the manual says so, and a second discard takes them.
 
-## What is still open
+## What was left open
 
-Both have an expected failure in `tests/admin/test_plain_sensors.py`.
-
-- Only a command can hold a forgotten discard back. If a newer disk, bundle or feed brings it, it still takes the rows since the restore. That is not impossible to mend, as 0.8.0 showed.
-  And while one is held back, its bad rows are on the map. The command cannot tell repeats of bad calls from good rows, so it holds back for those too.
-- No craft confirms a late discard. If it hears, saves nothing more and retires, a plain sensor's good calls in doubt are taken, unless their feed is newer than the discard.
+Only a command could hold a forgotten discard back, and no craft confirmed a late one. [Later rules](a-doubtful-discard-is-refused.md) closed both. They deleted the third use above, and the last boot that a confirmation named for it.

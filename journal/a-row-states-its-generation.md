@@ -60,7 +60,7 @@ Seeds 1000 to 1399 passed, with 188,670 rows; 176 of them restored the folder, a
 | Case | Why | What the product does |
 |---|---|---|
 | `--late` takes good rows until its craft hears | [A cut-off craft has the same disk in both orders](late-discards.md#no-late-discard-is-always-exact) | It refuses without `--late`, and says what that takes |
-| The backlog of a sensor that states nothing, after both machines have lost the time | Its call has the same bytes whether it was measured before the discard or after it | It is learned, and the manual says to discard again |
+| The backlog of a sensor that states nothing, after both machines have lost the time | Its call has the same bytes whether it was measured before the discard or after it | It was learned at first. It is now [refused](a-doubtful-discard-is-refused.md#clocks-must-agree) |
 | A call with no age and no generation is repeated after the discard | It has the bytes of a new call | It is learned, unless [its craft's confirmation names it](a-craft-confirms-its-discard.md). `feed` and the Python client give both |
 | Two folders' discards under wrong clocks | See above | The next command says so |
 

@@ -56,7 +56,8 @@ its own `--api`, or retire it. If the command is cut short, some craft are disca
 
 A discard's generation is the Unix second of its command, or one above the fleet's greatest if that is more. Rosters join by the maximum. A row is learned if its batch
 [states that generation](../a-row-states-its-generation.md), or if it is younger than this boot's knowledge of the discard. A batch that states a later one teaches it to the craft.
-Only for a batch that states none, and a discard that the boot found as it started or caught up, do the craft's and the sensor's clocks date a backlog.
+Only for a batch that states none, and a discard that the boot found as it started or caught up, do the craft's and the sensor's clocks date a backlog. It is [refused unless they agree](../a-doubtful-discard-is-refused.md).
+A craft with a bad disk, on a machine that has not run it, takes no batch until two other craft or a command have reminded it of the fleet's discards.
 A retired craft's calls stay off the map until its summary, the call's feed or the batch shows that it had heard.
 
 Back up `harbour/` once: without `fleet.json` the fleet runs, but can never change. A restored copy

@@ -28,8 +28,6 @@ class Confirmation(NamedTuple):
     """A craft's reply to its discard: where its calls stood. The greater is the newer."""
 
     generation: int = 0
-    stream: int = 0
-    """Of its last boot that had a batch."""
     calls: tuple[tuple[int, int, int], ...] = ()
     """The last that had come on each of its latest feeds: a stream, a serial and a number."""
 
@@ -131,10 +129,18 @@ class Roster(msgspec.Struct, frozen=True):
         discards = self.discards or {}
         return {craft: discards[name] for craft, name in enumerate(self.names) if name in discards}
 
+    @property
+    def last_generation(self) -> int:
+        """Of any craft."""
+        return max((self.discards or {}).values(), default=0)
+
+    def confirmation(self, craft: int) -> Confirmation:
+        return (self.confirmations or {}).get(self.name(craft), Confirmation())
+
     def next_generation(self, t: float) -> int:
         """It is above every craft's, so the clock only orders commands that are unaware of each
         other."""
-        return max(int(t), max((self.discards or {}).values(), default=0) + 1)
+        return max(int(t), self.last_generation + 1)
 
     @property
     def stations(self) -> frozenset[int]:

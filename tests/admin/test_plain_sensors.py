@@ -1,16 +1,15 @@
 """Discards and sensors that state no generation, as those that were written for release 0.8.0."""
 
-import asyncio
 import shutil
+import signal
 import time
 
 import pytest
 from admin.commands import copy_while_off, generation_at, lane, lanes, run, save_lane
-from calls import Caller, eventually, rows
-from open_bugs import known, require
+from calls import Caller, call, eventually, rows
+from open_bugs import require
 
-from wakemap.admin.authority import Authority
-from wakemap.admin.calls import Calls
+from wakemap.lab.launcher import LocalFleet
 
 pytestmark = pytest.mark.long
 BAD, GOOD, MARK = 3000.0, 9000.0, 15000.0
@@ -60,51 +59,83 @@ def test_a_good_backlog_stays_when_keys_brings_a_discard_back(make_fleet, tmp_pa
     assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)
 
 
-def save_after_forgetting(fleet, backup, state):
-    craft = Caller(fleet.running, 0)
-    save_lane(craft, BAD)
-    copy_while_off(fleet, fleet.folder, backup)
-    discard(fleet)
-    copy_while_off(fleet, backup, fleet.folder, meanwhile=lambda: shutil.rmtree(state))
-    save_lane(craft, GOOD)
-    return craft
+def refusal(fleet, method, path, body=None):
+    status, reply, _ = call(
+        fleet.running.craft[0].api, method, path, fleet.running.sensor_key, body
+    )
+    return status, reply.get("state"), "wakemap keys" in reply.get("error", "")
 
 
-def test_no_command_takes_the_rows_since_a_restore_unasked(make_fleet, tmp_path, state, caplog):
-    craft = save_after_forgetting(fleet := make_fleet(3), tmp_path, state)
-    assert run("keys", fleet.folder, "--new", "operator").exit_code == 1
-    assert f"To take both: wakemap discard {fleet.folder} craft-000" in caplog.text
-    assert run("discard", fleet.folder, "craft-001").exit_code == 0
-    fleet.kill(0)
-    fleet.start(0)  # From the bundle that those commands wrote.
-    assert "rows of craft-000 are on the map" in run("keys", fleet.folder).output
-    assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, True)
-    discard(fleet)
-    assert run("keys", fleet.folder).exit_code == 0
-    assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (False, False)
-
-
-def test_a_forgotten_discard_returns_if_its_craft_has_saved_nothing_since(
-    make_fleet, tmp_path, state
+@pytest.mark.parametrize("returns_by", ["command", "gossip"])
+def test_a_fleet_that_may_have_forgotten_a_discard_takes_no_batch_until_a_command(
+    make_fleet, tmp_path, state, returns_by
 ):
+    craft = Caller((fleet := make_fleet(3)).running, 0)
+    put_lane(craft, feed := craft.feed(), BAD)
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    discard(fleet)
+    copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=lambda: shutil.rmtree(state))
+    for _ in range(2):  # A restart does not end the doubt.
+        assert refusal(fleet, "POST", "/v1/feeds") == (503, "refused", True)
+        fresh = refusal(fleet, "PUT", f"/v1/feeds/{feed}/batches/6", rows())
+        assert fresh == (429, "refused", True)
+        assert craft.put(feed, 5, rows())[1]["state"] == "saved"
+        fleet.kill(0, signal.SIGTERM)
+        fleet.start(0)
+        craft.status()
+    told = fleet.running.craft[returns_by == "gossip"].api
+    assert run("keys", fleet.folder, "--api", told).exit_code == 0
+    save_lane(craft, GOOD)
+    assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)
+
+
+def test_one_craft_on_a_new_machine_needs_no_command(make_fleet, tmp_path, state):
+    craft = Caller((fleet := make_fleet(3)).running, 0)
+    save_lane(craft, BAD)
+    shutil.copytree(bundle := fleet.folder / "bundles/craft-000", tmp_path / "old")
+    discard(fleet)
+    fleet.kill(0)
+    for lost in bundle, fleet.running.craft[0].data, state:
+        shutil.rmtree(lost)
+    shutil.copytree(tmp_path / "old", bundle)
+    fleet.start(0)
+    save_lane(craft, GOOD)
+    assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)
+
+
+def test_nor_does_a_copy_of_the_whole_folder_that_up_runs(tmp_path, state):
+    with LocalFleet(tmp_path / "first", 3) as fleet:
+        save_lane(Caller(fleet.running, 0), BAD)
+        discard(fleet)
+    shutil.rmtree(state)
+    with LocalFleet(shutil.copytree(fleet.folder, tmp_path / "copy")) as fleet:
+        save_lane(craft := Caller(fleet.running, 0), GOOD)
+        assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)
+
+
+def test_a_backlog_that_the_clocks_disagree_on_is_refused_and_an_assumed_date_is_named(make_fleet):
+    craft = Caller((fleet := make_fleet(3)).running, 0)
+    assert "dating" not in craft.save(rows())
+    discard(fleet)
+    assert craft.save(rows())["dating"] == "assumed"
+    assert "dating" not in craft.save(rows(age_s=[0] * 3))
+    fleet.kill(0, signal.SIGTERM)
+    fleet.start(0)
+    feed, backlog = craft.feed(), rows(t=[time.time() + 3000] * 3, age_s=[600] * 3)
+    status, reply = craft.put(feed, 1, backlog)
+    assert (status, reply["state"], "`generation`" in reply["error"]) == (422, "invalid", True)
+    assert craft.put(feed, 1, backlog | {"generation": "0"})[0] == 200
+
+
+def test_a_forgotten_discard_returns_with_the_next_command(make_fleet, tmp_path, state):
     craft = Caller((fleet := make_fleet(3)).running, 0)
     save_lane(craft, BAD)
     copy_while_off(fleet, fleet.folder, tmp_path)
     craft.save(rows(5))
     discard(fleet)
     copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=lambda: shutil.rmtree(state))
-    Caller(fleet.running, 1).save(rows(5))
     bring_back(fleet)
     assert not mapped(craft, BAD)
-
-
-@known("a summary cannot be parted, and only a command can hold a discard back")
-def test_rows_stay_when_gossip_brings_a_forgotten_discard_back(make_fleet, tmp_path, state):
-    craft = save_after_forgetting(fleet := make_fleet(3), tmp_path, state)
-    folder, apis = Authority(fleet.folder), [fleet.running.craft[1].api]
-    asyncio.run(Calls(folder).attempts(apis, roster=folder.signed_roster()))
-    eventually(lambda: generation_at(fleet, 0, 0))
-    assert mapped(craft, GOOD)
 
 
 def test_discarded_calls_without_ages_stay_so_when_repeated_after_a_restore(make_fleet, tmp_path):
@@ -119,17 +150,30 @@ def test_discarded_calls_without_ages_stay_so_when_repeated_after_a_restore(make
     assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)
 
 
-@pytest.mark.parametrize(
-    "is_late", [False, pytest.param(True, marks=known("no craft confirms a late discard"))]
-)
+@pytest.mark.parametrize("is_late", [False, True])
 def test_good_calls_in_doubt_stay_if_their_craft_retires_without_a_save(make_fleet, is_late):
     fleet = make_fleet(4)
     leaving, staying = Caller(fleet.running, 0), Caller(fleet.running, 1)
     staying.status(leaving.save(rows(5))["token"])
     feed = leaving.feed()
     discard(fleet, *(("--late", "--api", fleet.running.craft[1].api) if is_late else ()))
-    eventually(lambda: generation_at(fleet, 0, 0))
+    keys = "keys", fleet.folder, "--api", fleet.running.craft[1].api
+    eventually(lambda: "heard of its discard" not in run(*keys).output)
     fleet.kill(0)
     require(run("retire", fleet.folder, "craft-000", "--stolen").exit_code == 0)
     put_lane(staying, feed, GOOD)
     assert mapped(staying, GOOD)
+
+
+def test_if_it_retires_unheard_its_calls_are_taken_and_the_replies_say_so(make_fleet):
+    fleet = make_fleet(4)
+    leaving, staying = Caller(fleet.running, 0), Caller(fleet.running, 1)
+    staying.status(leaving.save(rows(5))["token"])
+    feed = leaving.feed()
+    fleet.kill(0)
+    discard(fleet, "--late")
+    assert "craft-000 has heard of its discard" in run("keys", fleet.folder).output
+    require(run("retire", fleet.folder, "craft-000", "--stolen").exit_code == 0)
+    replies = [staying.put(feed, *each)[1] for each in enumerate(lane(BAD), 1)]
+    assert {reply["dating"] for reply in replies} == {"assumed"}
+    assert not mapped(staying, BAD)

@@ -44,6 +44,12 @@ def returns(fleet, signed=None):
     asyncio.run(Calls(folder).attempts(apis, roster=signed or folder.signed_roster()))
 
 
+def forget(state):
+    """As an image of each whole machine does, which no craft can tell."""
+    for kept in state.glob("wakemap/revoked/*[0-9]"):
+        kept.unlink()
+
+
 def lose_disk(fleet):
     fleet.kill(0)
     shutil.rmtree(fleet.running.craft[0].data)
@@ -52,9 +58,9 @@ def lose_disk(fleet):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("late", "on_new_machines"), [*product((False, True), repeat=2)])
+@pytest.mark.parametrize(("late", "from_images"), [*product((False, True), repeat=2)])
 def test_after_a_restore_and_a_lost_disk_the_bad_rows_are_gone_and_the_good_stay(
-    make_fleet, tmp_path, state, late, on_new_machines
+    make_fleet, tmp_path, state, late, from_images
 ):
     fleet = make_fleet(3)
     craft = Caller(fleet.running, 0)
@@ -63,9 +69,8 @@ def test_after_a_restore_and_a_lost_disk_the_bad_rows_are_gone_and_the_good_stay
     copy_while_off(fleet, fleet.folder, tmp_path)
     discard(fleet, late)
     after = generation(craft)
-    forget = (lambda: shutil.rmtree(state / "wakemap")) if on_new_machines else lambda: None
-    copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=forget)
-    assert bool(generation_at(fleet, 0, 0)) != on_new_machines
+    copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=lambda: from_images and forget(state))
+    assert bool(generation_at(fleet, 0, 0)) != from_images
     save_lane(craft, 9000.0, generation=after, age_s=[3600] * 200)
     save_lane(craft, 15000.0, generation=before, age_s=[3600] * 200)
     lose_disk(fleet)
@@ -98,7 +103,7 @@ def test_discarded_calls_stay_so_when_they_are_repeated_after_a_restore(make_fle
 
 
 @pytest.mark.long
-def test_a_sensors_rows_outlast_a_restore_on_new_machines(make_fleet, tmp_path, state):
+def test_a_sensors_rows_outlast_a_restore_from_images(make_fleet, tmp_path, state):
     fleet = make_fleet(3)
     craft = Caller(fleet.running, 0)
     with Sensor.of_fleet(fleet.folder) as sensor:
@@ -109,8 +114,7 @@ def test_a_sensors_rows_outlast_a_restore_on_new_machines(make_fleet, tmp_path, 
         for batch in lane(9000.0):
             sensor.send(batch)
         eventually(lambda: lanes(craft, 3000, 9000) == [False, True], 30)
-        forget = lambda: shutil.rmtree(state / "wakemap")  # noqa: E731
-        copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=forget)
+        copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=lambda: forget(state))
         for batch in lane(15000.0):
             token = sensor.send(batch).token
     returns(fleet)
@@ -170,8 +174,7 @@ def test_a_restored_folders_discard_takes_what_a_newer_disk_brings_back(
     lost = Authority(fleet.folder).signed_roster()
     copy_while_off(fleet, fleet.folder, tmp_path / "newer")
     held.write_bytes(old)
-    forget = lambda: shutil.rmtree(state / "wakemap")  # noqa: E731
-    copy_while_off(fleet, tmp_path / "old", fleet.folder, meanwhile=forget)
+    copy_while_off(fleet, tmp_path / "old", fleet.folder, meanwhile=lambda: shutil.rmtree(state))
     discard(fleet)
     save_lane(craft, 9000.0)
     fleet.kill(2)
@@ -258,7 +261,7 @@ def test_a_live_feed_teaches_the_discard_to_a_craft_that_was_restored(make_fleet
         least = craft.status()["measurements"] + 40
 
         def has_saved():
-            report = vdm(mmsi=next(vessels), lon=Area().lon, lat=Area().lat)
+            report = vdm(mmsi=next(vessels), speed=0, lon=Area().lon, lat=Area().lat)
             receiver.sendto(f"{report}\r\n".encode(), address)
             return craft.status()["measurements"] > least
 
@@ -270,8 +273,7 @@ def test_a_live_feed_teaches_the_discard_to_a_craft_that_was_restored(make_fleet
             discard(fleet)
             discarded = generation(craft)
             save_some()
-            forget = lambda: shutil.rmtree(state / "wakemap")  # noqa: E731
-            copy_while_off(fleet, tmp_path / "old", fleet.folder, meanwhile=forget)
+            copy_while_off(fleet, tmp_path / "old", fleet.folder, meanwhile=lambda: forget(state))
             save_some()
         finally:
             feed.kill()

@@ -1,6 +1,7 @@
 """A row is learned only on proof that it came after its craft's last discard."""
 
 from dataclasses import replace
+from itertools import product
 from types import SimpleNamespace
 
 import pytest
@@ -14,7 +15,7 @@ from wakemap.client import later_generation
 from wakemap.model.publish.body import rows as cells
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.writing import batches
-from wakemap.node.writing.generations import Generations
+from wakemap.node.writing.generations import Generations, Hearing
 from wakemap.node.writing.received import Known
 from wakemap.replication import Fold, joined
 from wakemap.roster import Confirmation, Roster
@@ -28,15 +29,24 @@ class Machine:
 
     def __init__(self):
         self.t, self.error_s, self.discards, self.bodies = 1.7e9, 0, {}, {}
+        self.hearing, self.on_cards = Hearing(), {}
         self.boot()
 
     def boot(self, error_s=0, forgets=False):
         self.booted_t, self.error_s = self.t, error_s
         if forgets:
-            self.bodies = {}
+            self.bodies, self.hearing = {}, Hearing()
         roster = Roster(1, ("a", "b"), discards={} if forgets else dict(self.discards))
         self.craft = SimpleNamespace(me=0, ready=False, roster=roster, in_doubt=forgets)
-        self.generations = Generations(self.craft, int, lambda: self.t - self.booted_t)
+        self.craft.may_have_forgotten = False
+        self.craft.heard_by = lambda craft: self.on_cards.get(craft, 0)
+        self.generations = Generations(
+            self.craft,
+            int,
+            lambda: self.t - self.booted_t,
+            self.hearing,
+            lambda: self.t + self.error_s,
+        )
         self.craft.ready, self.craft.in_doubt = True, False
 
     def give(self, name="a"):
@@ -60,13 +70,16 @@ class Machine:
 
     def fold(self, received, craft=0):
         fold = Fold(joined(craft, 1, 1), b"", self.bodies.get(craft, 0), b"", received, None)
-        fold, self.bodies[craft] = self.generations.judge(fold)
+        if not (judged := self.generations.judge(fold)):
+            return None
+        fold, self.bodies[craft] = judged
         return fold.rows
 
     def taken(self, *ages_s, craft=0, sensors_error_s=0, **more):
         t = [self.t + sensors_error_s - age_s for age_s in ages_s]
         body = rows(len(t), t=t, age_s=[*ages_s], track=[1] * len(t)) | more
-        batch = self.fold(self.receive(body), craft)
+        if (batch := self.fold(self.receive(body), craft)) is None:
+            return "refused"
         is_stale = self.bodies[craft] < self.discards.get("ab"[craft], 0)
         return ((batch.track == ONLY_COUNTED) | is_stale).tolist()
 
@@ -145,16 +158,32 @@ def test_a_generation_that_is_not_this_fleets_teaches_nothing_and_is_named(machi
         assert batches.remarks(body, received)["ignored"] == ["generation"]
 
 
-@pytest.mark.parametrize(
-    ("error_s", "sensors_error_s"), [(0, 0), (-1e9, 0), (0, -1e9), (-400, 0), (0, -400)]
-)
-def test_without_one_a_backlog_from_before_the_boot_is_dated_by_the_later_clock(
-    machine, error_s, sensors_error_s
+@pytest.mark.parametrize("sensors_error_s", [0, 2, -1e9])
+def test_without_one_a_backlog_from_before_the_boot_is_dated_by_clocks_that_agree(
+    machine, sensors_error_s
 ):
     machine.discard()
     machine.t += 600
-    machine.boot(error_s)
+    machine.boot()
     assert machine.taken(601, 598, sensors_error_s=sensors_error_s) == [True, False]
+
+
+ERRORS_S = [0, -1e9, -400, 400, 3600]
+
+
+@pytest.mark.parametrize(("then_s", "now_s", "sensors_s"), [*product(ERRORS_S, repeat=3)])
+def test_no_wrong_clock_lets_a_bad_backlog_escape_but_one_that_has_leapt(then_s, now_s, sensors_s):
+    """The craft's clock at the discard and after a reboot, and the sensor's."""
+    (machine := Machine()).boot(then_s)
+    machine.discard()
+    machine.t += 600
+    machine.boot(now_s)
+    bad, good = (machine.taken(age_s, sensors_error_s=sensors_s) for age_s in (610, 590))
+    has_leapt = now_s > max(then_s, 0) and sensors_s not in (0, -400)
+    assert (bad == [False]) == has_leapt
+    assert good != [True] or 0 not in (now_s, sensors_s, now_s - then_s)
+    received = machine.receive(rows(1, age_s=[610]))
+    assert machine.generations.date(0, received).is_assumed
 
 
 @pytest.mark.parametrize("release", ["0.6.0", "0.7.0", "0.8.0"])
@@ -176,7 +205,7 @@ def test_an_earlier_releases_discard_takes_its_backlog_if_the_roster_dates_it(ma
 def test_a_repeat_is_taken_if_its_craft_confirmed_that_call(machine, release):
     roster = Roster(2, ("a",), discards={"a": 1})
     if release == "today":
-        named = {"confirmations": {"a": Confirmation(1, 5, ((5, 1, 2),))}}
+        named = {"confirmations": {"a": Confirmation(1, ((5, 1, 2),))}}
     else:
         named = {"discarded_at": {"a": ["id", machine.t, 0, True, None, 3, [[5, 1, 2]], False]}}
     machine.craft.roster = structs.replace(roster, **named)
@@ -188,12 +217,24 @@ def test_a_repeat_is_taken_if_its_craft_confirmed_that_call(machine, release):
     assert [track == ONLY_COUNTED for track in tracks] == [True, True, False, False, False]
 
 
-def test_with_neither_a_generation_nor_a_clock_a_backlog_is_learned(machine):
-    """Its call is the same whether it was measured before the discard or after it."""
+def test_with_neither_a_generation_nor_a_clock_only_a_backlog_is_refused(machine):
     machine.discard()
     machine.t += 600
     machine.boot(-1e9)
-    assert machine.taken(900, 300, sensors_error_s=-1e9) == [False, False]
+    machine.t += 10
+    verdicts = [machine.taken(age_s, sensors_error_s=-1e9) for age_s in (900, 300, 5)]
+    assert verdicts == ["refused", "refused", [False]]
+
+
+def test_a_date_is_assumed_only_where_nothing_proves_it(machine):
+    def is_assumed(**more):
+        return machine.generations.date(0, machine.receive(rows(1, **more))).is_assumed
+
+    assert not is_assumed()
+    machine.discard()
+    machine.t += 10
+    proofs = {"generation": machine.reply()}, {"age_s": [0]}, {"age_s": [20]}, {"waited_s": 1}
+    assert is_assumed() and not any(is_assumed(**proof) for proof in proofs)
 
 
 def test_a_late_discard_takes_all_until_its_craft_hears(machine):
@@ -224,6 +265,15 @@ def test_one_that_returns_to_a_restored_craft_is_no_news_but_a_new_command_is(ma
     machine.discard()
     machine.t += 10
     assert machine.taken(11, 9, sensors_error_s=3600) == [True, False]
+
+
+def test_a_retired_crafts_calls_are_learned_if_its_card_says_that_it_had_heard(machine):
+    machine.discard("b")
+    machine.t += 100
+    assert machine.taken(0, craft=1) == [True]
+    assert machine.generations.date(1, machine.receive(rows(1, age_s=[0]))).is_assumed
+    machine.on_cards[1] = machine.discards["b"]
+    assert machine.taken(150, 50, craft=1) == [True, False]
 
 
 def test_a_retired_crafts_calls_are_learned_once_any_shows_that_it_had_heard(machine):

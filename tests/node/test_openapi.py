@@ -35,7 +35,12 @@ from wakemap.replication import joined
 async def unserved():
     options = MagicMock(bundle=Path("no bundle"), duty_share=None, radio=None)
     return assemble(
-        options, MagicMock(), MagicMock(take_records=dict), MagicMock(), asyncio.Event()
+        options,
+        MagicMock(),
+        MagicMock(take_records=dict),
+        MagicMock(),
+        asyncio.Event(),
+        MagicMock(),
     )
 
 

@@ -4,7 +4,9 @@ import pytest
 
 from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.discards import Discards
+from wakemap.node.writing.generations import Dating
 from wakemap.node.writing.received import Known, Received
+from wakemap.replication.saving.amnesia import Amnesia
 from wakemap.roster import Confirmation
 
 pytestmark = pytest.mark.long
@@ -16,14 +18,23 @@ def test_a_discard_takes_the_rows_from_before_it_and_no_others(seed):
     Discards(seed).run()
 
 
-@pytest.mark.parametrize("seed", SEEDS[:15])
+@pytest.mark.parametrize("seed", SEEDS[:20])
 def test_so_it_does_for_sensors_that_state_nothing(seed):
     Discards(seed, are_plain=True).run()
 
 
-def test_for_those_the_checker_finds_calls_that_a_confirmation_leaves_out(monkeypatch):
-    monkeypatch.setattr(Confirmation, "covers", lambda *_: False)
-    with pytest.raises(Violation, match="has escaped"):
+@pytest.mark.parametrize(
+    ("part", "name", "broken", "verdict"),
+    [
+        (Confirmation, "covers", lambda *_: False, "has escaped"),
+        (Dating, "is_assumed", False, "its reply assumed nothing"),
+        (Dating, "is_doubtful", False, "was taken"),
+        (Amnesia, "tick", Amnesia.on_command, "was taken|has escaped"),
+    ],
+)
+def test_for_those_the_checker_finds_a_broken_rule(monkeypatch, part, name, broken, verdict):
+    monkeypatch.setattr(part, name, broken)
+    with pytest.raises(Violation, match=verdict):
         for seed in SEEDS:
             Discards(seed, are_plain=True).run()
 

@@ -73,6 +73,8 @@ class Authority(Folder):
         """By API, the craft that answered the command."""
         self.silent: frozenset[int] = frozenset()
         """The craft of which those that the command reached had no news."""
+        self.unaware: frozenset[int] = frozenset()
+        """Those that none in reach knows to have heard of their last discard."""
         self.handed_over: Set[int] = frozenset()
         """The retired craft that the command has seen do so."""
         self.clocks_ahead_s: list[float] = []
@@ -414,16 +416,8 @@ class Authority(Folder):
         self._held.confirmations[self.name(craft)] = confirmation
         self._held.changed()
 
-    def hold_back(self, craft: int, known: int) -> None:
-        """Its last discard leaves the roster, for the generation that the fleet has `known`."""
-        held, name = self._held, self.name(craft)
-        held.withheld[name] = held.discards.pop(name), None, None
-        if known:
-            held.discards[name] = known
-        held.changed()
-
     def held_back(self) -> list[str]:
-        """The craft whose discards are held back, if no other has followed."""
+        """The craft whose discards release 0.8.0 has held back, if no other has followed."""
         held = self._held
         return [name for name, its in held.withheld.items() if its[0] > held.discards.get(name, 0)]
 

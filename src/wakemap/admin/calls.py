@@ -35,7 +35,7 @@ class Reply(msgspec.Struct):
     heirs: list[tuple[int, int]] = []
     apis: list[tuple[int, str]] = []
     measurements: list[tuple[int, int]] = []
-    last_boots: list[tuple[int, int]] = []
+    unaware: frozenset[int] = frozenset()
     t: float | None = None
     confirmation: Confirmation | None = None
     bequest: list[bytes] | None = None

@@ -60,7 +60,7 @@ class Secrets(msgspec.Struct):
     seen_certificates: dict[str, bytes] = {}
     """By name, the one in the bundle from which the craft last ran."""
     withheld: dict[str, tuple[int, Any, Any]] = {}
-    """By name, a discard that is held back. Only its generation is used."""
+    """By name, a discard that release 0.8.0 has held back. Only its generation is used."""
     fleets_format: int = 8
     stations: frozenset[int] = frozenset()
 

@@ -12,7 +12,6 @@ from tempfile import TemporaryDirectory
 
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
-from wakemap.admin.discarding import hold_back_forgotten
 from wakemap.admin.retiring import Leaving, await_hand_over, warn_of_lost_hand_overs
 from wakemap.errors import WakemapError
 
@@ -53,7 +52,6 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
             if not given and (added := [api for api in _listed(authority) if api not in apis]):
                 reached |= replies(asyncio.run(calls.attempts(added)))
                 _catch_up(authority, list(reached.values()))
-        hold_back_forgotten(authority, reached.values())
         for name in authority.held_back():
             log.warning(_HELD_BACK, name, folder, name)
         warn_of_lost_hand_overs(authority, reached.values())
@@ -93,6 +91,7 @@ def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
     authority.measurements = dict(sorted(counts))
     authority.catch_up((b64decode(reply.roster) for reply in reached), apis)
     if reached:
+        authority.unaware = frozenset.intersection(*(reply.unaware for reply in reached))
         authority.note_silent(frozenset.intersection(*(reply.silent for reply in reached)))
 
 

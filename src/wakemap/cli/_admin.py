@@ -186,6 +186,10 @@ def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, .
         click.echo(f"{kind} keys that work: {count}; the newest is in {folder / kind}.key")
     if new == "sensor":
         click.echo(f"Each craft's own new key is {folder}/bundles/NAME/sensor.key.")
+    for craft in sorted(authority.unaware.intersection(authority.serving())):
+        click.echo(
+            f"No craft in reach knows that {authority.name(craft)} has heard of its discard."
+        )
     if held_back := authority.held_back():
         names = ", ".join(held_back)
         raise WakemapError(f"all else is done, but the discarded rows of {names} are on the map")

@@ -27,6 +27,7 @@ from wakemap.fleet import Running, RunningCraft
 from wakemap.lab.air import Air
 from wakemap.lab.forks import Forked, fork
 from wakemap.node.links.group import USUAL_KBIT
+from wakemap.node.revocations import Revocations
 
 _HOSTS_PER_OCTET = 250
 _STOP_S = 20.0
@@ -123,7 +124,8 @@ class LocalFleet:
         shore: int | None = None,
     ) -> None:
         self.folder = Path(folder).resolve()
-        if (self.folder / FLEET_FILE).exists():
+        self._is_found = (self.folder / FLEET_FILE).exists()
+        if self._is_found:
             self._authority = Authority(self.folder)
         elif craft is None:
             raise WakemapError(f"{folder} holds no fleet yet; say with --craft how many to make")
@@ -195,6 +197,8 @@ class LocalFleet:
                     raise WakemapError(f"{craft.name} still runs at {craft.api}; stop it first")
             self._authority = authority  # It may have caught up with its bundles.
             authority.list_craft([])
+            for its in authority.serving() if self._is_found else ():
+                Revocations(Bundle.load(authority.bundle_folder(its))).trust_bundle()
             land = read_coastline(self._coastline, authority.area)
             if land and authority.set_coastline(land):
                 authority.save()

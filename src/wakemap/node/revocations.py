@@ -2,6 +2,8 @@
 
 A restore of those must not let a stolen craft or a dropped key back in, nor undo a discard. A boot
 takes nothing else from this copy, since all else in a roster belongs with the data of its time.
+
+A second file says whether this machine has known of all discards, and when it heard of the last.
 """
 
 import asyncio
@@ -10,14 +12,21 @@ import logging
 import os
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
+
+from msgspec import DecodeError, msgpack
 
 from wakemap import credentials, rivals
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
+from wakemap.node.writing.generations import Hearing
 from wakemap.replication import SignedRoster
 from wakemap.roster import Roster
 
 log = logging.getLogger(__name__)
+
+
+_Memory = tuple[bool | None, Hearing]
 
 
 class Revocations:
@@ -36,6 +45,24 @@ class Revocations:
                 f" and this one cannot ({error}). Set XDG_STATE_HOME to a writable folder outside"
                 " its data folder"
             ) from error
+        self._memory_path = Path(f"{self._path}.discards")
+        self.may_have_forgotten: bool | None = None
+        """A discard. None if this machine has not run the craft."""
+        self.hearing = Hearing()
+        with suppress(OSError, DecodeError):
+            memory = msgpack.decode(self._memory_path.read_bytes(), type=_Memory)
+            self.may_have_forgotten, self.hearing = memory
+        self._kept_memory = self._memory()
+
+    def _memory(self) -> bytes:
+        return msgpack.encode((self.may_have_forgotten, self.hearing))
+
+    def trust_bundle(self) -> None:
+        """For one that the fleet's folder has just written, so that it has every discard."""
+        if self.may_have_forgotten is not False:
+            self.may_have_forgotten = False
+            with suppress(OSError):  # The craft then names the command that mends it.
+                credentials.write_private(self._memory_path, self._memory())
 
     def with_bundle(self) -> bytes:
         """The roster to start from."""
@@ -54,8 +81,9 @@ class Revocations:
         while True:
             news.clear()
             await self.keep_aside(held)
+            is_due = self._is_news(held()) or self.may_have_forgotten
             with suppress(TimeoutError):
-                async with asyncio.timeout(retry_s if self._is_news(held()) else None):
+                async with asyncio.timeout(retry_s if is_due else None):
                     await news.wait()
 
     async def keep_aside(self, held: Callable[[], SignedRoster]) -> None:
@@ -69,17 +97,22 @@ class Revocations:
             await asyncio.shield(write())
 
     def _is_news(self, held: SignedRoster) -> bool:
+        return self._has_revoked(held) or self._memory() != self._kept_memory
+
+    def _has_revoked(self, held: SignedRoster) -> bool:
         revoked = held.roster.revocations()
         has_any = revoked.stolen or revoked.dropped_keys or revoked.revoked_before_ms
         return bool(has_any or revoked.discards) and revoked != self._kept
 
     def keep(self, held: SignedRoster) -> None:
-        if not self._is_news(held):
-            return
         try:
             credentials.make_private_folder(self._path.parent)
-            credentials.write_private(self._path, held.signed)
-            self._kept = held.roster.revocations()
+            if self._has_revoked(held):
+                credentials.write_private(self._path, held.signed)
+                self._kept = held.roster.revocations()
+            if (memory := self._memory()) != self._kept_memory:
+                credentials.write_private(self._memory_path, memory)
+                self._kept_memory = memory
         except OSError as error:
             if not self._has_warned:
                 log.warning("a restore would forget what is revoked; trying again: %s", error)

@@ -49,7 +49,7 @@ from wakemap.node.revocations import Revocations
 from wakemap.node.storage.place import PlacedStore
 from wakemap.node.writing.adoption import Adoption
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
-from wakemap.node.writing.generations import Generations
+from wakemap.node.writing.generations import Generations, Hearing
 from wakemap.node.writing.learners import Learners
 from wakemap.replication import Face, Settings, SignedRoster, duty_slowness
 
@@ -159,7 +159,12 @@ class _Link:
 
 
 def assemble(
-    options: Options, bundle: Bundle, driver: Driver, monitor: Monitor, new_roster: asyncio.Event
+    options: Options,
+    bundle: Bundle,
+    driver: Driver,
+    monitor: Monitor,
+    new_roster: asyncio.Event,
+    hearing: Hearing,
 ) -> web.Application:
     craft, records, tokens = driver.craft, driver.take_records(), Tokens(bundle.token_secret)
     views = Views(craft, tokens, Land(bundle.coastline, bundle.area))
@@ -169,7 +174,7 @@ def assemble(
     adoption = Adoption(craft, views)
     learners = Learners(craft, records, driver.write, adoption, budget)
     driver.with_ids = adoption.with_ids
-    generations = Generations(craft, model.generation, kernel.uptime)
+    generations = Generations(craft, model.generation, kernel.uptime, hearing)
 
     def on_roster() -> None:
         generations.note()
@@ -182,7 +187,7 @@ def assemble(
         bundle.area, craft, monitor.loss_with, admission, views, recall, held, downloads, tokens
     )
     driver.on_advanced, driver.on_roster = views.on_advanced, on_roster
-    driver.fold = lambda fold: learners.fold(*generations.judge(fold))
+    driver.fold = lambda fold: (its := generations.judge(fold)) and learners.fold(*its)
     driver.on_kept = recall.on_kept
     monitor.receiver_silent_s = lambda: water.receiver_silent_s
     reads.sensing.follow()
@@ -226,6 +231,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         confined,
         None if options.machine else kernel.BOOT,
         copied=store.is_copy,
+        may_have_forgotten=revocations.may_have_forgotten,
         radio_kbit=kbit,
         duty=duty,
         frame_overhead_bytes=FRAME_OVERHEAD_BYTES,
@@ -235,6 +241,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     new_roster = asyncio.Event()
 
     def held() -> SignedRoster:
+        revocations.may_have_forgotten = driver.craft.may_have_forgotten
         return driver.craft.signed_roster
 
     driver.keep_revocations = lambda: revocations.keep_aside(held)
@@ -245,7 +252,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
 
     scheme, named = ("https", bundle.host or api[0]) if tls else ("http", api[0])
     monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}", settings.duty)
-    app = assemble(options, bundle, driver, monitor, new_roster)
+    app = assemble(options, bundle, driver, monitor, new_roster, revocations.hearing)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)

@@ -68,6 +68,8 @@ class Saved(Struct):
     ignored: list[str] | UnsetType = UNSET
     outside: Count | UnsetType = UNSET
     """How many rows lay outside the `watch`, if any did."""
+    dating: Literal["assumed"] | UnsetType = UNSET
+    """The craft was discarded, and nothing proves on which side of that these rows lie."""
 
 
 class HeldBack(Struct):
@@ -102,8 +104,8 @@ class RosterNews(Struct):
     """Those that acknowledged this craft's last save."""
     measurements: list[tuple[Count, Count]]
     """Each is a craft, and how many of its measurements this one counts."""
-    last_boots: list[tuple[Count, Count]]
-    """Of each summary of any craft: its last stream that has a batch, and its generation."""
+    unaware: list[Count]
+    """The craft that are not known to have heard of their last discard."""
     t: float
     """This craft's clock, in Unix time."""
 
@@ -114,8 +116,8 @@ class RosterHeld(Struct):
     """Of a retired craft, if asked: a share of what it hands over."""
     after: bytes
     """Asks for the next share, if there is one."""
-    confirmation: tuple[Count, Count, Sequence[tuple[Count, Count, Count]]] | None
-    """Of a discard: its generation, the craft's last stream, and its latest feeds' last calls."""
+    confirmation: tuple[Count, Sequence[tuple[Count, Count, Count]]] | None
+    """Of a discard: its generation, and its latest feeds' last calls."""
 
 
 class Health(Struct):

@@ -6,8 +6,10 @@ from wakemap.replication.limits import LIMITS, Limits
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.bequest import HEIRS
 from wakemap.replication.saving.calls import (
+    AMNESIA,
     ENDED,
     MOST_IN_FLIGHT,
+    NOT_FOLDED,
     OUT_OF_TURN,
     OVERLOADED,
     Outcome,
@@ -45,11 +47,13 @@ from wakemap.replication.state.streams import (
 from wakemap.replication.wire import BECKON, ON_AIR, VERSION
 
 __all__ = [
+    "AMNESIA",
     "BECKON",
     "ENDED",
     "HEIRS",
     "LIMITS",
     "MOST_IN_FLIGHT",
+    "NOT_FOLDED",
     "ON_AIR",
     "OUT_OF_TURN",
     "OVERLOADED",

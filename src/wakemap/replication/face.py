@@ -7,6 +7,7 @@ from typing import cast
 
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.amnesia import Amnesia
 from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
@@ -44,10 +45,11 @@ class Face(Part):
         saves: Saves,
         airtime: Airtime,
         heard: Heard,
+        amnesia: Amnesia,
     ) -> None:
         super().__init__(shared)
         self._overlay, self._recovery, self._saves = overlay, recovery, saves
-        self._airtime, self._heard = airtime, heard
+        self._airtime, self._heard, self._amnesia = airtime, heard, amnesia
         self.me, self.booted_at = shared.members.me, shared.io.now
         self.level_at = shared.io.now
         """It holds all that some neighbour had then."""
@@ -59,6 +61,7 @@ class Face(Part):
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
         self.awaited: Callable[[], list[int]] = recovery.awaited
         self.awaited_sponsors: Callable[[], list[int]] = shared.members.awaited_sponsors
+        self.heard_by: Callable[[int], int] = amnesia.heard_by
         self.silent: Callable[[], list[int]] = shared.members.silent
         self.silent_s: Callable[[int], float] = shared.members.silent_s
         self.sure_of: Callable[[int, bool], bool] = shared.members.sure_of
@@ -86,6 +89,11 @@ class Face(Part):
     def in_doubt(self) -> bool:
         """Whether its disk may be old, so that its reads await a roll call."""
         return self._ledger.state.call is not None
+
+    @property
+    def may_have_forgotten(self) -> bool:
+        """A discard. It then takes no batch."""
+        return self._amnesia.may_have_forgotten
 
     @property
     def keepers(self) -> list[int]:

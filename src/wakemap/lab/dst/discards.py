@@ -9,8 +9,10 @@ each row is checked against the last command for its craft, and no row is excuse
 Every boot has a wrong clock. Any disk may be lost or put back, with or without the craft's memory
 of discards. The fleet's folder may be put back too, and a craft may retire with calls in doubt.
 
-*Plain* sensors state no generation, and a row of theirs may have no age. Their clocks are right,
-and their craft remember discards. See `_may_return` for the rows that nothing could tell.
+*Plain* sensors state no generation unless a call is refused for it, and a row of theirs may have no
+age. Their own clocks are right. Their craft forget only where some program could notice: see
+`_would_notice`. Where two histories have the same calls and disks, a verdict may be wrong, but
+every reply must say that it was assumed: see `_cannot_be_told`.
 """
 
 from collections.abc import Callable, Collection, Iterator
@@ -30,9 +32,19 @@ from wakemap.lab.dst.checker import Call, Checker
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Trace
-from wakemap.node.writing.generations import Generations
+from wakemap.node.writing.generations import Generations, Hearing
 from wakemap.node.writing.received import Known, Received
-from wakemap.replication import MOST_IN_FLIGHT, Craft, FeedId, Fold, Folded, Outcome, owner
+from wakemap.replication import (
+    MOST_IN_FLIGHT,
+    QUORUM,
+    Craft,
+    FeedId,
+    Fold,
+    Folded,
+    Outcome,
+    State,
+    owner,
+)
 from wakemap.roster import Confirmation, Roster
 
 _EPOCH_T = 1.7e9
@@ -77,9 +89,12 @@ class _Row:
     craft: int
     measured_at: float
     has_age: bool
-    known: Known | None
+    known: Known
+    states_it: bool
     called_at: float = -inf
     """The last time."""
+    sure_of: int = 0
+    """The greatest generation against which a reply has dated it, without assuming."""
 
 
 @dataclass
@@ -90,12 +105,15 @@ class _Command:
     """By its craft's sensor, from that craft."""
     named: frozenset[int] = frozenset()
     """The batches of its craft's latest feeds, if that had them and answered the command."""
+    is_unreported: bool = False
+    """Its craft has retired, and no other has learned that it had heard."""
 
 
-def _may_return(batch: int, row: _Row, command: _Command) -> bool:
-    """Its call had the bytes of a fresh one, and no reply to the command could have named it."""
-    is_bare = row.known is None and not row.has_age
-    return is_bare and row.called_at > command.given_at and batch not in command.named
+def _cannot_be_told(batch: int, row: _Row, command: _Command, is_mapped: bool) -> bool:
+    """On the map, its call had the bytes of a fresh one, and no reply to the command could have
+    named it. Off the map, its craft's heirs know no more than if that had never heard."""
+    is_bare = not row.has_age and row.called_at > command.given_at and batch not in command.named
+    return not row.states_it and (is_bare if is_mapped else command.is_unreported)
 
 
 class _Checker(Checker):
@@ -122,7 +140,11 @@ class _Checker(Checker):
         """Nothing is seen on the way."""
 
     def on_outcome(self, host: Host, call: Call, outcome: Outcome) -> None:
-        call.outcome = outcome
+        call.outcome, row = outcome, self.rows[call.batch]
+        if outcome.state == State.SAVED and isinstance(host, _Host):
+            dating = host.generations.date(row.craft, host.received[call.batch])
+            if not dating.is_assumed and dating.age_s > -inf:
+                row.sure_of = max(row.sure_of, dating.generation)
 
     def shortfall(self, read: Answer, back: Collection[Host], finely: bool) -> str:
         if read.unmapped:
@@ -134,11 +156,14 @@ class _Checker(Checker):
                 row = self.rows[batch]
                 command = self.commands.get(row.craft, _Command(0, -inf, -inf))
                 is_mapped = batch in body.mapped and body.generation >= command.generation
-                is_bad = row.measured_at < command.given_at
-                if is_mapped and is_bad and not _may_return(batch, row, command):
-                    return f"row {batch} has escaped: {row}, {command}"
-                if not is_mapped and row.measured_at > command.heard_at:
-                    return f"row {batch} was taken: {row}, {command}"
+                is_wrong = row.measured_at < command.given_at
+                if not is_mapped:
+                    is_wrong = row.measured_at > command.heard_at
+                fault = "has escaped" if is_mapped else "was taken"
+                if is_wrong and not _cannot_be_told(batch, row, command, is_mapped):
+                    return f"row {batch} {fault}: {row}, {command}"
+                if is_wrong and row.sure_of >= command.generation:
+                    return f"row {batch} {fault}, and its reply assumed nothing: {row}, {command}"
         return ""
 
 
@@ -148,22 +173,33 @@ class _Host(Host):
     bundle = b""
     memory: bytes | None = None
     """The roster that it keeps apart from its disk."""
+    hearing: Hearing
 
     def boot(self) -> None:
         self.bundle = self.bundle or self.settings.signed_roster
         recalled = rivals.revoking(self.memory) if self.memory else []
         self.settings = replace(self.settings, signed_roster=_opened(self.bundle, *recalled).signed)
+        if not self.memory:
+            self.settings, self.hearing = replace(self.settings, may_have_forgotten=None), Hearing()
+        self.received: dict[int, Received] = {}
         super().boot()
         if craft := self.craft:
             self._error_s = self._clock.random.choice((0, -1e9, 3600, -3600))
             self.generations = Generations(
-                craft.face, lambda body: _read(body).generation, self._uptime_s
+                craft.face,
+                lambda body: _read(body).generation,
+                self._uptime_s,
+                self.hearing,
+                self._t,
             )
             self._later(0.0, self._tend)
             self._later(0.0, self._answer_its_sensor)
 
     def _uptime_s(self) -> float:
         return self.now - self.booted_at
+
+    def _t(self) -> float:
+        return _EPOCH_T + self._error_s + self.now
 
     def _tend(self, craft: Craft) -> None:
         self._later(_TICK_S, self._tend)
@@ -172,6 +208,7 @@ class _Host(Host):
     def note(self, craft: Craft, by_command: bool = False) -> None:
         self.generations.note(by_command)
         self.memory = craft.face.signed_roster.signed
+        self.settings = replace(self.settings, may_have_forgotten=craft.face.may_have_forgotten)
 
     def _answer_its_sensor(self, craft: Craft) -> None:
         self._later(_ASK_EVERY_S, self._answer_its_sensor)
@@ -190,30 +227,30 @@ class _Host(Host):
     def rows_of(self, batch: int, feed: FeedId, number: int) -> Received:
         checker = self._observer
         row, one = checker.rows[batch], np.ones(1)
-        error_s = 0 if checker.are_plain else self._error_s
-        age_s, t = self.now - row.measured_at, _EPOCH_T + error_s + self.now
-        columns = one * (t - age_s), one * batch, one, one, one, np.ones(1, np.int64)
-        rows = Batch(*columns, None, one * age_s if row.has_age else None, None, t)
-        waited_s = 0 if row.has_age or checker.are_plain else age_s
-        named = checker.opened_in[feed], (*feed, number)
-        return Received(rows, self._uptime_s(), row.known, waited_s, *named)
+        age_s = self.now - row.measured_at
+        sensors_t = _EPOCH_T + self.now if checker.are_plain else self._t()
+        columns = one * (sensors_t - age_s), one * batch, one, one, one, np.ones(1, np.int64)
+        rows = Batch(*columns, None, one * age_s if row.has_age else None, None, self._t())
+        waited_s = age_s if row.states_it and not row.has_age else 0
+        known, named = (
+            row.known if row.states_it else None,
+            (checker.opened_in[feed], (*feed, number)),
+        )
+        self.received[batch] = Received(rows, self._uptime_s(), known, waited_s, *named)
+        return self.received[batch]
 
     def _fold(self, fold: Fold) -> Folded | None:
-        fold, generation = self.generations.judge(fold)
+        if not (judged := self.generations.judge(fold)):
+            self._observer.rows[int(fold.rows.batch.x[0])].states_it = True
+            return None
+        fold, generation = judged
         row, is_taken = (int(fold.rows.x[0]),), fold.rows.track[0] == ONLY_COUNTED
         one = msgpack.encode(_Body(generation, other=row) if is_taken else _Body(generation, row))
         return Folded(fine := _add([fold.fine, one]), fine, _add([fold.piece or b"", one]))
 
 
 class Discards:
-    def __init__(
-        self,
-        seed: int,
-        trace: Trace | None = None,
-        are_plain: bool = False,
-        may_forget: bool = True,
-    ) -> None:
-        """A craft that `may_forget` discards comes back on a new machine now and then."""
+    def __init__(self, seed: int, trace: Trace | None = None, are_plain: bool = False) -> None:
         self.fleet = fleet = Fleet(4 + seed % 2, seed, trace, None, _Checker, _Host, _CODEC)
         self._clock, self._random = fleet.clock, fleet.clock.random
         self._hosts = [host for host in fleet.hosts if isinstance(host, _Host)]
@@ -273,8 +310,8 @@ class Discards:
 
     def _measure(self, craft: int) -> None:
         if self._is_loaded:
-            known = None if self._checker.are_plain else self._checker.known.get(craft, Known())
-            row = _Row(craft, self._clock.now, self._random.random() < 0.7, known)
+            known, has_age = self._checker.known.get(craft, Known()), self._random.random() < 0.7
+            row = _Row(craft, self._clock.now, has_age, known, not self._checker.are_plain)
             self._checker.rows[self.fleet.sensors[craft].submit()] = row
             self._clock.after(self._random.expovariate(5.0), partial(self._measure, craft))
 
@@ -297,6 +334,7 @@ class Discards:
             self._give(host, craft)
             craft.offer_roster(toy.sign_roster(self.fleet.roster))
             host.note(craft, by_command=True)
+            craft.amnesia.on_command()
             self._checker.commands[host.me].named = self._of_latest_feeds(craft)
             craft.io.when_durable(partial(replies.append, craft.confirmation()))
 
@@ -330,7 +368,9 @@ class Discards:
         discard = random.choice((self._discard, self._discard_late))
         retire = partial(self.fleet.retire, host.me, heir, random.random() < 0.5)
         self._load(True)
-        if is_first := random.random() < 0.7:
+        is_first = random.random() < 0.7
+        is_late = not is_first or discard == self._discard_late
+        if is_first:
             self._clock.run(random.uniform(0, 2))
             discard(host)
         self._clock.run(random.choice((0.01, 1.0, 3.0)))
@@ -342,6 +382,9 @@ class Discards:
             self._clock.run(random.choice((0.0, 2.0)))
             self._discard_late(host)
         self._clock.run(random.choice((0.0, 2.0)))
+        command, others = self._checker.commands[host.me], (its.craft for its in self.fleet.serving)
+        heard = max(its.face.heard_by(host.me) for its in others if its)
+        command.is_unreported = is_late and heard < command.generation
         self.fleet.sensors[host.me].stand_in = heir
         self._heal()
 
@@ -360,10 +403,22 @@ class Discards:
     def _slow_disk(self, host: _Host) -> None:
         host.fsync_s = self._random.choice((0.002, 0.15))
 
-    def _on_bad_disk(self, host: _Host) -> None:
-        if self._random.random() < 0.5 and not self._checker.are_plain:  # On a new machine.
-            host.memory = None
-        self._reboot(host)
+    def _on_bad_disk(self, *hosts: _Host) -> None:
+        moving = [host for host in hosts if self._random.random() < 0.6]  # To new machines.
+        if not self._checker.are_plain or self._would_notice(moving):
+            for host in moving:
+                is_image = not self._checker.are_plain and self._random.random() < 0.7
+                host.memory = host.bundle if is_image else None
+        for host in hosts:
+            self._reboot(host)
+
+    def _would_notice(self, moving: list[_Host]) -> bool:
+        """If not, they are as craft that have never heard of a late discard. So is an image, and
+        one that meets two craft which remember the fleet and have not heard."""
+        last = max((its.generation for its in self._checker.commands.values()), default=0)
+        memories = (host.memory for host in self._hosts if host.memory and host not in moving)
+        unaware = sum(_opened(its).roster.last_generation < last for its in memories)
+        return unaware < QUORUM and all(h.disk.copied or not h.disk.records for h in moving)
 
     def _wipe(self, host: _Host) -> None:
         self.fleet.wipe(host)
@@ -393,8 +448,9 @@ class Discards:
             self.fleet.roster = self._folder_copy
         has_spare = self._random.random() < 0.5
         self._hosts[-1].crash()
-        for host in self._hosts[: -1 if has_spare else None]:
-            self._restore_one(host)
+        for host in (restored := self._hosts[: -1 if has_spare else None]):
+            self.fleet.restore_files(host, self._copies[host])
+        self._on_bad_disk(*restored)
 
     def _heal(self) -> None:
         fleet = self.fleet
@@ -407,7 +463,8 @@ class Discards:
             self._hosts[-1].step(partial(Craft.offer_roster, signed=lost))
         self._clock.run(self._random.choice((0.0, 3.0)))
         self._catch_up(*self._lost_folders)
-        fleet.announce_roster(self._random.choice(fleet.serving))
+        fleet.announce_roster(told := self._random.choice(fleet.serving))
+        told.step(lambda craft: craft.amnesia.on_command())
         fleet.settle()
         self._clock.run(5.0)  # A mend may yet undo it.
         fleet.settle()

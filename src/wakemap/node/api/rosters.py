@@ -50,7 +50,7 @@ class Rosters:
             decree = await read_body(request, inputs.Decree) if request.method == "PUT" else None
             if not signs(decree):
                 raise Refusal(401, "the authority has signed another call")
-            return await (self._obey(request, decree) if decree else handler(request))
+            return await (self._obey(request, decree, True) if decree else handler(request))
 
         return check
 
@@ -63,7 +63,6 @@ class Rosters:
         with self._driver as core:
             craft, own_heirs = core.face, core.bequeathing.heirs
         notes = [(c, note) for c in craft.cards for note in craft.cards[c].presence.notes]
-        heads = craft.summaries.values()
         heirs = [
             (giver, heir)
             for heir, note in notes
@@ -78,7 +77,7 @@ class Rosters:
             [(c, note.api) for c, note in notes if isinstance(note, Site)],
             list(craft.keepers),
             self._measurements(),
-            [(its.last_boot, model.generation(its.body)) for its in heads if its.last_boot],
+            [c for c, last in craft.roster.generations().items() if craft.heard_by(c) < last],
             time.time(),
         )
         return reply(request, news)
@@ -97,7 +96,9 @@ class Rosters:
             raise Refusal(403, "only the administrator's commands send more than the roster")
         return await self._obey(request, decree)
 
-    async def _obey(self, request: web.Request, decree: inputs.Decree) -> web.Response:
+    async def _obey(
+        self, request: web.Request, decree: inputs.Decree, is_signed: bool = False
+    ) -> web.Response:
         items, after, confirmation = None, b"", None
         with self._driver as craft:
             try:
@@ -109,6 +110,8 @@ class Rosters:
                         409, "the fleet has a newer roster; `wakemap keys DIR` catches up"
                     )
                 self._generations.note(decree.discard)
+                if is_signed and held == offered:
+                    craft.amnesia.on_command()
                 if decree.discard:
                     confirmation = craft.confirmation()
                 if decree.bequest:

@@ -21,5 +21,5 @@ def confirmation(roster: Roster, craft: int) -> Confirmation:
     name, generation = roster.name(craft), roster.generation(craft)
     match (roster.discarded_at or {}).get(name):
         case [_, _, _, True, _, _, calls, *_] if generation < LEAST_DATE:
-            return Confirmation(generation, 0, tuple(map(tuple, calls)))
-    return (roster.confirmations or {}).get(name, Confirmation())
+            return Confirmation(generation, tuple(map(tuple, calls)))
+    return roster.confirmation(craft)

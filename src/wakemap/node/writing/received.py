@@ -47,8 +47,20 @@ class Received:
         sensor_t = -inf if batch.age_s is None else (batch.t + batch.age_s).max(initial=-inf)
         return batch.arrived_t, float(sensor_t)
 
+    @property
+    def has_ages(self) -> bool:
+        return bool(self.waited_s) or self.batch.age_s is not None
+
+    def has_age_within(self, least_s: float, most_s: float) -> bool:
+        """Whether some row is older than the one, and no older than the other."""
+        age_s = self.batch.age_s
+        ages_s = np.maximum(self.waited_s, np.zeros(1) if age_s is None else age_s)
+        return bool(((ages_s > least_s) & (ages_s <= most_s)).any())
+
     def since(self, discard_age_s: float) -> Batch:
         """Rows from before a discard are only counted, and that time was not watched."""
+        if discard_age_s == inf:
+            return self.batch
         batch, came_first = self.batch, discard_age_s < self.waited_s
         early = np.full(len(batch), came_first)
         if batch.age_s is not None:
