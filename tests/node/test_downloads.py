@@ -14,7 +14,6 @@ import numpy as np
 import pytest
 import uvloop
 from aiohttp.test_utils import make_mocked_request
-from open_bugs import known, require
 
 from wakemap.area import Area
 from wakemap.model import Candidates, Parts
@@ -30,7 +29,7 @@ MAPS = weakref.WeakSet()
 
 
 class Map:
-    ids = ("lane",)
+    ids, cells = ("lane",), None
 
     def during(self, period):
         return self
@@ -137,9 +136,8 @@ def test_a_caller_that_is_cut_off_is_no_failure_in_the_log(caplog, is_slow):
     assert ("failed" in caplog.text) != is_slow
 
 
-def test_large_answers_are_solved_in_turn_and_one_that_waits_too_long_is_refused(monkeypatch):
-    monkeypatch.setattr(downloads, "_TURN_S", 0.05)
-    held, begun, may_end = downloads.Downloads(), [], asyncio.Event()
+def test_large_answers_are_solved_in_turn_and_one_that_waits_too_long_is_refused():
+    held, begun, may_end = downloads.Downloads(turn_s=0.05), [], asyncio.Event()
 
     async def ask(name, is_large=True):
         async def solve(_):
@@ -171,13 +169,13 @@ AT_ONCE = {"gate": 1, "zone": 1, "flows": 1, "grid": 1, "density": 2}
 AT_ONCE |= dict.fromkeys(["patterns", *BODIES], 3)
 
 
-def handler_of(monkeypatch, call, with_map, make_body=None, **limits):
+def handler_of(call, with_map, make_body=None, turn_s=0.05, **limits):
     async def read_body(*_):
         return make_body() if make_body else BODIES.get(call, Positions(**CORNERS))
 
-    for module in "reads", "questions":
-        monkeypatch.setattr(f"wakemap.node.api.{module}.read_body", read_body)
-    reads = Reads(Area(), *(MagicMock() for _ in range(6)), downloads.Downloads(), MagicMock())
+    lines = downloads.Downloads(turn_s=turn_s)
+    reads = Reads(Area(), *(MagicMock() for _ in range(6)), lines, MagicMock())
+    reads.body = read_body
     reads.turn = lambda *_: nullcontext(SimpleNamespace(with_map=with_map))
     reads.in_worker = Views().in_worker
     handler = getattr(Questions(Area(), reads, **limits), call, None) or getattr(reads, call)
@@ -192,24 +190,22 @@ async def require_refusals(handler, callers, refused):
 
 
 @pytest.mark.parametrize("call", AT_ONCE)
-def test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one(monkeypatch, call):
-    monkeypatch.setattr(downloads, "_TURN_S", 0.05)
+def test_a_crowd_of_costly_reads_puts_few_jobs_before_a_cheap_one(call):
     has_fused, jobs = set(), []
 
-    async def with_map(work, kind=None):
+    async def with_map(work):
         if (read := asyncio.current_task()) in has_fused:
             jobs.append(work)
             await asyncio.Future()
         has_fused.add(read)
 
-    asyncio.run(require_refusals(handler_of(monkeypatch, call, with_map), 20, 20 - AT_ONCE[call]))
+    asyncio.run(require_refusals(handler_of(call, with_map), 20, 20 - AT_ONCE[call]))
     assert len(jobs) == AT_ONCE[call]
 
 
 @pytest.mark.parametrize("call", AT_ONCE)
-def test_a_crowd_is_refused_although_the_fuse_lies_behind_other_jobs(monkeypatch, call):
-    monkeypatch.setattr(downloads, "_TURN_S", 0.05)
-    handler = handler_of(monkeypatch, call, lambda *_: asyncio.Future())
+def test_a_crowd_is_refused_although_the_fuse_lies_behind_other_jobs(call):
+    handler = handler_of(call, lambda *_: asyncio.Future())
     asyncio.run(require_refusals(handler, 64, 56))
 
 
@@ -223,31 +219,35 @@ def test_other_reads_get_a_turn_during_a_long_gate(monkeypatch, job_s, jobs):
 
     in_worker = AsyncMock(side_effect=lambda work: work())
     monkeypatch.setattr(Views, "in_worker", in_worker)
-    assert b'"n":1' in asyncio.run(handler_of(monkeypatch, "gate", with_map, job_s=job_s)()).body
+    assert b'"n":1' in asyncio.run(handler_of("gate", with_map, job_s=job_s)()).body
     assert in_worker.call_count == jobs
 
 
-@known("there is room for each until its body has come, and it is then decoded before all else")
 def test_a_crowd_of_large_reads_is_refused_before_its_bodies_are_decoded(monkeypatch):
     """Decoding holds the loop, and so every save and every other refusal."""
-    body = json.dumps({"x": [1000] * 10_000, "y": [1000] * 10_000})
-    loads = MagicMock(side_effect=json.loads)
+    body, turns, decoded_in = json.dumps({"x": [1000] * 10_000, "y": [1000] * 10_000}), [], []
+
+    def loads(text):
+        decoded_in.append(len(turns))
+        return json.loads(text)
+
     monkeypatch.setattr(http, "json", SimpleNamespace(loads=loads))
-    monkeypatch.setattr(http, "_body", lambda _: asyncio.sleep(0, body))
-    monkeypatch.setattr(downloads, "_TURN_S", 600)
+    monkeypatch.setattr(http, "body", lambda _: asyncio.sleep(0, body))
     maps = SimpleNamespace(with_map=lambda *_: asyncio.Future())
     held, mock = SimpleNamespace(maps=lambda *_: nullcontext(maps)), MagicMock()
-    reads = Reads(Area(), mock, mock, AsyncMock(), mock, mock, held, downloads.Downloads(), mock)
+    patient = downloads.Downloads(turn_s=600)
+    reads = Reads(Area(), mock, mock, AsyncMock(), mock, mock, held, patient, mock)
     request = make_mocked_request("POST", "/")
 
     async def refusals():
         crowd = [asyncio.create_task(reads.velocities(request)) for _ in range(300)]
-        for _ in range(100):
+        for _ in range(500):
             await asyncio.sleep(0)
-        return [read.exception().status for read in crowd if read.done()]
+            turns.append([read.exception().status for read in crowd if read.done()])
 
-    require(asyncio.run(refusals()) == [429] * (300 - 64) and loads.call_count <= 300)
-    assert loads.call_count <= 64
+    asyncio.run(refusals())
+    assert turns[2] == turns[-1] == [429] * (300 - 64)
+    assert len(decoded_in) == len(set(decoded_in)) == 64
 
 
 def most_vessels():
@@ -257,9 +257,8 @@ def most_vessels():
 
 
 @pytest.mark.parametrize("call", ["forecast", "match"])
-def test_a_waiting_question_keeps_only_its_vessels_last_reports(monkeypatch, call):
-    monkeypatch.setattr(downloads, "_TURN_S", 600)
-    handler = handler_of(monkeypatch, call, lambda _: asyncio.Future(), most_vessels)
+def test_a_waiting_question_keeps_only_its_vessels_last_reports(call):
+    handler = handler_of(call, lambda _: asyncio.Future(), most_vessels, turn_s=600)
 
     async def held_bytes():
         crowd = [asyncio.create_task(handler())]  # The first also loads libraries.
@@ -285,8 +284,8 @@ def test_a_forecast_for_many_times_is_made_for_few_vessels_at_once(monkeypatch):
         return names
 
     monkeypatch.setattr("wakemap.questions.forecast", forecast)
-    monkeypatch.setattr(Questions, "_once", MagicMock())
+    monkeypatch.setattr("wakemap.questions.Sea", MagicMock())
     monkeypatch.setattr("wakemap.node.api.http.reply_in_parts", AsyncMock())
     monkeypatch.setattr("wakemap.replies.Forecasts", MagicMock())
-    asyncio.run(handler_of(monkeypatch, "forecast", Views().with_map, most_vessels)())
+    asyncio.run(handler_of("forecast", Views().with_map, most_vessels)())
     assert [name for part in parts for name in part] == [*range(1000)]

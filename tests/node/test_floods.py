@@ -1,19 +1,23 @@
 """What each of a flood of readers costs the loop, on which sensors wait too."""
 
 import asyncio
+from itertools import count
+from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
 from wakemap.area import Area
-from wakemap.node.api import metrics, reads
+from wakemap.node.api import http, metrics, reads
+from wakemap.node.reading import overview
+from wakemap.node.reading.room import Room
 from wakemap.node.refusal import Refusal
 
 
 @pytest.mark.parametrize("call", [reads.Reads.grid, reads.Reads.velocities])
 def test_a_read_that_finds_no_room_is_refused_before_its_points_are_worked_out(call, monkeypatch):
-    for owner, costly in (Area, "to_xy"), (reads, "read_body"):
+    for owner, costly in (Area, "to_xy"), (http, "body"):
         monkeypatch.setattr(owner, costly, lambda *_: pytest.fail("it came before the refusal"))
 
     async def read():
@@ -34,3 +38,35 @@ def test_callers_share_a_rendering_of_the_metrics_but_none_from_before_they_aske
         return {reply.body for reply in together}, (await api.serve(None)).body
 
     assert asyncio.run(scrape()) == ({b"first"}, b"second")
+
+
+def test_between_any_two_reads_of_a_crowd_the_loop_serves_others():
+    room, order = Room(), []
+
+    async def read(call):
+        await room.enter(call)
+        order.append("read")
+
+    async def scenario():
+        crowd = asyncio.gather(*(read(call) for call in ["fleet", "patterns", "status"] * 64))
+        while not crowd.done():
+            order.append("other")
+            await asyncio.sleep(0)
+
+    asyncio.run(scenario())
+    assert order.count("read") == 192 and "read read" not in " ".join(order)
+
+
+def test_open_pages_share_a_description_of_the_fleet_until_the_craft_saves(monkeypatch):
+    """Each description takes a fiftieth of a second, and a page asks every hundredth."""
+    monkeypatch.setattr(overview, "describe", describe := MagicMock(return_value={}))
+    craft, now = SimpleNamespace(roster=1, me=0, readings={0: "first"}), [0.0]
+    clocks = (lambda: now[0]), count(0, 0.02).__next__
+    shared = overview.Overview(Area(), craft, None, None, *clocks)
+    for step in range(1000):
+        now[0] = step / 100
+        shared.described()
+    assert describe.call_count == 10
+    craft.readings[0] = "second"
+    shared.described()
+    assert describe.call_count == 11

@@ -16,11 +16,11 @@ from wakemap.node.api import http, server
 REQUEST = b"GET / HTTP/1.1\r\nHost: craft\r\n\r\n"
 
 
-def against(handler, scenario, tls=None, **limits):
+def against(handler, scenario, tls=None, relayed=None, unread_s=60, **limits):
     async def main():
-        app, listener = web.Application(), server.listen("127.0.0.1", 0)
+        app, listener = web.Application(), server.listen("127.0.0.1", 0, unread_s)
         app.router.add_get("/", handler)
-        serving = server.serving(app, listener, tls, limits=server.Limits(**limits))
+        serving = server.serving(app, listener, tls, relayed, server.Limits(**limits))
         async with serving, asyncio.timeout(30):
             await scenario(lambda: asyncio.open_connection(*listener.getsockname()))
 
@@ -183,10 +183,9 @@ def test_only_a_few_connections_stay_open_after_a_large_call(asked, answered):
 
 
 @pytest.mark.parametrize("caller", ["leaves", "stops reading"])
-def test_a_call_ends_with_its_caller(monkeypatch, caller):
+def test_a_call_ends_with_its_caller(caller):
     if caller == "stops reading" and not hasattr(socket, "TCP_USER_TIMEOUT"):
         pytest.skip("this system cannot time out a connection")
-    monkeypatch.setitem(server._TCP_OPTIONS, "TCP_USER_TIMEOUT", 500)
     began, ended = asyncio.Event(), asyncio.Event()
 
     async def endless(request):
@@ -209,7 +208,7 @@ def test_a_call_ends_with_its_caller(monkeypatch, caller):
         assert await ended.wait()
         writer.close()
 
-    against(endless, scenario)
+    against(endless, scenario, unread_s=0.5)
 
 
 @pytest.mark.long
@@ -242,13 +241,15 @@ def test_a_slow_caller_that_asks_to_close_gets_the_whole_answer_over_tls(tmp_pat
     assert len(uvloop.run(main()).partition(b"\r\n\r\n")[2]) == len(body)
 
 
-def test_a_fault_in_accepting_callers_ends_the_serving(monkeypatch):
-    monkeypatch.setattr(server, "_Connection", lambda *_: {}["a planted fault"])
+def test_a_fault_in_accepting_callers_ends_the_serving():
+    def relayed(caller):
+        caller.close()
+        raise KeyError("a planted fault")
 
     async def scenario(connect):
         await connect()
         await asyncio.sleep(60)
 
     with pytest.raises(ExceptionGroup) as raised:
-        against(sensor_or_stranger, scenario)
+        against(sensor_or_stranger, scenario, relayed=relayed)
     assert raised.group_contains(KeyError)

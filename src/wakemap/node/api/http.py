@@ -120,16 +120,16 @@ async def reply_in_parts(
     return response
 
 
-async def _body(request: web.Request) -> bytearray | bytes:
+async def body(request: web.Request) -> bytearray | bytes:
     """Unpacked here, after the key was checked and only up to the limit, and kept nowhere."""
-    body = bytearray()
+    sent = bytearray()
     try:
-        while len(body) <= MAX_BODY_BYTES and (part := await request.content.readany()):
-            body += part
+        while len(sent) <= MAX_BODY_BYTES and (part := await request.content.readany()):
+            sent += part
         packing = request.headers.get("Content-Encoding", "identity").lower()
-        if packing == "identity" or len(body) > MAX_BODY_BYTES:
-            return body
-        return _unpacked(body)
+        if packing == "identity" or len(sent) > MAX_BODY_BYTES:
+            return sent
+        return _unpacked(sent)
     except (web.RequestPayloadError, zlib.error):
         raise Refusal(400, "the body is damaged or cut short; send it plain, or as gzip") from None
 
@@ -150,7 +150,11 @@ def _unpacked(packed: bytes | bytearray) -> bytearray:
 
 
 async def read_body(request: web.Request, kind: type[_T]) -> _T:
-    if len(body := await _body(request)) > MAX_BODY_BYTES:
+    return decoded(request, await body(request), kind)
+
+
+def decoded(request: web.Request, body: bytes | bytearray, kind: type[_T]) -> _T:
+    if len(body) > MAX_BODY_BYTES:
         raise Refusal(413, f"the body exceeds {MAX_BODY_BYTES:,} bytes; send less")
     try:
         if "msgpack" in request.headers.get("Content-Type", "").partition(";")[0].lower():

@@ -17,11 +17,10 @@ from wakemap.area import Area, Floats
 from wakemap.model import FleetMap
 from wakemap.node import inputs
 from wakemap.node.api import http
-from wakemap.node.api.http import read_body
 from wakemap.node.api.reads import Reads
 from wakemap.node.inputs import MapQuery, Positions
 from wakemap.node.reading.downloads import Portions
-from wakemap.node.reading.lines import SHORT_JOBS, Line
+from wakemap.node.reading.lines import SHORT_JOBS
 from wakemap.node.refusal import Refusal
 from wakemap.node.writing import batches
 from wakemap.tracks import FARTHEST_S, MAX_TIMES, MAX_VESSELS, SECONDS, Tracks
@@ -70,7 +69,7 @@ class Questions:
         """After `job_s`, a gate's job takes no further step."""
         self._area, self._reads, self._job_s = area, reads, job_s
         self._made = WeakKeyDictionary[FleetMap, dict[type, Any]]()
-        self._counting, self._of_few = Line(), Line(SHORT_JOBS)
+        self._counting, self._of_few = reads.line(), reads.line(SHORT_JOBS)
 
     async def forecast(self, request: web.Request) -> web.StreamResponse:
         """Where some vessels will be."""
@@ -131,8 +130,7 @@ class Questions:
         return await self._reads.from_map(request, query, answer, self._counting)
 
     async def _given(self, request: web.Request, kind: type[_Body]) -> tuple[MapQuery, _Body]:
-        self._reads.require_room(request)
-        return http.query(request, MapQuery), await read_body(request, kind)
+        return http.query(request, MapQuery), await self._reads.body(request, kind)
 
     @_as_400()
     def _points(self, body: Positions) -> list[tuple[float, float]]:

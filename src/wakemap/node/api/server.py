@@ -34,7 +34,7 @@ _CLOSING_S = 86_400.0
 _SEGMENT_BYTES = 1220  # Both ends then keep to IP packets of 1,280 bytes, which any path carries.
 # Connections inherit these. Without them a caller that went out of range is held for two hours,
 # and one that has stopped reading for ever. Not every system has them all.
-_TCP_OPTIONS = {"TCP_KEEPIDLE": 30, "TCP_KEEPINTVL": 10, "TCP_USER_TIMEOUT": 60_000}
+_TCP_OPTIONS = {"TCP_KEEPIDLE": 30, "TCP_KEEPINTVL": 10}
 
 
 class Limits(NamedTuple):
@@ -56,7 +56,8 @@ def _connections_allowed(most: int) -> int:
     return files // 2
 
 
-def listen(host: str, port: int) -> socket.socket:
+def listen(host: str, port: int, unread_s: float = 60) -> socket.socket:
+    """A caller that takes nothing of its reply for `unread_s` is cut off."""
     try:
         listener = socket.create_server(
             (host, port),
@@ -70,7 +71,7 @@ def listen(host: str, port: int) -> socket.socket:
     listener.setblocking(False)
     if not addresses.is_loopback(host):
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _SEGMENT_BYTES)
-    for name, value in _TCP_OPTIONS.items():
+    for name, value in (_TCP_OPTIONS | {"TCP_USER_TIMEOUT": round(1000 * unread_s)}).items():
         if hasattr(socket, name):
             listener.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
     return listener

@@ -12,8 +12,6 @@ from typing import Any, TypeVar
 
 from wakemap.node.refusal import Refusal
 
-_TURN_S = 2.0
-"""A client waits five seconds for the first byte."""
 MOST_UNSENT_BYTES = 48 << 20
 """Ten answers for 10,000 points of twelve candidates each."""
 _P = TypeVar("_P")
@@ -21,10 +19,10 @@ _T = TypeVar("_T")
 
 
 @asynccontextmanager
-async def in_turn(line: asyncio.Lock | asyncio.Semaphore) -> AsyncIterator[None]:
+async def in_turn(line: asyncio.Lock | asyncio.Semaphore, turn_s: float) -> AsyncIterator[None]:
     """For costly work, so that a cheap read waits behind little of it."""
     try:
-        async with asyncio.timeout(_TURN_S):
+        async with asyncio.timeout(turn_s):
             await line.acquire()
     except TimeoutError:
         why = "too many large questions are waiting; retry later, or ask another craft"
@@ -70,10 +68,16 @@ class Portions(deque[_P]):
 
 class Downloads:
     def __init__(
-        self, most_bytes: int = MOST_UNSENT_BYTES, pause_s: float = 600, fair_s: float = 600
+        self,
+        most_bytes: int = MOST_UNSENT_BYTES,
+        pause_s: float = 600,
+        fair_s: float = 600,
+        turn_s: float = 2.0,
     ) -> None:
         """A download ends once its caller has taken nothing for `pause_s`. One that is too slow to
-        end within `fair_s` gives way, when another needs the room."""
+        end within `fair_s` gives way, when another needs the room. Costly work waits `turn_s`
+        for its turn, since a client waits five seconds for the first byte."""
+        self.turn_s = turn_s
         self._most_bytes, self._pause_s, self._fair_s = most_bytes, pause_s, fair_s
         self._solving = asyncio.Lock()
         self._unsent: dict[int, Portions[Any]] = {}
@@ -105,7 +109,7 @@ class Downloads:
 
     @asynccontextmanager
     async def _turn(self) -> AsyncIterator[None]:
-        async with in_turn(self._solving):
+        async with in_turn(self._solving, self.turn_s):
             self._make_room()
             yield
 

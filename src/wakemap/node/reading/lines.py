@@ -1,5 +1,5 @@
 """Costly reads take turns at the one thread that may use the map, so that a cheap read waits
-behind little. One that has not had its turn within two seconds is refused."""
+behind little. One that has not had its turn in time is refused."""
 
 import asyncio
 from collections.abc import AsyncIterator
@@ -15,13 +15,14 @@ _AWAITING_THE_FUSE = 8
 
 
 class Line:
-    def __init__(self, at_once: int = 1) -> None:
+    def __init__(self, turn_s: float, at_once: int = 1) -> None:
+        self._turn_s = turn_s
         self._before, self._line = asyncio.Semaphore(_AWAITING_THE_FUSE), asyncio.Semaphore(at_once)
 
     @asynccontextmanager
     async def turn(self, maps: Maps) -> AsyncIterator[None]:
         """The wait begins after the fuse, which all share, and which no refusal would spare."""
-        async with in_turn(self._before):
+        async with in_turn(self._before, self._turn_s):
             await maps.with_map(lambda *_: None)
-        async with in_turn(self._line):
+        async with in_turn(self._line, self._turn_s):
             yield

@@ -7,7 +7,9 @@ same at every craft, and right after a restart.
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from functools import partial
 from itertools import chain
+from math import inf
 from typing import Any
 
 import msgspec
@@ -21,6 +23,38 @@ from wakemap.replication import Face, Health, Site, owner
 
 _STALE_S = 8.0  # Two heartbeats have been missed.
 _LAST_WATER_S = 300.0  # For so long, the map shows watched water as fresh.
+_MOST_BUSY = 0.02
+"""The share of the craft's processor time that descriptions take, however many pages are open."""
+_LONGEST_SHARED_S = 2.0
+
+
+class Overview:
+    """Among 300 craft a description takes as long as a save, so callers share it for a moment."""
+
+    def __init__(
+        self,
+        area: Area,
+        craft: Face,
+        loss_with: Callable[[int], float],
+        sensors: sensing.Sensing,
+        clock: Callable[[], float] = time.monotonic,
+        processor_s: Callable[[], float] = time.thread_time,
+    ) -> None:
+        self._describe = partial(describe, area, craft, loss_with, sensors)
+        self._craft, self._clock, self._processor_s = craft, clock, processor_s
+        self._last: dict[str, Any] = {}
+        self._shared_until = -inf
+        self._own: object = None
+        """The roster and the craft's own reading, as of the last. Every read reflects those."""
+
+    def described(self) -> dict[str, Any]:
+        own = self._craft.roster, self._craft.readings.get(self._craft.me)
+        if self._clock() >= self._shared_until or own != self._own:
+            before_s = self._processor_s()
+            self._last, self._own = self._describe(), own
+            shared_s = (self._processor_s() - before_s) / _MOST_BUSY
+            self._shared_until = self._clock() + min(shared_s, _LONGEST_SHARED_S)
+        return self._last | {"now_t": time.time()}
 
 
 def describe(
@@ -77,7 +111,6 @@ def describe(
         "craft": listed,
         "area": whole,
         "served_by": craft.roster.name(craft.me),
-        "now_t": time.time(),
         "sensors_silent_s": silence.seconds,
         "sensors_heard": silence.known,
     }

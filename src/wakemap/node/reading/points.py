@@ -32,7 +32,7 @@ _Portions = Portions[answers.Rounded]
 class Points:
     def __init__(self, views: Views, downloads: Downloads) -> None:
         self._views, self._downloads = views, downloads
-        self._of_few = Line(SHORT_JOBS)
+        self._of_few = Line(downloads.turn_s, SHORT_JOBS)
 
     def solved(
         self,

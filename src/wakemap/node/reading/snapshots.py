@@ -156,6 +156,10 @@ class Snapshots:
         """True for a token of the last few snapshots, which then need not be decoded."""
         return token in self._own_tokens
 
+    def covers(self, version: Mapping[int, int]) -> bool:
+        """Whether the last does. It may say no in doubt."""
+        return all(self._tips.get(stream, 0) >= n for stream, n in version.items())
+
     def advance(
         self, crafts: Iterable[int], readings: Mapping[int, Reading], roster: Roster, changes: int
     ) -> Snapshot:

@@ -63,13 +63,13 @@ class Views:
         """That to which the cut is pinned."""
         self._awaited: asyncio.Future[_Mapped] | None = None
         """By the reads that came while there was none."""
-        self._is_fusing = False
+        self._fusing: _Fusing | None = None
         self._next: asyncio.TimerHandle | None = None
         self._next_at = inf
         self._forgetting: asyncio.TimerHandle | None = None
         self._fuser = new_fuser(land, Lock())
         self._answering = ThreadPoolExecutor(1, "answer")
-        self._fusing = ThreadPoolExecutor(1, "fuse")
+        self._background = ThreadPoolExecutor(1, "fuse")
         self.watchers: set[Watcher] = set()
         self.fuse_s = 0.0
 
@@ -109,6 +109,8 @@ class Views:
     def catch_up(self, version: Mapping[int, int], changes: int) -> bool:
         """Whether reads now reflect a version that the replica had after so many changes. If not,
         the next map is hastened, and the watchers are told when it has come."""
+        if self._snapshots.covers(version):
+            return True
         if self._cut.complete >= changes or self._cut.covers(version):
             self.expire()
             return True
@@ -163,7 +165,7 @@ class Views:
                 self._awaited = self._awaited or asyncio.get_running_loop().create_future()
                 self._plan()
                 snapshot, fusing = await asyncio.shield(self._awaited)
-            fused = fusing.result() if fusing.done() else await asyncio.shield(fusing)
+            fused = await asyncio.shield(fusing)
             return await self.in_worker(lambda: answer(snapshot, fused))
 
     def in_worker(self, work: Callable[[], _T]) -> "asyncio.Future[_T]":
@@ -188,14 +190,14 @@ class Views:
             finally:
                 self.fuse_s += time.thread_time() - before_s
 
-        return asyncio.get_running_loop().run_in_executor(self._fusing, timed)
+        return asyncio.get_running_loop().run_in_executor(self._background, timed)
 
     @property
     def _is_awaited(self) -> bool:
         return bool(self._awaited) or self._cut.complete < self._wanted_changes
 
     def _plan(self) -> None:
-        if self._is_fusing or not (self._awaited or self._cut.held):
+        if self._fusing or not (self._awaited or self._cut.held):
             return
         if (at := self._pacing.next_at(self._is_awaited)) < self._next_at:
             if self._next:
@@ -227,20 +229,24 @@ class Views:
                     break
             return fused
 
-        def end(fusing: _Fusing) -> None:
-            self._is_fusing = False
-            self._pacing.end_fuse()
+        async def fuse() -> model.FleetMap:
             moved: Set[int] = frozenset()
-            if fusing.exception():  # The next read fuses, and reports it.
+            try:
+                fused = await self._in_background(work)
+                if before and before is self._map:
+                    self._map, moved = fusing, self._cut.advance(backlog)
+                    self.expire()
+                return fused
+            except Exception:  # The next read fuses again.
                 moved = self._release()
-            elif before and before is self._map:
-                self._map, moved = fusing, self._cut.advance(backlog)
-                self.expire()
-            self._on_moved(moved)
+                raise
+            finally:
+                self._fusing = None
+                self._pacing.end_fuse()
+                self._on_moved(moved)
 
-        self._is_fusing = True
         self._pacing.begin_fuse()
-        (fusing := self._in_background(work)).add_done_callback(end)
+        self._fusing = fusing = asyncio.create_task(fuse())
         return fusing
 
     def _keep_fuser(self) -> None:
@@ -251,7 +257,7 @@ class Views:
         )
 
     def _forget(self) -> None:
-        if self._is_fusing or self._pacing.is_read:
+        if self._fusing or self._pacing.is_read:
             return self._keep_fuser()
         self._fuser = self._new_fuser(self._land, Lock())
         self._pacing = Pacing(self._timing)
