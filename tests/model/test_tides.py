@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from open_bugs import known
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 
 from wakemap import model
@@ -13,12 +12,12 @@ from wakemap.lab.worlds import make_world
 HERE = 9000 + 9000j
 
 
-def tidal(rng, speed, hours):
+def tidal(rng, speed, hours, an_hour=60, phase=0):
     """Its speed swings by 30% either way in three hours."""
     starts = np.arange(0, hours, 0.1)
-    speeds = speed * (1 + 0.3 * np.sin(2 * np.pi * starts / 3))
+    speeds = speed * (1 + 0.3 * np.sin(2 * np.pi * starts / 3 + phase))
     pairs = zip(starts, speeds, strict=True)
-    return in_order(*(lane(rng, HERE, v, (h, h + 0.1), 60, an_hour=60) for h, v in pairs))
+    return in_order(*(lane(rng, HERE, v, (h, h + 0.1), 60, an_hour=an_hour) for h, v in pairs))
 
 
 def speeds(fleet):
@@ -55,8 +54,26 @@ def test_patrols_in_a_tide_list_each_flow_once():
 
 
 @pytest.mark.long
-@known("the slow flow at flood is as fast as the other at ebb")
-def test_two_flows_on_one_water_keep_their_own_speeds_in_a_tide():
+@pytest.mark.parametrize(("slow", "fast"), [(60, 60), (15, 15), (100, 15)])
+def test_two_flows_on_one_water_keep_their_own_speeds_in_a_tide(slow, fast):
     rng = np.random.default_rng(0)
-    rows = in_order(tidal(rng, 4, 6), tidal(rng, 7.5, 6))
+    rows = in_order(tidal(rng, 4, 6, slow), tidal(rng, 7.5, 6, fast))
     assert speeds(Fleet().fold("craft", *cut(rows, 120))) == pytest.approx([4, 7.5], rel=0.1)
+
+
+@pytest.mark.parametrize("phase", range(4))
+def test_so_they_do_for_a_craft_that_comes_back_at_another_tide(phase):
+    rng = np.random.default_rng(phase)
+    rows = in_order(*(tidal(rng, speed, 6, phase=phase) for speed in (4, 7.5)))
+    rows = rows[(rows[:, 0] - START_T) % (1.125 * HOUR_S) < 1500]
+    assert speeds(Fleet().fold("craft", *cut(rows, 120))) == pytest.approx([4, 7.5], rel=0.1)
+
+
+@pytest.mark.long
+def test_so_they_do_for_a_craft_that_has_only_its_body_to_go_on_from():
+    rng, fleet = np.random.default_rng(0), Fleet()
+    rows = in_order(tidal(rng, 4, 6), tidal(rng, 7.5, 6))
+    for half in np.array_split(rows, 2):
+        fleet.fold("craft", *cut(half, 120))
+        fleet.learners["craft"] = model.Learner.resume(fleet.fine["craft"])
+    assert speeds(fleet) == pytest.approx([4, 7.5], rel=0.1)

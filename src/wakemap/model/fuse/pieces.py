@@ -7,9 +7,10 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
-from wakemap.model.learn import process
+from wakemap.model.learn import process, tide
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish.body import REST
+from wakemap.model.publish.pulses import DRIFT_STEP
 from wakemap.model.settings import join as settings
 
 Period = Literal["present", "all"]
@@ -98,18 +99,21 @@ def of(census: Census) -> Pieces:
     )
     size2 = np.array([along2 + ahead, (xx + yy - along2 + aside) * (1 + 1 / n)])
     area = np.sqrt(reach[0] * reach[2] - reach[1] * reach[1])
-    clean = (flow.variance - np.square(settings.NOISE_DOUBT * census.noise_m_s[at])).clip(0)
-    clean = np.maximum(clean, np.minimum(flow.variance, flow.prior_variance))
+    # The spread that a tide has added would make two flows on one water alike.
+    drift, calm = records["drift"][at] * DRIFT_STEP * (1 - disorder), flow.variance.copy()
+    calm[0] -= tide.added_spread(flow, drift) * flow.pace2
+    clean = (calm - np.square(settings.NOISE_DOUBT * census.noise_m_s[at])).clip(0)
+    clean = np.maximum(clean, np.minimum(calm, flow.prior_variance))
     vessels, least = (
-        np.array(process.predict(each, flow.place))
-        for each in (flow, flow._replace(variance=clean))
+        np.array(process.predict(flow._replace(variance=each), flow.place))
+        for each in (calm, clean)
     )
     for each in vessels, least:
         each[[2, 4]] += settings.RESOLUTION**2 * flow.pace2
     blur2 = disorder * settings.RESOLUTION_IN_DISORDER**2 * flow.pace2
     adopted = records["adopted"][at]
     key = np.array([hash(key) >> 8 << 8 for key in census.keys], np.int64)[stream]
-    content = np.vstack([shape, n, travel_m, census.noise_m_s[at], disorder]).T.copy()
+    content = np.vstack([shape, n, travel_m, census.noise_m_s[at], disorder, drift]).T.copy()
     return Pieces(
         *(at, stream, flow, shape, speed, rows, track_m),
         *(ago_s, life_t // settings.RIVAL_S, travel_m, is_scrap),

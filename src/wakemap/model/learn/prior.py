@@ -14,7 +14,7 @@ from wakemap.model.settings import learn as settings
 
 POPULARITY = SUMS
 COLUMNS = SUMS + 1
-_VELOCITY_SQUARES = [10, 13, 14]
+VELOCITY_SQUARES = [10, 13, 14]
 _STEP = 1.25  # Five of these cover a scale's DOUBT twice.
 _SMALLEST_SECTOR_M = 100.0  # One vessel's first rows cover no area.
 
@@ -35,7 +35,7 @@ def log_weight(distance2: Floats) -> Floats:
 def blurred(tables: Floats, atoms: Floats) -> Floats:
     """The tables as if each velocity were spread along itself by the tide of so many atoms."""
     tables, tide2 = tables.copy(), settings.TIDE**2 / (1 + (settings.TIDE_ATOMS / atoms) ** 2)
-    tables[:, _VELOCITY_SQUARES] *= 1 + tide2[:, None]
+    tables[:, VELOCITY_SQUARES] *= 1 + tide2[:, None]
     return tables
 
 
@@ -45,6 +45,8 @@ class Prior(msgspec.Struct):
     turn: int = 0
     sharpness: float = 0.0
     """1 where tables are young and their vessels hold one course, and 0 where either is not so."""
+    spread: float = 0.0
+    """The usual deviation of courses within a table, in radians."""
 
     def fit(self, tables: Floats) -> Fits:
         scales, steadier = self.scales.copy(), 1 - settings.STEADIER * self.sharpness
@@ -95,7 +97,7 @@ class Prior(msgspec.Struct):
 
     def learn(self, tables: Floats) -> None:
         """Empirical Bayes: steps one scale, in turn, towards a higher posterior. Then sets
-        `sharpness`."""
+        `spread` and `sharpness`."""
         self.turn += 1
         which, size = self.turn % len(self.scales), len(tables)
         options = self.scales[which] * [1, _STEP, 1 / _STEP]
@@ -107,6 +109,6 @@ class Prior(msgspec.Struct):
         scores -= (np.log(options / settings.TYPICAL[which]) / settings.DOUBT[which]) ** 2 / 2
         self.scales[which] = options[scores.argmax()]
         fits, share = self.fit(tables), tables[:, 0] / max(tables[:, 0].sum(), 1)
-        spread = (share * np.sqrt(fits.variance[1] / fits.pace2)).sum()
-        tidy = np.interp(spread, settings.TIDY_SPREADS, (1, 0))
+        self.spread = float((share * np.sqrt(fits.variance[1] / fits.pace2)).sum())
+        tidy = np.interp(self.spread, settings.TIDY_SPREADS, (1, 0))
         self.sharpness = float(tidy * np.interp((share * fits.n).sum(), settings.FEW_ATOMS, (1, 0)))

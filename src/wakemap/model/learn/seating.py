@@ -61,7 +61,7 @@ class Seating:
         """Gives atom a the table k of greatest n_k L(k + a) / L(k), or a new one if alpha L(a) is
         greater still and it is in no table's tail. Returns the atoms that moved."""
         atoms, was, vessel = self.atoms[who], self.seats[who], self.vessels[who]
-        each, options = np.arange(len(who)), np.column_stack([was, self._nearest(atoms, was)])
+        each, options = np.arange(len(who)), np.column_stack([was, self.nearest(atoms, was)])
         others = self.tables[options]
         others[:, 0] -= atoms
         valid = (options >= 0) & (others[..., 0] >= 0.5)
@@ -160,7 +160,7 @@ class Seating:
         if len(occupied) < 2:
             return []
         tables = self.tables[occupied]
-        options = self._nearest(tables, occupied)
+        options = self.nearest(tables, occupied)
         guest, option = ((options >= 0) & ~self.asleep[occupied, None]).nonzero()
         host = occupied.searchsorted(options[guest, option])
         both = occupied[np.array([host, guest])]
@@ -185,7 +185,7 @@ class Seating:
 
     def hosts(self, guests: Floats) -> Ints:
         """For the tables of another seating: the one here with which each would merge, or -1."""
-        options = np.column_stack([np.full(len(guests), -1), self._nearest(guests, np.array([-1]))])
+        options = np.column_stack([np.full(len(guests), -1), self.nearest(guests, np.array([-1]))])
         guest, option = (options >= 0).nonzero()
         own, other = self.tables[options[guest, option]], guests[guest]
         gain = self._score(own + other) - self._score(own) - self._score(other)
@@ -225,7 +225,7 @@ class Seating:
         rest = (square * precision).sum(axis=1) + np.log(place * velocity) / 2
         return (z * z) @ precision.T - 2 * z @ (mean * precision).T + rest
 
-    def _nearest(self, guests: Floats, own: Ints) -> Ints:
+    def nearest(self, guests: Floats, own: Ints) -> Ints:
         """(guests, at most _NEAREST) other tables on a like course, or -1."""
         occupied = self.occupied
         apart = self._apart(guests, self.tables[occupied])

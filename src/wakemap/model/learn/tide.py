@@ -4,13 +4,16 @@ A tide slows a whole lane, so its vessels of the ebb and of the flood look like 
 water. Time tells the two cases apart. The vessels of two real flows come mixed, and differ as much
 from one to the next as they do on average. Those of ebb and flood take turns, and have nearly the
 same speed where one gives way to the other.
+
+This mends what `shifts` has left: traffic that is too thin to show a shift, and absorbed bodies.
 """
 
 import numpy as np
 
 from wakemap.area import Floats
+from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
-from wakemap.model.learn.prior import POPULARITY
+from wakemap.model.learn.prior import POPULARITY, VELOCITY_SQUARES
 from wakemap.model.settings import learn as settings
 
 _POWERS = np.array([0, 0, 0, 1, 1, 0, 0, 0, 1, 1, 2, 1, 1, 2, 2, 0])
@@ -42,5 +45,24 @@ def removed(tables: Floats, pairs: Ints, atoms: Floats, seats: Ints, last_t: Flo
     apart = ratio.real[at]
     meanwhile = (steps + apart / (1 + (mixed / settings.MISSED_TURNS) ** 2)) / (turns + 1)
     shift = (meanwhile - apart).clip(-apart.clip(0), -apart.clip(max=0))
-    guests[at] *= np.exp(shift * (turns < settings.IN_TURN * mixed))[:, None] ** _POWERS
+    guests[at] = scaled(guests[at], shift * (turns < settings.IN_TURN * mixed))
     return guests
+
+
+def scaled(tables: Floats, shifts: Floats) -> Floats:
+    """The tables, with so much added to the log of each one's speeds."""
+    return tables * (np.exp(shifts)[:, None] ** np.arange(3))[:, _POWERS]
+
+
+def added_spread(pieces: process.Fits, drift: Floats) -> Floats:
+    """The part of each piece's variance of log speed that its body's `drift` explains."""
+    spare = (pieces.variance[0] / pieces.pace2 - settings.CALM_SPREAD**2).clip(0)
+    return np.minimum(np.square(settings.DRIFT_SPREAD * drift), spare)
+
+
+def calmed(tables: Floats, drift: Floats) -> Floats:
+    """Tables that were made from a body, without their `added_spread`."""
+    pieces, tables = process.fit(tables, np.array(settings.TYPICAL)[:, None]), tables.copy()
+    (u, v), added = pieces.velocity, pieces.n * added_spread(pieces, drift)
+    tables[:, VELOCITY_SQUARES] -= (added * [u * u, u * v, v * v]).T
+    return tables

@@ -73,6 +73,19 @@ within so many radians. A sensor that gives knots for m/s is beyond that."""
 IN_TURN, MISSED_TURNS = 0.5, 10.0
 """They take turns if their vessels alternate under this share as often as mixed ones would. So many
 missed turns halve the weight of their mean speeds."""
+SHIFT_EVERY_S, SHIFT_WINDOW_S, SHIFT_ATOMS = 100.0, 300.0, 3
+"""A tide's shift of speeds is estimated so often, from the atoms of so long, if a course has so
+many. Each estimate costs about a twelfth of a fold."""
+SHIFT_SPREAD = 0.09
+"""None is where courses spread by more radians. A harbour's mix of vessels would pass for one."""
+SHIFT_NATS = 4.0
+"""The evidence for a shift that is neither the last one nor none."""
+SHIFT_OUTLIERS = 0.3
+"""The likelihood of a speed that fits no table, where a good fit has about 10. So one odd vessel
+shows no shift."""
+DRIFT_SPREAD, CALM_SPREAD = 3.0, 0.08
+"""A body's `drift` shows from a third to all of the spread that a tide has added. So much times it
+is taken out, but that leaves this much."""
 MISSED = 20.0
 """A piece is asleep once it has missed this many of the atoms that its rate made likely."""
 WAKING_ATOMS = 5
