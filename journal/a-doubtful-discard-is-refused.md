@@ -69,9 +69,10 @@ A repeat on an old feed cannot be refused either, since a call in doubt is promi
 In `lab/dst/discards.py`, the craft of plain sensors now have a wrong clock in three boots of four, and move to new machines. A sensor whose call is refused states the generation, and repeats it.
 They forget only outside the two histories above. Sensors that state their generation meet those too.
 
-The simulation found four faults in the first form of these rules.
+The simulation found five faults in the first form of these rules.
 
 - A craft that restarted within 5 s of its discard, and had lost the time, seemed to agree with its sensor. Its reading had been raised to its own uptime before the two were compared.
 - The second that allows for a generation's rounding was also taken off the craft's own reading.
 - A restored craft that restarted while it was still in doubt took the returning discard for a new one, and so took a good backlog. One seed in 200 showed it.
+- A craft asked first those that had not replied, and so never again the one spare, when a command had come to that. Three seeds in 200 waited for good. It now asks all in turn.
 - An heir took the moment at which *it* heard of a discard for the retired craft's. It so took the good rows between the two. That fault was older, and no seed had met it.

@@ -38,14 +38,15 @@ def test_two_craft_that_remember_remind_it(in_range):
 
 
 @LINKS
-def test_one_that_may_have_missed_it_does_not_but_a_command_to_any_does(in_range):
+@pytest.mark.parametrize("told", [3, 4])
+def test_one_that_may_have_missed_it_does_not_but_a_command_to_any_does(in_range, told):
     fleet, backups = discarded(in_range)
     restore_anew(fleet, backups, fleet.hosts[:4])
     batch = (sensor := fleet.sensors[0]).submit()
     fleet.clock.run(30)
     assert batch not in sensor.saved_at
-    fleet.announce_roster(told := fleet.hosts[3])
-    told.step(lambda craft: craft.amnesia.on_command())
+    fleet.announce_roster(fleet.hosts[told])
+    fleet.hosts[told].step(lambda craft: craft.amnesia.on_command())
     assert fleet.clock.run_until(lambda: batch in sensor.saved_at, 15)
     assert fleet.hosts[0].craft.face.roster.generation(0) == 1
 

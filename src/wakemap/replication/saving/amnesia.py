@@ -26,6 +26,7 @@ class Amnesia(Part):
         self.may_have_forgotten = in_doubt if recalled is None else recalled
         self._has_it_from_a_command = False
         self._reminders: dict[int, Reminder] = {}
+        self._asked_at: dict[int, float] = {}
         self._ask_at, self._pause_s = -inf, 0.0
 
     def on_command(self) -> None:
@@ -62,6 +63,6 @@ class Amnesia(Part):
         if self.may_have_forgotten and io.now >= self._ask_at and (up := sorted(self._peers.up)):
             self._pause_s = min(self._pause_s + _PAUSE_STEP_S, _LONGEST_PAUSE_S)
             self._ask_at = io.now + self._pause_s
-            io.random.shuffle(up)
-            for craft in sorted(up, key=self._reminders.__contains__)[:_ASKED_AT_ONCE]:
+            for craft in sorted(up, key=lambda its: self._asked_at.get(its, -inf))[:_ASKED_AT_ONCE]:
+                self._asked_at[craft] = io.now
                 self._peers.tell(craft, Forgot())
