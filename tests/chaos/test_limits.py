@@ -58,10 +58,10 @@ def test_300_patrols_on_300_kbit_agree_in_30_s(scenario, tmp_path):
     within_30_s(r"identical after (\d+) s", said, at_worst_s=42)
 
 
-@known("untraced: a few streams still advance 32 to 50 s after the boots")
 def test_300_patrols_under_a_duty_agree_in_30_s_after_a_power_cut(tmp_path):
     said = run("air_model.py", "cut", "--duty", "0.028", *PATROLS.split(), "--cache", tmp_path)
-    within_30_s(r"identical after (\d+) s", said, at_worst_s=60)
+    took = re.search(r"identical after (\d+) s", said)
+    assert took and int(took[1]) <= 30, said
 
 
 @known("a young stream's leap is mostly new cells, and the border carries each seven times")

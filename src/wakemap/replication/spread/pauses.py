@@ -53,7 +53,8 @@ class Pauses:
         return pause_s if pause_s > _BATCH_S else 0.0  # A shorter one would join no batches.
 
     def on_save(self, now: float, has_guests: bool) -> None:
-        self._saves += 1
+        """It is told once for each keeper."""
+        self._saves += now > self._saved_at
         self._gather_s, self._gathered_at = _GATHER_S * has_guests, -inf
         expects_repeats = has_guests and self._saves <= _REPEATS_SAVES
         pause_s = 0.0 if expects_repeats else self._pause_for(self._airtime.usual_beat_s)
