@@ -24,9 +24,15 @@ The mend needs all its pieces. Without one, the whole smaller head stays left ou
 
 ### The calls in doubt
 
-No program can count them exactly. Take two histories that differ only within the lost page: in one it lists the call, and in the other it lists another call with the same rows. The disks then differ only in the page's hash. To add the call doubles it in the first, and to leave it out loses it in the second.
+No program can count them exactly. There are two kinds, and for each there are two histories that differ only within a lost page. Their disks differ only in that page's hash.
 
-So the fleet leaves it out and says so, and a craft that owes it refuses reads. An empty disk now writes down the earliest round on which it calls a batch saved. That costs one commit before its first such reply, and one for each older feed.
+- **The smaller head names the call, and the greater has the lost page.** Any boot can repeat any call of an earlier round. So in one history the page lists that call, and in the other it lists another call of that feed, with the same rows. To add the call doubles it in the first, and to leave it out loses it in the second.
+- **The call is listed only in the smaller head's own lost page.** In one history that page lists calls that the greater head holds too, and in the other it lists other calls with the same rows. To add the page's count doubles them in the first, and to leave it out loses them in the second.
+
+Format 5 kept no lists that a mend could use, so a left-out head's boots of that format count as the second kind.
+
+The fleet leaves such calls out. Every read then names the craft in `left_out`, a bare file has the header `Wakemap-Left-Out`, and the digest differs from that of a fleet without the second head.
+Saying so does not do for a craft whose own earlier answers had the call, since its reads must not go backwards. So a craft that owes it refuses reads. An empty disk now writes down the earliest round on which it calls a batch saved. That costs one commit before its first such reply, and one for each older feed.
 It refuses while reads lack a call of that round or a later one. For sure calls that is until the mend. Its roll call also awaits that mend, for up to a minute, since a piece may be lost too.
 
 We first meant it to refuse whenever any head of its own was left out. But the remedy is to empty the folder, and the next empty disk would have saved on the small head and refused again.
@@ -43,7 +49,7 @@ One refusal is still needless. A craft that has shown a head with only sure call
 ### The storms
 
 Storm 398 now runs to its end. The changed timing also gave it eight batches of another craft that are truly in doubt, so the storms had to learn this limit.
-The checker lets a batch go uncounted only if the answering craft says that its feed is in doubt, and a page that it has given up was on no disk. A read that goes backwards is never excused.
+The checker lets a batch go uncounted only if it is in a head that the answer says it leaves out, its feed is in doubt, and a page that it has given up was on no disk. A read that goes backwards is never excused.
 After a heal, a craft that refuses for such a page must count all the rest. It is then emptied, as the manual says.
 
 ## A backup that comes late

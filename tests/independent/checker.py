@@ -21,7 +21,7 @@ _STATES = {
     429: {"refused"},
     503: {"pending", "refused"},
 } | {status: {"invalid"} for status in (400, 413, 422)}
-_OF_THE_ANSWERING_CRAFT = {"token", "craft", "unreachable", "retired", "left_out", "on_air"}
+_OF_THE_ANSWERING_CRAFT = {"token", "craft", "unreachable", "retired", "on_air"}
 
 
 @cache

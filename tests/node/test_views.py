@@ -4,6 +4,7 @@ import asyncio
 from itertools import permutations
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 import uvloop
@@ -12,6 +13,7 @@ from node.read_replica import A, B, Replica, next_event, watching
 
 from wakemap import model
 from wakemap.area import Area
+from wakemap.node import shapes
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.writing import batches
 from wakemap.replication import joined, owner, stream_name
@@ -56,6 +58,21 @@ def test_a_snapshot_names_the_craft_that_have_rows_off_the_map_or_have_lost_deta
         replica.publish({B: 4}, is_coarse=True)
         after = replica.views.snapshot()
         assert (before.off_map, before.coarse, after.coarse) == ({owner(A): 7}, [], [owner(B)])
+        assert before.fields["digest"] != after.fields["digest"]
+
+    uvloop.run(scenario())
+
+
+def test_every_read_names_a_craft_of_which_it_leaves_a_summary_out():
+    async def scenario():
+        replica = Replica()
+        replica.publish({B: 4})
+        before = replica.views.snapshot()
+        replica.publish({B: 4}, leaves_out=True)
+        after = replica.views.snapshot()
+        replies = (shapes.Flows(**its.fields, period="all", flows={}) for its in (before, after))
+        said = [msgspec.to_builtins(reply).get("left_out") for reply in replies]
+        assert said == [None, [after.roster.name(owner(B))]]
         assert before.fields["digest"] != after.fields["digest"]
 
     uvloop.run(scenario())

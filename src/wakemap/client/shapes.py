@@ -22,6 +22,7 @@ class Read(TypedDict):
 
 
 class MapRead(Read):
+    left_out: NotRequired[list[str]]
     period: Literal["present", "all"]
     at: NotRequired[float]
 

@@ -83,7 +83,7 @@ class _Share:
         bodies, unsettled = bodies_of(craft, reading), unsettled_in(reading)
         sums = {name: zlib.crc32(body) for name, body in bodies.items()}
         counts = version, finished(reading), reading.repeats
-        content = counts, sums, unsettled, reading.is_coarse
+        content = counts, sums, unsettled, reading.is_coarse, reading.leaves_out
         return cls(reading, version, bodies, unsettled, reading.is_coarse, _hash(content))
 
 
@@ -91,7 +91,8 @@ class _Share:
 class Snapshot:
     serial: int
     fields: dict[str, Any]
-    """`version`, `finished`, `repeats`, `token` and `digest`, which every read returns."""
+    """`version`, `finished`, `repeats`, `token` and `digest`, which every read returns; and
+    `left_out`, if any batch may be."""
     bodies: dict[str, bytes]
     roster: Roster
     holding_back: int
@@ -177,6 +178,8 @@ class Snapshots:
             "token": token,
             "digest": f"{digest % (1 << 128):032x}",
         }
+        if left_out := sorted(craft for craft, its in shares.items() if its.reading.leaves_out):
+            fields["left_out"] = [*map(roster.name, left_out)]
         self.last = Snapshot(
             serial=self.last.serial + 1 if self.last else 0,
             fields=fields,
