@@ -17,6 +17,7 @@ from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Cold
 from wakemap.replication.state.links import Call, Chain, Guests, Leaves, Link
 from wakemap.replication.state.pages import Missing
+from wakemap.replication.state.remnant import Remnant
 from wakemap.replication.state.streams import new_stream
 
 
@@ -102,6 +103,30 @@ def test_without_some_pages_heads_are_compared_rightly_or_not_at_all(seed):
         with suppress(Missing):
             is_within = past.heads[other][1] <= past.heads[head][1]
             assert heads.contains(kept, head, other) == is_within
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_of_a_head_beyond_comparing_a_mend_adds_every_sure_call_and_none_twice(seed):
+    past = Histories(seed, 20)
+    for _ in range(70):
+        past.boot()
+    kept, added = Cold({}, Effects(0.0, past.random), 20), 0
+    for name in past.random.sample(sorted(past.pages), 2 * len(past.pages) // 3):
+        kept.put(name, past.cold.get(name))
+    for _ in range(300):
+        some = past.random.sample([*past.heads][1:], 3)
+        if not (streams := heads.beyond_comparing(kept, some)) or len({h.stream for h in some}) < 3:
+            continue
+        sides = [[h for h in some if (h.stream in streams) == out] for out in (False, True)]
+        remnant = Remnant.of(kept, *([*map(past.codec.chain, side)] for side in sides))
+        counted, others = (set().union(*(past.heads[h][0] for h in side)) for side in sides)
+        sure = {call for call in others - counted if round_of(call.stream) > remnant.doubted}
+        link = remnant.link(new_stream(7, 10_000, past.random))
+        guests = dict(each for run in link.guests for each in run.calls())
+        assert sure <= guests.keys() <= others - counted
+        assert sum(guests.values()) == toy.rows_in(sum(1 << past.batch_of[c] for c in guests))
+        added += len(guests)
+    assert added
 
 
 @pytest.mark.parametrize("seed", range(4))
