@@ -39,6 +39,7 @@ async def unserved():
         MagicMock(),
         MagicMock(take_records=dict),
         MagicMock(),
+        MagicMock(),
         asyncio.Event(),
         MagicMock(),
     )
@@ -95,7 +96,7 @@ class Caller:
         operation = resolved(OPERATIONS[method, route])
         if key is None:
             key = next((self.keys[kind] for kinds in operation["security"] for kind in kinds), "")
-        url = self.fleet.running.craft[craft].api + route.format(**self.names | names)
+        url = self.fleet.running.members[craft].api + route.format(**self.names | names)
         headers = {"Authorization": f"Bearer {key}", **dict(headers)}
         if method == "POST":
             body = body or QUESTIONS.get(route)
@@ -124,7 +125,7 @@ class Caller:
         elif "json" in response.content_type:
             reply = json.loads(await response.read())
         else:
-            reply = await response.text()
+            reply = await (response.text if "text" in response.content_type else response.read)()
         Draft202012Validator(media.get("x-event-data", media["schema"])).validate(reply)
         return reply
 
@@ -293,10 +294,15 @@ async def a_lost_disk_and_no_coastline(call):
                 await asyncio.sleep(0.1)
     assert (await call.expect(503, "GET", "/v1/status"))["waiting_for"]
     await call.expect(404, "GET", "/v1/coastline")
+    await call.expect(503, "GET", "/v1/backup")
     for method in ("GET", "POST"):
         await call.expect(503, method, "/v1/settle")
     await call.expect(503, "POST", "/v1/covered", {"t": [], "x": [], "y": [], "sources": []})
     await call.expect(503, "POST", "/v1/counted", {"tokens": [token]})
+
+
+async def a_station(call):
+    assert (await call.expect(400, "POST", "/v1/feeds", craft=3))["state"] == "refused"
 
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():
@@ -325,6 +331,8 @@ def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
     shutil.rmtree(old / "data/craft-004")
     with LocalFleet(old) as fleet:
         seen |= asyncio.run(tour(fleet, a_forgotten_feed, a_lost_batch))
+    with LocalFleet(tmp_path / "ashore", 3, shore=1) as fleet:
+        seen |= asyncio.run(tour(fleet, a_station))
     assert seen == {
         (*key, int(status))
         for key, operation in OPERATIONS.items()

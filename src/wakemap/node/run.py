@@ -21,6 +21,7 @@ from wakemap import model
 from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import newcomers
+from wakemap.node.api.backups import Backups
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.questions import Questions
 from wakemap.node.api.reads import Reads
@@ -162,6 +163,7 @@ def assemble(
     options: Options,
     bundle: Bundle,
     driver: Driver,
+    store: PlacedStore,
     monitor: Monitor,
     new_roster: asyncio.Event,
     hearing: Hearing,
@@ -202,6 +204,7 @@ def assemble(
         rosters=Rosters(bundle, driver, generations, options.bundle / API_CERTIFICATE_FILE),
         water=WaterCalls(water, lambda: tokens.generation_text(generations.known())),
         metrics=Metrics(driver, monitor, views, water, learners, reads.sensing, metered),
+        backups=Backups(bundle, driver, store, admission),
     )
 
 
@@ -252,7 +255,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
 
     scheme, named = ("https", bundle.host or api[0]) if tls else ("http", api[0])
     monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}", settings.duty)
-    app = assemble(options, bundle, driver, monitor, new_roster, revocations.hearing)
+    app = assemble(options, bundle, driver, store, monitor, new_roster, revocations.hearing)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)

@@ -21,7 +21,11 @@ Replies = Mapping[int, tuple[str, type | str | None]]
 """By status: what it means, and the body's type or media type."""
 
 _PARTICULAR: dict[str, Replies] = {
-    "openFeed": {201: ("A new feed.", Feed), 503: ("The craft cannot save now.", Unsaved)},
+    "openFeed": {
+        201: ("A new feed.", Feed),
+        400: ("This is a shore station. The error names craft to use.", Unsaved),
+        503: ("The craft cannot save now.", Unsaved),
+    },
     "putBatch": {
         200: ("On three disks. Send the next number.", Saved),
         410: ("`unknown`: the feed is too old to tell. Never send it again.", Unsaved),
@@ -39,6 +43,7 @@ _PARTICULAR: dict[str, Replies] = {
         409: ("The fleet has a newer roster.", Error),
         503: ("The craft follows and spreads it, but its disk does not have it.", Error),
     },
+    "getBackup": {503: ("The craft is catching up, or its disk is slow or full.", Error)},
     "getHealth": {503: ("/v1/status says why not.", Error)},
     "getStatic": {404: ("None such.", Error)},
 }
@@ -114,6 +119,8 @@ def document(app: web.Application) -> bytes:
             other = {"x-shape-columns": schema(Columns)} if kind is Points else {}
             return {encoding: {"schema": schema(kind)} | other for encoding in _ENCODINGS}
         media = {"schema": {"type": "object", "additionalProperties": True}}
+        if "octet-stream" in kind:
+            return {kind: {"schema": {}}}
         if "event-stream" in kind:
             return {kind: {"schema": _TEXT, "x-event-data": schema(Event)}}
         return {kind: media if "json" in kind else {"schema": _TEXT}}

@@ -25,6 +25,7 @@ _DURABLE = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL"
 _SMALL_CACHE = "PRAGMA cache_size = 64"
 _PUT = "REPLACE INTO pages VALUES (?, ?)"
 _ROW = "SELECT CAST(name AS BLOB), CAST(data AS BLOB), rowid FROM pages WHERE "
+_NEXT_KEYS = "SELECT CAST(name AS BLOB) FROM pages WHERE name > ? ORDER BY name LIMIT 256"
 _PIECE_KEYS = "SELECT CAST(name AS BLOB) FROM pages WHERE name < x'70'"  # Pages begin with `p`.
 _LEAST_FREE_BYTES = 128 << 20  # The ledger's journals may need so many.
 _MOST_MISSES = 640  # In a row. Each 16 double the stride, so these pass any number of rows.
@@ -86,6 +87,21 @@ class ShelfFile:
             if self._reader:
                 return [key for (key,) in self._reader.execute(_PIECE_KEYS) if key]
         return []
+
+    def contents(self) -> Iterator[dict[bytes, bytes]]:
+        """A few at a time, so that no write waits. Raises if they cannot be listed.
+
+        It gives no stamps, since rows may go meanwhile.
+        """
+        last = b""
+        while True:
+            with self._reading:
+                rows = self._reader.execute(_NEXT_KEYS, (last,)).fetchall() if self._reader else []
+            if not rows:
+                return
+            found = ((key, self.get(key)) for (key,) in rows if not key.startswith(STAMPS))
+            yield {key: value for key, value in found if value}
+            (last,) = rows[-1]
 
     def write(self, values: Mapping[bytes, bytes]) -> None:
         """An empty one is deleted."""

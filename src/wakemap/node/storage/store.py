@@ -249,6 +249,10 @@ class Store:
         if self._displaced:
             raise OSError(self._displaced)
 
+    def committed(self) -> dict[str, bytes]:
+        """The records as one commit left them. Any thread may ask: copying a dict is atomic."""
+        return {key: value for key, value in self._database.records.copy().items() if value}
+
     def read_checkpoint(self) -> list[Whole]:
         """One of an earlier format has been moved into the ledger."""
         version, wholes = self._checkpoint()

@@ -1,0 +1,56 @@
+"""Sends a copy of all that this craft stores, while it goes on saving."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+
+from aiohttp import web
+
+from wakemap.credentials import Bundle
+from wakemap.node.driver import Driver
+from wakemap.node.reading.admission import Admission
+from wakemap.node.refusal import Refusal
+from wakemap.node.storage import backups
+from wakemap.node.storage.store import Store
+
+MEDIA_TYPE = "application/octet-stream"
+_DISK_WAIT_S = 10.0
+_SHARE_BYTES = 1 << 18
+
+
+def _share(parts: Iterator[bytes]) -> bytearray:
+    share = bytearray()
+    while len(share) < _SHARE_BYTES and (part := next(parts, b"")):
+        share += part
+    return share
+
+
+class Backups:
+    def __init__(self, bundle: Bundle, driver: Driver, store: Store, admission: Admission) -> None:
+        self._bundle, self._driver, self._store, self._admission = bundle, driver, store, admission
+        self._turn = asyncio.Lock()
+
+    async def send(self, request: web.Request) -> web.StreamResponse:
+        """A backup, with all that the craft counts now. Only a bundle of the fleet opens it."""
+        async with self._turn:  # Each holds a checkpoint in memory.
+            self._admission.require_ready()
+            parts = await self._parts()
+            response = web.StreamResponse(headers={"Content-Type": MEDIA_TYPE})
+            await response.prepare(request)
+            while share := await asyncio.to_thread(_share, parts):
+                await response.write(share)
+            await response.write_eof()
+        return response
+
+    async def _parts(self) -> Iterator[bytes]:
+        """The ledger is no older than the checkpoint, so it has the pages of all its heads."""
+        durable, t = asyncio.Event(), time.time()
+        with self._driver as core:
+            pack = core.checkpoint()
+            core.io.when_durable(durable.set)
+        try:
+            await asyncio.wait_for(durable.wait(), _DISK_WAIT_S)
+        except TimeoutError:
+            raise Refusal(503, "this craft's disk is slow or full; back up another") from None
+        records, wholes = self._store.committed(), await asyncio.to_thread(pack)
+        return backups.packed(self._bundle, t, records, wholes, self._store.shelf)

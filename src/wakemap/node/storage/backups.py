@@ -1,0 +1,137 @@
+"""A backup's file, and how it becomes a data folder.
+
+    title | salt | parts, each after its length | an empty part
+
+The parts are `About`, and then the records of the ledger, the checkpoint and the shelf. They keep
+their format, so the craft migrates them as it does any old folder. Each part is encrypted under a
+secret of the fleet's bundles: a ledger has recent rows and a radio's keys, which no API key gives.
+"""
+
+import hmac
+import os
+import shutil
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import closing
+from itertools import chain
+from pathlib import Path
+from typing import BinaryIO
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+from msgspec import Raw, Struct, msgpack
+
+from wakemap.credentials import Bundle, make_private_folder, sync, write_private
+from wakemap.errors import WakemapError
+from wakemap.node.storage import database
+from wakemap.node.storage.shelf import ShelfFile
+from wakemap.node.storage.store import FORMAT, RESTORED
+from wakemap.replication import Whole
+
+_TITLE = b"wakemap backup\n"
+_SALT_BYTES, _LENGTH_BYTES, _TAG_BYTES = 16, 4, 16
+_DRAFT = "restoring"
+
+
+class About(Struct):
+    format: int
+    craft: int
+    t: float
+
+
+class _Part(Struct, omit_defaults=True):
+    records: dict[str, bytes] = {}
+    whole: Raw = Raw()
+    shelf: dict[bytes, bytes] = {}
+
+
+def _cipher(bundle: Bundle, salt: bytes) -> ChaCha20Poly1305:
+    return ChaCha20Poly1305(hmac.digest(bundle.token_secret, _TITLE + salt, "sha256"))
+
+
+def packed(
+    bundle: Bundle,
+    t: float,
+    records: Mapping[str, bytes],
+    wholes: Iterable[Whole],
+    shelf: ShelfFile,
+) -> Iterator[bytes]:
+    """The shelf comes last, since records leave the ledger only once they are there."""
+    cipher = _cipher(bundle, salt := os.urandom(_SALT_BYTES))
+    parts = chain(
+        [About(FORMAT, bundle.craft, t)],
+        (_Part(records={key: value}) for key, value in records.items()),
+        (_Part(whole=Raw(msgpack.encode(whole))) for whole in wholes),
+        (_Part(shelf=values) for values in shelf.contents()),
+    )
+    yield _TITLE + salt
+    for number, part in enumerate(chain(map(msgpack.encode, parts), [b""])):
+        sealed = cipher.encrypt(number.to_bytes(12), part, None)
+        yield len(sealed).to_bytes(_LENGTH_BYTES) + sealed
+
+
+def sealed_parts(file: BinaryIO) -> Iterator[bytes]:
+    """After the salt. Raises unless the file is a backup, and has its end."""
+    if file.read(len(_TITLE)) != _TITLE:
+        raise WakemapError(f"{file.name} is not a file that `wakemap backup` has made")
+    yield file.read(_SALT_BYTES)
+    size, length = os.fstat(file.fileno()).st_size, 0
+    while length != _TAG_BYTES:
+        length = int.from_bytes(file.read(_LENGTH_BYTES))
+        if not 0 < length <= size - file.tell():
+            raise WakemapError(f"{file.name} is cut short, or damaged; use another backup")
+        yield file.read(length)
+
+
+def _opened(file: BinaryIO, bundle: Bundle) -> Iterator[bytes]:
+    cipher = _cipher(bundle, next(sealed := sealed_parts(file)))
+    for number, part in enumerate(sealed):
+        try:
+            yield cipher.decrypt(number.to_bytes(12), part, None)
+        except InvalidTag:
+            why = "damaged; use another backup" if number else "of another fleet, or is damaged"
+            raise WakemapError(f"{file.name} is {why}") from None
+
+
+def restore(path: Path, bundle: Bundle, folder: Path) -> About:
+    """Into a folder that has no ledger. That comes last, so a crash leaves only a lost disk."""
+    if (folder / database.NAME).exists():
+        raise WakemapError(
+            f"{folder} has a craft's data, which may be newer than the backup, and needs none. To"
+            " restore all the same, stop the craft and move that data away"
+        )
+    with open(path, "rb") as file:
+        about = msgpack.decode(next(parts := _opened(file, bundle)), type=About)
+        if about.format > FORMAT:
+            raise WakemapError(f"{path} was made by a newer wakemap; upgrade this one")
+        if about.craft != bundle.craft:
+            name = bundle.open_roster(bundle.roster).name
+            its, own = name(about.craft), name(bundle.craft)
+            raise WakemapError(f"{path} is a backup of {its}, but the bundle is {own}'s")
+        was_there = folder.exists()
+        shutil.rmtree(draft := folder / _DRAFT, ignore_errors=True)
+        make_private_folder(draft)
+        try:
+            _unpack(filter(None, parts), about.format, f"{bundle.fleet}/{bundle.craft}", draft)
+        except BaseException:
+            shutil.rmtree(draft if was_there else folder)
+            raise
+    write_private(folder / RESTORED, b"")
+    for each in sorted(draft.iterdir(), key=lambda each: each.name == database.NAME):
+        each.replace(folder / each.name)
+    draft.rmdir()
+    sync(folder)
+    return about
+
+
+def _unpack(parts: Iterable[bytes], format_: int, holder: str, folder: Path) -> None:
+    records, wholes = dict[str, bytes](), list[Raw]()
+    with closing(ShelfFile(folder)) as shelf:
+        for part in map(msgpack.Decoder(_Part).decode, parts):
+            records |= part.records
+            wholes += [part.whole] if part.whole else []
+            if part.shelf:
+                shelf.write(part.shelf)
+                if any(shelf.get(key) != value for key, value in part.shelf.items()):
+                    raise WakemapError(f"cannot write to {folder.parent}; is its disk nearly full?")
+    write_private(folder / "checkpoint", database.checked((format_, holder, wholes)))
+    database.write_whole(folder / database.NAME, format_, holder, records)
