@@ -11,6 +11,7 @@ from statistics import median_low
 import numpy as np
 from air_tapes import tapes
 from modelled_sensor import Sensor
+from msgspec import structs
 from scipy.sparse.csgraph import connected_components
 
 from wakemap import model
@@ -129,7 +130,7 @@ class Node(Sensor):
             self.craft.tick()
 
     def sense(self):
-        if self.air.sensing and self.craft:
+        if self.air.sensing and self.craft and self.me not in self.air.stations:
             self.backlog.append(self.air.clock.now)
             self.later(FOLD_S, self.send_next)
         self.air.clock.after(
@@ -181,6 +182,9 @@ class Air:
             if fine
         }
         roster = Roster(1, tuple(map(str, range(size))))
+        if o.get("station"):
+            roster = structs.replace(roster, shore=frozenset({size - 1}))
+        self.stations = roster.stations
         diff, patch, rows = map(lru_cache(1 << 14), (model.diff, model.patch, model.measurements))
         add = itemgetter(0)  # So that a mended head stays on its tape.
         self.codec = Codec(diff, patch, lambda _: roster, rows, add)

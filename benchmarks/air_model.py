@@ -10,6 +10,7 @@ cut     they stop with a power cut, and all boot again
 land    they stop as a quarter of the craft go off
 back    they stop as a quarter return from 25 minutes off
 empty   traffic goes on as one craft boots with an empty disk
+shore   standing craft; then with an empty station in the densest place; then without it again
 shift   a quarter is off, then another; 20 s later the power is cut, and a third stays off
 
 The statistics are the real model's, recorded from a few sectors and reused. Time apart is put on
@@ -234,6 +235,24 @@ def fill(air, node):
     click.echo(f"empty: {took}; {account(air, first, rate=False)}")
 
 
+def beside_a_station(air, station, span_s):
+    reports = [phase(air, "before", span_s)]
+    fill(air, station)
+    air.clock.run(air.o["boot"] + 30)
+    first = len(air.senders)
+    reports.append(phase(air, "with the station", span_s))
+    sent = sum(its[station.me] for s in air.senders[first:] for k, its in s.items() if k != "#")
+    click.echo(f"the station sends {sent * 8e-3 / span_s:.2f} kbit/s")
+    air.clock.run(air.o["stay"])
+    reports.pop()()
+    station.craft = None
+    air.clock.run(air.o["stay"])
+    reports.append(phase(air, "after", span_s))
+    air.clock.run(air.o["stay"])
+    for report in reports:
+        report()
+
+
 def run(air, scenario, o):
     nodes, random = air.nodes, air.clock.random
     if o["trace"]:
@@ -242,6 +261,8 @@ def run(air, scenario, o):
     off, returns = quarter if scenario in ("back", "shift") else [], {}
     if air.patrols:
         off = [node for node, on in zip(nodes, air.patrols.at(air.age_s)[1], strict=True) if not on]
+    if scenario == "shore":
+        air.places[-1], off = air.places[air.hears.sum(axis=1).argmax()], nodes[-1:]
     west = (air.places[:, 0] < np.median(air.places[:, 0])).astype(int)
     if scenario == "heal":
         air.part(west)
@@ -273,6 +294,8 @@ def run(air, scenario, o):
             since_s = air.clock.now - node.booted_at
             click.echo(f"back: {f'after {took_s}' if took_s else f'not in {since_s:.0f}'} s")
         return report()
+    if scenario == "shore":
+        return beside_a_station(air, nodes[-1], o["seconds"])
     if scenario == "part":
         air.part(west)
         air.clock.run(600)
@@ -299,7 +322,7 @@ def run(air, scenario, o):
 @click.argument(
     "scenario",
     type=click.Choice(
-        ["steady", "cold", "stop", "heal", "part", "cut", "land", "back", "empty", "shift"]
+        "steady cold stop heal part cut land back empty shore shift".split()  # noqa: SIM905
     ),
 )
 @click.option("--age", default=24.0, help="Hours in service, but for `cold`.")
@@ -339,6 +362,7 @@ def main(scenario, changes, **o):
         setattr(module, constant, literal_eval(value))
     share_work()
     gc.disable()
+    o["station"] = scenario == "shore"
     run(Air(o | {"age": 0} if scenario == "cold" else o), scenario, o)
     click.echo(f"{time.process_time():.0f} s of CPU")
 
