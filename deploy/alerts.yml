@@ -6,11 +6,11 @@ groups:
       - alert: CraftDown
         expr: up{job="wakemap"} == 0
         for: 30m
-        annotations: {summary: "{{ $labels.instance }} does not answer. Start it, or retire it and drop it from the targets."}
+        annotations: {summary: "{{ $labels.instance }} does not answer. Start it. If it is gone for good, `wakemap retire --stolen` it and drop it from the targets."}
       - alert: CraftAnswersNoReads
         expr: wakemap_ready == 0 unless on (instance) wakemap_retired == 1
         for: 5m
-        annotations: {summary: "`wakemap status` says what {{ $labels.instance }} waits for."}
+        annotations: {summary: "`wakemap status` says what {{ $labels.instance }} waits for. If it has lost its card and those are laid up, use `wakemap replace`."}
       - alert: CraftBehind
         expr: wakemap_batches < scalar(max(wakemap_batches offset 2m)) unless on (instance) wakemap_retired == 1
         for: 2m

@@ -79,6 +79,9 @@ class Folder:
         """Empty for one that this folder does not know."""
         return self._held.names[craft] if craft < len(self._held.names) else ""
 
+    def host(self, craft: int) -> str | None:
+        return self._held.hosts[craft]
+
     def find(self, name: str) -> int:
         if name not in self._held.names:
             raise WakemapError(f"the fleet in {self.folder} has no craft named {name!r}")

@@ -10,6 +10,13 @@ from wakemap.errors import MissingExtra
 _MAX_SIDE_KM = 400
 
 folder = click.argument("folder", metavar="DIR", type=FOLDER)
+apis = click.option(
+    "--api",
+    "apis",
+    metavar="URL",
+    multiple=True,
+    help="A running craft to tell.  [default: those in DIR/running.json]",
+)
 stations = count("--shore", 0, 100, "How many shore stations, which take no batches.  [default: 0]")
 
 

@@ -1,6 +1,7 @@
 """How the craft fare, in words: from `GET /v1/fleet`."""
 
 from collections.abc import Iterator
+from math import inf
 from statistics import median
 from typing import Any
 
@@ -21,6 +22,7 @@ _NAMED = 5
 _OLD_NEWS_S = 8  # Two heartbeats have been missed.
 _SAVING_WITHIN_S = 120
 _WRONG_CLOCK_S = 600  # Well past a feed's wait for its turn, or a short outage's backlog.
+_GONE_S = 14 * 86_400
 Member = dict[str, Any]
 
 
@@ -44,6 +46,22 @@ def warnings(members: list[Member]) -> Iterator[str]:
         yield (
             f"Moving, without saying what was watched: {_some(unsaid)}. Densities are guessed where"
             " no other craft has looked. Send a `watch` with each batch."
+        )
+
+
+def remedies(members: list[Member], recovering: dict[str, list[str]]) -> Iterator[str]:
+    """For craft that await others, and for those whose rows ended long before the fleet's."""
+    off = {c["name"]: c for c in members if not (c["retired"] or c["reachable"])}
+    for name in (name for name, awaited in recovering.items() if off.keys() & awaited):
+        yield (
+            f"Start the craft that {name} waits for. If its data was lost, it can also answer at"
+            f" once as a new craft: wakemap replace DIR {name} FILE.tar"
+        )
+    newest_t = max((c.get("last_watched") or 0 for c in members), default=0)
+    if gone := [n for n, c in off.items() if (c.get("last_watched") or inf) < newest_t - _GONE_S]:
+        yield (
+            f"Out of reach, and without rows for over {age(_GONE_S)}: {_some(gone)}. Every disk"
+            " keeps more until each is back. If one has sunk: wakemap retire DIR NAME --stolen"
         )
 
 

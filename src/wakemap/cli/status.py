@@ -45,6 +45,7 @@ def command(target: _ask.Target, as_json: bool) -> None:
         if retired := {name for who in recovering.values() for name in who} & {*status["retired"]}:
             advice = "must hand over. If one never can, retire it with --stolen."
             _print([("Awaited", f"{_names([*retired])} {advice}")])
+        _print([("Remedy", advice) for advice in _health.remedies(members, recovering)])
         _print([("No answer", _names(silent))] if silent else [])
         _print([("Warning", doubt) for doubt in _health.warnings(members)])
         _health.print_table(members)
