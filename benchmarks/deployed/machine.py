@@ -27,6 +27,7 @@ class Machine:
     def __enter__(self):
         self.home.mkdir(parents=True)
         script = [f"hostname {self.name}", "ip link set lo up", "mount -t tmpfs none /run"]
+        script.append("mkdir -p /run/systemd/system")
         for folder in _OVERLAID:
             upper, work = self.disk / folder, self.disk / "work" / folder
             upper.mkdir(parents=True)

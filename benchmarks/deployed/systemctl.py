@@ -33,7 +33,9 @@ class Unit:
         while not self.pid.is_symlink():
             time.sleep(0.01)
 
-    enable = start
+    def restart(self):
+        self.stop()
+        self.start()
 
     def kill(self, how=signal.SIGKILL):
         while not self.pid.is_symlink():
@@ -41,6 +43,8 @@ class Unit:
         os.kill(int(os.readlink(self.pid)), how)
 
     def stop(self):
+        if not self.wanted.exists():
+            return
         self.kill(signal.SIGTERM)
         self.wanted.unlink()
         with self.lock.open("w") as lock:
@@ -59,11 +63,13 @@ class Unit:
 
     def _script(self):
         unit = self.settings
-        user, state = unit["User"], f"/var/lib/{unit['StateDirectory']}"
+        user, states = unit["User"], unit["StateDirectory"]
         variables = unit["EnvironmentFile"].lstrip("-")
         return f"""
-            install -d -o {user} -g {user} -m {unit["StateDirectoryMode"]} {state}
-            mount --bind {state} {state}
+            for state in {states}; do
+                install -d -o {user} -g {user} -m {unit["StateDirectoryMode"]} /var/lib/$state
+                mount --bind /var/lib/$state /var/lib/$state
+            done
             for place in / /etc /opt /usr/local /var /var/lib /run; do
                 mount --rbind $place $place; mount -o remount,bind,ro $place
             done
@@ -82,5 +88,9 @@ class Unit:
 
 
 if __name__ == "__main__":
-    verb, name, *rest = (word for word in sys.argv[1:] if word != "--now")
-    getattr(Unit(name), verb)(*rest)
+    verb, *names = sys.argv[1:]
+    if verb == "confine":
+        Unit(names[0]).confine(*names[1:])
+    elif not verb.startswith("--root"):  # That only enables a unit, and no machine here reboots.
+        for name in names:
+            getattr(Unit(name), verb)()

@@ -90,10 +90,14 @@ class Harbour:
             pack, start = (block.replace("craft-000", name) for block in manual("Start each craft"))
             self.desk.run(pack)
             shutil.move(self.desk.home / f"{name}.tar", boat.home)
-            shutil.copytree(ROOT / "deploy", boat.home / "deploy")
             boat.run(start)
         self.wait_for_reads(self.boats)
         self.desk.run("cp harbour/ca.pem harbour/*.key .")
+
+    def back_up(self, boat):
+        name = f"craft-{self.boats.index(boat):03}"
+        self.desk.run(manual("Backups", "operations")[0].replace("craft-000", name))
+        shutil.move(self.desk.home / f"{name}.backup", boat.home / "craft-000.backup")
 
     def ask(self, boat, path, options=""):
         """A craft's answer, or {} if it gives none."""
@@ -166,15 +170,15 @@ class Harbour:
 
     def take_copies(self, rows):
         """Two copies are made under load, and two after the feed is killed. One craft has none."""
-        back_up, feed = manual("Backups", "operations")[0], self.begin_feed()
+        feed = self.begin_feed()
         wait_until("the first rows count", self.counted, 300)
-        for boat, copying in [(boat, boat.begin(back_up)) for boat in self.boats[:2]]:
-            boat.finish(copying)
+        for boat in self.boats[:2]:
+            self.back_up(boat)
         wait_until("a fifth of the rows count", lambda: self.counted() > rows / 5, 300)
         self.desk.run("kill -KILL $(<feed.pid)")
         feed.communicate()
         for boat in self.boats[2:-1]:
-            boat.run(back_up)
+            self.back_up(boat)
         self.wait_for_reads(self.boats)
 
     def lose_disk(self, boat):
@@ -196,13 +200,10 @@ class Harbour:
     def go_live(self, vessels):
         """The feed's unit hears one report of each vessel."""
         boat = self.boats[0]
-        for name in "ca.pem", "sensor.key":
-            shutil.copy(self.desk.home / name, boat.home)
-        boat.run(manual("As a service", "sensors")[0])
         wait_until("the feed listens", lambda: ":10110" in boat.run("ss -lun"), 60)
         for k in range(vessels):
             report = {"type": 1, "mmsi": 367_000_000 + k, "lon": -74.04, "lat": 40.64 + k / 1000}
-            (line,) = encode_dict(report | {"speed": 9, "course": 10}, sentence_type="VDM")
+            (line,) = encode_dict(report | {"speed": 0, "course": 10}, sentence_type="VDM")
             boat.run(f"echo '{line}' > /dev/udp/127.0.0.1/10110")
 
     def use(self):
@@ -211,7 +212,7 @@ class Harbour:
         self.desk.run("\n".join([status, patterns, *exports]))
 
     def check_logs(self):
-        logs = [boat.log("wakemap") for boat in self.boats] + [self.boats[0].log("wakemap-feed")]
+        logs = [boat.log(unit) for boat in self.boats for unit in ("wakemap", "wakemap-feed")]
         for log in logs:
             crash = re.search(r"Traceback|ended with (?!(0|-9|-15)$)", log, re.MULTILINE)
             require(not crash, f"a unit crashed: {crash and log[crash.start() :][:2000]}")

@@ -54,7 +54,7 @@ def main(unit, root):
 
     defaults = root / take("EnvironmentFile").lstrip("-/")
     assigned = [*take("Environment", "").split(), *defaults.read_text().splitlines()]
-    environment = dict(line.split("=", 1) for line in assigned)
+    environment = dict(line.replace('"', "").split("=", 1) for line in assigned)
     _, *words = shlex.split(Template(take("ExecStart")).substitute(environment))
     arguments = [f"{root}{word}" if word.startswith(("/etc/", "/var/")) else word for word in words]
     states = [root / "var/lib" / name for name in take("StateDirectory").split()]

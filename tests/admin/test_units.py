@@ -1,13 +1,14 @@
-"""Craft and a feed do all their work under the restrictions that `deploy/*.service` state."""
+"""Craft and a feed do all their work under the restrictions of the units that `install` writes."""
 
 import os
 import shutil
 import subprocess
 import sys
-from itertools import count
+from itertools import chain, count
 from pathlib import Path
 
 import pytest
+from admin.commands import run
 from calls import eventually
 from machines import Machines
 from readers.sentences import vdm
@@ -21,19 +22,17 @@ READS = "/v1/patterns", "/v1/flows", "/v1/fleet", "/v1/velocity?x=1&y=1", "/metr
 
 
 def install(lan, machine):
-    """As docs/deployment.md and docs/sensors.md say."""
-    root, name = lan.folder / f"root-{machine}", f"craft-00{machine}"
-    shutil.copytree(lan.fleet / "bundles" / name, root / "etc/wakemap")
-    shutil.copytree(lan.fleet / "data" / name, root / "var/lib/wakemap")
-    shutil.copy(lan.fleet / "ca.pem", root / "etc/wakemap")
-    (defaults := root / "etc/default").mkdir()
-    (defaults / "wakemap").write_text("WAKEMAP_OPTIONS=--pattern-metrics\n")
-    (defaults / "wakemap-feed").write_text("WAKEMAP_API=https://boat-0:7400\nWAKEMAP_OPTIONS=\n")
+    root, archive = lan.folder / f"root-{machine}", lan.folder / "craft.tar"
+    root.mkdir()
+    assert run("pack", lan.fleet, f"craft-00{machine}", archive).exit_code == 0
+    assert run("install", archive, "--root", root, "--node=--pattern-metrics").exit_code == 0
 
 
 def start(lan, machine, unit):
-    files = HERE.parents[1] / f"deploy/{unit}.service", lan.folder / f"root-{machine}"
-    named = "sh", "-c", f'hostname {HOSTS[machine]} && exec "$@"', "sh"
+    """Each start has another host name, but all machines' first is that of their image."""
+    root = lan.folder / f"root-{machine}"
+    files, host = (root / f"etc/systemd/system/{unit}.service", root), next(lan.host_names)
+    named = "sh", "-c", f'hostname {host} && exec "$@"', "sh"
     confined = "unshare", "-m", "-u", *named, sys.executable, HERE / "confined.py", *files
     lan.callback((process := subprocess.Popen([*lan.inside(machine), *confined])).wait)
     lan.callback(process.kill)
@@ -47,6 +46,7 @@ def test_craft_and_a_feed_save_answer_discard_and_restart(tmp_path):
         for machine in ("hub", 0, 1, 2):
             lan.names(machine, "\n".join(map("{} {}".format, ADDRESSES, HOSTS)))
         lan.init(",".join(HOSTS))
+        lan.host_names = chain(["raspberrypi"] * 3, map("dhcp-{}".format, count()))
         for machine, address in enumerate(ADDRESSES):
             lan.address(machine, address)
             install(lan, machine)
@@ -55,22 +55,23 @@ def test_craft_and_a_feed_save_answer_discard_and_restart(tmp_path):
         lan.callback(os.close, port)
         shutil.chown(os.ttyname(port), group="dialout")
         os.chmod(port, 0o660)
-        with (tmp_path / "root-1/etc/default/wakemap-feed").open("a") as defaults:
-            defaults.write(f"WAKEMAP_SOURCE={os.ttyname(port)}\n")
+        assert (
+            run("install", "--root", tmp_path / "root-1", "--feed", os.ttyname(port)).exit_code == 0
+        )
         craft = [start(lan, machine, "wakemap") for machine in range(3)]
         feed, first, vessels = start(lan, 0, "wakemap-feed"), lan.caller(ADDRESSES[0]), count(211e6)
         saved = lan.joins(*ADDRESSES)
 
         def hears():
             assert [process.poll() for process in (*craft, feed)] == [None] * 4
-            report = vdm(mmsi=int(next(vessels)), lon=Area().lon, lat=Area().lat)
+            report = vdm(mmsi=int(next(vessels)), speed=0, lon=Area().lon, lat=Area().lat)
             send = f"import socket; socket.socket(2, 2).sendto(b'{report}', ('127.0.0.1', 10110))"
             subprocess.run([*lan.inside(0), sys.executable, "-c", send], check=True)
             return lan.at_hub(first.status)["measurements"] > saved
 
         def hears_the_port():
             assert feed.poll() is None
-            report = vdm(mmsi=int(next(vessels)), lon=Area().lon + 0.1, lat=Area().lat)
+            report = vdm(mmsi=int(next(vessels)), speed=0, lon=Area().lon + 0.1, lat=Area().lat)
             os.write(receiver, f"{report}\r\n".encode())
             return lan.at_hub(first.status)["measurements"] > saved
 

@@ -43,6 +43,7 @@ def pack(authority: Authority, craft: int, archive: Path) -> bool:
         with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w") as files:
             for folder in authority.bundle_folder(craft), data:
                 files.add(folder, folder.relative_to(authority.folder))
+            files.add(authority.ca, authority.ca.name)
         try:
             write_private(draft, packed.getvalue())
         except OSError as error:

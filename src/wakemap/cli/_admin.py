@@ -24,9 +24,7 @@ _craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=Tru
 
 def _change(function: Command) -> click.Command:
     """A command that takes DIR first, and `--api`."""
-    meaning = "A running craft to tell.  [default: those in DIR/running.json]"
-    apis = click.option("--api", "apis", metavar="URL", multiple=True, help=meaning)
-    return apis(click.command()(_fleet.folder(function)))
+    return _fleet.apis(click.command()(_fleet.folder(function)))
 
 
 @_change
@@ -49,7 +47,7 @@ def add(
     else:
         added = authority.name(craft)
         click.echo(f"Pack it for the craft: wakemap pack {folder} {added} {added}.tar")
-        click.echo(f"docs/deployment.md has the steps. {_NEW_HOST}")
+        click.echo(f"Then run `wakemap install {added}.tar` there. {_NEW_HOST}")
 
 
 @click.command()
@@ -64,8 +62,11 @@ def pack(folder: Path, name: str, archive: Path) -> None:
     with Authority.editing(folder) as authority:
         has_data = packing.pack(authority, authority.find(name), archive)
     click.echo(f"Wrote {archive}. Move it to {name} by a private route, and keep no copy.")
+    click.echo(f"There, run as root: wakemap install {archive.name}")
     if not has_data:
-        click.echo("Its first data was packed before, so it starts as after a lost disk.")
+        click.echo(
+            "Its first data was packed before, so on a new card it starts as after a lost disk."
+        )
 
 
 def _hand_over_again(authority: Authority, craft: int, apis: tuple[str, ...]) -> str:
@@ -206,7 +207,7 @@ def move(folder: Path, name: str, host: str, apis: tuple[str, ...]) -> None:
             raise WakemapError(f"{name} is retired; `wakemap add` makes a new craft")
         authority.move(craft, host)
         authority.write_bundle(craft)
-    click.echo(f"Copy {authority.bundle_folder(craft)} to {host}, and restart the craft there.")
+    click.echo(f"Wrote {authority.bundle_folder(craft)} anew. Pack it, and install that on {host}.")
     click.echo(_NEW_HOST)
 
 

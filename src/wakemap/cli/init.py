@@ -40,6 +40,6 @@ def command(
     click.echo(
         f"Made a fleet of {craft} craft{f' and {shore} ashore' * bool(shore)} in {folder}.\n"
         f"On this machine: wakemap up {folder}\n"
-        f"Elsewhere: wakemap pack {folder} NAME NAME.tar, and run `wakemap node` on NAME.\n"
+        f"Elsewhere: wakemap pack {folder} NAME NAME.tar, and on NAME: wakemap install NAME.tar\n"
         "docs/deployment.md has the steps."
     )

@@ -9,6 +9,17 @@ from wakemap.node.links.group import USUAL_KBIT
 from wakemap.node.run import Options, run
 
 
+def check(radio: tuple[str, ...], radio_kbit: float | None, duty: float | None, **_: Any) -> None:
+    if radio[1:]:
+        why = "a craft has one radio; to join two channels, link two craft directly with --seed"
+        raise click.BadParameter(why, param_hint="--radio")
+    if duty and not (radio and radio_kbit):
+        raise click.UsageError(
+            "--duty needs --radio and --radio-kbit, since time on the air is reckoned from the"
+            " radio's broadcast rate. Give the true rate, or a lower one"
+        )
+
+
 @click.command("node")
 @click.argument("bundle", type=FOLDER)
 @click.option("--data", type=FOLDER, required=True, help="The folder that this craft writes to.")
@@ -49,14 +60,7 @@ def command(radio: tuple[str, ...], radio_kbit: float | None, **options: Any) ->
     It listens on all interfaces if the bundle names a host, and on loopback if not. Beyond loopback
     the API uses TLS.
     """
-    if radio[1:]:
-        why = "a craft has one radio; to join two channels, link two craft directly with --seed"
-        raise click.BadParameter(why, param_hint="--radio")
-    if options["duty"] and not (radio and radio_kbit):
-        raise click.UsageError(
-            "--duty needs --radio and --radio-kbit, since time on the air is reckoned from the"
-            " radio's broadcast rate. Give the true rate, or a lower one"
-        )
+    check(radio, radio_kbit, **options)
     if radio_kbit and not radio:
         click.echo("Warning: without --radio, --radio-kbit limits nothing.", err=True)
     run(Options(radio=radio[0] if radio else None, radio_kbit=radio_kbit or USUAL_KBIT, **options))

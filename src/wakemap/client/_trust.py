@@ -32,6 +32,8 @@ from wakemap.credentials import CRAFT_HEADER
 _CRAFT_ASKED, _MOST_AT_ONCE = 3, 128
 _TIMEOUT = aiohttp.ClientTimeout(total=5)
 _LONGEST_BYTES = 1 << 20
+_HERE = ".craft.localhost"
+"""After a craft's name, it means that craft on this machine, whatever the machine is called."""
 _Server = tuple[URL, bytes]
 """An address, and the certificate that it serves."""
 
@@ -78,6 +80,13 @@ def _shown(reply: aiohttp.ClientResponse) -> x509.Certificate | None:
     return None
 
 
+class _Resolver(aiohttp.ThreadedResolver):
+    """Not every system knows that these names are its own (RFC 6761)."""
+
+    async def resolve(self, host: str, *more: Any, **named: Any) -> Any:
+        return await super().resolve("127.0.0.1" if host.endswith(_HERE) else host, *more, **named)
+
+
 class Connector(aiohttp.TCPConnector):
     def __init__(self, ca: Path | None, timing: Timing | None = None) -> None:
         """Without `ca`, it trusts what the system does."""
@@ -85,7 +94,7 @@ class Connector(aiohttp.TCPConnector):
         self._timing = timing or Timing()
         self._ca, self._retirements = ca, Retirements(authorities)
         self._context: ssl.SSLContext | bool = context(authorities) if ca else True
-        super().__init__(limit=0, ssl=self._context)
+        super().__init__(limit=0, ssl=self._context, resolver=_Resolver())
         self._cleared: dict[_Server, object] = {}
         """Those that were not retired, by what was known then."""
         self._in_use: dict[asyncio.Transport, _Server] = {}
@@ -97,6 +106,8 @@ class Connector(aiohttp.TCPConnector):
 
     async def connect(self, req: aiohttp.ClientRequest, *more: Any, **named: Any) -> Any:
         if req.is_ssl():
+            if req.host.endswith(_HERE):
+                req.server_hostname = req.host.removesuffix(_HERE)
             await self._keep_up()
         connection = await super().connect(req, *more, **named)
         transport = connection.transport
