@@ -83,4 +83,4 @@ Now only nearby askers are sent away. The hub takes 16 to 26 s on eight seeds. F
 
 **Open: a link that reorders by half a second** carried a backlog 1.3 to 2.55 times, and over twice in 1 of 12 runs. Each summary is handed to the link once, so the excess is fragments that are sent again.
 
-**Open: tangle 10487** has a card 2 s late, on narrow links that lose 15%. Under seven other seeds of its links, that first spreading takes 12 to 21 s.
+Tangle 10487 was 2 to 6 s late, and [has since been mended](bugs/long-links-held-the-turn.md).

@@ -234,6 +234,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [On radios, a craft could ask for links for ever, and never for pages](links-put-off-pages.md)
 - [A saved batch was on no map while only one of its holders ran](lone-holder-hides-a-saved-batch.md)
 - [A long bridge forgot every pull before its reply came](long-bridge-forgets-its-pulls.md)
+- [Long links held the turn for wholes](long-links-held-the-turn.md)
 - [A long mend blocked its craft](long-mend-blocks-its-craft.md)
 - [A mend with over 2.4 MB of pages could not be saved](long-mend-cannot-be-sent.md)
 - [Long summaries took over 30 s on a lossy radio](long-summaries-on-lossy-radio.md)

@@ -1,13 +1,25 @@
 # Late streams after a power cut
 
-`air_model.py cut --duty 0.028` among 300 patrols agreed within 30 s on 5b3d4251, and after 58 s on 77987927. The test's limit of 30 s stays, and it is marked as expected to fail.
+`air_model.py cut --duty 0.028` among 300 patrols agreed within 30 s on 5b3d4251, and after 58 s on 77987927. Seeds 14 and 15 took 32 and 24 s.
+We first suspected a change of the cards, and then keepers that were slow to finish saves under the duty. Both were wrong. A fix of the seating had only changed which frames collide.
 
-Nearly all pairs of craft and stream are level after 29 s, and all are after 35 s. But at 32, 37 and 48 s, about 200 pairs fall behind again, so one stream has advanced each time.
-Those are probably saves that the cut had left unfinished, and whose keepers were slow to finish them under the duty. That was not looked up.
+A trace of every unpublished save showed that all late advances were of one craft, at the fleet's edge. Its sensor had about fifteen calls in doubt, and after the first few, it saved one every 4.4 s.
 
-Between the two commits, a fix of the seating changed the recorded traffic, and a card began to say at once that it lacks a lost page. No page is lost in this scenario.
+| Cause | Mend |
+|---|---|
+| Repeats on an old feed wait for 2 s, and their sensor tries again 0.2 s later. So they all time out together, and come again together. After a pause of 3.5 s the queue was empty, and the first to come began the save alone | After any save of repeats, the next one gathers calls for 0.1 s |
+| Keepers whose saves end at one count share one message. The only keeper still in reach was to be asked to relay, but got the message for a keeper that had left, without that request. That cost 6 s | Only saves that agree in this share a message |
+| A boot's first three saves of repeats were meant to make no pause. But each was counted once for each keeper, so only the first was spared | Each is counted once |
 
-**The card's change is not the cause.** The replication of 5b3d4251, given the new recording, also takes 58 s, with the same pairs behind in every second.
-On that recording, seeds 13, 14 and 15 take 58, 32 and 24 s. So the miss depends on which frames collide, and it is not rare: the test's one seed had hidden it.
+The code of all three was in 0.8.0, so this was no regression. The second cause is read from the code and fits the trace, but has no test of its own.
 
-Release 0.8.0 was not run on other seeds, so we do not know whether it misses as often. That is the next step, and then a trace of the stream that advances at 48 s.
+| Seconds to agreement, one run each | Seed 13 | 14 | 15 | 16 |
+|---|---|---|---|---|
+| Before | 58 | 32 | 24 | |
+| With the first two mends | 24 | 31 | 24 | |
+| With all three | 24 | 28 | | 24 |
+
+Any change also moves which frames collide, so single runs cannot give each mend its share. In the last three runs no stream advanced after 18 s.
+The remaining seconds are those of two craft that had just returned, and fetch about a hundred settled summaries. That is [the known tail](../the-last-seconds-of-agreement.md), and leaves a margin of only 2 to 6 s.
+
+`test_repeats_that_come_again_together_share_a_save` in `tests/replication/test_slow_radios.py` shows the first cause in a second.
