@@ -51,6 +51,8 @@ class Backups:
         try:
             await asyncio.wait_for(durable.wait(), _DISK_WAIT_S)
         except TimeoutError:
-            raise Refusal(503, "this craft's disk is slow or full; back up another") from None
+            raise Refusal(
+                503, "this craft's disk is slow or full; back up another", waiting_for=[]
+            ) from None
         records, wholes = self._store.committed(), await asyncio.to_thread(pack)
         return backups.packed(self._bundle, t, records, wholes, self._store.shelf)

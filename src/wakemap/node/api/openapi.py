@@ -43,7 +43,7 @@ _PARTICULAR: dict[str, Replies] = {
         409: ("The fleet has a newer roster.", Error),
         503: ("The craft follows and spreads it, but its disk does not have it.", Error),
     },
-    "getBackup": {503: ("The craft is catching up, or its disk is slow or full.", Error)},
+    "getBackup": {503: ("The craft is catching up, or its disk is slow or full.", Behind)},
     "getHealth": {503: ("/v1/status says why not.", Error)},
     "getStatic": {404: ("None such.", Error)},
 }
