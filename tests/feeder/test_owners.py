@@ -4,14 +4,12 @@ import asyncio
 import time
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
 from feeder.test_watching import AREA, accepted, ships
 from readers.sentences import T
 
 from wakemap.feeder import ages, lookout, owners
 from wakemap.feeder.backlog import Entry
-from wakemap.feeder.owners import Owners
 from wakemap.readers import Skipped
 
 SECONDS = 600
@@ -24,12 +22,13 @@ def beside(monkeypatch):
     def run(said, rows=ships, is_pipe=False, seconds=SECONDS):
         async def poll(*_):
             water = {"column": [19], "row": [19], "grades": [7], "tag": 1, "listened_s": 255}
-            owner = {"name": "1 1", "stream": "s"} | water | said(s)
-            reply = {"name": "0 1", "craft": 3, "owners": [owner]}
+            listed = [{"name": "1 1", "stream": "s"} | water | its for its in [said(s)] if its]
+            reply = {"name": "0 1", "craft": 3, "owners": listed}
             return {"": SimpleNamespace(status=200, reply=reply)}
 
         for module in ages, lookout, owners:
             monkeypatch.setattr(module, "uptime_s", lambda: 1000.0 + s)
+        monkeypatch.setattr(time, "time", lambda: T + s)
         known, found = owners.Owners(SimpleNamespace(poll=poll), "x"), []
         feed = lookout.Lookout(AREA, "x", None, Skipped(), *[True] * is_pipe)
         for s in range(0, seconds, 2):
@@ -79,21 +78,45 @@ def test_a_recording_leaves_no_row_to_an_owner_and_owns_no_water(beside, pace, i
     assert not any(batch.watch.water.grades for batch in found[2:])
 
 
-def test_the_last_watch_of_an_owner_that_is_off_vouches_for_nothing_since(monkeypatch):
-    """After a power cut, an earlier watch is seen first, and its last only half a minute on."""
+def test_an_owner_whose_clock_is_right_vouches_from_its_first_watches(beside):
+    def said(s):
+        return running(s) | {"until_t": T + s // 16 * 16}
 
-    async def poll(*_):
-        said = {"name": "1 1", "stream": "s", "tag": 1, "listened_s": 30, "is_alone": True}
-        said |= {"column": [19], "row": [19], "grades": [7], "until_t": until_t, "batches": until_t}
-        reply = {"name": "0 1", "craft": 2, "owners": [said]}
-        return {"craft": SimpleNamespace(status=200, reply=reply)}
+    assert sent(beside(said, seconds=24)) == [22]
 
-    known, vouched = Owners(SimpleNamespace(poll=poll), "ais x"), []
-    monkeypatch.setattr(time, "clock_gettime", lambda _: now_s)
-    for now_s, until_t in (100, 1000), (130, 1010), (200, 1105):  # noqa: B007
-        asyncio.run(known.ask("craft", {}))
-        vouched.append(known.all[0].from_s)
-    assert vouched == [np.inf, np.inf, 170]
+
+@pytest.mark.parametrize("ahead_s", [-86_400, 0, 3600])
+@pytest.mark.parametrize("seconds", [20, 40, 58, 200])
+@pytest.mark.parametrize("dead_s", [70, 600])
+def test_old_watches_vouch_for_nothing_though_they_come_at_a_live_owners_pace(
+    beside, ahead_s, seconds, dead_s
+):
+    """Its last minute's watches come one by one, each with new batches."""
+
+    def said(s):
+        return running(s := min(s, 56)) | {"until_t": T + ahead_s - dead_s + s // 8 * 8}
+
+    assert sent(beside(said, seconds=seconds)) == list(range(0, seconds, 2))
+
+
+def test_nor_do_those_that_come_whenever_its_craft_is_in_reach_again(beside):
+    def said(s):
+        return s % 100 < 50 and running(s)
+
+    assert sent(beside(said)) == list(range(0, SECONDS, 2))
+
+
+def test_a_restarted_owners_batches_vouch_for_nothing_that_it_missed(beside):
+    """It dies at 80 s, and its heir sends a backlog from 96 s on."""
+
+    def said(s):
+        return {
+            "batches": s if s >= 96 else min(s, 80),
+            "until_t": T + min(s, 80),
+            "is_alone": True,
+        }
+
+    assert set(sent(beside(said, seconds=106))) >= set(range(82, 106, 2))
 
 
 @pytest.mark.parametrize(
@@ -105,12 +128,12 @@ def test_the_last_watch_of_an_owner_that_is_off_vouches_for_nothing_since(monkey
         [(0, 24, 52), (24, 25, 53), (26, 26, 54)],
     ],
 )
-def test_nor_do_any_number_that_come_as_craft_boot(beside, news):
+def test_old_watches_vouch_for_nothing_that_come_as_craft_boot(beside, news):
     """From that second on, the owner has so many batches, and a watch that ends then. This craft's
     own disk has the oldest, its keepers have later ones, and the owner's craft has the last."""
 
     def said(s):
         _, batches, until_t = max(its for its in news if its[0] <= s)
-        return {"batches": batches, "until_t": T + until_t, "is_alone": True}
+        return {"batches": batches, "until_t": T - 100 + until_t, "is_alone": True}
 
     assert sent(beside(said, seconds=28)) == list(range(0, 28, 2))

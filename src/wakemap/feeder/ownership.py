@@ -42,7 +42,8 @@ _CLAIMED_S = 300.0
 
 class Owner(NamedTuple):
     """Another feed. It has listened from `from_s` until `stated_s`, when it had these grades, and
-    seems to have run until `until_s`. That is sure only if it `is_alone` on its craft."""
+    seems to have run until `until_s`. That is so only if it `is_alone` on its craft. However late
+    its news has come, it ran until `sure_s`."""
 
     name: str
     grades: Grades
@@ -50,6 +51,7 @@ class Owner(NamedTuple):
     stated_s: float
     until_s: float
     is_alone: bool = False
+    sure_s: float = math.inf
 
 
 @dataclass(slots=True, eq=False)
@@ -99,7 +101,7 @@ class Ownership:
         living = [owner for owner in owners if now_s - owner.until_s < SILENT_S]
         self._choose(now_s, grades, owners, living)
         for owner in living:
-            self._leave_to(owner, owner.stated_s - VOUCHES_S)
+            self._leave_to(owner, min(owner.stated_s - VOUCHES_S, owner.sure_s))
         due_s, sent = now_s - VOUCHES_S - SILENT_S - _NEWS_S - self._wait_s, []
         for span in sorted(self.kept, key=lambda span: span.until_s):
             unheard = self._unheard(span, living)
@@ -116,8 +118,7 @@ class Ownership:
         return sent
 
     def stop(self, owners: Sequence[Owner]) -> list[Span]:
-        """It cannot wait, so it trusts each owner for as long as that surely ran, and sends the
-        rest."""
+        """It cannot wait, so it trusts each owner for as long as that ran, and sends the rest."""
         for owner in owners:
             self._leave_to(owner, max(owner.stated_s, owner.until_s if owner.is_alone else 0))
         sent, self.kept, self.owned = [span for span in self.kept if span.squares], [], {}

@@ -18,7 +18,7 @@ GUESSED_S = 1e9
 """The wait of a batch whose ages span a reboot, so that only its generation dates it."""
 _STEP_S = 10.0
 """A replay's batch has no ages, and holds what came in so long at most."""
-_OWNS_S = 30.0
+OWNS_S = 30.0
 """An older batch no longer says which water its feed owns."""
 
 
@@ -69,7 +69,7 @@ class Parcel:
     def to_send(self) -> dict[str, Any]:
         body, waited_s = dict(self.body), self.waited_s
         body.pop("heard", None)
-        if waited_s > _OWNS_S and (squares := body.get("watch", {}).get("squares")):
+        if waited_s > OWNS_S and (squares := body.get("watch", {}).get("squares")):
             unowned = {name: squares[name] for name in ("column", "row")}
             body["watch"] = body["watch"] | {"squares": unowned}
         if heard := self.body.get("heard"):
