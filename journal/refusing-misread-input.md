@@ -67,6 +67,8 @@ In a log, only lines with `VDM` or `TTM` can be damaged, because old instruments
 
 ## A live gateway
 
+The detectors of this section and the next have since been replaced by [one check](one-check-of-live-velocities.md).
+
 Sentences were trusted, since a fault of all vessels was taken for one of the clock. A recording that is played too fast does look the same, and its map is right. The reports' own seconds tell the two apart.
 
 My first version let sentences wait only once three vessels' last steps were off. On real craft, eight vessels got 18 rows past it, and those made a pattern of 17.5 knots, which nothing ever corrected.

@@ -64,7 +64,8 @@ def finish(process, code=0):
 
 
 def report(i, **fields):
-    return tagged(vdm(mmsi=367000000 + i, **fields), T + i).encode()
+    """Of a vessel at rest, since the first of one under way would wait for its next."""
+    return tagged(vdm(mmsi=367000000 + i, **{"speed": 0} | fields), T + i).encode()
 
 
 def listening(feed, where, *options, address=None):

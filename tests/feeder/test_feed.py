@@ -145,7 +145,7 @@ def test_a_feed_on_a_full_card_exits_with_the_cause(tmp_path):
         seconds = itertools.count()
         until(
             lambda: (
-                broadcast([tagged(vdm(), T + 60 * next(seconds)).encode()], address)
+                broadcast([tagged(vdm(speed=0), T + 60 * next(seconds)).encode()], address)
                 or process.poll() is not None
             )
         )

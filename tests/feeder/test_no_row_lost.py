@@ -381,7 +381,7 @@ def test_a_feed_keeps_up_with_slow_saves_by_full_batches_that_overlap(feed):
     with serving(SlowCraft()) as craft:
         _, address = listening(feed, craft)
         for sent in range(0, 3000, 100):
-            lines = (vdm(mmsi=367000000 + sent + vessel).encode() for vessel in range(100))
+            lines = (vdm(mmsi=367000000 + sent + vessel, speed=0).encode() for vessel in range(100))
             broadcast(lines, address)
             time.sleep(0.5)
         until(lambda: len(craft.rows()) == 3000)
@@ -424,7 +424,7 @@ def radar_second(second, course=0, own_course=0, vectors="T"):
         motion = f"{20 if vectors == 'T' else 10},{course},{vectors}"
         miles = 1 + number / 4 + second / 360
         lines.append(framed(f"RATTM,0{number},{miles:.4f},0.0,T,{motion},,,N,,T,,,A"))
-    return [line.encode() for line in (*lines, vdm(mmsi=367000000 + second, second=60))]
+    return [line.encode() for line in (*lines, vdm(mmsi=367000000 + second, speed=0, second=60))]
 
 
 @pytest.mark.parametrize(

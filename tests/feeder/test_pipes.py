@@ -53,7 +53,9 @@ def craft():
 
 
 def lines(numbers, t):
-    reports = (tagged(vdm(mmsi=367010000 + n, second=(t + n) % 60), t + n) for n in numbers)
+    reports = (
+        tagged(vdm(mmsi=367010000 + n, speed=0, second=(t + n) % 60), t + n) for n in numbers
+    )
     return "".join(f"{report}\n" for report in reports).encode()
 
 
@@ -415,14 +417,12 @@ def test_a_named_pipe_of_0_8_0_goes_on_and_its_rows_are_not_counted_again(feed, 
     assert finish(feed(log, craft, *to))["saved"] == 50
 
 
-def test_a_full_backlog_holds_a_pipe_back(pipe, tmp_path, monkeypatch, now):
-    monkeypatch.setattr(recorder, "_MOST_WAITING_ROWS", 3)
-    monkeypatch.setattr(recorder, "_SPARE_BYTES", 1 << 62)
+def test_a_full_backlog_holds_a_pipe_back(pipe, tmp_path, now):
     pipe.write(lines(range(5), now))
     source, tally = live_source(pipe, tmp_path / "wakemap"), Tally()
 
     async def record(backlog):
-        recorder.Recorder(source, backlog, tally)
+        recorder.Recorder(source, backlog, tally, most_rows=3, spare_bytes=1 << 62)
         source.on_end = (ended := asyncio.Event()).set
         async with source.receiving([]):
             pipe.write(lines(range(5, 9), now))
@@ -438,14 +438,10 @@ def test_a_full_backlog_holds_a_pipe_back(pipe, tmp_path, monkeypatch, now):
 
 
 @pytest.mark.parametrize(("spare_bytes", "kept"), [(0, 5), (1 << 62, 3)])
-def test_a_live_source_is_dropped_only_for_a_full_disk_and_then_fails(
-    tmp_path, monkeypatch, spare_bytes, kept
-):
-    monkeypatch.setattr(recorder, "_MOST_WAITING_ROWS", 3)
-    monkeypatch.setattr(recorder, "_SPARE_BYTES", spare_bytes)
+def test_a_live_source_is_dropped_only_for_a_full_disk_and_then_fails(tmp_path, spare_bytes, kept):
     source, tally = LiveSource("udp://:1", FileOptions(), (), False), Tally()
     with closing(Backlog.new(tmp_path / "wakemap", Label("udp://:1", frozenset()))) as backlog:
-        recorder.Recorder(source, backlog, tally)
+        recorder.Recorder(source, backlog, tally, most_rows=3, spare_bytes=spare_bytes)
         source.datagram_received(lines(range(5), T), ("127.0.0.1", 1))
     assert spooled(tmp_path) == kept
     problem = Summary("", tally, live=True, skipped=source.skipped).problem()

@@ -4,7 +4,6 @@ import time
 
 import numpy as np
 import pytest
-from open_bugs import known
 from readers.sentences import T, tagged, vdm
 from readers.spool import Spool
 
@@ -51,7 +50,7 @@ def misses(reports):
     return abs((reports.vx + 1j * reports.vy) / (10 * KNOT_M_S) - 1)
 
 
-@pytest.mark.parametrize("every_s", [3, 5, 10, 60])
+@pytest.mark.parametrize("every_s", [3, 5, 10, 30, 60, 180])
 @pytest.mark.parametrize(
     ("fault", "cause"),
     [
@@ -62,22 +61,23 @@ def misses(reports):
     ],
 )
 def test_a_gateway_that_spoils_all_velocities_sends_no_row(heard, fault, cause, every_s):
-    """But for the first two reports of each vessel, if they are too far apart to wait for."""
     reports, _, said = heard(lambda *_: fault, every_s=every_s)
     assert cause in said
-    assert len(reports) <= (0 if every_s <= 10 else 2 * 6)
+    assert not len(reports)
 
 
-@known("they would have to wait so long that their feeder lost its squares")
-def test_nor_does_it_send_the_first_reports_that_are_a_minute_apart(heard):
-    assert not len(heard(lambda *_: {"speed": 19.4}, every_s=60)[0])
+@pytest.mark.parametrize("every_s", [5, 30, 60, 180])
+@pytest.mark.parametrize("fault", [{"speed": 19.4}, {"speed": 5.1}, {"course": 1.6}])
+def test_nor_does_one_whose_fault_begins_later(heard, fault, every_s):
+    reports, _, _ = heard(lambda _, s: fault if s >= 20 * every_s else {}, every_s=every_s)
+    assert len(reports) == 20 * 6 and misses(reports).max() < 0.01
 
 
 def test_a_gateway_that_goes_wrong_and_is_mended_costs_only_the_rows_between(heard):
     reports, _, _ = heard(lambda _, s: {"speed": 19.4} if 100 <= s < 200 else {})
     right = reports[misses(reports) < 0.01]
     assert np.sum(right.t < T + 100) == 20 * 6 and np.sum(right.t >= T + 210) == 18 * 6
-    assert len(reports) - len(right) <= 2 * 6
+    assert len(reports) == len(right)
 
 
 @pytest.mark.parametrize("pace", [1, 2.5, 0.5])

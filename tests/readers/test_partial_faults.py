@@ -5,7 +5,6 @@ import time
 import numpy as np
 import pandas as pd
 import pytest
-from open_bugs import known, require
 from passages import Fleet
 from readers.sentences import T, framed, vdm
 from readers.spool import Spool
@@ -177,12 +176,12 @@ def test_a_live_fault_that_creeps_in_sends_no_wrong_row(recorded, column, a_seco
     assert np.sum(reports.t < T + 200) == 6 * 40 and misses(reports, 90).max() < 0.2
 
 
-@known("a source may be about 12 degrees off, however exact its positions are")
-def test_nor_does_a_slow_one_among_exact_positions(recorded):
-    frame = sailing(for_s=400)
-    frame["cog"] += (0.2 * (frame.time - T - 200)).clip(0, 10)
-    require((worst := misses(recorded(frame)[0], 90).max()) < 0.25)
-    assert worst < 0.1
+@pytest.mark.parametrize("a_second", [0.05, 0.2])
+def test_nor_does_a_slow_one_among_exact_positions(recorded, a_second):
+    frame = sailing(for_s=600)
+    frame["cog"] += (a_second * (frame.time - T - 200)).clip(0, 10)
+    reports, _ = recorded(frame)
+    assert np.sum(reports.t < T + 200) == 6 * 40 and misses(reports, 90).max() < 0.1
 
 
 def test_wrong_targets_that_vanish_during_their_trial_send_no_wrong_row(recorded):

@@ -37,7 +37,7 @@ def piped(lines, skipped):
     live, waiting, rows = LiveTable(TableOptions(), skipped), [], []
     for line in lines:
         waiting += live.rows([line])
-        if not live.motion.is_on_trial:
+        if not live.motion.trial_s:
             rows, waiting = rows + live.motion.upheld(waiting), []
     return np.array(rows)
 

@@ -12,19 +12,24 @@ from wakemap.feeder.backlog import Backlog, Entry
 from wakemap.feeder.courier import Tally
 from wakemap.feeder.outbox import explained
 from wakemap.readers.live import LiveSource
-from wakemap.readers.live_motion import TRIAL_S
 from wakemap.readers.radar import Row
 
-_MOST_WAITING_ROWS = 1_000_000
-_SPARE_BYTES = 1 << 30
-"""More rows wait only while the disk has so much left, since a craft may share it."""
 FULL = "backlog full"
 _MOST_RADARS = 32
 _TICK_S, _FRESH_S = 0.5, 10.0
 
 
 class Recorder:
-    def __init__(self, source: LiveSource, backlog: Backlog, tally: Tally) -> None:
+    def __init__(
+        self,
+        source: LiveSource,
+        backlog: Backlog,
+        tally: Tally,
+        most_rows: int = 1_000_000,
+        spare_bytes: int = 1 << 30,
+    ) -> None:
+        """Over `most_rows` wait only while the disk has `spare_bytes`. A craft may share it."""
+        self._most_rows, self._spare_bytes = most_rows, spare_bytes
         self._source, self._backlog, self._tally = source, backlog, tally
         self._position, self._fixed_s = source.options.radar_at, -math.inf
         self.reported_s: float | None = None
@@ -35,8 +40,8 @@ class Recorder:
 
     def _room(self, rows: int) -> int:
         """How many of so many may wait."""
-        room = max(_MOST_WAITING_ROWS - self._tally.waiting, 0)
-        fits = rows <= room or shutil.disk_usage(self._backlog.path).free > _SPARE_BYTES
+        room = max(self._most_rows - self._tally.waiting, 0)
+        fits = rows <= room or shutil.disk_usage(self._backlog.path).free > self._spare_bytes
         return rows if fits else room
 
     def tick(self) -> None:
@@ -107,7 +112,8 @@ class Recorder:
         if rows := rows[:room]:
             self.reported_s = now_s
             self._hours.hear(rows)
-        is_deaf = not source.has_heard or (source.motion.gateway.is_wrong and not source.radar_runs)
+        is_spoilt = source.motion.sentences.steps.is_wrong and not source.radar_runs
+        is_deaf = is_spoilt or not source.has_heard
         silent_s = math.inf if is_deaf else now_s - source.heard_s
         entry, gained = (
             Entry(
@@ -125,7 +131,7 @@ class Recorder:
         if source.piped:
             backlog.decoded = dict(source.piped.decoded)
         backlog.on_trial[backlog.spool(entry)] = entry
-        tried_s = entry.heard[1] - TRIAL_S * source.motion.is_on_trial
+        tried_s = entry.heard[1] - source.motion.trial_s
         while backlog.on_trial:
             number, entry = next(iter(backlog.on_trial.items()))
             if entry.heard[1] > tried_s:

@@ -5,24 +5,25 @@ What a file would be refused for is skipped. Single vessels are mended, as in a 
 
 import math
 import time
-from collections import deque
-from statistics import median
 
 import numpy as np
 
 from wakemap.readers import strays
-from wakemap.readers.gateway import Gateway, Seconds
 from wakemap.readers.legs import UNDER_WAY_M_S, Legs
 from wakemap.readers.motion import Motion
 from wakemap.readers.nmea import to_reports
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import NAMED_TRACKS, Reports, Skipped, SourceError
+from wakemap.readers.steps import Seconds, Steps, Tolerance
 
-TRIAL_S = 45.0
+_TRIAL_S, _AIS_TRIAL_S = 45.0, 600.0
+_TARGETS = Tolerance(math.radians(5), 0.12, unknown_m=80.0, patience_s=12.0)
+"""As for a file."""
+_SENTENCES = Tolerance(math.radians(10), 0.25, unknown_m=3.0, patience_s=200.0)
+"""Real reports are dated seconds late, and a feed may pass on only one in three minutes."""
 _WINDOW_S, _SPARSE_WINDOW_S, _EVERY_S = 120.0, 600.0, 10.0
-_QUIET_S, _SWEEP_S, _DRIFT_S = 12.0, 3.0, 60.0
+_QUIET_S, _SWEEP_S, _WITNESSES = 12.0, 3.0, 3
 _MAX_ROWS = 100_000
-_JOLT, _JOLT_IN_USUAL, _WITNESSES = 0.12, 4.0, 3
 _TURNED_DEG = 20.0
 _CONTRADICTED = "velocity that the positions contradict"
 
@@ -34,13 +35,13 @@ class LiveMotion:
         self._skipped = skipped
         self.targets, self._reports = _Verdict(skipped), _Verdict(skipped)
         self.seconds = Seconds()
-        self.gateway = Gateway(self.seconds)
-        self.sentences = _Sentences(skipped, self.gateway)
+        self.sentences = _Sentences(skipped, self.seconds)
 
     @property
-    def is_on_trial(self) -> bool:
-        """Rows should then wait, but none for over `TRIAL_S`."""
-        return any(its.is_on_trial for its in (self.targets, self._reports, self.gateway))
+    def trial_s(self) -> float:
+        """Rows should wait, but none for longer."""
+        is_on_trial = self.targets.is_on_trial or self._reports.is_on_trial
+        return _AIS_TRIAL_S if self.sentences.steps.is_on_trial else _TRIAL_S * is_on_trial
 
     def judge(self, reports: Reports, unit: str | None = None, is_table: bool = False) -> None:
         for by_ais, verdict in (False, self.targets), (True, self._reports):
@@ -50,10 +51,12 @@ class LiveMotion:
     def upheld(self, rows: list[Row]) -> list[Row]:
         """The others are counted as skipped."""
         sound = rows
-        if self.gateway.is_wrong:
+        if (steps := self.sentences.steps).is_wrong:
             sound = [row for row in rows if not row[6]]
             if _CONTRADICTED not in self._skipped.notes:
-                self._skipped.notes[_CONTRADICTED] = f"Rows are skipped: {self.gateway.fault}"
+                cure = "Mend the gateway that makes the sentences."
+                note = f"Rows are skipped: the AIS {steps.fault} {cure}"
+                self._skipped.notes[_CONTRADICTED] = note
         verdicts = ((self._reports if row[6] else self.targets, row) for row in sound)
         kept = [its.strays.mended(row) for its, row in verdicts if not its.is_wrong]
         if len(kept) < len(rows):
@@ -102,18 +105,18 @@ class _Strays:
 
 
 class _Sentences:
-    """A sentence of AIS is usually the vessel's own word, so they wait only while their `Gateway`
-    is suspect. A speed is mended only if most are right, since the times may be what is wrong."""
+    """A gateway that makes sentences from NMEA 2000 or a database may spoil all their velocities.
+    One vessel's speed is mended only if most are right, since the times may be what is wrong."""
 
-    def __init__(self, skipped: Skipped, gateway: Gateway) -> None:
-        self._gateway = gateway
+    def __init__(self, skipped: Skipped, seconds: Seconds) -> None:
+        self.steps, self._seconds = Steps(_SENTENCES), seconds
         self._strays, self._checked_t, self._next_s = _Strays(skipped), 0.0, -math.inf
         self._recent, self._new = to_reports([]), list[Row]()
 
     def mended(self, row: Row) -> Row:
         self._new.append(row)
-        self._gateway.follow(row)
-        return self._strays.mended(row) if abs(row[0] - self._checked_t) < TRIAL_S else row
+        self.steps.follow(row, not self._seconds.leave_the_clock, awaits_first=True)
+        return self._strays.mended(row) if abs(row[0] - self._checked_t) < _TRIAL_S else row
 
     def check(self) -> None:
         if not self._new:
@@ -129,114 +132,58 @@ class _Sentences:
         self._strays.follow(motion, t, only_courses=not motion.is_borne_out)
 
 
-class _Jolts:
-    """A fault that begins later, as when a setting is changed, jolts every vessel's velocity."""
-
-    def __init__(self) -> None:
-        self._last: dict[int, tuple[float, complex]] = {}
-        self._changes = deque([0.0], maxlen=50)
-        self.since_t = math.inf
-        """Of the rows of vessels under way, those from then on were all jolted."""
-        self._jolted = set[int]()
-
-    @property
-    def usual_m_s(self) -> float:
-        """How much a velocity changes from one row to the next."""
-        return median(self._changes)
-
-    def follow(self, t: float, vessel: int, velocity: complex) -> bool:
-        """Whether three vessels in a row, or all that are under way, have now been jolted."""
-        last_t, last = self._last.pop(vessel, (-math.inf, 0j))
-        if abs(velocity) > UNDER_WAY_M_S[0]:
-            self._last[vessel] = t, velocity
-        while self._last and abs(t - self._last[oldest := next(iter(self._last))][0]) > _QUIET_S:
-            del self._last[oldest]
-        if abs(t - last_t) > _QUIET_S:
-            return False
-        change = abs(velocity - last)
-        if change > _JOLT * abs(last) and change > _JOLT_IN_USUAL * self.usual_m_s:
-            self.since_t = min(self.since_t, t)
-            self._jolted.add(vessel)
-        else:
-            self.forget()
-        self._changes.append(change)
-        return len(self._jolted) >= min(_WITNESSES, len(self._last) + (vessel not in self._last))
-
-    def forget(self) -> None:
-        self.since_t, self._jolted = math.inf, set()
-
-
-class _Drift:
-    """A fault that creeps in, as when a compass drifts, moves the velocities of most vessels."""
-
-    def __init__(self) -> None:
-        self._was: dict[int, complex] = {}
-        self._now: dict[int, complex] = {}
-        self._since_t = self._looked_t = 0.0
-
-    def follow(self, t: float, vessel: int, velocity: complex, noise_m_s: float) -> bool:
-        """Whether four in five have turned or sped up alike, within a minute."""
-        has_drifted = False
-        if abs(t - self._looked_t) >= 1:
-            if len(self._now) >= _WITNESSES:
-                now, was = np.transpose([(its, self._was[key]) for key, its in self._now.items()])
-                change = np.log(now / was) / np.maximum(_JOLT, 1.5 * noise_m_s / abs(was))
-                low, high = np.quantile([change.real, change.imag], [0.2, 0.8], axis=1)
-                has_drifted = max(*low, *-high) > 1
-            if has_drifted or abs(t - self._since_t) > _DRIFT_S:
-                self._was, self._now, self._since_t = self._now, {}, t
-            self._looked_t = t
-        if abs(velocity) > UNDER_WAY_M_S[0]:
-            self._was.setdefault(vessel, velocity)
-            self._now[vessel] = velocity
-        return has_drifted
-
-
 class _Verdict:
     """Until positions have borne its velocities out, a source is *on trial* whenever vessels
     appear, or vessels under way, and for as long as those stay. It is wrong until they do, or until
-    the rows that showed it wrong are too old. It is then tried anew, as it is after a jolt, a
-    drift, or a silence of two minutes."""
+    the rows that showed it wrong are too old. It is then tried anew, as it is after a silence of
+    two minutes, or when its `Steps` are doubted."""
 
     def __init__(self, skipped: Skipped) -> None:
-        self._skipped = skipped
-        self.is_wrong = self._is_proved = self._is_of_movers = False
+        self._skipped, self._cause = skipped, ""
+        self._is_refuted = self._is_proved = self._is_of_movers = False
         self._recent: list[Reports] = []
         self._checked_t = self._wrong_t = 0.0
         self._opened_s = self._heard_s = self._under_way_s = -math.inf
-        self._jolts, self._drift, self.strays = _Jolts(), _Drift(), _Strays(skipped)
+        self._steps, self.strays = Steps(_TARGETS), _Strays(skipped)
         self._pause_s = 1.0
         """The longest between two rows of a trial."""
 
     @property
+    def is_wrong(self) -> bool:
+        return self._is_refuted or self._steps.is_wrong
+
+    @property
     def is_on_trial(self) -> bool:
-        if self._jolts.since_t < math.inf and time.monotonic() < self._heard_s + _SWEEP_S:
+        if self._steps.is_on_trial and not self._is_refuted:
             return True
         has_swept = self._heard_s - self._opened_s > _SWEEP_S
         quiet_s = min(2.5 * self._pause_s, _QUIET_S) if has_swept else _QUIET_S
-        until_s = min(self._opened_s + TRIAL_S, self._heard_s + quiet_s)
+        until_s = min(self._opened_s + _TRIAL_S, self._heard_s + quiet_s)
         if self._is_of_movers:
             until_s = min(until_s, self._under_way_s + _QUIET_S)
         return not (self._is_proved or self.is_wrong) and time.monotonic() < until_s
 
     def condemn(self) -> None:
-        self.is_wrong, self._is_proved, self._wrong_t = True, False, self._checked_t
+        self._is_refuted, self._is_proved, self._wrong_t = True, False, self._checked_t
 
     def judge(self, reports: Reports, unit: str | None, is_table: bool) -> None:
         self._recent.append(reports)
         if self._is_proved and time.monotonic() - self._heard_s > _WINDOW_S:
             self._try_anew(reports.t[0])
-        columns = reports.t, np.asarray(reports.track), reports.vx + 1j * reports.vy
-        for row in zip(*(column.tolist() for column in columns), strict=True):
-            has_drifted = self._drift.follow(row[0], row[1], row[2], self._jolts.usual_m_s)
-            if self._jolts.follow(*row) or has_drifted:
-                if self._is_proved or not (
-                    self.is_wrong or time.monotonic() < self._opened_s + TRIAL_S
-                ):
-                    self._try_anew(min(self._jolts.since_t, row[0]))
-                self._jolts.forget()
+        steps, columns = (
+            self._steps,
+            (reports.t, reports.east, reports.north, reports.vx, reports.vy),
+        )
+        for row in np.column_stack([*columns, np.array([reports.track, reports.ais]).T]).tolist():
+            was_doubted = steps.is_doubted
+            steps.follow(row, is_timed=is_table)
+            is_tried = self.is_wrong or time.monotonic() < self._opened_s + _TRIAL_S
+            if steps.is_doubted and not was_doubted and (self._is_proved or not is_tried):
+                self._try_anew(min(steps.unproved_t, row[0]))
         if abs((t := reports.t[-1]) - self._checked_t) >= _EVERY_S or len(self._recent) > 9999:
             self._check(t, unit, is_table)
+        if steps.is_wrong and _CONTRADICTED not in self._skipped.notes:
+            self._skipped.notes[_CONTRADICTED] = f"Rows are skipped: the {steps.fault}"
         now_s, moves = time.monotonic(), np.hypot(reports.vx, reports.vy).max() > UNDER_WAY_M_S[0]
         if now_s - (self._under_way_s if moves else self._heard_s) > _QUIET_S:
             self._opened_s, self._is_of_movers = now_s, moves
@@ -257,9 +204,11 @@ class _Verdict:
             motion.check(self._skipped)
         except SourceError as error:
             self.condemn()
-            self._skipped.notes.setdefault(_CONTRADICTED, f"Rows are skipped: {error}")
+            self._skipped.notes[_CONTRADICTED] = self._cause = (
+                self._cause or f"Rows are skipped: {error}"
+            )
             return
         self.strays.follow(motion, t)
         self._is_proved |= motion.is_borne_out and not motion.has_suspects
-        if self.is_wrong and (motion.is_borne_out or abs(t - self._wrong_t) > _WINDOW_S):
-            self.is_wrong, self._under_way_s = False, -math.inf
+        if self._is_refuted and (motion.is_borne_out or abs(t - self._wrong_t) > _WINDOW_S):
+            self._is_refuted, self._under_way_s = False, -math.inf

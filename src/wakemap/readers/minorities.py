@@ -4,7 +4,7 @@ import numpy as np
 
 from wakemap.area import KNOT_M_S
 from wakemap.readers import strays
-from wakemap.readers.legs import LEG_M, LEG_S, UNDER_WAY_M_S, Legs, misses
+from wakemap.readers.legs import LEG_M, UNDER_WAY_M_S, Legs, misses
 from wakemap.readers.reports import Mask
 
 _WILD_DEG, _WRAP_DEG, _MOST_WILD, _LEAST_WILD, _WITNESSES = 45.0, 5.0, 0.1, 20, 3
@@ -13,7 +13,6 @@ _IN_USUAL = 8.0
 _MANY_LEGS, _LEAST_LEGS = 20, 3
 _UNBENT_S, _MISS_IN_BENDS = 200.0, 0.7
 """A longer leg may hide a bend or a stop, and so must miss by more."""
-_LATELY_S, _MOST_DEG, _MOST_SHARE, _IN_CHANCE = 25.0, 10.0, 0.2, 6.0
 
 
 def wild_courses(legs: Legs) -> str:
@@ -64,26 +63,6 @@ def wrong_vessels(legs: Legs, has_own_times: bool, is_whole: bool) -> str:
                 f"speeds, courses or times: from {np.datetime64(int(wrong[0]['t']), 's')}, one "
                 f"says {_motion(said)}, and makes {_motion(made)}."
             )
-    return ""
-
-
-def latest_error(legs: Legs, has_own_times: bool) -> str:
-    """What is wrong, if the vessels of a live source have lately all erred alike."""
-    its = legs[(legs["t"] > legs["t"].max(initial=0) - _LATELY_S) & (legs["took_s"] >= LEG_S[0])]
-    its = its[(abs(its["said"]) * its["took_s"] > LEG_M) & (its["made"] != 0)]
-    _, vessel, counts = np.unique(its["vessel"], return_inverse=True, return_counts=True)
-    if len(counts) < _WITNESSES or len(its) < _LEAST_LEGS * len(counts):
-        return ""
-    errors = np.log(its["said"] / its["made"])
-    noise = np.median(its["blur"] / abs(its["said"]))
-    for part, most, what in (
-        (errors.imag, np.radians(_MOST_DEG), "courses"),
-        (errors.real * has_own_times * (its["t"] % 60).any(), _MOST_SHARE + noise**2, "speeds"),
-    ):
-        usual = np.median(each := np.bincount(vessel, part) / counts)
-        chance = max(np.median(abs(each - usual)), noise / 2) / len(each) ** 0.5
-        if abs(usual) > max(most, _IN_CHANCE * chance):
-            return f"the {what} have drifted from what the positions show."
     return ""
 
 

@@ -218,8 +218,6 @@ class Motion:
         has_own_times = self._is_table or not self._is_live
         for its in every[every["ais"]], every[~every["ais"]]:
             fault = minorities.wrong_vessels(its, has_own_times, is_whole=not self._is_live)
-            if self._is_live:
-                fault = fault or minorities.latest_error(its, has_own_times)
             if fault := fault or minorities.wild_courses(its):
                 ratio = float(np.median(abs(its["said"]) / abs(its["made"]).clip(min=1e-9)))
                 wrong = f"speeds are {ratio:.2g} times what the positions show"

@@ -20,7 +20,6 @@ from wakemap.area import KNOT_M_S
 from wakemap.readers import _times, ais
 from wakemap.readers._clock import Clock, Rank
 from wakemap.readers.echoes import Echoes
-from wakemap.readers.gateway import Seconds
 from wakemap.readers.options import FileOptions
 from wakemap.readers.own import NO_OWN, OWN_SENTENCES, has_fix, number
 from wakemap.readers.radar import Radar, Row
@@ -34,6 +33,7 @@ from wakemap.readers.reports import (
     velocity,
 )
 from wakemap.readers.skew import Skew
+from wakemap.readers.steps import Seconds
 
 MAX_LINE = 1024
 """Of text without a sentence, and on each side of one."""
