@@ -37,8 +37,24 @@ Two heirs of one backlog, as on two clones, both sent it if both had asked befor
 | The claim carries a random name, which the reply gives back | The craft needs a new field and a memory, and the loser must withdraw batches that are on their way |
 | Heirs take turns, as files do | Chosen. A craft needs nothing new, and the loser has sent nothing |
 
-An heir takes the turn before it asks, and renews it every 30 s while it has the backlog. The other tries as often, and sets its rows aside once the first one's claim is counted.
-A restart on the same machine and folder has the same turn. If an heir is killed and its folder is moved, the next may wait for two minutes.
+An heir takes the turn before it asks. The other tries every 30 s, and sets its rows aside once the first one's claim is counted. A restart on the same machine and folder has the same turn.
+
+## A clone of a feeder that runs on
+
+At first only heirs took turns. So a clone sent the backlog too, if both feeders were held up and the clone asked first.
+
+| Option | Verdict |
+|---|---|
+| The original takes the turn once, and renews it | A craft that restarts forgets turns, and that is just when both are held up |
+| It takes the turn and asks about its named calls before every call | About five more requests for each batch |
+| It asks only after a call has failed | A quick restart between two calls fails none |
+| **A turn is trusted for 3 s, and whoever has not had it all along asks first** | Chosen. An heir on another machine or folder waits those 3 s, so no restart lets two trust one turn |
+
+The original cannot learn from its own claim, if that was in doubt and the clone has made it. So such an heir makes one more call, the *mark*, which the original asks about and never makes.
+
+An original that has been overtaken lets go of its backlogs, begins a new one, and meets the old ones as any heir does. It cannot tell when the copy was made, so it sets all their rows aside.
+
+The price is one small request to the feeder's craft every 1.5 s. As with any lease, a call can outlive its turn if the feeder is paused between the check and the call.
 
 ## Cost
 
@@ -49,5 +65,5 @@ A craft that opens feeds and saves nothing is now left after 25 s, and not 15. I
 
 - **An image whose craft cannot answer** has the bits of a plain restart, which must go on sending. The file `restored` makes it wait.
 - **A command that has never sent a batch** names no call, also if it has only kept reports in another's water. A known copy from that time is set aside, sent or not. An unmarked image counts twice.
-- **A clone of a feeder that runs on** sends its backlog too, if both are held up and the clone asks before the original's next call is saved. The original takes no turn, since it would have to await one before each call. `tests/feeder/test_copies.py` has the expected failure. Two heirs can still meet if their craft reboots between the first one's turn and its claim, or if they reach no craft in common.
+- **Two clones that reach no craft in common** both send, unless one knows that it is a copy. The original must go on at a stand-in, as it does without a clone.
 - Damage voids the named calls, since an older page may name calls that the backlog itself has made.

@@ -38,7 +38,7 @@ A live row may have been saved, left to an owner, or still be in a backlog, so n
 | The craft's stays | Any feeder's live AIS | Unsent backlogs, and a source whose clock is far off. Merged stays cover their gaps too, so a file that fills an outage may need `--as-new` |
 
 The record is written as rows are heard, and not as they are saved. Otherwise a boat could come home with a full backlog, have its log fed, and then send that backlog.
-Another machine's live radar refuses nothing, since two radars of one water are two sensors.
+Another machine's live radar refused nothing at first, since two radars of one water are two sensors.
 
 ## What each change gains
 
@@ -61,4 +61,4 @@ Another machine's live radar refuses nothing, since two radars of one water are 
 
 - A power cut can take the end of a log that `tail` follows. The text then no longer holds the spool's end, so its old part is refused and kept, and only the new rows are sent.
 - An image of the feeder's disk holds an old end. Unless it is marked `restored`, `tail -n +1 -f` sends all that followed once more.
-- The log of a live radar counts again from another ledger, and so does a TCP or UDP replay of rows that were fed as a file. Both pass for a second sensor, so densities stay right.
+- Replays by TCP or UDP, and other ledgers' live logs, [have since got a rule](old-rows-on-a-live-road.md).

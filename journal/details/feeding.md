@@ -86,7 +86,7 @@ Each component's `SYSTEM_TIME` is a clock of its own, and the autopilot's is the
 Each vessel's successive positions are held against its speeds, its courses and the clock. This finds wrong units, swapped axes, radians,
 speeds left at 0, a steady error of 8% or of 5 to 10 degrees ([why](../holding-velocities-to-positions.md)), and a leap of daylight saving. A file with a consistent contradiction is refused, and a doubt gets a warning.
 A live radar or table is checked every 10 s, and its rows are skipped while they are wrong. It takes 15 to 40 s to tell. So until its positions have once borne its
-velocities out, a source's rows wait on disk for up to 45 s whenever targets appear. They go unchecked if the targets vanish first, or `feed` ends. They wait again after two minutes of silence, or when the velocities of three vessels in a row jump by 12% and by four times the usual. Any other fault that begins later is sent until it shows.
+velocities out, a source's rows wait on disk for up to 45 s whenever targets appear. They go unchecked if the targets vanish first, or `feed` ends. They wait again after two minutes of silence, and whenever a row's velocity is not that of its vessel's last step ([the check](../one-check-of-live-velocities.md)).
 
 | Input | Result |
 |---|---|
@@ -137,8 +137,8 @@ count them as `in water that another feed owns`. A feed needs no majority, and n
 | The fleet is split, or a craft cannot save | Each side owns the water. Rows and watched time both count twice, so densities stay right |
 
 Each feed's own wait is fixed, and at most 22 s in a fleet of 3 or 114 s in one of 300, so that few take a square together. A feed keeps a
-report on its disk until the square's owner has saved a watch by which it listened then, and still heard the square 45 s later. One that is told to stop trusts
-an owner up to its last known batch, and sends the rest.
+report on its disk until the square's owner has saved a watch by which it listened then, and still heard the square 45 s later. The watch must be [known to be fresh](../bugs/a-stale-watch-vouches.md). One that is told to stop trusts
+such an owner up to its last known batch, and sends the rest.
 
 `measurements` therefore counts the rows that were saved, and not the distinct reports that were broadcast. It lacks the reports that only a
 neighbour heard in an owner's square, and it has some twice wherever water changes hands. Each live row stands for the time since its vessel's last

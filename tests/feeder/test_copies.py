@@ -13,7 +13,6 @@ from calls import Caller
 from client.scripted import ScriptedCraft, reply, serving
 from feeder import old_ledgers
 from feeder.feeding import broadcast, finish, listening, report, says
-from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T
 
@@ -118,7 +117,8 @@ class TakingTurns(ScriptedCraft):
         return await super().start()
 
     async def _covered(self, request):
-        turn = msgspec.msgpack.decode(await request.read())["turn"]
+        if not (turn := msgspec.msgpack.decode(await request.read()).get("turn")):
+            return await super()._covered(request)
         return reply(200, busy=not self.turns.take(msgspec.convert(turn, Turn)))
 
 
@@ -154,15 +154,42 @@ def test_two_heirs_of_one_backlog_that_both_ask_before_either_claims_send_it_onc
     assert sorted(later, key=len) == [{}, {IN_A_COPY: 4}]
 
 
-@known("a feeder takes no turn for its own backlog")
 def test_a_clone_of_a_feeder_that_runs_on_and_is_held_up_sends_nothing_twice(feed, tmp_path):
     with serving(TakingTurns()) as craft:
         copy_while_it_runs(
             process := held_up(feed, craft), tmp_path / "wakemap", tmp_path / "clone"
         )
         race(craft, process, listening(feed, craft, "--state-dir", tmp_path / "clone")[0])
-    require({*craft.rows()} == {*range(T, T + 5)})
-    assert len(craft.rows()) == 5
+    assert craft.rows() == list(range(T, T + 5))
+
+
+@pytest.mark.parametrize("has_a_claim_in_doubt", [False, True])
+def test_a_feeder_that_its_clone_has_overtaken_sets_its_backlog_aside_and_goes_on(
+    feed, tmp_path, has_a_claim_in_doubt
+):
+    """It is paused while its craft restarts, and so forgets whose turn it is."""
+    with serving(TakingTurns()) as craft:
+        process = held_up(feed, craft)
+        copy_while_it_runs(process, tmp_path / "wakemap", tmp_path / "clone")
+        if has_a_claim_in_doubt:
+            craft.ended |= {craft.calls[0][0]: "absent"}
+            craft.chance = lambda: "cut-early" if craft.calls[-1][2] is None else "refused"
+            until(lambda: any(first_t is None for *_, first_t in craft.calls))
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        craft.turns, craft.chance = Turns(), lambda: "saved"
+        clone, _ = listening(feed, craft, "--state-dir", tmp_path / "clone")
+        until(lambda: len(craft.rows()) == 5)
+        clone.terminate()
+        finish(clone)
+        craft.turns = Turns()
+        process.send_signal(signal.SIGCONT)
+        says(process, "is a copy")
+        broadcast([report(5)], ("127.0.0.1", int(process.args[4].rpartition(":")[2])))
+        until(lambda: T + 5 in craft.rows())
+        process.terminate()
+        assert finish(process)["skipped"] == {IN_A_COPY: 4}
+    assert craft.rows() == list(range(T, T + 6))
 
 
 def test_no_backlog_is_set_aside_for_the_calls_of_another_that_its_feeder_carried(feed, tmp_path):

@@ -1,5 +1,6 @@
 """A live source's log is refused, and other files go in beside that source."""
 
+import socket
 import subprocess
 import time
 
@@ -7,9 +8,12 @@ import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import broadcast, finish, listening, report, says, spooled, write_table
-from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T, tagged, vdm
+from readers.traffic import sailing
+
+from wakemap.feeder.replays import FED_BEFORE
+from wakemap.readers import read_file
 
 pytestmark = pytest.mark.long
 
@@ -38,18 +42,53 @@ def test_the_log_of_this_ledgers_live_source_is_refused(feed, tmp_path, fate):
         assert finish(feed(tmp_path / "log", craft, "--as-new"))["saved"] == 5
 
 
-@known("only a pipe's rows are compared with the ledger's files")
 def test_a_replay_by_udp_of_a_file_that_this_ledger_has_fed_is_not_counted_again(feed, tmp_path):
     lines = [*map(report, range(5))]
     with serving(ScriptedCraft()) as craft:
-        require(finish(feed(log_of(tmp_path / "log", lines), craft))["saved"] == 5)
+        assert finish(feed(log_of(tmp_path / "log", lines), craft))["saved"] == 5
         process, address = listening(feed, craft)
         broadcast([*lines, report(5)], address)
         until(lambda: T + 5 in craft.rows())
         process.terminate()
-        finish(process)
-    require({*craft.rows()} == {*range(T, T + 6)} and len(craft.rows()) <= 11)
-    assert len(craft.rows()) == 6
+        assert finish(process)["skipped"] == {FED_BEFORE: 5}
+    assert craft.rows() == list(range(T, T + 6))
+    [aside] = tmp_path.rglob("aside-*.csv")
+    assert read_file(aside).reports.t.tolist() == list(range(T, T + 5))
+
+
+def test_a_replay_by_tcp_of_another_ledgers_file_is_not_counted_again(feed, make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    lines = [tagged(vdm(speed=0, second=s), T + s).encode() for s in range(0, 50, 10)]
+    log, caller = log_of(tmp_path / "log", lines), Caller(fleet.running)
+    assert finish(feed(log, fleet.folder, "--state-dir", tmp_path / "other"))["saved"] == 5
+    others = report(20, lon=-4.2), report(100)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        process = feed("tcp://{}:{}".format(*server.getsockname()), fleet.folder)
+        with server.accept()[0] as receiver:
+            receiver.sendall(b"\n".join([*lines, *others, b""]))
+            until(lambda: caller.status()["measurements"] >= 7)
+            process.terminate()
+            assert finish(process)["skipped"] == {FED_BEFORE: 5}
+    assert caller.status()["measurements"] == 7
+
+
+def test_a_live_radars_log_is_refused_from_any_ledger_but_a_second_radars_is_not(
+    feed, make_fleet, tmp_path
+):
+    fleet, to = make_fleet(3), ("--state-dir", tmp_path / "other")
+    process = feed("-", fleet.folder, stdin=subprocess.PIPE)
+    says(process, "Reading")
+    frame = sailing([0] * 3, every_s=1, for_s=8, lon=-4, lat=53.8)
+    frame["time"] += int(time.time()) - T
+    for t, scan in frame.groupby("time"):
+        time.sleep(max(t - time.time(), 0))
+        scan.to_csv(process.stdin, index=False, header=t == frame.time.min())
+        process.stdin.flush()
+    assert finish(process)["saved"] == 24
+    frame.to_csv(log := tmp_path / "log.csv", index=False)
+    assert "live source" in finish(feed(log, fleet.folder, *to), code=1)["stderr"]
+    frame.assign(lon=frame.lon + (frame.track == 3) * 0.05).to_csv(log, index=False)
+    assert finish(feed(log, fleet.folder, *to))["saved"] == 24
 
 
 def test_files_of_other_hours_water_sensors_or_fleets_go_in_beside_a_live_source(feed, tmp_path):
@@ -89,7 +128,6 @@ def test_real_craft_refuse_the_log_of_another_ledgers_live_ais(feed, make_fleet,
     assert "live source" in said["stderr"]
 
 
-@known("a pipe of the last 15 minutes is live, and only its own ledger knows what was read")
 def test_a_young_log_that_another_ledger_has_followed_is_not_counted_again(
     feed, make_fleet, tmp_path
 ):
@@ -102,8 +140,9 @@ def test_a_young_log_that_another_ledger_has_followed_is_not_counted_again(
             says(process, "Ctrl-C")
             tail.kill()
         process.communicate(timeout=60)
-    require((counted := Caller(fleet.running).status()["measurements"]) >= 5)
-    assert counted == 5
+    assert Caller(fleet.running).status()["measurements"] == 5
+    [aside] = tmp_path.glob("bob/aside-*.csv")
+    assert len(read_file(aside).reports) == 5
 
 
 def test_a_file_warns_while_its_craft_do_not_hear_the_whole_fleet(feed, make_fleet, tmp_path):

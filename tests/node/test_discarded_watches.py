@@ -23,7 +23,7 @@ def is_discarded(monkeypatch):
         monkeypatch.setattr(model, "generation", lambda _: generation)
         monkeypatch.setattr(model, "watched_hours", lambda *_: np.array([[0, 99 * is_watched]]))
         roster = Roster(2, ("a",), discards={"a": generation})
-        craft = SimpleNamespace(me=0, others=(), ready=True, roster=roster, silent=list)
+        craft = SimpleNamespace(me=0, others=set(), ready=True, roster=roster, silent=list)
         craft.summaries = {BOOT: SimpleNamespace(body=b"", fine=None)}
         craft.reflects = lambda _: is_counted
         tokens = SimpleNamespace(feed=int, version=lambda _: {BOOT: 1})

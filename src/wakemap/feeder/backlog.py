@@ -40,7 +40,7 @@ from wakemap.readers.spool import note_decoded
 
 _UNNAMED = re.compile(r"-$|/dev/(stdin|fd/)|/proc/self/")
 """Sources that are another pipe for each process."""
-_ALL = 1 << 62
+_ALL, _MOST_MARKS = 1 << 62, 4
 _READ_ROWS = 32 * 200
 """A whole window of full batches."""
 
@@ -62,6 +62,8 @@ class Entry(msgspec.Struct, array_like=True):
     """Which of them sent these rows."""
     rivals: list[int] = []
     """The other feeds that took these targets too, before this one knew its fleet."""
+    was_waiting: bool = False
+    """Whether its rows were in a pipe from the start, and no earlier run had read that text."""
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -80,12 +82,19 @@ class Label(msgspec.Struct, frozen=True):
     """The rivals that met the same fleet before it did."""
     claims: Calls = {}
     nexts: Calls = {}
-    """Both are calls that nobody has made (see `next_calls`)."""
+    marks: tuple[tuple[str, Call], ...] = ()
+    """All are calls that nobody has made (see `next_calls`), with their craft."""
+    holder: str = ""
+    """The machine and the folder of the last feeder that had it."""
     lock: Identity | None = None
     """No copy of that file has the same."""
     generations: tuple[tuple[float, str], ...] = ()
     """What its run knew of discards, from each uptime on. A batch states what was known when its
     oldest row was heard, so that a craft needs no clock to tell whether a discard takes it."""
+
+    @property
+    def named(self) -> list[tuple[str, Call]]:
+        return [*self.claims.items(), *self.nexts.items(), *self.marks]
 
     def inherits(self, earlier: "Label") -> bool:
         if earlier.fleet:
@@ -234,7 +243,7 @@ class Backlog(Outbox):
             os.fsync(self._log)
             flag.unlink(missing_ok=True)
         if is_damaged:
-            self.amend(claims={}, nexts={})  # They may be earlier ones, which it has made.
+            self.amend(claims={}, nexts={}, marks=())  # They may be earlier ones, now made.
             notes[self.path.name] = f"The backlog in {self.path} is damaged, and may lack reports."
 
     def _unsettled(self) -> Iterator[tuple[str, int, bytes, int]]:
@@ -269,12 +278,14 @@ class Backlog(Outbox):
         self.amend(self._store(parcel, state), nexts=self.label.nexts | following)
 
     def claim(self, craft: str, like: Parcel, following: Call | None) -> Parcel:
-        """The batch that makes its claim at that craft, recorded as a call in doubt."""
-        claims = self.label.claims if self.label else {}
+        """The batch that makes its claim at that craft, recorded as a call in doubt. Without a
+        claim that is `following`, the next is the mark."""
+        claims, marks = (self.label.claims, self.label.marks) if self.label else ({}, ())
         parcel, call = like.emptied(), claims[craft]
         parcel.craft, (parcel.api, parcel.feed, parcel.number) = craft, call
         claims = claims | {craft: following or call.following()}
-        self.amend(self._store(parcel, "sent"), claims=claims)
+        marks = (*marks, (craft, call.following()))[-_MOST_MARKS:] if following else marks
+        self.amend(self._store(parcel, "sent"), claims=claims, marks=marks)
         return parcel
 
     def relabel(self, label: Label, *step: Statement) -> None:
@@ -288,7 +299,7 @@ class Backlog(Outbox):
     def meet(self, fleet: str) -> None:
         """What it knows of another fleet is void."""
         if self.label and fleet not in (self.label.fleet, self.label.met):
-            self.amend(claims={}, generations=())
+            self.amend(claims={}, marks=(), generations=())
         self.amend(fleet=fleet)
 
     def learn(self, generation: str, at_s: float) -> None:
@@ -375,11 +386,7 @@ class Backlog(Outbox):
             degrees = area.to_lonlat(np.array(its["x"], float), np.array(its["y"], float))
             track = its.get("track", [0] * len(its["t"]))
             rows += zip(its["t"], *degrees, its["vx"], its["vy"], track, strict=True)
-        lines = ["{:.3f},{:.7f},{:.7f},{:.3f},{:.3f},{}\n".format(*row) for row in sorted(rows)]
-        path = self.path.with_name(f"aside-{self.path.stem}.csv")
-        if lines:
-            with explained(path):
-                write_private(path, "".join(["t,lon,lat,vx,vy,track\n", *lines]).encode())
+        append_rows(path := self.path.with_name(f"aside-{self.path.stem}.csv"), rows)
         self.unread, self._kept = 0, {}
         self.queue(*((f"DELETE FROM {table}", ()) for table in ("spool", "kept", "batches")))
         return path
@@ -406,6 +413,18 @@ class Backlog(Outbox):
                 self.db.close()
                 for suffix in ".sqlite", ".mark", ".lock", ".restored", ".spool":
                     self.path.with_suffix(suffix).unlink(missing_ok=True)
+
+
+def append_rows(path: Path, rows: Sequence[tuple[Any, ...]]) -> None:
+    """To a table that `feed` reads."""
+    lines = ["{:.3f},{:.7f},{:.7f},{:.3f},{:.3f},{}\n".format(*row) for row in sorted(rows)]
+    with explained(path):
+        if lines and not path.exists():
+            write_private(path, b"t,lon,lat,vx,vy,track\n")
+        if lines:
+            with path.open("a") as table:
+                print(*lines, sep="", end="", file=table, flush=True)
+                os.fsync(table)
 
 
 @contextmanager

@@ -11,7 +11,8 @@ import asyncio
 import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any, Self
 
 from wakemap.batch import MAX_ROWS
@@ -26,8 +27,9 @@ _STUCK_S = 15.0
 """A save may take 10 s, and an overloaded craft still takes a batch as often."""
 _PROBE_EVERY_S = 3.0
 _BAD_ROWS = 413, 422
-Gate = Callable[[], Awaitable[None]]
-"""Is awaited before each attempt. If it raises, so does the courier."""
+Gate = Callable[[Any, str], Awaitable[Attempt | None]]
+"""Is awaited before each attempt, with its outbox and its craft. If it raises, so does the courier.
+If it returns an attempt that failed, the call is not made, and fails alike."""
 Prelude = Callable[["Courier", Any, Parcel, str], Awaitable[None]]
 """Is awaited before the first call on each feed, with its outbox, its batch and its craft."""
 
@@ -60,10 +62,12 @@ async def _open(*_: object) -> None:
 
 
 class _GatedSensor(AsyncSensor):
-    gate: Gate
+    gate: Callable[[], Awaitable[Attempt | None]]
 
     async def _call(self, *arguments: Any) -> Attempt:  # type: ignore[override]
-        await self.gate()
+        if failed := await self.gate():
+            self.trouble = failed.error
+            return replace(failed, connected=False)
         return await super()._call(*arguments)
 
 
@@ -147,7 +151,7 @@ class Courier:
         """Until it is settled or divided. A single bad row gets a second try, on a new feed."""
         tally, was_rejected = self._tally, False
         while not self._closed:
-            receipt = await (self._inquire(parcel) if parcel.feed else self._submit(outbox, parcel))
+            receipt = await (self._inquire if parcel.feed else self._submit)(outbox, parcel)
             state, is_rejected = receipt.state, receipt.status in _BAD_ROWS
             if state in ("saved", "unknown") or (is_rejected and was_rejected):
                 await outbox.settle(parcel, receipt)
@@ -217,10 +221,13 @@ class Courier:
             sensor = _GatedSensor(
                 http, api, key, before_send=record, reread_key=reread, paced=True, outside=True
             )
-            sensor.gate, self._lanes[craft, outbox] = self._gate, _Lane(sensor)
+            sensor.gate, self._lanes[craft, outbox] = (
+                partial(self._gate, outbox, craft),
+                _Lane(sensor),
+            )
         return self._lanes[craft, outbox]
 
-    async def _inquire(self, parcel: Parcel) -> Receipt:
+    async def _inquire(self, outbox: Outbox, parcel: Parcel) -> Receipt:
         fleet, feed, turn, self._doubts[parcel] = self._fleet, parcel.feed or "", 0, ""
         async with self._turns[feed]:
             while True:
@@ -229,8 +236,9 @@ class Courier:
                 is_away = turn > 0 or parcel.craft not in self.able
                 if is_away and parcel.token and await fleet.counted(other, [parcel.token]):
                     receipt = Receipt("saved", token=parcel.token)
+                elif failed := await self._gate(outbox, craft):
+                    receipt = Receipt("pending", error=failed.error)
                 else:
-                    await self._gate()
                     endpoint, body = fleet.endpoint(craft, parcel.api), parcel.to_send()
                     receipt = await repeat(endpoint, body, feed, parcel.number, 2 * _STUCK_S)
                 if receipt.state != "pending":

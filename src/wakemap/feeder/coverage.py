@@ -5,10 +5,11 @@ that watch. A name proves nothing: a copy of the ledger has the same, and what w
 batches named their source has none. Where the fleet does not know of the other file yet, the rows
 count twice, as does the time watched, which keeps densities right.
 
-It is also refused if it may be the log of a live source: of any feeder's AIS, which the craft show,
-or of this ledger's AIS or radar (see `hours`).
+It is also refused if it may be the log of a live source: of any that the craft show, or of this
+ledger's (see `hours`).
 """
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -40,9 +41,9 @@ async def refuse_if_covered(
     for own_past in False, True:
         if len(some := np.flatnonzero((fresh | lost) & (past.unsaid == own_past))):
             some = some[_sample(rows.t[some])]
-            replies = await _refuse(fleet, ledger, rows[some], past, own_past)
+            replies = await _refuse(fleet, ledger, rows[some], is_ais[some], past, own_past)
             live = some[[row for reply in replies for row in reply.get("live", ())]]
-            if len(live := live[is_ais[live] & fresh[live]]):
+            if len(live := live[fresh[live]]):
                 raise _may_be_a_log(rows.t[live])
             unheard = min(reply.get("unheard", 0) for reply in replies)
     return unheard
@@ -78,7 +79,7 @@ async def discarded(fleet: Fleet, ledger: Ledger, calls: list[Call]) -> set[Call
             "watches": watches,
             "generations": list(map(unpacked, places)),
         }
-        replies = await _ask(fleet, NO_ROWS | asked)
+        replies = await ask(fleet, NO_ROWS | asked)
         found |= {some[index] for reply in replies for index in reply.get("discarded", ())}
     said = (its for reply in replies for its in reply.get("generations", ()))
     ledger.note_generations(sorted({(craft, (*last,)) for craft, last in said}))
@@ -99,11 +100,11 @@ def _sample(t: Floats) -> Rows:
 
 
 async def _refuse(
-    fleet: Fleet, ledger: Ledger, rows: Batch, past: History, own_past: bool
+    fleet: Fleet, ledger: Ledger, rows: Batch, is_ais: Mask, past: History, own_past: bool
 ) -> list[dict[str, Any]]:
     """Returns the replies, unless they show a file."""
     own = {"sources": ledger.sources(), "own_past": own_past}
-    replies = await _ask(fleet, {"t": rows.t, "x": rows.x, "y": rows.y} | own)
+    replies = await ask(fleet, {"t": rows.t, "x": rows.x, "y": rows.y, "ais": is_ais} | own)
     covered = {row for reply in replies for row in reply["rows"]}
     who = "another account or machine" if covered else "a copy of this ledger"
     stated = stated_by([call for call in past.during if call.watch])
@@ -120,10 +121,12 @@ async def _refuse(
     return replies
 
 
-async def _ask(fleet: Fleet, body: dict[str, Any]) -> list[dict[str, Any]]:
-    for craft in witnesses(fleet), fleet.target.craft:
+async def ask(
+    fleet: Fleet, body: dict[str, Any], first: Sequence[str] = ()
+) -> list[dict[str, Any]]:
+    for craft in first or witnesses(fleet), fleet.target.craft:
         polled = list((await fleet.poll(craft, "/v1/covered", body)).values())
         if replies := [attempt.reply for attempt in polled if attempt.status == 200]:
             return replies
     failure = ClientError if all(a.status in (403, 404) for a in polled) else Unavailable
-    raise failure(f"cannot learn whether this file was fed before. {polled[0].error}")
+    raise failure(f"cannot learn whether these rows were fed before. {polled[0].error}")

@@ -86,7 +86,7 @@ class FileDelivery:
                 if not has_turn and (doubted or past.fresh.any()):
                     raise Unavailable("another account or machine feeds a file of the same hours")
 
-        async def hold_turn() -> None:
+        async def hold_turn(*_: object) -> None:
             async with holding:
                 if turn.has_lapsed and not (self.again or self.as_new or refusals):
                     await ledger.in_thread(ledger.bring_up_to_date, past, reading)

@@ -10,7 +10,9 @@ call is repeated whole, however few of its rows the file still has.
 """
 
 import secrets
+import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from functools import cache
 from pathlib import Path
@@ -116,6 +118,25 @@ def stated_by(calls: Sequence[Call]) -> Stated:
     hours = [(call.first_t, call.last_t) for call in calls if not call.watch]
     found = [Stretch(from_t, until_t, _EVERYWHERE) for from_t, until_t in hours if from_t < until_t]
     return Stated([*found, *_stretches(call.watch for call in calls if call.watch)])
+
+
+def were_filed(folder: Path, fleet_id: str, rows: Batch, is_ais: Mask) -> Mask:
+    """Which rows lie in the hours and the water of the ledger's batches of their kind. It takes no
+    lock, and leaves a ledger that it cannot read to the craft."""
+    address = f"{(folder / f'feed-{fleet_id}.sqlite').absolute().as_uri()}?mode=ro"
+    query = f"SELECT first_t, last_t, watch FROM batches WHERE {_BEGUN} AND {_DURING} AND watch"
+    found = np.zeros(len(rows), bool)
+    with suppress(sqlite3.Error), closing(sqlite3.connect(address, uri=True, timeout=0.5)) as db:
+        hours = rows.t.min(), rows.t.max()
+        for first_t, last_t, watch in db.execute(f"{query} IS NOT NULL", hours):
+            said = msgspec.msgpack.decode(watch)
+            then = (
+                (is_ais == said.get("ais", False)) & (first_t <= rows.t) & (rows.t <= last_t + 0.5)
+            )
+            if corners := said.get("polygon"):
+                water = shapely.Polygon(zip(*corners.values(), strict=True))
+                found[then] |= shapely.intersects_xy(water, rows.x[then], rows.y[then])
+    return found
 
 
 def _stretches(watches: Iterable[bytes]) -> list[Stretch]:

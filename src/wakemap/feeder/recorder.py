@@ -129,7 +129,7 @@ class Recorder:
         if len(self._radars) > 1:
             self._tell_radars_apart(entry, now_s)
         if source.piped:
-            backlog.decoded = dict(source.piped.decoded)
+            backlog.decoded, entry.was_waiting = dict(source.piped.decoded), source.piped.is_opening
         backlog.on_trial[backlog.spool(entry)] = entry
         tried_s = entry.heard[1] - source.motion.trial_s
         while backlog.on_trial:

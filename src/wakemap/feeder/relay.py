@@ -9,7 +9,6 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,18 +17,19 @@ import aiohttp
 from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
-from wakemap.client import ClientError, Target, later_generation
+from wakemap.client import Attempt, ClientError, Target, Unavailable, later_generation
 from wakemap.feeder import next_calls
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Entry, Label
 from wakemap.feeder.courier import Courier, Tally
-from wakemap.feeder.coverage import witnesses
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.memo import Memo, machine
+from wakemap.feeder.next_calls import TRUSTED_S, BacklogTurn, Overtaken
 from wakemap.feeder.owners import Owners
 from wakemap.feeder.parcel import GUESSED_S, Parcel
 from wakemap.feeder.recorder import Recorder
+from wakemap.feeder.replays import Replays
 from wakemap.readers import _locks, ports
 from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
 from wakemap.readers.reports import track_number
@@ -75,13 +75,18 @@ class Relay:
         tally: Tally,
         folder: Path,
         range_m: float | None,
+        sends_all: bool = False,
     ) -> None:
+        """If it `sends_all`, it does not ask whether old rows were fed before."""
+        self._sends_all = sends_all
         self._http, self._target, self._source, self._tally = http, target, source, tally
         self._folder = folder
         source.detach()
         apis = frozenset(target.apis)
-        self._label = Label(source.url, apis, range_m=range_m)
         self._machine, self._began_s = machine(), time.monotonic()
+        holder = f"{track_number(ascii([self._machine, folder.resolve()])):x}"
+        self._label = Label(source.url, apis, range_m=range_m, holder=holder)
+        self._turns: dict[Backlog, BacklogTurn] = {}
         self._lookouts: dict[Backlog, Lookout] = {}
         self._claims: list[Parcel] = []
         self._ask_now, self._remembering = asyncio.Event(), asyncio.Lock()
@@ -117,6 +122,9 @@ class Relay:
                 self._tally.total -= self._tally.waiting
                 self._label, self._lookouts = structs.replace(self._label, fleet=""), {}
                 self._memo = Memo()
+            except Overtaken:  # It goes on as their heir.
+                self._tally.total -= self._tally.waiting
+                self._lookouts = {}
 
     async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         label = structs.replace(self._label, claims=next_calls.unused(self._memo.feeds))
@@ -173,10 +181,13 @@ class Relay:
         self._memo = self._memo if self._memo.fleet == fleet.id else Memo(fleet.id)
         self._memo.name = self._name(self._label)
         await self._remember()
+        self._turns, self._replays = {}, Replays(fleet, self._folder, self._source.skipped)
         self._lookouts[self._own] = self._lookout(fleet, self._label)
+        self._turns[self._own] = self._turn_of(fleet, self._own)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
         prelude = partial(self._make_claim, fleet)
-        async with Courier(fleet, self._tally, is_live=True, prelude=prelude) as courier:
+        async with Courier(fleet, self._tally, True, self._hold_turn, prelude) as courier:
+            courier.spawn(self._keep_turns(courier))
             await self._ask(courier, owners)
             courier.spawn(self._keep_asking(courier, owners))
             inherited_s, is_ending = -math.inf, False
@@ -189,12 +200,14 @@ class Relay:
                     self._source.stop()
                     self._recorder.tick()
                     self._own.on_trial.clear()  # Its last rows too may be an owner's.
-                    await self._turn(courier, owners, is_ending=False)
+                    await self._read(courier, owners, stop, is_ending=False)
+                    if time.monotonic() >= stop.last_s:
+                        return
                     await self._await_owners(owners, stop)
                     is_ending = True
                 if is_ending:
                     self._own.on_trial.clear()
-                await self._turn(courier, owners, is_ending)
+                await self._read(courier, owners, stop, is_ending)
                 courier.check()
                 unread = sum(backlog.unread for backlog in self._lookouts)
                 if is_ending and not (unread or courier.batches):
@@ -234,10 +247,8 @@ class Relay:
         """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
         for drained in self._lookouts.keys() - {self._own}:
             if await drained.in_thread(drained.is_empty):
-                del self._lookouts[drained]
+                del self._lookouts[drained], self._turns[drained]
                 await asyncio.to_thread(drained.close)
-            else:
-                courier.spawn(self._keep_turn(fleet, courier, drained))
         found = Backlog.left_to(self._folder, self._label, self._source.skipped.notes)
         while backlog := await asyncio.to_thread(next, found, None):
             lookout = self._lookouts[backlog] = self._lookout(fleet, backlog.label or self._label)
@@ -261,6 +272,7 @@ class Relay:
                         f"been sent. So its {rows:,} rows are not sent again, but kept in {path}."
                     )
             backlog.adopt()
+            self._turns[backlog] = self._turn_of(fleet, backlog)
             if backlog.given_up:
                 self._tally.total += backlog.given_up
                 self._tally.outcomes["unknown"] += backlog.given_up
@@ -279,9 +291,12 @@ class Relay:
         self._claims = [its for its in self._claims if not its.is_settled]
         doubted = sum(its.craft == claimed for its in self._claims)
         if claimed and "watch" in like.body and doubted < _MOST_DOUBTED:
-            self._claims.append(claim := backlog.claim(claimed, like, fresh.get(claimed)))
+            made = [backlog.claim(claimed, like, None)] if self._was_anothers(backlog) else []
+            following = fresh.get(claimed) or next_calls.unused(claims)[claimed]
+            self._claims.append(claim := backlog.claim(claimed, like, following))
+            backlog.amend(holder=self._label.holder)
             await backlog.flush()
-            courier.send(backlog, [claim])
+            courier.send(backlog, [*made, claim])
             with suppress(TimeoutError):
                 async with asyncio.timeout(_CLAIM_S):
                     while not claim.is_settled:
@@ -307,16 +322,29 @@ class Relay:
         async with self._remembering:
             await asyncio.to_thread(self._memo.write, self._memo_path)
 
-    async def _keep_turn(self, fleet: Fleet, courier: Courier, backlog: Backlog) -> None:
-        asked = witnesses(replace(fleet, reached=courier.able))
-        await next_calls.take_turn(fleet, asked, backlog.path, self._machine)
+    def _was_anothers(self, backlog: Backlog) -> bool:
+        return (backlog.label or self._label).holder not in ("", self._label.holder)
+
+    def _turn_of(self, fleet: Fleet, backlog: Backlog) -> BacklogTurn:
+        holder = self._label.holder
+        return BacklogTurn(
+            fleet, backlog.path, holder, lambda: (backlog.label or self._label).named
+        )
+
+    async def _hold_turn(self, backlog: Backlog, craft: str) -> Attempt | None:
+        return await self._turns[backlog].hold(craft) if backlog in self._turns else None
+
+    async def _keep_turns(self, courier: Courier) -> None:
+        while True:
+            renewals = (its.hold(courier.able[0], renews=True) for its in self._turns.values())
+            await asyncio.gather(*renewals, asyncio.sleep(TRUSTED_S / 2))
 
     async def _is_old_copy(
         self, fleet: Fleet, courier: Courier, backlog: Backlog, stop: Stop
     ) -> bool | None:
         """None for a copy that is in doubt, and must wait. A craft that has just booted cannot
         tell, so it asks once one can save."""
-        if not ((label := backlog.label) and (label.claims or label.nexts)):
+        if not ((label := backlog.label) and label.named):
             return bool(label and label.lock and backlog.is_copy)
         able, notes = courier.able, self._source.skipped.notes
         while not stop.is_set():
@@ -325,9 +353,14 @@ class Relay:
                 break
             self._tally.trouble = next(iter(polled.values())).error
             await stop.pause(0.5)
-        asked = witnesses(replace(fleet, reached=able))
-        has_turn = await next_calls.take_turn(fleet, asked, backlog.path, self._machine)
-        doubted = await next_calls.in_doubt(fleet, able, label.claims, label.nexts)
+        named = fleet.target.craft.keys() & dict(label.named).keys()
+        turn, asked = self._turn_of(fleet, backlog), [*named.union(able[:1])]
+        has_turn = await turn.take(asked)
+        doubted = await next_calls.in_doubt(fleet, able, label.named)
+        if has_turn and doubted is not None and self._was_anothers(backlog):
+            await asyncio.sleep(TRUSTED_S)
+            has_turn = await turn.take(asked)
+            doubted = await next_calls.in_doubt(fleet, able, label.named)
         if doubted is not None and not has_turn:
             notes[backlog.path.stem] = (
                 f"Another feeder has a copy of the backlog in {backlog.path}, so this one waits."
@@ -342,7 +375,7 @@ class Relay:
         notes.pop(backlog.path.stem, None)
         return doubted is None
 
-    async def _turn(self, courier: Courier, owners: Owners, is_ending: bool) -> None:
+    async def _read(self, courier: Courier, owners: Owners, stop: Stop, is_ending: bool) -> None:
         """Its own reports wait for those that it has inherited."""
         for backlog in sorted(self._lookouts, key=lambda backlog: backlog is self._own):
             if courier.on_their_way >= _FEW_BATCHES:
@@ -350,6 +383,8 @@ class Relay:
             entries, lookout = await backlog.read(), self._lookouts[backlog]
             label = backlog.label or self._label
             self._leave_targets([entry for _, entry in entries], label)
+            if not await self._sift(backlog, [entry for _, entry in entries], courier, stop):
+                return
             lookout.ownership.join(owners.name, owners.craft)
             others = owners.besides(self._selves(label))
             parcels = lookout.take(entries, others, is_ending and not backlog.unread)
@@ -362,6 +397,26 @@ class Relay:
             lookout.rejected = lookout.ownership.left = 0
             if backlog.unread:
                 return
+
+    async def _sift(
+        self, backlog: Backlog, entries: list[Entry], courier: Courier, stop: Stop
+    ) -> bool:
+        """False if it must stop before a craft can tell. The entries then stay on disk."""
+        name = self._name(backlog.label or self._label)
+        own = [f"{sensor} {name}" for sensor in ("ais", "guessed radar")]
+        while not self._sends_all:
+            try:
+                aside = await self._replays.sift(entries, courier.able[0], own, backlog.path.stem)
+            except Unavailable as error:
+                courier.check()
+                self._tally.trouble = str(error)
+                await asyncio.sleep(0.5)
+                if time.monotonic() >= stop.last_s:
+                    return False
+            else:
+                self._tally.total -= aside
+                break
+        return True
 
     def _leave_targets(self, entries: list[Entry], label: Label) -> None:
         """Those that another feed of the same fleet has taken."""

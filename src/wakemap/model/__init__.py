@@ -26,7 +26,7 @@ from wakemap.model.publish.body import (
 from wakemap.model.publish.fleet_time import FleetTime
 from wakemap.model.publish.gossip import only_counted, publish
 from wakemap.model.publish.stated import in_water
-from wakemap.model.publish.stays import MIGRATED, is_file, source_number
+from wakemap.model.publish.stays import AIS, MIGRATED, is_file, source_number
 from wakemap.model.publish.water import (
     filed_in,
     is_assumed_to_move,
@@ -38,6 +38,7 @@ from wakemap.model.publish.water import (
 )
 
 __all__ = [
+    "AIS",
     "MIGRATED",
     "Candidates",
     "FleetMap",

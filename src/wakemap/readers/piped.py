@@ -73,6 +73,8 @@ class Piped:
     """The last is this pipe's. The others are what killed runs left undecoded."""
     decoded: dict[str, int] = field(default_factory=dict)
     """How far each has been given out, by the name of its folder."""
+    is_opening: bool = False
+    """Whether it is giving bytes that were waiting, of a text that is new to this ledger."""
     _arrived_s: float | None = None
 
     def __post_init__(self) -> None:
@@ -87,11 +89,13 @@ class Piped:
 
     def waiting(self, spool: Spool) -> Iterator[bytes]:
         """Its bytes that came before decoding began."""
+        self.is_opening = not self.decoded[spool.folder.name]
         for end, at_s in [*spool.arrivals, (spool.size, time.monotonic())]:
             for data in spool.parts(self.decoded[spool.folder.name], end):
                 self._arrived_s = max(at_s, self._arrived_s or at_s)
                 self.decoded[spool.folder.name] += len(data)
                 yield data
+        self.is_opening = False
         if spool is self.spools[-1]:
             self._arrived_s = None
 

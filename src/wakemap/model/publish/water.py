@@ -16,6 +16,8 @@ from wakemap.model.publish.stays import (
     LULL,
     MIGRATED,
     POLYGON,
+    RADAR,
+    TWICE,
     is_file,
     outlines_of,
 )
@@ -48,10 +50,13 @@ def owned_until(body: bytes, source: int) -> tuple[int, bool]:
 
 
 def filed_in(
-    body: bytes, t: Floats, x: Floats, y: Floats, or_live_ais: bool = False
+    body: bytes, t: Floats, x: Floats, y: Floats, or_live: bool = False, live_after_s: float = 0
 ) -> list[tuple[Any, list[int]]]:
     """Each stay of a file that holds any of these times and places, with those that it holds. Its
     times are rounded down, and it began before its first row. A lull had no rows.
+
+    `or_live` adds the stays of live AIS and of named radars. With `live_after_s`, these hold all
+    times until so long after their end.
 
     An old body does not say when its moored vessels were seen, so its stays share one box here."""
     every = bodies.watched(migrate.current(body))
@@ -64,16 +69,20 @@ def filed_in(
             )
     point, stay, share = every.covering(x, y)
     own = every.table[stay]
-    held = (share > 0.5) & (t[point] >= own["start"] + 1) & (t[point] < own["end"] + 1)
-    held &= own["shape"] != LULL
-    is_filed = np.array([is_file(int(source)) for source in table["source"]], bool)
-    held &= (is_filed | or_live_ais & (table["sensor"] == AIS) & (table["shape"] == BOX))[stay]
+    is_filed = np.array([is_file(int(source)) for source in table["source"]], bool)[stay]
+    is_radar = (own["sensor"] == RADAR) & (own["source"] > TWICE) & ~is_filed
+    is_live = or_live & (is_radar | (own["sensor"] == AIS) & (own["shape"] == BOX)) & ~is_filed
+    after_s = live_after_s * is_live
+    held = ((share > 0.5) | is_radar) & (own["shape"] != LULL) & (is_filed | is_live)
+    held &= ((t[point] >= own["start"] + 1) | (after_s > 0)) & (t[point] < own["end"] + 1 + after_s)
     return [(table[k], sorted(point[held & (stay == k)].tolist())) for k in np.unique(stay[held])]
 
 
-def watched_hours(body: bytes, sources: set[int]) -> Floats:
-    """(n, 2): the start and the end of each stay of these sources."""
+def watched_hours(body: bytes, sources: set[int] | None = None) -> Floats:
+    """(n, 2): the start and the end of each stay of these sources, or else of any file."""
     table = bodies.watched(migrate.current(body)).table
+    if sources is None:
+        sources = set(filter(is_file, table["source"].astype(int).tolist()))
     return np.column_stack([table["start"], table["end"]])[np.isin(table["source"], [*sources])]
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Meta, Struct, msgpack, structs
 
 from wakemap import model
+from wakemap.area import Floats
 from wakemap.batch import Squares
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.reading.turns import Turn, Turns
@@ -24,7 +25,11 @@ from wakemap.roster import LEAST_DATE
 _GONE_S = 20.0
 _DEAF_S = 60.0  # Until then, a receiver that has yet to give a line is neither live nor silent.
 _MOST_FEEDS = 1000
+_UNREVIEWED_S = 30.0
+_ITS_OWN = 0.9
+"""A radar's water holds at least this share of its own rows."""
 _Seconds = Annotated[float, Meta(ge=0, le=1e10)]
+_Held = list[tuple[np.void, list[int]]]
 _Source = Annotated[str, Meta(max_length=64, pattern=r"^[ -~]*$")]
 _Token = Annotated[str, Meta(max_length=200)]
 _Column = Annotated[list[Annotated[float, Meta(ge=-1e10, le=1e10)]], Meta(max_length=10_000)]
@@ -86,7 +91,10 @@ class Sample(Struct):
     be those that were fed before batches named a source. `watches` are sent batches of
     those sources: each one's token or feed, its first and last time, and its place in
     `generations`, which are those that earlier replies gave before it was sent. A call with a
-    `turn` asks only for that."""
+    `turn` asks only for that.
+
+    `ais` gives each row's kind. A caller that `is_live` asks only about files of that kind, and
+    with `or_later` also about the live sensors that have watched at any time since."""
 
     t: _Column
     x: _Column
@@ -96,6 +104,9 @@ class Sample(Struct):
     watches: Annotated[list[tuple[_Token, _Seconds, _Seconds, int]], Meta(max_length=2000)] = []
     generations: list[list[tuple[int, Discard]]] = []
     turn: Turn | None = None
+    ais: Annotated[list[bool], Meta(max_length=10_000)] = []
+    is_live: bool = False
+    or_later: bool = False
 
 
 class Stay(Struct):
@@ -115,8 +126,8 @@ class Covered(Struct):
     """The rows that lie in the hours and the water of another's file; the caller's `own` watches
     that hold any; and which of its `watches` were `discarded`. `generations` has each craft that
     was ever discarded, with the last time. It is `busy` if another feeder has the `turn`.
-    The rows in `live` lie in the hours and the squares of live AIS. So many serving craft are
-    `unheard`, and may hold files that this one does not know of."""
+    The rows in `live` may be a live sensor's. So many serving craft are `unheard`, and may hold
+    files that this one does not know of. A live caller is told when all files begin and end."""
 
     rows: list[int]
     own: list[Stay]
@@ -125,6 +136,7 @@ class Covered(Struct):
     busy: bool = False
     live: list[int] = []
     unheard: int = 0
+    filed_t: tuple[float, ...] = ()
 
 
 class Listeners:
@@ -180,8 +192,8 @@ class Listeners:
                 yield Owner(*said, until_t, is_alone, tag, *(() if tag in known else water))
 
     async def covered(self, asked: Sample) -> Covered:
-        if not len(asked.t) == len(asked.x) == len(asked.y):
-            raise Refusal(422, "`t`, `x` and `y` must have one length")
+        if not len(asked.t) == len(asked.x) == len(asked.y) == len(asked.ais or asked.t):
+            raise Refusal(422, "`t`, `x`, `y` and `ais` must have one length")
         if asked.turn:
             return Covered([], [], [], [], busy=not self._turns.take(asked.turn))
         craft = self._craft
@@ -227,15 +239,27 @@ def _covered(
     discard. Those are, if their hours are no longer watched."""
     own = set(map(model.source_number, asked.sources))
     t, x, y = (np.array(column, float) for column in (asked.t, asked.x, asked.y))
-    found, live, stays, discarded = set[int](), set[int](), reply.own, reply.discarded
+    found, stays, discarded = set[int](), reply.own, reply.discarded
+    is_ais, sensors = asked.ais or [True] * len(t), defaultdict[int, _Held](list)
+    after_s = _UNREVIEWED_S * asked.or_later
+    or_live = asked.or_later or not asked.is_live
     for body in chain.from_iterable(bodies.values()) if len(t) else ():
-        for stay, rows in model.filed_in(body, t, x, y, or_live_ais=True):
-            if not model.is_file(int(stay["source"])):
-                live.update(rows)
-            elif stay["source"] in own:
+        for stay, rows in model.filed_in(body, t, x, y, or_live, after_s):
+            source = int(stay["source"])
+            alike = [row for row in rows if is_ais[row] == (stay["sensor"] == model.AIS)]
+            if not model.is_file(source):
+                sensors[source] += [(stay, alike)] * (source not in own)
+            elif source in own:
                 stays.append(_stay(stay, rows))
-            elif not (asked.own_past and stay["source"] == model.MIGRATED):
+            elif source != model.MIGRATED:
+                found.update(alike if asked.is_live else rows)
+            elif not asked.own_past:
                 found.update(rows)
+    live = {row for held in sensors.values() for row in _may_be_its(held, t, is_ais, after_s)}
+    if asked.is_live:
+        hours = [model.watched_hours(body) for body in chain.from_iterable(bodies.values())]
+        ends = np.concatenate([np.zeros((0, 2)), *hours]).ravel().tolist()
+        reply.filed_t = (min(ends), max(ends)) if ends else ()
     for craft, indices in doubted.items():
         spans = (model.watched_hours(body, {*own, model.MIGRATED}) for body in bodies[craft])
         start, end = np.concatenate([np.zeros((0, 2)), *spans]).T
@@ -244,6 +268,17 @@ def _covered(
             if not all(((start <= at) & (at < end + 1)).any() for at in (first_t, last_t)):
                 discarded.append(index)
     return structs.replace(reply, rows=sorted(found), live=sorted(live))
+
+
+def _may_be_its(held: _Held, t: Floats, is_ais: list[bool], after_s: float) -> set[int]:
+    """Of the rows in one live sensor's stays. All receivers hear the same AIS. But a radar that has
+    rows beyond this one's water, while this one watched, is another."""
+    rows = {row for _, some in held for row in some}
+    if not rows or is_ais[min(rows)]:
+        return rows
+    start = -math.inf if after_s else min(stay["start"] for stay, _ in held) + 1
+    during = (start <= t) & (t < max(stay["end"] for stay, _ in held) + 1 + after_s)
+    return rows if len(rows) >= _ITS_OWN * np.sum(during & ~np.array(is_ais)) else set()
 
 
 def _stay(stay: np.void, rows: list[int]) -> Stay:
