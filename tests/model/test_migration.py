@@ -94,7 +94,7 @@ def test_margins_hold_in_a_stream_to_whose_two_waters_0_7_0_gave_one_box(period)
     fleet.fine["craft"] = model.patch(b"", b64decode(stored["after 0.7.0"]))
     for name, true in stored["vessels"].items():
         margin = fleet.map(period).margin(name)
-        assert is_useful(margin, true, most=25) and margin.cause == "guessed_watch"
+        assert is_useful(margin, true, most=4) and margin.cause in ("guessed_watch", "changing")
 
 
 @pytest.mark.parametrize("period", ["all", "present"])

@@ -63,3 +63,50 @@ def test_it_watches_on_if_only_the_stated_one_can_see_the_vessels_that_are_left(
     observe(fleet, "ais", rush, (0, 8), 600, disc(range_m=3500), ais=True)
     require(3.5 < (hours := watched_s(fleet.map("all"), MIDDLE + 5000j) / HOUR_S) < 8.5)
     assert hours > 7.5
+
+
+def closing_as_it_is_relieved(first, relief, relief_lanes_m, overlap_h=0):
+    """A lane at NORTH closes after two hours, when its sensor stops. Others go on, at MIDDLE and
+    so far north of it, and a relief that says nothing sees them for three hours more."""
+    closing = reports(route(departures([-1, 0, 1], 60)[:-20], NORTH), every_s=60)
+    lanes = (route(departures(range(-1, 5)), MIDDLE + 1j * north) for north in relief_lanes_m)
+    others, fleet = reports(*lanes, every_s=60) + 1000 * np.eye(6)[5], Fleet()
+    rows = in_order(closing, others)
+    if first == "says nothing":
+        fleet.fold("first", *cut(between(rows, 0, 2 + overlap_h), 300))
+    else:
+        observe(fleet, "first", rows, (0, 2 + overlap_h), water=disc(range_m=16_000), source=first)
+    fleet.fold(relief, *cut(between(others, 2, 5), 300))
+    ever = fleet.map("all")
+    (lane,) = (p for p in ever.patterns if p.extent[1] < NORTH.imag < p.extent[3])
+    return fleet, lane
+
+
+FIRST = pytest.mark.parametrize(
+    ("first", "relief", "overlap_h"),
+    [
+        ("says nothing", "relief", 0),
+        ("says nothing", "relief", 0.25),
+        ("radar", "relief", 0),
+        ("radar", "first", 0),
+        ("file", "relief", 0),
+        ("file", "first", 0),
+    ],
+)
+
+
+@FIRST
+def test_a_lane_that_has_closed_between_the_lanes_of_a_relief_is_dormant(first, relief, overlap_h):
+    _, lane = closing_as_it_is_relieved(first, relief, (0, 6000), overlap_h)
+    assert lane.state == "dormant"
+
+
+@FIRST
+@pytest.mark.parametrize("lanes_m", [(0,), (0, 12_000)], ids=["beyond them", "far from both"])
+def test_any_other_may_be_out_of_its_sight_and_the_answer_says_so(
+    first, relief, overlap_h, lanes_m
+):
+    """The relief sends the same rows if the lane has closed, and if it runs on unseen."""
+    fleet, lane = closing_as_it_is_relieved(first, relief, lanes_m, overlap_h)
+    low, high, cause = fleet.map().margin(lane.id)
+    assert (low, cause) == (0, "guessed_watch") and 0.8 * 20 <= high <= 2.5 * 20

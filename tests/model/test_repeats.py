@@ -98,3 +98,49 @@ def test_a_tug_and_its_barge_that_one_sensor_reports_in_turn_are_two_vessels():
     tugs = sensed((0, 0.2), every_s=10)
     rows = in_order(tugs, np.add(tugs, (5, -35, 0, 0, 0, 100_000)))
     assert vessels(Fleet().fold("craft", *cut(rows, 2)).map("all")) == pytest.approx(20, rel=0.1)
+
+
+def test_a_lane_that_is_shared_out_has_the_bodies_of_half_as_many_that_are_seen_twice():
+    """So no reader can give both their figures, and the margin holds just these two."""
+    tugs = sensed((0, 1), an_hour=90)
+    barges = sensed((0, 1), an_hour=90, seed=1)  # Or the same tugs, by another sensor.
+    both, shared, twice = in_order(tugs, barges), Fleet(), Fleet()
+    for craft, own in enumerate((tugs, barges)):
+        shared.fold(str(craft), *cut(both[np.isin(both[:, 5], own[:, 5])], 60))
+        twice.fold(str(craft), *cut(own, 60))
+    assert shared.fine == twice.fine
+    low, high, cause = shared.map("all").margin()
+    assert 0.7 * 30 < low < 30 and 60 < high < 1.4 * 60 and cause == "guessed_watch"
+
+
+@pytest.mark.parametrize("ids", [True, False])
+@pytest.mark.parametrize(("every_s", "span_s"), [(5, 5), (20, 20), (20, 120)])
+def test_the_margin_of_one_sensor_that_says_nothing_is_as_narrow_as_if_it_did(every_s, span_s, ids):
+    rows = sensed((0, 0.1), every_s, an_hour=300)
+    fleet = Fleet().fold("craft", *cut(rows[rows[:, 1] < MIDDLE.real - 2000], span_s), ids=ids)
+    fleet.fine["craft"] = model.Learner.resume(fleet.fine["craft"]).absorb(b"")
+    for its in fleet.map("all"), fleet.map("all", settled=False):
+        assert its.margin().low > 0.65 * vessels(its)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("late_s", [0, 7, 90])
+@pytest.mark.parametrize(("since_h", "every_s"), [(0, 20), (0, 60), (1.8, 20)])
+def test_the_margin_holds_once_a_second_sensor_of_the_craft_sees_one_lane(every_s, since_h, late_s):
+    """The first sensor also sees a lane that is five times as busy."""
+    busy = sensed((0, 2), an_hour=150, seed=2) + 3000 * np.eye(6)[2]
+    first, second = in_order(sensed((0, 2)), busy), sensed((since_h, 2), every_s, seed=1)
+    calls = [(own[-1, 0], own) for own in cut(first, 20)]
+    calls += [(own[-1, 0] + late_s, own) for own in cut(second, 20)]
+    fleet = Fleet().fold("craft", *(own for _, own in sorted(calls, key=lambda call: call[0])))
+    for its in fleet.map(), fleet.map("all"):
+        low, high = gate(its)["margins"].rightward
+        assert low <= 30 <= high
+
+
+@pytest.mark.parametrize("overtaken", [False, True])
+def test_the_margin_holds_if_a_sensor_that_says_nothing_is_slow_and_misses_reports(overtaken):
+    rng, rows = np.random.default_rng(0), sensed((0, 6), 180)
+    calls = cut(rows[rng.random(len(rows)) < 0.85], 360)
+    order = (np.arange(len(calls)) + overtaken * rng.uniform(0, 3, len(calls))).argsort()
+    assert holds(Fleet().fold("craft", *(calls[at] for at in order)).map("all"), 10, most=2.7)

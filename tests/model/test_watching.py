@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from open_bugs import known, require
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 from regular_traffic import holds, is_useful
 from sizes import FULL
@@ -29,12 +28,12 @@ def vessels(fleet):
     return [sum(p.vessels for p in fleet.map(period).patterns) for period in ("present", "all")]
 
 
-ONLY_BY_DAY = known("they may have watched through each night, or only while they had traffic")
-
-
-def margins_hold(fleet, right, most=4):
-    """Whether its margins hold the vessels of the `right` fleet, in both periods."""
-    return all(map(holds, (fleet.map(), fleet.map("all")), vessels(right), (most, most)))
+def margins_hold(fleet, right, least=0.2, most=2.5):
+    """Whether its margins hold the vessels of the `right` fleet in both periods, and lie within
+    these shares of them."""
+    low, high, _ = zip(fleet.map().margin(), fleet.map("all").margin(), strict=True)
+    low, high = np.divide([low, high], vessels(right))
+    return ((least <= low) & (low <= 1) & (high >= 1) & (high <= most)).all()
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -104,7 +103,6 @@ def test_craft_that_take_turns_count_the_lane_once(shift_s, seed):
 
 
 @pytest.mark.long
-@ONLY_BY_DAY
 def test_the_margin_is_useful_for_craft_that_share_a_lane_and_their_nights_off():
     alone, shared = Fleet(), Fleet()
     for day in range(12):
@@ -112,7 +110,6 @@ def test_the_margin_is_useful_for_craft_that_share_a_lane_and_their_nights_off()
             alone.fold("first", batch := batch + day * 24 * HOUR_S * np.eye(6)[0])
             for half in 0, 1:
                 shared.fold(str(half), batch[batch[:, 5] % 2 == half])
-    require(margins_hold(shared, alone, most=35))
     assert margins_hold(shared, alone)
 
 
@@ -168,7 +165,6 @@ def test_the_margin_holds_if_a_crafts_sector_is_narrowed():
 
 @pytest.mark.long
 @pytest.mark.parametrize("days_alone", [3, 7, 10])
-@ONLY_BY_DAY
 def test_the_margin_is_useful_if_craft_that_shared_a_lane_are_laid_up(days_alone):
     alone, shared = Fleet(), Fleet()
     for day in range(12 + days_alone):
@@ -177,8 +173,7 @@ def test_the_margin_is_useful_if_craft_that_shared_a_lane_are_laid_up(days_alone
             craft = batch[:, 5] % 2 * (day < 12)
             for each in np.unique(craft):
                 shared.fold(f"{each:.0f}", batch[craft == each])
-    require(holds(shared.map("all"), vessels(alone)[1], most=30))
-    assert holds(shared.map("all"), vessels(alone)[1])
+    assert margins_hold(shared, alone)
 
 
 @pytest.mark.long

@@ -18,17 +18,19 @@ def never(components: int) -> Floats:
     return np.full((components, 1 + MAX_PAUSES, 2), np.nan)
 
 
-def note(seen: Floats, ids: Ints, first_t: Floats, last_t: Floats, watched: Spans) -> None:
-    """Adds stretches in which these components were seen."""
+def note(seen: Floats, ids: Ints, first_t: Floats, last_t: Floats, watched: Spans) -> Ints:
+    """Adds stretches in which these components were seen. Returns those whose pauses may have
+    changed."""
     order = ids.argsort(kind="stable")
     own = ids[order][at := starts(ids[order])]
     began, ended = np.minimum.reduceat(first_t[order], at), np.maximum.reduceat(last_t[order], at)
     was_first_t, was_last_t = seen[own, 0].T
     unusual = np.fmax(np.fmax(ended - was_last_t, was_last_t - began), ended - began)
-    for key in own[unusual > settings.GAP_S].tolist():
+    for key in (changed := own[unusual > settings.GAP_S]).tolist():
         stretches = np.transpose([first_t[ids == key], last_t[ids == key]])[:, None, None]
         seen[key] = of_all([seen[key, None], *stretches], watched)[0]
     seen[own, 0] = np.transpose([np.fmin(was_first_t, began), np.fmax(was_last_t, ended)])
+    return changed
 
 
 def lengths_s(pauses: Floats, last_t: Floats, busy: Floats | float, watched: Spans) -> Floats:

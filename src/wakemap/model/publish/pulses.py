@@ -25,6 +25,7 @@ from wakemap.batch import Batch
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pauses, rounding, stays
 from wakemap.model.publish.body import FIELDS, MAX_COMPONENTS, PULSE, REST, STRAY
+from wakemap.model.publish.lapses import Lapses
 from wakemap.model.publish.leaves import EMPTY_SECONDS
 from wakemap.model.publish.spans import Spans
 from wakemap.model.settings import present as settings
@@ -86,6 +87,7 @@ class Pulses(msgspec.Struct):
     drift: Floats = msgspec.field(default_factory=lambda: np.zeros(MAX_COMPONENTS))
     """The vessel time times the squared drift."""
     seen: Floats = msgspec.field(default_factory=lambda: pauses.never(MAX_COMPONENTS))
+    lapses: Lapses = msgspec.field(default_factory=Lapses)
     late_s: Floats = msgspec.field(default_factory=lambda: np.zeros(MAX_COMPONENTS))
     """How far its latest rows trailed the stream's time, if their caller says nothing. Its water
     is then taken as watched already, so its pulses are those of that earlier time."""
@@ -108,7 +110,8 @@ class Pulses(msgspec.Struct):
                 apart_s = max(apart_s, np.diff(scans).min())
         self.seconds[sensor] += np.bincount(ids, seconds, MAX_COMPONENTS)
         self._fade(ids, t, seconds.clip(max=apart_s), seconds, now)
-        pauses.note(self.seen, ids, t, t, watched)
+        self.lapses.observe(ids, batch, seconds)
+        self._note(ids, t, t, watched)
 
     def trail(self, ids: Ints, t: Floats, seconds: Floats, late_s: float, steady: bool) -> None:
         """Before `observe`: for how long past these rows their water is taken as watched."""
@@ -135,29 +138,38 @@ class Pulses(msgspec.Struct):
         self.seconds.clip(0, out=self.seconds)
         for ids, sign in (source, -1), (target, 1):
             self._fade(ids, last_t, last_t - first_t + 1, sign * seconds, now)
-        pauses.note(self.seen, target, first_t, last_t, watched)
+        self._note(target, first_t, last_t, watched)
+
+    def _note(self, ids: Ints, first_t: Floats, last_t: Floats, watched: Spans) -> None:
+        were = self.seen[:, 1:].copy()
+        if len(at := pauses.note(self.seen, ids, first_t, last_t, watched)):
+            self.lapses.keep(at, were[at], self.seen[at, 1:], watched)
 
     def merge(self, source: int, target: int, watched: Spans) -> None:
         for column in self.seconds, self.drift, self.faded, self.trailing:
             column[..., target] += column[..., source]
         self.seen[target] = pauses.of_all([*self.seen[[source, target], None]], watched)[0]
+        self.lapses.merge(source, target)
         self.remove(source)
 
     def remove(self, key: int) -> None:
         self.seconds[:, key] = self.drift[key] = self.faded[:, :, key] = self.trailing[:, key] = 0
         self.seen[key] = np.nan
+        self.lapses.remove(key)
 
     def absorb(
         self,
         records: NDArray[np.void],
         seconds: Floats,
+        lapsed: Floats,
         homes: Ints,
         its: tuple[float, float],
         watched: Spans,
         now: float,
     ) -> None:
-        """Adds a body's components, each with its `seconds`, to their `homes`. `its` time and
-        watched seconds are those of the body."""
+        """Adds a body's components, each with its `seconds` and `lapsed` share, to their `homes`.
+        `its` time and watched seconds are those of the body."""
+        self.lapses.absorb(homes, lapsed * its[1], records["last_t"])
         records, homes, seconds = records[seconds > 0], homes[seconds > 0], seconds[seconds > 0]
         stated = shares(records)
         np.add.at(self.seconds.T, homes, (seconds * [*stated, (1 - stated.sum(axis=0)).clip(0)]).T)
@@ -244,6 +256,15 @@ class Pulses(msgspec.Struct):
         last_t = np.fmin(last_t, now).clip(0)
         last_t[last_t > now - settings.SLACK_S] = max(now, 0)  # As the codec expects.
         records["first_t"], records["last_t"] = np.fmin(first_t, last_t).clip(0), last_t
+
+    def lapsed(self, records: NDArray[np.void], watched: Spans) -> Floats:
+        """By id, the share of the stream's watch that lies in the lapses of these components."""
+        seconds, seen = self.lapses.earlier_s.copy(), self.seen[ids := records["id"]]
+        if self.lapses.square.any() and np.isfinite(seen[:, 1]).any():
+            life_s = -np.diff(watched.since(seen[:, 0]))[:, 0]
+            self.lapses.judge(ids, life_s, self.seconds[:, ids].sum(axis=0), records["vessels"])
+            seconds[ids] += self.lapses.within(ids, seen[:, 1:], watched)
+        return seconds / max(watched.seconds, 1)
 
     def _trail_s(self, ids: Ints) -> Floats:
         """A source that is late may also be polled seldom."""

@@ -61,6 +61,11 @@ class Timetables:
         """(c, SLOTS): the shares of each one's vessel time, or zeros if it has no timetable."""
         return hours.timetables(self._rows, hours.TRAFFIC + self._ids)
 
+    @cached_property
+    def lapsed(self) -> Floats:
+        """(c,): the share of the stream's watch that lies in each one's `lapses`."""
+        return hours.lapsed(self._rows, self._ids)
+
     def slots(self, seconds: Floats) -> Floats:
         """(c, SLOTS): the components' `seconds`. Those without a timetable share what is left."""
         own, whole = self.components * seconds[:, None], self.traffic @ IN_SLOTS
@@ -194,12 +199,12 @@ class Week(msgspec.Struct):
             self._add(home, own)
         self._set_aside()
 
-    def rounded(self, *more: Ints) -> Ints:
-        """A body's table, with these rows too."""
+    def rounded(self, lapsed: Floats, *more: Ints) -> Ints:
+        """A body's table, with these rows too. `lapsed` is by id."""
         held = np.flatnonzero((watched_s := self.sums[:, 0]) >= _LEAST_WATCH_S)
         parts = [hours.rows_of_week(held, self.sums[held]), *more]
         if self.components and (watched_s.sum() > 1.5 * HOUR_S or np.count_nonzero(watched_s) > 3):
-            parts += self._timetables()
+            parts += self._timetables(lapsed)
         rows = np.concatenate(parts)
         if not np.array_equal(np.sort(self.keys), wanted := np.sort(rows[:, 0])):
             keys = np.append(self.keys, np.full(len(wanted), -1))[: len(wanted)]
@@ -207,7 +212,7 @@ class Week(msgspec.Struct):
             keys[free], self.keys = np.setdiff1d(wanted, keys), keys
         return rows[rows[:, 0].argsort()[wanted.searchsorted(self.keys)]]
 
-    def _timetables(self) -> list[Ints]:
+    def _timetables(self, lapsed: Floats) -> list[Ints]:
         """Of the largest components. One that has its own keeps it until it is well outgrown."""
         ids, sums = np.array(list(self.components)), np.array(list(self.components.values()))
         size_s = sums[:, 0, :DAY].sum(axis=1) * (1 + np.isin(HOURS + 2 * ids, self.keys))
@@ -218,7 +223,7 @@ class Week(msgspec.Struct):
         usual, guessed_s = (metres.sum(axis=1) / seconds.sum(axis=1))[:, None], settings.EPISODE_S
         faster = (metres / usual + guessed_s) / (seconds + guessed_s)
         return [
-            hours.rows_of_shares(hours.TRAFFIC + ids[at], sums[at, 0]),
+            hours.rows_of_shares(hours.TRAFFIC + ids[at], sums[at, 0], lapsed[ids[at]]),
             hours.rows_of_speeds(ids[busy], np.log(faster)),
         ]
 

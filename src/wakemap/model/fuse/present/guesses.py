@@ -2,7 +2,8 @@
 
 The *high* reading takes it that no other source saw these vessels, and that their own sensor
 watched only while it had traffic there. The *low* one takes it that each sensor watched all its
-box, through every silence of up to a day, and that a caller which says nothing is two sensors.
+box, through every silence of up to a day that it may have, and that a caller which says nothing is
+two sensors, unless its batches show that it is one.
 """
 
 from typing import NamedTuple
@@ -35,9 +36,12 @@ class Factors(NamedTuple):
 def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) -> Factors | None:
     """None if every watch is stated. `labels` has each component's pattern, or -1."""
     watches, count = census.watches, len(cells.x)
-    roves, idles = np.reshape([(its.roves, its.idles) for its in watches.each], (-1, 2)).T > 0
-    guessed = np.flatnonzero(exposure.guessed_s > 1e-6)
-    if not (len(guessed) or roves.any() or idles.any()):
+    flags = [(its.roves, its.idles, its.is_alone) for its in watches.each]
+    roves, idles, is_alone = np.reshape(flags, (-1, 3)).T > 0
+    is_guessed = exposure.guessed_s > 1e-6
+    if watches.guessed.any():
+        is_guessed[exposure.guessed.reliefs.point] = True
+    if not (is_guessed.any() or roves.any() or idles.any()):
         return None
     (low, hours_low, high), may_be_blind = np.ones((3, count)), np.zeros(count, bool)
     used_s, label = exposure.fleet[EVER], labels[cells.component]
@@ -45,17 +49,19 @@ def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) ->
     squares = stays.tiles_of(cells.x, cells.y, settings.STATION_M) * (label >= 0)
     place = numbered(label << 24 | squares)
     pause_s = _least(place, pulses.silence_s(census.records)[cells.component])[place]
+    lapses_s, unsure_s = np.hstack([its.silent_s for its in watches.each])[:, cells.component]
 
-    if len(at := guessed):
-        first_t, last_t = _least(place, cells.life[0]), -_least(place, -cells.life[1])
-        lives = np.array([first_t - settings.THIN_S, last_t + settings.THIN_S])
+    if len(at := np.flatnonzero(is_guessed)):
+        life, lives = _lives(cells, place, label >= 0)
         fewest_s = np.where(exposure.states_its_own, exposure.stated_s.clip(1), np.inf)
-        fewest_s = np.minimum(fewest_s, exposure.guessed.fewest_s(place, lives))
-        high[at] = np.maximum(used_s / _less(fewest_s, pause_s), 1)[at]
+        fewest_s = np.minimum(fewest_s, exposure.guessed.fewest_s(life, lives))
+        paused_s = (np.maximum(pause_s, lapses_s) - unsure_s).clip(0)  # Those are left out already.
+        high[at] = np.maximum(used_s / _less(fewest_s, paused_s), 1)[at]
         most_s, latest_t = exposure.guessed.most_s()
         low[at] = np.minimum(used_s / (most_s + exposure.stated_s + 1), 1)[at]
-        hours_low[at] = np.minimum(exposure.guessed_s / (most_s + 1), low)[at]
-        silent_s = np.maximum(exposure.now, latest_t) - lives[1, place]
+        only_s = np.where(exposure.guessed_s > 1e-6, exposure.guessed_s, np.inf)
+        hours_low[at] = np.minimum(only_s / (most_s + 1), low)[at]
+        silent_s = np.maximum(exposure.now, latest_t) - lives[1, life]
         may_be_blind[at] = silent_s[at] > settings.GAP_S
 
     if len(at := np.flatnonzero(idles[cells.stream])):
@@ -65,18 +71,33 @@ def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) ->
         first_s, last_s = -_least(own, -first_s)[own], _least(own, last_s)[own]
         all_s = np.maximum(watches.shares[component] * watches.seconds[stream], first_s)
         nights = np.maximum((first_s - last_s) // (hours.DAY * hours.HOUR_S), 1)
-        busy_s = _less(first_s - last_s + settings.THIN_S, nights * pause_s[at])
+        paused_s = np.maximum(nights * pause_s[at], lapses_s[at])
+        busy_s = _less(first_s - last_s + settings.THIN_S, paused_s)
         high[at] = np.maximum(high[at], all_s / busy_s)
         may_be_blind[at] |= last_s > settings.GAP_S
 
     unsaid = (1 - pulses.shares(census.records).sum(axis=0)).clip(0)
-    fewer = (settings.UNSAID_SENSORS**-unsaid)[cells.component]
-    more = (settings.ROVING_LEEWAY ** (unsaid * roves[census.stream]))[cells.component]
+    slow = settings.SLOW_LEEWAY ** (census.sums[:, 0] > settings.SLOW_S * census.records["count"])
+    fewer = np.where(is_alone[census.stream], slow, settings.UNSAID_SENSORS) ** -unsaid
+    more = np.where(roves[census.stream], settings.ROVING_LEEWAY, slow) ** unsaid
+    fewer, more = fewer[cells.component], more[cells.component]
     return Factors(low * fewer, hours_low * fewer, high * more, may_be_blind)
 
 
+def _lives(cells: Traffic, place: Ints, is_listed: NDArray[np.bool_]) -> tuple[Ints, Floats]:
+    """Each cell's column of (2, k) times, between which its sensor has had traffic there: that of
+    its `place`, or of any pattern that its stream has seen in the same small square."""
+    square = numbered(cells.stream << 24 | stays.tiles_of(cells.x, cells.y, settings.SQUARE_M))
+    edges = [
+        np.minimum(_least(place, t)[place], _least(square, np.where(is_listed, t, np.inf))[square])
+        for t in (cells.life[0], -cells.life[1])
+    ]
+    lives, life = np.unique(edges[0] - 1j * edges[1], return_inverse=True)
+    return life, np.array([lives.real - settings.THIN_S, lives.imag + settings.THIN_S])
+
+
 def _less(seconds: Floats, pause_s: Floats) -> Floats:
-    """The longest pause of some traffic may have been its sensor's."""
+    """The longest pause of some traffic may have been its sensor's, and so may all its lapses."""
     return np.maximum(seconds - pause_s, seconds * settings.LEAST_UNPAUSED)
 
 
