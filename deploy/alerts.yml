@@ -47,4 +47,4 @@ groups:
       - alert: MixedReleases
         expr: count(count by (version) (wakemap_release_info unless on (instance) wakemap_retired == 1)) > 1
         for: 1h
-        annotations: {summary: "An upgrade is unfinished. The releases may not talk to each other."}
+        annotations: {summary: "An upgrade is unfinished. Craft of the two releases may answer differently."}

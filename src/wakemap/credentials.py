@@ -17,7 +17,6 @@ from msgspec.structs import astuple
 from wakemap import rivals
 from wakemap.area import Area
 from wakemap.errors import WakemapError
-from wakemap.roster import FORMAT as FLEETS_FORMAT
 from wakemap.roster import Roster
 
 FORMAT = 1
@@ -105,11 +104,6 @@ class Bundle(msgspec.Struct, frozen=True):
         """A bundle from before release 0.8.0 can be checked only by a newer roster than its own."""
         if roster.checksum not in (msgspec.UNSET, self.checksum):
             raise WakemapError(_DAMAGED.format("its area or its secret is not the fleet's"))
-        if roster.format > FLEETS_FORMAT:
-            raise WakemapError(
-                f"the fleet has gone on to format {roster.format}, and this release reads only up"
-                f" to {FLEETS_FORMAT}. Upgrade wakemap on this craft"
-            )
 
     def open_bequest(self, signed: bytes) -> tuple[int, bytes]:
         """A retired craft, and what the administrator has fetched from it."""

@@ -8,7 +8,9 @@ CraftId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
 MOST_IDS = 1 << 16
 """That a fleet ever gives out."""
 FORMAT = 8
-"""The newest that this release can read, of all that craft store and send."""
+"""The newest that this release can read, of all that craft send. See `release`."""
+FIRST_FORMAT = 8
+"""That a roster can name."""
 LEAST_DATE = 1_000_000_000
 """A lower generation, or `Making.ms`, is an earlier release's serial number and no time."""
 
@@ -70,7 +72,7 @@ class Roster(msgspec.Struct, frozen=True):
     """Of the area, and all else that every bundle shares. Releases before 0.8.0 gave none."""
     stolen: frozenset[int] = frozenset()
     """The retired craft that were shut out before they had handed over, since release 0.8.0."""
-    format: int = 8
+    format: int = FIRST_FORMAT
     """The one that every craft writes. It never falls. Earlier releases' rosters name none."""
     discarded_at: dict[str, list[Any]] | msgspec.UnsetType = msgspec.UNSET
     """By name, when a release up to 0.8.0 last discarded it. See `node.writing.migrate`."""

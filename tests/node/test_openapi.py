@@ -29,11 +29,12 @@ from wakemap.lab.launcher import LocalFleet
 from wakemap.node.api.openapi import document
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.run import assemble
+from wakemap.release import Release
 from wakemap.replication import joined
 
 
 async def unserved():
-    options = MagicMock(bundle=Path("no bundle"), duty_share=None, radio=None)
+    options = MagicMock(bundle=Path("no bundle"), duty_share=None, radio=None, release=Release())
     return assemble(
         options,
         MagicMock(),

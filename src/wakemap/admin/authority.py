@@ -1,4 +1,4 @@
-"""Changes a fleet's roster, and catches up with what other copies of its folder have changed."""
+"""Changes a fleet's roster, one editor at a time. `catching_up` takes in other copies' changes."""
 
 import fcntl
 import logging
@@ -18,7 +18,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from wakemap import credentials, rivals
-from wakemap.admin import api_keys, certificates
+from wakemap.admin import api_keys, catching_up, certificates
 from wakemap.admin.fleet_file import FILE_FORMAT, FLEET_FILE, KEY_KINDS, Secrets, is_host
 from wakemap.admin.folder import Folder, api_at
 from wakemap.area import Area
@@ -27,7 +27,8 @@ from wakemap.errors import WakemapError
 from wakemap.node import challenges
 from wakemap.node.inputs import Decree
 from wakemap.node.links.addresses import refuse_link_local
-from wakemap.roster import FORMAT, LEAST_DATE, MOST_IDS, Confirmation, Making, Roster, default_name
+from wakemap.release import Release
+from wakemap.roster import FORMAT, MOST_IDS, Confirmation, Roster, default_name
 
 FEWEST_CRAFT = 3
 MOST_CRAFT = 10_000
@@ -37,10 +38,6 @@ _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,62}")
 _PATTERN_ID = re.compile(r"[a-z2-7]{8}")
 
 log = logging.getLogger(__name__)
-
-
-def _date(t: float) -> str:
-    return time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(t))
 
 
 @contextmanager
@@ -59,7 +56,10 @@ def _writing(folder: Path) -> Iterator[None]:
 class Authority(Folder):
     """Changes are in memory until `save`."""
 
-    def __init__(self, folder: Path, held: Secrets | None = None) -> None:
+    def __init__(
+        self, folder: Path, held: Secrets | None = None, release: Release | None = None
+    ) -> None:
+        self.release = release or Release()
         what = "a fleet made by `wakemap init`"
         path = folder.resolve() / FLEET_FILE
         super().__init__(folder, held or credentials.read_json(path, Secrets, what, FILE_FORMAT))
@@ -75,6 +75,8 @@ class Authority(Folder):
         """The craft of which those that the command reached had no news."""
         self.unaware: frozenset[int] = frozenset()
         """Those that none in reach knows to have heard of their last discard."""
+        self.newest_formats: dict[int, int] = {}
+        """By craft, that which it reads, by the latest card in reach."""
         self.handed_over: Set[int] = frozenset()
         """The retired craft that the command has seen do so."""
         self.clocks_ahead_s: list[float] = []
@@ -113,6 +115,7 @@ class Authority(Folder):
             secrets.token_bytes(32),
             {},
             peer_port=peer_port,
+            fleets_format=FORMAT,
         )
         authority = Authority(folder, held)
         held.keys = {kind: [api_keys.derived(held.signing_key, kind, "1")] for kind in KEY_KINDS}
@@ -142,11 +145,11 @@ class Authority(Folder):
 
     @staticmethod
     @contextmanager
-    def editing(folder: Path) -> Iterator["Authority"]:
+    def editing(folder: Path, release: Release | None = None) -> Iterator["Authority"]:
         """One editor at a time. It first finishes a `save` that was interrupted."""
         Authority(folder)  # A folder without a fleet is told so.
         with _writing(folder):
-            authority = Authority(folder)
+            authority = Authority(folder, release=release)
             bundles = filter(Path.exists, map(authority.bundle_folder, authority.serving()))
             authority._check()
             authority.catch_up(map(authority._roster_in, bundles))
@@ -240,13 +243,12 @@ class Authority(Folder):
         except ValueError as error:
             raise WakemapError(f"{self.folder} cannot catch up: {error}") from None
         rosters = list(opened.values())
-        if any(theirs.format > FORMAT for theirs in rosters):
-            raise WakemapError("the fleet runs a newer wakemap; upgrade this one")
+        self.release.check(max(its.format for its in (before, *rosters)))
         if rosters:
-            self._refuse_dispute(followed := rivals.opened(parts, open_one).roster)
-            self._take_in_craft(followed)
+            catching_up.take_in_craft(self._held, rivals.opened(parts, open_one).roster)
         for theirs in sorted(rosters, key=lambda roster: roster.version, reverse=True):
-            self._merge(theirs)
+            catching_up.merge(self._held, theirs, self.clocks_ahead_s)
+            self._check()
         for craft, api in apis.items():
             url = urlsplit(api)
             if len(before.names) <= craft < len(self._held.names) and url.scheme == "https":
@@ -263,62 +265,8 @@ class Authority(Folder):
                     credentials.make_private_folder(self.data_folder(craft))
             self.save()
             log.warning("%s was out of date, and has caught up with the fleet.", self.folder)
-            for advice in self._only_clocks_tell(before):
+            for advice in catching_up.only_clocks_tell(self._held, before, self.folder):
                 log.warning("%s", advice)
-
-    def _only_clocks_tell(self, before: Roster) -> Iterator[str]:
-        """Of two copies of the folder, the one with the later clock prevails, right or wrong."""
-        now, folder = self.roster(), self.folder
-        for name, own in (before.discards or {}).items():
-            if self._held.discards[name] > own:
-                yield (
-                    f"The last discard of {name} is now one that this folder had not recorded."
-                    " If this folder's came after it, a clock was wrong, and the rows between the"
-                    f" two are on the map. Then repeat it: wakemap discard {folder} {name}"
-                )
-        for kind in KEY_KINDS:
-            old, new = (getattr(its, f"{kind}_key_hashes")[-1:] for its in (before, now))
-            if old != new and (making := self._held.makings.get(new[0], Making())).ms > LEAST_DATE:
-                yield (
-                    f"The {kind} key that prevails is another copy's, dated"
-                    f" {_date(making.ms / 1000)}, whose SHA-256 begins {new[0][:8]}. It is now in"
-                    f" {folder / kind}.key. If that key has leaked, or this folder made its own"
-                    f" later, run: wakemap keys {folder} --new {kind} --drop-old {kind}"
-                )
-
-    def _refuse_dispute(self, followed: Roster) -> None:
-        mine = self.roster()
-        for craft, name in enumerate(mine.names):
-            if mine.disputes(followed, craft):
-                raise WakemapError(
-                    f"two copies of this folder added craft under one id: {name} here, and"
-                    f" {followed.names[craft]} in the one that the fleet follows. Go on with that"
-                    f" one, or with a copy from before both, and add {name} again"
-                )
-
-    def _take_in_craft(self, followed: Roster) -> None:
-        held = self._held
-        held.added_hosts = (followed.added_hosts or {}) | held.added_hosts
-        held.nonces = (followed.nonces or {}) | held.nonces
-        held.stations |= followed.stations.difference(range(len(held.names)))
-        for name in followed.names[len(held.names) :]:
-            held.names.append(name)
-            held.hosts.append(host if is_host(host := held.added_hosts.get(name, "")) else None)
-
-    def _merge(self, theirs: Roster) -> None:
-        held, mine = self._held, self.roster()
-        both = rivals.join(*((mine, theirs) if theirs.version < mine.version else (theirs, mine)))
-        held.founders = held.founders or theirs.founders
-        held.retired, held.handing_over = sorted(both.retired), both.handing_over
-        held.retired_hosts, held.checksum = both.retired_hosts or {}, both.checksum
-        held.stolen = both.stolen
-        self._check()
-        held.discards, held.fleets_format = dict(both.discards or {}), both.format
-        held.discarded_at, held.confirmations = both.discarded_at or {}, both.confirmations or {}
-        unsent = mine.pattern_names if theirs.version == mine.version else {}
-        held.version, held.pattern_names = both.version, both.pattern_names | unsent
-        held.ca = both.ca or ""
-        api_keys.take_in(held, both, self.clocks_ahead_s)
 
     def _enrol(self, name: str | None, host: str | None, is_station: bool) -> int:
         held, craft = self._held, len(self._held.names)
@@ -437,6 +385,10 @@ class Authority(Folder):
             raise WakemapError(f"{MOST_PATTERN_NAMES} patterns have names; --remove one first")
         else:
             names[pattern] = name
+        self._held.changed()
+
+    def set_format(self, fleets_format: int) -> None:
+        self._held.fleets_format = fleets_format
         self._held.changed()
 
     def set_coastline(self, geojson: bytes) -> bool:

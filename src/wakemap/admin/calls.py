@@ -35,6 +35,7 @@ class Reply(msgspec.Struct):
     heirs: list[tuple[int, int]] = []
     apis: list[tuple[int, str]] = []
     measurements: list[tuple[int, int]] = []
+    formats: list[tuple[int, int, int]] = []
     unaware: frozenset[int] = frozenset()
     t: float | None = None
     confirmation: Confirmation | None = None

@@ -9,7 +9,7 @@ import msgspec
 from wakemap import credentials
 from wakemap.admin import certificates
 from wakemap.area import Area
-from wakemap.roster import Confirmation, Making, Roster
+from wakemap.roster import FIRST_FORMAT, Confirmation, Making, Roster
 
 FLEET_FILE = "fleet.json"
 FILE_FORMAT = 3
@@ -61,7 +61,7 @@ class Secrets(msgspec.Struct):
     """By name, the one in the bundle from which the craft last ran."""
     withheld: dict[str, tuple[int, Any, Any]] = {}
     """By name, a discard that release 0.8.0 has held back. Only its generation is used."""
-    fleets_format: int = 8
+    fleets_format: int = FIRST_FORMAT
     stations: frozenset[int] = frozenset()
 
     def own_checksum(self) -> int:

@@ -14,6 +14,7 @@ from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
 from wakemap.admin.retiring import Leaving, await_hand_over, warn_of_lost_hand_overs
 from wakemap.errors import WakemapError
+from wakemap.release import Release
 
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
 _NOT_CAUGHT_UP = "If %s is a restored copy, run `wakemap keys` before you hand out its files: %s"
@@ -30,12 +31,14 @@ log = logging.getLogger(__name__)
 
 
 @contextmanager
-def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterator[Authority]:
+def changing(
+    folder: Path, apis: Sequence[str], offline: bool = False, release: Release | None = None
+) -> Iterator[Authority]:
     """First catches up with the fleet. Nothing changes if that runs, but is out of reach.
 
     An `offline` change goes on even so, since it may be what brings the fleet into reach.
     """
-    with Authority.editing(folder) as authority, TemporaryDirectory() as scratch:
+    with Authority.editing(folder, release) as authority, TemporaryDirectory() as scratch:
         calls, reached = Calls(authority), dict[str, Reply]()
         given, apis = apis, apis or _listed(authority)
         trial = [] if given else list(authority.stand_ins())
@@ -89,6 +92,8 @@ def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
     authority.clocks_ahead_s = [its.t - time.time() for its in reached if its.t is not None]
     counts = (pair for reply in reached for pair in reply.measurements)
     authority.measurements = dict(sorted(counts))
+    cards = sorted(card for reply in reached for card in reply.formats)
+    authority.newest_formats = {craft: newest for craft, _, newest in cards}
     authority.catch_up((b64decode(reply.roster) for reply in reached), apis)
     if reached:
         authority.unaware = frozenset.intersection(*(reply.unaware for reply in reached))

@@ -9,14 +9,17 @@ import os
 import pkgutil
 import sys
 from itertools import takewhile
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
 
 from wakemap.errors import WakemapError
 
+if TYPE_CHECKING:
+    from wakemap.release import Release
+
 GIVEN_KEY = "_WAKEMAP_KEY"
-_ADMIN = "add", "discard", "keys", "move", "name", "pack", "retire"
+_ADMIN = "add", "discard", "keys", "move", "name", "pack", "retire", "upgrade"
 _LAB = "bench", "chaos", "demo", "score", "sim"
 
 
@@ -64,7 +67,8 @@ def _hide_key() -> None:
             os.execv(sys.executable, [sys.executable, *words[1:at], "--key=", *rest])
 
 
-def main() -> None:
+def main(release: "Release | None" = None) -> None:
+    """The commands find `release` as their context's object."""
     _hide_key()
     use_one_blas_thread()
-    _wakemap(prog_name="wakemap")
+    _wakemap(prog_name="wakemap", obj=release)

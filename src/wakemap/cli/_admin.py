@@ -2,11 +2,12 @@
 
 import shlex
 import sys
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 import click
 
-from wakemap.admin import discarding, packing, retiring
+from wakemap.admin import discarding, packing, retiring, upgrading
 from wakemap.admin.authority import Authority
 from wakemap.admin.fleet_file import KEY_KINDS
 from wakemap.admin.publish import changing
@@ -15,11 +16,22 @@ from wakemap.cli._options import Command
 from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.lab.launcher import command_to_join
+from wakemap.release import Release
 
 _NOT_AGAIN = "but could not do so now. If the fleet was restored, keep its disk and repeat this"
 _LATE = "all that {} measures until it hears of this is discarded too, good or bad"
 _NEW_HOST = "To reach it, browsers need the new browser.pem, Java java.p12, and others ca.pem."
 _craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
+
+
+def _release() -> Release:
+    return click.get_current_context().ensure_object(Release)
+
+
+def _changing(
+    folder: Path, apis: tuple[str, ...], offline: bool = False
+) -> AbstractContextManager[Authority]:
+    return changing(folder, apis, offline, _release())
 
 
 def _change(function: Command) -> click.Command:
@@ -37,7 +49,7 @@ def add(
     folder: Path, name: str | None, host: str | None, shore: bool, apis: tuple[str, ...]
 ) -> None:
     """Add a craft or a shore station to a fleet, with no restart of the others."""
-    with changing(folder, apis) as authority:
+    with _changing(folder, apis) as authority:
         craft = authority.add(name, host, shore)
         authority.provision(craft)
     bundle = authority.bundle_folder(craft)
@@ -59,7 +71,7 @@ def pack(folder: Path, name: str, archive: Path) -> None:
 
     It empties the data folder in DIR, since a craft must get its first one only once.
     """
-    with Authority.editing(folder) as authority:
+    with Authority.editing(folder, _release()) as authority:
         has_data = packing.pack(authority, authority.find(name), archive)
     click.echo(f"Wrote {archive}. Move it to {name} by a private route, and keep no copy.")
     click.echo(f"There, run as root: wakemap install {archive.name}")
@@ -84,7 +96,7 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
 
     One that is out of reach hands over its last batches whenever it returns.
     """
-    with changing(folder, apis) as authority:
+    with _changing(folder, apis) as authority:
         crafts = {authority.find(name): name for name in names}
         authority.refuse_trial("retire")
         for craft in crafts:
@@ -139,7 +151,7 @@ def discard(
 
     It stays counted, in `other`. They go on learning afresh, so first mend the sensor.
     """
-    with changing(folder, apis) as authority:
+    with _changing(folder, apis) as authority:
         crafts = {authority.find(name): name for name in names}
         authority.refuse_trial("discard")
         for station in filter(authority.is_station, crafts):
@@ -177,7 +189,7 @@ def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, .
 
     With no option, it brings DIR and the fleet up to date with each other.
     """
-    with changing(folder, apis) as authority:
+    with _changing(folder, apis) as authority:
         if new:
             authority.add_key(new)
         if drop_old:
@@ -197,11 +209,26 @@ def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, .
 
 
 @_change
+def upgrade(folder: Path, apis: tuple[str, ...]) -> None:
+    """Have the fleet write the next format, once every craft has a release that reads it.
+
+    No craft can go back to an earlier release afterwards.
+    """
+    with _changing(folder, apis) as authority:
+        has_risen = upgrading.upgrade(authority)
+    now = authority.roster().format
+    if has_risen:
+        click.echo(f"The fleet now writes format {now}. Craft that are off learn that on return.")
+    else:
+        click.echo(f"The fleet already writes format {now}, the newest that this release knows.")
+
+
+@_change
 @click.argument("name")
 @click.argument("host")
 def move(folder: Path, name: str, host: str, apis: tuple[str, ...]) -> None:
     """Write a craft's bundle anew, with an API certificate for another host."""
-    with changing(folder, apis, offline=True) as authority:
+    with _changing(folder, apis, offline=True) as authority:
         craft = authority.find(name)
         if craft not in authority.serving():
             raise WakemapError(f"{name} is retired; `wakemap add` makes a new craft")
@@ -221,7 +248,7 @@ def name(
     """Name a pattern for the whole fleet, and list the names. `wakemap patterns` has the ids."""
     if (name is not None) + remove != (pattern is not None):
         raise click.UsageError("give ID and NAME, or ID and --remove, or neither to list the names")
-    with changing(folder, apis) as authority:
+    with _changing(folder, apis) as authority:
         if pattern is not None:
             for each in _meant(authority, pattern, remove):
                 authority.name_pattern(each, name)

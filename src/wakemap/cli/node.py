@@ -7,6 +7,7 @@ from wakemap.cli import _options
 from wakemap.cli._options import FILE, FOLDER, count
 from wakemap.node.links.group import USUAL_KBIT
 from wakemap.node.run import Options, run
+from wakemap.release import Release
 
 
 def check(radio: tuple[str, ...], radio_kbit: float | None, duty: float | None, **_: Any) -> None:
@@ -63,4 +64,5 @@ def command(radio: tuple[str, ...], radio_kbit: float | None, **options: Any) ->
     check(radio, radio_kbit, **options)
     if radio_kbit and not radio:
         click.echo("Warning: without --radio, --radio-kbit limits nothing.", err=True)
+    options["release"] = click.get_current_context().ensure_object(Release)
     run(Options(radio=radio[0] if radio else None, radio_kbit=radio_kbit or USUAL_KBIT, **options))

@@ -21,7 +21,9 @@ from wakemap.node.links.direct import Direct
 from wakemap.node.links.group import Core
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import CHECKPOINTED, Store
+from wakemap.release import Release
 from wakemap.replication import (
+    BECKON,
     ON_AIR,
     TICK_S,
     Craft,
@@ -59,7 +61,9 @@ class Driver:
         direct: Direct | None,
         radio: Radio | None,
         store: Store,
+        release: Release,
     ) -> None:
+        self.release = release
         self._direct, self._radio = direct, radio
         self.ports = [port for port in (direct, radio) if port]
         self._store = store
@@ -81,7 +85,9 @@ class Driver:
             calls = Core(
                 lambda: core.face.signed_roster,
                 core.offer_roster,
-                lambda craft, letter: core.receive_aside(craft, str(craft), letter),
+                lambda craft, letter: core.receive_aside(
+                    craft, str(craft), release.from_wire(letter)
+                ),
                 lambda craft: core.bequeathing.heard(str(craft)),
                 self.write,
                 core.take_air,
@@ -179,17 +185,18 @@ class Driver:
             self._commits.put(records)  # Last, or its thread would take turns with this one.
 
     def _send(self, farewell: bool = False) -> None:
-        io = self._io
+        io, to_wire, format_ = self._io, self.release.to_wire, self.craft.roster.format
         if self._direct:
             self._direct.sessions.retire(self.craft.roster.retired)
-        for address, message in io.take_datagrams() if io.datagrams else ():
+        for address, datagram in io.take_datagrams() if io.datagrams else ():
+            message = datagram if datagram == BECKON else to_wire(datagram, format_)
             if self._radio and address.startswith(ON_AIR):  # Only to or from a retired craft.
                 self._radio.group.send(int(address.removeprefix(ON_AIR)), message, time.monotonic())
             elif self._direct:
                 self._direct.sessions.send(address, message, time.monotonic(), farewell)
         if io.frames and self._radio:
             for frame in io.take_frames():
-                self._radio.group.broadcast(frame, time.monotonic())
+                self._radio.group.broadcast(to_wire(frame, format_), time.monotonic())
 
     def _set_timer(self) -> None:
         at = max(self._core.tick_at, min(self._io.now, self._timer_at))
@@ -250,7 +257,7 @@ class Driver:
             if retired := sender in craft.members.roster.retired:
                 self._send()  # Only what answers this message may go to a retired craft.
             try:
-                craft.receive(sender, address, message)
+                craft.receive(sender, address, self.release.from_wire(message))
             except ValueError as error:
                 direct.reject(address, error, now)
             if retired:
@@ -262,7 +269,7 @@ class Driver:
         self._io.now = self.clock.now()
         for sender, source, frame in radio.receive(now):
             try:
-                craft.receive_frame(sender, source, frame)
+                craft.receive_frame(sender, source, self.release.from_wire(frame))
             except ValueError as error:
                 radio.reject(source, error, now)
 

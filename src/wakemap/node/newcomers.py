@@ -19,11 +19,12 @@ async def keep_identity(driver: Driver, bundle: Bundle) -> None:
     """Raises if two copies of the fleet's folder gave this craft's id out, and the other won.
 
     To the fleet, this craft was then a second copy of the other, so what it saved stays counted.
-    It also raises if a roster shows the bundle to be damaged.
+    It also raises if a roster shows the bundle to be damaged, or names a later format.
     """
     own, craft = bundle.open_roster(bundle.roster), driver.craft
     while not own.disputes(craft.roster, craft.me):
         bundle.check_against(craft.roster)
+        driver.release.check(craft.roster.format)
         await asyncio.sleep(_CHECK_EVERY_S)
     durable = asyncio.Event()
     with driver as core:  # So that no later boot disturbs the other.

@@ -52,6 +52,7 @@ from wakemap.node.writing.adoption import Adoption
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.node.writing.generations import Generations, Hearing
 from wakemap.node.writing.learners import Learners
+from wakemap.release import Release
 from wakemap.replication import Face, Settings, SignedRoster, duty_slowness
 
 _REPORT_EVERY_S = 2.0
@@ -76,6 +77,7 @@ class Options:
     coastline: Path | None
     max_rows: int
     pattern_metrics: bool
+    release: Release
 
     @property
     def duty_share(self) -> float | None:
@@ -85,7 +87,8 @@ class Options:
 def run(options: Options) -> None:
     bundle = Bundle.load(options.bundle)
     bundle.check()
-    name = bundle.open_roster(bundle.roster).name(bundle.craft)
+    options.release.check((first := bundle.open_roster(bundle.roster)).format)
+    name = first.name(bundle.craft)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
     sys.setswitchinterval(0.0001)  # A save must not wait long for a thread that is fusing.
     try:
@@ -169,7 +172,7 @@ def assemble(
     hearing: Hearing,
 ) -> web.Application:
     craft, records, tokens = driver.craft, driver.take_records(), Tokens(bundle.token_secret)
-    views = Views(craft, tokens, Land(bundle.coastline, bundle.area))
+    views = Views(craft, tokens, Land(bundle.coastline, bundle.area), release=options.release.name)
     bytes_s = FLEET_BYTES_PER_KBIT * options.radio_kbit / (1 + len(craft.others))
     bytes_s /= duty_slowness(options.duty_share)
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
@@ -235,12 +238,14 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         None if options.machine else kernel.BOOT,
         copied=store.is_copy,
         may_have_forgotten=revocations.may_have_forgotten,
+        newest_format=options.release.format,
         radio_kbit=kbit,
         duty=duty,
         frame_overhead_bytes=FRAME_OVERHEAD_BYTES,
     )
     tls = _tls(options, api[0])
-    driver = Driver(bundle, settings, link.port if link else None, radio, store)
+    driver = Driver(bundle, settings, link.port if link else None, radio, store, options.release)
+    options.release.check_writes(driver.craft.roster.format)
     new_roster = asyncio.Event()
 
     def held() -> SignedRoster:

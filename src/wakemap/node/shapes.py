@@ -104,6 +104,8 @@ class RosterNews(Struct):
     """Those that acknowledged this craft's last save."""
     measurements: list[tuple[Count, Count]]
     """Each is a craft, and how many of its measurements this one counts."""
+    formats: list[tuple[Count, Count, Count]]
+    """Of each card: its craft, its epoch, and the newest format that the craft reads."""
     unaware: list[Count]
     """The craft that are not known to have heard of their last discard."""
     t: float

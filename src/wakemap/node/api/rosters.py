@@ -21,7 +21,7 @@ from wakemap.node.host import kernel
 from wakemap.node.refusal import Refusal
 from wakemap.node.writing.generations import Generations
 from wakemap.replication import HandedOver, SignedRoster, Site, owner
-from wakemap.roster import FORMAT
+from wakemap.roster import Roster
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
 
@@ -77,6 +77,7 @@ class Rosters:
             [(c, note.api) for c, note in notes if isinstance(note, Site)],
             list(craft.keepers),
             self._measurements(),
+            [(c, card.epoch, card.presence.newest_format) for c, card in craft.cards.items()],
             [c for c, last in craft.roster.generations().items() if craft.heard_by(c) < last],
             time.time(),
         )
@@ -96,13 +97,27 @@ class Rosters:
             raise Refusal(403, "only the administrator's commands send more than the roster")
         return await self._obey(request, decree)
 
+    def _check(self, signed: bytes) -> Roster:
+        """If the folder is at fault, no craft must stop for it."""
+        offered = self._bundle.open_roster(signed)
+        try:
+            self._bundle.check_against(offered)
+        except WakemapError:
+            why = "its bundle and fleet.json differ in the fleet's area or secret; one is damaged"
+            raise Refusal(422, why) from None
+        try:
+            self._driver.release.check(offered.format)
+        except WakemapError as error:
+            raise Refusal(422, str(error)) from None
+        return offered
+
     async def _obey(
         self, request: web.Request, decree: inputs.Decree, is_signed: bool = False
     ) -> web.Response:
         items, after, confirmation = None, b"", None
         with self._driver as craft:
             try:
-                self._bundle.check_against(offered := self._bundle.open_roster(decree.roster))
+                offered = self._check(decree.roster)
                 craft.offer_roster(decree.roster)
                 # A retired disk may know what a restored fleet has lost. Its batches still count.
                 if (held := self._held.roster) != offered and not decree.hand_over:
@@ -117,11 +132,6 @@ class Rosters:
                 if decree.bequest:
                     giver, item = self._bundle.open_bequest(decree.bequest)
                     craft.estate.take(giver, item)
-            except WakemapError as error:  # If the folder is at fault, no craft must stop for it.
-                why = (
-                    "its bundle and fleet.json differ in the fleet's area or secret; one is damaged"
-                )
-                raise Refusal(422, str(error) if offered.format > FORMAT else why) from None
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
             if decree.hand_over and craft.me in held.retired:

@@ -129,8 +129,8 @@ def _remove(entries: dict[_T, Any], keys: Iterable[_T]) -> None:
 class Snapshots:
     """Makes each from the last, and from the craft that have moved since."""
 
-    def __init__(self, tokens: Tokens) -> None:
-        self._tokens = tokens
+    def __init__(self, tokens: Tokens, release: str) -> None:
+        self._tokens, self._release_hash = tokens, _hash(release)
         self._shares: dict[int, _Share] = {}
         self._tips: dict[int, int] = {}
         self._version: dict[str, int] = {}
@@ -176,7 +176,7 @@ class Snapshots:
             "finished": self._finished.copy(),
             "repeats": sum(share.reading.repeats for share in shares.values()),
             "token": token,
-            "digest": f"{digest % (1 << 128):032x}",
+            "digest": f"{(digest + self._release_hash) % (1 << 128):032x}",
         }
         if left_out := sorted(craft for craft, its in shares.items() if its.reading.leaves_out):
             fields["left_out"] = [*map(roster.name, left_out)]

@@ -44,10 +44,11 @@ class Views:
         land: Any = None,
         timing: Timing | None = None,
         new_fuser: Callable[[Any, Any], model.Fuser] = model.Fuser,
+        release: str = "",
     ) -> None:
         self._timing = timing or Timing()
         self._craft, self._land, self._new_fuser = craft, land, new_fuser
-        self._cut, self._snapshots = Cut(craft), Snapshots(tokens)
+        self._cut, self._snapshots = Cut(craft), Snapshots(tokens, release)
         self._pacing = Pacing(self._timing)
         self.surely_covers = self._snapshots.surely_covers
         self._unread: dict[int, int] = {}
