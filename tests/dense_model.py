@@ -9,7 +9,6 @@ import numpy as np
 from scipy.interpolate import BSpline
 
 from wakemap.model.settings import posterior as settings
-from wakemap.model.settings.present import STEADY_NATS
 
 
 class DenseField:
@@ -112,11 +111,16 @@ class DenseField:
             gain, told = np.linalg.solve(marginal, phi @ prior).T, np.linalg.solve(marginal, haste)
             precision = 1 + told @ haste
             a = told @ y[:, 0] / precision
-            if first and a * a * precision - np.log(precision) >= 2 * STEADY_NATS:
-                y = y - a * haste[:, None]
+            if first:
+                nats = (a * a * precision - np.log(precision)) / 2
+                belief = np.interp(nats, settings.HASTE_NATS, (0, 1))
+                y = y - belief * a * haste[:, None]
+                variance = belief * (a * a + 1 / precision) - (belief * a) ** 2
+                tilted = variance * np.outer(gain @ haste, gain @ haste)
             beta, left = gain @ y, w * ((y - phi @ gain @ y) ** 2).sum(axis=1)
             freedoms.append(max(probe @ gain @ phi @ probe, 0))
-            found = level, beta, prior - gain @ phi @ prior, (left / w)[is_value], freedoms[0]
+            cov = prior - gain @ phi @ prior + tilted
+            found = level, beta, cov, (left / w)[is_value], freedoms[0]
             bent = (beta * np.linalg.solve(self.prior, beta)).sum()
             roughness = (bent + roughness) / (freedoms[-1] + 1)
             noises = learned(left)

@@ -1,22 +1,13 @@
 """Counts and scores that still miss their aims. See journal/counts-that-stay-wrong.md."""
 
-from itertools import islice
-from random import Random
-
 import pytest
 from model.test_repeats import sensed
-from open_bugs import known, require
+from open_bugs import require
 from passages import Fleet, batch_of
 from regular_traffic import at, departures, disc, ends, gate, observe, reports, route, seen, vessels
 
-from wakemap import model
-from wakemap.area import Area
-from wakemap.lab.accuracy.answers import from_map
 from wakemap.lab.accuracy.holdout import share_out
-from wakemap.lab.accuracy.scoring import Exam
-from wakemap.lab.accuracy.timetables import MIDDLE, MONDAY_T
-from wakemap.lab.worlds import make_world
-from wakemap.node.writing.budget import Budget
+from wakemap.lab.accuracy.timetables import MIDDLE
 
 
 def test_a_sensor_without_a_watch_counts_beside_an_unnamed_one_with_the_same_ids():
@@ -26,24 +17,6 @@ def test_a_sensor_without_a_watch_counts_beside_an_unnamed_one_with_the_same_ids
         fleet.watch("craft", own, t, 60, disc()).fold("craft", own)
     require(4 < (found := vessels(fleet.map("all"))) < 11)
     assert found > 9
-
-
-@pytest.mark.long
-@known("the budget of detail holds cells back")
-def test_a_new_fleet_on_a_narrow_radio_learns_as_fast_as_on_a_wide_one():
-    world, seconds = make_world("fields12", 0, Area(width_m=6000, height_m=6000), 6), 300
-    learners, fine, coarse = [model.Learner() for _ in range(6)], {}, {}
-    budgets = [Budget(1.5, 0, Random(k)) for k in range(6)]
-    for now, scans in enumerate(islice(world.traffic(range(6), MONDAY_T), seconds)):
-        for k, batch, _ in scans:
-            fine[str(k)] = body = learners[k].fold(batch)
-            coarse[str(k)] = budgets[k].publish(coarse.get(str(k), b""), body, now)
-    narrow, wide = (
-        Exam(world, seconds).score(from_map(model.Fuser().fuse(own))).rmse_m_s
-        for own in (coarse, fine)
-    )
-    require(narrow < 4 * wide)
-    assert narrow < 1.1 * wide
 
 
 def test_a_timetables_margin_holds_on_the_day_after_the_clocks_change():

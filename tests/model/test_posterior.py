@@ -253,7 +253,7 @@ def test_land_has_answers_only_where_traffic_was_measured():
 
 
 def test_the_present_is_not_much_faster_than_any_measured_speed():
-    def drift(x, y):
+    def drift(x, y, haste):
         return np.full(len(x), np.log(6)), np.zeros(len(x)), 0.0, 8.0
 
     found = posterior([Exact(lane(500, 25), 50)], 3600, drift=drift).velocity([2500], [500])
@@ -261,7 +261,7 @@ def test_the_present_is_not_much_faster_than_any_measured_speed():
 
 
 def test_the_present_scales_the_speed_and_adds_its_doubt(sailed):
-    def drift(x, y):
+    def drift(x, y, haste):
         return np.full(len(x), np.log(0.85)), np.full(len(x), 0.03**2), 0.0, 0.0
 
     xy = points(50).T

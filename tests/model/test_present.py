@@ -8,7 +8,6 @@ from itertools import islice
 
 import numpy as np
 import pytest
-from open_bugs import known, require
 from passages import CALLERS
 from sizes import FULL
 
@@ -408,20 +407,13 @@ def test_speeds_are_followed_through_a_tide(seconds):
     assert now.rmse_m_s < (0.2 if seconds < 600 else TIDE_M_S)
     assert settled.rmse_m_s < TIDE_M_S
     assert seconds < 600 or long_run.rmse_m_s > TIDE_M_S
-    assert now.mean_coverage > 0.85
+    assert now.mean_coverage >= 0.93
 
 
 @pytest.mark.long
 def test_what_gossip_holds_back_costs_a_young_tide_under_an_eighth_of_its_error():
     now, _, settled = tide(200)
     assert now.rmse_m_s < 1.125 * settled.rmse_m_s
-
-
-@pytest.mark.long
-@known("untraced")
-def test_a_young_tides_mean_velocities_lie_in_their_regions():
-    require((share := tide(200)[0].mean_coverage) > 0.85)
-    assert share >= 0.93
 
 
 @cache

@@ -17,6 +17,8 @@ SLOPE_FLOOR = 2.5e-5
 """The least error of a slope within tracks, in m/s a metre: about the step of its rounding."""
 HASTE_PER_S = 2e-4
 """How fast a tide may change the log of all speeds."""
+HASTE_NATS = -0.5, 2.0
+"""The evidence at which such a change begins to be believed, and at which it wholly is."""
 ALIKE = 5.0
 """So many rows share an error: a cell has four, and its vessels sail on into the next."""
 BIAS_M_S = 0.12

@@ -22,7 +22,6 @@ from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.posterior import splines
 from wakemap.model.fuse.posterior.equations import Equations
 from wakemap.model.settings import posterior as settings
-from wakemap.model.settings.present import STEADY_NATS
 
 
 class Velocity(NamedTuple):
@@ -81,6 +80,8 @@ class Process:
             self.beta = self.factor.solve(b)
 
         solve([kind.noise + kind.learned(0) for kind in kinds], roughness**2)
+        self.haste, self.tilt = (0.0, 0.0), np.zeros(grid.size)
+        """The mean and variance of a in `_steadied`, and what each unit takes from the weights."""
         if haste:
             kinds = kinds[0], self._steadied(kinds[1], haste)
         # The data determine g = tr(I - A^-1 Q / r^2) of the weights, and tr M is about p^T M p for
@@ -92,14 +93,17 @@ class Process:
 
     def _steadied(self, slopes: Observed, haste: Haste) -> Observed:
         """In a tide all vessels gather speed, which within a track looks like a slope of the field.
-        The values tell the two apart. So slopes are y = d phi^T beta + a h, where a ~ N(0, 1) if
-        that gains STEADY_NATS, and else a = 0. Takes a out of them, and out of the weights."""
+        The values tell the two apart. So slopes are y = d phi^T beta + a h, where a ~ N(0, 1) or
+        a = 0, as the evidence says. Takes the mean of a out of them, and out of the weights."""
         noise = slopes.noise + slopes.learned(0)
         tilt = self.factor.solve(haste.moments / noise)
         precision = 1 + max(haste.squares - np.vdot(haste.moments, tilt), 0) / noise
         a = (haste.products - np.vdot(haste.moments, self.beta)) / noise / precision
-        if a * a * precision - math.log(precision) < 2 * STEADY_NATS:
+        nats = (a * a * precision - math.log(precision)) / 2
+        if not (belief := float(np.interp(nats, settings.HASTE_NATS, (0, 1)))):
             return slopes
+        variance, a = belief / precision + belief * (1 - belief) * a * a, belief * a
+        self.haste, self.tilt = (float(a), float(variance)), tilt[0]
         self.beta -= a * tilt
         squares = slopes.squares + a * (a * haste.squares - 2 * haste.products)
         return slopes._replace(moments=slopes.moments - a * haste.moments, squares=squares)
@@ -153,7 +157,10 @@ class Field:
         # A field lies nearer to its own cells than to the next vessels.
         unseen = between * (1 + np.minimum(np.array([speed.free, course.free]) / (rows / 4), 1))
         beta[:, 0] += unseen[:, 0] / 2  # The mean of a log-normal speed.
-        self._table = np.column_stack([beta, unseen + within, between[:, 0] * course.roughness])
+        misfit, (a, variance) = between[:, 0] * course.roughness, speed.haste
+        self._table = np.column_stack([beta, unseen + within, misfit, speed.tilt * variance**0.5])
+        self.haste = settings.HASTE_PER_S * a, settings.HASTE_PER_S**2 * variance
+        """How fast the log of all its vessels' speeds has changed: the mean, and the variance."""
 
     def at(self, xy: Floats) -> Velocity:
         square, phi, beyond_m = self._grid.locate(xy)
@@ -161,6 +168,7 @@ class Field:
         found = (phi[:, None] @ self._table.take(knots.take(square, axis=0), axis=0))[:, 0]
         # Beyond its grid a field is taken to stay as it is, with the prior's doubt about that.
         doubt = [p.factor.variances(knots, square, phi) + p.roughness * beyond_m**2 for p in both]
+        doubt[0] += found[:, 6] ** 2
         speed, course = np.exp(found[:, 0].clip(-3, 5)), stored.polar(found[:, 1:3])[1]
         misfit = 1000**0.5 * found[:, 5] ** 0.25
         return Velocity(speed, course, np.minimum(doubt, 1).T, found[:, 3:5], misfit)

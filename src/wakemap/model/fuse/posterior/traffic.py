@@ -24,7 +24,7 @@ class Traffic(NamedTuple):
     """In watched time."""
     trust: Callable[[], tuple[float, bool]] = lambda: (1, False)
     """See `Present.trust`."""
-    drift: Callable[[Floats, Floats], tuple[Floats, Floats, float, float]] | None = None
+    drift: Callable[..., tuple[Floats, Floats, float, float]] | None = None
     """See `Present.speed`. The long run has none."""
     watched_s: Floats | None = None
     """For each cell, see `Exposure.plain`."""

@@ -1,8 +1,12 @@
 """A pattern's change of log speed from its long run: a Gaussian process, or none.
 
 Each piece's pulse is one observation, y ~ N(change at its middle, spread / vessels).
+
+A tide may change speeds by less than one pattern's pulses can show. Three things then tell of it:
+the pulses of the other patterns, a young pattern's haste within tracks, and an old one's drift.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -10,9 +14,18 @@ import numpy as np
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import present as settings
+from wakemap.model.settings.learn import DRIFT_SPREAD
 
 _FRESH = 1.5
 """In the recent pulse, a vessel that has just passed counts for about so many."""
+_USUAL_CHANGE, _MOST_NATS = 0.04, 2.0
+"""The change that patterns are together tested for, and the most that one counts either way."""
+_HASTE_S, _HASTE_DOUBT = 600, 0.5
+"""Haste is carried on from rows of up to this mean age, and may be off by this share."""
+_STALE_S = 1500
+"""After so long unseen, a piece's speed is mostly unknown in a tide."""
+_CHANCE_DRIFT = 3
+"""A drift is real if it is so many times what an hour's vessels would give by chance."""
 
 
 class Change(NamedTuple):
@@ -31,22 +44,56 @@ class Change(NamedTuple):
         return mean, (features @ self.cov * features).sum(axis=1)
 
 
-def fit(xy: Floats, y: Floats, vessels: Floats, spread: float, window_s: float) -> Change | None:
+def fit(
+    xy: Floats, y: Floats, vessels: Floats, spread: float, window_s: float, is_tide: bool
+) -> Change | None:
     """First as it has been recently, then what now adds. `y` and `vessels` (2, n) are of both.
 
-    `spread` is the variance between vessels, and `window_s` the span of the recent pulse.
+    `spread` is the variance between vessels, and `window_s` the span of the recent pulse. With
+    `is_tide`, a change needs no evidence of its own, and is not taken to be slight.
     """
     features = _features(knots := _knots(xy), xy)
-    slow = _regress(features, y[1], vessels[1], spread, settings.STEADY_NATS, _FRESH)
+    slow = _regress(
+        features, y[1], vessels[1], spread, settings.STEADY_NATS, settings.DRIFTS, _FRESH
+    )
     recently = slow[0] if slow else np.zeros(features.shape[1])
-    nats = 1 if slow else settings.STEADY_NATS
+    nats = -np.inf if is_tide else 1 if slow else settings.STEADY_NATS
     limits = float(y.min(initial=0)), float(y.max(initial=0))
-    if fast := _regress(features, y[0] - features @ recently, vessels[0], spread, nats):
+    added, drifts = y[0] - features @ recently, settings.DRIFTS[is_tide and not slow :]
+    if fast := _regress(features, added, vessels[0], spread, nats, drifts):
         # Both pulses lag. The line through them is carried on to now.
         lag_s = settings.SPEED_S + settings.PULSE_S / 2
         onward = 1 + lag_s / max(window_s / 2 - lag_s, 4 * lag_s)
         return Change(knots, recently + onward * fast[0], fast[1], limits)
     return slow and Change(knots, *slow, limits)
+
+
+def is_tide(labels: Ints, y: Floats, vessels: Floats, spread: Floats) -> bool:
+    """Whether most patterns have changed, either way, by the pulses of now of all components."""
+    precision, pull = (np.bincount(labels + 1, vessels / spread * own)[1:] for own in (1, y))
+    a = 1 + _USUAL_CHANGE**2 * precision
+    nats = ((_USUAL_CHANGE * pull) ** 2 / a - np.log(a)) / 2
+    return bool(nats.clip(-_MOST_NATS, _MOST_NATS).sum() > settings.STEADY_NATS)
+
+
+def hastened(haste: tuple[float, float], age_s: float) -> tuple[float, float]:
+    """The mean and variance of the change since rows of this mean age, by `Field.haste`."""
+    rate, variance = haste if age_s < _HASTE_S else (0, 0)
+    return rate * age_s, ((_HASTE_DOUBT * rate) ** 2 + variance) * age_s**2
+
+
+def unseen(
+    drifted: float, seconds: Floats, spread: Floats, an_hour: Floats, away_s: Floats
+) -> float:
+    """The variance that a pattern's tide has added since its pieces were last seen, `away_s` ago.
+
+    They have so much vessel time, that variance of log speed, and so many vessels `an_hour`.
+    """
+    shares = seconds / seconds.sum()
+    if drifted <= _CHANCE_DRIFT * shares @ (spread / (1 + an_hour)):
+        return 0
+    stale = shares @ -np.expm1(-np.square(away_s / _STALE_S))
+    return float(stale * min(DRIFT_SPREAD**2 * drifted, shares @ spread))
 
 
 def sums_around(xy: Floats, groups: Ints, columns: Floats) -> Floats:
@@ -61,9 +108,15 @@ def sums_around(xy: Floats, groups: Ints, columns: Floats) -> Floats:
 
 
 def _regress(
-    features: Floats, y: Floats, vessels: Floats, spread: float, nats: float, fresh: float = 1
+    features: Floats,
+    y: Floats,
+    vessels: Floats,
+    spread: float,
+    nats: float,
+    drifts: Sequence[tuple[float, float]],
+    fresh: float = 1,
 ) -> tuple[Floats, Floats] | None:
-    """The posterior under the likeliest of the DRIFTS, if that beats no change by `nats`.
+    """The posterior under the likeliest of the `drifts`, if that beats no change by `nats`.
 
     weights ~ N(0, S^2),  A = I + S F' P F S,  b = S F' P y,  P = vessels / spread
     log evidence over no change = (b' A^-1 b - log det A) / 2
@@ -71,10 +124,12 @@ def _regress(
     # If nothing has changed, y is itself spread between vessels. By that measure each vessel
     # adds at most one to the squared score, so fewer than `nats` slow tugs cannot pass.
     weighted = features.T * vessels
-    if ((weighted @ y) ** 2 <= fresh * nats * ((weighted * features.T) @ (spread + y * y))).all():
+    if (
+        (weighted @ y) ** 2 <= fresh * max(nats, 0) * ((weighted * features.T) @ (spread + y * y))
+    ).all():
         return None
     weighted /= spread
-    scales = np.repeat(settings.DRIFTS, (1, features.shape[1] - 1), axis=1)  # (h, f)
+    scales = np.repeat(drifts, (1, features.shape[1] - 1), axis=1)  # (h, f)
     outer = scales[:, :, None] * scales[:, None, :]
     a, b = np.eye(len(weighted)) + outer * (weighted @ features), scales * (weighted @ y)
     solved = np.linalg.solve(a, b[:, :, None])[:, :, 0]
