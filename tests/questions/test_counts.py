@@ -2,7 +2,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from open_bugs import known, require
 from ordered_traffic import EAST, SPAN_S, START_T, WEST, watched_batches
 from shapely import LineString, Polygon, box
 
@@ -45,15 +44,44 @@ def test_no_vessel_crosses_a_gate_beyond_its_berth(lanes):
     assert found["leftward"] < 0.05 * crossings_an_hour(EAST)
 
 
-@pytest.mark.parametrize("gap_m", [200, pytest.param(100, marks=known("cells reach across it"))])
-def test_the_margin_holds_none_at_a_gate_between_two_berths(gap_m):
-    by_m = 2000 + gap_m / 2
-    halves = [replace(EAST, middle=EAST.middle + way * by_m, length_m=4000) for way in (-1, 1)]
-    *_, body = map(model.Learner().fold, watched_batches(0, halves))
+def between_berths(gap_m, every_s, brakes=False, x=5000, course=0):
+    """The margins of a gate between two halves of a lane, and of one that is 1 km from them."""
+    way, middle = np.exp(1j * course), x + 6000j
+    halves = [
+        replace(EAST, middle=middle + side * way * (2000 + gap_m / 2), length_m=4000, course=course)
+        for side in (-1, 1)
+    ]
+
+    def braking(batch):
+        """Evenly, over the last 300 m before a berth and the first after one."""
+        z = (batch.x + 1j * batch.y - middle) / way
+        share = ((from_berth_m := abs(z.real) - gap_m / 2) / 600).clip(0, 1)
+        z = middle + way * (z - np.sign(z.real) * 300 * share * (2 - share) * (from_berth_m > 0))
+        return replace(batch, x=z.real, y=z.imag, vx=batch.vx * share, vy=batch.vy * share)
+
+    batches = watched_batches(0, halves, every_s)
+    *_, body = map(model.Learner().fold, map(braking, batches) if brakes else batches)
     fleet_map = model.Fuser().fuse({"craft-0000": body}).during("all")
-    low, _ = gate(fleet_map, LineString([(5000, 2500), (5000, 1500)]))["margins"].leftward
-    require(low < 0.5 * crossings_an_hour(EAST))
-    assert low == 0
+    ends = middle + way * np.add.outer([0, 1000], [500j, -500j])
+    return [gate(fleet_map, LineString(np.c_[z.real, z.imag]))["margins"].leftward for z in ends]
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        {"gap_m": 200, "every_s": 20},
+        {"gap_m": 100, "every_s": 20},
+        {"gap_m": 100, "every_s": 20, "x": 5120},
+        {"gap_m": 100, "every_s": 20, "course": 0.8},
+        {"gap_m": 400, "every_s": 60},
+        {"gap_m": 20, "every_s": 20, "brakes": True},
+    ],
+    ids=str,
+)
+def test_the_margin_holds_none_at_a_gate_between_two_berths_and_is_narrow_beyond_them(case):
+    (none, _), (low, high) = between_berths(**case)
+    assert none == 0
+    assert 0.6 < low / EAST.vessels_an_hour < 1 < high / EAST.vessels_an_hour < 1.5
 
 
 @pytest.mark.parametrize("share", [0.4, 1.6])
