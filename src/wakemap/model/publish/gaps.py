@@ -23,6 +23,9 @@ _SHARE = np.array([0.5, 0.15])[_AXIS, None, None]
 """A gap has under this share of the traffic beside it. A leaf blurs one that lies within it."""
 _NATS = np.array([7, 5])[_AXIS, None, None]
 """The evidence that it takes, against a Poisson count of passes or rows."""
+_RECURS, _DEEPER, _SLACK = 0.6, 2.5, (0.92, 1.08)
+"""It recurs unless, one row away, there is this share of what lies beside it, and so many times
+what lies in it. That distance is known to within these factors."""
 _FAR_EDGES = (np.arange(len(_EDGES)) + _STEPS[:, None]).clip(max=len(_EDGES) - 1)[:, None]
 
 
@@ -46,7 +49,16 @@ def sides(size_m: Floats, sums: Floats, cell: Ints, leaves: Floats, row_s: float
     length_m = np.sqrt(12 * np.einsum("ni,nij,nj->n", ahead, cov[:, :2, :2], ahead).clip(0))
     pass_m = np.where(_AXIS[:, None] == _ALONG, np.outer(_STEPS, step_m), length_m)
     within_m = np.take_along_axis(upto_m, _FAR_EDGES, axis=2) - upto_m
-    nats = _evidence(within_m / np.maximum(pass_m, speed * row_s)[..., None]).swapaxes(0, 1)
+    count = (within_m / np.maximum(pass_m, apart_m := speed * row_s)[..., None]).clip(1e-9)
+    beside = _busiest_beside(count)
+    # Slow scans may find regular traffic at the same few spots. What they skip recurs at each row.
+    along = _AXIS == _ALONG
+    shift = np.ceil(pass_m[along] / apart_m) * apart_m / step_m
+    elsewhere = _busier_at(count[along], shift)
+    beside[along] *= elsewhere > np.maximum(_RECURS * beside[along], _DEEPER * count[along])
+    beside = np.maximum(beside, count)
+    nats = count * np.log(count / beside) + beside - count
+    nats = np.where(count < _SHARE * beside, nats - _NATS, -1).swapaxes(0, 1)
 
     kind, edge = np.divmod(nats.reshape(len(sums), -1).argmax(axis=1)[cell], len(_EDGES))
     own = _AXIS[kind], np.arange(len(cell))
@@ -55,13 +67,15 @@ def sides(size_m: Floats, sums: Floats, cell: Ints, leaves: Floats, row_s: float
     return np.where(nats[cell, kind, edge] > 0, side, np.nan)
 
 
-def _evidence(count: Floats) -> Floats:
-    """The nats to spare, that each stretch has fewer than the busiest on either side of it."""
-    count = count.clip(1e-9)
-    before, after = (
-        np.maximum.accumulate(count[..., ::way], axis=2)[..., ::way] for way in (1, -1)
-    )
-    beside = np.minimum(before, after)
-    beside = np.maximum(beside - np.sqrt(beside), count)  # The busiest is so by chance too.
-    nats = count * np.log(count / beside) + beside - count
-    return np.where(count < _SHARE * beside, nats - _NATS, -1)
+def _busiest_beside(count: Floats) -> Floats:
+    """What each stretch has on both sides, less what the busiest have by chance."""
+    ways = (np.maximum.accumulate(count[..., ::way], axis=2)[..., ::way] for way in (1, -1))
+    beside = np.minimum(*ways)
+    return np.asarray(beside - np.sqrt(beside))
+
+
+def _busier_at(count: Floats, shift: Floats) -> Floats:
+    """Of the two stretches that lie so many steps from each."""
+    steps = np.rint(np.multiply.outer(np.outer((1, -1), _SLACK), shift)).astype(int)
+    at = (np.arange(len(_EDGES)) + steps[..., None]).clip(0, len(_EDGES) - 1)
+    return np.asarray(np.take_along_axis(count[None, None], at, axis=4).min(axis=1).max(axis=0))
