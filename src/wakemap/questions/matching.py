@@ -24,18 +24,21 @@ _WRONG_WAY, _TOO_FAST, _OFF_LANE, _STOPPED, _MISFIT = range(len(REASONS))
 _TEXTS = (
     "Against the traffic: {} of {} passes here went this way.",
     "Too fast: {} of {} passes here were as fast.",
-    "Off the lanes: {} of {} passes nearby came here.",
+    "Off the lanes: {} of {} such passes nearby came here.",
     "Stopped in a fairway: {} of {} passes here were slow.",
     "Its course and speed fit none of the traffic here.",
 )
-_PRIOR = np.array([0.07, 0.5, 0.07, 0.07])[:, None, None]
-"""The a above, by reason."""
-_BLUR_M, _PASS_M, _NEARBY_M, _TILE_M = 90, 250, 1400, 1024
+_PRIOR = np.array([0.07, 0.5, 0.02, 1, 0.06])[:, None, None]
+"""The a above, by reason. The lanes are those of passes at a like course and speed, which crossing
+ferries do not blur. The last is for the lanes of all passes, which serve if they say more."""
+_BLUR_M, _PASS_M, _NEARBY_M, _TILE_M = 60, 250, 1400, 1024
 """A pass is of a stretch so wide."""
-_UNDER_WAY_M_S, _SLOW_M_S = 2.5, 3.0
+_UNDER_WAY_M_S, _SLOW_M_S = 2.5, 1.5
 _RACING_M_S, _FEW_PASSES = 22.0, 10
 _ALIKE = -0.6
 """The cosine between two courses that still count as one way."""
+_PARALLEL = 0.92
+"""That between a vessel's and a lane's, either way."""
 _BEARS_OUT = 1.2
 """A misfit is put down to a count with this much surprise."""
 _LISTED, _EXPLAINED = 0.05, 0.1
@@ -59,8 +62,8 @@ class Passes:
         self._reach_m = (5 * np.sqrt(spread[::2])).clip(_NEARBY_M).astype("f4") + _TILE_M / 2
 
     def at(self, reports: Floats) -> Floats:
-        """(2, 4, n): k and N of the first four reasons, for (n, 4) of x, y, vx and vy."""
-        counts, tiles = np.zeros((2, 4, len(reports))), reports[:, :2] // _TILE_M @ (1, 1j)
+        """(2, 5, n): k and N for each of _PRIOR, for (n, 4) of x, y, vx and vy."""
+        counts, tiles = np.zeros((2, 5, len(reports))), reports[:, :2] // _TILE_M @ (1, 1j)
         for tile in set(tiles.tolist()):
             middle = (np.array([[tile.real], [tile.imag]], "f4") + 0.5) * _TILE_M
             near = np.logical_and(*(abs(self._table[:2] - middle) < self._reach_m))
@@ -73,11 +76,12 @@ def _counts(cells: Array, reports: Array) -> Array:
     centre, by, way, (sailed_m, usual_m_s, sheer, surge, slow) = np.split(cells, (2, 5, 7))
     offset, speed = reports[:2] - centre, length(reports[2:]) + 1e-6
     here = falloff(whitened(by, offset)) * (sailed_m * by[0] * by[2] * _PASS_M / (2 * np.pi))
-    alike = here * _above((_ALIKE - dot(reports[2:], way) / speed) / sheer)
-    as_fast = here * _above((speed - usual_m_s) / surge)
+    cosine, faster = dot(reports[2:], way) / speed, (speed - usual_m_s) / surge
+    alike, as_fast = here * _above((_ALIKE - cosine) / sheer), here * _above(faster)
+    such = (abs(cosine) > _PARALLEL) / (1 + faster * faster / 8) ** 2
     nearby = (dot(offset, offset) < _NEARBY_M**2) * sailed_m / (2 * _NEARBY_M)
-    sums = np.sum([alike, as_fast, here, here * slow, nearby], axis=2)
-    return sums[[[0, 1, 2, 3], [2, 2, 4, 2]]]
+    sums = np.sum([alike, as_fast, here * such, here * slow, here, nearby * such, nearby], axis=2)
+    return sums[[[0, 1, 2, 3, 4], [4, 4, 5, 4, 6]]]
 
 
 def _above(deviations: Array) -> Array:
@@ -107,12 +111,16 @@ class Evidence:
             np.copyto(count, np.take_along_axis(count, best, axis=1), where=lost)
         total, speed = total[at], speed[at]
         moves, rests = speed > _UNDER_WAY_M_S, speed < REST_M_S
-        each = np.array([*np.log1p(n / (k + _PRIOR)), -np.log(np.where(total > 0, total, 1))])
+        each = np.log1p(n / (k + _PRIOR))
+        of_all = each[-1].mean(axis=1) > each[_OFF_LANE].mean(axis=1)
+        for own in each, k, n:
+            own[_OFF_LANE, of_all] = own[-1, of_all]
+        each[_MISFIT] = -np.log(np.where(total > 0, total, 1))
         each = each * [moves, moves, moves, rests, moves | rests]
 
         self.surprise: Floats = (each.mean(axis=2) + each.min(axis=2)).T / 2
         """(tracks, reasons). It leans to the least, so that one wild report counts for little."""
-        self.counts: Floats = np.array([k, n]).mean(axis=3).T
+        self.counts: Floats = np.array([k, n])[:, :_MISFIT].mean(axis=3).T
         """(tracks, 4, 2)"""
         fits[:, -1] += 1e-9  # What fits no pattern follows none.
         shares = (fits / fits.sum(axis=1, keepdims=True))[at]
