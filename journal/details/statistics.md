@@ -101,7 +101,7 @@ the merged one keeps the spread of their centres. Each square of AIS has up to f
 | Rows without a watch, beside empty batches with one | They take that watch, if they lie in its water |
 | AIS beside any other sensor | If AIS hears fewer of a pattern's vessels in the same hours, by over two deviations of chance, its seconds count for as much less, also as silence. The whole difference is another reading |
 | A crack between two outlines | A point is watched if the points 28 m to either side of it are |
-| A source whose name begins with `guessed` | It counts as stated. Its high reading is that it watched only while it had traffic, less its longest pause for each day |
+| A source whose name begins with `guessed` | It counts as stated. Its high reading is that it watched only while it had traffic, less its longest pause for each day or all its lapses |
 
 A caller that states no watch is *assumed* to stand still, and all such callers of a craft are one source. A ledger's files are one source at all craft.
 These *guessed* sources add up where each has had traffic, and elsewhere their times are united. [The journal](../guessed-watches.md) has the reasons.
@@ -109,7 +109,10 @@ These *guessed* sources add up where each has had traffic, and elsewhere their t
 | Question | Rule |
 |---|---|
 | When did it watch? | Through gaps of up to five minutes, unless they last over 15 s and 30 rows were due in them. If its vessels were seen to leave, through *lulls* of up to 12 hours. Lulls that begin together at three craft with few vessels each were an outage, and none counts while another watch is sure of that water |
-| Where did it watch? | Within 100 m of the hull of its traffic in each square. For a caller that ran only before or after it, also in the box around its rows, if that is under 10 km wide |
+| Where did it watch? | Within 100 m of the hull of its traffic in each square. For traffic that ran only before or after it, also in the box around its rows, if that is under 10 km wide |
+| Was it surely off? | Yes, if the vessels in sight at both ends of the silence number over two, and over those that leave or come in so short a time. The low reading fills only other silences |
+| Is it one sensor? | Yes, if for 95% of its time, in all and recently, most of a batch's rows are newer than all earlier ones and follow a row of the last batch. Else the low reading halves its vessels |
+| May it have lapsed? | Yes, in a pause that lacks 1,000 s of the lane's usual vessel time, unless it then had three vessels in sight in the same square of 8 km. That holds for files and `guessed` sources too. A file's pause must also last for 2.5 to 6 headways of distinct vessels, or hold whole files. The high reading takes off the sum, less a fifth of the other time |
 | Has it gone elsewhere? | Yes, if its rows after an outage lie over 4 km from that box |
 | Does it move? | Yes, once the centre of its rows has shifted three times in about half an hour, by more than chance or their velocities explain. It has then watched only the discs around its rows, and `status` names it. Its high reading is 1.75 times its vessels |
 
