@@ -37,6 +37,9 @@ FIRST_PEER_PORT = 7401
 RADIO_PORT = 7402
 SIGNATURE_BYTES = 64
 _CRAFTS_KEY = "sensor.craft."
+_OPERATORS_KEY = "operator.own."
+_NAMES = b"wakemap names\0"
+_CERTIFICATE_BYTES = SIGNATURE_BYTES + 2 + 32
 _HASH_DIGITS = 16
 _DAMAGED = "this craft's bundle is damaged: {}. Copy it again from the fleet's folder"
 
@@ -105,6 +108,11 @@ class Bundle(msgspec.Struct, frozen=True):
         if roster.checksum not in (msgspec.UNSET, self.checksum):
             raise WakemapError(_DAMAGED.format("its area or its secret is not the fleet's"))
 
+    def sign_names(self, roster: Roster) -> bytes:
+        """A part of a roster with only these names, which any craft may sign. See `rivals`."""
+        packed = msgspec.msgpack.encode((roster.pattern_names, roster.namings or {}))
+        return _NAMES + self.certificate + sign(self.private_key, b"names", zlib.compress(packed))
+
     def open_bequest(self, signed: bytes) -> tuple[int, bytes]:
         """A retired craft, and what the administrator has fetched from it."""
         content = verify(self.authority, b"bequest", signed)
@@ -141,8 +149,20 @@ def sign_roster(authority: bytes, roster: Roster) -> bytes:
 
 
 def open_roster(authority: bytes, signed: bytes) -> Roster:
+    if signed.startswith(_NAMES):
+        return _open_names(authority, signed.removeprefix(_NAMES))
     packed = verify(authority, b"roster", signed)
     return msgspec.msgpack.decode(zlib.decompress(packed), type=Roster)
+
+
+def _open_names(authority: bytes, signed: bytes) -> Roster:
+    craft = verify(authority, b"craft", signed[:_CERTIFICATE_BYTES])
+    try:
+        packed = zlib.decompress(verify(craft[2:], b"names", signed[_CERTIFICATE_BYTES:]))
+    except zlib.error:
+        raise ValueError("the names are malformed") from None
+    labels, namings = msgspec.msgpack.decode(packed, type=tuple[dict[str, str], dict[str, int]])
+    return Roster(0, (), labels=labels, namings=namings, namer=int.from_bytes(craft[:2]))
 
 
 def sign_certificate(authority: bytes, craft: int, private_key: bytes) -> bytes:
@@ -160,27 +180,54 @@ def key_hash(key: str) -> str:
 
 def sign_sensor_key(authority: bytes, craft: int, fleets_key: str) -> str:
     """A craft's own key. It names the craft and the fleet's sensor key, and ends with either."""
-    content = craft.to_bytes(2) + bytes.fromhex(key_hash(fleets_key)[:_HASH_DIGITS])
-    signed = sign(authority, b"sensor key", content)
-    return _CRAFTS_KEY + base64.urlsafe_b64encode(signed).decode().rstrip("=")
+    return _CRAFTS_KEY + _sign_key(authority, b"sensor key", craft.to_bytes(2), fleets_key)
+
+
+def sign_operator_key(authority: bytes, name: str, fleets_key: str) -> str:
+    """An operator's own key. It ends with the fleet's operator key, or when it is revoked."""
+    return _OPERATORS_KEY + _sign_key(authority, b"operator key", name.encode(), fleets_key)
+
+
+def _sign_key(authority: bytes, purpose: bytes, holder: bytes, fleets_key: str) -> str:
+    signed = sign(authority, purpose, holder + bytes.fromhex(key_hash(fleets_key)[:_HASH_DIGITS]))
+    return base64.urlsafe_b64encode(signed).decode().rstrip("=")
+
+
+def operators_hash(name: str) -> str:
+    """Among the dropped keys, it revokes all that were or will be made for that operator."""
+    return key_hash(f"operator {name}")
 
 
 def sensors_craft(authority: bytes, roster: Roster, key: str) -> int | None:
     """The craft whose own key this is, unless the fleet's key that it came with was dropped."""
-    if not key.startswith(_CRAFTS_KEY):
+    holder = _holder(authority, b"sensor key", _CRAFTS_KEY, key, roster.sensor_key_hashes)
+    return None if holder is None else int.from_bytes(holder)
+
+
+def operators_name(authority: bytes, roster: Roster, key: str) -> str | None:
+    """Likewise the operator, unless that was revoked."""
+    holder = _holder(authority, b"operator key", _OPERATORS_KEY, key, roster.operator_key_hashes)
+    if holder is None or operators_hash(holder.decode()) in roster.dropped_keys:
+        return None
+    return holder.decode()
+
+
+def _holder(
+    authority: bytes, purpose: bytes, prefix: str, key: str, working: tuple[str, ...]
+) -> bytes | None:
+    if not key.startswith(prefix):
         return None
     try:
-        content = _open_sensor_key(authority, key)
+        content = _open_key(authority, purpose, key.removeprefix(prefix))
     except ValueError:
         return None
-    works = any(hashed.startswith(content[2:].hex()) for hashed in roster.sensor_key_hashes)
-    return int.from_bytes(content[:2]) if works else None
+    holder, came_with = content[: -_HASH_DIGITS // 2], content[-_HASH_DIGITS // 2 :].hex()
+    return holder if any(hashed.startswith(came_with) for hashed in working) else None
 
 
 @lru_cache(256)  # A signature costs as much as the rest of a call.
-def _open_sensor_key(authority: bytes, key: str) -> bytes:
-    signed = base64.urlsafe_b64decode(key.removeprefix(_CRAFTS_KEY) + "==")
-    return verify(authority, b"sensor key", signed)
+def _open_key(authority: bytes, purpose: bytes, text: str) -> bytes:
+    return verify(authority, purpose, base64.urlsafe_b64decode(text + "=="))
 
 
 def state_folder() -> Path:

@@ -2,6 +2,8 @@
 
 No craft can sign one in their place. So it holds them side by side, and follows their `join`,
 until the next command takes them in. No retirement, discard or dropped key is ever undone.
+
+The names that operators give to patterns wait there too, each time signed by the craft they asked.
 """
 
 import zlib
@@ -18,6 +20,9 @@ _SEVERAL = b"wakemap rosters\0"
 _REVOKING = b"wakemap revocations\0"
 """Before a signed roster of which only the revocations count."""
 _MOST = 16  # Each is a copy of the folder that is in use.
+_CHECKSUM_BITS = 36  # Of the sum of so many.
+MOST_NAMINGS = (1 << 12) - 1
+"""Since the newest roster. A rank has room for no more."""
 _decode = msgpack.Decoder(Annotated[list[bytes], Meta(min_length=1, max_length=_MOST)]).decode
 
 
@@ -29,7 +34,7 @@ class Joined(NamedTuple):
 
 
 def join(newer: Roster, other: Roster) -> Roster:
-    """Where they cannot both hold, as with patterns' names or one id, the newer does."""
+    """Where they cannot both hold, as with two craft under one id, the newer does."""
     retired = newer.retired | other.retired
     shut_out = (newer.retired - newer.handing_over) | (other.retired - other.handing_over)
     added, dropped = other.names[len(newer.names) :], newer.dropped_keys | other.dropped_keys
@@ -51,6 +56,10 @@ def join(newer: Roster, other: Roster) -> Roster:
     sensor = keys("sensor", newer.sensor_key_hashes, other.sensor_key_hashes)
     operator = keys("operator", newer.operator_key_hashes, other.operator_key_hashes)
     working = {*sensor, *operator}
+    namings = newer.namings or {}
+    renamed = {id_: n for id_, n in (other.namings or {}).items() if n > namings.get(id_, 0)}
+    labels = {id_: name for id_, name in newer.pattern_names.items() if id_ not in renamed}
+    labels |= {id_: name for id_, name in other.pattern_names.items() if id_ in renamed}
     is_recalled = other.version == 0 and not other.stolen <= newer.retired  # See `revocations`.
     names_more = is_recalled or other.retired > newer.retired
     return replace(
@@ -60,6 +69,8 @@ def join(newer: Roster, other: Roster) -> Roster:
         added_hosts=(newer.added_hosts or {}) | hosts or UNSET,
         nonces=(newer.nonces or {}) | nonces or UNSET,
         shore=newer.stations | {s for s in other.stations if s >= len(newer.names)} or UNSET,
+        labels=labels or UNSET,
+        namings=namings | renamed or UNSET,
         retired=retired,
         stolen=newer.stolen | other.stolen,
         ca=(names_more and other.ca) or newer.ca,
@@ -99,9 +110,31 @@ def opened(signed: Iterable[bytes], open_one: Callable[[bytes], Roster]) -> Join
     first, *rest = sorted(rosters, key=lambda p: (rosters[p].version, zlib.crc32(p)), reverse=True)
     newest = rosters[first]
     rest = [part for part in rest if join(newest, rosters[part]) != join(newest, newest)]
-    rest = rest[: _MOST - 1]
+    rest = [part for part in rest if not newest.shuts_out(rosters[part].named_at)]
+    rest = [p for p in rest if not any(_follows(rosters[q], rosters[p]) for q in rest)][: _MOST - 1]
+    roster = reduce(join, map(rosters.__getitem__, rest), newest)
+    namings = min(_namings(roster) - _namings(newest), MOST_NAMINGS)
     return Joined(
-        reduce(join, map(rosters.__getitem__, rest), newest),
+        roster,
         _SEVERAL + msgpack.encode([first, *rest]) if rest else first,
-        (newest.version << 32 | zlib.crc32(first), sum(map(zlib.crc32, rest))),
+        (
+            newest.version << 32 | zlib.crc32(first),
+            namings << _CHECKSUM_BITS | sum(map(zlib.crc32, rest)),
+        ),
     )
+
+
+def unsigned_namings(joined: Joined) -> int:
+    """Those that the authority has yet to take in."""
+    return joined.rank[1] >> _CHECKSUM_BITS
+
+
+def _namings(roster: Roster) -> int:
+    return sum((roster.namings or {}).values())
+
+
+def _follows(later: Roster, names: Roster) -> bool:
+    """Whether `names` has only names, and `later` has seen all of those and more."""
+    seen = later.namings or {}
+    has_all = all(seen.get(id_, 0) >= n for id_, n in (names.namings or {}).items())
+    return names.named_at is not None and has_all and _namings(later) > _namings(names)

@@ -80,6 +80,14 @@ class Roster(msgspec.Struct, frozen=True):
     """By name, of the last discard that the craft itself answered."""
     shore: frozenset[int] | msgspec.UnsetType = msgspec.UNSET
     """See `stations`."""
+    namings: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    """By pattern id, how often its name has changed. Of two names, the greater count's holds."""
+    namer: int | msgspec.UnsetType = msgspec.UNSET
+    """The craft that signed this in the authority's place, for an operator. It has only names."""
+
+    @property
+    def named_at(self) -> int | None:
+        return None if self.namer is msgspec.UNSET else self.namer
 
     def revocations(self) -> "Roster":
         """One that adds to any other only its stolen craft, keys and discards. See `rivals`."""

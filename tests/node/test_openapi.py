@@ -64,6 +64,7 @@ QUESTIONS = {
     "/v1/gate": POINTS,
     "/v1/zone": {"x": [3000, 5000, 4000], "y": [3000, 3000, 5000]},
 }
+NAMING = {"pattern": "wxyz2345", "name": "Tugs"}
 MSGPACK = "application/msgpack"
 
 
@@ -214,6 +215,16 @@ async def rosters(call):
         )
 
 
+async def names(call):
+    (authority := Authority(call.fleet.folder)).add_operator("ann")
+    authority.save()
+    put, key = ("PUT", "/v1/names"), (call.fleet.folder / "operators/ann.key").read_text().strip()
+    await call.expect(403, *put, NAMING)
+    for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, NAMING | {"name": ""}):
+        await call.expect(status, *put, body, key=key)
+    assert (await call.expect(200, *put, NAMING, key=key))["names"]["wxyz2345"] == "Tugs"
+
+
 async def a_full_disk(call):
     authority, pid = Authority(call.fleet.folder), call.fleet.pid(0)
     for _ in range(2):
@@ -281,6 +292,7 @@ async def a_craft_alone(call):
 async def a_lost_disk_and_no_coastline(call):
     craft = call.fleet.running.craft[0]
     token = (await call.expect(200, "GET", "/v1/status"))["token"]
+    key = (call.fleet.folder / "operators/ann.key").read_text().strip()
     call.fleet.kill(0)
     shutil.rmtree(craft.data)
     bundle = call.fleet.folder / "bundles" / craft.name / "craft.json"
@@ -295,6 +307,7 @@ async def a_lost_disk_and_no_coastline(call):
                 await asyncio.sleep(0.1)
     assert (await call.expect(503, "GET", "/v1/status"))["waiting_for"]
     await call.expect(404, "GET", "/v1/coastline")
+    await call.expect(503, "PUT", "/v1/names", NAMING, key=key)
     await call.expect(503, "GET", "/v1/backup")
     for method in ("GET", "POST"):
         await call.expect(503, method, "/v1/settle")
@@ -325,7 +338,7 @@ def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
                 await part(call)
         return call.seen
 
-    parts = good_calls, bad_calls, another_crafts_feed, settling, rosters, a_full_disk
+    parts = good_calls, bad_calls, another_crafts_feed, settling, rosters, names, a_full_disk
     with crossing_lanes(tmp_path, craft=4, cuttable=True) as fleet:
         seen = asyncio.run(tour(fleet, *parts, a_craft_alone, a_lost_disk_and_no_coastline))
     old = unpacked(HERE / "doubts/0.6.0.tar.xz", tmp_path / "old")

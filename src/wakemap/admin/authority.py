@@ -7,7 +7,6 @@ import re
 import secrets
 import shutil
 import time
-import unicodedata
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, contextmanager, suppress
@@ -17,8 +16,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from wakemap import credentials, rivals
-from wakemap.admin import api_keys, catching_up, certificates
+from wakemap import credentials, naming, rivals
+from wakemap.admin import api_keys, catching_up, certificates, operators
 from wakemap.admin.fleet_file import FILE_FORMAT, FLEET_FILE, KEY_KINDS, Secrets, is_host
 from wakemap.admin.folder import Folder, api_at
 from wakemap.area import Area
@@ -32,10 +31,7 @@ from wakemap.roster import FORMAT, MOST_IDS, Confirmation, Roster, default_name
 
 FEWEST_CRAFT = 3
 MOST_CRAFT = 10_000
-MOST_PATTERN_NAMES = 100
-LONGEST_PATTERN_NAME = 60
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,62}")
-_PATTERN_ID = re.compile(r"[a-z2-7]{8}")
 
 log = logging.getLogger(__name__)
 
@@ -242,7 +238,7 @@ class Authority(Folder):
             opened = {part: rivals.open_part(part, open_one) for part in sorted(parts)}
         except ValueError as error:
             raise WakemapError(f"{self.folder} cannot catch up: {error}") from None
-        rosters = list(opened.values())
+        rosters = [its for its in opened.values() if not before.shuts_out(its.named_at)]
         self.release.check(max(its.format for its in (before, *rosters)))
         if rosters:
             catching_up.take_in_craft(self._held, rivals.opened(parts, open_one).roster)
@@ -371,20 +367,8 @@ class Authority(Folder):
 
     def name_pattern(self, pattern: str, name: str | None) -> None:
         """None takes its name away."""
-        names = self._held.pattern_names
-        if not _PATTERN_ID.fullmatch(pattern):
-            raise WakemapError(f"{pattern!r} is no pattern's id; `wakemap patterns` lists them")
-        if name is None:
-            if names.pop(pattern, None) is None:
-                raise WakemapError(f"{pattern} has no name; `wakemap name DIR` lists the names")
-        elif not 0 < len(name := " ".join(name.split())) <= LONGEST_PATTERN_NAME or any(
-            unicodedata.category(letter) in ("Cc", "Cs") for letter in name
-        ):
-            raise WakemapError(f"a name is 1 to {LONGEST_PATTERN_NAME} characters of plain text")
-        elif len(names.keys() | {pattern}) > MOST_PATTERN_NAMES:
-            raise WakemapError(f"{MOST_PATTERN_NAMES} patterns have names; --remove one first")
-        else:
-            names[pattern] = name
+        named = naming.named(self.roster(), pattern, name)
+        self._held.pattern_names, self._held.namings = named.pattern_names, named.namings or {}
         self._held.changed()
 
     def set_format(self, fleets_format: int) -> None:
@@ -415,6 +399,12 @@ class Authority(Folder):
 
     def drop_old_keys(self, kind: str) -> None:
         api_keys.drop_old(self._held, kind)
+
+    def add_operator(self, name: str) -> None:
+        operators.add(self._held, name)
+
+    def revoke_operator(self, name: str) -> None:
+        operators.revoke(self._held, name)
 
     def revoke_unnamed_keys(self) -> None:
         if self._hears_most():

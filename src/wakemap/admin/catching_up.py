@@ -40,6 +40,7 @@ def merge(held: Secrets, theirs: Roster, clocks_ahead_s: Sequence[float]) -> Non
     held.discarded_at, held.confirmations = both.discarded_at or {}, both.confirmations or {}
     unsent = mine.pattern_names if theirs.version == mine.version else {}
     held.version, held.pattern_names = both.version, both.pattern_names | unsent
+    held.namings = both.namings or {}
     held.ca = both.ca or ""
     api_keys.take_in(held, both, clocks_ahead_s)
 

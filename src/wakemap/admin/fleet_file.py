@@ -37,6 +37,9 @@ class Secrets(msgspec.Struct):
     discarded_at: dict[str, list[Any]] = {}
     confirmations: dict[str, Confirmation] = {}
     pattern_names: dict[str, str] = {}
+    namings: dict[str, int] = {}
+    operators: frozenset[str] = frozenset()
+    """Those that this folder has made keys for, revoked or not."""
     added_hosts: dict[str, str] = {}
     ca: str = ""
     packed_coastline: bytes = b""
@@ -96,6 +99,7 @@ class Secrets(msgspec.Struct):
             dict(self.discarded_at) or msgspec.UNSET,
             dict(self.confirmations) or msgspec.UNSET,
             shore=self.stations or msgspec.UNSET,
+            namings=dict(self.namings) or msgspec.UNSET,
         )
 
     def changed(self) -> None:

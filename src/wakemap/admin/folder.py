@@ -3,6 +3,7 @@
 fleet.json       the authority. It stays with the administrator
 sensor.key       the fleet's API keys
 operator.key
+operators/       each operator's own key
 ca.pem           what programs trust when the API uses TLS. Other authorities may be appended
 browser.pem      what browsers trust
 java.p12         what Java trusts
@@ -60,6 +61,13 @@ class Folder:
 
     def count_keys(self, kind: str) -> int:
         return len(self._held.hashes(kind))
+
+    def operators(self) -> list[str]:
+        """Those whose own keys work."""
+        held = self._held
+        return sorted(
+            n for n in held.operators if credentials.operators_hash(n) not in held.dropped_keys
+        )
 
     def serving(self) -> dict[int, str]:
         return {i: name for i, name in enumerate(self._held.names) if i not in self._held.retired}
@@ -169,7 +177,17 @@ class Folder:
         )
         for kind in KEY_KINDS:
             write_private(self.folder / f"{kind}.key", self.key(kind).encode() + b"\n")
+        self._write_operators_keys()
         self.list_craft(self.local_craft())
+
+    def _write_operators_keys(self) -> None:
+        folder, working = self.folder / "operators", self.operators()
+        for name in self._held.operators.difference(working):
+            (folder / f"{name}.key").unlink(missing_ok=True)
+        for name in working:
+            key = credentials.sign_operator_key(self._held.signing_key, name, self.key("operator"))
+            credentials.make_private_folder(folder)
+            write_private(folder / f"{name}.key", key.encode() + b"\n")
 
     def _refresh_bundles(self) -> None:
         """Brings the bundles here up to date, for craft that start from them later."""

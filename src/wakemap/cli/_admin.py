@@ -11,7 +11,7 @@ from wakemap.admin import discarding, packing, retiring, upgrading
 from wakemap.admin.authority import Authority
 from wakemap.admin.fleet_file import KEY_KINDS
 from wakemap.admin.publish import changing
-from wakemap.cli import _fleet
+from wakemap.cli import _fleet, rename
 from wakemap.cli._options import Command
 from wakemap.client import Operator
 from wakemap.errors import WakemapError
@@ -184,7 +184,16 @@ def discard(
 @_change
 @click.option("--new", type=click.Choice(KEY_KINDS), help="Make a key. Older ones still work.")
 @click.option("--drop-old", type=click.Choice(KEY_KINDS), help="Revoke all but the newest key.")
-def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, ...]) -> None:
+@click.option("--add-operator", metavar="NAME", help="Make a key for this operator alone.")
+@click.option("--revoke", metavar="NAME", help="Revoke that operator's key, for good.")
+def keys(
+    folder: Path,
+    new: str | None,
+    drop_old: str | None,
+    add_operator: str | None,
+    revoke: str | None,
+    apis: tuple[str, ...],
+) -> None:
     """Change the API keys, without restarting a craft.
 
     With no option, it brings DIR and the fleet up to date with each other.
@@ -194,9 +203,15 @@ def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, .
             authority.add_key(new)
         if drop_old:
             authority.drop_old_keys(drop_old)
+        if add_operator is not None:
+            authority.add_operator(add_operator)
+        if revoke is not None:
+            authority.revoke_operator(revoke)
     for kind in KEY_KINDS:
         count = authority.count_keys(kind)
         click.echo(f"{kind} keys that work: {count}; the newest is in {folder / kind}.key")
+    if operators := authority.operators():
+        click.echo(f"Operators' own keys are in {folder}/operators: {', '.join(operators)}")
     if new == "sensor":
         click.echo(f"Each craft's own new key is {folder}/bundles/NAME/sensor.key.")
     for craft in sorted(authority.unaware.intersection(authority.serving())):
@@ -252,23 +267,14 @@ def name(
         if pattern is not None:
             for each in _meant(authority, pattern, remove):
                 authority.name_pattern(each, name)
-    lines = [f"{id_}  {text}" for id_, text in authority.roster().pattern_names.items()]
-    click.echo("\n".join(lines) or "No pattern has a name.")
+    click.echo(rename.listed(authority.roster().pattern_names))
 
 
 def _meant(authority: Authority, given: str, remove: bool) -> list[str]:
-    """The ids to change. A name stays under the id that it was given to, whatever that merges into.
-    With no craft running, nothing can be checked."""
+    """With no craft running, nothing can be checked."""
     urls = list(authority.reached)
     if not urls:
         return [given]
     ca = None if authority.has_public_certificates else authority.ca
     with Operator(urls, authority.key("operator"), ca=ca, patience_s=3) as operator:
-        found = operator.resolve(given)
-        ids = authority.roster().pattern_names
-        named = [id_ for id_ in ids if found and operator.resolve(id_) == found]
-    if remove:
-        return named or [given]
-    if found is None:
-        raise WakemapError(f"no pattern has the id {given!r}; `wakemap patterns` lists them")
-    return [given] if given == found else [given, *named]  # Another's name would hide an alias's.
+        return rename.meant(operator, [*authority.roster().pattern_names], given, remove)

@@ -12,7 +12,7 @@ from typing import Any, TypeVar, get_args
 import msgspec
 from aiohttp import web
 
-from wakemap.credentials import key_hash, sensors_craft
+from wakemap.credentials import key_hash, operators_name, sensors_craft
 from wakemap.model import Period
 from wakemap.node.inputs import Positions, Query
 from wakemap.node.reading.downloads import CutOffError
@@ -31,6 +31,8 @@ ANY_SITE = {"Access-Control-Allow-Origin": "*"}
 SENSOR, OPERATOR = "sensor", "operator"
 ON_KEY: web.AppKey[Callable[[web.Request, str], None]] = web.AppKey("on_key")
 """It is told the kind of each valid key."""
+AUTHORITY = web.AppKey("authority", bytes)
+"""Its public key."""
 INTERNAL = "an internal error; see the craft's log"
 MALFORMED = (
     f"this is not HTTP, or its URL exceeds {MAX_URL_BYTES:,} bytes; send less, and use https://"
@@ -196,12 +198,18 @@ def key_kind(request: web.Request, roster: Roster) -> str | None:
     hashed = key_hash(bearer(request))
     if hashed in roster.sensor_key_hashes:
         return SENSOR
-    return OPERATOR if hashed in roster.operator_key_hashes else None
+    is_operators = hashed in roster.operator_key_hashes or operator_of(request, roster)
+    return OPERATOR if is_operators else None
 
 
-def _own_key_kind(request: web.Request, authority: bytes, roster: Roster) -> str:
+def operator_of(request: web.Request, roster: Roster) -> str | None:
+    """The one whose own key the call has."""
+    return operators_name(request.app[AUTHORITY], roster, bearer(request))
+
+
+def _own_key_kind(request: web.Request, roster: Roster) -> str:
     """Of a key that the roster does not list."""
-    if (craft := sensors_craft(authority, roster, bearer(request))) is None:
+    if (craft := sensors_craft(request.app[AUTHORITY], roster, bearer(request))) is None:
         raise Refusal(401, "no valid key; send `Authorization: Bearer KEY`")
     if roster.shuts_out(craft):
         why = f"this is the key of {roster.name(craft)}, which is retired; use a serving craft's"
@@ -209,11 +217,9 @@ def _own_key_kind(request: web.Request, authority: bytes, roster: Roster) -> str
     return SENSOR
 
 
-def keyed(
-    authority: bytes, roster: Callable[[], Roster], kinds: tuple[str, ...], handler: Handler
-) -> Handler:
+def keyed(roster: Callable[[], Roster], kinds: tuple[str, ...], handler: Handler) -> Handler:
     async def check(request: web.Request) -> web.StreamResponse:
-        kind = key_kind(request, roster()) or _own_key_kind(request, authority, roster())
+        kind = key_kind(request, roster()) or _own_key_kind(request, roster())
         request.app[ON_KEY](request, kind)
         if kind not in kinds:
             raise Refusal(403, f"this call needs the {kinds[0]} key, not the {kind} key")

@@ -44,6 +44,10 @@ _PARTICULAR: dict[str, Replies] = {
         503: ("The craft follows and spreads it, but its disk does not have it.", Error),
     },
     "getBackup": {503: ("The craft is catching up, or its disk is slow or full.", Behind)},
+    "putName": {
+        403: ("It takes an operator's own key, and no key of the whole fleet.", Error),
+        503: ("The craft cannot take it now, or its disk does not have it.", Error),
+    },
     "getHealth": {503: ("/v1/status says why not.", Error)},
     "getStatic": {404: ("None such.", Error)},
 }

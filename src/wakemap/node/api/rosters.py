@@ -1,6 +1,7 @@
-"""The administrator's calls, and the list of retired craft that clients fetch."""
+"""The calls that read or change the roster, and the list of retired craft that clients fetch."""
 
 import asyncio
+import logging
 import time
 from base64 import b64encode
 from collections import Counter
@@ -10,12 +11,14 @@ from pathlib import Path
 from aiohttp import web
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
+from msgspec import Struct
+from msgspec.structs import replace
 
-from wakemap import model
+from wakemap import model, naming, rivals
 from wakemap.credentials import CRAFT_HEADER, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import challenges, inputs, shapes
-from wakemap.node.api.http import OPERATOR, Handler, bearer, keyed, read_body, reply
+from wakemap.node.api.http import OPERATOR, Handler, bearer, keyed, operator_of, read_body, reply
 from wakemap.node.driver import Driver
 from wakemap.node.host import kernel
 from wakemap.node.refusal import Refusal
@@ -24,6 +27,21 @@ from wakemap.replication import HandedOver, SignedRoster, Site, owner
 from wakemap.roster import Roster
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
+
+log = logging.getLogger(__name__)
+
+
+class Naming(Struct):
+    """A pattern's id, and its name. Null takes the name away."""
+
+    pattern: str
+    name: str | None
+
+
+class Names(Struct):
+    """By the id that each was given to. It follows that id into any pattern that it joins."""
+
+    names: dict[str, str]
 
 
 class Rosters:
@@ -38,8 +56,7 @@ class Rosters:
 
     def keyed(self, handler: Handler) -> Handler:
         """Also takes calls that the authority signs: a restored folder may have no working key."""
-        authority = self._bundle.authority
-        for_operators = keyed(authority, lambda: self._held.roster, (OPERATOR,), handler)
+        for_operators = keyed(lambda: self._held.roster, (OPERATOR,), handler)
 
         async def check(request: web.Request) -> web.StreamResponse:
             if (key := bearer(request)) == challenges.ASKING:
@@ -120,12 +137,14 @@ class Rosters:
                 offered = self._check(decree.roster)
                 craft.offer_roster(decree.roster)
                 # A retired disk may know what a restored fleet has lost. Its batches still count.
-                if (held := self._held.roster) != offered and not decree.hand_over:
+                held = self._held.roster
+                is_all = held == replace(offered, labels=held.labels, namings=held.namings)
+                if not (is_all or decree.hand_over):
                     raise Refusal(
                         409, "the fleet has a newer roster; `wakemap keys DIR` catches up"
                     )
                 self._generations.note(decree.discard)
-                if is_signed and held == offered:
+                if is_signed and is_all:
                     craft.amnesia.on_command()
                 if decree.discard:
                     confirmation = craft.confirmation()
@@ -136,15 +155,43 @@ class Rosters:
                 raise Refusal(422, str(error)) from None
             if decree.hand_over and craft.me in held.retired:
                 items, after = craft.bequeathing.items(decree.after)
+        await self._durable()
+        return reply(request, shapes.RosterHeld(held.version, items, after, confirmation))
+
+    async def _durable(self) -> None:
         durable = asyncio.Event()
-        craft.io.when_durable(durable.set)
+        with self._driver as craft:
+            craft.io.when_durable(durable.set)
         try:
             async with asyncio.timeout(_DISK_WAIT_S):
                 await durable.wait()
                 await self._driver.keep_revocations()
         except TimeoutError:
             raise Refusal(503, "this craft's disk is slow or full; tell another") from None
-        return reply(request, shapes.RosterHeld(held.version, items, after, confirmation))
+
+    async def names(self, request: web.Request) -> web.Response:
+        """The patterns' names."""
+        return reply(request, Names(self._held.roster.pattern_names))
+
+    async def name(self, request: web.Request) -> web.Response:
+        """Name a pattern for the whole fleet. The craft holds that durably, and spreads it."""
+        if not (operator := operator_of(request, self._held.roster)):
+            why = "naming takes an operator's own key, from `wakemap keys DIR --add-operator NAME`"
+            raise Refusal(403, why)
+        asked, bundle = await read_body(request, Naming), self._bundle
+        if not self._driver.craft.ready:
+            raise Refusal(503, "this craft is catching up, or retired; use another")
+        if rivals.unsigned_namings(bundle.join_rosters(self._held.signed)) >= rivals.MOST_NAMINGS:
+            raise Refusal(503, "names have changed too often; first have `wakemap keys DIR` run")
+        try:
+            named = naming.named(self._held.roster, asked.pattern, asked.name)
+        except WakemapError as error:
+            raise Refusal(422, str(error)) from None
+        with self._driver as craft:
+            craft.offer_roster(bundle.sign_names(named))
+        log.info("%s names %s %r", operator, asked.pattern, named.pattern_names.get(asked.pattern))
+        await self._durable()
+        return await self.names(request)
 
     async def ca(self, request: web.Request) -> web.Response:
         """The authority's certificate that names the retired craft; empty if none is."""

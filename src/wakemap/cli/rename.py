@@ -1,0 +1,59 @@
+"""`wakemap rename`: names a pattern with an operator's own key, and without the fleet's folder."""
+
+import asyncio
+
+import click
+from msgspec import msgpack
+
+from wakemap.cli import _ask
+from wakemap.client import ClientError, Endpoint, Operator, session
+from wakemap.errors import WakemapError
+
+_TIMEOUT_S = 8.0
+
+
+@click.command()
+@_ask.options("operator")
+@click.argument("pattern", metavar="ID")
+@click.argument("name", required=False)
+@click.option("--remove", is_flag=True, help="Take the pattern's name away.")
+def command(target: _ask.Target, pattern: str, name: str | None, remove: bool) -> None:
+    """Name a pattern for the whole fleet, with a key from `wakemap keys --add-operator`."""
+    if (name is None) != remove:
+        raise click.UsageError("give either NAME or --remove")
+    with target.operator() as operator:
+        ids = meant(operator, [*asyncio.run(_call(target, "GET"))], pattern, remove)
+    for each in ids:
+        names = asyncio.run(_call(target, "PUT", {"pattern": each, "name": name}))
+    click.echo(listed(names))
+
+
+def meant(operator: Operator, named: list[str], given: str, remove: bool) -> list[str]:
+    """The ids to change. A name stays under the id that it was given to, whatever that merges
+    into."""
+    found = operator.resolve(given)
+    same = [id_ for id_ in named if found and operator.resolve(id_) == found]
+    if remove:
+        return same or [given]
+    if found is None:
+        raise WakemapError(f"no pattern has the id {given!r}; `wakemap patterns` lists them")
+    return [given] if given == found else [given, *same]  # Another's name would hide an alias's.
+
+
+def listed(names: dict[str, str]) -> str:
+    return "\n".join(f"{id_}  {text}" for id_, text in names.items()) or "No pattern has a name."
+
+
+async def _call(target: _ask.Target, method: str, body: object = None) -> dict[str, str]:
+    """At the first craft that answers."""
+    async with session(target.ca) as http:
+        for api in target.apis:
+            data = msgpack.encode(body) if body else None
+            attempt = await Endpoint(http, api, target.key).call(
+                method, "/v1/names", _TIMEOUT_S, data
+            )
+            if attempt.status == 200:
+                return dict(attempt.reply["names"])
+            if 400 <= attempt.status < 500:
+                break
+    raise ClientError(attempt.error, attempt.status, attempt.reply)
