@@ -34,5 +34,9 @@ A radar's water holds its own rows, so a file is taken for its log only if nine 
 ## What no feeder can tell
 
 - A second sensor's rows are set aside, or its log is refused, if they lie wholly in another's hours and water. The fleet then has the same sums as for a true repeat. `--as-new` says which it is.
-- The craft do not show what another ledger has not sent yet, nor rows that a file gave without watching, as in a single scan. Nor do they show a live sensor under the dates of its own wrong clock.
-- A live feeder asks one craft for the turn. In a fleet of over eight, that one may not know of a file's last half minute.
+- The craft do not show what another ledger has yet to send, nor a live sensor under the dates of its own wrong clock. The feeder then gets the same answers as for new rows.
+
+## Open
+
+A file that has no vessel twice is one scan, and watches only its last second. The craft show nothing of its earlier rows, so another ledger's replay sends those again.
+`tests/feeder/test_live_logs.py` has the expected failure. Such a file could state its other seconds as a stay without weight.

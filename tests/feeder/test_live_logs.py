@@ -8,6 +8,7 @@ import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import broadcast, finish, listening, report, says, spooled, write_table
+from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T, tagged, vdm
 from readers.traffic import sailing
@@ -56,9 +57,8 @@ def test_a_replay_by_udp_of_a_file_that_this_ledger_has_fed_is_not_counted_again
     assert read_file(aside).reports.t.tolist() == list(range(T, T + 5))
 
 
-def test_a_replay_by_tcp_of_another_ledgers_file_is_not_counted_again(feed, make_fleet, tmp_path):
-    fleet = make_fleet(3)
-    lines = [tagged(vdm(speed=0, second=s), T + s).encode() for s in range(0, 50, 10)]
+def replay_another_ledgers_file(feed, fleet, tmp_path, lines):
+    """By TCP, with two more rows. Gives what was skipped, and the fleet's count."""
     log, caller = log_of(tmp_path / "log", lines), Caller(fleet.running)
     assert finish(feed(log, fleet.folder, "--state-dir", tmp_path / "other"))["saved"] == 5
     others = report(20, lon=-4.2), report(100)
@@ -68,8 +68,21 @@ def test_a_replay_by_tcp_of_another_ledgers_file_is_not_counted_again(feed, make
             receiver.sendall(b"\n".join([*lines, *others, b""]))
             until(lambda: caller.status()["measurements"] >= 7)
             process.terminate()
-            assert finish(process)["skipped"] == {FED_BEFORE: 5}
-    assert caller.status()["measurements"] == 7
+            return finish(process)["skipped"], caller.status()["measurements"]
+
+
+def test_a_replay_by_tcp_of_another_ledgers_file_is_not_counted_again(feed, make_fleet, tmp_path):
+    lines = [tagged(vdm(speed=0, second=s), T + s).encode() for s in range(0, 50, 10)]
+    assert replay_another_ledgers_file(feed, make_fleet(3), tmp_path, lines) == ({FED_BEFORE: 5}, 7)
+
+
+@known("a file of one scan watches only its last second")
+def test_nor_is_that_of_a_file_that_has_no_vessel_twice(feed, make_fleet, tmp_path):
+    _, counted = replay_another_ledgers_file(
+        feed, make_fleet(3), tmp_path, [*map(report, range(5))]
+    )
+    require(7 <= counted < 12)
+    assert counted == 7
 
 
 def test_a_live_radars_log_is_refused_from_any_ledger_but_a_second_radars_is_not(

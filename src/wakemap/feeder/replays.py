@@ -78,8 +78,9 @@ class Replays:
         corners = np.array([rows.t, rows.x, rows.y])
         turn = {"least": corners.min(axis=1).tolist(), "most": corners.max(axis=1).tolist()}
         asked = coverage.NO_ROWS | {"sources": [], "turn": turn | {"feeder": "", "seconds": 0}}
-        polled = await self._fleet.poll([craft], "/v1/covered", asked, _TURN_S)
-        return bool(polled[craft].reply.get("busy"))
+        witnesses = {craft, *coverage.witnesses(self._fleet)}
+        polled = await self._fleet.poll(witnesses, "/v1/covered", asked, _TURN_S)
+        return any(its.reply.get("busy") for its in polled.values())
 
     async def _are_covered(
         self, heard: list[Row], craft: str, own: list[str], or_later: bool
