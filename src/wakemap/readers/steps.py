@@ -26,6 +26,8 @@ _IN_NOISE, _NOISE_SHARE, _FIX_M, _NOISES = 2.5, 0.04, 0.1, 60
 _GROSS, _STEADY, _MISS, _CLOCK_S = 0.5, 0.3, 0.2, 1.0
 _WITNESSES, _MOST, _VESSELS = 3, 0.75, 4096
 _PACED_S, _RECALLED = 20.0, 20
+_OFTEN_S = 12.0
+"""The wait for a vessel that has reported twice within a step."""
 
 
 class Tolerance(NamedTuple):
@@ -145,7 +147,8 @@ class Steps:
             awaits_first and abs(fix.said) > UNDER_WAY_M_S[0] and abs(t - self._proved_t) > LEG_S[1]
         ):
             self.unproved_t = min(self.unproved_t, t)
-            self._waits_until_s = time.monotonic() + self._tolerance.patience_s
+            patience_s = _OFTEN_S if len(fixes) > 1 else self._tolerance.patience_s
+            self._waits_until_s = time.monotonic() + patience_s
         self._judge()
 
     def _noise_m(self, fixes: deque[_Fix]) -> float:
