@@ -41,4 +41,4 @@ It changed no pattern of 52 recorded young worlds, also at 3.5 standard deviatio
 
 Two channels 160 m apart share cells of 1,024 m, whose middle is on the island. Splitting such a cell gains nothing until the third level, so the origin never tries it, and its moments are those of one broad lane.
 A reader that has the fleet's coastline knows better. Such a cell now seeds a line in the water on either side, and bears none out ashore. A cell with land on both sides is on a river that the coastline lacks, and keeps its line.
-Without a coastline the line still runs along the island.
+Without a coastline the line still ran along the island, until [cells were cut at gaps](gaps-in-cells.md).

@@ -38,7 +38,7 @@ The first is near zero on a tidy lane, so it widens only water where vessels man
 These were tuned on two draws of 400 gates. On two fresh draws, margins hold 94 and 96% near berths, and 96 and 98% at ordinary gates, for 91% in 0.8.0.
 **Ordinary gates in New York now reach 40% to either side, for 28%.** That would be so with a stated watch too. On the sweep's lanes the widths did not move.
 
-Two berths 100 m apart still read 48 an hour for none, outside the margin. So do two that are 400 m apart, with 10 an hour, if reports come once a minute.
+Two berths 100 m apart still read 48 an hour for none, outside the margin. So did two that are 400 m apart, with 10 an hour, if reports came once a minute. [Cutting cells at gaps](gaps-in-cells.md) has since brought such margins down to none.
 
 ## An hour's view
 

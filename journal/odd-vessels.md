@@ -29,7 +29,7 @@ The last two were not kept. The blur is shared with the other reasons, and the p
 
 A test caught false evidence. In a strictly one-way lane the text said "3 of 62 passes here went this way", which was the tail of a blur of course. That blur is now less than half as wide.
 
-## What it does not find
+## What it did not find at first
 
 No reversed track was found on New York, or in the invented estuary, where traffic runs both ways on the same water. In that estuary only 2% of stops were found, probably since slow tugs go everywhere.
 
@@ -46,3 +46,41 @@ With finer scales it found 13% of both, at 8% and 12% of false alarms. So it is 
 Off the lanes needs dozens of passes nearby, so a young map cannot say it. The prototype extrapolated its false alarms to some 300 an hour for 15,000 vessels. Hence a ranked list, and no siren.
 
 The prototype also steered craft to where they would learn most. That helped only craft that see a small part of their sector, and was not built.
+
+## How far it is from the best
+
+It found only a third of the vessels that speed, stray or drift, and nothing showed whether more can be found. `benchmarks/odd_vessels.py` now makes the best test of each fault: the ratio of its density to that of ordinary reports.
+That test is told how the faults are made, and has its limits fitted to the voyages on which it is scored. It uses places and velocities, as `match` does. It does not use that a planted racer's positions fail to bear out its speed, which no real one's would.
+
+| Three fresh estuaries | False alarms | Too fast | Off lane | Stopped |
+|---|---|---|---|---|
+| The best, from 50 days, which stand for the truth | 1.2% | 21% | 79% | 100% |
+| The best, from the week that was taught | 1.2% | 14% | 69% | 98% |
+| **`match`, after a week** | 0.7% | 16% | 60% | 70% |
+| The best, from one day | 1.2% | 9% | 41% | 74% |
+| **`match`, after a day** | 0.3% | 4% | 40% | 14% |
+
+The earlier `match` found about 21%, 41% and 8% after a week, in four other estuaries. So speeding was already near its limit: twice a tug's speed is a ferry's. The other two were not.
+
+| Change, each at the same false alarms on New York's first days | New York | Estuaries, after a week |
+|---|---|---|
+| Stops, as they were | 30% | 8% |
+| A slow pass is one under 1 m/s, not 3, with a = 0.3. Slow tugs had excused every stop | 50% | 61% |
+| Under 1.5 m/s, with a = 1, and places blurred by 40 m, not 90 | 56% | 83% |
+| Strays, as they were | 38% | 41% |
+| Lighter tails or less blur | 39% | 45% |
+| Only passes on a parallel course count, with a = 0.02 | 52% | 47% |
+| And only those of a like speed | 56% | 50% |
+| A logistic regression on 58 such counts | 51% | No better |
+
+One blur of 60 m serves all reasons, since a second would cost another pass.
+To count only parallel passes fits the planted fault too well, and lost a vessel that heads straight away from its lane. So the count of all passes stays beside it, and the more surprising one serves.
+
+| New York, three splits, 1,785 voyages | False alarms | In the last three days | Too fast | Off lane | Stopped |
+|---|---|---|---|---|---|
+| Before | 2.2% | 4.5% | 36% | 35% | 31% |
+| Now | 2.2% | 4.5% | 32% | 55% | 59% |
+
+Speeding lost a little, because its limit was fitted again, and it now raises 1.0% of false alarms for 1.5%. A call takes as long as before.
+
+**What is left is mostly the price of a real harbour.** The estuary's vessels never stop but at a berth, so its best test calls every other stop odd. New York's vessels wait and anchor in fairways, and a stop is odd there only where about 45 passes have gone by and none was slow. A day's map has few such places.

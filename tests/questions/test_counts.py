@@ -2,6 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 from ordered_traffic import EAST, SPAN_S, START_T, WEST, watched_batches
 from shapely import LineString, Polygon, box
 
@@ -44,13 +45,15 @@ def test_no_vessel_crosses_a_gate_beyond_its_berth(lanes):
     assert found["leftward"] < 0.05 * crossings_an_hour(EAST)
 
 
-def between_berths(gap_m, every_s, brakes=False, x=5000, course=0):
+def between_berths(gap_m, every_s, brakes=False, x=5000, course=0, an_hour=60, through=0):
     """The margins of a gate between two halves of a lane, and of one that is 1 km from them."""
     way, middle = np.exp(1j * course), x + 6000j
     halves = [
         replace(EAST, middle=middle + side * way * (2000 + gap_m / 2), length_m=4000, course=course)
         for side in (-1, 1)
     ]
+    halves = [replace(each, vessels_an_hour=an_hour) for each in halves]
+    halves += [replace(EAST, middle=middle, course=course, vessels_an_hour=through)] * (through > 0)
 
     def braking(batch):
         """Evenly, over the last 300 m before a berth and the first after one."""
@@ -82,6 +85,14 @@ def test_the_margin_holds_none_at_a_gate_between_two_berths_and_is_narrow_beyond
     (none, _), (low, high) = between_berths(**case)
     assert none == 0
     assert 0.6 < low / EAST.vessels_an_hour < 1 < high / EAST.vessels_an_hour < 1.5
+
+
+@known("too few rows lack, or too small a share of them, for the cell to be cut")
+@pytest.mark.parametrize(("an_hour", "through"), [(10, 0), (60, 60)])
+def test_so_it_does_if_few_vessels_use_the_berths_or_as_many_pass_them(an_hour, through):
+    (low, high), _ = between_berths(100, 60, an_hour=an_hour, through=through)
+    require(high > through)
+    assert low <= through
 
 
 @pytest.mark.parametrize("share", [0.4, 1.6])

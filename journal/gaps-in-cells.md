@@ -1,0 +1,83 @@
+# Cutting cells at gaps
+
+## The problem
+
+A gate between two berths 100 m apart read 48 vessels an hour for none, with a margin that missed. A flow line ran along an island of 160 m between two channels.
+Both have one cause. A cell is one Gaussian, which fills any empty water inside it. The test for a split compares a cell with its quarters, and those hold the gap just as badly.
+
+The origin still has the moments of each leaf of 128 m, and those show the gap.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A flag in each cell that has a gap | Not built. It changes the format, does not say where the gap is, and would widen every gate within a kilometre |
+| A count of the tracks that begin in each cell | Not built. It would see a gap of any width, but tracks also begin at every sector's rim, and many radars have none |
+| Only a test in the reader, for a dip at the gate | Margins held 26 to 30% of gates between berths 100 m apart. Most gaps lie inside a cell |
+| Split a cell with a gap by one level | The island needs two levels, and a file may end first. Each quarter also has fewer rows to show the gap again |
+| **Cut it at once into the largest cells on either side, and test for a dip in the reader** | Below |
+
+## The origin's test
+
+`publish/gaps.py` spreads each leaf evenly over its extent, along the cell's course and across it. A gap is a stretch with far less than the busiest on both sides, by a Poisson count. It runs only when a split is tried in vain, which is after each growth by a quarter.
+
+| Step | Why |
+|---|---|
+| 7 nats along the course | Among 64 cells of random rows, chance reached 5 to 6.8. One false cut adds about 13 cells |
+| 5 nats across it | Chance stayed under 4. With 9, lines kept to the island in half of the worlds of one hour, and with 5 in a fifth |
+| No stretch under 64 m | At 48 m, the seams between the leaves of a slanting lane passed for gaps |
+| Along the course, a leaf counts by its squared speed | Vessels that brake pile their rows up at the berths, which hid the gap. Such cells stayed 1,024 m wide |
+| The gap must not recur one row away | Scans every 100 s find a regular ferry at the same spots, 500 m apart. Those cells were cut, and a gate then read 4 for 3. A test of how much of the cell is filled did not mend that, since the spots are 200 m long |
+
+## The reader's test
+
+`questions/berths.py` counts a gate's draws in steps to either side of the line. If a stretch at the line lacks over a third of the count, or its vessels halt, the low edge falls by twice what lacks.
+The figure and the high edge stay. A strip that the sensor cannot see gives the same rows, and its vessels do cross.
+
+| Version | Gates in New York, far from berths, whose margin begins at 0 | Near berths |
+|---|---|---|
+| Before | 1.4% | 7% |
+| Any dip | 16% | 15% |
+| Only with 3 nats of evidence | 2.4% | 21% |
+| Wider stretches only bear out the narrowest | 2.4% | 14% |
+| Halts in any cell of up to 1,024 m | 12.5% | 59% |
+| **Halts only in short, slow cells** | 2.9% | 30% |
+
+We had thought that a dip needs no test of chance, since to widen is always honest. But most of a harbour's gates have only a few rows in any 50 m.
+
+## Results
+
+These are 18 fresh worlds for each row, of two hours, with any course, 3 to 9 m/s, and 20, 60 or 150 vessels an hour.
+
+| Berths | Reports | Margins that hold | At 20 an hour |
+|---|---|---|---|
+| 20 m apart, and vessels brake | 20 s | 100% | 100% |
+| 60 m, and they brake | 60 s | 100% | 100% |
+| 150 m, and they brake (15 worlds) | 60 s | 91% | 56% |
+| 400 m, and they vanish at full speed | 60 s | 100% | 100% |
+| 100 m, likewise | 20 s | 98% | 93% |
+| 100 m | 60 s | 72% | 20% |
+| 60 m | 20 s | 72% | 40% |
+| 100 m, and as many go straight past | 20 s | 48% | |
+| 60 or 150 m, they brake, and as many go past (15 worlds each) | 20 or 60 s | 76 to 84% | |
+| None: an ordinary lane | 20 s | 100%, and none begins at 0 | |
+
+| Island, in a lane of 450 m (30 worlds each) | Lines' vertices on its middle half, before | After |
+|---|---|---|
+| 160 m, two hours | 48% | Under 1% |
+| 160 m, one hour, which is about 25 passes | 58% | 2% |
+| 300 m, two hours | 22% | Under 1% |
+| 100 m, six hours | 38% | 3% |
+
+New York's week on nine craft has 10,420 cells for 10,339, and bodies of 757 kB for 751. Folding it took 0 to 8% longer in four runs on a busy machine, and a gate about a tenth longer.
+A lane that passes an island has four to six times the cells there.
+One fresh world of each of the 29 kinds whose craft stand has the same patterns and errors as before. Only `slow` has larger steps, of 4.0 bytes for 3.7. That was before the test of recurrence, which only withholds cuts.
+
+## What is still open
+
+- A gap that lacks only about ten rows cannot be told from chance by places alone. The tracks' ids would tell, so the lead is to let the ends of tracks count as evidence at the origin. That needs no radio bytes.
+- So it is with a gap that lacks only half of the traffic, which is about what a seam between leaves lacks.
+- A gap along the course is not found if a vessel's rows are over about 500 m apart, since the test of recurrence then has no room in the cell.
+- An island that lies within one leaf can still have a line.
+
+The tests are `tests/model/test_gaps.py` and `tests/questions/test_counts.py`.
