@@ -71,7 +71,7 @@ were 1.5 to 3 ms late at p99 (20 craft, three cores).
 |---|---|
 | Radio load | IP bytes of peer traffic at MTU 1500, each way, with every header. *Busiest* is the highest mean of any craft over the phase; *worst 10 s* is the highest of any craft over any ten seconds |
 | Freshness | From when a batch was due at its sensor until `/v1/watch` of the last craft announced it. A batch that was ever refused, or that missed a craft, is a miss |
-| Save | From when a batch was due until its sensor read `saved` |
+| Save | From when the harness submitted a batch until its sensor read `saved`. Up to 0.8.0 it ran from when the batch was due, and so [timed the harness](reads-from-a-cut.md#the-benchmark) |
 | Point, list | From when a query was due until its reply was decoded. A query waits for the operator's last, whose token it carries. A failure, ten seconds of waiting, or ten without a reply, is a miss |
 | Unqueued | The same queries, from when each was sent. Where point and list are far above it, the craft cannot keep up |
 | 10k points | A 100 x 100 grid as JSON, to the last byte, every ten seconds. It goes to a craft with no operator, if there is one, so the first includes a fuse from nothing |
@@ -83,9 +83,9 @@ were 1.5 to 3 ms late at p99 (20 craft, three cores).
 
 A miss counts as an infinite time, so more than 1% of misses leave no p99. Sensors and operators
 keep a fixed schedule whatever the fleet does, each sensor at its own point in the second. The
-harness's own lateness is inside every latency; it is printed, and never subtracted.
+harness's own lateness is printed, and is inside every latency but a save's.
 
-Up to 120,000 batches are made before the timed part. Above 28 local craft a core (on Linux, with six
+Up to 120,000 batches are made before the timed part, and summed for the check after it. Above 28 local craft a core (on Linux, with six
 cores or more), the harness keeps a tenth of the cores, and each craft that is not queried is pinned
 to one of the rest. Smaller fleets are left to the kernel.
 

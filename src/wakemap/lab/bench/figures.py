@@ -104,10 +104,11 @@ class Phase(Struct, kw_only=True):
     read_freshness: Latency
     """Until every operator had an answer that reflects the batch. They ask every 0.2 s."""
     save: Latency
+    """From when the harness submitted it, which waits for no earlier batch."""
     queries: dict[str, Latency]
     usage: Usage
     sensor_lateness: Latency
-    """How late the harness submitted. Saves and freshness include it."""
+    """How late the harness submitted. Freshness includes it."""
     harness_cores: float
 
 

@@ -278,7 +278,7 @@ class Measurement:
                 if self._read_at_s and o.due_s < self._started_s + self._plan.total_s - _LAST_READ_S
             ),
             save=Latency.of(
-                o.settled_s - o.due_s if o.receipt.state == "saved" else math.inf for o in due
+                o.settled_s - o.submitted_s if o.receipt.state == "saved" else math.inf for o in due
             ),
             queries={
                 kind: Latency.of(q.latency_s for q in queries if q.kind == kind)

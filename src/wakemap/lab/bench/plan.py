@@ -161,6 +161,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             load_from_s=self.seconds,
             load_until_s=self.seconds + self.overload_s,
             prepared_seconds=min(self.total_s, _PREPARED_BATCHES // self.craft),
+            unsummed=_PREPARED_BATCHES,
         )
 
     @property
