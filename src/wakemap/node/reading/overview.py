@@ -7,7 +7,7 @@ same at every craft, and right after a restart.
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain
 from math import inf
 from typing import Any
@@ -40,7 +40,7 @@ class Overview:
         clock: Callable[[], float] = time.monotonic,
         processor_s: Callable[[], float] = time.thread_time,
     ) -> None:
-        self._describe = partial(describe, area, craft, loss_with, sensors)
+        self._describe = partial(describe, area, craft, loss_with, sensors, {})
         self._craft, self._clock, self._processor_s = craft, clock, processor_s
         self._last: dict[str, Any] = {}
         self._shared_until = -inf
@@ -57,9 +57,27 @@ class Overview:
         return self._last | {"now_t": time.time()}
 
 
+class _Watch:
+    """What a body's stays say. It holds for as long as the shape does."""
+
+    def __init__(self, body: bytes) -> None:
+        self.body = body
+        self.moves, self.is_unsaid = model.moves(body), model.is_assumed_to_move(body)
+
+    @cached_property
+    def water(self) -> tuple[float, float, float, float] | None:
+        return model.last_water(self.body, _LAST_WATER_S)
+
+
 def describe(
-    area: Area, craft: Face, loss_with: Callable[[int], float], sensors: sensing.Sensing
+    area: Area,
+    craft: Face,
+    loss_with: Callable[[int], float],
+    sensors: sensing.Sensing,
+    watches: dict[int, _Watch] | None = None,
 ) -> dict[str, Any]:
+    """`watches` keeps each craft's from call to call."""
+    watches = {} if watches is None else watches
     sectors, age_s = defaultdict(list), craft.age_s
     saved_at: dict[int, float] = {}
     newest = defaultdict[int, tuple[int, bytes]](lambda: (0, b""))
@@ -99,10 +117,12 @@ def describe(
             member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
             member.saved_s_ago = age_s(saved_at[one]) if one in saved_at else None
         if watched_t:
-            member.moves, member.watch_unsaid = model.moves(body), model.is_assumed_to_move(body)
+            if one not in watches or model.shape(watches[one].body) != model.shape(body):
+                watches[one] = _Watch(body)
+            watch = watches[one]
+            watch.body, member.moves, member.watch_unsaid = body, watch.moves, watch.is_unsaid
             if not (reachable and member.sector):
-                water = model.last_water(body, _LAST_WATER_S)
-                member.last_water = answers.box(area, *water) if water else None
+                member.last_water = answers.box(area, *watch.water) if watch.water else None
         listed.append(member)
     since_boot = sensing.Silence(age_s(craft.booted_at), False)
     silence = sensing.shortest(chain.from_iterable(silences.values()), since_boot)
