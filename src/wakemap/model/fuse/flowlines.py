@@ -30,6 +30,7 @@ MAX_VERTICES = 10_000
 """Vertices of all lines together."""
 
 _NODES_AT_ONCE = 1000  # Bounds the posterior's scratch memory.
+_CELLS_AT_ONCE = 1000
 _FINEST_STEP_M = 50.0  # Under half of the smallest cell.
 _MIN_SPACING_STEPS = 2  # Nearer lines would only repeat the same nodes.
 _MIN_LINE_VERTICES = 4  # A shorter line is a speck on the map.
@@ -129,9 +130,14 @@ def _cover(cells: Support, step_m: float) -> tuple[moments.Ints, Nodes]:
     """Pairs of a cell and a node near it: at least one for each cell."""
     centre = cells.place[:, None] / step_m
     reach = np.clip(cells.size_m / step_m * _BRIDGE_CELLS, _HALF_DIAGONAL, _MAX_REACH_STEPS)
-    around = np.round(centre) + _disc(reach.max(initial=0) + _HALF_DIAGONAL)
-    near = np.abs(around - centre) <= reach[:, None]
-    return near.nonzero()[0], around[near]
+    disc, found = _disc(reach.max(initial=0) + _HALF_DIAGONAL), []
+    for first in range(0, len(reach) or 1, _CELLS_AT_ONCE):
+        some = slice(first, first + _CELLS_AT_ONCE)
+        around = np.round(centre[some]) + disc
+        near = np.abs(around - centre[some]) <= reach[some, None]
+        found.append((first + near.nonzero()[0], around[near]))
+    cell, nodes = map(np.concatenate, zip(*found, strict=True))
+    return cell, nodes
 
 
 class _Sailed:
