@@ -16,7 +16,7 @@ These are the wrong answers of the model that 0.7.0 was known to give. *Failed* 
 | K27, margins on an unusual day | [Failed](gates-and-zones.md) | `questions/test_counts.py` |
 | K28, ids change overnight | [Failed](steady-ids.md) | `model/test_ids.py` |
 | K29, a flow in parts | [Failed](split-fields.md) | `model/test_grouping.py` |
-| K30, a narrow radio learns slowly | [Failed](a-budget-of-detail.md) | `model/test_known_counts.py` |
+| K30, a narrow radio learns slowly | [Failed](a-budget-of-detail.md), but [its margin holds](margins-of-young-velocities.md) | `model/test_young_maps.py` |
 | K31, a patrol's density | Failed, below | `model/test_known_counts.py` |
 | K32, `hub` and `opposed` | Probably K19, below. It had no attempt of its own | That of K19 |
 | K33, roaming receivers | Failed, below | `model/test_known_counts.py` |

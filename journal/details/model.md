@@ -60,7 +60,8 @@ and sums move with it.
 |---|---|
 | Recent atoms | At most 400 of vessels and 400 others. Older ones move only with their piece |
 | A piece's evidence | That of at most 400 older atoms, however many it has seen |
-| Tides | An established piece splits only if that pays with speeds blurred by 15%. Two pieces whose vessels take turns, at speeds under 1.8 times apart, are compared at the speeds that they had where one gave way to the other |
+| Tides | Every 100 s, the atoms of the last five minutes on each of eight courses get one shift of log speed, and are seated without it. It is the shift at which they best fit the pieces, if that gains 4 nats over the last one and over none. It never changes by a factor of 1.8, and there is none where courses spread by over 0.09 radians |
+| Tides that show no shift | An established piece splits only if that pays with speeds blurred by 15%. Two pieces whose vessels take turns, at speeds under 1.8 times apart, are compared at the speeds that they had where one gave way to the other |
 | A closed lane | After 20 missed arrivals its piece takes no single atom. Five that fit it wake it |
 | Pieces | At most 200. Near that, the least popular idle ones go to `other` |
 
@@ -85,7 +86,7 @@ No id or earlier map takes part, so the same batches give the same patterns.
 where v is speed, and A and B are their posteriors' covariances where they meet. S grows as their
 tracks pass abreast, and as their densities differ. It weighs a third more once vessels have had time to sail 300 m. Groups merge, the surest first, while their summed
 log odds are positive. A gap weakens the odds, most if busy or long watched. Pieces that never ran at the
-same time are linked only on the same water. A piece of under 20 rows links to only one much larger piece.
+same time are linked only on the same water. A piece links to only one of those that have ten times its rows.
 
 Where lanes cross at a shallow angle, all four ends may fit. So two narrow pieces are linked a second time if each is the other's likeliest **successor**, by
 their odds, their fluxes and their widths.
@@ -164,7 +165,7 @@ for the logarithm. A test compares the lists under other BLAS kernels, with nump
 - Many overlapping fields in rows that form no tracks may stay unlisted.
 - A flow with under a hundredth of another's traffic, on its water and within about five standard
   deviations of its course, is taken for its tail.
-- A tide that swings speeds by as much as two flows on one water differ can mix those flows.
+- A tide that swings speeds by as much as two flows on one water differ can mix those flows, if few vessels are in sight at a time, or the water is a harbour.
 - Noisy rows without ids can double the error of a central learner that knows the labels.
 - An id gives 404 once more than six stamps of listed patterns have merged into one piece, unless some piece has adopted it. No bounded body can do
   better for long: an answer depends on the bodies alone, and telling n merged ids from all those that were never listed takes about 40 n bits.

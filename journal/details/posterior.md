@@ -15,14 +15,18 @@ f(x) = level + φ(x)ᵀβ, on quadratic B-splines that cover only the pattern's 
 
 A cell stands in as four rows, at the ends of its two axes, weighted by its vessel time. Its slope of
 speed *within* tracks is free of vessels' own paces, and observes the derivative of f. A tide that
-hastens all vessels adds to every slope, and is taken out if that gains 4 nats.
+hastens all vessels adds to every slope. That haste is believed in part from -0.5 nats, and wholly from 2.
+Its mean is taken out of the slopes, and its doubt is added to that of f.
 
 One of MacKay's updates learns the roughness r and the noise s. Vessels and sensors keep their errors,
 so s comes from how far whole cells lie from the field, plus an assumed bias of 0.12 m/s.
 
 `mean_cov` is the variance of f, plus 1.5% of the spread and (0.04 m/s)². `cov` adds the local
 spread of vessels. No long-run mean is faster than the fastest cell around the point, or its pattern's fastest.
-The present multiplies speed by the pulses' correction, and adds its variance.
+The present multiplies speed by the pulses' correction, and adds its variance. A correction needs no
+evidence of its own if most patterns' pulses show a change. Without one, a pattern whose rows are under
+ten minutes old on average is carried on by its haste. A pattern whose speed has drifted gets more
+variance the longer its pieces have gone unseen, since the tide has gone on meanwhile.
 
 ## Recursion
 
