@@ -64,14 +64,14 @@ def test_craft_and_a_feed_save_answer_discard_and_restart(tmp_path):
 
         def hears():
             assert [process.poll() for process in (*craft, feed)] == [None] * 4
-            report = vdm(mmsi=int(next(vessels)), lon=Area().lon, lat=Area().lat)
+            report = vdm(mmsi=int(next(vessels)), speed=0, lon=Area().lon, lat=Area().lat)
             send = f"import socket; socket.socket(2, 2).sendto(b'{report}', ('127.0.0.1', 10110))"
             subprocess.run([*lan.inside(0), sys.executable, "-c", send], check=True)
             return lan.at_hub(first.status)["measurements"] > saved
 
         def hears_the_port():
             assert feed.poll() is None
-            report = vdm(mmsi=int(next(vessels)), lon=Area().lon + 0.1, lat=Area().lat)
+            report = vdm(mmsi=int(next(vessels)), speed=0, lon=Area().lon + 0.1, lat=Area().lat)
             os.write(receiver, f"{report}\r\n".encode())
             return lan.at_hub(first.status)["measurements"] > saved
 
