@@ -28,6 +28,6 @@ The low edge is the latest start of a stay that had the point in sight for over 
 On 20 fresh patrols the range holds 98.7% of the true times, and 97.1% in the worst patrol. It holds 95% of those that are over an hour off.
 In the median patrol, its median width is 11 minutes. A quarter of the ranges are over an hour wide, and their mean is three times the mean error. Under a sensor that stands it has no width.
 
-It is found in the pass that already adds up the watch (`fuse/present/visits.py`), and adds about 28 bytes to each point of a JSON reply. The exports still give only the best guess.
+It is found in the pass that already adds up the watch (`fuse/present/visits.py`), which takes no longer for it, and adds about 28 bytes to each point of a JSON reply. The exports still give only the best guess.
 
 The tests are in `tests/model/test_left_water.py`.

@@ -82,7 +82,7 @@ def test_candidates_become_fields_in_the_shape_of_the_points():
         ones = [1] * len(points)
         water = dict.fromkeys(["densities", "watched_s", "last_watched"], ones)
         margins = {"density_margins": [[0, 2]] * len(ones), "margin_causes": [None] * len(ones)}
-        return {"points": points, **water, **margins}
+        return {"points": points, **water, **margins, "last_watched_margins": [[1, 1]] * len(ones)}
 
     points = [
         [candidate("a", 1), candidate("b", -2)],

@@ -21,6 +21,7 @@ def solving(points, meanwhile=lambda: asyncio.sleep(0)):
         await meanwhile()
         water = dict.fromkeys(["densities", "watched_s", "last_watched"], [1] * points)
         water |= {"density_margins": [[0, 2]] * points, "margin_causes": [None] * points}
+        water["last_watched_margins"] = [[1, 1]] * points
         return reply(200, points=[[CANDIDATE]] * points, digest="d", **water)
 
     craft = ScriptedCraft()

@@ -25,7 +25,7 @@ def test_land_is_drawn_where_it_is(tmp_path, west, east, ashore):
         now_t=2e9,
         area=Area(),
         box=bounds(Area()),
-        water=lambda _: Densities(*np.ones((6, 2, 2))),
+        water=lambda _: Densities(*np.ones((8, 2, 2))),
         patterns=dict,
         credit="",
         causes=[],

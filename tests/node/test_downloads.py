@@ -39,6 +39,9 @@ class Map:
     def watched(self, x, y):
         return x, y
 
+    def last_watched_margins(self, x, y):
+        return np.c_[y, y]
+
     def density_margins(self, x, y, density):
         return SimpleNamespace(low=density, high=density, cause=np.full(len(x), None))
 

@@ -40,7 +40,7 @@ def test_columns_hold_what_the_lists_do(lanes, count):
     parts = [p | {"candidate": n} for n, one in enumerate(candidates) for p in one.get("parts", ())]
     assert count < 1000 or len(candidates) > 300
     water = "densities", "density_margins", "margin_causes", "watched_s", "last_watched"
-    arrays = {name: lists[name] for name in water}
+    arrays = {name: lists[name] for name in (*water, "last_watched_margins")}
     for name in "point", "pattern", "weight", "vx", "vy", "cov", "mean_cov":
         arrays[name] = [one[name] for one in candidates]
     for name in "candidate", "weight", "vx", "vy", "cov":

@@ -16,6 +16,8 @@ from wakemap.client._operator import Period, with_period
 from wakemap.gis import NOT_WATCHED
 
 _HEADER = ("Point", "Pattern", "Share", "Speed", "Course", "One vessel (95%)", "The average (95%)")
+_WIDE_S = 3600
+"""A wider margin of `last_watched` is shown in place of the time."""
 _WATER_HEADER = ("Point", "Vessels per km²", "Watched for", "Last watched (UTC)")
 _RARE = 0.01
 _UNKNOWN_PAST_DEG = 60
@@ -84,18 +86,23 @@ def _print(
         if watched_s and (cause := reply["margin_causes"][index]):
             density = ranges.span(reply["density_margins"][index])
             causes.append(cause)
-        waters.append([label, *_water(density, watched_s, reply["last_watched"][index])])
+        times = reply["last_watched"][index], *reply["last_watched_margins"][index]
+        waters.append([label, *_water(density, watched_s, *times)])
     _ask.print_table(_HEADER, rows, "<<>>>>>")
     click.echo()
     _ask.print_table(_WATER_HEADER, waters, "<>><")
     _ask.explain_ranges(causes)
 
 
-def _water(density: str, watched_s: float, last_t: float | None) -> list[str]:
-    if not watched_s or last_t is None:
+def _water(density: str, watched_s: float, *times: float | None) -> list[str]:
+    """`times` are `last_watched` and its margin."""
+    last_t, low, high = times
+    if not watched_s or last_t is None or low is None or high is None:
         return [NOT_WATCHED, "", ""]
-    ago = _health.age(max(time.time() - last_t, 0))
-    return [density, _health.age(watched_s), f"{_ask.utc(last_t)} ({ago} ago)"]
+    when = f"{_ask.utc(last_t)} ({_health.age(max(time.time() - last_t, 0))} ago)"
+    if high - low > _WIDE_S:
+        when = f"between {_ask.utc(low)} and {_ask.utc(high)}"
+    return [density, _health.age(watched_s), when]
 
 
 def _rows(

@@ -84,6 +84,7 @@ class Point(MapRead):
     margin_cause: MarginCause
     watched_s: float
     last_watched: float | None
+    last_watched_margin: list[float | None]
     candidates: list[Candidate]
 
 
@@ -94,6 +95,7 @@ class Points(MapRead):
     margin_causes: list[MarginCause]
     watched_s: list[float]
     last_watched: list[float | None]
+    last_watched_margins: list[list[float | None]]
 
 
 class Flows(MapRead):

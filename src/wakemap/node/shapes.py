@@ -20,6 +20,7 @@ from wakemap.replies import (
     Read,
     Share,
     Time,
+    TimeMargin,
     Version,
 )
 
@@ -268,6 +269,7 @@ class Point(MapRead):
     margin_cause: MarginCause
     watched_s: WatchedS
     last_watched: Time | None
+    last_watched_margin: TimeMargin
     candidates: list[Candidate]
 
 
@@ -280,6 +282,7 @@ class Points(MapRead):
     margin_causes: list[MarginCause]
     watched_s: list[WatchedS]
     last_watched: list[Time | None]
+    last_watched_margins: list[TimeMargin]
 
 
 class Columns(MapRead):
@@ -293,6 +296,7 @@ class Columns(MapRead):
     margin_causes: list[MarginCause]
     watched_s: list[WatchedS]
     last_watched: list[Time | None]
+    last_watched_margins: list[TimeMargin]
     point: list[int]
     pattern: list[str | None]
     weight: list[Share]
@@ -317,6 +321,7 @@ class Cells(MapRead):
     margin_causes: list[MarginCause]
     watched_s: list[WatchedS]
     last_watched: list[Time | None]
+    last_watched_margins: list[TimeMargin]
 
 
 class Flows(MapRead):

@@ -8,6 +8,7 @@ import { tallies } from "./tallies.js";
 import { age, course, courseOf, density, knots, margins, moment, near, percent, position, span, speedMargin } from "./units.js";
 import { isStale } from "./water.js";
 
+const WIDE_S = 3600; // A wider margin of last_watched is shown in place of the time.
 const RARE = 0.01;
 const UNKNOWN_PAST_DEG = 60;
 
@@ -126,12 +127,13 @@ export class Probe {
     return el("span", "who", arrow(colour, courseDeg), pattern ? button(pattern, title) : "No pattern");
   };
 
-  #answer({ candidates, density: perKm2, density_margin: margin, margin_cause: cause, watched_s: watchedS, last_watched: lastT }) {
+  #answer({ candidates, density: perKm2, density_margin: margin, margin_cause: cause, watched_s: watchedS, last_watched: lastT, last_watched_margin: [earliest, latest] }) {
     if (!watchedS) {
       const why = candidates.length ? "These figures come from the water nearby." : "No sensor has looked here, so it is not known to be empty.";
       return [el("p", "", el("strong", "", "Not watched. "), why), ...(candidates.length ? this.#table(candidates) : [])];
     }
-    const watched = el("p", "", "Last watched ", this.#since(lastT), ` ago, and for ${age(watchedS)} in all.`);
+    const since = latest - earliest > WIDE_S ? ["between ", this.#since(latest), " and ", this.#since(earliest)] : [this.#since(lastT)];
+    const watched = el("p", "", "Last watched ", ...since, ` ago, and for ${age(watchedS)} in all.`);
     watched.title = moment(lastT);
     const figure = cause ? span(margin) : perKm2 < 0.01 ? "Under 0.01" : density(perKm2);
     const busy = [el("p", "density", `${figure} moving vessels per km².`), ...remedies(cause)];
