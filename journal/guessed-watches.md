@@ -55,7 +55,7 @@ In the harbours whose sensors all state their watch, zones' and gates' median wi
 
 **A relief no longer watches lanes outside its own box.** Of six such tests, two were won back: a relief watches its small box for the caller before it, as a point's `watched_s` already said. Without that, a closed lane stayed active for good. The other four assert the margin. One stored body of 0.6.0 reads 3.6 for a closed lane, where that release read 2.5.
 
-**Margins are wide where watches are guessed:** about twice the truth, for 0.6 to 1.4.
+**Margins are wide where watches are guessed:** about twice the truth, for 0.6 to 1.4. [Later work](what-rows-show-of-a-watch.md) dropped the histories that the rows refute.
 
 ## Rims and cracks
 

@@ -36,7 +36,22 @@ The first is near zero on a tidy lane, so it widens only water where vessels man
 | Upwards only, a third of the squared turn between reports | Velocities from sparse positions on a bend read 0.44 to 0.86 |
 
 These were tuned on two draws of 400 gates. On two fresh draws, margins hold 94 and 96% near berths, and 96 and 98% at ordinary gates, for 91% in 0.8.0.
-**Ordinary gates in New York now reach 40% to either side, for 28%.** That would be so with a stated watch too. On the sweep's lanes the widths did not move.
+Ordinary gates in New York then reached 40% to either side, for 28%. On the sweep's lanes the widths did not move.
+
+**That was narrowed afterwards.** About five points of it were the file's guessed watch. These are the medians of 1,210 counts without that reading, with each term added alone to those of 0.8.0.
+
+| Terms | To either side | Margins that hold | The same near berths |
+|---|---|---|---|
+| 0.8.0 | 27.2% | 89.4% | 78.1% |
+| The velocities' spread | 29.5% | 94.4% | 88.9% |
+| The turn between reports | 28.3% | 90.1% | 78.5% |
+| The ends | 28.1% | 91.2% | 82.0% |
+| The growing share | 27.9% | 91.3% | 83.6% |
+| The brief sailing | 27.2% | 89.4% | 78.3% |
+| All | 34.8% | 96.4% | 93.1% |
+
+No one term was the cause. Most gates have a little of some term, and the map's own tenth was fitted with that little in it. Refitting the weights gave only 33.5%. Counting the turn only from a quarter of the count gave 32.1%. Fading out errors under a fifth of the count gave 27.1%, but berths then held 90%, so large errors now count for more.
+On 1,222 fresh counts, **ordinary gates reach 28.0% and hold 94.5%,** where 0.8.0's terms give 27.2% and 91.7%. Near berths they hold 93.1%, and reach 89% where they reached 64%. Most misses there are counts that are too low, so a margin that leans upwards may do better. Giving the low edge 0.6 of the error gained under half a point.
 
 Two berths 100 m apart still read 48 an hour for none, outside the margin. So did two that are 400 m apart, with 10 an hour, if reports came once a minute. [Cutting cells at gaps](gaps-in-cells.md) has since brought such margins down to none.
 
