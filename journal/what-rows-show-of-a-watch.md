@@ -63,13 +63,14 @@ The test is now whether the relief ran only before or after that lane's own traf
 
 A lane beyond the relief's own traffic still stays `active`. The relief sends the same rows if that lane has closed, and if it runs on out of sight. Its margin reaches from 0 to its old traffic, with the cause `guessed_watch`.
 
-## Three misses that the work met
+## Other faults that the work met
 
 | Miss | Cause | Mend |
 |---|---|---|
 | 0.31 of a shared lane, and 1.25 of a whole one | Without a watch, a report that is missed at a pace of three minutes begins a new voyage | Both readings allow for 1.5 times |
 | Twice a night lane's vessels, from files | The first file's outline lacked the lane, and the low reading filled silences only forwards | For a file it fills both ways |
 | A margin from 11.4, for 9.7 | A box over 10 km wide was not watched throughout in the low reading. The allowance for two sensors had hidden that | It is |
+| A margin up to 35,256, for 0.12, once a live receiver followed a week's file | The high reading let the shortest watch of a stream's sources have seen all its vessels | It takes their mean, so a glimpse at most doubles the top |
 
 ## The worst present of 200 harbours
 

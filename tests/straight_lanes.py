@@ -44,12 +44,17 @@ def island(x, y):
 
 
 @contextmanager
-def crossing_lanes(folder, craft=3, **options):
-    """A fleet that has learned two lanes, which cross at the centre: 10 kn east, 6 kn north."""
+def crossing_lanes(folder, craft=3, sensors=1, **options):
+    """A fleet that has learned two lanes, which cross at the centre: 10 kn east, 6 kn north. Each
+    is sent to so many craft, by `sensors` of their own."""
     coastline = folder / "coastline.geojson"
     coastline.write_text(json.dumps(island(*ISLAND)))
     with LocalFleet(folder / "fleet", craft, AREA, coastline=coastline, **options) as fleet:
-        tokens = send_lane(fleet, 0, (4000, 4000), 10, 90), send_lane(fleet, 1, (4000, 4000), 6, 0)
+        tokens = [
+            send_lane(fleet, own + 2 * sensor, (4000, 4000), knots, course_deg)
+            for own, knots, course_deg in ((0, 10, 90), (1, 6, 0))
+            for sensor in range(sensors)
+        ]
         for member in fleet.running.craft:
             with wakemap.Operator(member.api, fleet.running.operator_key) as operator:
                 operator.include(*tokens)

@@ -26,8 +26,8 @@ REMEDY = REMEDIES["guessed_watch"]
 
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory):
-    """Its sensors state no watch."""
-    with crossing_lanes(tmp_path_factory.mktemp("ranges")) as fleet:
+    """Two sensors see each lane, and state no watch."""
+    with crossing_lanes(tmp_path_factory.mktemp("ranges"), craft=4, sensors=2) as fleet:
         yield fleet.folder
 
 

@@ -125,3 +125,17 @@ def test_a_ferry_that_rests_at_night_has_no_lapses_beside_moored_vessels():
     moored = np.broadcast_arrays(t, EAST.real, EAST.imag + 50 * boat, 0, 0, 202_000_000 + boat)
     feed(fleet, in_order(rows, np.reshape(moored, (6, -1)).T), [])
     assert is_useful(crossing(fleet, WEST)[0], an_hour(rows, 35), most=1.6)
+
+
+@pytest.mark.parametrize("states_its_watch", [True, False])
+def test_a_live_sensors_first_minute_after_a_file_has_not_seen_all_the_files_vessels(
+    states_its_watch,
+):
+    rng, fleet = np.random.default_rng(0), Fleet()
+    feed(fleet, filed := ais(rng, WEST, (0, 10), 30), [])
+    live = seen(ais(rng, WEST, (23, 25), 30), t := START_T + 24 * HOUR_S, 60, None)
+    if states_its_watch:
+        fleet.watch("craft", live, t, 60, disc(WEST), ais=True)
+    else:
+        fleet.fold("craft", live)
+    assert is_useful(crossing(fleet, WEST)[0], an_hour(filed, 10), most=3)

@@ -108,7 +108,15 @@ def test_the_page_goes_on_when_its_tokens_batches_are_lost(page, tmp_path):
         expect(page.locator("#stale")).to_be_hidden()
 
 
-def test_the_page_and_the_command_show_a_plain_sensors_lanes_alike(page, fleet):
+@pytest.fixture
+def seen_twice(tmp_path):
+    """Two sensors that state no watch see each lane."""
+    with crossing_lanes(tmp_path, craft=4, sensors=2) as fleet:
+        yield fleet
+
+
+def test_the_page_and_the_command_show_plain_sensors_lanes_alike(page, seen_twice):
+    fleet = seen_twice
     listed = Caller(fleet.running).get("/v1/patterns?period=all")[1]["patterns"]
     assert [each["margin_cause"] for each in listed] == ["guessed_watch"] * 2
     table = wakemap("patterns", "--period", "all", "--fleet", fleet.folder, "--craft", "craft-000")

@@ -53,8 +53,9 @@ def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) ->
 
     if len(at := np.flatnonzero(is_guessed)):
         life, lives = _lives(cells, place, label >= 0)
-        fewest_s = np.where(exposure.states_its_own, exposure.stated_s.clip(1), np.inf)
-        fewest_s = np.minimum(fewest_s, exposure.guessed.fewest_s(life, lives))
+        stated_s = np.where(exposure.states_its_own, exposure.stated_s.clip(1), np.inf)
+        own_s = exposure.guessed.fewest_s(life, lives)
+        fewest_s = np.where(own_s < np.inf, np.minimum(own_s, (own_s + stated_s) / 2), stated_s)
         paused_s = (np.maximum(pause_s, lapses_s) - unsure_s).clip(0)  # Those are left out already.
         high[at] = np.maximum(used_s / _less(fewest_s, paused_s), 1)[at]
         most_s, latest_t = exposure.guessed.most_s()
