@@ -53,7 +53,7 @@ Having the feeder name lent water would be more exact. But a source's name also 
 
 A lane's ordinary gaps make long pauses too, so a fifth of its other time is left to it. With that and [the narrower terms of gates](margins.md#gates-near-berths), New York's gates reach 41% to either side when it is fed as a file, and reached 53% without both.
 
-On 30 fresh lanes each, with under three vessels in sight and three to eight silences, all margins hold: for a file, for a caller that says nothing, for a radar, and for one that restarts. Their tops are 1.1 to 1.9 times the truth at the median.
+On fresh lanes with under three vessels in sight and three to eight silences, 99 of 100 margins hold for a file. All of 40 do for a caller that says nothing, for a radar, and for one that restarts. Their tops are 1.2 to 2.2 times the truth at the median.
 Silences that are no longer than a few of a lane's own gaps are not counted. They leave the rows of a thinner lane, as a sensor that misses vessels does.
 
 ## A lane that closes as its sensor is relieved
