@@ -15,7 +15,7 @@ from wakemap.replication import owner, stream_name
 
 NEVER = {"least_rest_s": 600, "asked_for_s": 600, "shared_for_s": 600}
 """No time passes that would matter."""
-AT_ONCE = NEVER | {"least_rest_s": 0, "usual_share": 1, "most_share": 1, "awaited_share": 1}
+AT_ONCE = NEVER | {"least_rest_s": 0, "usual_share": 1, "most_share": 1}
 
 
 def on_a_loop(test):
@@ -272,7 +272,7 @@ async def test_in_any_order_of_steps_and_fuses_a_read_has_all_that_was_shown_bef
 
 @pytest.mark.parametrize(
     ("fuse_s", "is_awaited", "most_share", "most_apart_s"),
-    [(0.01, False, 0.02, 0.52), (0.2, False, 0.1, 2), (2, False, 0.25, 8), (0.3, True, 0.5, 0.6)],
+    [(0.01, False, 0.02, 0.52), (0.2, False, 0.1, 2), (3, False, 0.5, 6), (0.3, True, 0.5, 0.6)],
 )
 def test_fuses_take_a_bounded_share_of_the_time(fuse_s, is_awaited, most_share, most_apart_s):
     now, starts = [0.0], []

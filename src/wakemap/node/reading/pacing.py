@@ -22,9 +22,8 @@ class Timing(NamedTuple):
     """Of the time, for fuses in the background."""
     most_rest_s: float = 2.5
     """Rather than rest longer, and let answers trail further, they take up to `most_share`."""
-    most_share: float = 0.25
-    awaited_share: float = 0.5
-    """For all fuses, while reads wait for them."""
+    most_share: float = 0.5
+    """Also while reads wait for them."""
     credit_s: float = 2.0
     """Of that share, what was not used within so long may be used at once."""
 
@@ -67,7 +66,7 @@ class Pacing:
     def end_fuse(self) -> None:
         timing, now = self._timing, self._clock()
         took_s, self._has_fused = (now - self._began_at) * self._has_fused, True
-        usual_s, least_s = (took_s * (1 / s - 1) for s in (timing.usual_share, timing.most_share))
-        self._due_at = now + max(timing.least_rest_s, min(usual_s, timing.most_rest_s), least_s)
+        usual_s = took_s / timing.usual_share - took_s
+        self._due_at = now + max(timing.least_rest_s, min(usual_s, timing.most_rest_s))
         paid_until = max(self._rested_at, self._began_at - timing.credit_s)
-        self._rested_at = paid_until + took_s / timing.awaited_share
+        self._rested_at = paid_until + took_s / timing.most_share
