@@ -69,6 +69,13 @@ A repeat on an old feed cannot be refused either, since a call in doubt is promi
 In `lab/dst/discards.py`, the craft of plain sensors now have a wrong clock in three boots of four, and move to new machines. A sensor whose call is refused states the generation, and repeats it.
 They forget only outside the two histories above. Sensors that state their generation meet those too.
 
+| Sensors | Seeds | Failed |
+|---|---|---|
+| Plain, on an early form of the rules | 223000 to 223199 | 1, by the third fault below |
+| Plain, once that was mended | 223200 to 223399 | 3, by the fourth |
+| Plain, on the rules as they are | 223600 to 223799 | 0 |
+| Stating their generation, before the fourth fault was mended | 223400 to 223499 | 0 |
+
 The simulation found five faults in the first form of these rules.
 
 - A craft that restarted within 5 s of its discard, and had lost the time, seemed to agree with its sensor. Its reading had been raised to its own uptime before the two were compared.

@@ -102,7 +102,7 @@ the 8 s above stretch with it. [The journal](../frames-that-stand-alone.md) has 
 ## Formats
 
 Each carries a version. A craft migrates an older ledger when it opens it, and refuses a newer ledger or
-bundle, and a peer of another release.
+bundle, and a peer of release 0.8.0 or earlier. Later releases [work together](../rolling-upgrades.md), in the format that the roster names.
 
 | Where | What |
 |---|---|
