@@ -198,13 +198,15 @@ class Harbour:
         print(f"  the copies hold {counted} rows", flush=True)
 
     def go_live(self, vessels):
-        """The feed's unit hears one report of each vessel."""
-        boat = self.boats[0]
+        """The feeder hears one report of each vessel. It is then stopped, to end its watches."""
+        boat, rows = self.boats[0], self.counted() + vessels
         wait_until("the feed listens", lambda: ":10110" in boat.run("ss -lun"), 60)
         for k in range(vessels):
             report = {"type": 1, "mmsi": 367_000_000 + k, "lon": -74.04, "lat": 40.64 + k / 1000}
             (line,) = encode_dict(report | {"speed": 0, "course": 10}, sentence_type="VDM")
             boat.run(f"echo '{line}' > /dev/udp/127.0.0.1/10110")
+        wait_until("the reports count", lambda: self.counted() >= rows, 60)
+        boat.run("systemctl stop wakemap-feed")
 
     def use(self):
         status, _, _, patterns = manual("Use it")[0].splitlines()
