@@ -33,3 +33,11 @@ A craft took twelve commands as root, and three more for its feeder. `wakemap in
 
 Two other ways to reach the craft lost. `localhost` in each certificate would need `browser.pem` to vouch for that name. A line in `/etc/hosts` is undone by cloud-init at the next boot.
 
+## What was tried
+
+`benchmarks/deployed/week.py` runs the manual's own commands on five machines made of namespaces, with a stand-in for `systemctl`. It installed five craft, backed two up under load, restored four after all had lost their disks, and ended with exactly the week's 163,756 rows.
+Its first run failed at the last stage, since the live feeder's watches went on while the craft were compared. It now stops the feeder first.
+
+`tests/admin/test_units.py` runs the installed units under their restrictions, with one host name for all machines, and then a new one at each start.
+
+No real systemd has started them, and no container engine was at hand. Of `deploy/Containerfile`, the two `pip` commands were run by hand. Three craft and a station then ran from unpacked archives, under its user id.

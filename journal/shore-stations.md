@@ -35,3 +35,25 @@ A relay that keeps is itself the third disk, so this had never shown. A relay wi
 
 Our first guess was that the station refused the pages that go ahead of a long mend. Taking them changed nothing, so it still refuses them: a long mend needs a path of craft.
 
+## On a radio
+
+```sh
+python benchmarks/air_model.py shore --loss 0.1 --kbit 300 --seconds 30 --warm-up 30 --off-s 0 --tape-s 500 --seed 184001 --cache tapes
+```
+
+The station stands where the channel is busiest, among craft that stand still and are a day old. Each figure is of 30 s in one simulated run. Patrols were not run.
+
+| Members | Busiest channel before; with it; after, kbit/s | The station sends | Delay, p99: before; with it; after | An empty disk answers after |
+|---|---|---|---|---|
+| 300 | 52; 53; 51 | 1.7 kbit/s | 9.0; 8.5; 8.7 s | 109 s |
+| 40 | 45; 44; 41 | 1.4 kbit/s | 3.7; 3.8; 3.5 s | 10 s |
+
+So it sends 3% of the busiest channel, and the channel's change is no larger than that between two spans without it. What it sends is its frames' headers, and its share of relaying.
+A station that only listened would save that. It was not built: a neighbour repairs a lost frame only for a member that it hears.
+
+Filling an empty disk is not free. Among 300 it took 109 s, in which that channel reached 243 kbit/s, as it does for a craft. Give a new station a direct link, or start it from a backup.
+
+## On real craft
+
+On direct links, with three of six craft killed, a station with an empty disk answers within the 30 s of `tests/admin/test_stations.py`, with exact counts and for every earlier token. With eight of 16 killed, it took 1.8, 2.2 and 1.9 s from the start of its process.
+With the relay mended, the storm that had failed passes, and so do 80 fresh ones with two stations.
