@@ -52,6 +52,8 @@ def test_a_station_names_craft_to_a_sensor_and_commands_prefer_it_while_it_runs(
     (table := fleet.folder / "rows.csv").write_text("t,x,y,vx,vy\n1.7e9,100,100,4,0\n")
     refused = run("feed", table, "--fleet", fleet.folder, "--craft", "shore-000")
     assert "takes no batches; send them to a craft, such as craft-000" in refused.output
+    refused = run("feed", table, "--api", station.api, "--key-file", fleet.folder / "sensor.key")
+    assert (refused.exit_code, "such as craft-000" in refused.output) == (1, True)
     assert run("feed", table, "--fleet", fleet.folder).exit_code == 0
     eventually(lambda: station.status()["measurements"] == 1)
 

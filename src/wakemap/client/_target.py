@@ -103,13 +103,16 @@ class Target:
     async def greet(
         self, http: aiohttp.ClientSession, timeout_s: float = 5
     ) -> tuple[str, Area, list[str]]:
-        """The fleet's id and area, and the names of the craft that answer.
+        """The fleet's id and area, and the names of the craft that answer a sensor.
 
         Raises `Unavailable` if none does, or if the key is wrong and its file may yet be mended.
         """
         polled = await self.poll(http, "/v1/area", timeout_s)
         attempts = sorted(polled.values(), key=lambda attempt: not attempt.status)
         answers = {name: a for name, a in polled.items() if a.status == 200}
+        for answer in answers.values():
+            if why := answer.reply.get("no_batches"):
+                raise ClientError(f"{answer.api}: {why}")
         if not answers:
             if wrong := [a for a in attempts if a.denied or a.status in (400, 404)]:
                 rotated = wrong[0].status == 401 and self.reread_key

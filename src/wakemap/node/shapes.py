@@ -86,10 +86,11 @@ class Feed(Struct):
 
 
 class Place(Struct):
-    """The fleet's id and area."""
+    """The fleet's id and area. Only a shore station has `no_batches`, which names craft to use."""
 
     fleet: str
     area: Area
+    no_batches: str = ""
 
 
 class RosterNews(Struct):
