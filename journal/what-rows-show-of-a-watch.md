@@ -72,6 +72,13 @@ A lane beyond the relief's own traffic still stays `active`. The relief sends th
 | A margin from 11.4, for 9.7 | A box over 10 km wide was not watched throughout in the low reading. The allowance for two sensors had hidden that | It is |
 | A margin up to 35,256, for 0.12, once a live receiver followed a week's file | The high reading let the shortest watch of a stream's sources have seen all its vessels | It takes their mean, so a glimpse at most doubles the top |
 
+## Scores and costs
+
+On 200 fresh seeds from 181300, 0.5% of answers are wrong and 99.5% of margins hold. [Accuracy](../docs/accuracy.md) has the table. Where craft share their vessels out, 98.8% hold for all time. Before this work that was 96.1% on one set of seeds and 98.5% on another, so the gain there is not shown.
+The sweep's margins for guessed watches are still about twice the truth, since most of its harbours have several sensors, each of which may have seen other vessels. Fifteen harbours miss more than once. The worst reads a quarter of a lane, with a top of 0.41, where a sensor that shares its vessels out works beside two stated ones. Those were not traced.
+
+For four plain craft over 700 s, a step has 6.744 bytes for 6.739. A fold took 4.8 and 5.5 ms for 5.8, on busy cores, so its cost is within the noise. The margins of a young map of 300 plain craft take 12 ms, as before. An old fleet with many reliefs was not timed.
+
 ## The worst present of 200 harbours
 
 Seed 160164 ends at 22:00, an hour after one of its lanes opened for the night. The truth is the last half hour's 2.02 vessels. The pulse fades over half an hour, so it has 1.53, and the lane's mean of 0.66 pulls that to 1.32. The margin ends at 1.99.
