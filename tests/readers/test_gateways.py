@@ -7,41 +7,76 @@ import pytest
 from readers.sentences import T, tagged, vdm
 from readers.spool import Spool
 
-from wakemap.area import KNOT_M_S
-from wakemap.feeder import ages
+from wakemap.area import KNOT_M_S, Area
+from wakemap.batch import Batch
 from wakemap.feeder.courier import Tally
+from wakemap.feeder.doubted import Doubted
+from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.recorder import Recorder
-from wakemap.readers import FileOptions, nmea
+from wakemap.readers import FileOptions
 from wakemap.readers.live import LiveSource
 
 EAST_DEG_S = 7.83e-5
 """At ten knots."""
+FIRST_S = 12
+
+
+class Feeder:
+    """From datagrams to the batches that would be sent, on a clock that the test sets."""
+
+    def __init__(self, monkeypatch):
+        self.now_s, self._sent, self._spool = 0.0, [], Spool()
+        for clock in "monotonic", "clock_gettime", "time":
+            monkeypatch.setattr(time, clock, lambda *_: T + self.now_s)
+        self._source = source = LiveSource("udp://:1", FileOptions(), (), False)
+        self._recorder, self._doubted = Recorder(source, self._spool, Tally()), Doubted(source)
+        self._lookout = Lookout(Area(), "x", None, source.skipped)
+
+    def hear(self, vessel, s, **fields):
+        """It sails east at ten knots, unless it says otherwise."""
+        true = {"lon": -4 + s * EAST_DEG_S, "lat": 53.8 + vessel / 500, "second": s % 60}
+        line = tagged(vdm(mmsi=367_000_000 + vessel, **true | fields), T + self.now_s)
+        self._source.datagram_received(line.encode(), ("127.0.0.1", 1))
+
+    def tick(self, is_ending=False):
+        self._recorder.tick()
+        entries = [(entry.heard[1], entry) for entry in self._spool.read()]
+        parcels = self._doubted.parted(self._lookout.take(entries, [], is_ending))
+        for body in (its.body for its in self._doubted.settled(parcels, is_ending)[0]):
+            columns = {name: body[name] for name in ("t", "x", "y", "vx", "vy")}
+            self._sent.append(columns | {"age_s": T + self.now_s - body["t"]})
+
+    @property
+    def sent(self):
+        """`age_s` is how long each row waited."""
+        return Batch.joined(self._sent)
+
+    @property
+    def said(self):
+        return " ".join(self._source.skipped.notes.values())
 
 
 @pytest.fixture
-def heard(monkeypatch):
-    """Vessels sail east at ten knots, and each `says` what it will. Gives the rows that are sent,
-    their longest wait after the first minute, and the warnings."""
+def feeder(monkeypatch):
+    return Feeder(monkeypatch)
+
+
+@pytest.fixture
+def heard(feeder):
+    """Each vessel `says` what it will. Gives the rows that are sent, their longest wait after the
+    first minute, and the warnings."""
 
     def hear(says, vessels=6, every_s=5, pace=1, reports=60):
-        now_s, rows, waited_s = 0.0, [], 0
-        monkeypatch.setattr(time, "monotonic", lambda: now_s)
-        monkeypatch.setattr(ages, "uptime_s", lambda: now_s)
-        source, spool = LiveSource("udp://:1", FileOptions(), (), False), Spool()
-        recorder = Recorder(source, spool, Tally())
         for s in range(0, reports * every_s, every_s):
-            now_s = s / pace
+            feeder.now_s = s / pace
             for vessel in range(vessels):
-                true = {"lon": -4 + s * EAST_DEG_S, "lat": 53.8 + vessel / 500, "second": s % 60}
-                line = vdm(mmsi=367_000_000 + vessel, **true | says(vessel, s))
-                source.datagram_received(tagged(line, T + now_s).encode(), ("127.0.0.1", 1))
-            recorder.tick()
-            for entry in spool.read():
-                rows, waited_s = (
-                    rows + entry.rows,
-                    max(waited_s, (s > 60) * (now_s - entry.heard[1])),
-                )
-        return nmea.to_reports(rows), waited_s, " ".join(source.skipped.notes.values())
+                feeder.hear(vessel, s, **says(vessel, s))
+            feeder.tick()
+            if every_s > FIRST_S:
+                feeder.now_s += FIRST_S
+                feeder.tick()
+        sent = feeder.sent
+        return sent, sent.age_s[sent.t > T + 60].max(initial=0), feeder.said
 
     return hear
 
@@ -60,10 +95,54 @@ def misses(reports):
         ({"course": 1.6}, "courses are 88 degrees"),
     ],
 )
-def test_a_gateway_that_spoils_all_velocities_sends_no_row(heard, fault, cause, every_s):
-    reports, _, said = heard(lambda *_: fault, every_s=every_s)
+def test_a_gateway_that_spoils_all_velocities_sends_no_row_that_can_be_checked(
+    heard, fault, cause, every_s
+):
+    reports, _, said = heard(lambda *_: fault, every_s=every_s, reports=20)
     assert cause in said
-    assert not len(reports)
+    assert reports.t.tolist() == [T] * 6 * (every_s > FIRST_S)
+    assert ("first reports were sent" in said) == (every_s > FIRST_S)
+
+
+def test_a_lone_first_report_waits_twelve_seconds_and_holds_up_no_vessel_at_rest(feeder):
+    feeder.hear(0, 0)
+    for feeder.now_s in range(20):
+        feeder.hear(1 + feeder.now_s, 0, speed=0)
+        feeder.tick()
+    sent = feeder.sent
+    assert sent.age_s[sent.vx > 0].tolist() == [FIRST_S]
+    assert sent.age_s[sent.vx == 0].tolist() == [0] * 20
+
+
+def test_first_reports_go_as_soon_as_any_vessels_step_is_right(feeder):
+    for s, vessels in (0, range(3)), (5, [0]), (6, [3]):
+        feeder.now_s = s
+        for vessel in vessels:
+            feeder.hear(vessel, s)
+        feeder.tick()
+    assert feeder.sent.age_s.tolist() == [5, 5, 5, 0, 0]
+
+
+def test_a_vessel_that_has_turned_waits_alone_until_another_is_right(feeder):
+    for feeder.now_s in range(0, 400, 10):
+        if (s := feeder.now_s) % 60 == 0:
+            feeder.hear(0, s, course=180 if s == 240 else 90)
+        if s % 60 == 50:
+            feeder.hear(1, s)
+        feeder.hear(2, 0, speed=0, second=s % 60)
+        feeder.tick()
+    sent = feeder.sent[feeder.sent.t > T + 60]
+    assert {t - T: s for t, s in zip(sent.t, sent.age_s, strict=True) if s} == {240: 50}
+
+
+def test_the_first_reports_of_a_source_that_was_wrong_wait_for_their_next(feeder):
+    for vessels, from_s in (range(6), 0), (range(6, 12), 3000):
+        for s in range(0, 600, 20):
+            feeder.now_s = from_s + s
+            for vessel in vessels if s % 60 == 0 else ():
+                feeder.hear(vessel, s, speed=19.4)
+            feeder.tick()
+    assert feeder.sent.t.tolist() == [T] * 6
 
 
 @pytest.mark.parametrize("every_s", [5, 30, 60, 180])

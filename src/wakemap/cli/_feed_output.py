@@ -158,7 +158,10 @@ class Display:
         tally = self.summary.tally
         if tally:
             figures = f"{tally.outcomes['saved']:,} saved, {tally.waiting:,} waiting"
-            self._show("Live", f"{figures}, {source.skipped.counts.total():,} skipped", None)
+            figures += f", {source.skipped.counts.total():,} skipped"
+            if source.motion.trial_s or source.motion.sentences.doubts:
+                figures += ". Later positions must first bear out some velocities."
+            self._show("Live", figures, None)
         self._watch(source.trouble or (tally.trouble if tally else "") or source.silence)
         if tally and (error := tally.errors.get("unknown") or tally.errors.get("invalid")):
             self.summary.skipped.notes.setdefault("unsaved", f"Some rows are given up. {error}")

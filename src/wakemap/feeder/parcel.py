@@ -91,6 +91,11 @@ class Parcel:
         whole = {name: its for name, its in self.body.items() if name in _WHOLE}
         return Parcel("", dict.fromkeys(("t", "x", "y", "vx", "vy"), ()) | whole | {"watch": watch})
 
+    def with_rows(self, which: Any, of: "Parcel") -> "Parcel":
+        """A live one's watch, with some rows of another or of its own."""
+        rows = {name: np.asarray(of.body[name])[which] for name in of.body.keys() - _WHOLE}
+        return Parcel("", self.body | rows)
+
     def cut(self, most_rows: int) -> list["Parcel"]:
         """Its parts share the watched time, one after another."""
         count, parts = max(math.ceil(len(self) / most_rows), 1), []

@@ -22,6 +22,7 @@ from wakemap.feeder import next_calls
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Entry, Label
 from wakemap.feeder.courier import Courier, Tally
+from wakemap.feeder.doubted import Doubted
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.memo import Memo, machine
@@ -182,6 +183,7 @@ class Relay:
         self._memo.name = self._name(self._label)
         await self._remember()
         self._turns, self._replays = {}, Replays(fleet, self._folder, self._source.skipped)
+        self._doubted = Doubted(self._source)
         self._lookouts[self._own] = self._lookout(fleet, self._label)
         self._turns[self._own] = self._turn_of(fleet, self._own)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
@@ -210,7 +212,7 @@ class Relay:
                 await self._read(courier, owners, stop, is_ending)
                 courier.check()
                 unread = sum(backlog.unread for backlog in self._lookouts)
-                if is_ending and not (unread or courier.batches):
+                if is_ending and not (unread or courier.batches or self._doubted.waiting):
                     return
                 await stop.pause(0.05 if unread >= MAX_ROWS and not self._own.on_trial else 1.0)
 
@@ -388,7 +390,13 @@ class Relay:
             lookout.ownership.join(owners.name, owners.craft)
             others = owners.besides(self._selves(label))
             parcels = lookout.take(entries, others, is_ending and not backlog.unread)
+            parcels = self._doubted.parted(parcels) if backlog is self._own else parcels
             backlog.plan(parcels, lookout.ownership.kept)
+            if backlog is self._own:
+                parcels, wrong = self._doubted.settled(parcels, is_ending)
+                for parcel in wrong:
+                    backlog.note(parcel, "invalid")
+                    lookout.rejected += len(parcel)
             courier.send(backlog, parcels)
             self._tally.total -= lookout.rejected
             if left := lookout.ownership.left:

@@ -9,6 +9,7 @@ import time
 import numpy as np
 
 from wakemap.readers import strays
+from wakemap.readers.doubts import Doubts
 from wakemap.readers.legs import UNDER_WAY_M_S, Legs
 from wakemap.readers.motion import Motion
 from wakemap.readers.nmea import to_reports
@@ -16,7 +17,7 @@ from wakemap.readers.radar import Row
 from wakemap.readers.reports import NAMED_TRACKS, Reports, Skipped, SourceError
 from wakemap.readers.steps import Seconds, Steps, Tolerance
 
-_TRIAL_S, _AIS_TRIAL_S = 45.0, 600.0
+_TRIAL_S = 45.0
 _TARGETS = Tolerance(math.radians(5), 0.12, unknown_m=80.0, patience_s=12.0)
 """As for a file."""
 _SENTENCES = Tolerance(math.radians(10), 0.25, unknown_m=3.0, patience_s=200.0)
@@ -25,7 +26,7 @@ _WINDOW_S, _SPARSE_WINDOW_S, _EVERY_S = 120.0, 600.0, 10.0
 _QUIET_S, _SWEEP_S, _WITNESSES = 12.0, 3.0, 3
 _MAX_ROWS = 100_000
 _TURNED_DEG = 20.0
-_CONTRADICTED = "velocity that the positions contradict"
+CONTRADICTED = "velocity that the positions contradict"
 
 
 class LiveMotion:
@@ -39,9 +40,8 @@ class LiveMotion:
 
     @property
     def trial_s(self) -> float:
-        """Rows should wait, but none for longer."""
-        is_on_trial = self.targets.is_on_trial or self._reports.is_on_trial
-        return _AIS_TRIAL_S if self.sentences.steps.is_on_trial else _TRIAL_S * is_on_trial
+        """Rows should wait, but none for longer. AIS sentences wait singly, as `Doubts`."""
+        return _TRIAL_S * (self.targets.is_on_trial or self._reports.is_on_trial)
 
     def judge(self, reports: Reports, unit: str | None = None, is_table: bool = False) -> None:
         for by_ais, verdict in (False, self.targets), (True, self._reports):
@@ -53,14 +53,16 @@ class LiveMotion:
         sound = rows
         if (steps := self.sentences.steps).is_wrong:
             sound = [row for row in rows if not row[6]]
-            if _CONTRADICTED not in self._skipped.notes:
+            if CONTRADICTED not in self._skipped.notes:
                 cure = "Mend the gateway that makes the sentences."
+                if self.sentences.doubts.gave_up:
+                    cure += " Its first reports were sent before any could be checked."
                 note = f"Rows are skipped: the AIS {steps.fault} {cure}"
-                self._skipped.notes[_CONTRADICTED] = note
+                self._skipped.notes[CONTRADICTED] = note
         verdicts = ((self._reports if row[6] else self.targets, row) for row in sound)
         kept = [its.strays.mended(row) for its, row in verdicts if not its.is_wrong]
         if len(kept) < len(rows):
-            self._skipped.add(_CONTRADICTED, count=len(rows) - len(kept))
+            self._skipped.add(CONTRADICTED, count=len(rows) - len(kept))
         return kept
 
 
@@ -110,13 +112,16 @@ class _Sentences:
 
     def __init__(self, skipped: Skipped, seconds: Seconds) -> None:
         self.steps, self._seconds = Steps(_SENTENCES), seconds
+        self.doubts = Doubts(self.steps)
         self._strays, self._checked_t, self._next_s = _Strays(skipped), 0.0, -math.inf
         self._recent, self._new = to_reports([]), list[Row]()
 
     def mended(self, row: Row) -> Row:
         self._new.append(row)
-        self.steps.follow(row, not self._seconds.leave_the_clock, awaits_first=True)
-        return self._strays.mended(row) if abs(row[0] - self._checked_t) < _TRIAL_S else row
+        is_missed = self.steps.follow(row, not self._seconds.leave_the_clock, awaits_first=True)
+        row = self._strays.mended(row) if abs(row[0] - self._checked_t) < _TRIAL_S else row
+        self.doubts.follow(row, is_missed)
+        return row
 
     def check(self) -> None:
         if not self._new:
@@ -182,8 +187,8 @@ class _Verdict:
                 self._try_anew(min(steps.unproved_t, row[0]))
         if abs((t := reports.t[-1]) - self._checked_t) >= _EVERY_S or len(self._recent) > 9999:
             self._check(t, unit, is_table)
-        if steps.is_wrong and _CONTRADICTED not in self._skipped.notes:
-            self._skipped.notes[_CONTRADICTED] = f"Rows are skipped: the {steps.fault}"
+        if steps.is_wrong and CONTRADICTED not in self._skipped.notes:
+            self._skipped.notes[CONTRADICTED] = f"Rows are skipped: the {steps.fault}"
         now_s, moves = time.monotonic(), np.hypot(reports.vx, reports.vy).max() > UNDER_WAY_M_S[0]
         if now_s - (self._under_way_s if moves else self._heard_s) > _QUIET_S:
             self._opened_s, self._is_of_movers = now_s, moves
@@ -204,7 +209,7 @@ class _Verdict:
             motion.check(self._skipped)
         except SourceError as error:
             self.condemn()
-            self._skipped.notes[_CONTRADICTED] = self._cause = (
+            self._skipped.notes[CONTRADICTED] = self._cause = (
                 self._cause or f"Rows are skipped: {error}"
             )
             return

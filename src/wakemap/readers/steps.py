@@ -26,8 +26,6 @@ _IN_NOISE, _NOISE_SHARE, _FIX_M, _NOISES = 2.5, 0.04, 0.1, 60
 _GROSS, _STEADY, _MISS, _CLOCK_S = 0.5, 0.3, 0.2, 1.0
 _WITNESSES, _MOST, _VESSELS = 3, 0.75, 4096
 _PACED_S, _RECALLED = 20.0, 20
-_OFTEN_S = 12.0
-"""The wait for a vessel that has reported twice within a step."""
 
 
 class Tolerance(NamedTuple):
@@ -99,8 +97,12 @@ class Steps:
         self._t, self._proved_t, self._off_t = 0.0, -math.inf, math.inf
         """The time of the last row, of the last that was proved, and since when most are off."""
         self._waits_until_s = -math.inf
+        self._was_wrong = False
+        """And no step has been right since."""
         self.unproved_t = math.inf
         """No row has been proved since this one."""
+        self.first_s = -math.inf
+        """When an unproved first row last came, by `time.monotonic`."""
 
     @property
     def is_wrong(self) -> bool:
@@ -125,9 +127,12 @@ class Steps:
             return f"speeds are {median(map(abs, ratios)):.2g} times what the positions show."
         return f"courses are {off_deg:.0f} degrees from what the positions show."
 
-    def follow(self, row: Row, is_timed: bool, awaits_first: bool = False) -> None:
-        """Unless it `is_timed`, a step's length shows nothing. If it `awaits_first`, a vessel's
-        first row is unproved while no other has lately been proved."""
+    def follow(self, row: Row, is_timed: bool, awaits_first: bool = False) -> bool:
+        """Returns whether the row misses its step, or is under way and has none.
+
+        Unless it `is_timed`, a step's length shows nothing. If it `awaits_first`, a vessel's first
+        row is unproved while no other has lately been proved. That begins a trial only of a source
+        that was wrong."""
         t, lon, lat, vx, vy, vessel, _ = row
         fixes = self._tracks[vessel] = self._tracks.pop(vessel, deque())
         if len(self._tracks) > _VESSELS:
@@ -135,21 +140,24 @@ class Steps:
         if fixes and not -_LATELY_S < t - fixes[-1].t <= LEG_S[1]:
             fixes.clear()
         fix, self._t = _Fix(t, lon, lat, complex(vx, vy), 0j), t
+        is_under_way, step = abs(fix.said) > UNDER_WAY_M_S[0], None
         if fixes:
             last = fixes[-1]
             if t <= last.t or (lon, lat) == (last.lon, last.lat):  # A fix may be held.
-                return
+                return is_under_way
             fix = fix._replace(reckoned=last.reckoned + (last.said + fix.said) / 2 * (t - last.t))
         fixes.append(fix)
         if t - fixes[0].t >= _STEP_S[0]:
-            self._step(vessel, fixes, is_timed and bool(t % 60 or fixes[-2].t % 60 or awaits_first))
-        elif (
-            awaits_first and abs(fix.said) > UNDER_WAY_M_S[0] and abs(t - self._proved_t) > LEG_S[1]
-        ):
-            self.unproved_t = min(self.unproved_t, t)
-            patience_s = _OFTEN_S if len(fixes) > 1 else self._tolerance.patience_s
-            self._waits_until_s = time.monotonic() + patience_s
+            is_timed &= bool(t % 60 or fixes[-2].t % 60 or awaits_first)
+            step = self._step(vessel, fixes, is_timed)
+        elif awaits_first and is_under_way and abs(t - self._proved_t) > LEG_S[1]:
+            self.unproved_t, self.first_s = min(self.unproved_t, t), time.monotonic()
+            if self._was_wrong:
+                self._waits_until_s = self.first_s + self._tolerance.patience_s
         self._judge()
+        is_missed = bool(step.is_unproved or step.off) if step else is_under_way
+        self._was_wrong = self.is_wrong or (self._was_wrong and (is_missed or not step))
+        return is_missed
 
     def _noise_m(self, fixes: deque[_Fix]) -> float:
         """How far a fix lies from where its neighbours put it, whatever was said."""
@@ -164,7 +172,7 @@ class Steps:
         units = (it for it in units if abs((new.lon / it + 0.5) % 1 - 0.5) < 1e-6)
         return max(usual_m, own_m, next(units, 0) * DEGREE_M / 2, _FIX_M)
 
-    def _step(self, vessel: int, fixes: deque[_Fix], is_timed: bool) -> None:
+    def _step(self, vessel: int, fixes: deque[_Fix], is_timed: bool) -> _Step | None:
         new, noise_m = fixes[-1], self._noise_m(fixes)
         needed_s = noise_m / _NOISE_SHARE / max(abs(new.said), UNDER_WAY_M_S[0])
         while len(fixes) > 2 and new.t - fixes[1].t >= min(max(needed_s, _STEP_S[0]), _STEP_S[1]):
@@ -172,7 +180,7 @@ class Steps:
         took_s, made = new.t - fixes[0].t, new.since(fixes[0])
         said = new.reckoned - fixes[0].reckoned
         if not UNDER_WAY_M_S[0] < abs(made) / took_s < UNDER_WAY_M_S[1] or abs(made) < 4 * noise_m:
-            return
+            return None
         made *= 1 if is_timed or not said else abs(said / made)
         noise = _IN_NOISE * noise_m / abs(made)
 
@@ -202,6 +210,7 @@ class Steps:
             self._waits_until_s = max(self._waits_until_s, time.monotonic() + patience_s)
         self.unproved_t = min(self.unproved_t, new.t) if is_unproved else math.inf
         self._proved_t = self._proved_t if is_unproved else new.t
+        return self._steps[vessel]
 
     def _forget(self, vessel: int) -> _Step | None:
         if step := self._steps.pop(vessel, None):
