@@ -13,7 +13,7 @@ from node.read_replica import RETIRED, A, B, Replica, counts_in, next_event, unt
 from wakemap.node.reading.pacing import Pacing, Timing
 from wakemap.replication import owner, stream_name
 
-NEVER = {"least_rest_s": 600, "asked_for_s": 600, "shared_for_s": 600}
+NEVER = dict.fromkeys(["least_rest_s", "asked_for_s", "shared_for_s", "longest_held_s"], 600)
 """No time passes that would matter."""
 AT_ONCE = NEVER | {"least_rest_s": 0, "usual_share": 1, "most_share": 1}
 
@@ -73,6 +73,20 @@ async def test_a_craft_whose_shape_changes_during_every_fuse_is_shown_one_fuse_b
             assert await replica.read() == (1, n)
     replica.fuser.is_stopped = False
     replica.fuser.go_on()
+
+
+@pytest.mark.parametrize("timing", [NEVER, AT_ONCE])
+@on_a_loop
+async def test_nothing_trails_for_long_behind_a_rest_or_a_fuse_that_does_not_end(timing):
+    replica = await being_read(**timing | {"longest_held_s": 0.02})
+    replica.fuser.is_stopped = True
+    async with watching(replica) as (reader, _):
+        await next_event(reader)
+        replica.publish({B: 2}, b"new")
+        assert await next_event(reader) == {stream_name(B): 2}
+    replica.fuser.is_stopped = False
+    replica.fuser.go_on()
+    assert await replica.read() == (1, 2)
 
 
 @on_a_loop
@@ -282,6 +296,16 @@ def test_fuses_take_a_bounded_share_of_the_time(fuse_s, is_awaited, most_share, 
         now[0] = start
         pacing.begin_fuse()
         now[0] += fuse_s
-        pacing.end_fuse()
+        pacing.end_fuse(fuse_s)
     assert 1000 * fuse_s / now[0] < 1.01 * most_share
     assert starts[-1] - starts[-2] < 1.01 * most_apart_s
+
+
+def test_a_fuse_that_waited_long_for_a_processor_is_followed_by_no_long_rest():
+    now = [0.0]
+    pacing = Pacing(Timing(), lambda: now[0])
+    for _ in range(2):
+        pacing.begin_fuse()
+        now[0] += 15
+        pacing.end_fuse(2)
+    assert pacing.next_at(True) < now[0] < pacing.next_at(False) < now[0] + 3

@@ -1,6 +1,7 @@
 """When a craft that is being read fuses its next map, so that fuses take a bounded share of it.
 
-They are timed by the clock, which counts waits for a processor too. So a busy craft rests longer.
+That share is of processor time. A long rest after a fuse that only waited for a processor would
+save nothing, since each fuse costs by the shapes that have changed since the last.
 """
 
 import time
@@ -23,7 +24,9 @@ class Timing(NamedTuple):
     most_rest_s: float = 2.5
     """Rather than rest longer, and let answers trail further, they take up to `most_share`."""
     most_share: float = 0.5
-    """Also while reads wait for them."""
+    """Of a core, also while reads wait for them."""
+    longest_held_s: float = 10.0
+    """A craft that cannot fuse so often makes its reads wait, and lets nothing trail further."""
     credit_s: float = 2.0
     """Of that share, what was not used within so long may be used at once."""
 
@@ -63,10 +66,11 @@ class Pacing:
     def begin_fuse(self) -> None:
         self._began_at = self._clock()
 
-    def end_fuse(self) -> None:
+    def end_fuse(self, processor_s: float) -> None:
         timing, now = self._timing, self._clock()
-        took_s, self._has_fused = (now - self._began_at) * self._has_fused, True
+        took_s, used_s = (now - self._began_at, processor_s) if self._has_fused else (0, 0)
+        self._has_fused = True
         usual_s = took_s / timing.usual_share - took_s
         self._due_at = now + max(timing.least_rest_s, min(usual_s, timing.most_rest_s))
         paid_until = max(self._rested_at, self._began_at - timing.credit_s)
-        self._rested_at = paid_until + took_s / timing.most_share
+        self._rested_at = paid_until + used_s / timing.most_share

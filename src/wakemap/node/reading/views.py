@@ -68,6 +68,8 @@ class Views:
         self._next: asyncio.TimerHandle | None = None
         self._next_at = inf
         self._forgetting: asyncio.TimerHandle | None = None
+        self._overdue: asyncio.TimerHandle | None = None
+        """Set while any craft is held."""
         self._fuser = new_fuser(land, Lock())
         self._answering = ThreadPoolExecutor(1, "answer")
         self._background = ThreadPoolExecutor(1, "fuse")
@@ -88,12 +90,23 @@ class Views:
 
     def _release(self) -> Set[int]:
         self._map = None
+        self._hold_for(None)
         return self._cut.release()
+
+    def _hold_for(self, seconds: float | None) -> None:
+        if self._overdue:
+            self._overdue.cancel()
+        self._overdue = None
+        if seconds is not None and self._cut.held:
+            loop = asyncio.get_running_loop()
+            self._overdue = loop.call_later(seconds, lambda: self._on_moved(self._release()))
 
     def _on_moved(self, crafts: Set[int]) -> None:
         if crafts:
             self._unread |= dict.fromkeys(crafts, self._craft.changes)
             self.expire(self._timing.shared_for_s)
+        if not self._overdue:
+            self._hold_for(self._timing.longest_held_s)
         self._plan()
         self._tell(crafts)
 
@@ -220,7 +233,8 @@ class Views:
 
     def _fuse(self, backlog: Backlog) -> _Fusing:
         """The cut's map, with these newer readings."""
-        fuser, before = self._fuser, self._map
+        fuser, before, before_s = self._fuser, self._map, self.fuse_s
+        held_until = time.monotonic() + self._timing.longest_held_s
         sources = Sources.of({**self.readings, **backlog.readings}, self._craft.roster)
 
         def work() -> model.FleetMap:
@@ -237,13 +251,14 @@ class Views:
                 if before and before is self._map:
                     self._map, moved = fusing, self._cut.advance(backlog)
                     self.expire()
+                    self._hold_for(max(held_until - time.monotonic(), 0))
                 return fused
             except Exception:  # The next read fuses again.
                 moved = self._release()
                 raise
             finally:
                 self._fusing = None
-                self._pacing.end_fuse()
+                self._pacing.end_fuse(self.fuse_s - before_s)
                 self._on_moved(moved)
 
         self._pacing.begin_fuse()
