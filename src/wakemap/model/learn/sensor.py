@@ -40,6 +40,8 @@ class Sensor(msgspec.Struct):
     rows: int = 0
     speed_steps: Floats = msgspec.field(default_factory=lambda: np.zeros(0))
     """The latest changes of speed from one row of a vessel under way to its next."""
+    side_steps: Floats = msgspec.field(default_factory=lambda: np.zeros(0))
+    """The same of its velocity across its course."""
     followed_share: float = 0.0
     """The share of recent rows that continued a likely track."""
     share: float = 0.0
@@ -127,12 +129,14 @@ class Sensor(msgspec.Struct):
 
     def noise_m_s(self, exposes_false: bool) -> float:
         """Zero until tracks have shown it. Slow reports may also differ by manoeuvres. Those are
-        rare and large, so their steps of speed spread more widely than noise would."""
-        if self.is_slow and len(self.speed_steps) >= _SENSOR_ROWS // 2:
+        rare and large, so their steps of speed spread more widely than noise would. And noise is as
+        large across the course as along it, which a ferry's stopping and starting is not."""
+        if self.is_slow and len(self.side_steps) >= _SENSOR_ROWS // 2:
             least, middle, most = np.quantile(self.speed_steps, (0.25, 0.5, 0.9)).tolist()
-            noise_m_s: float = middle / _MEDIAN_STEP
-            plausible = most < _NOISE_SPREAD * least and noise_m_s < settings.WORST_NOISE[1]
-            return noise_m_s if plausible else 0
+            least_aside, aside = np.quantile(self.side_steps, (0.25, 0.5)).tolist()
+            plausible = most < _NOISE_SPREAD * min(least, least_aside)
+            plausible &= max(middle, aside) < _MEDIAN_STEP * settings.WORST_NOISE[1]
+            return float(middle / _MEDIAN_STEP) if plausible else 0
         known = exposes_false and self.rows >= _SENSOR_ROWS
         return float(self.estimates[1]) ** 0.5 * known
 
@@ -153,8 +157,10 @@ class Sensor(msgspec.Struct):
         share = 1 / (4 + dt * dt / 150)
         speed = np.abs(now[1])
         faster = speed - np.abs(now[1] - velocity)
-        under_way = np.abs(faster[speed > settings.MOVING_M_S])
+        under_way = np.abs(faster[moving := speed > settings.MOVING_M_S])
         self.speed_steps = np.append(self.speed_steps, under_way)[-_SPEED_STEPS:]
+        aside = np.abs(velocity * np.sin(np.angle(velocity) - np.angle(now[1] - velocity / 2)))
+        self.side_steps = np.append(self.side_steps, aside[moving])[-_SPEED_STEPS:]
         apart2 = np.abs(place - (now[1] - velocity / 2) * dt) ** 2
         if len(self.recent):
             nearest2 = _nearest2(self.recent)[-len(z) :][trusted]
