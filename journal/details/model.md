@@ -121,7 +121,7 @@ it no preferred course; up to 2.5 times that in disorder. A group is listed if
 
     sum over its pieces of (n - 1) log(n / E)  >  22
 
-which in empty water takes about six vessels, or passes of one ferry. It must also be 1 km long,
+which in empty water takes about six vessels, or passes of one ferry. It must also be 1 km long, where its pieces weigh by their vessels, or in disorder by their track,
 and have been sailed 4 times (8 in disorder), or have 16 vessels a piece, or one in every 8 km.
 In disorder those bars are multiplied by about 1 + ln(weeks), where the weeks are those watched between the group's first vessel and its last. The factor is at least 1, and below 9.
 A *scrap*, a piece of a few rows in a busy stream, is presumed to be old, so a group is also judged by the passes of its other pieces. Its scraps can then at most double those pieces' evidence and length. All other rows count as `other`.
