@@ -2,12 +2,26 @@
 
 The aim is that 2,000 fresh storms pass.
 
+## Since a mend takes what is sure
+
+Seeds 223000 to 224999 ran [without the excuse for a second copy, and with a check of every 410](mending-what-is-sure.md). None lost, doubled or hid a batch, and none showed the case of that excuse.
+In 53 a token got a 410. In one, a craft refused reads for a page that was on no disk, and was emptied. None left a batch uncounted for such a page; of all storms, only 398 is known to.
+
+Two stalled, and did so before that change too. In both, a roll call awaited a retired craft that could not find the fleet, though one side had an address of the other.
+
+| Seed | Cause | Mend |
+|---|---|---|
+| 224108 | The craft was retired before any card of it had spread, and so were all its seeds. Serving craft beckoned only at the addresses on cards | They also beckon at their seeds that no card names |
+| 224991 | The others had moved and lost their disks. It had heard one at its new address, but sought heirs only by cards and seeds | It also tries where it last heard each craft |
+
+Both plans are in `tests/replication/plans/storms/`.
+
 ## Since a head needs its pages
 
 At 354ca783, seeds 220000 to 221999 all pass, and the checker [excuses nothing for a page](no-head-without-its-pages.md). The first 600 had also passed on a draft; the other 1,400 had never been run.
 That bounds the rate of failures at about 3 in 2,000, with 95% confidence.
 
-Two things are easier than they were below. After more than two bad disks, the checker excuses a read that a keeper's second copy has misled, since no rule can mend that.
+Two things were easier than below. After more than two bad disks, the checker excused a read that a keeper's second copy has misled, since no rule can mend that.
 And a storm's healing retires with `--stolen` each retired craft that no longer exists, [as the manual now says](a-roll-call-awaits-hand-overs.md).
 
 ## In 0.8.0
