@@ -105,6 +105,16 @@ def test_without_some_pages_heads_are_compared_rightly_or_not_at_all(seed):
             assert heads.contains(kept, head, other) == is_within
 
 
+def last_lost_round(past, kept, head):
+    """Of the feeds that its first lost page lists, and the pages behind that."""
+    page, rounds = past.codec.chain(head).page, []
+    for name, data in past.cold.pages.back_from(page.name) if page else ():
+        if rounds or name not in kept:
+            links = msgpack.decode(data, type=Leaves).links
+            rounds += [round_of(its.stream) for link in links for its in (link, *link.guests)]
+    return max(rounds, default=0)
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_of_a_head_beyond_comparing_a_mend_adds_every_sure_call_and_none_twice(seed):
     past = Histories(seed, 20)
@@ -120,6 +130,7 @@ def test_of_a_head_beyond_comparing_a_mend_adds_every_sure_call_and_none_twice(s
         sides = [[h for h in some if (h.stream in streams) == out] for out in (False, True)]
         remnant = Remnant.of(kept, *([*map(past.codec.chain, side)] for side in sides))
         counted, others = (set().union(*(past.heads[h][0] for h in side)) for side in sides)
+        assert remnant.doubted <= max(last_lost_round(past, kept, head) for head in some)
         sure = {call for call in others - counted if round_of(call.stream) > remnant.doubted}
         link = remnant.link(new_stream(7, 10_000, past.random))
         guests = dict(each for run in link.guests for each in run.calls())
