@@ -2,6 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from open_bugs import known, require
 from ordered_traffic import BEND, EAST, WEST, reports
 from passages import Fleet, batch_of, cut, in_order, lane
 
@@ -97,3 +98,17 @@ def test_most_vessels_that_stray_or_drift_in_a_harbour_are_odd_and_few_ordinary_
     assert np.logical_or.reduceat(alarms(later.up_to(at)), starts).mean() < 0.02
     speeding, straying, drifting = (np.mean(alarms(runs)) for runs in oddness.planted(later)[1:])
     assert speeding > 0.1 and straying > 0.5 and drifting > 0.5
+
+
+@pytest.mark.long
+@known("a stop is odd only where about 45 passes have gone by; the best test finds three quarters")
+def test_so_are_most_that_drift_after_one_day():
+    rows, fine = Estuary(0).reports(2), {}
+    taught = rows.t < START_T + 86_400
+    for craft, batches in enumerate(holdout.share_out(rows[taught], 3)):
+        *_, fine[str(craft)] = map(model.Learner().fold, batches)
+    ever = model.Fuser().fuse(fine).during("all")
+    *_, drifting = oddness.planted(Tracks(rows[~taught]), 100)
+    found = questions.match(ever, questions.Passes(ever.cells), range(100), drifting)
+    require((share := np.mean([each.rarity < oddness.ALARM for each in found])) > 0.05)
+    assert share > 0.5
