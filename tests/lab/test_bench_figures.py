@@ -3,7 +3,7 @@ import math
 import pytest
 
 from wakemap.errors import WakemapError
-from wakemap.lab.bench import Plan
+from wakemap.lab.bench import Plan, operators
 from wakemap.lab.bench.figures import Latency
 from wakemap.lab.bench.freshness import Arrivals
 from wakemap.lab.bench.meters import Series
@@ -62,3 +62,9 @@ def test_only_survivors_are_sampled():
 def test_a_plan_that_would_measure_nothing_is_refused(options):
     with pytest.raises(WakemapError):
         Plan(**{"craft": 10, "seconds": 60, "warm_up_s": 20} | options)
+
+
+def test_a_batch_is_read_by_all_once_the_operators_of_every_process_have_had_it():
+    assert sorted(number for share in operators.shares(12) for number in share) == [*range(12)]
+    each = [{("a", 1): 2.0, ("a", 2): 3.0}, {("a", 1): 2.5}]
+    assert operators.read_by_all(each) == {("a", 1): 2.5}

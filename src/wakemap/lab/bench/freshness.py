@@ -28,7 +28,7 @@ from wakemap.replication import QUORUM
 Place = tuple[str, int]
 """A batch's stream and `n`."""
 
-_CRAFT_PER_PROCESS = 250
+_CRAFT_PER_PROCESS = 75
 _GATHER_S = 0.4
 _OVERLAP_S = 3.0
 _IN_TOUCH_S = 30

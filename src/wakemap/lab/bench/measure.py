@@ -60,7 +60,7 @@ class Measurement:
         self._subject, self._plan, self._world = subject, plan, world
         self._outcomes: list[Outcome] = []
         self._queries: list[operators.Query] = []
-        self._read_at_s: dict[Place, float] = {}
+        self._reads: list[dict[Place, float]] = []
         self._cores = Cores(plan.craft if subject.fleet else len(subject.pids()))
         self._asked: list[int] = np.resize(plan.survivors[::-1], plan.operators + 1).tolist()
         """Each operator has a craft of its own while they last; then the next takes the survey."""
@@ -171,16 +171,17 @@ class Measurement:
 
         def record(message: operators.Query | dict[Place, float]) -> None:
             if isinstance(message, dict):
-                self._read_at_s = message
+                self._reads.append(message)
             else:
                 self._queries.append(message)
 
         *craft, spare = self._asked
         survey = running, spare, plan.warm_up_s, plan.seconds
-        workers = [
-            Worker(operators.operate, running, craft, plan.total_s, before, on_message=record),
-            Worker(operators.survey, *survey, on_message=record),
-        ]
+        shares = (
+            (running, craft, its, plan.total_s, before) for its in operators.shares(len(craft))
+        )
+        workers = [Worker(operators.operate, *share, on_message=record) for share in shares]
+        workers.append(Worker(operators.survey, *survey, on_message=record))
         if plan.core_share:
             pids = sorted({running.craft[index].pid for index in craft})
             stack.callback(quota.release, pids)
@@ -251,6 +252,7 @@ class Measurement:
         timed = [o for o in due if o.craft in freshness.sampled]
         last = Counter(freshness.last_craft(o) for o in timed if o.receipt.state == "saved")
         queries = [q for q in self._queries if span[0] <= q.due_s < span[1]]
+        read_at_s = operators.read_by_all(self._reads)
         sources = {"kernel": meters.kernel, "metrics": meters.reported}
         counted = {
             "air" if self._plan.range_km else "kernel": meters.kernel,
@@ -273,9 +275,9 @@ class Measurement:
                 freshness.of(o) for o in due if o.craft in freshness.sampled - self._stranded
             ),
             read_freshness=Latency.of(
-                self._read_at_s.get((o.receipt.stream, o.receipt.n), math.inf) - o.due_s
+                read_at_s.get((o.receipt.stream, o.receipt.n), math.inf) - o.due_s
                 for o in due
-                if self._read_at_s and o.due_s < self._started_s + self._plan.total_s - _LAST_READ_S
+                if read_at_s and o.due_s < self._started_s + self._plan.total_s - _LAST_READ_S
             ),
             save=Latency.of(
                 o.settled_s - o.submitted_s if o.receipt.state == "saved" else math.inf for o in due

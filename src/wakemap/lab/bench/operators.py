@@ -13,13 +13,14 @@ import numpy as np
 
 from wakemap.client import AsyncOperator, Attempt, ClientError, Operator, session
 from wakemap.fleet import Running
-from wakemap.lab.bench.freshness import Arrivals
+from wakemap.lab.bench.freshness import Arrivals, Place
 from wakemap.lab.worker import Link, sleep_until
 
 QUERIES_PER_S = 5
 LARGE_POINTS = 10_000
 _LARGE_GAP_S = 10
 _TIMEOUT_S = 10.0
+_PER_PROCESS = 5
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,21 +33,40 @@ class Query:
     """Infinite if it failed."""
 
 
+def shares(operators: int) -> list[range]:
+    """Those of each process. On a full machine one gets no more time than a craft does, and the
+    queries of too many would wait in it."""
+    count = math.ceil(operators / _PER_PROCESS)
+    return [range(first, operators, count) for first in range(count)]
+
+
+def read_by_all(each: Sequence[Mapping[Place, float]]) -> dict[Place, float]:
+    """From the last message of each process."""
+    places = set.intersection(*map(set, each)) if each else set()
+    return {place: max(its[place] for its in each) for place in places}
+
+
 async def operate(
-    link: Link, running: Running, craft: Sequence[int], seconds: int, before: Mapping[str, int]
+    link: Link,
+    running: Running,
+    craft: Sequence[int],
+    share: range,
+    seconds: int,
+    before: Mapping[str, int],
 ) -> None:
-    """One operator at each of `craft`, who asks for the patterns and for a point in turn.
+    """A `share` of the operators, of whom one is at each of `craft`. Each asks for the patterns and
+    for a point in turn.
 
     Each query carries the token of the one before, so it waits for it. That wait is counted.
-    The last message tells when each batch had been in an answer to every operator.
+    The last message tells when each batch had been in an answer to all of them.
     """
-    rng, arrivals = np.random.default_rng(0), Arrivals(len(craft), before)
+    rng, arrivals = np.random.default_rng(share.start), Arrivals(len(share), before)
 
     async def operator(number: int) -> None:
         api = running.craft[craft[number]].api
 
         def note(attempt: Attempt) -> None:
-            arrivals.advance(number, attempt.reply.get("version", {}), attempt.ended_s)
+            arrivals.advance(share.index(number), attempt.reply.get("version", {}), attempt.ended_s)
 
         client = AsyncOperator(
             http, api, running.operator_key, timeout_s=_TIMEOUT_S, patience_s=0, on_attempt=note
@@ -64,7 +84,7 @@ async def operate(
 
     async with session(running.ca) as http:
         started_s = await link.ready()
-        await asyncio.gather(*map(operator, range(len(craft))))
+        await asyncio.gather(*map(operator, share))
     link.send(arrivals.at_all_s)
 
 
