@@ -85,6 +85,9 @@ A miss counts as an infinite time, so more than 1% of misses leave no p99. Senso
 keep a fixed schedule whatever the fleet does, each sensor at its own point in the second. The
 harness's own lateness is printed, and is inside every latency but a save's.
 
+Up to 0.8.0 a save included that lateness, and `--core-share` gave fixed turns on one core. It now charges processor time, with 20 ms of credit.
+Both are kinder, so neither compares with earlier figures. Time older code only under this harness.
+
 Up to 120,000 batches are made before the timed part, and summed for the check after it. Above 28 local craft a core (on Linux, with six
 cores or more), the harness keeps a tenth of the cores, and each craft that is not queried is pinned
 to one of the rest. Smaller fleets are left to the kernel.

@@ -23,7 +23,7 @@ A bare CSV or GeoJSON file has the header `Wakemap-Digest`, and `Wakemap-Token` 
 
 Each server-sent event is `data: {"version": {...}}`: first the whole vector, then the entries that
 advanced, of `finished` too. `?stream=A,B` limits it. Every later read at that craft reflects the event. So while a craft's map is being read,
-another craft's step that changes the map is told only once the next map is ready. A comment comes
+another craft's step that changes the map is told once the next map is ready, or after 10 s. A comment comes
 every 10 s of silence. It ends when its key is revoked, or the craft stops answering reads.
 
 A call is a feed and a number. Rows that are sent again under another call are another batch, and count again. That holds through an upgrade:

@@ -4,13 +4,16 @@ import asyncio
 import weakref
 from functools import wraps
 from random import Random
+from unittest.mock import MagicMock
 
 import pytest
 import uvloop
 from msgspec.structs import replace
 from node.read_replica import RETIRED, A, B, Replica, counts_in, next_event, until, watching
 
+from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.pacing import Pacing, Timing
+from wakemap.node.reading.tokens import Tokens
 from wakemap.replication import owner, stream_name
 
 NEVER = dict.fromkeys(["least_rest_s", "asked_for_s", "shared_for_s", "longest_held_s"], 600)
@@ -156,6 +159,21 @@ async def test_a_token_hastens_the_next_map_and_keeps_no_other_read_waiting():
     replica.fuser.go_on()
     await until(lambda: replica.views.catch_up({B: 2}, changes))
     assert await replica.read() == (1, 2) and replica.fuser.fuses == 2
+
+
+@pytest.mark.parametrize("fuse_ends", [True, False])
+@on_a_loop
+async def test_a_token_is_admitted_with_the_next_map_or_else_when_its_wait_is_over(fuse_ends):
+    replica, tokens, driver = await being_read(**NEVER), Tokens(b"secret"), MagicMock()
+    driver.craft, driver.__enter__.return_value.lacks = replica.craft, lambda _: {}
+    replica.craft.retired, replica.fuser.is_stopped = False, not fuse_ends
+    replica.publish({B: 2}, b"new")
+    admission = Admission(driver, tokens, replica.views, wait_s=600 if fuse_ends else 0.02)
+    await admission.admit(tokens.token({B: 2}))
+    assert counts_in(replica.views.shared()) == (1, 2)
+    replica.fuser.is_stopped = False
+    replica.fuser.go_on()
+    assert await replica.read() == (1, 2)
 
 
 @pytest.mark.parametrize("reads", [0, 1])

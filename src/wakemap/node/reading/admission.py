@@ -1,7 +1,7 @@
 """Lets a read in only when the craft has caught up, and holds all that its token names."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
@@ -11,7 +11,6 @@ from wakemap.node.reading.views import Views, Watcher
 from wakemap.node.refusal import Refusal
 from wakemap.replication import owner, stream_name
 
-_TOKEN_WAIT_S = 2.0
 _LOOK_EVERY_S = 0.25
 """After a lost shelf an old token may take a page, whose coming wakes no watcher."""
 _FEW_TOKENS = 200
@@ -22,7 +21,9 @@ _HAND_OVER = ". A retired craft must hand over; if it never can, retire it with 
 
 
 class Admission:
-    def __init__(self, driver: Driver, tokens: Tokens, views: Views) -> None:
+    def __init__(self, driver: Driver, tokens: Tokens, views: Views, wait_s: float = 2.0) -> None:
+        """A read waits `wait_s` for what its token names."""
+        self._wait_s = wait_s
         self._driver, self._craft = driver, driver.craft
         self._tokens, self._views = tokens, views
 
@@ -55,15 +56,23 @@ class Admission:
             return self.require_ready()
         lacking = self._behind(version := await self.decoded(tokens))
         self.require_ready()
+        until = asyncio.get_running_loop().time() + self._wait_s
         if lacking:
             await self._wait_for(lacking, version)
         if not (is_shown := partial(self._views.catch_up, version, self._craft.changes))():
-            woken = asyncio.Event()
-            with self.watching(lambda _: woken.set()):
-                while not is_shown():
-                    woken.clear()
-                    await woken.wait()
+            await self._wait_until_shown(is_shown, until)
         self.require_ready()
+
+    async def _wait_until_shown(self, is_shown: Callable[[], bool], until: float) -> None:
+        woken = asyncio.Event()
+        try:
+            with self.watching(lambda _: woken.set()):
+                async with asyncio.timeout_at(until):
+                    while not is_shown():
+                        woken.clear()
+                        await woken.wait()
+        except TimeoutError:
+            self._views.show_all()
 
     async def decoded(self, tokens: str) -> dict[int, int]:
         try:
@@ -83,7 +92,7 @@ class Admission:
         woken = asyncio.Event()
         try:
             with self.watching(lambda _: woken.set()):
-                async with asyncio.timeout(_TOKEN_WAIT_S):
+                async with asyncio.timeout(self._wait_s):
                     while lacking:
                         with suppress(TimeoutError):
                             await asyncio.wait_for(woken.wait(), _LOOK_EVERY_S)

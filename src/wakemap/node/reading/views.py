@@ -88,6 +88,11 @@ class Views:
             self.expire()
         self._on_moved(moved if self._cut.may_stay_pinned else moved | self._release())
 
+    def show_all(self) -> None:
+        """Gives the map up. Reads of it then wait for the next."""
+        self.expire()
+        self._on_moved(self._release())
+
     def _release(self) -> Set[int]:
         self._map = None
         self._hold_for(None)
@@ -98,8 +103,7 @@ class Views:
             self._overdue.cancel()
         self._overdue = None
         if seconds is not None and self._cut.held:
-            loop = asyncio.get_running_loop()
-            self._overdue = loop.call_later(seconds, lambda: self._on_moved(self._release()))
+            self._overdue = asyncio.get_running_loop().call_later(seconds, self.show_all)
 
     def _on_moved(self, crafts: Set[int]) -> None:
         if crafts:
@@ -151,7 +155,7 @@ class Views:
     def snapshot(self) -> Snapshot:
         """Of the cut as it is now. Later reads share it, so none goes back behind it."""
         if self._map and not self._cut.may_stay_pinned:
-            self._on_moved(self._release())
+            self.show_all()
         last, self._expires_at = self._snapshots.last, inf if self._craft.ready else -inf
         if not last or self._unread or last.roster is not self._craft.roster:
             crafts, self._unread = self._unread.keys(), {}
@@ -229,7 +233,7 @@ class Views:
         elif self._cut.held and self._pacing.is_asked:
             self._fuse(self._cut.backlog())
         elif self._cut.held:
-            self._on_moved(self._release())
+            self.show_all()
 
     def _fuse(self, backlog: Backlog) -> _Fusing:
         """The cut's map, with these newer readings."""
@@ -277,5 +281,5 @@ class Views:
             return self._keep_fuser()
         self._fuser = self._new_fuser(self._land, Lock())
         self._pacing = Pacing(self._timing)
-        self._on_moved(self._release())
+        self.show_all()
         self._in_background(memory.give_back)
