@@ -39,7 +39,7 @@ class ScriptedCraft:
         self.can_save = True
         self.on_fold = lambda: None
         self.reads = deque()
-        self.tokens_seen = []
+        self.tokens_seen, self.read_fields = [], {}
         self.events, self.watch_stays_s = [], 0
         self.port = 0
         self.prefix = "f"
@@ -176,7 +176,7 @@ class ScriptedCraft:
         n = self.reads.popleft() if len(self.reads) > 1 else self.reads[0]
         if n is None:
             return reply(503, error="catching up", waiting_for=["craft-007"])
-        return reply(200, version={"s": n}, token=f"s:{n}")
+        return reply(200, version={"s": n}, token=f"s:{n}", **self.read_fields)
 
     async def _watch(self, request):
         response = web.StreamResponse()

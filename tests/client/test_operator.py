@@ -53,6 +53,18 @@ def test_giving_up_repeats_what_the_craft_waits_for():
     scenario([[None], [0]], play, patience_s=0)
 
 
+def test_a_session_warns_once_that_its_reads_leave_batches_out(caplog):
+    async def play(operator, a, _):
+        await operator.status()
+        assert not caplog.text
+        a.read_fields["left_out"] = ["craft-007"]
+        await operator.status()
+        await operator.status()
+        assert caplog.text.count("Batches of craft-007 may be missing") == 1
+
+    scenario([[1], [1]], play)
+
+
 def test_a_wrong_key_fails_at_once():
     async def play(operator, *_):
         with pytest.raises(ClientError, match="wrong key") as caught:

@@ -151,6 +151,23 @@ def test_of_a_smaller_summary_whose_page_is_lost_the_later_boots_are_counted():
     assert (s.counted(s.origin), s.origin.craft.face.left_out) == (1 + 8 + 3, [0])
 
 
+def test_without_the_piece_of_a_sure_batch_reads_say_so_and_the_craft_that_saved_it_refuses():
+    s = beside_a_lost_page(1)
+    s.fresh(2)
+    s.fly(1, 1)
+    for _ in range(2):  # Until the keepers have let the first boot's head go.
+        s.wait(10)
+        for host in s.restored:
+            host.write_checkpoint()
+    s.wait(10)
+    forget(s, "oh", [s.origin, *s.restored])
+    s.start(*s.away)
+    s.wait(90)
+    assert all(s.read(host) for host in s.away)
+    assert {(s.counted(h), h.craft.face.readings[0].leaves_out) for h in s.away} == {(7, True)}
+    assert "empty this data folder" in s.origin.craft.face.waiting_for()[0]
+
+
 def with_a_call_in_doubt():
     """The lost page is of the boot that opened this feed."""
     s = beside_a_lost_page(1)

@@ -26,7 +26,7 @@ from wakemap.client._http import (
     encode,
     pauses_s,
 )
-from wakemap.replies import Forecasts, Gate, Matches, Zone
+from wakemap.replies import LOSSES, Forecasts, Gate, Matches, Zone
 from wakemap.tracks import SECONDS
 
 _TOKENS_PER_READ = 32
@@ -126,7 +126,7 @@ class AsyncOperator:
     `patience_s`; but while some craft are untried, not before twice `timeout_s`.
 
     Reads go back only if the fleet says that batches which they had counted are lost. The session
-    then logs a warning, notes them in `lost`, and goes on.
+    then logs a warning, notes them in `lost`, and goes on. It also warns of a read's `left_out`.
     """
 
     def __init__(
@@ -158,6 +158,7 @@ class AsyncOperator:
         self._announced: dict[str, int] = {}
         self._version: dict[str, int] = {}
         """That of the last read."""
+        self._left_out: list[str] = []
         self.lost: dict[str, int] = {}
         """The streams that it had seen up to these counts, which no craft has any more."""
 
@@ -339,7 +340,10 @@ class AsyncOperator:
         if "version" in reply:
             if not all(reflects(reply, stream, n) for stream, n in announced.items()):
                 return False
-            self._version = reply["version"]
+            self._version, left_out = reply["version"], reply.get("left_out", [])
+            if left_out and left_out != self._left_out:
+                log.warning("%s", LOSSES["left_out"][1].format(craft=", ".join(left_out)))
+            self._left_out = left_out
         if "token" in reply:  # The area has none, say.
             self._token = reply["token"]
             self._event_tokens = dict(self._event_tokens.items() - events.items())
