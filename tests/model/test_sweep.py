@@ -39,6 +39,11 @@ def test_ais_that_listens_only_in_a_lanes_quiet_hours_does_not_discount_its_rada
     assert found and not any(each.is_off for each in found)
 
 
+def test_the_margins_hold_where_a_craft_has_a_stated_radar_and_a_receiver_that_says_nothing():
+    """The receiver is taken to watch beside all the craft's traffic, even the radar's."""
+    assert all(a.holds for a in sweep.answers(181461) if a.when == "all" and a.what != "point")
+
+
 def test_the_worst_present_of_200_harbours_is_barely_outside_its_margins():
     """One of its lanes opened for the night an hour ago, which the next test draws afresh."""
     found = [a for a in sweep.answers(160164, STATED) if a.when == "present"]

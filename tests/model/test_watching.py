@@ -113,6 +113,18 @@ def test_the_margin_is_useful_for_craft_that_share_a_lane_and_their_nights_off()
     assert margins_hold(shared, alone)
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("seed", SEEDS[:3])
+def test_the_margin_is_useful_for_new_lanes_that_four_craft_share(seed):
+    alone, shared = Fleet(), Fleet()
+    for day in range(5):
+        for batch in minutes(np.random.default_rng([seed, day]), HERE, 0.4):
+            alone.fold("first", batch := batch + day * 24 * HOUR_S * np.eye(6)[0])
+            for craft in np.unique(batch[:, 5] % 4):
+                shared.fold(str(craft), batch[batch[:, 5] % 4 == craft])
+    assert margins_hold(shared, alone, least=0.08, most=3)
+
+
 @pytest.mark.parametrize("boats_m", [(-2000, 2000), (100,)], ids=["around it", "within it"])
 def test_a_relief_that_sees_only_empty_water_on_a_lane_puts_it_to_sleep(boats_m):
     rows = in_order(lane(np.random.default_rng(0), HERE, 6, (0, 2), an_hour=120))

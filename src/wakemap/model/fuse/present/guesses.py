@@ -53,9 +53,7 @@ def factors(census: Census, cells: Traffic, labels: Ints, exposure: Exposure) ->
 
     if len(at := np.flatnonzero(is_guessed)):
         life, lives = _lives(cells, place, label >= 0)
-        stated_s = np.where(exposure.states_its_own, exposure.stated_s.clip(1), np.inf)
-        own_s = exposure.guessed.fewest_s(life, lives)
-        fewest_s = np.where(own_s < np.inf, np.minimum(own_s, (own_s + stated_s) / 2), stated_s)
+        fewest_s = _beside_stated(exposure.guessed.fewest_s(life, lives), census, cells, exposure)
         paused_s = (np.maximum(pause_s, lapses_s) - unsure_s).clip(0)  # Those are left out already.
         high[at] = np.maximum(used_s / _less(fewest_s, paused_s), 1)[at]
         most_s, latest_t = exposure.guessed.most_s()
@@ -95,6 +93,16 @@ def _lives(cells: Traffic, place: Ints, is_listed: NDArray[np.bool_]) -> tuple[I
     ]
     lives, life = np.unique(edges[0] - 1j * edges[1], return_inverse=True)
     return life, np.array([lives.real - settings.THIN_S, lives.imag + settings.THIN_S])
+
+
+def _beside_stated(own_s: Floats, census: Census, cells: Traffic, exposure: Exposure) -> Floats:
+    """A cell's stream may also have stated a watch there, which may have seen up to twice the share
+    of its vessels that it has of its component's. A body does not tell that share from a file's."""
+    stated_s = np.where(exposure.states_its_own, exposure.stated_s.clip(1), np.inf)
+    filed = np.array([its.filed for its in census.watches.each])[census.stream]
+    share = (2 * pulses.shares(census.records).sum(axis=0) * ~filed).clip(max=1)[cells.component]
+    rates = 1 / own_s, 2 / (own_s + stated_s), share / stated_s + (1 - share) / own_s
+    return np.where(own_s < np.inf, 1 / np.max(rates, axis=0).clip(1e-30), stated_s)
 
 
 def _less(seconds: Floats, pause_s: Floats) -> Floats:

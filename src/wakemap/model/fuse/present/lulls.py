@@ -5,7 +5,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.model.fuse.watches import Watches
-from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.moments import Ints, runs
 from wakemap.model.publish import stays
 from wakemap.model.settings import present as settings
 
@@ -42,3 +42,21 @@ def failed_together(table: stays.Table) -> NDArray[np.bool_]:
     outages, failed = np.append(began[together], np.inf), np.zeros(len(table), bool)
     failed[at] = outages[outages.searchsorted(began - settings.TOGETHER_S)] < began + settings.GAP_S
     return failed
+
+
+def cut_off(table: stays.Table, stream: Ints) -> NDArray[np.bool_]:
+    """The stays after which a caller was surely off. One with few vessels cannot tell, but another
+    can that stopped and began again with it, in a box that meets its own."""
+    is_off = stays.is_marked(table, stays.CUT_OFF)
+    at = np.flatnonzero((table["shape"] == stays.BOX) & (table["sensor"] == stays.ASSUMED))
+    at = at[np.lexsort((table["start"][at], stream[at]))]
+    goes_on = np.diff(stream[at]) == 0
+    at, next_t = at[:-1][goes_on], table["start"][at[1:][goes_on]]
+    end, sure, other = table["end"][at], np.flatnonzero(is_off[at]), np.flatnonzero(~is_off[at])
+    sure, within_s = sure[end[sure].argsort(kind="stable")], settings.GAP_S
+    first, stop = end[sure].searchsorted([end[other] - within_s, end[other] + within_s])
+    sure, other = sure[runs(first, stop - first)], other.repeat(stop - first)
+    a, b = (stays.columns(table)[at[own], 6:10] for own in (sure, other))
+    meet = (abs(a - b)[:, :2] < (a + b)[:, 2:]).all(axis=1)
+    is_off[at[other[meet & (abs(next_t[sure] - next_t[other]) < within_s)]]] = True
+    return is_off
