@@ -20,11 +20,20 @@ The second row showed that sharing was not the cause, as we had thought. So the 
 | The sensor watched through each night | It stopped with twenty vessels in sight, and began again with as many. A body marks such a stay `CUT_OFF` | The first row's low edge rises from 0.08 to 4.4, or to 8.9 with the next |
 | The craft has two sensors | Each batch goes on from the last, which two callers' cannot both do. The mark is `ALONE` | A plain fleet's low edge is 0.77 again |
 | The sensor watched each lane only on the day when that ran | The same stream saw other lanes in the same square on the other days | The first row's top falls from 338 to 35 |
-| A new lane's present is too low by the share of the watch that came before it | The present already divides by its own life, so that was counted twice | The present's top is 26 |
+| A new lane's present is too low by the share of the watch that came before it | The present already divides by its own life, so that was counted twice | The present's top falls from 633 to 39, with the row above |
 
 The first two are bits of a field that such stays did not use, so the format of bodies is the same, and an older body has the wider margin.
 
 **The first test for an outage was too strict.** It asked for a quarter of the usual vessels at both ends, and chance failed one night of twelve. One doubted night outweighs twelve days of twelve minutes, and the low edge was 1.7 for 22. A night that is wrongly marked costs only its own share. The test now asks for more vessels than could have come in one report's time, or left in three.
+
+**That was enough only for two craft.** An independent model tried three and four. Each then has so few vessels that some nights fail the test, and low edges fell to 0.2 for 22. A craft now also counts as off if another on its water surely stopped and began again with it.
+The present's top missed in 6 of its 28 cases too. Taking a new lane's own life out of the high reading had taken the sharing out with it, so the reading now keeps the number of sources that have lately watched. These are the medians of 15 fresh seeds each, in shares of one craft's reading. All 90 margins hold.
+
+| Craft | All time | The present |
+|---|---|---|
+| Two | 0.39 to 1.74 | 0.25 to 2.07 |
+| Three | 0.26 to 1.77 | 0.17 to 2.11 |
+| Four | 0.19 to 1.81 | 0.13 to 2.28 |
 
 **Counting twin tracks** was weighed for the second row, and not built. A sample of places on each full minute would show two sensors even within one batch. But in dense lanes many vessels have a neighbour by chance, and a second sensor's offset is unknown. The order of batches needs neither. Its price is that one caller which lists a vessel under two ids is no longer allowed for, as it never was with a stated watch. Those are the rows of a tug and its barge.
 
@@ -70,14 +79,14 @@ A lane beyond the relief's own traffic still stays `active`. The relief sends th
 | 0.31 of a shared lane, and 1.25 of a whole one | Without a watch, a report that is missed at a pace of three minutes begins a new voyage | Both readings allow for 1.5 times |
 | Twice a night lane's vessels, from files | The first file's outline lacked the lane, and the low reading filled silences only forwards | For a file it fills both ways |
 | A margin from 11.4, for 9.7 | A box over 10 km wide was not watched throughout in the low reading. The allowance for two sensors had hidden that | It is |
-| A margin up to 35,256, for 0.12, once a live receiver followed a week's file | The high reading let the shortest watch of a stream's sources have seen all its vessels | It takes their mean, so a glimpse at most doubles the top |
+| A margin up to 35,256, for 0.12, once a live receiver followed a week's file | The high reading let the shortest watch of a stream's sources have seen all its vessels | It takes their mean, so a glimpse at most doubles the top. The mean alone then missed a cell that only a stated radar saw, on seed 181461, so a stated source also counts by its share of the rows |
 
 ## Scores and costs
 
-On 200 fresh seeds from 181300, 0.5% of answers are wrong and 99.5% of margins hold. [Accuracy](../docs/accuracy.md) has the table. Where craft share their vessels out, 98.8% hold for all time. Before this work that was 96.1% on one set of seeds and 98.5% on another, so the gain there is not shown.
-The sweep's margins for guessed watches are still about twice the truth, since most of its harbours have several sensors, each of which may have seen other vessels. Fifteen harbours miss more than once. The worst reads a quarter of a lane, with a top of 0.41, where a sensor that shares its vessels out works beside two stated ones. Those were not traced.
+On 200 fresh seeds from 181300, 0.5% of answers were wrong and 99.5% of margins held. The mends for seed 181461 and for four craft came afterwards, and made that 0.4% and 99.6%. [Accuracy](../docs/accuracy.md) has the table. Where craft share their vessels out, 98.8% hold for all time. Before this work that was 96.1% on one set of seeds and 98.5% on another, so the gain there is not shown.
+The sweep's margins for guessed watches are still about twice the truth, since most of its harbours have several sensors, each of which may have seen other vessels. Fourteen harbours miss more than once. The worst reads a quarter of a lane, with a top of 0.41, where a sensor that shares its vessels out works beside two stated ones. Those were not traced.
 
-For four plain craft over 700 s, a step has 6.744 bytes for 6.739. A fold took 4.8 and 5.5 ms for 5.8, on busy cores, so its cost is within the noise. The margins of a young map of 300 plain craft take 12 ms, as before. An old fleet with many reliefs was not timed.
+For four plain craft over 700 s, a step has 6.744 bytes for 6.739. A fold took 4.8 and 5.5 ms for 5.8, on busy cores, so its cost is within the noise. The margins of a young map of 300 plain craft take 12 ms, as before. An old fleet with many reliefs or shifts was not timed.
 
 ## The worst present of 200 harbours
 

@@ -111,7 +111,7 @@ These *guessed* sources add up where each has had traffic, and elsewhere their t
 |---|---|
 | When did it watch? | Through gaps of up to five minutes, unless they last over 15 s and 30 rows were due in them. If its vessels were seen to leave, through *lulls* of up to 12 hours. Lulls that begin together at three craft with few vessels each were an outage, and none counts while another watch is sure of that water |
 | Where did it watch? | Within 100 m of the hull of its traffic in each square. For traffic that ran only before or after it, also in the box around its rows, if that is under 10 km wide |
-| Was it surely off? | Yes, if the vessels in sight at both ends of the silence number over two, and over those that leave or come in so short a time. The low reading fills only other silences |
+| Was it surely off? | Yes, if the vessels in sight at both ends of the silence number over two, and over those that leave or come in so short a time. Also if another caller in a box that meets was surely off from and until the same five minutes. The low reading fills only other silences |
 | Is it one sensor? | Yes, if for 95% of its time, in all and recently, most of a batch's rows are newer than all earlier ones and follow a row of the last batch. Else the low reading halves its vessels |
 | May it have lapsed? | Yes, in a pause that lacks 1,000 s of the lane's usual vessel time, unless it then had three vessels in sight in the same square of 8 km. That holds for files and `guessed` sources too. A file's pause must also last for 2.5 to 6 headways of distinct vessels, or hold whole files. The high reading takes off the sum, less a fifth of the other time |
 | Has it gone elsewhere? | Yes, if its rows after an outage lie over 4 km from that box |
