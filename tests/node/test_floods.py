@@ -57,6 +57,24 @@ def test_between_any_two_reads_of_a_crowd_the_loop_serves_others():
     assert order.count("read") == 192 and "read read" not in " ".join(order)
 
 
+def test_a_read_of_another_kind_passes_a_crowd_of_which_some_have_left():
+    room, order = Room(), []
+
+    async def read(call):
+        await room.enter(call)
+        order.append(call)
+
+    async def scenario():
+        crowd = [asyncio.create_task(read(call)) for call in ["points"] * 64 + ["status"]]
+        await asyncio.sleep(0)
+        for caller in crowd[10:20]:
+            caller.cancel()
+        await asyncio.wait(crowd)
+
+    asyncio.run(scenario())
+    assert len(order) == 55 and order.index("status") < 3
+
+
 def test_open_pages_share_a_description_of_the_fleet_until_the_craft_saves(monkeypatch):
     """Each description takes a fiftieth of a second, and a page asks every hundredth."""
     monkeypatch.setattr(overview, "describe", describe := MagicMock(return_value={}))

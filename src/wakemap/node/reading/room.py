@@ -1,7 +1,7 @@
 """Keeps a crowd of readers from holding up the event loop, which sensors' batches need too."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
 
@@ -13,7 +13,8 @@ class Room:
 
     def __init__(self, places: int = 64) -> None:
         self._places, self._taken = places, Counter[Hashable]()
-        self._entering = asyncio.Lock()
+        self._waiting: dict[Hashable, deque[asyncio.Future[None]]] | None = None
+        """None while no read has just gone on."""
 
     def require(self, call: Hashable) -> None:
         if self._taken[call] >= self._places:
@@ -29,8 +30,24 @@ class Room:
             self._taken[call] -= 1
 
     async def enter(self, call: Hashable) -> None:
-        """Before any costly step. One read goes on in each turn of the loop, so a save waits behind
-        few of them, however many have come."""
+        """Before any costly step. In each turn of the loop one read goes on, and the kinds of call
+        take turns. So a save or a cheap read waits behind few, however many have come."""
         with self.place(call):
-            async with self._entering:
-                await asyncio.sleep(0)
+            loop = asyncio.get_running_loop()
+            if self._waiting is None:
+                self._waiting = {}
+                loop.call_soon(self._let_one_in)
+            else:
+                self._waiting.setdefault(call, deque()).append(turn := loop.create_future())
+                await turn
+
+    def _let_one_in(self) -> None:
+        if not self._waiting:
+            self._waiting = None
+            return
+        line = self._waiting.pop(call := next(iter(self._waiting)))
+        if not (turn := line.popleft()).cancelled():
+            turn.set_result(None)
+        if line:
+            self._waiting[call] = line
+        asyncio.get_running_loop().call_soon(self._let_one_in)
