@@ -32,6 +32,7 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [longer-logs](longer-logs.patch) | 90056d54 | [bridges-and-thin-lines](../bridges-and-thin-lines.md) |
 | [missed-reports-in-turn](missed-reports-in-turn.patch) | 90056d54 | [vouching-by-report](../vouching-by-report.md) |
 | [one-row-a-scan](one-row-a-scan.patch) | 60c374ac | [measured-watching](../measured-watching.md) |
+| [own-reviews-held-back](own-reviews-held-back.patch) | 58712803 | [reads-from-a-cut](../reads-from-a-cut.md#a-crafts-own-review) |
 | [patrols-and-power-cuts](patrols-and-power-cuts.patch) | d329c40c | [patrols-and-the-duty](../patrols-and-the-duty.md) |
 | [pay-a-crossing-by-its-distance](pay-a-crossing-by-its-distance.patch) | bd37458c | [counts-that-stay-wrong](../counts-that-stay-wrong.md) |
 | [pulses-that-keep-up-after-a-break](pulses-that-keep-up-after-a-break.patch) | 90056d54 | [a-pulse-waited-while-its-watch-grew](../bugs/a-pulse-waited-while-its-watch-grew.md) |
