@@ -18,14 +18,17 @@ from wakemap.cli._health import remedies
 def test_a_craft_that_lost_its_card_answers_again_while_its_keepers_are_laid_up(
     make_fleet, tmp_path, runs
 ):
-    fleet = make_fleet(6, cuttable=True)
+    fleet = make_fleet(6)
     lost, other, before = Caller(fleet.running), Caller(fleet.running, 3), fleet.running.craft[0]
-    fleet.partition([[0, 1, 2], [3, 4, 5]])
+    for each in 3, 4, 5:
+        fleet.kill(each)
     feed = lost.feed()
     token = lost.put(feed, 1, rows(5))[1]["token"]
     for each in 0, 1, 2:
         fleet.kill(each)
-    fleet.heal()
+    for each in 3, 4, 5:
+        fleet.start(each)
+    fleet.wait_ready([3, 4, 5])
     shutil.rmtree(before.data)
     if runs:
         fleet.start(0)

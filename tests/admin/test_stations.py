@@ -57,6 +57,7 @@ def test_a_station_names_craft_to_a_sensor_and_commands_prefer_it_while_it_runs(
     assert run("feed", table, "--fleet", fleet.folder).exit_code == 0
     eventually(lambda: station.status()["measurements"] == 1)
 
+    assert "at the 4 craft that answer" in run("settle", "--fleet", fleet.folder).output
     assert answered_by(fleet.folder) == "shore-000"
     fleet.kill(3, signal.SIGSTOP)
     assert answered_by(fleet.folder) == "craft-000"

@@ -39,7 +39,7 @@ def _read_key(path: Path) -> str:
     return path.read_text(encoding="utf-8-sig", errors="replace").strip()
 
 
-def options(role: Role, required: bool = True) -> Decorator:
+def options(role: Role, required: bool = True, sends: bool = True) -> Decorator:
     """Adds the options, and passes the command one `target`; None if optional and not given."""
     variable = f"WAKEMAP_{role.upper()}_KEY"
     declared = [
@@ -91,7 +91,7 @@ def options(role: Role, required: bool = True) -> Decorator:
             if api and (fleet or craft):
                 raise click.UsageError("give either --api, or --fleet with or without --craft")
             if fleet:
-                found = Target.of_fleet(fleet, role, craft)
+                found = Target.of_fleet(fleet, role, craft, sends)
                 found = replace(found, key=key, reread_key=reread) if key else found
                 found = replace(found, ca=ca or found.ca)
                 if found.stations:

@@ -39,6 +39,8 @@ def command(folder: Path, old: str, archive: Path, name: str | None, apis: tuple
         new = authority.add(name, authority.host(lost))
         authority.retire(lost)
         authority.provision(new)
+        if authority.reached and lost not in authority.silent:
+            click.echo(f"{old} was heard lately, so it gets up to 10 s to hand over.")
     if lost in authority.roster().handing_over:  # One that runs has handed over by now.
         with changing(folder, apis) as authority:
             authority.shut_out({lost})

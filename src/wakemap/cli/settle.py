@@ -15,7 +15,7 @@ _ORDER_EVERY_S = 20.0
 
 
 @click.command()
-@_ask.options("sensor")
+@_ask.options("sensor", sends=False)
 @duration("--patience", POSITIVE, "Give up after this long without progress.", 120)
 def command(target: _ask.Target, patience_s: float) -> None:
     """Have every stream publish all that it has saved, and wait until it has.

@@ -43,16 +43,19 @@ class Target:
         return list(self.craft.values())
 
     @classmethod
-    def of_fleet(cls, folder: Path, role: Role, craft: str | None = None) -> Self:
+    def of_fleet(
+        cls, folder: Path, role: Role, craft: str | None = None, sends: bool = True
+    ) -> Self:
         """All the craft, or the one named, of the fleet that runs in `folder`.
 
-        An operator also gets its stations.
+        Only a sensor that `sends` batches gets no stations.
         """
         running = Running.load(folder)
         stations = tuple(one.name for one in running.shore if craft in (None, one.name))
-        if role == "sensor" and craft in stations:
+        sends = sends and role == "sensor"
+        if sends and craft in stations:
             raise ClientError(takes_no_batches(craft, [one.name for one in running.craft]))
-        listed = running.members if role == "operator" else running.craft
+        listed = running.craft if sends else running.members
         apis = {one.name: one.api for one in listed if craft in (None, one.name)}
         if craft is not None and not apis:
             raise ClientError(
