@@ -84,3 +84,25 @@ To count only parallel passes fits the planted fault too well, and lost a vessel
 Speeding lost a little, because its limit was fitted again, and it now raises 1.0% of false alarms for 1.5%. A call takes as long as before.
 
 **What is left is mostly the price of a real harbour.** The estuary's vessels never stop but at a berth, so its best test calls every other stop odd. New York's vessels wait and anchor in fairways, and a stop is odd there only where about 45 passes have gone by and none was slow. A day's map has few such places.
+
+## Stops on a young map
+
+That last paragraph was a wrong guess. On a map of one day, New York's stops raised far fewer false alarms than `rarity` promises, because few places are yet busy enough for one. So the prior of 1 was too cautious there, in the real harbour too.
+
+| The prior a | New York after a day: false alarms; found | After four days | An estuary after a day: found |
+|---|---|---|---|
+| 1 | 0.1%; 20% | 0.5%; 66% | 17% |
+| 0.5 | 0.1%; 54% | 0.5%; 71% | 44% |
+| 0.3 | 0.3%; 64% | 0.8%; 76% | 64% |
+| 0.1 | 1.1%; 78% | 3.6%; 80% | 84% |
+
+We first meant to learn from the map how often vessels stop in fairways. It cannot tell: vessels at rest are in no cell, and the estuary's fairways had more slow passes than New York's.
+The prior now falls with the square of the median passes in 32 fairway cells, from 1 at 80 passes to 0.3. A ripe map is as before. These days and estuaries were not used to choose that. False alarms are of all reasons.
+
+| Taught | Found, before; now | False alarms, before; now |
+|---|---|---|
+| New York's third, fourth and sixth day, each alone | 21, 21 and 6%; 57, 59 and 27% | 3; 6 of 662 voyages |
+| Its fifth and sixth together | 19%; 32% | 1; 2 of 130 |
+| A day of estuaries 184011 to 184013 | 13, 13 and 32%; 59, 47 and 52% | 2; 2 of 1,485 |
+
+So after a day it finds about 70% of what the best test does, as it does after a week. The sixth day is a quiet Sunday.

@@ -2,7 +2,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from open_bugs import known, require
 from ordered_traffic import BEND, EAST, WEST, reports
 from passages import Fleet, batch_of, cut, in_order, lane
 
@@ -101,7 +100,6 @@ def test_most_vessels_that_stray_or_drift_in_a_harbour_are_odd_and_few_ordinary_
 
 
 @pytest.mark.long
-@known("a stop is odd only where about 45 passes have gone by; the best test finds three quarters")
 def test_so_are_most_that_drift_after_one_day():
     rows, fine = Estuary(0).reports(2), {}
     taught = rows.t < START_T + 86_400
@@ -110,5 +108,4 @@ def test_so_are_most_that_drift_after_one_day():
     ever = model.Fuser().fuse(fine).during("all")
     *_, drifting = oddness.planted(Tracks(rows[~taught]), 100)
     found = questions.match(ever, questions.Passes(ever.cells), range(100), drifting)
-    require((share := np.mean([each.rarity < oddness.ALARM for each in found])) > 0.05)
-    assert share > 0.5
+    assert np.mean([each.rarity < oddness.ALARM for each in found]) > 0.5

@@ -31,6 +31,9 @@ _TEXTS = (
 _PRIOR = np.array([0.07, 0.5, 0.02, 1, 0.06])[:, None, None]
 """The a above, by reason. The lanes are those of passes at a like course and speed, which crossing
 ferries do not blur. The last is for the lanes of all passes, which serve if they say more."""
+_RIPE_PASSES, _LEAST_PRIOR, _SAMPLED = 80, 0.3, 32
+"""That of stops suits a map whose fairways have had so many passes. A younger one has few places
+busy enough for a false alarm, so there it falls with the square of the passes, to this share."""
 _BLUR_M, _PASS_M, _NEARBY_M, _TILE_M = 60, 250, 1400, 1024
 """A pass is of a stretch so wide."""
 _UNDER_WAY_M_S, _SLOW_M_S = 2.5, 1.5
@@ -60,6 +63,12 @@ class Passes:
         columns = *cells.mean.T[:2], *by, *way, sailed_m, speed, sheer, surge, slow
         self._table = np.array(columns, "f4")
         self._reach_m = (5 * np.sqrt(spread[::2])).clip(_NEARBY_M).astype("f4") + _TILE_M / 2
+        self.prior = _PRIOR.copy()
+        fairways = cells.mean[speed > _UNDER_WAY_M_S]
+        if len(fairways):
+            ranks = np.arange(_SAMPLED) * len(fairways) // _SAMPLED
+            usual = np.median(self.at(fairways[np.lexsort(fairways.T)[ranks]])[1, _STOPPED])
+            self.prior[_STOPPED] *= np.clip((usual / _RIPE_PASSES) ** 2, _LEAST_PRIOR, 1)
 
     def at(self, reports: Floats) -> Floats:
         """(2, 5, n): k and N for each of _PRIOR, for (n, 4) of x, y, vx and vy."""
@@ -111,7 +120,7 @@ class Evidence:
             np.copyto(count, np.take_along_axis(count, best, axis=1), where=lost)
         total, speed = total[at], speed[at]
         moves, rests = speed > _UNDER_WAY_M_S, speed < REST_M_S
-        each = np.log1p(n / (k + _PRIOR))
+        each = np.log1p(n / (k + passes.prior))
         of_all = each[-1].mean(axis=1) > each[_OFF_LANE].mean(axis=1)
         for own in each, k, n:
             own[_OFF_LANE, of_all] = own[-1, of_all]
