@@ -4,19 +4,18 @@ import signal
 
 import pytest
 from client.scripted import ScriptedCraft, serving
-from feeder.feeding import broadcast, finish, listening, report, spooled
+from feeder.feeding import broadcast, finish, listening, report
 from readers.eight_rows import until
 from readers.sentences import T
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL], ids=lambda its: its.name)
-def test_they_count_once_with_the_rows_behind_them(feed, tmp_path, ending):
+def test_they_count_once_beside_a_vessel_at_rest_that_has_passed_them(feed, ending):
     with serving(ScriptedCraft()) as craft:
         process, address = listening(feed, craft)
         broadcast([*(report(i, speed=10) for i in range(4)), report(4)], address)
-        until(lambda: spooled(tmp_path) == 5)
-        assert not craft.rows()
+        until(lambda: T + 4 in craft.rows())
         process.send_signal(ending)
         process.communicate(timeout=60)
         process, address = listening(feed, craft, address=address)
