@@ -16,7 +16,7 @@ Each had been narrowed by one more rule. This time we asked of each what the cra
 ## A craft that may have forgotten takes no batch
 
 A craft remembers discards on its machine, apart from its data. So it can forget one only if its disk is bad *and* its machine has not run it. It can notice both.
-Such a craft refuses batches, with the cause. It asks the craft in reach, and goes on once it knows every discard that two of them remember. One is enough if that has its roster from a command.
+Such a craft refuses batches, with the cause. It asks its neighbours, and goes on once it knows every discard that two craft remember. One is enough if that has its roster from a command.
 The doubt is written to the machine, so a restart does not end it.
 
 A drone with a new card therefore needs no administrator, since it needs two others to save anyway. A whole fleet on new machines waits for `wakemap keys`, which the manual already asked for.
@@ -32,9 +32,30 @@ A drone with a new card therefore needs no administrator, since it needs two oth
 | Show the doubt on the cards | No. A restored disk holds old cards of all the others, and those would vouch. A reply comes from a craft that runs |
 | **Take the word of two craft, or of a command** | Chosen |
 
-Two histories remain in which a craft forgets and cannot notice. One is an image of its whole machine. In the other, it meets two craft that remember the fleet but missed the discard.
+Two histories remain in which a craft forgets and cannot notice. One is an unmarked image of its whole machine. In the other, it meets two craft that remember the fleet but missed the discard.
 In both, the craft and all that it can reach hold the same bytes as in a fleet that was never given the discard, where it must save. So it is a craft that has not heard, and [the proof for `--late`](late-discards.md#no-late-discard-is-always-exact) applies as it stands.
 Here the holding back had sometimes spared the good rows, at the price of the bad ones. That is now gone, and the manual says that such a discard takes all until its craft hears again.
+A command knows more than the craft does: the folder has the craft's confirmation. So a command that finds the craft saving in an older generation says that the rows since are taken too.
+If gossip brings the discard back first, nobody can say so.
+
+### Two faults of the first form
+
+An independent reading found both, and each was a step back from the code before.
+
+**The second witness may be no neighbour.** We had argued that a craft needs two others to save anyway. But it can save through one neighbour, and it asked only its neighbours.
+So a new card at the end of a line of radios never saved, in a fleet that had never had a discard. Nor did two new cards side by side.
+A reminder now names up to two witnesses. A craft in doubt passes on those that it has heard of. One that remembers adds itself, and from the asker's second round on it asks its own neighbours too.
+One such step is enough, since the next craft is either a second witness or is asking already. A craft that remembers passes on no word that is over 15 s old, so its own stale state cannot count twice.
+
+| Option | Verdict |
+|---|---|
+| Answer on the cards, as in a roll call | Not built. It needs no relaying, but changes the stored cards, and every craft would answer every new card |
+| Always ask beyond | No. A craft with two sound neighbours has its answer after one round, and the rest would be wasted airtime |
+| Accept one witness if no other can exist | No. Where two of three craft get new cards, the third may have been off during the discard. That fleet waits for `wakemap keys` |
+
+**A marked image believed its own memory.** An image puts back the machine's note that it knows of all discards, and that note outweighed the mark of `wakemap restored`.
+The craft took good rows, and the returning discard took them off the map. The command now leaves a second mark, which renews the doubt. It is removed only once the doubt is on the machine's disk.
+The first mark could not serve: `wakemap restore` and the store leave it too, on machines whose memory is sound.
 
 ## A card says that its craft has heard
 

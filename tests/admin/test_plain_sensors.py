@@ -89,6 +89,51 @@ def test_a_fleet_that_may_have_forgotten_a_discard_takes_no_batch_until_a_comman
     assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)
 
 
+def put_images_back(fleet, copies, state, is_marked):
+    """They are from before a discard, and have the machines' state too."""
+
+    def keep():
+        shutil.copytree(state, copies / "state")
+
+    def back():
+        shutil.rmtree(state)
+        shutil.copytree(copies / "state", state)
+        for craft in fleet.running.craft if is_marked else ():
+            assert run("restored", craft.data).exit_code == 0
+
+    copy_while_off(fleet, fleet.folder, copies, meanwhile=keep)
+    discard(fleet)
+    copy_while_off(fleet, copies, fleet.folder, meanwhile=back)
+
+
+def test_so_do_images_of_whole_machines_that_are_marked(make_fleet, tmp_path, state, caplog):
+    save_lane(craft := Caller((fleet := make_fleet(3)).running, 0), BAD)
+    put_images_back(fleet, tmp_path, state, is_marked=True)
+    for _ in range(2):
+        assert refusal(fleet, "POST", "/v1/feeds") == (503, "refused", True)
+        fleet.kill(0)
+        fleet.start(0)
+        craft.status()
+    log = fleet.folder / "logs/craft-000.log"
+    assert "run `wakemap keys" in log.read_text()
+    assert run("keys", fleet.folder).exit_code == 0 and "forgotten" not in caplog.text
+    save_lane(craft, GOOD)
+    assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)
+    fleet.kill(0, signal.SIGTERM)
+    fleet.start(0)
+    craft.status()
+    assert "wakemap keys" not in log.read_text().rpartition("serving http")[2]
+
+
+def test_unmarked_ones_cannot_notice_so_the_command_says_it(make_fleet, tmp_path, state, caplog):
+    save_lane(craft := Caller((fleet := make_fleet(3)).running, 0), BAD)
+    put_images_back(fleet, tmp_path, state, is_marked=False)
+    craft.save(rows())
+    for _ in range(2):
+        assert run("keys", fleet.folder).exit_code == 0
+    assert caplog.text.count("craft-000 had forgotten its discard") == 1
+
+
 def test_one_craft_on_a_new_machine_needs_no_command(make_fleet, tmp_path, state):
     craft = Caller((fleet := make_fleet(3)).running, 0)
     save_lane(craft, BAD)
@@ -108,6 +153,7 @@ def test_nor_does_a_copy_of_the_whole_folder_that_up_runs(tmp_path, state):
         save_lane(Caller(fleet.running, 0), BAD)
         discard(fleet)
     shutil.rmtree(state)
+    assert run("restored", fleet.running.craft[0].data).exit_code == 0
     with LocalFleet(shutil.copytree(fleet.folder, tmp_path / "copy")) as fleet:
         save_lane(craft := Caller(fleet.running, 0), GOOD)
         assert (mapped(craft, GOOD), *lanes(craft, BAD)) == (True, False)

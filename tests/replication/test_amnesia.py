@@ -64,3 +64,36 @@ def test_its_card_tells_that_it_has_heard_also_once_it_is_retired(in_range):
     heir.crash()
     fleet.boot(heir)
     assert fleet.clock.run_until(lambda: heir.craft.face.heard_by(0), 10)
+
+
+def in_a_line(a, b):
+    return abs(a - b) <= 1
+
+
+@pytest.mark.parametrize("anew", [[0], [0, 1], [2, 3], [1, 2, 3]], ids=str)
+def test_neighbours_pass_on_the_word_of_those_beyond_them(anew):
+    fleet, backups = discarded(in_a_line)
+    fleet.announce_roster(fleet.hosts[0])
+    fleet.clock.run(20)
+    restore_anew(fleet, backups, hosts := [fleet.hosts[craft] for craft in anew])
+    fleet.save(*hosts, within_s=30)
+    assert [host.craft.face.roster.generation(0) for host in hosts] == [1] * len(anew)
+
+
+def test_so_does_the_one_craft_that_a_direct_link_reaches():
+    fleet, backups = discarded(None)
+    first, _, *beyond = fleet.hosts
+    fleet.cut([link for other in beyond for link in ((first, other), (other, first))])
+    fleet.clock.run(20)
+    restore_anew(fleet, backups, [first])
+    fleet.save(first, within_s=30)
+
+
+def test_a_word_that_was_passed_on_long_ago_does_not_count_again():
+    fleet, backups = discarded(in_a_line)
+    restore_anew(fleet, backups, fleet.hosts[:1])
+    fleet.save(fleet.hosts[0], within_s=30)
+    fleet.clock.run(60)
+    restore_anew(fleet, backups, doubting := [fleet.hosts[0], *fleet.hosts[2:]])
+    fleet.clock.run(30)
+    assert all(host.craft.face.may_have_forgotten for host in doubting)

@@ -37,6 +37,7 @@ class Reply(msgspec.Struct):
     measurements: list[tuple[int, int]] = []
     formats: list[tuple[int, int, int]] = []
     unaware: frozenset[int] = frozenset()
+    generation: int | None = None
     t: float | None = None
     confirmation: Confirmation | None = None
     bequest: list[bytes] | None = None

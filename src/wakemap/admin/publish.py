@@ -22,6 +22,10 @@ _HELD_BACK = (
     "A discard of %s is held back, since a restore forgot it and the craft has saved rows since."
     " They cannot be parted, so both are on the map. To take both: wakemap discard %s %s"
 )
+_FORGOTTEN = (
+    "%s had forgotten its discard and could not notice, as in an image that was not marked with"
+    " `wakemap restored`. So the discard also takes all that it has measured since."
+)
 _ONLY_A_TRIAL = (
     "{}. To tell the craft that `wakemap up` runs here now, and those at the hosts by a later"
     " command, give --api {}"
@@ -57,6 +61,7 @@ def changing(
                 _catch_up(authority, list(reached.values()))
         for name in authority.held_back():
             log.warning(_HELD_BACK, name, folder, name)
+        _warn_of_forgotten_discards(authority, list(reached.values()))
         warn_of_lost_hand_overs(authority, reached.values())
         authority.renew_roster()
         if reached:
@@ -98,6 +103,15 @@ def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
     if reached:
         authority.unaware = frozenset.intersection(*(reply.unaware for reply in reached))
         authority.note_silent(frozenset.intersection(*(reply.silent for reply in reached)))
+
+
+def _warn_of_forgotten_discards(authority: Authority, reached: Sequence[Reply]) -> None:
+    roster = authority.roster()
+    for craft, generation in ((its.craft, its.generation) for its in reached):
+        if craft is None or generation is None:
+            continue
+        if generation < roster.confirmation(craft).generation:
+            log.warning(_FORGOTTEN, authority.name(craft))
 
 
 def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[str, Reply]) -> None:

@@ -198,7 +198,8 @@ class LocalFleet:
             self._authority = authority  # It may have caught up with its bundles.
             authority.list_craft([])
             for its in authority.serving() if self._is_found else ():
-                Revocations(Bundle.load(authority.bundle_folder(its))).trust_bundle()
+                bundle = Bundle.load(authority.bundle_folder(its))
+                Revocations(bundle).trust_bundle(authority.data_folder(its))
             land = read_coastline(self._coastline, authority.area)
             if land and authority.set_coastline(land):
                 authority.save()

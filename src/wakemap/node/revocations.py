@@ -25,7 +25,8 @@ from wakemap.roster import Roster
 
 log = logging.getLogger(__name__)
 
-
+IMAGE = "restored.image"
+"""Marks a data folder that may have been put back together with all of its machine."""
 _Memory = tuple[bool | None, Hearing]
 
 
@@ -57,12 +58,22 @@ class Revocations:
     def _memory(self) -> bytes:
         return msgpack.encode((self.may_have_forgotten, self.hearing))
 
-    def trust_bundle(self) -> None:
+    def heed_mark(self, data: Path) -> None:
+        """An image has put this machine's memory back too."""
+        if (data / IMAGE).exists():
+            self._replace_mark(data, may_have_forgotten=True)
+
+    def trust_bundle(self, data: Path) -> None:
         """For one that the fleet's folder has just written, so that it has every discard."""
-        if self.may_have_forgotten is not False:
-            self.may_have_forgotten = False
-            with suppress(OSError):  # The craft then names the command that mends it.
-                credentials.write_private(self._memory_path, self._memory())
+        self._replace_mark(data, may_have_forgotten=False)
+
+    def _replace_mark(self, data: Path, may_have_forgotten: bool) -> None:
+        self.may_have_forgotten = may_have_forgotten
+        with suppress(OSError):  # The craft is then in doubt, and names the command that ends it.
+            if (memory := self._memory()) != self._kept_memory:
+                credentials.write_private(self._memory_path, memory)
+                self._kept_memory = memory
+            (data / IMAGE).unlink(missing_ok=True)
 
     def with_bundle(self) -> bytes:
         """The roster to start from."""

@@ -57,6 +57,11 @@ from wakemap.replication import Face, Settings, SignedRoster, duty_slowness
 
 _REPORT_EVERY_S = 2.0
 
+_MAY_HAVE_FORGOTTEN = (
+    "it may have forgotten a discard, so it takes no batches until two craft that remember have"
+    " answered. If none does, run `wakemap keys DIR`"
+)
+
 log = logging.getLogger(__name__)
 
 
@@ -226,6 +231,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     machine = options.machine or socket.gethostname() + f"/{bundle.craft}" * bool(radio)
     confined = not (options.machine or radio) and addresses.is_loopback(addresses.split(address)[0])
     revocations = Revocations(bundle)
+    revocations.heed_mark(options.data)
     settings = Settings(
         bundle.craft,
         address,
@@ -269,6 +275,8 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     listener, url = listen(*api), f"{scheme}://{addresses.join(*api)}"
     ways = [f"at {address} (UDP)"] * bool(link) + [f"by radio on {options.radio}"] * bool(radio)
     log.info("serving %s; other craft reach it %s", url, " and ".join(ways))
+    if driver.craft.may_have_forgotten and not driver.craft.is_station:
+        log.info(_MAY_HAVE_FORGOTTEN)
     has_spare_duty = driver.craft.has_spare_duty
     relayed = Rationing(radio, kbit, duty, has_spare_duty).admit if radio and duty else None
     gc.freeze()

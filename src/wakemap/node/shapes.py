@@ -110,6 +110,8 @@ class RosterNews(Struct):
     """Of each card: its craft, its epoch, and the newest format that the craft reads."""
     unaware: list[Count]
     """The craft that are not known to have heard of their last discard."""
+    generation: Count | None
+    """That in which this craft saves. Null while it refuses to, since it may have forgotten one."""
     t: float
     """This craft's clock, in Unix time."""
 

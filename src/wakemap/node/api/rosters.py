@@ -96,6 +96,7 @@ class Rosters:
             self._measurements(),
             [(c, card.epoch, card.presence.newest_format) for c, card in craft.cards.items()],
             [c for c, last in craft.roster.generations().items() if craft.heard_by(c) < last],
+            None if craft.may_have_forgotten else craft.roster.generation(craft.me),
             time.time(),
         )
         return reply(request, news)
