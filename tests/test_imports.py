@@ -16,7 +16,7 @@ LAYERS = [
     {"replication", "model"},
     {"fleet", "kernels"},
     {"credentials", "gis", "ranges"},
-    {"rivals", "replies", "tracks"},
+    {"naming", "release", "rivals", "replies", "tracks"},
     {"batch", "roster", "velocities"},
     {"area", "errors", "identity"},
 ]
