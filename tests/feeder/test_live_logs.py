@@ -8,7 +8,6 @@ import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import broadcast, finish, listening, report, says, spooled, write_table
-from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T, tagged, vdm
 from readers.traffic import sailing
@@ -76,13 +75,17 @@ def test_a_replay_by_tcp_of_another_ledgers_file_is_not_counted_again(feed, make
     assert replay_another_ledgers_file(feed, make_fleet(3), tmp_path, lines) == ({FED_BEFORE: 5}, 7)
 
 
-@known("a file of one scan watches only its last second")
-def test_nor_is_that_of_a_file_that_has_no_vessel_twice(feed, make_fleet, tmp_path):
-    _, counted = replay_another_ledgers_file(
-        feed, make_fleet(3), tmp_path, [*map(report, range(5))]
-    )
-    require(7 <= counted < 12)
-    assert counted == 7
+@pytest.mark.parametrize("apart_s", [1, 9])
+def test_nor_is_that_of_a_file_that_has_no_vessel_twice(feed, make_fleet, tmp_path, apart_s):
+    lines = [report(apart_s * vessel) for vessel in range(5)]
+    assert replay_another_ledgers_file(feed, make_fleet(3), tmp_path, lines) == ({FED_BEFORE: 5}, 7)
+
+
+def test_one_ledger_feeds_two_such_files_of_the_same_hours(feed, make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    for first in 0, 50:
+        lines = [report(s, lon=-4 + s % 7 / 500) for s in range(first, 1000 - 2 * first, 100)]
+        assert finish(feed(log_of(tmp_path / f"{first}", lines), fleet.folder))["saved"] >= 9
 
 
 def test_a_live_radars_log_is_refused_from_any_ledger_but_a_second_radars_is_not(

@@ -8,7 +8,7 @@ import pytest
 import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import finish, write_table
-from msgspec import msgpack
+from msgspec import msgpack, structs
 from passages import Fleet
 from readers.sentences import T
 
@@ -422,6 +422,22 @@ def test_ferries_that_are_thinned_to_ten_minutes_do_not_sail_while_at_their_bert
     sailed_s = sum(b.seconds @ (np.hypot(b.vx, b.vy) > 0.5) for b in filed(thinned) if len(b))
     share = sailed_s / (60 * np.sum(np.hypot(rows.vx, rows.vy) > 0.5))
     assert share == pytest.approx(1, rel=most_off)
+
+
+@pytest.mark.parametrize("span_s", [5, 600, 50_000])
+def test_a_file_with_no_vessel_twice_counts_each_once_and_shows_the_hours_of_its_rows(span_s):
+    rows = table([0], count=500)
+    rows = replace(rows, t=T + np.linspace(0, span_s, 500), x=rows.y % 4001, y=rows.y % 3001 + 900)
+    found = filed(rows)
+    assert watched_s(found) == pytest.approx(1, abs=0.01)
+    learner = model.Learner()
+    for batch in found:
+        body = learner.fold(replace(batch, watch=structs.replace(batch.watch, source="file x")))
+    assert model.Fuser().fuse({"c": body}).during("all").cells.usual.sum() == pytest.approx(
+        500, 0.03
+    )
+    held = {row for _, some in model.filed_in(body, rows.t, rows.x, rows.y) for row in some}
+    assert len(held) == 500
 
 
 @pytest.mark.parametrize(("scans", "every_s"), [(1, 1), (2, 180), (6, 600), (40, 360)])

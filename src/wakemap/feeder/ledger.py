@@ -162,8 +162,11 @@ class Ledger(Outbox):
     def has_stated(self, stay: dict[str, float]) -> bool:
         """Whether its own batches account for a watch that a craft has under its name."""
         hours = stay["start"] - _ROUNDED_S, stay["end"] + _ROUNDED_S
-        query = f"SELECT watch FROM batches WHERE watch IS NOT NULL AND {_DURING}"
-        stated = Stated(_stretches(watch for (watch,) in self.db.execute(query, hours)))
+        query = f"SELECT first_t, watch FROM batches WHERE watch IS NOT NULL AND {_DURING}"
+        found = self.db.execute(query, hours)
+        own = [(first_t, its) for first_t, watch in found for its in _stretches([watch])]
+        early = [Stretch(t - 1, t - 1, its.water) for t, its in own if t < its.from_t - _ROUNDED_S]
+        stated = Stated([*early, *(its for _, its in own)])
         from_t, until_t, seconds = stated.near(stay["x"], stay["y"], stay["reach_m"])
         lacking_s = from_t - stay["start"], stay["end"] - until_t, 0.98 * stay["seconds"] - seconds
         return max(lacking_s) <= _ROUNDED_S
