@@ -73,11 +73,19 @@ New York's week on nine craft has 10,420 cells for 10,339, and bodies of 757 kB 
 A lane that passes an island has four to six times the cells there.
 One fresh world of each of the 29 kinds whose craft stand has the same patterns and errors as before. Only `slow` has larger steps, of 4.0 bytes for 3.7. That was before the test of recurrence, which only withholds cuts.
 
-## What is still open
+## What places cannot show
 
-- A gap that lacks only about ten rows cannot be told from chance by places alone. The tracks' ids would tell, so the lead is to let the ends of tracks count as evidence at the origin. That needs no radio bytes.
-- So it is with a gap that lacks only half of the traffic, which is about what a seam between leaves lacks.
-- A gap along the course is not found if a vessel's rows are over about 500 m apart, since the test of recurrence then has no room in the cell.
-- An island that lies within one leaf can still have a line.
+Gaps along the course that lack too few rows are found by [the ends of tracks](ends-of-tracks.md). Nothing like that exists across the course.
+
+Without a coastline the fleet knows no land. An island and open water that nobody happens to sail give the same rows, so a line can only keep to the traffic. Two cases are beyond that.
+
+- **An island within a leaf.** A leaf keeps two moments. Vessels 44 m to either side of an island have the same as four of which two sail down the middle, where a line belongs. The test folds both worlds to the same cells.
+  A line on an island under 128 m wide lies within 64 m of its shore.
+- **Few passes.** In an open lane of 450 m, over one world in a hundred has a gap of 100 m after 25 passes, of 160 m after 15, and of 220 m after 10. A cut costs about 13 cells, so chance must not give one more often.
+
+A wide island between narrow channels was missed though chance could not explain it, because the test held the gap against a stretch as wide as itself. It now takes the traffic's density from the narrowest stretch.
+With 12 passes at an island of 300 m, lines ran over 64 m into it in 17% of twelve worlds, for 92%. New York's cells did not change.
+
+One case is open. Where under about five vessels have passed on one side of an island over 200 m wide, they pass for strays, and a line ran into it in a third of the worlds.
 
 The tests are `tests/model/test_gaps.py` and `tests/questions/test_counts.py`.

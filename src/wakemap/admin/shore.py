@@ -14,7 +14,9 @@ from wakemap.area import Area
 from wakemap.errors import MissingExtra
 from wakemap.gis import unwrap
 
-_CREDIT = "Shoreline: GSHHG (Wessel and Smith, LGPL). It omits some rivers"
+_CREDIT = (
+    "Shoreline: GSHHG (Wessel and Smith, LGPL). It omits some rivers, and flow lines ignore it"
+)
 _BEYOND = 0.5
 """How far past each edge the land goes, in sides of the area: a window is wider than the area."""
 _DETAIL = 1 / 4000

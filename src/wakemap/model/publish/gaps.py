@@ -19,6 +19,8 @@ _STEP_M, _STEPS_A_CELL, _EDGES = 16, 64, np.arange(-48, 49)
 _ALONG, _ACROSS = range(2)
 _AXIS, _STEPS = np.repeat([_ALONG, _ACROSS], (4, 3)), np.array([4, 7, 12, 20, 6, 9, 16])
 """The gaps that are looked for."""
+_NARROWEST = int(_AXIS.argmax())
+_WIDER = _STEPS[_NARROWEST:, None, None] / _STEPS[_NARROWEST]
 _SHARE = np.array([0.5, 0.15])[_AXIS, None, None]
 """A gap has under this share of the traffic beside it. A leaf blurs one that lies within it."""
 _NATS = np.array([7, 5])[_AXIS, None, None]
@@ -51,6 +53,8 @@ def sides(size_m: Floats, sums: Floats, cell: Ints, leaves: Floats, row_s: float
     within_m = np.take_along_axis(upto_m, _FAR_EDGES, axis=2) - upto_m
     count = (within_m / np.maximum(pass_m, apart_m := speed * row_s)[..., None]).clip(1e-9)
     beside = _busiest_beside(count)
+    # Channels may be narrower than the island between them.
+    beside[_NARROWEST:] = np.maximum(beside[_NARROWEST:], beside[_NARROWEST] * _WIDER)
     # Slow scans may find regular traffic at the same few spots. What they skip recurs at each row.
     along = _AXIS == _ALONG
     shift = np.ceil(pass_m[along] / apart_m) * apart_m / step_m
