@@ -36,7 +36,14 @@ A radar's water holds its own rows, so a file is taken for its log only if nine 
 - A second sensor's rows are set aside, or its log is refused, if they lie wholly in another's hours and water. The fleet then has the same sums as for a true repeat. `--as-new` says which it is.
 - The craft do not show what another ledger has yet to send, nor a live sensor under the dates of its own wrong clock. The feeder then gets the same answers as for new rows.
 
+## A file with no vessel twice
+
+Such a file is one scan, and watches only its last second. Its earlier rows came with no watch, so the craft showed nothing of them, and another ledger's replay sent them again.
+Each of its batches now has a part of that second, and a file's stay reaches back to its batch's first row. The stay is as light as before.
+
+To watch the whole span would have been simpler. But a list of last known positions spans hours, and would then outweigh hours of real traffic.
+
 ## Open
 
-A file that has no vessel twice is one scan, and watches only its last second. The craft show nothing of its earlier rows, so another ledger's replay sends those again.
-`tests/feeder/test_live_logs.py` has the expected failure. Such a file could state its other seconds as a stay without weight.
+Rows at rest that lie within a file's outage come with no watch either, so another ledger's replay sends those again. `tests/feeder/test_watching.py` has the expected failure.
+To stretch the neighbouring stay over them would blur its hours. They need a stay of their own that no reader of the map sees.

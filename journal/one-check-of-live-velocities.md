@@ -15,10 +15,10 @@ A step is as short as the noise allows: from 4 s among exact positions to 40 s a
 | Option | Verdict |
 |---|---|
 | Hold every row until its vessel's next | It needs no trigger, but delays every radar by up to 45 s, and thinned AIS by minutes |
-| Let a doubted row wait while later ones go on | Not built. Its watch would be stated without it, and an owner could vouch for its time |
 | Send a doubted row as only counted | Not built. Its water would read as empty |
 | Replace a doubted velocity by the step's | Not built. It changes right rows at every turn, and all rows of a recording that is played fast |
-| **Hold the queue from the first doubted row until any row is proved** | Chosen |
+| **Hold the queue from the first doubted row until any row is proved** | Chosen for radars and tables, which report often |
+| **Let a doubted row wait while later ones go on** | Chosen for AIS sentences, [later](#the-wait-of-ais) |
 
 ## Results
 
@@ -26,7 +26,7 @@ Six vessels report, and the figure is what is sent.
 
 | Fault | Before | Now |
 |---|---|---|
-| A gateway doubles all speeds from the start, with reports 60 s apart | 12 wrong rows | None, also at 30 and 180 s |
+| A gateway doubles all speeds from the start, with reports 60 s apart | 12 wrong rows | The six first reports |
 | The same begins later, with reports 5 to 180 s apart | Up to 12 | None |
 | A course drifts by 0.2 degrees a second among exact positions | A miss of 0.23 | Under 0.1 |
 
@@ -34,13 +34,35 @@ These are of right input, replayed on a simulated clock. The radars have up to 5
 
 | Input | Rows | Skipped before | Now | Waited before | Now |
 |---|---|---|---|---|---|
-| 46 crops of New York as live sentences; waits of over 30 s | 25,970 | 0 | 0 | 40 | 1,804 |
+| 46 crops of New York as live sentences; waits of over 30 s | 25,970 | 0 | 0 | 40 | 746 |
 | 40 simulated radars; waits of over 5 s | 17,376 | 976 | 984 | 2,222 | 2,658 |
 
 All the radars' skipped rows are of those in a tide, whose velocities are indeed not the vessels'.
 
-**The price is the wait.** New York's reports are a minute or more apart, and most crops have only a few vessels under way. When the last to report has turned, the queue waits for another. A feeder that waits for 30 s loses its squares to a neighbour, which may double a few reports.
-And a feeder whose first vessel under way is heard only once waits for 200 s, where it waited for 12.
+## The wait of AIS
+
+The first version held the whole queue, and a first report under way waited up to 200 s for its next. In New York, 1,804 rows waited over 30 s. A feeder that waits so long loses its squares to a neighbour.
+Worse, anyone who tried a feeder with a few reports saw nothing for over three minutes. We noticed only because tests had to be given vessels at rest.
+
+A doubted report now goes into a batch of its own, which states no time, and only that batch waits. We first meant to hold it in the spool. But its square may change owners meanwhile, and each would then leave it to the other.
+
+A first report has no step. Until the next, a right source and a wrong gateway give the same input, so whatever bounds the wait of the one lets the other past.
+These are the wrong rows that are sent, when a gateway doubles the speeds of 20 vessels.
+
+| Longest wait of a first report | Reports 3 s apart | 10 s | 30 s | 60 s | 180 s | New York's rows that wait over 30 s |
+|---|---|---|---|---|---|---|
+| None | 40 | 20 | 20 | 20 | 20 | |
+| **12 s** | 0 | 0 | 15 | 18 | 20 | 746 |
+| 45 s | 0 | 0 | 0 | 8 | 17 | |
+| 200 s | 0 | 0 | 0 | 0 | 0 | 1,119 |
+
+We chose 12 s. Every user meets this wait at every start, while a wrong gateway is rare, costs one row a vessel, and is named with that loss. A source that has been wrong gets the full 200 s until it is right again.
+The 746 rows are those that miss their own step, mostly at a turn, and those behind them of the same vessel. Each may be the first row of a fault.
+
+| Other option | Verdict |
+|---|---|
+| Remember on disk that a source was right | Not built. It saves at most 12 s a start, and a gateway is most likely to change at a restart |
+| Wait in full once three first reports wait | Not built. Five reports and then silence are an ordinary first trial |
 
 ## What failed
 
@@ -50,7 +72,7 @@ And a feeder whose first vessel under way is heard only once waits for 200 s, wh
 
 ## What no check can tell
 
-- **A vessel's only report** has no step. A right and a wrong gateway can give the same one. It is sent after 200 s, or when the feeder stops. While other vessels have lately been proved, a new vessel's first report goes at once.
+- **A vessel's only report** has no step. A right and a wrong gateway can give the same one. It is sent after 12 s, or when the feeder stops. While other vessels have lately been proved, a new vessel's first report goes at once.
 - **A miss within the noise.** A right sensor gives the same rows now and then, so a check that refused them would refuse that sensor too. The allowance is 2.5 times the noise, over the length of the step.
 - **A replay without its own times** shows nothing of speeds, but only of courses.
 
