@@ -2,7 +2,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from open_bugs import known, require
 from ordered_traffic import EAST, SPAN_S, START_T, WEST, watched_batches
 from shapely import LineString, Polygon, box
 
@@ -87,12 +86,11 @@ def test_the_margin_holds_none_at_a_gate_between_two_berths_and_is_narrow_beyond
     assert 0.6 < low / EAST.vessels_an_hour < 1 < high / EAST.vessels_an_hour < 1.5
 
 
-@known("too few rows lack, or too small a share of them, for the cell to be cut")
 @pytest.mark.parametrize(("an_hour", "through"), [(10, 0), (60, 60)])
 def test_so_it_does_if_few_vessels_use_the_berths_or_as_many_pass_them(an_hour, through):
-    (low, high), _ = between_berths(100, 60, an_hour=an_hour, through=through)
-    require(high > through)
-    assert low <= through
+    (low, high), (low_beyond, _) = between_berths(100, 60, an_hour=an_hour, through=through)
+    assert low <= through < high
+    assert low_beyond > 0.35 * (an_hour + through)
 
 
 @pytest.mark.parametrize("share", [0.4, 1.6])

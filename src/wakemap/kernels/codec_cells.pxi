@@ -7,15 +7,17 @@ cdef int edited[CELLS]
 
 
 cdef inline int64_t last_value(Cell* cell) noexcept:
-    """That value is one bit. Above it goes the number of high bits that the remainders use."""
+    """Above that value's lowest bit goes the number of high bits that the remainders use."""
     cdef int used = cell.remainder[0] | cell.remainder[1] | cell.remainder[2]
-    return cell.value[VALUES - 1] + 2 * (16 - bit_length(used & -used) if used else 0)
+    cdef int64_t value = cell.value[VALUES - 1]
+    return (value & 1) + 2 * (16 - bit_length(used & -used) if used else 0) + 32 * (value >> 1)
 
 
-cdef void walk_remainders(Coder* c, int model, Cell* cell, Cell* goal) noexcept:
-    cdef int64_t value = within(c, near(c, model, last_value(cell), last_value(goal)), 0, 31)
-    cdef int bits = value >> 1, shift = 15 - bits
-    cell.value[VALUES - 1] = value & 1
+cdef void walk_remainders(Coder* c, Rules* rules, int model, Cell* cell, Cell* goal) noexcept:
+    cdef int64_t most = 31 + 32 * (rules.value[1][VALUES - 1] >> 1)
+    cdef int64_t value = within(c, near(c, model, last_value(cell), last_value(goal)), 0, most)
+    cdef int bits = value >> 1 & 15, shift = 15 - bits
+    cell.value[VALUES - 1] = (value & 1) + 2 * (value >> 5)
     for k in range(REMAINDERS):
         value = cell.remainder[k] >> shift
         value = near(c, M_COUNT + bits // 2, value, goal.remainder[k] >> shift) if bits else 0
@@ -47,7 +49,7 @@ cdef int walk_values(Coder* c, Rules* rules, int kind, int last, Cell* cell, Cel
         value = near(c, M_VALUE + (3 * grain + kind) * VALUES + k, value, goal.value[k] >> shift)
         value = within(c, value, -0x8000, 0x7FFF) * (1 << shift)
         cell.value[k] = within(c, value, rules.value[0][k], rules.value[1][k])
-    walk_remainders(c, M_VALUE + (3 * grain + kind + 1) * VALUES - 1, cell, goal)
+    walk_remainders(c, rules, M_VALUE + (3 * grain + kind + 1) * VALUES - 1, cell, goal)
     return grain
 
 

@@ -3,6 +3,9 @@
 A gate's draws sail over such a gap. But the rows lack it, as they would lack a strip that a sensor
 cannot see, and the cells have been cut at it. Vessels that halt at the line may not cross it
 either. So the margin holds both the count and what the gap leaves of it.
+
+Where the rows are too few to show a gap, or other vessels fill it, the cells name the ninths of
+their squares in which tracks end and others begin.
 """
 
 import numpy as np
@@ -10,6 +13,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from wakemap.area import Floats
 from wakemap.model import MapCells
+from wakemap.model.publish.berths import NINTHS, doubted
 from wakemap.questions.ellipses import Array
 from wakemap.tracks import REST_M_S, Ints, speeds
 
@@ -20,6 +24,26 @@ _WIDTHS, _LACKING, _NATS = (2, 4, 8), 0.35, 3
 _HALT_M, _HALT_M_S, _HALT_SHARE = 100, 3, 0.3
 """Vessels halt in a cell whose places deviate by less along its course, which is so slow, and whose
 speeds deviate by this share."""
+_BEYOND_M, _BESIDE_M, _ALIKE = 64, 250, 0.7
+"""A berth may lie so far beyond its ninth. It concerns the traffic so far aside, whose course has
+this cosine with its own."""
+
+
+def at_berths(cells: MapCells, vessels: Floats, crossing: Floats, rates: Floats) -> float:
+    """How much may be false of the `rates` of (4, n) crossings, each a place and a velocity.
+    It is no more than the traffic that the cells which name the berths have in doubt."""
+    named = np.flatnonzero(cells.ninths)
+    cell, ninth = (cells.ninths[named, None] >> np.arange(9) & 1).nonzero()
+    size_m, mean = cells.size_m[cell := named[cell]], cells.mean[cell]
+    middle = ((mean[:, :2] // size_m[:, None]) @ (1, 1j) + NINTHS[ninth]) * size_m
+    way = np.exp(1j * np.arctan2(mean[:, 3], mean[:, 2]))
+    place, velocity = crossing[::2, :, None] + 1j * crossing[1::2, :, None]
+    off, half_m = (place - middle) / way, size_m / 6 * (abs(way.real) + abs(way.imag))
+    is_near = (abs(off.real) < half_m + _BEYOND_M) & (abs(off.imag) < half_m + _BESIDE_M)
+    is_near &= (velocity / way).real > _ALIKE * abs(velocity)
+    near, shares = np.unique(cell[is_near.any(axis=0)]), doubted(cells.ninths)
+    most = 2 * (shares * vessels * speeds(cells.mean) / cells.size_m)[near].sum()
+    return float(min(rates @ (is_near * shares[cell]).max(axis=1, initial=0), most))
 
 
 class Abreast:

@@ -20,6 +20,7 @@ _FIELDS = {
     "seconds": (),
     "passes": (),
     "reach_m": (),  # of its footprint
+    "ninths": (),  # where it has berths
 }
 STORED = np.dtype([(name, "f4", shape) for name, shape in _FIELDS.items()])
 _WIDE = np.dtype([(name, "f8", shape) for name, shape in _FIELDS.items()])
@@ -56,7 +57,7 @@ def along_and_across(course: Floats, root: Floats) -> tuple[Floats, Floats]:
 
 def records(published: bodies.Cells) -> Cells:
     cells = np.empty(len(published), STORED)
-    for name in "mean", "root", "runs", "size_m", "seconds", "passes":
+    for name in "mean", "root", "runs", "size_m", "seconds", "passes", "ninths":
         cells[name] = getattr(published, name)
     cells["reach_m"] = settings.REACH_M + published.size_m * (
         1 + settings.REACH_CELLS / (1 + published.passes)

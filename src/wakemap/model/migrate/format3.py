@@ -83,7 +83,7 @@ def coder() -> codec.Codec:
         for own in (bodies.EXTRAS, bodies.FIELDS)
     )
     most, grains = rounding.MOST.copy(), rounding.GRAINS.copy()
-    most[0] //= 2
+    most[0], most[-1] = most[0] // 2, 1
     grains[rounding.COARSE :, 0] -= 1
     return bodies.make_codec((FORMAT, 255, 8), extras, fields, _PRIORS, most, grains)
 

@@ -183,7 +183,7 @@ def _find(old: rounding.Rows, new: rounding.Rows) -> tuple[NDArray[np.intp], NDA
 
 def _are_beside(old: rounding.Rows, new: rounding.Rows) -> NDArray[np.bool_]:
     """Whether each new cell is near an old one of its component."""
-    old = old[old[:, rounding.DORMANT] == 0]
+    old = old[old[:, rounding.DORMANT] & 1 == 0]
     first, last = (
         old[:, rounding.COMPONENT].searchsorted(new[:, rounding.COMPONENT], side)
         for side in ("left", "right")
@@ -210,7 +210,7 @@ def _has_news(coarse: bytes, fine: bytes) -> bool:
         return True
     old, new = bodies.rows(coarse), bodies.rows(fine)
     at, held = _find(old, new)
-    if (old[at[held], rounding.DORMANT] > new[held, rounding.DORMANT]).any():
+    if (old[at[held], rounding.DORMANT] & ~new[held, rounding.DORMANT] & 1).any():
         return True
     fresh = new[~held & (new[:, rounding.COMPONENT] != REST)]
     return bool(len(fresh)) and not _are_beside(old, fresh).all()

@@ -25,6 +25,7 @@ WEIGHT = 4
 MEAN = slice(5, 9)
 ROOT = slice(9, 19)
 PRECISION, SLOPE, DORMANT = 19, 20, 21
+"""In a body, the last has a cell's `ninths` above its lowest bit."""
 VALUES = slice(WEIGHT, DORMANT + 1)
 REMAINDERS = slice(VALUES.stop, VALUES.stop + 3)
 COLUMNS = REMAINDERS.stop
@@ -46,7 +47,7 @@ SLOPE_STEP = 1 / 32_000
 _LEAST_INFORMATION = 1 / 256 / SLOPE_STEP**2
 
 LEAST = np.array([0, *[-16_384] * 14, 0, -16_384, 0])
-MOST = np.array([64 * WEIGHT_STEPS, *[16_384] * 14, 32, 16_384, 1])
+MOST = np.array([64 * WEIGHT_STEPS, *[16_384] * 14, 32, 16_384, 8191])
 GRAINS = np.array(
     [
         # weight, centroid, velocity, extent, vx's slopes and scatter, vy's, runs, dormant
@@ -76,6 +77,11 @@ _ROOT_ROW = moments.LOWER[0]
 
 def size_m(rows: Rows) -> Floats:
     return np.ldexp(moments.LEAF_M, rows[:, LEVEL])
+
+
+def ninths(rows: Rows) -> Ints:
+    """Where in its square each cell has `berths`, and for how much of its traffic."""
+    return rows[:, DORMANT].astype(np.int64) >> 1
 
 
 def addresses(rows: Rows) -> Ints:

@@ -45,7 +45,8 @@ def staleness(old: Cells, new: Cells) -> Floats:
     gained = np.abs(np.log((known[1] + 1 / 256) / (known[0] + 1 / 256))) / np.log(4)
     moved = np.minimum(known[1], 1) * (slopes[1] - slopes[0]) ** 2
     runs = np.where(gained > 0.5, np.rint(gained), moved) / settings.RUN_NATS
-    return np.where(old.dormant == new.dormant, shape + amount + runs, np.inf)
+    is_alike = (old.dormant == new.dormant) & (new.ninths & ~old.ninths == 0)
+    return np.where(is_alike, shape + amount + runs, np.inf)
 
 
 def is_worth_splitting(size_m: Floats, quarters: Floats, gap_s: float) -> NDArray[np.bool_]:
