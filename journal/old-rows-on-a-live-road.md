@@ -29,6 +29,7 @@ A radar's water holds its own rows, so a file is taken for its log only if nine 
 - The ledger's first answer went by the seconds that its batches had watched, and found two rows of five. A file of one scan watches only its last second. It now goes by the hours of each batch's rows.
 - A replay of another ledger's file found nothing. We blamed the craft's review, and made a late row wait while a file has the turn there. That gap is real, but the cause was another:
   the rows lay where the file's sectors meet, between the craft's rounded outlines. A feeder now also asks about four places 100 m around each row.
+- A replay in step, a line at a time, sent its last rows again. The reader moved a repeated tag's time on by the arrival, so they lay a second past the file's end. Such a time now holds for 5 s.
 - We had hoped to delete the pipe's own rules. They know a text exactly, and so send just the rest, where this rule can only set rows aside. So they stay, and the source grew.
 
 ## What no feeder can tell

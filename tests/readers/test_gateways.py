@@ -32,10 +32,10 @@ class Feeder:
         self._recorder, self._doubted = Recorder(source, self._spool, Tally()), Doubted(source)
         self._lookout = Lookout(Area(), "x", None, source.skipped)
 
-    def hear(self, vessel, s, **fields):
+    def hear(self, vessel, s, tag_t=None, **fields):
         """It sails east at ten knots, unless it says otherwise."""
         true = {"lon": -4 + s * EAST_DEG_S, "lat": 53.8 + vessel / 500, "second": s % 60}
-        line = tagged(vdm(mmsi=367_000_000 + vessel, **true | fields), T + self.now_s)
+        line = tagged(vdm(mmsi=367_000_000 + vessel, **true | fields), tag_t or T + self.now_s)
         self._source.datagram_received(line.encode(), ("127.0.0.1", 1))
 
     def tick(self, is_ending=False):
@@ -112,6 +112,14 @@ def test_a_lone_first_report_waits_twelve_seconds_and_holds_up_no_vessel_at_rest
     sent = feeder.sent
     assert sent.age_s[sent.vx > 0].tolist() == [FIRST_S]
     assert sent.age_s[sent.vx == 0].tolist() == [0] * 20
+
+
+def test_sentences_that_are_replayed_one_by_one_keep_the_times_of_their_tags(feeder):
+    for line in range(100):
+        feeder.now_s, s = line / 5, line // 10 * 2
+        feeder.hear(line % 10, s, tag_t=T + s)
+        feeder.tick()
+    assert sorted(feeder.sent.t - T) == [line // 10 * 2 for line in range(100)]
 
 
 def test_first_reports_go_as_soon_as_any_vessels_step_is_right(feeder):

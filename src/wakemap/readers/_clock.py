@@ -111,13 +111,15 @@ class Clock:
         self._offsets_s: dict[str, float] = {}
         self._seconds: dict[int, tuple[int, float]] = {}
         self._paced = False
+        self._retagged_t = math.nan
+        """The last time that two tag blocks have given. A slow replay's rows keep it."""
 
     def now(self) -> float:
         """NaN in a log before its first time."""
         if not self.is_live:
             return self._t
         if (age_s := time.monotonic() - self._set_at_s) <= _TRUSTED_S:
-            return self._t + int(age_s)
+            return self._t + int(age_s) * (self._t != self._retagged_t or age_s > _SLACK_S)
         self.found.notes["wall"] = _NO_TIMES + _UNSET * (time.time() < _MACHINE_SET_T)
         return time.time()
 
@@ -199,6 +201,7 @@ class Clock:
         found = self.found
         self._since_lead.pop(name, None)
         if t == before:
+            self._retagged_t = t if found.rank == Rank.TAG else math.nan
             if any(self._last[other] - t0 > _SLACK_S for other, t0 in self._others_since_lead()):
                 self.dismiss(name, "stands still")
             return
