@@ -86,7 +86,7 @@ No id or earlier map takes part, so the same batches give the same patterns.
 where v is speed, and A and B are their posteriors' covariances where they meet. S grows as their
 tracks pass abreast, and as their densities differ. It weighs a third more once vessels have had time to sail 300 m. Groups merge, the surest first, while their summed
 log odds are positive. A gap weakens the odds, most if busy or long watched. Pieces that never ran at the
-same time are linked only on the same water. A piece links to only one of those that have ten times its rows.
+same time are linked only on the same water. A piece of under 60 rows links to only one much larger piece.
 
 Where lanes cross at a shallow angle, all four ends may fit. So two narrow pieces are linked a second time if each is the other's likeliest **successor**, by
 their odds, their fluxes and their widths.
