@@ -3,7 +3,8 @@
 1. A backlog names calls that nobody has made: at each craft, the *next* on the feed that carries
    its rows, and a *claim*. One commit records a call and names the one after it.
 2. Before its first call on any feed it makes a claim, which is an empty batch. So whichever way its
-   rows go out, one of the calls that any earlier copy names is counted first.
+   rows go out, one of the calls that any earlier copy names is counted first. An heir that was
+   given other addresses makes a claim of the earlier ones, which may be of the same craft.
 3. An heir asks about all of them. If one is counted, it has an old copy, and sets the rows aside.
 4. A craft that is away cannot tell. Its heir then waits if it knows that it has a copy. Otherwise
    it looks like any restart, and goes on.
@@ -120,6 +121,15 @@ class BacklogTurn:
                     raise Overtaken
             self._trusted_s[craft], self._checked_s[craft] = asked_s + TRUSTED_S, uptime_s()
         return None
+
+
+async def to_claim(fleet: Fleet, able: list[str], claims: Calls) -> str | None:
+    """The craft whose claim can be made now."""
+    if found := next((craft for craft in able if craft in claims), None):
+        return found
+    earlier = [its for its in claims.items() if its[0] not in fleet.target.craft]
+    states = await _states(fleet, able, earlier)
+    return next((craft for (craft, _), its in states if its != {"pending"}), None)
 
 
 async def counted(fleet: Fleet, able: list[str], named: Named) -> Named:

@@ -289,7 +289,7 @@ class Relay:
             await next_calls.opened(fleet, [craft]),
             (backlog.label or self._label).claims,
         )
-        claimed = next((its for its in (craft, *courier.able) if its in claims), None)
+        claimed = await next_calls.to_claim(fleet, [craft, *courier.able], claims)
         self._claims = [its for its in self._claims if not its.is_settled]
         doubted = sum(its.craft == claimed for its in self._claims)
         if claimed and "watch" in like.body and doubted < _MOST_DOUBTED:
