@@ -64,6 +64,7 @@ def test_a_repeat_does_not_take_the_turn_of_a_fresh_batch(monkeypatch):
     counted, saved = set(), Outcome(State.SAVED)
     driver, tokens = MagicMock(), MagicMock()
     driver.clock.on_offer.return_value, driver.craft.me = 10.0, 0
+    driver.craft.is_station = False
     tokens.feed.return_value.stream = joined(0, 1, 1 << 16)
     core = driver.__enter__.return_value
     core.verdict = lambda feed, number: saved if number in counted else None
