@@ -113,8 +113,8 @@ export class Probe {
     if (sketch.hint) return [el("p", "", sketch.hint)];
     const reply = await sketch.read();
     if (!reply) return reply;
-    const lastT = reply[sketch.kind]?.last_watched ?? Infinity;
-    const stale = isStale(lastT, this.#fleet) ? [el("p", "", el("strong", "", "Not watched lately. "), "Some or all of it was last watched ", this.#since(lastT), " ago.")] : [];
+    const { last_watched: lastT, last_watched_margin: margin } = reply[sketch.kind] ?? {};
+    const stale = isStale(lastT ?? Infinity, this.#fleet) ? [el("p", "", el("strong", "", "Not watched lately. "), "Some or all of it was last watched ", ...this.#sinceWithin(lastT, margin), " ago.")] : [];
     return [...stale, ...tallies[sketch.kind](reply, this.#who, sketch)];
   }
 
@@ -122,18 +122,21 @@ export class Probe {
     return Object.assign(el("data", "", age(this.#fleet.secondsSince(unixS))), { value: unixS });
   }
 
+  #sinceWithin(lastT, [earliest, latest]) {
+    return latest - earliest > WIDE_S ? ["between ", this.#since(latest), " and ", this.#since(earliest)] : [this.#since(lastT)];
+  }
+
   #who = (pattern, courseDeg) => {
     const { title = pattern, colour = "var(--quiet)" } = this.#legend.look(pattern) ?? {};
     return el("span", "who", arrow(colour, courseDeg), pattern ? button(pattern, title) : "No pattern");
   };
 
-  #answer({ candidates, density: perKm2, density_margin: margin, margin_cause: cause, watched_s: watchedS, last_watched: lastT, last_watched_margin: [earliest, latest] }) {
+  #answer({ candidates, density: perKm2, density_margin: margin, margin_cause: cause, watched_s: watchedS, last_watched: lastT, last_watched_margin: lastMargin }) {
     if (!watchedS) {
       const why = candidates.length ? "These figures come from the water nearby." : "No sensor has looked here, so it is not known to be empty.";
       return [el("p", "", el("strong", "", "Not watched. "), why), ...(candidates.length ? this.#table(candidates) : [])];
     }
-    const since = latest - earliest > WIDE_S ? ["between ", this.#since(latest), " and ", this.#since(earliest)] : [this.#since(lastT)];
-    const watched = el("p", "", "Last watched ", ...since, ` ago, and for ${age(watchedS)} in all.`);
+    const watched = el("p", "", "Last watched ", ...this.#sinceWithin(lastT, lastMargin), ` ago, and for ${age(watchedS)} in all.`);
     watched.title = moment(lastT);
     const figure = cause ? span(margin) : perKm2 < 0.01 ? "Under 0.01" : density(perKm2);
     const busy = [el("p", "density", `${figure} moving vessels per km².`), ...remedies(cause)];
