@@ -26,7 +26,7 @@ Six vessels report, and the figure is what is sent.
 
 | Fault | Before | Now |
 |---|---|---|
-| A gateway doubles all speeds from the start, with reports 60 s apart | 12 wrong rows | The six first reports |
+| A gateway doubles all speeds from the start, with reports 60 s apart | 12 wrong rows | None, unless it falls silent before any second report |
 | The same begins later, with reports 5 to 180 s apart | Up to 12 | None |
 | A course drifts by 0.2 degrees a second among exact positions | A miss of 0.23 | Under 0.1 |
 
@@ -34,7 +34,7 @@ These are of right input, replayed on a simulated clock. The radars have up to 5
 
 | Input | Rows | Skipped before | Now | Waited before | Now |
 |---|---|---|---|---|---|
-| 46 crops of New York as live sentences; waits of over 30 s | 25,970 | 0 | 0 | 40 | 746 |
+| 46 crops of New York as live sentences; waits of over 30 s | 25,970 | 0 | 0 | 40 | 1031 |
 | 40 simulated radars; waits of over 5 s | 17,376 | 976 | 984 | 2,222 | 2,658 |
 
 All the radars' skipped rows are of those in a tide, whose velocities are indeed not the vessels'.
@@ -49,15 +49,18 @@ A doubted report now goes into a batch of its own, which states no time, and onl
 A first report has no step. Until the next, a right source and a wrong gateway give the same input, so whatever bounds the wait of the one lets the other past.
 These are the wrong rows that are sent, when a gateway doubles the speeds of 20 vessels.
 
-| Longest wait of a first report | Reports 3 s apart | 10 s | 30 s | 60 s | 180 s | New York's rows that wait over 30 s |
-|---|---|---|---|---|---|---|
-| None | 40 | 20 | 20 | 20 | 20 | |
-| **12 s** | 0 | 0 | 15 | 18 | 20 | 746 |
-| 45 s | 0 | 0 | 0 | 8 | 17 | |
-| 200 s | 0 | 0 | 0 | 0 | 0 | 1,119 |
+| Longest wait of a first report | Reports 3 s apart | 10 s | 30 s | 60 s | 180 s |
+|---|---|---|---|---|---|
+| None | 40 | 20 | 20 | 20 | 20 |
+| 12 s | 0 | 0 | 15 | 18 | 20 |
+| 45 s | 0 | 0 | 0 | 8 | 17 |
+| 200 s | 0 | 0 | 0 | 0 | 0 |
+| Until the source has been silent for 12 s | 0 | 0 | 0 | 0 | 20 |
+| **The same, or for four of its pauses** | 0 | 0 | 0 | 0 | 0 |
 
-We chose 12 s. Every user meets this wait at every start, while a wrong gateway is rare, costs one row a vessel, and is named with that loss. A source that has been wrong gets the full 200 s until it is right again.
-The 746 rows are those that miss their own step, mostly at a turn, and those behind them of the same vessel. Each may be the first row of a fault.
+A fixed 12 s was our first choice, but it gave up rows that a little patience would have caught. A real source keeps talking, since its vessels report in turn, and a second report then soon settles all.
+Only a source that falls silent has its first reports sent unchecked. Its rows must be saved though nothing more may come, and the feeder says so if it later finds a fault.
+The 1031 rows are those that miss their own step, mostly at a turn, and those behind them of the same vessel. Each may be the first row of a fault.
 
 | Other option | Verdict |
 |---|---|
@@ -72,7 +75,7 @@ The 746 rows are those that miss their own step, mostly at a turn, and those beh
 
 ## What no check can tell
 
-- **A vessel's only report** has no step. A right and a wrong gateway can give the same one. It is sent after 12 s, or when the feeder stops. While other vessels have lately been proved, a new vessel's first report goes at once.
+- **A vessel's only report** has no step. A right and a wrong gateway can give the same one. It is sent once the source falls silent, or when the feeder stops. While other vessels have lately been proved, a new vessel's first report goes at once.
 - **A miss within the noise.** A right sensor gives the same rows now and then, so a check that refused them would refuse that sensor too. The allowance is 2.5 times the noise, over the length of the step.
 - **A replay without its own times** shows nothing of speeds, but only of courses.
 

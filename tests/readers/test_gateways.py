@@ -95,7 +95,7 @@ def misses(reports):
         ({"course": 1.6}, "courses are 88 degrees"),
     ],
 )
-def test_a_gateway_that_spoils_all_velocities_sends_no_row_that_can_be_checked(
+def test_a_gateway_that_spoils_all_velocities_sends_only_first_reports_before_a_silence(
     heard, fault, cause, every_s
 ):
     reports, _, said = heard(lambda *_: fault, every_s=every_s, reports=20)
@@ -104,14 +104,30 @@ def test_a_gateway_that_spoils_all_velocities_sends_no_row_that_can_be_checked(
     assert ("first reports were sent" in said) == (every_s > FIRST_S)
 
 
-def test_a_lone_first_report_waits_twelve_seconds_and_holds_up_no_vessel_at_rest(feeder):
+@pytest.mark.parametrize("every_s", [30, 60, 180, 300, 420])
+@pytest.mark.parametrize("fault", [{"speed": 19.4}, {"speed": 5.1}, {"course": 1.6}])
+def test_one_that_is_never_silent_sends_none_however_seldom_vessels_report(feeder, fault, every_s):
+    for s in range(0, 4 * every_s, 10):
+        feeder.now_s = s
+        for vessel in range(6):
+            if s % every_s == vessel * every_s // 60 * 10:
+                feeder.hear(vessel, s, **fault)
+        feeder.hear(9, 0, speed=0, second=s % 60)
+        feeder.tick()
+    assert "Mend the gateway" in feeder.said and "first reports" not in feeder.said
+    assert len(sent := feeder.sent) and not np.hypot(sent.vx, sent.vy).any()
+
+
+@pytest.mark.parametrize("talks_s", [0, 20])
+def test_a_lone_first_report_waits_for_a_silence_and_holds_up_no_vessel_at_rest(feeder, talks_s):
     feeder.hear(0, 0)
-    for feeder.now_s in range(20):
-        feeder.hear(1 + feeder.now_s, 0, speed=0)
+    for feeder.now_s in range(40):
+        if feeder.now_s <= talks_s:
+            feeder.hear(1 + feeder.now_s, 0, speed=0)
         feeder.tick()
     sent = feeder.sent
-    assert sent.age_s[sent.vx > 0].tolist() == [FIRST_S]
-    assert sent.age_s[sent.vx == 0].tolist() == [0] * 20
+    assert sent.age_s[sent.vx > 0].tolist() == [talks_s + FIRST_S]
+    assert sent.age_s[sent.vx == 0].tolist() == [0] * (talks_s + 1)
 
 
 def test_sentences_that_are_replayed_one_by_one_keep_the_times_of_their_tags(feeder):

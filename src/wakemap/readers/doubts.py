@@ -1,8 +1,8 @@
 """Which live AIS reports wait for a later step, and which of those proved wrong.
 
 Only a report that misses its step waits, or one under way that has none, and with it the later ones
-of its own vessel. It waits while its source is on trial. Where no step has missed, nothing speaks
-against the source, so its first reports wait only as long as a transponder takes to report again.
+of its own vessel. It waits while its source is on trial. First reports wait for any vessel's
+second, unless the source falls silent: its rows must be saved though nothing more may come.
 """
 
 import math
@@ -13,7 +13,9 @@ from enum import Enum, auto
 from wakemap.readers.radar import Row
 from wakemap.readers.steps import Steps
 
-_FIRST_S, _LONGEST_S, _RECALLED_FAULTS = 12.0, 600.0, 100
+_SILENT_S, _PAUSES = (12.0, 60.0), 4
+"""A silence lasts so many of the pauses that the source has made during a wait, within these."""
+_LONGEST_S, _RECALLED_FAULTS = 600.0, 100
 Key = tuple[float, float, float]
 """A report's t, vx and vy, which are the same in its batch."""
 
@@ -29,6 +31,7 @@ class Doubts:
         self._steps, self._vessels = steps, dict[int, Key]()
         self._heard_s = OrderedDict[Key, float]()
         self._wrong = deque[set[Key]](maxlen=_RECALLED_FAULTS)
+        self._last_s, self._silent_s = -math.inf, _SILENT_S[0]
         self.gave_up = False
         """Whether reports have waited in vain since one was proved."""
 
@@ -37,6 +40,9 @@ class Doubts:
 
     def follow(self, row: Row, is_missed: bool) -> None:
         """After its steps have."""
+        pause_s, self._last_s = time.monotonic() - self._last_s, time.monotonic()
+        silent_s = min(max(self._silent_s, _PAUSES * pause_s), _SILENT_S[1])
+        self._silent_s = silent_s if self._heard_s else _SILENT_S[0]
         self._settle()
         if is_missed or self._vessels.get(row[5]) in self._heard_s:
             self._vessels[row[5]] = key = row[0], row[3], row[4]
@@ -51,10 +57,9 @@ class Doubts:
 
     @property
     def _wait_s(self) -> float:
-        if (steps := self._steps).is_on_trial:
-            return _LONGEST_S
-        is_new = steps.unproved_t < math.inf and time.monotonic() < steps.first_s + _FIRST_S
-        return _FIRST_S * (is_new and not steps.is_wrong)
+        steps, is_talking = self._steps, time.monotonic() < self._last_s + self._silent_s
+        is_awaited = steps.awaits_second and steps.unproved_t < math.inf and not steps.is_wrong
+        return _LONGEST_S * (steps.is_on_trial or (is_awaited and is_talking))
 
     def _settle(self) -> None:
         steps, heard_s, since_s = self._steps, self._heard_s, time.monotonic() - self._wait_s

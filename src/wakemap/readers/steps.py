@@ -101,8 +101,8 @@ class Steps:
         """And no step has been right since."""
         self.unproved_t = math.inf
         """No row has been proved since this one."""
-        self.first_s = -math.inf
-        """When an unproved first row last came, by `time.monotonic`."""
+        self.awaits_second = False
+        """Whether an unproved first row has come, and no vessel under way has reported again."""
 
     @property
     def is_wrong(self) -> bool:
@@ -143,6 +143,7 @@ class Steps:
         is_under_way, step = abs(fix.said) > UNDER_WAY_M_S[0], None
         if fixes:
             last = fixes[-1]
+            self.awaits_second &= not (is_under_way and t - fixes[0].t >= _STEP_S[0])
             if t <= last.t or (lon, lat) == (last.lon, last.lat):  # A fix may be held.
                 return is_under_way
             fix = fix._replace(reckoned=last.reckoned + (last.said + fix.said) / 2 * (t - last.t))
@@ -151,9 +152,9 @@ class Steps:
             is_timed &= bool(t % 60 or fixes[-2].t % 60 or awaits_first)
             step = self._step(vessel, fixes, is_timed)
         elif awaits_first and is_under_way and abs(t - self._proved_t) > LEG_S[1]:
-            self.unproved_t, self.first_s = min(self.unproved_t, t), time.monotonic()
+            self.unproved_t, self.awaits_second = min(self.unproved_t, t), True
             if self._was_wrong:
-                self._waits_until_s = self.first_s + self._tolerance.patience_s
+                self._waits_until_s = time.monotonic() + self._tolerance.patience_s
         self._judge()
         is_missed = bool(step.is_unproved or step.off) if step else is_under_way
         self._was_wrong = self.is_wrong or (self._was_wrong and (is_missed or not step))
