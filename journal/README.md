@@ -39,7 +39,14 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [Rows that name no vessel](rows-that-name-no-vessel.md), [scans that go to several learners](scans-that-go-to-several-learners.md), and [clocks by their evidence](clocks-by-their-evidence.md) | What a row weighs, and when it was measured. |
 | [What is listed](what-is-listed.md), [tides](tides.md), and [crossing ferries](crossing-ferries.md) | The list follows the traffic. |
 | [Plans of faults](plans-of-faults.md), and [three pools](three-pools.md) | A change of the core redraws no storm, and the suite uses the whole machine. |
-| [Rolling upgrades](rolling-upgrades.md) | What format 8 provides for them. They are not built. |
+| [Mending what is sure](mending-what-is-sure.md) | Beside a lost list of boots, only the calls that it may have stay out. |
+| [A doubtful discard is refused](a-doubtful-discard-is-refused.md) | A craft that may have forgotten a discard takes no batch. |
+| [Old rows on a live road](old-rows-on-a-live-road.md), and [one check of live velocities](one-check-of-live-velocities.md) | Which live rows are set aside, and which wait. |
+| [What the rows show of a guessed watch](what-rows-show-of-a-watch.md), and [a margin for the last watch](last-watched.md) | A margin drops the histories that the rows refute. |
+| [Cutting cells at gaps](gaps-in-cells.md), and [the ends of tracks](ends-of-tracks.md) | One Gaussian filled the water between two berths, and over an island. |
+| [Reads from a cut](reads-from-a-cut.md) | Reads, events and tokens show one prepared map, while the next is fused. |
+| [Rolling upgrades](rolling-upgrades.md), and [a key for each operator](a-key-for-each-operator.md) | The roster names the format. A key follows from a name. |
+| [Shore stations](shore-stations.md), [backups and installing](backups-and-installing.md), and [lost cards](lost-cards.md) | A member that keeps no batch waits for nobody, and neither does a new one. |
 | [Where the time goes](where-the-time-goes.md) | Asked craft fuse, and cause the whole tail. |
 
 ## The rules that 0.8.0 changed
