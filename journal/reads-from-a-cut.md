@@ -101,11 +101,14 @@ A craft refuses batches once its event loop runs 0.15 s late, and reads made it 
 | Cause | Change |
 |---|---|
 | A crowd's requests were all decoded and answered in one turn of the loop, and only then counted | One read goes on in each turn, the kinds of call take turns, and the 65th of a kind is refused before its body is decoded (`room.py`) |
-| Each open page had the fleet described anew, which took 20 ms, and over 100 among patrols | Callers share a description for fifty times its cost, up to 2 s, unless the craft saves. What it reads of a shape is kept |
+| Each open page had the fleet described anew, which took 20 ms, and over 100 among patrols | Callers that share a snapshot share a description, for fifty times its cost and up to 2 s. What it reads of a shape is kept |
 | Each page had the list described and the flow lines drawn anew | They are made once for a map |
 
 Twenty pages polled one craft of 300 that stand, on a fifth of a core, for a minute. With the cut, the turns and the shared description, 28 calls of its sensor were refused, and a save took 1.7 s at the median.
 With the kept shapes, one heap and the cheaper discs too, none was refused, and a save took 0.43 s. Under 700 callers who asked for 10,000 points each, the slowest save fell from 1.8 s to 0.8, on an overloaded machine. The slowest 429 took 4 s before, and 5 s now.
+
+**Those figures are of a wider sharing, which was wrong.** A description was shared across snapshots, on the guess that no token could come from another craft within its short life.
+`tests/map/test_sensors.py` did just that, and got a sector from before its token under a newer version. Now each snapshot is described anew. So where an open event stream makes a snapshot for each read, each page costs a description again.
 
 A limit by the loop's lateness was weighed, and not built. It would refuse a lone reader on a machine that others fill.
 The fusing thread has no lower priority, since it would then keep Python's lock while it waits for a core. So a save is about twice as slow during a fuse, and only the bounded share protects it.

@@ -2,7 +2,6 @@
 
 import asyncio
 from itertools import count
-from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
@@ -75,16 +74,15 @@ def test_a_read_of_another_kind_passes_a_crowd_of_which_some_have_left():
     assert len(order) == 55 and order.index("status") < 3
 
 
-def test_open_pages_share_a_description_of_the_fleet_until_the_craft_saves(monkeypatch):
+def test_open_pages_share_a_description_of_the_fleet_while_they_share_a_snapshot(monkeypatch):
     """Each description takes a fiftieth of a second, and a page asks every hundredth."""
     monkeypatch.setattr(overview, "describe", describe := MagicMock(return_value={}))
-    craft, now = SimpleNamespace(roster=1, me=0, readings={0: "first"}), [0.0]
+    now = [0.0]
     clocks = (lambda: now[0]), count(0, 0.02).__next__
-    shared = overview.Overview(Area(), craft, None, None, *clocks)
+    shared = overview.Overview(Area(), None, None, None, *clocks)
     for step in range(1000):
         now[0] = step / 100
-        shared.described()
+        shared.described(0)
     assert describe.call_count == 10
-    craft.readings[0] = "second"
-    shared.described()
+    shared.described(1)
     assert describe.call_count == 11

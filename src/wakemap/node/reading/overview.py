@@ -24,12 +24,13 @@ from wakemap.replication import Face, Health, Site, owner
 _STALE_S = 8.0  # Two heartbeats have been missed.
 _LAST_WATER_S = 300.0  # For so long, the map shows watched water as fresh.
 _MOST_BUSY = 0.02
-"""The share of the craft's processor time that descriptions take, however many pages are open."""
+"""The share of the craft's processor time that descriptions of one snapshot take."""
 _LONGEST_SHARED_S = 2.0
 
 
 class Overview:
-    """Among 300 craft a description takes as long as a save, so callers share it for a moment."""
+    """Among 300 craft a description takes as long as a save, so the callers that share a
+    snapshot share it for a moment."""
 
     def __init__(
         self,
@@ -41,17 +42,16 @@ class Overview:
         processor_s: Callable[[], float] = time.thread_time,
     ) -> None:
         self._describe = partial(describe, area, craft, loss_with, sensors, {})
-        self._craft, self._clock, self._processor_s = craft, clock, processor_s
+        self._clock, self._processor_s = clock, processor_s
         self._last: dict[str, Any] = {}
         self._shared_until = -inf
-        self._own: object = None
-        """The roster and the craft's own reading, as of the last. Every read reflects those."""
+        self._serial = -1
 
-    def described(self) -> dict[str, Any]:
-        own = self._craft.roster, self._craft.readings.get(self._craft.me)
-        if self._clock() >= self._shared_until or own != self._own:
+    def described(self, serial: int) -> dict[str, Any]:
+        """No older than the snapshot with this serial, which is the latest."""
+        if self._clock() >= self._shared_until or serial != self._serial:
             before_s = self._processor_s()
-            self._last, self._own = self._describe(), own
+            self._last, self._serial = self._describe(), serial
             shared_s = (self._processor_s() - before_s) / _MOST_BUSY
             self._shared_until = self._clock() + min(shared_s, _LONGEST_SHARED_S)
         return self._last | {"now_t": time.time()}
