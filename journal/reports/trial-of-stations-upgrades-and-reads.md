@@ -4,7 +4,7 @@ A model that had written none of the code tried these designs on real craft, fro
 [operators' keys](../a-key-for-each-operator.md), [the refusal after a restore](../a-doubtful-discard-is-refused.md), [reads from a cut](../reads-from-a-cut.md), and the feeder's guards against clones and replays.
 It began at 181448a7 and took 40 minutes, on three cores of a machine that other work kept full. So no time here is a benchmark. Each figure is one run unless it says otherwise.
 
-No saved batch was lost, and no read was wrong. The feeder counted rows twice in two ways, and both are mended. So are two faults of the refusal, which an independent reading had found.
+No saved batch was lost, and no read failed a check. The feeder counted rows twice in two ways, and both are mended. So are two faults of the refusal, which an independent reading had found.
 
 Each machine was a network namespace with its own address, and each card a folder that `wakemap install --root` had filled. A script ran the units' own command lines, as root.
 Real systemd, the user `wakemap` and radios were not tried. Sensors were plain HTTP clients, which sent ten rows about twice a second and repeated each call until it was saved.
@@ -61,6 +61,7 @@ One reader stayed at each member without a token. Three roamed with tokens, and 
 
 Each answer had to include its craft's last saved batch, go back behind neither its token nor its member's earlier answers, and have the exact count for its version.
 Equal digests had to give equal patterns, which was checked 246 times across members. The readers went on asking while the fleet agreed. Streams of events were not checked.
+Of `/v1/fleet`, velocities and flow lines, only the version was checked. So the trial missed a fault that a test of the map page found meanwhile: `/v1/fleet` could describe the craft as they were before its token.
 
 ## Clones and replays
 
