@@ -108,7 +108,8 @@ Twenty pages polled one craft of 300 that stand, on a fifth of a core, for a min
 With the kept shapes, one heap and the cheaper discs too, none was refused, and a save took 0.43 s. Under 700 callers who asked for 10,000 points each, the slowest save fell from 1.8 s to 0.8, on an overloaded machine. The slowest 429 took 4 s before, and 5 s now.
 
 **Those figures are of a wider sharing, which was wrong.** A description was shared across snapshots, on the guess that no token could come from another craft within its short life.
-`tests/map/test_sensors.py` did just that, and got a sector from before its token under a newer version. Now each snapshot is described anew. So where an open event stream makes a snapshot for each read, each page costs a description again.
+`tests/map/test_sensors.py` did just that, and got a sector from before its token under a newer version. Now each snapshot is described anew. The twenty pages then had no call refused either, and a save took 0.50 s.
+But where an open event stream makes a snapshot for each read, each page costs a description again.
 
 A limit by the loop's lateness was weighed, and not built. It would refuse a lone reader on a machine that others fill.
 The fusing thread has no lower priority, since it would then keep Python's lock while it waits for a core. So a save is about twice as slow during a fuse, and only the bounded share protects it.
