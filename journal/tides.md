@@ -27,7 +27,7 @@ These are `mixed` worlds of patrols, over five hours, with a report every 20 s. 
 | 177003, likewise | 5 | 10, 5 | 0.15, 0.27, 0.19 | 0.15, 0.24, 0.14 |
 | 179000, likewise, on 16 craft, run once after all choices | 5 | 8, 5 | 0.28, 0.50, 0.29 | 0.17, 0.34, 0.22 |
 
-The list is now right at every half hour of all four, and craft hold a fifth to a third fewer pieces. The first run with 48 patrols was not repeated.
+The list is now right at every half hour of all four, and craft hold a fifth to a third fewer pieces.
 
 ## What failed
 
@@ -36,7 +36,46 @@ The list is now right at every half hour of all four, and craft hold a fifth to 
 
 We also weighed a factor of speed for each craft, to be taken out of every vessel. That suits the simulated tide, which scales all flows alike. A real current slows one direction and speeds up the other, so it was not built.
 
-## What is left
+## Two flows on one water
 
-Two flows on one water, at 1.8 to 2.6 times each other's speed, still mix in such a tide. The slow one at flood is as fast as the other at ebb, so a vessel joins the wrong piece when it is first seated.
-An `overtaking` world of ten flows matched 3, 8 and 5 of them at the three times, and now 1, 8 and 5. Without the tide it is exact, before and now. The lead is to seat each vessel by its pieces' speeds *now*, which the pulses already follow.
+Two flows on one water, at 1.8 to 2.6 times each other's speed, still mixed in such a tide. The slow one at flood is as fast as the other at ebb, so a vessel joined the wrong piece when it was first seated. Taking turns cannot mend that, since both pieces are then mixed.
+
+The lead was to seat each vessel by its pieces' present speeds. But a piece that has seen a whole tide is 21% wide, so the wrong one would lose by only about three nats. And a patrol comes back to pieces whose present speeds are an hour old.
+So the tide is taken out of the *vessels*, and pieces stay as narrow as in still water (`learn/shifts.py`). Every 100 s, the latest vessels on each of eight courses get the one shift of log speed at which they best fit the pieces.
+The fit is a mixture over the pieces nearby, and does not use the seats. So a patrol finds the right shift from its first few vessels, however long it was away. Each course has its own shift, which answers the objection to one factor for a craft. Bodies keep the measured speeds.
+
+That alone parted flows of equal traffic. Two more things were needed, and both use a body's `drift`:
+
+- **The join** seated a thin fast flow with a busy slow one in four runs of four, though their pieces were pure. It saw two wide spreads. It now leaves out what the drift explains.
+- **A learner that resumes from its body** got wide pieces back, and mixed them in four runs of four. It now narrows them likewise.
+
+`drift` reads 0.16 for a true 0.21 at a standing craft, and 0.08 at a patrol. So three times it is taken out, down to a spread of 8%.
+
+These runs were made once, on eight fresh seeds from 183600. One craft sees a flow of 4 m/s and a faster one for six hours, in a tide of 30%. A run is right if it lists just those two.
+
+| The faster flow, m/s | Vessels an hour | The craft | Right before | Now |
+|---|---|---|---|---|
+| 6.4 | 60 and 60 | Stands | 0 | 8 |
+| 7.5 | 60 and 60 | Stands | 0 | 8 |
+| 9.2 | 60 and 60 | Stands | 4 | 8 |
+| 7.5 | 100 and 15 | Stands | 6 | 8 |
+| 7.5 | 60 and 60 | Looks for 25 minutes in 68 | 2 | 8 |
+| 7.5 | 60 and 60 | That, and resumes from its body each time | 4 | 7 |
+| 7.5 | 15 and 15 | Stands | 0 | 7 |
+| 7.5 | 5 and 5 | Stands | 2 | 6 |
+
+Most of the 18 that were right before had the faster flow's speed 10 to 20% too high. Now 60 of 64 are right. Three of the misses are of thin traffic, which seldom has the three vessels in five minutes that show a shift.
+Eight patrols in an `overtaking` world of eight flows matched 8, 5, 8, 8 and 2 of them at five hours. With shifts they matched all eight each time.
+
+**The run of 48 patrols** was repeated at last, on a new world (seed 183300), since the first one's seed was not kept. It has eleven flows, and a twelfth that opens after six hours. At all 16 half hours the list had just the flows that ran. After eight hours it was exact, with an RMSE of 0.18 m/s.
+
+**The cost** was measured by folding each batch with shifts and without, in turn. With a batch a second, a fold takes 0.3% longer. With batches of a minute it takes 4% longer, since every second one has an estimate.
+In still water the bodies have the same bytes. In a tide they have up to 0.5% fewer.
+
+### What failed
+
+- **A limit on how fast the shift may change,** to keep out a sensor that begins to give knots. A lane that stepped from 4.5 to 7.5 m/s then opened a second piece, and in one run of three a second pattern. The limit of 1.8 on a step does that job alone.
+- **Shifts in a harbour.** An invented estuary has no tide, but its mix of fast and slow vessels gave 6% of its atoms a shift. Ids then moved, and the test of their rate failed, at 0.84 for 0.85. There is now no shift where courses spread by over 0.09 radians. The join blurs speeds by 38% there, so it could not part such flows anyway.
+- **An estimate at every seating** took 8% of a fold, in batches of a minute.
+
+The blur and the taking of turns stay, for traffic that shows no shift and for absorbed bodies. Removing them was not tried.

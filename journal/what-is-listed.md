@@ -96,3 +96,16 @@ The Upper Bay's two days give four patterns on one real craft, and twelve give t
 
 A fuse of `fields12` on 100 craft takes 32 ms, for 0.8.0's 34, in one run of each. Grouping and listing alone were timed in turn, 25 times. They take as long as before for 3,468 pieces of fields, and 5.7 ms for 5.3 in a world of lanes.
 For New York on 30 craft they take 28 ms for 24, since a harbour is seated twice.
+
+## A harbour that passed for tidy water
+
+Ten more fresh crops (seed 183400) gave two loads of 30 that listed only 67 and 70% of their moving rows. So the earlier 83% had been luck. There were two causes.
+
+**Ferries were taken for noise.** A slow sensor's noise is read from its steps of speed, if those [spread as noise does](crossing-lanes.md). Near a terminal, ferries' steps can do that. Five of 32 streams had a noise of 0.9 to 1.4 m/s, which the join subtracted from their courses' spread.
+Their harbour then had no disorder, so its routes were not seated together, and the thinner ones went unlisted. A tighter bound on the steps' spread could not tell them apart: the four that we looked at had ratios of 5.1 to 6.6, for noise's 5.2.
+But noise is as large across the course as along it. Those streams' steps across were 0.2 to 2.6 times their steps of speed. They must now be nearly as large or larger, and under the worst noise. No stream of three crops then had any noise, and the load went from 76 to 98% listed, offline.
+
+**A route was 984 m long.** The crop's edge had cut the East River at a terminal. A group's length weighed its pieces by their vessels, and a berth cuts each vessel into many pieces. By its track it is 1,208 m long. In a harbour the longer of the two now counts. That changed no other group of over 1% in 30 loads.
+
+Ten other crops (seed 183401) were then fed once to 1, 3 and 12 real craft. Every load listed over 80% of its moving rows: 99% on average, and 93% at the least. The adjusted Rand index between two loads is 0.53.
+That was before the last change of [the join](exact-worlds.md), which altered neither the listed share nor the number of patterns in any of 30 loads offline.

@@ -127,7 +127,7 @@ The order of the rows plays no part in the vessel time. Each place's present is 
 | In the present | Rule |
 |---|---|
 | Traffic | The long run's, moved by n / (n + k) for n vessels towards the vessel time seen over that due: of the harbour, of each pattern, and of each 2 km of it |
-| Speed | The long run's, times a Gaussian process fitted to the pulses, if a change gains 4 nats, from over three vessels. Its variance is added to `mean_cov` |
+| Speed | The long run's, times a Gaussian process fitted to the pulses, if a change gains 4 nats, from over three vessels, or if most patterns show one. Its variance is added to `mean_cov` |
 | Dormant | After twice the longest silence, and at least 30 minutes, of watched time; longer with under 32 passes. This judges patterns, and pieces or cells with 15 km of track. A pattern that has once rested for six hours gets at least three days, and so does a piece that has run for six hours |
 | Closed | A piece's cells in a square of 1,024 m are also judged together. They are dormant after three days of watching, and ten missed passes. A pattern is `closed` in the squares where 80% of its track is dormant |
 | `?at=` | Each hour's vessel time is held against that due from its exposure. The long run is corrected for the harbour, each pattern, and each stream's part of one: by the hour of the day, the day, and the hour of the week. A cell's long run is that of its own hours. An hour of the day that nobody watched is not watched. A route rests, and is dormant then, if under a quarter of its expected vessels have come in such hours or on that day. It is left out after a fortnight's silence, and a new one's traffic is the mean of at least a fortnight |

@@ -1,0 +1,51 @@
+# How many worlds are exact
+
+**The aim** is that 80 of 87 fresh worlds list exactly their true patterns. The last score was 77. The present code scores **81**, but that is no gain over 0.8.0: the count moves by about three with the seeds, and the true rate is near 80 for both.
+
+## Why worlds are wrong
+
+Seeds 183000 to 183003 gave 106 exact worlds of 116. We drew the pieces of eight of the ten wrong ones.
+
+| Cause | Worlds |
+|---|---|
+| Two lanes share water, course and speed for a stretch, and are joined or swapped there | 5 |
+| A lane runs within a field of the same course and speed | 2 |
+| One vessel, seen for 55 rows at the area's edge, joined two lanes that lay 5 km apart | 1 |
+| Part of a lane in `harbour` goes to another pattern, or to none. These were not traced | 2 |
+
+**The commonest cause was not mended.** Its pieces are already mixed at the craft that measures them, and [earlier work](swaps-and-slices.md) had tried many rules for it.
+
+## What was tried
+
+Recorded pieces were joined again, in 111 of those worlds and 144 of harder kinds with one scan in eight. The rows' likeliest pieces stood in for the posterior. Of the 255, 211 were exact.
+
+| Design | Mended | Broken |
+|---|---|---|
+| Two busy pieces that one craft keeps on the same water count against each other | 1 | 11 |
+| That, if one is 1.7 times as wide | 0 | 1 |
+| A gap costs 0.06 for each vessel, for 0.026 | 3 | 2 |
+| No link over a gap from a piece of one vessel | 1 | 3 |
+| A piece of one vessel links to only one larger piece | 2 | 1 |
+| Any piece links to only one of those with ten times its rows | 4 | 1 |
+| **A piece has few rows below 60, for 20** | 2 | 0 |
+
+## Two scores, and a wrong choice
+
+We chose the rule of ten times, and scored it on seeds 183100 to 183102. It gave **78, and 0.8.0 gave 80**. The two worlds that differed were both broken by that rule. So it had only moved near ties, and its gain had been chance.
+It was replaced by the last row of the table, which mends the one plain fault and broke neither of the two. Those seeds had then been used, so the final code was scored once on new ones.
+
+| Seeds | Code | Exact | RMSE, m/s | Bytes a step |
+|---|---|---|---|---|
+| 183100 to 183102 | The rule of ten times | 78 of 87 | 0.130 | 3.2 |
+| | 0.8.0 | 80 of 87 | 0.133 | 3.2 |
+| 183110 to 183112 | **The final code** | **81 of 87** | 0.126 | 3.2 |
+| Their first 48 worlds | The final code | 44 | 0.130 | 3.2 |
+| | 0.8.0 | 44, the same ones | 0.135 | 3.2 |
+
+The run of 0.8.0 on the last seeds was stopped after 48 worlds, for want of time. All six wrong worlds of the final code have two flows that are joined, wholly or in part.
+The lower error is mostly that of [the tide](margins-of-young-velocities.md): on the first seeds `tide` erred by 0.090 m/s for 0.167.
+
+## Craft that move
+
+`patrol`, `overlap` and `roam` ran on six craft for 4,500 s, with seeds 183100 and 183101, under the rule of ten times. All six were exact, as in 0.8.0, and each RMSE was within 0.001 m/s of 0.8.0's.
+A step of `overlap` took 14.9 and 19.7 bytes, for 9.4 and 14.3. On the first seed that stayed so without the tide's shifts. It came with other changes of the body, probably the cutting of cells at gaps.
