@@ -35,6 +35,7 @@ def test_a_mend_waits_for_the_fine_body_of_keepers_that_are_heard_but_cannot_pub
     s.fresh()
     s.wait(60)
     assert not s.origin.craft.face.silent()
+    assert not s.origin.craft.face.readings[0].is_coarse
     s.end(batches=3)
     s.settle(finely=True)
 
@@ -51,6 +52,7 @@ def test_a_mend_waits_for_the_fine_body_of_keepers_that_have_yet_to_hand_over():
     s.retire_all(holders)
     s.lose_disks(s.origin)
     s.wait(60)
+    assert not s.origin.craft.face.readings[0].is_coarse
     s.start(*holders)
     s.settle(finely=True)
 

@@ -310,6 +310,7 @@ def test_a_mend_waits_for_the_fine_body_of_keepers_that_are_off():
     for host in s.hosts:
         host.paused_until = s.clock.now + 86_400
     s.wait(86_400 + 30)
+    assert not s.origin.craft.face.readings[0].is_coarse
     s.start(*holders)
     s.settle(finely=True)
 
