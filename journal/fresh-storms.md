@@ -16,6 +16,9 @@ Two stalled, and did so before that change too. In both, a roll call awaited a r
 
 Both plans are in `tests/replication/plans/storms/`.
 
+With those mends, seeds 225000 to 226999 lose, double and hide nothing, and none meets a lost page. One fails: in 226168 a radio needs 31 s, for 30, to save a backlog of repeats through one relay.
+That is a known wait, and the storm failed there before these changes too.
+
 ## Since a head needs its pages
 
 At 354ca783, seeds 220000 to 221999 all pass, and the checker [excuses nothing for a page](no-head-without-its-pages.md). The first 600 had also passed on a draft; the other 1,400 had never been run.

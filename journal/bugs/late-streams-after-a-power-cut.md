@@ -17,9 +17,9 @@ The code of all three was in 0.8.0, so this was no regression. The second cause 
 |---|---|---|---|---|
 | Before | 58 | 32 | 24 | |
 | With the first two mends | 24 | 31 | 24 | |
-| With all three | 24 | 28 | | 24 |
+| With all three | 24 | 28 | 24 | 24 |
 
-Any change also moves which frames collide, so single runs cannot give each mend its share. In the last three runs no stream advanced after 18 s.
+Any change also moves which frames collide, so single runs cannot give each mend its share. In the last runs of seeds 13, 14 and 16, no stream advanced after 18 s.
 The remaining seconds are those of two craft that had just returned, and fetch about a hundred settled summaries. That is [the known tail](../the-last-seconds-of-agreement.md), and leaves a margin of only 2 to 6 s.
 
 `test_repeats_that_come_again_together_share_a_save` in `tests/replication/test_slow_radios.py` shows the first cause in a second.

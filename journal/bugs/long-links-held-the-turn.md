@@ -11,6 +11,12 @@ A link's turn now comes later by four of its own timeouts. So short links go fir
 | The tangle's first spreading, under 24 seeds of its links | Mean, s | Longest | 30 s or more |
 |---|---|---|---|
 | Before | 21.7 | 36 | 4 |
-| After | 19.8 | 27 | 0 |
+| With the later turns | 19.8 | 27 | 0 |
+
+That slowed another fleet. Among 50 craft on links of 40 kbit/s that are nearly full, queues make some links seem long, and a heal took 29 or 34.5 s, for 26 or 27.5.
+Going by the least round trip did not help (35.5 s), and nor did sparing radios that are known to be narrow. **The turn now comes later only at a craft whose links are all distant.** That heal takes 26 or 27.5 s again.
+Ten of the 24 seeds were run again, among them the nine slowest. Those nine take 18 to 26 s, and the tenth went from 17 to 30. So these links remain near the limit.
+
+Each figure for that heal has two values because `radio_model.py` is not deterministic, and was not before: one seed takes one of a few courses. It is not the hash seed. We suspect the random keys of its handshakes.
 
 Four was the only factor tried. The tangle is an ordinary test again, in `tests/replication/test_tangles.py`.

@@ -40,9 +40,9 @@ The earlier patches had holders say more, for a few beats, so they could fail as
 From six beats after the call, it now asks a neighbour for such cards, eight at a time, on every beat until they have come. A neighbour that has not answered is offered the caller's card.
 Craft that are off are silent, so a roll call that awaits them for hours costs nothing. The faster listings after a roll call are gone, with their 2% of the channel.
 
-| Seconds until the empty disk answers, one run each | Seed 4 | 5 | 6 |
-|---|---|---|---|
-| Before | 28 | 25 | 26 |
-| With the asks | 20 | 16 | 23 |
+| Seconds until the empty disk answers, one run each | Seed 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Before | 21 | 16 | 17 | 28 | 25 | 26 |
+| With the asks | 19 | 16 | 15 | 20 | 16 | 23 |
 
 `tests/replication/test_slow_radios.py` loses every copy of one answer, and all listings. The roll call did not end in its 6 s before, and now does.
