@@ -44,7 +44,10 @@ Each of its batches now has a part of that second, and a file's stay reaches bac
 
 To watch the whole span would have been simpler. But a list of last known positions spans hours, and would then outweigh hours of real traffic.
 
-## Open
+## The rows of an outage
 
-Rows at rest that lie within a file's outage come with no watch either, so another ledger's replay sends those again. `tests/feeder/test_watching.py` has the expected failure.
-To stretch the neighbouring stay over them would blur its hours. They need a stay of their own that no reader of the map sees.
+Rows at rest within a file's outage came with no watch either. Their batches now state a ten-thousandth of a second, in a box about those rows.
+In the file's own water, that stay would join its neighbour and blur its hours. Under a source of its own, it doubled the margins, with the cause `guessed_watch`.
+With the box, two invented files kept their counts and margins for now and for all time, and one hour's count moved by 3%.
+
+A single row long after all others gets no watch, since it may be misdated and would move `last_watched`. A replay from another ledger counts that one row again.

@@ -168,3 +168,24 @@ def test_a_file_warns_while_its_craft_do_not_hear_the_whole_fleet(feed, make_fle
     until(lambda: b"wakemap_unreachable_craft 1.0" in Caller(fleet.running).get("/metrics")[1])
     [warning] = finish(feed(write_table(tmp_path / "a.csv", 20), fleet.folder, *to))["warnings"]
     assert warning.startswith("1 of the fleet's craft") and "count twice" in warning
+
+
+def test_moored_rows_of_an_outage_count_once_as_a_file_grows_and_is_replayed(
+    feed, make_fleet, tmp_path
+):
+    def scan(s, speed):
+        fields = {"lon": -4 + min(s, 100) * 7.83e-5, "speed": speed, "second": s % 60}
+        lines = (vdm(mmsi=367000000 + v, lat=53.8 + v / 500, **fields) for v in range(4))
+        return [tagged(line, T + s).encode() for line in lines]
+
+    fleet, to = make_fleet(3), ("--state-dir", tmp_path / "other")
+    lines = [line for s in range(0, 101, 10) for line in scan(s, 10)]
+    moored = [line for s in range(3000, 3600, 100) for line in scan(s, 0)]
+    for some, saved in (moored[:12], 56), (moored, 12):
+        said = finish(feed(log_of(tmp_path / "log", [*lines, *some, b""]), fleet.folder, *to))
+        assert said["saved"] == saved
+    process, address = listening(feed, fleet.folder)
+    broadcast([*moored, report(9000)], address)
+    until(lambda: Caller(fleet.running).status()["measurements"] > 68)
+    process.terminate()
+    assert finish(process)["skipped"] == {FED_BEFORE: 24}

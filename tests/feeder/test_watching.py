@@ -9,7 +9,6 @@ import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import finish, write_table
 from msgspec import msgpack, structs
-from open_bugs import known, require
 from passages import Fleet
 from readers.sentences import T
 
@@ -441,14 +440,12 @@ def test_a_file_with_no_vessel_twice_counts_each_once_and_shows_the_hours_of_its
     assert len(held) == 500
 
 
-@known("the rows of an outage come with no watch")
 def test_a_craft_shows_the_hours_of_a_files_moored_rows_within_an_outage():
     rows, learner = table(np.r_[0:1001:10, 3000:3400:60, 8000:9001:10]), model.Learner()
     rows = replace(rows, vx=np.where(abs(rows.t - T - 3200) < 500, 0, rows.vx))
     for batch in filed(rows):
         body = learner.fold(replace(batch, watch=structs.replace(batch.watch, source="file x")))
     held = {row for _, some in model.filed_in(body, rows.t, rows.x, rows.y) for row in some}
-    require(len(held) >= np.count_nonzero(rows.vx))
     assert len(held) == len(rows)
 
 
