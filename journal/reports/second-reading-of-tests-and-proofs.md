@@ -10,8 +10,8 @@ The reading also found four steps back from 5e31211c, which have since been mend
 
 | What | When | Test |
 |---|---|---|
-| A feeder's backlog counts twice | The feeder is cloned, and is then paused between the check of its turn and its call. A craft could refuse that call, so this is no limit | None |
-| A replay counts a file's moored rows again | They lie within an outage of that file, and another ledger replays it live | `feeder/test_watching.py` |
+| A feeder's backlog counts twice | Its folder is copied, and its rows then go ahead of a claim that is held up for over 10 s | `feeder/test_copies.py` |
+| A replay counts one row of a file again | That row lies alone, long after all the others, and another ledger replays the file live. To give it no watch is a choice, and nothing says so | None |
 | One to five wrong rows of a gateway are saved | Its fault begins later, and its reports are six minutes apart or more. Their vessels' next reports had contradicted them | `readers/test_gateways.py` |
 | A flow line runs along a wide island | Under about five vessels have passed on one side, and the fleet has no coastline | `model/test_gaps.py` |
 
@@ -23,9 +23,9 @@ The reading also found four steps back from 5e31211c, which have since been mend
 | A discard takes good rows after a whole fleet is restored | Closed: fixed, and a limit | An unmarked image, or two witnesses that both missed the discard. A command that finds the craft unaware says so. If gossip comes first, only the manual does |
 | `discard --late` takes good calls in doubt | Closed: fixed, and a limit | The craft retires before any other learns that it heard. The replies say `assumed` |
 | A bad backlog escapes a discard | Closed: refused, and a limit | Every clock that dates it is fast. The replies say `assumed`. The proof does not cover a feeder of 0.8.0, whose `watch.booted` is not read |
-| A feeder's backlog counts twice | **Open in part** | The known case is fixed, and so is a clone that has another address for its craft. The pause is above |
+| A feeder's backlog counts twice | **Open in part** | The known case is fixed. So are a clone that has another address for its craft, and a call that outlives its turn. The late claim is above |
 | A pipe's first rows count again | Closed: fixed | No test has a feeder of 0.8.0 there |
-| Rows that were fed as a file count again | **Open in part** | UDP, TCP, a radar's log and a file of one scan are fixed. The moored rows are above |
+| Rows that were fed as a file count again | **Open in part** | UDP, TCP, a radar's log, a file of one scan and the rows of an outage are fixed. The lone row is above |
 | The map goes on without some detail | Closed: fixed, and a limit | A backup that comes after the pieces are dropped. The status says so |
 
 A dead owner's old watches had no row, and are fixed too. A feeder that stops just as an owner dies can lose a second or two of reports. A living owner gives it the same inputs, so that limit holds.
@@ -69,6 +69,7 @@ The first was missed because the storms' craft never move to a new machine, and 
 | They empty a craft that refuses reads for a lost page | Right, since the manual says so. But one such craft gave **all others another minute** to count what they owed. All must now have counted it first |
 | They check each 410, and excuse no keeper's second copy | Stricter |
 | Storm 398, the late backup, tangle 10487 and the power cut under a duty | Their marks are gone, and their bounds are the promised ones |
+| Three scenarios assert that no body is given up early | Stricter. The mend of a late backup had let three mutants survive, which the test suite found and this reading missed |
 | Stations in the storms | No change for a fleet without them |
 | The independent checker compares `left_out` | Stricter |
 | The judge of discards lets a retired craft's good row be taken | Right. The excuse is the case of its proof, and each reply must say `assumed`. Plain sensors' craft now have wrong clocks, and forget |
@@ -119,4 +120,5 @@ The first was missed because the storms' craft never move to a new machine, and 
 
 The new tests of pages, backups, owners, gateways, courses, tides, islands, reliefs and excerpts were run against 5e31211c, and each group fails there. The other fixes rest on expected failures that lost their marks, or on their authors' word.
 The shares of fresh margins are their authors' figures, but for shared lanes and the narrow radio. The narrowed checker ran only on storm 398 and on the scenarios of lost pages.
+The mends of a call that outlives its turn, and of an outage's rows, came last. Their tests were read, and not run.
 No fleet was timed. The new tests of stations, backups, installing and upgrades were not read, and neither were the adapted copies of outside scripts.
