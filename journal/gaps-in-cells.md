@@ -88,4 +88,19 @@ With 12 passes at an island of 300 m, lines ran over 64 m into it in 17% of twel
 
 One case is open. Where under about five vessels have passed on one side of an island over 200 m wide, they pass for strays, and a line ran into it in a third of the worlds.
 
+## A gap that others sail
+
+The cuts were first measured on New York and on young worlds, where they cost about 1%. Then a test of radios failed: an empty disk among 100 day-old craft answered after 40 s, for 30.
+Twelve fields overlap there, and each piece has its own few paths, so a day gives it real gaps. Bodies had grown by 15 to 70%, and steps by up to 9%.
+
+An island has no traffic of any piece. So a cell that shows a gap across its course is now tested again, with the leaves of all pieces in its square counted within the gap. Gaps along the course are as before, since others may well cross between two berths.
+
+| Two day-old sectors of `fields12` | Bytes of their bodies |
+|---|---|
+| No cuts at gaps | 14,112 and 12,356 |
+| Each piece by itself | 19,862 and 18,856 |
+| With the others' traffic | 14,412 and 12,706 |
+
+The rest is from gaps along the course.
+
 The tests are `tests/model/test_gaps.py` and `tests/questions/test_counts.py`.

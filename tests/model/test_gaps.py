@@ -69,3 +69,14 @@ def test_open_water_that_few_have_sailed_has_such_gaps_by_chance():
     for passes, width_m in (25, 100), (15, 160), (10, 220):
         gaps_m = np.diff(np.sort(rng.uniform(0, 450, (10_000, passes))))
         assert np.mean(gaps_m.max(axis=1) > width_m) > 0.01
+
+
+@pytest.mark.parametrize("is_sailed", [False, True])
+def test_a_gap_in_one_flow_is_cut_only_if_no_other_sails_there(is_sailed):
+    rng, middle = np.random.default_rng(0), 9000 + 8700j
+    east, west = (lane(rng, middle, v, (0, 2), every_s=60, length_m=6000) for v in (6, -6))
+    west[:, 5] += 10_000
+    east = east[abs(east[:, 2] - middle.imag) > 100]
+    west = west[(abs(west[:, 2] - middle.imag) > 100) | is_sailed]
+    cells = Fleet().fold("craft", *cut(in_order(east, west))).map("all").cells
+    assert (cells.size_m[cells.mean[:, 2] > 0] < 1024).any() != is_sailed

@@ -8,6 +8,7 @@ Along the course, slow traffic counts for less. So a halt is a gap too, however 
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn import moments
@@ -31,9 +32,17 @@ what lies in it. That distance is known to within these factors."""
 _FAR_EDGES = (np.arange(len(_EDGES)) + _STEPS[:, None]).clip(max=len(_EDGES) - 1)[:, None]
 
 
-def sides(size_m: Floats, sums: Floats, cell: Ints, leaves: Floats, row_s: float) -> Floats:
+def sides(
+    size_m: Floats,
+    sums: Floats,
+    cell: Ints,
+    leaves: Floats,
+    row_s: float,
+    is_own: NDArray[np.bool_] | bool = True,
+) -> Floats:
     """On which side of its cell's clearest gap each of the `leaves` lies: -1 or 1, or 0 if in it.
-    It is NaN if there is no gap. `cell` has each one's, in order. Rows are `row_s` apart."""
+    It is NaN if there is no gap. `cell` has each one's, in order. Rows are `row_s` apart.
+    Leaves that are not the cell's own are other pieces' in its square: no island has traffic."""
     _, mean, cov = moments.gaussians(sums)
     speed, step_m = np.hypot(*mean[:, 2:].T), (size_m / _STEPS_A_CELL).clip(_STEP_M)
     ahead = mean[:, 2:] / speed[:, None]
@@ -45,13 +54,18 @@ def sides(size_m: Floats, sums: Floats, cell: Ints, leaves: Floats, row_s: float
     before = ((_EDGES - middle[..., None]) / width[..., None] + 0.5).clip(0, 1)
     sailed_m = np.tile(np.hypot(*leaves[:, 3:5].T), (2, 1))
     sailed_m[_ALONG] *= (np.hypot(*own_mean[:, 2:].T) / speed[cell]) ** 2
-    upto_m = np.add.reduceat(before * sailed_m[..., None], moments.starts(cell), axis=1)[_AXIS]
 
     # A pass counts once, if it has a row there.
     length_m = np.sqrt(12 * np.einsum("ni,nij,nj->n", ahead, cov[:, :2, :2], ahead).clip(0))
     pass_m = np.where(_AXIS[:, None] == _ALONG, np.outer(_STEPS, step_m), length_m)
-    within_m = np.take_along_axis(upto_m, _FAR_EDGES, axis=2) - upto_m
-    count = (within_m / np.maximum(pass_m, apart_m := speed * row_s)[..., None]).clip(1e-9)
+    apart_m = speed * row_s
+
+    def passes(each_m: Floats) -> Floats:
+        upto_m = np.add.reduceat(before * each_m[..., None], moments.starts(cell), axis=1)[_AXIS]
+        within_m = np.take_along_axis(upto_m, _FAR_EDGES, axis=2) - upto_m
+        return np.asarray(within_m / np.maximum(pass_m, apart_m)[..., None]).clip(1e-9)
+
+    count = passes(sailed_m * is_own)
     beside = _busiest_beside(count)
     # Channels may be narrower than the island between them.
     beside[_NARROWEST:] = np.maximum(beside[_NARROWEST:], beside[_NARROWEST] * _WIDER)
@@ -60,6 +74,8 @@ def sides(size_m: Floats, sums: Floats, cell: Ints, leaves: Floats, row_s: float
     shift = np.ceil(pass_m[along] / apart_m) * apart_m / step_m
     elsewhere = _busier_at(count[along], shift)
     beside[along] *= elsewhere > np.maximum(_RECURS * beside[along], _DEEPER * count[along])
+    if not np.all(is_own):
+        count[~along] = passes(sailed_m)[~along]
     beside = np.maximum(beside, count)
     nats = count * np.log(count / beside) + beside - count
     nats = np.where(count < _SHARE * beside, nats - _NATS, -1).swapaxes(0, 1)
