@@ -48,13 +48,36 @@ At first only heirs took turns. So a clone sent the backlog too, if both feeders
 | The original takes the turn once, and renews it | A craft that restarts forgets turns, and that is just when both are held up |
 | It takes the turn and asks about its named calls before every call | About five more requests for each batch |
 | It asks only after a call has failed | A quick restart between two calls fails none |
-| **A turn is trusted for 3 s, and whoever has not had it all along asks first** | Chosen. An heir on another machine or folder waits those 3 s, so no restart lets two trust one turn |
+| **A turn is trusted for 3 s, and whoever has not had it all along asks first** | Chosen. An heir on another machine or folder also waited those 3 s, until calls had tickets |
 
 The original cannot learn from its own claim, if that was in doubt and the clone has made it. So such an heir makes one more call, the *mark*, which the original asks about and never makes.
 
 An original that has been overtaken lets go of its backlogs, begins a new one, and meets the old ones as any heir does. It cannot tell when the copy was made, so it sets all their rows aside.
 
-The price is one small request to the feeder's craft every 1.5 s. As with any lease, a call can outlive its turn if the feeder is paused between the check and the call.
+The price is one small request to the feeder's craft every 1.5 s.
+
+## A call that outlives its turn
+
+A turn was a lease without fencing. A feeder that was paused between its check and its call, or whose call the network held, was counted after its clone had sent the same rows.
+A test that holds one call back counted 6 rows of 5.
+
+| Option | Verdict |
+|---|---|
+| The heir first makes each named next call, as an empty batch | Not built. The late call may land between the heir's question and its empty batch. Both are then told `saved`, and neither knows whose rows were counted |
+| Before each batch, the original makes an empty call and then asks about a mark | Not built. It needs nothing of the craft, but doubles the saves |
+| **The call carries its turn's ticket** | Chosen. It costs a header of 16 characters, and no request |
+
+A ticket is random, and lives in the craft's memory. It is void once another feeder has had the turn, or the craft has restarted. It does not lapse with time, so a slow link cannot starve a lone feeder.
+The craft looks at it in the same step that queues the batch, and gives the turn to nobody else while such a call is unanswered or pending.
+So when a feeder asks under a new ticket, each call of an earlier turn is either counted already, or never will be. The heir's wait of 3 s is gone, and so is the label's record of its last holder.
+
+The ticket alone was not enough. Two heirs both record the claim and the mark. If one is then paused, the other makes both, and the first takes the answers to its repeats for its own. That counted 7 rows of 5.
+So a mark is now recorded only once the call before it is settled, and a feeder goes on until it has made two such calls under one ticket.
+The first of them was free when it asked, so nobody has tried the second. Every other copy therefore names a call that is now counted.
+A feeder that has had its own backlog's turn from the start makes the claim alone, as before. Any other pays one more empty batch on each new feed.
+
+Two smaller faults showed on the way. A question about a named call that got no reply was taken for "not counted", and now the call waits if that craft is the one it goes to.
+And a feeder's backlogs had one name at the craft, so that the turn of one replaced that of another.
 
 ## Cost
 
@@ -66,4 +89,6 @@ A craft that opens feeds and saves nothing is now left after 25 s, and not 15. I
 - **An image whose craft cannot answer** has the bits of a plain restart, which must go on sending. The file `restored` makes it wait.
 - **A command that has never sent a batch** names no call, also if it has only kept reports in another's water. A known copy from that time is set aside, sent or not. An unmarked image counts twice.
 - **Two clones that reach no craft in common** both send, unless one knows that it is a copy. The original must go on at a stand-in, as it does without a clone.
+- **A claim that stays in doubt for 10 s** lets the rows go ahead. Until it or its mark is counted, a copy finds no sign of them, and sends them again. An expected failure in `test_copies.py` shows that.
+  Rows could wait for as long as their own craft gives the claim no reply. They cannot wait for one that it refuses, since a craft may take no guests for days.
 - Damage voids the named calls, since an older page may name calls that the backlog itself has made.

@@ -1,5 +1,6 @@
 """A backlog that is put back from a copy counts once, and none is set aside that was not sent."""
 
+import asyncio
 import json
 import os
 import shutil
@@ -9,15 +10,17 @@ import tarfile
 
 import msgspec
 import pytest
-from calls import Caller
+from calls import Caller, eventually
+from calls import rows as some_rows
 from client.scripted import ScriptedCraft, reply, serving
 from feeder import old_ledgers
 from feeder.feeding import broadcast, finish, listening, report, says
+from open_bugs import known, require
 from readers.eight_rows import until
 from readers.sentences import T
 
 from wakemap.feeder.relay import IN_A_COPY
-from wakemap.node.reading.turns import Turn, Turns
+from wakemap.node.reading.turns import TICKET_HEADER, Turn, Turns
 from wakemap.readers import read_file
 
 pytestmark = pytest.mark.long
@@ -113,13 +116,29 @@ def test_a_copy_from_before_any_craft_could_save_is_set_aside(feed, tmp_path):
 
 class TakingTurns(ScriptedCraft):
     async def start(self):
-        self.turns = Turns()
+        self.turns, self.delayed, self.lets_go = Turns(), [], asyncio.Event()
+        self.delays = lambda feed, number, batch: False
+        """Picks one call, which the network holds until it `lets_go`."""
         return await super().start()
 
     async def _covered(self, request):
         if not (turn := msgspec.msgpack.decode(await request.read()).get("turn")):
             return await super()._covered(request)
-        return reply(200, busy=not self.turns.take(msgspec.convert(turn, Turn)))
+        ticket = self.turns.take(msgspec.convert(turn, Turn))
+        return reply(200, busy=not ticket, ticket=ticket)
+
+    async def _put(self, request):
+        batch, call = msgspec.msgpack.decode(await request.read()), request.match_info
+        if batch and not self.delayed and self.delays(call["feed"], int(call["number"]), batch):
+            self.delayed.append(asyncio.current_task())
+            await self.lets_go.wait()
+        if (ticket := request.headers.get(TICKET_HEADER)) and not self.turns.of(ticket):
+            return self._answer("refused")
+        return await super()._put(request)
+
+    async def let_go(self):
+        self.lets_go.set()
+        await asyncio.sleep(0)
 
 
 def held_up(feed, craft):
@@ -190,6 +209,99 @@ def test_a_feeder_that_its_clone_has_overtaken_sets_its_backlog_aside_and_goes_o
         process.terminate()
         assert finish(process)["skipped"] == {IN_A_COPY: 4}
     assert craft.rows() == list(range(T, T + 6))
+
+
+def overtake(feed, craft, process, state, folder):
+    """The clone sends all five rows while that feeder is paused, with one call on its way.
+    Returns what that feeder sets aside, which may lack the rows of a call that both repeat."""
+    until(lambda: craft.delayed)
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+    craft.turns = Turns()
+    clone, _ = listening(feed, craft, "--state-dir", folder)
+    until(lambda: len(craft.rows()) == 5)
+    clone.terminate()
+    finish(clone)
+    craft.turns = Turns()
+    craft.run(craft.let_go())
+    process.send_signal(signal.SIGCONT)
+    until(lambda: len(craft.rows()) > 5 or [*state.glob("aside-*.csv")])
+    process.terminate()
+    finish(process)
+    return [t for path in state.glob("aside-*.csv") for t in read_file(path).reports.t]
+
+
+def test_a_batch_that_arrives_after_a_clone_has_sent_its_rows_is_not_counted(feed, tmp_path):
+    with serving(TakingTurns()) as craft:
+        process = held_up(feed, craft)
+        copy_while_it_runs(process, tmp_path / "wakemap", tmp_path / "clone")
+        tried = {call[:2] for call in craft.calls}
+        craft.delays = lambda feed, number, _: (feed, number) not in tried
+        craft.chance = lambda: "saved"
+        aside = overtake(feed, craft, process, tmp_path / "wakemap", tmp_path / "clone")
+    assert craft.rows() == list(range(T, T + 5)) and aside[-2:] == [T + 3, T + 4]
+
+
+def test_an_heir_whose_claim_arrives_after_another_heirs_sends_nothing(feed, tmp_path):
+    """Both make the same call, and the craft answers both that it is saved."""
+    with serving(TakingTurns()) as craft:
+        (process := held_up(feed, craft)).kill()
+        process.wait()
+        folders = [shutil.copytree(tmp_path / "wakemap", tmp_path / name) for name in "ab"]
+        craft.turns, craft.chance = Turns(), lambda: "saved"
+        craft.delays = lambda _, number, batch: not batch["t"]
+        process, _ = listening(feed, craft, "--state-dir", folders[0])
+        aside = overtake(feed, craft, process, *folders)
+    assert craft.rows() == list(range(T, T + 5)) and aside[-2:] == [T + 3, T + 4]
+
+
+@known("rows wait for their claim for 10 s at most")
+def test_a_copy_counts_once_though_rows_went_ahead_of_a_claim_that_never_arrived(feed, tmp_path):
+    with serving(TakingTurns()) as craft:
+        process = held_up(feed, craft)
+        copy_while_it_runs(process, tmp_path / "wakemap", tmp_path / "clone")
+        craft.delays = lambda _, number, batch: not batch["t"]
+        craft.ended |= {craft.calls[0][0]: "absent"}
+        craft.chance = lambda: "saved"
+        until(lambda: len(craft.rows()) == 5)
+        process.kill()
+        require(craft.delayed)
+        craft.turns = Turns()
+        put_back(feed, craft, tmp_path / "clone")
+    assert craft.rows() == list(range(T, T + 5))
+
+
+def test_a_craft_refuses_a_batch_once_another_feeder_has_had_its_turn(make_fleet):
+    fleet = make_fleet(3)
+    craft = Caller(fleet.running)
+
+    def take(feeder):
+        turn = {"feeder": feeder, "least": [-1, 7, 0], "most": [-1, 7, 0], "seconds": 0}
+        asked = {"t": [], "x": [], "y": [], "sources": [], "turn": turn}
+        return eventually(lambda: craft.write("POST", "/v1/covered", asked)[1].get("ticket"))
+
+    def put(ticket):
+        path = f"/v1/feeds/{craft.feed()}/batches/1"
+        return craft.write("PUT", path, some_rows(), {TICKET_HEADER: ticket})[1]["state"]
+
+    assert (first := take("original")) == take("original") and put(first) == "saved"
+    assert put(second := take("clone")) == "saved" and put(first) == "refused"
+    assert (third := take("original")) != first and put(second) == put(first) == "refused"
+    fleet.kill(0)
+    fleet.start(0)
+    assert put(third) == "refused" and craft.status()["measurements"] == 6
+
+
+def test_a_lapsed_turn_is_not_given_away_while_a_call_under_it_may_yet_be_counted():
+    turns, is_pending = Turns(), True
+    original, clone = (Turn(name, (-1, 7, 0), (-1, 7, 0), 0) for name in "ab")
+    held = turns.of(turns.take(original))
+    held.unanswered = 1
+    assert not turns.take(clone)
+    held.unanswered, held.pending["call"] = 0, lambda: is_pending
+    assert not turns.take(clone)
+    is_pending = False
+    assert turns.take(clone) and not turns.of(held.ticket)
 
 
 def test_no_backlog_is_set_aside_for_the_calls_of_another_that_its_feeder_carried(feed, tmp_path):

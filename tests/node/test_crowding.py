@@ -72,7 +72,8 @@ def test_a_repeat_does_not_take_the_turn_of_a_fresh_batch(monkeypatch):
 
     async def scenario():
         monitor, learners = SimpleNamespace(trouble=""), MagicMock(restore=AsyncMock())
-        api = writes.Writes(MagicMock(), driver, monitor, tokens, learners, MagicMock(), 200)
+        others = learners, MagicMock(), MagicMock()
+        api = writes.Writes(MagicMock(), driver, monitor, tokens, *others, 200)
 
         async def put(at_s, number):
             now.s = at_s

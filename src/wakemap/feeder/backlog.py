@@ -84,8 +84,6 @@ class Label(msgspec.Struct, frozen=True):
     nexts: Calls = {}
     marks: tuple[tuple[str, Call], ...] = ()
     """All are calls that nobody has made (see `next_calls`), with their craft."""
-    holder: str = ""
-    """The machine and the folder of the last feeder that had it."""
     lock: Identity | None = None
     """No copy of that file has the same."""
     generations: tuple[tuple[float, str], ...] = ()
@@ -277,15 +275,15 @@ class Backlog(Outbox):
         following = {parcel.craft: Call(parcel.api, parcel.feed, parcel.number + 1)}
         self.amend(self._store(parcel, state), nexts=self.label.nexts | following)
 
-    def claim(self, craft: str, like: Parcel, following: Call | None) -> Parcel:
-        """The batch that makes its claim at that craft, recorded as a call in doubt. Without a
-        claim that is `following`, the next is the mark."""
+    def claim(self, craft: str, call: Call, like: Parcel, fresh: Call | None) -> Parcel:
+        """The batch that makes its claim or its mark at that craft, recorded as a call in doubt.
+        The next is then a mark, and `fresh` is its claim there."""
         claims, marks = (self.label.claims, self.label.marks) if self.label else ({}, ())
-        parcel, call = like.emptied(), claims[craft]
+        parcel = like.emptied()
         parcel.craft, (parcel.api, parcel.feed, parcel.number) = craft, call
-        claims = claims | {craft: following or call.following()}
-        marks = (*marks, (craft, call.following()))[-_MOST_MARKS:] if following else marks
-        self.amend(self._store(parcel, "sent"), claims=claims, marks=marks)
+        claims = claims | {craft: fresh} if fresh else claims
+        marks = *(its for its in marks if its != (craft, call)), (craft, call.following())
+        self.amend(self._store(parcel, "sent"), claims=claims, marks=marks[-_MOST_MARKS:])
         return parcel
 
     def relabel(self, label: Label, *step: Statement) -> None:

@@ -27,9 +27,11 @@ _STUCK_S = 15.0
 """A save may take 10 s, and an overloaded craft still takes a batch as often."""
 _PROBE_EVERY_S = 3.0
 _BAD_ROWS = 413, 422
-Gate = Callable[[Any, str], Awaitable[Attempt | None]]
+_TICKET_HEADER = "Wakemap-Turn"
+Gate = Callable[[Any, str], Awaitable[Attempt | str | None]]
 """Is awaited before each attempt, with its outbox and its craft. If it raises, so does the courier.
-If it returns an attempt that failed, the call is not made, and fails alike."""
+If it returns an attempt that failed, the call is not made, and fails alike. Any text is the ticket
+that the call carries."""
 Prelude = Callable[["Courier", Any, Parcel, str], Awaitable[None]]
 """Is awaited before the first call on each feed, with its outbox, its batch and its craft."""
 
@@ -62,12 +64,13 @@ async def _open(*_: object) -> None:
 
 
 class _GatedSensor(AsyncSensor):
-    gate: Callable[[], Awaitable[Attempt | None]]
+    gate: Callable[[], Awaitable[Attempt | str | None]]
 
     async def _call(self, *arguments: Any) -> Attempt:  # type: ignore[override]
-        if failed := await self.gate():
-            self.trouble = failed.error
-            return replace(failed, connected=False)
+        if isinstance(said := await self.gate(), Attempt):
+            self.trouble = said.error
+            return replace(said, connected=False)
+        self._endpoint.headers[_TICKET_HEADER] = said or ""
         return await super()._call(*arguments)
 
 
@@ -236,10 +239,11 @@ class Courier:
                 is_away = turn > 0 or parcel.craft not in self.able
                 if is_away and parcel.token and await fleet.counted(other, [parcel.token]):
                     receipt = Receipt("saved", token=parcel.token)
-                elif failed := await self._gate(outbox, craft):
-                    receipt = Receipt("pending", error=failed.error)
+                elif isinstance(said := await self._gate(outbox, craft), Attempt):
+                    receipt = Receipt("pending", error=said.error)
                 else:
                     endpoint, body = fleet.endpoint(craft, parcel.api), parcel.to_send()
+                    endpoint.headers[_TICKET_HEADER] = said or ""
                     receipt = await repeat(endpoint, body, feed, parcel.number, 2 * _STUCK_S)
                 if receipt.state != "pending":
                     del self._doubts[parcel]
@@ -261,9 +265,10 @@ class Courier:
             for way in [way for way in self._lanes if way[0] in stuck.difference(self.able)]:
                 await self._lanes.pop(way).sensor.close()
 
-    def spawn(self, work: Coroutine[None, None, None]) -> None:
+    def spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         self._tasks[task := asyncio.create_task(work)] = None
         task.add_done_callback(self._reap)
+        return task
 
     def _reap(self, task: asyncio.Task[None]) -> None:
         del self._tasks[task]

@@ -9,13 +9,13 @@
 4. A craft that is away cannot tell. Its heir then waits if it knows that it has a copy. Otherwise
    it looks like any restart, and goes on.
 5. A command names nothing until it sends its first batch. A known copy from that time is set aside.
-6. A craft answers a claim and its repeat alike. So the feeders of two clones take turns: a call
-   goes out only under the backlog's turn at that craft. Whoever has not had the turn all along,
-   the original too, first asks about the named calls.
-7. A craft that restarts forgets turns. So a turn is trusted for seconds only, and an heir on
-   another machine or folder waits that long.
-8. The original may have a claim in doubt that its clone then makes. So such an heir also makes the
-   call after its claim, the *mark*, which the original never makes.
+6. A craft answers a call and its repeat alike. So the feeders of two clones take turns. Each call
+   carries its turn's *ticket*, and the craft refuses it if another has had the turn since, or if it
+   has restarted. A ticket is used only after asking about the named calls.
+7. Whoever has not renewed a turn for some seconds asks again, since a clone may use another craft.
+8. A feeder may have a claim in doubt that its clone then makes. So unless it has always had the
+   turn, it also makes the calls after its claim, the *marks*, one by one, until it has made two
+   under one ticket. Nobody else can have tried the second, so each clone names a counted call.
 """
 
 import asyncio
@@ -36,6 +36,8 @@ CLAIMED_CRAFT = 3
 """A backlog names a claim at its own craft, and at the first that would stand in."""
 _TIMEOUT_S, _ASKED_CRAFT = 5.0, 8
 TRUSTED_S, _HELD_S = 3.0, 10.0
+_NO_BATCH = b"\x80"
+"""An empty map. A call with it only asks."""
 
 
 class Overtaken(WakemapError):
@@ -79,10 +81,13 @@ class BacklogTurn:
     ) -> None:
         self._fleet, self._named = fleet, named
         place = -1.0, float(track_number(backlog.name)), 0.0
-        self._turn = {"feeder": holder, "least": place, "most": place}
+        self._turn = {"feeder": f"{holder} {backlog.stem}", "least": place, "most": place}
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._trusted_s = defaultdict[str, float](lambda: -math.inf)
         self._checked_s = self._trusted_s.copy()
+        self._tickets: dict[str, str] = {}
+        self.breaks = -1
+        """How often another may have had the turn, since its first ticket."""
 
     async def _ask(self, craft: Iterable[str], seconds: float, timeout_s: float) -> list[Attempt]:
         asked = {
@@ -101,26 +106,46 @@ class BacklogTurn:
             await self._ask(craft, 0, _TIMEOUT_S)
         return not is_anothers
 
-    async def hold(self, craft: str, renews: bool = False) -> Attempt | None:
-        """Before a call at that craft. Returns the attempt if the craft did not answer, and the
-        call must then not be made. Raises `Overtaken`."""
-        if (wanted_s := uptime_s()) < self._trusted_s[craft] and not renews:
-            return None
-        async with self._locks[craft]:
-            if self._checked_s[craft] > wanted_s or craft not in self._fleet.target.craft:
-                return None
-            asked_s, [attempt] = uptime_s(), await self._ask([craft], _HELD_S, TIMEOUT_S)
-            if not attempt.status:
-                self._trusted_s[craft] = -math.inf
-                return attempt
-            if attempt.reply.get("busy"):
-                raise Overtaken
-            if uptime_s() >= self._trusted_s[craft]:
-                named = self._named()
-                if {*await counted(self._fleet, [craft], named)} & {*self._named()}:
-                    raise Overtaken
-            self._trusted_s[craft], self._checked_s[craft] = asked_s + TRUSTED_S, uptime_s()
+    async def hold(self, craft: str, renews: bool = False) -> Attempt | str:
+        """The ticket for a call at that craft. Returns the attempt if the craft did not answer, and
+        the call must then not be made. Raises `Overtaken`."""
+        if (wanted_s := uptime_s()) >= self._trusted_s[craft] or renews:
+            async with self._locks[craft]:
+                is_due = self._checked_s[craft] <= wanted_s and craft in self._fleet.target.craft
+                if is_due and (failed := await self._renew(craft)):
+                    self._trusted_s[craft] = -math.inf
+                    self.breaks += not self._tickets
+                    return failed
+        return self._tickets.get(craft, "")
+
+    async def _renew(self, craft: str) -> Attempt | None:
+        asked_s, [attempt] = uptime_s(), await self._ask([craft], _HELD_S, TIMEOUT_S)
+        if not attempt.status:
+            return attempt
+        if attempt.reply.get("busy"):
+            raise Overtaken
+        known = self._tickets.get(craft)
+        ticket = attempt.reply.get("ticket", known or "")
+        has_lapsed = ticket != known or uptime_s() >= self._trusted_s[craft]
+        if has_lapsed and (failed := await self._ask_about_named(craft)):
+            return failed
+        self._tickets[craft], self.breaks = ticket, self.breaks + (ticket != known)
+        self._trusted_s[craft], self._checked_s[craft] = asked_s + TRUSTED_S, uptime_s()
         return None
+
+    async def _ask_about_named(self, craft: str) -> Attempt | None:
+        """That craft must answer for its own. Any other may be away."""
+        named, endpoint = self._named(), self._fleet.endpoint(craft)
+        own = [its for its in named if its[0] == craft]
+        paths = (f"/v1/feeds/{call.feed}/batches/{call.number}" for _, call in own)
+        attempts = await asyncio.gather(
+            *(endpoint.call("PUT", path, TIMEOUT_S, _NO_BATCH) for path in paths)
+        )
+        found = {its for its, attempt in zip(own, attempts, strict=True) if attempt.status == 200}
+        found.update(await counted(self._fleet, [craft], [its for its in named if its not in own]))
+        if found.intersection(self._named()):
+            raise Overtaken
+        return next((attempt for attempt in attempts if not attempt.status), None)
 
 
 async def to_claim(fleet: Fleet, able: list[str], claims: Calls) -> str | None:

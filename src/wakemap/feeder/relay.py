@@ -26,7 +26,7 @@ from wakemap.feeder.doubted import Doubted
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.memo import Memo, machine
-from wakemap.feeder.next_calls import TRUSTED_S, BacklogTurn, Overtaken
+from wakemap.feeder.next_calls import TRUSTED_S, BacklogTurn, Call, Overtaken
 from wakemap.feeder.owners import Owners
 from wakemap.feeder.parcel import GUESSED_S, Parcel
 from wakemap.feeder.recorder import Recorder
@@ -85,11 +85,11 @@ class Relay:
         source.detach()
         apis = frozenset(target.apis)
         self._machine, self._began_s = machine(), time.monotonic()
-        holder = f"{track_number(ascii([self._machine, folder.resolve()])):x}"
-        self._label = Label(source.url, apis, range_m=range_m, holder=holder)
+        self._holder = f"{track_number(ascii([self._machine, folder.resolve()])):x}"
+        self._label = Label(source.url, apis, range_m=range_m)
         self._turns: dict[Backlog, BacklogTurn] = {}
         self._lookouts: dict[Backlog, Lookout] = {}
-        self._claims: list[Parcel] = []
+        self._claiming: dict[asyncio.Task[None], tuple[Backlog, str]] = {}
         self._ask_now, self._remembering = asyncio.Event(), asyncio.Lock()
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
@@ -247,7 +247,7 @@ class Relay:
 
     async def _inherit(self, fleet: Fleet, courier: Courier, stop: Stop) -> None:
         """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
-        for drained in self._lookouts.keys() - {self._own}:
+        for drained in self._lookouts.keys() - {self._own, *dict(self._claiming.values())}:
             if await drained.in_thread(drained.is_empty):
                 del self._lookouts[drained], self._turns[drained]
                 await asyncio.to_thread(drained.close)
@@ -290,20 +290,31 @@ class Relay:
             (backlog.label or self._label).claims,
         )
         claimed = await next_calls.to_claim(fleet, [craft, *courier.able], claims)
-        self._claims = [its for its in self._claims if not its.is_settled]
-        doubted = sum(its.craft == claimed for its in self._claims)
+        doubted = sum(its == claimed for _, its in self._claiming.values())
         if claimed and "watch" in like.body and doubted < _MOST_DOUBTED:
-            made = [backlog.claim(claimed, like, None)] if self._was_anothers(backlog) else []
             following = fresh.get(claimed) or next_calls.unused(claims)[claimed]
-            self._claims.append(claim := backlog.claim(claimed, like, following))
-            backlog.amend(holder=self._label.holder)
-            await backlog.flush()
-            courier.send(backlog, [*made, claim])
-            with suppress(TimeoutError):
-                async with asyncio.timeout(_CLAIM_S):
-                    while not claim.is_settled:
-                        await asyncio.sleep(0.01)
+            task = courier.spawn(self._claim(courier, backlog, like, claimed, following))
+            self._claiming[task] = backlog, claimed
+            task.add_done_callback(self._claiming.pop)
+            await asyncio.wait([task], timeout=_CLAIM_S)
+            courier.check()
         courier.spawn(self._name_claims(fleet, backlog, fresh, courier.able))
+
+    async def _claim(
+        self, courier: Courier, backlog: Backlog, like: Parcel, craft: str, fresh: Call | None
+    ) -> None:
+        """And its marks, by rule 8 of `next_calls`."""
+        turn, call = self._turns[backlog], (backlog.label or self._label).claims[craft]
+        owed = 1 if backlog is self._own and turn.breaks <= 0 else 2
+        while owed:
+            breaks, parcel = max(turn.breaks, 0), backlog.claim(craft, call, like, fresh)
+            await backlog.flush()
+            courier.send(backlog, [parcel])
+            while not parcel.is_settled:
+                await asyncio.sleep(0.01)
+            if craft not in courier.able:  # A call at an earlier address has no ticket.
+                await turn.hold(courier.able[0], renews=True)
+            owed, call, fresh = 2 if turn.breaks > breaks else owed - 1, call.following(), None
 
     async def _name_claims(
         self, fleet: Fleet, backlog: Backlog, fresh: next_calls.Calls, able: list[str]
@@ -324,16 +335,12 @@ class Relay:
         async with self._remembering:
             await asyncio.to_thread(self._memo.write, self._memo_path)
 
-    def _was_anothers(self, backlog: Backlog) -> bool:
-        return (backlog.label or self._label).holder not in ("", self._label.holder)
-
     def _turn_of(self, fleet: Fleet, backlog: Backlog) -> BacklogTurn:
-        holder = self._label.holder
         return BacklogTurn(
-            fleet, backlog.path, holder, lambda: (backlog.label or self._label).named
+            fleet, backlog.path, self._holder, lambda: (backlog.label or self._label).named
         )
 
-    async def _hold_turn(self, backlog: Backlog, craft: str) -> Attempt | None:
+    async def _hold_turn(self, backlog: Backlog, craft: str) -> Attempt | str | None:
         return await self._turns[backlog].hold(craft) if backlog in self._turns else None
 
     async def _keep_turns(self, courier: Courier) -> None:
@@ -359,10 +366,6 @@ class Relay:
         turn, asked = self._turn_of(fleet, backlog), [*named.union(able[:1])]
         has_turn = await turn.take(asked)
         doubted = await next_calls.in_doubt(fleet, able, label.named)
-        if has_turn and doubted is not None and self._was_anothers(backlog):
-            await asyncio.sleep(TRUSTED_S)
-            has_turn = await turn.take(asked)
-            doubted = await next_calls.in_doubt(fleet, able, label.named)
         if doubted is not None and not has_turn:
             notes[backlog.path.stem] = (
                 f"Another feeder has a copy of the backlog in {backlog.path}, so this one waits."

@@ -206,7 +206,9 @@ def assemble(
         bundle,
         craft,
         options.coastline,
-        writes=Writes(bundle, driver, monitor, tokens, learners, generations, options.max_rows),
+        writes=Writes(
+            bundle, driver, monitor, tokens, learners, generations, water.turns, options.max_rows
+        ),
         reads=reads,
         ask=Questions(bundle.area, reads),
         rosters=Rosters(bundle, driver, generations, options.bundle / API_CERTIFICATE_FILE),

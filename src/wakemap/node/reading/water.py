@@ -126,6 +126,7 @@ class Covered(Struct):
     """The rows that lie in the hours and the water of another's file; the caller's `own` watches
     that hold any; and which of its `watches` were `discarded`. `generations` has each craft that
     was ever discarded, with the last time. It is `busy` if another feeder has the `turn`.
+    Otherwise a batch that gives the `ticket` in `Wakemap-Turn` is refused once another has had it.
     The rows in `live` may be a live sensor's. So many serving craft are `unheard`, and may hold
     files that this one does not know of. A live caller is told when all files begin and end."""
 
@@ -137,6 +138,7 @@ class Covered(Struct):
     live: list[int] = []
     unheard: int = 0
     filed_t: tuple[float, ...] = ()
+    ticket: str = ""
 
 
 class Listeners:
@@ -146,7 +148,7 @@ class Listeners:
         """When each last called, and how it fared."""
         self._owned: dict[int, tuple[bytes, dict[int, tuple[Squares, int, bool]]]] = {}
         """By stream, with the shape that it was read from."""
-        self._turns = Turns()
+        self.turns = Turns()
         self._heard_s: float | None = None
         self.reported_at = -math.inf
         """When a feed last heard a vessel's report, whoever sends it."""
@@ -195,7 +197,8 @@ class Listeners:
         if not len(asked.t) == len(asked.x) == len(asked.y) == len(asked.ais or asked.t):
             raise Refusal(422, "`t`, `x`, `y` and `ais` must have one length")
         if asked.turn:
-            return Covered([], [], [], [], busy=not self._turns.take(asked.turn))
+            ticket = self.turns.take(asked.turn)
+            return Covered([], [], [], [], busy=not ticket, ticket=ticket)
         craft = self._craft
         # Craft that are off hold up its reads, but it knows as much as one side of a partition.
         if not craft.ready and (craft.retired or not craft.awaited()):
