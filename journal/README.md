@@ -44,6 +44,7 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [Old rows on a live road](old-rows-on-a-live-road.md), and [one check of live velocities](one-check-of-live-velocities.md) | Which live rows are set aside, and which wait. |
 | [What the rows show of a guessed watch](what-rows-show-of-a-watch.md), and [a margin for the last watch](last-watched.md) | A margin drops the histories that the rows refute. |
 | [Cutting cells at gaps](gaps-in-cells.md), and [the ends of tracks](ends-of-tracks.md) | One Gaussian filled the water between two berths, and over an island. |
+| [Exact worlds](exact-worlds.md) | Why worlds are missed, and two scores. |
 | [Margins of young velocities](margins-of-young-velocities.md) | What `mean_cov` must allow for in a tide, and on a narrow radio. |
 | [Reads from a cut](reads-from-a-cut.md) | Reads, events and tokens show one prepared map, while the next is fused. |
 | [Rolling upgrades](rolling-upgrades.md), and [a key for each operator](a-key-for-each-operator.md) | The roster names the format. A key follows from a name. |

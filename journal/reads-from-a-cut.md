@@ -66,6 +66,25 @@ Some batches of the first seconds were told only as the run ended, which fits a 
 **The 150 ms were not explained.** We guessed that three threads hand Python's lock to and fro, and that each hand-over waits for a core. With eight busy processes beside the four craft, a query took 34 ms, and no thread woke over 270 times a second. So that guess is unconfirmed.
 The other suspect is the benchmark: one process asked for all 40 operators, and 40 queries of 3.75 ms each are 150 ms. It now has a process for every five.
 
+## The second timing
+
+The same command ran again on an idle machine of 32 cores, in turn, after the trail was bounded and the first fuse made cheaper. Times are in milliseconds, in the order of the runs. Every count was exact. The host was busy during the first pair.
+
+| | 5e31211c | 40eaeaf9 |
+|---|---|---|
+| Queries dropped, of 7,000 | 6,088; 6,082; 6,098 | 3,732; 2,613; 520 |
+| A point's p50, from when it was due | Never | Never; 9,519; 3,918 |
+| A read without its wait in the operator's line: p50 | 1,573; 1,567; 1,666 | 70; 58; 73 |
+| Its p99 | 3,419; 3,471; 3,303 | **7,850; 6,000; 4,083** |
+| Until a batch is at every craft, p50 | 20,835; 19,643; 17,834 | 5,554; 2,044; 2,322 |
+| Batches refused: warm; in the first 30 s | 0, 0, 4; 29, 7, 12 | **92, 9, 20; 369, 400, 184** |
+| Cores; all memory, GB | 26.6 to 26.8; 16 to 18 | 26.1 to 26.6; **21** |
+
+**The fault is not mended.** From 7 to 53% of the queries are still dropped, for 87%, and more batches are refused. The machine is full in both.
+The harness changed too: its operators now have eight processes, and so take more of the machine. Saves took 0.3 to 0.5 s, but that figure now leaves out the harness's lateness, and cannot be set beside the old one.
+
+A typical read is now cheap, and the tail is what fills each operator's line. That tail is probably the fuse that a craft's own review forces, on a craft that gets a quarter of a core. The unread craft, which take over half of the machine, have not been touched.
+
 ## What a fuse still costs
 
 Of 400 ms under the profiler, for three seconds' reviews:
