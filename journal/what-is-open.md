@@ -1,74 +1,74 @@
 # What is open before 0.9.0
 
-This is the working list for whoever carries on. [Known issues](../docs/known-issues.md) has the open bugs with their tests, and this page adds the order and the leads.
-[The independent reading](reports/reading-of-tests-and-proofs.md) says why each is not closed. Delete each line as it is done.
+This is the working list for whoever carries on. [Known issues](../docs/known-issues.md) has the open bugs with their tests, and this page adds the order and the leads. Delete each line as it is done.
 
-Fresh seeds begin at 180100 for worlds, and at 223000 for storms.
+Fresh seeds begin at 185000 for worlds, and at 227000 for storms.
 
-## Losses and doubles
+## Losses and wrong answers: not yet closed
 
-The list is not finished. **Worse** marks what 0.8.0 got right.
-
-| What | Lead |
-|---|---|
-| Storm 398: after 38 bad disks and a lost page, a blank disk answers without 8 batches that it had called saved | A mend that takes the pieces of the left-out summary's later boots ([the storm](no-head-without-its-pages.md)) |
-| **Worse:** after a whole fleet is restored with old bundles, a forgotten discard takes a plain sensor's good rows | Only sums that are kept apart, or refusing writes until a command, [can close it](a-craft-confirms-its-discard.md) |
-| **Worse:** `discard --late` takes a plain sensor's calls in doubt if its craft retires without a save | Let a later command confirm the discard |
-| **Worse:** a backlog with no generation and no right clock escapes, where it stated `watch.booted`. It has no failing test | Only feeders of 0.8.0 stated that |
-| A clone of a running feeder can send its backlog too | The original awaits its own turn before each call |
-| A pipe's first rows count again if another ledger has sent them live | Ask `/v1/covered` about them |
-| A replay by UDP or TCP counts a file's rows again, and so does a radar's log from another ledger | The ledger knows those hours, and uses them for pipes |
-| A late backup brings back no detail | A second mend, since pieces are kept for a week |
-| A dead owner's old watches can still vouch for shared AIS. One test lost 80 rows in 2 runs of 10 before [two mends](bugs/a-stale-watch-vouches.md), and in none of 20 after | The rule is a heuristic. Start at `Owners` |
-
-No storm checks that a 410 is never false. The storms' excuse for a keeper's second copy is wider than its proof, and the 52 storms that could use it pass without it.
-The 2,000 fresh storms ran before the last changes of `fetching.py`. The shelf has no parity, and an empty disk's fetching has not run among 300 radios.
-
-## Wrong answers
+[The second reading](reports/second-reading-of-tests-and-proofs.md) closes 17 of the 21 rows that were known at 5e31211c. Each of the other four is fixed for the case that was known, and keeps a narrower one.
+**So general speed work, on radios above all, has not begun, and may not until these are closed.** Only the causes of dropped queries have been worked on, as the design allows.
 
 | What | Lead |
 |---|---|
-| **Worse:** craft that share a lane's vessels out, and state no watch, read half. None of those 15 cases was won back, and four have useless margins | [Guessed watches](guessed-watches.md) |
-| **Worse:** after a relief without a watch, a closed lane can stay `active`, with a margin that holds 0. Two copies that share each scan read half, within the margin | The same, and [the copies](scans-that-go-to-several-learners.md) |
-| 77 of 87 worlds are exact, for a target of 80. That was scored with a fault of the seating that is now mended | Score again first. No fix has aimed at this count |
-| Repeated silences among few vessels fall outside the margin | A high reading from the sum of a busy lane's long pauses |
-| A gate between close berths; `last_watched` of patrols; seed 160164's present | [Margins](margins.md) |
-| A wrong gateway's first reports, and a slow drift, are saved | Let a feeder claim its squares while its rows wait |
-| Two flows merge in a strong tide, and a young tide's `mean_cov` is too narrow | Seat each vessel by its pieces' present speeds ([tides](tides.md)) |
-| `match` finds a third of odd vessels; a flow line runs along an island without a coastline | Untraced; split a cell by a gap in its leaves |
-| Batches that are learned apart bend a young map. It has no test | [The figures](refusing-doubtful-writes.md) |
-| A repeated week still lengthens New York's list by a sixth, and crossing ferries by a fifth | [What is listed](what-is-listed.md) |
+| A copy of a feeder's folder sends again the rows that went ahead of a claim in doubt | In `Relay._make_claim`, let rows wait while their own craft gives the claim no reply ([the entry](a-backlogs-next-calls.md)) |
+| Another ledger's replay counts a file's lone last row again | `is_noted` in `feeder/watches.py` leaves such a row out. 38 invented files did not reach that case, since their last scan was watched. Find a file that does, or delete the exception |
+| A gateway that goes wrong later, with reports six minutes apart, gets up to five rows past | Wait for 2.5 of the intervals that it has shown, in place of ten minutes (`readers/doubts.py`) |
+| A flow line runs along a wide island that under five vessels have passed on one side | They pass for strays, and `gaps.LEAST_PASSES` is 8 ([the entry](gaps-in-cells.md)) |
 
-Margins became wider too. New York's gates reach 40% to either side, for 28%, also with a stated watch. A plain fleet's low edge fell from 0.77 to 0.39 of the truth.
-The tide was mended in four small worlds, and the run of 48 patrols that showed it was not repeated. Moving worlds were not scored after the learner's changes.
+The reader closed three rows by judgement, and not by the letter: seed 160164 as the tail of a 95% margin, courses under 5 degrees off as a tolerance, and the rest of `match` as a rate.
+The proofs leave out a 0.8.0 feeder's `watch.booted`, and batches whose list of boots and partial sum are both gone, which could be counted without their rows.
+
+These were seen, are untraced, and have no test:
+
+- Thirty of 400 swept harbours miss their margins more than once. The worst, 181564, reads 4.6 times the truth. In all, 99.5% of margins hold.
+- One patrol world in still water holds only 87% in `mean_cov`. `radar` reads 0.88 of its vessels in two worlds.
+- `bugs/run`'s `discard_misses_queued_batches_of_feed` now breaks in its set-up, probably because first reports wait for a check. It was not run on older code.
+
+These fall short of their targets:
+
+- Margins of stated watches are about as in 0.8.0, but New York's gates are not: 28.0% for 27.2%, and 41% when it is fed as a file. Near berths they reach 89%.
+- Craft that share a lane out, and state no watch, still read half, within the margin.
+- 81 of 87 worlds are exact, but that is a second draw after a fix. The first gave 78, where 0.8.0 had 80. [Lanes that coincide](exact-worlds.md) are not mended.
+- The sweeps, the worlds' score, the 4,000 storms and the bug scripts all ran before the last changes. Many scripts that use `feed` have not run on today's feeder, nor has the main job with 16 craft.
+- On New York as a live source, 1,031 of 25,970 rows wait over 30 s for their check. In 0.8.0 none did.
+
+## Reads
+
+**Forty operators among 300 patrols still lose 7 to 53% of their queries,** for 87%, and more batches are refused than before ([the timing](reads-from-a-cut.md#the-second-timing)).
+
+1. Reads wait for a fuse after their craft's own review. [A patch](patches/own-reviews-held-back.patch) took p99 from 369 to 52 ms, and is not in because it changes when a review is published.
+2. Unread craft take over half of the machine, and have not been touched.
+3. A fifth of a core cannot answer five reads a second. With twenty pages open a craft has 252 to 258 MB, for a limit of 256.
+4. `short_boots_pile_up_replay` fails as on 0.8.0, since `Learners._replay_s` starts at 0 in each boot.
+
+The benchmark now times a save from its submission, and its `--core-share` is kinder. Time old code only under the new harness. 1,000 craft have not run.
+
+## Radios
+
+Not begun. Several tests lie within seconds of their 30 s, and record their traffic through the model, so **any change of the model can turn them red.**
+
+- Cuts at gaps once made day-old bodies up to 70% larger. [That is mended](gaps-in-cells.md#a-gap-that-others-sail), but the steps of `overlap`, which had grown from 9.4 to 14.9 bytes, were not measured again.
+- The bytes of cells that name berths, and of the questions that a craft with a new card asks, were not measured on the air.
+- `benchmarks/radio_model.py` is not deterministic: one seed has two courses. The source is not found.
+- Storm 226168 needs 31 s, for 30, to save repeats through one relay.
+
+## Running a fleet
+
+Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operators' keys are built, and [were tried from the manual](reports/trial-of-stations-upgrades-and-reads.md).
+
+- With a sunk craft, a keeper's memory rises by 0.1 MB a day, and does not level off. The simulated year was stopped at day 288.
+- An empty station with only a radio needs 109 s among 300 craft, for a target of 30. Stations have not run among patrols.
+- The test of upgrades changes every message, but no card, summary or body. Real systemd and the Containerfile are untried.
+- `status` and `/healthz` do not show that a craft refuses batches for a forgotten discard. The page and the Python client cannot name a pattern.
+- Not begun: the map's past, places, the library, and the final check.
 
 ## Tests and structure
 
-- **The source grew.** Outside `lab` it has about 63,600 lines, for 60,553 before and a limit of 61,000. The designs deleted what they replaced, but spools, margins and new checks of input added more.
-  `readers/` has three new detectors beside the old ones, and a pipe's road has many rules.
-- **Six test files still patch private constants:** `admin/test_trust`, `feeder/test_pipes`, `lab/test_accuracy`, `node/test_downloads`, `node/test_server` and `node/test_store`. A few mutants swap one on purpose.
-- Tests of delivery have not been searched for assertions on the learned map, which belong on recorded batches.
-- The suite takes about 20 minutes, but has not passed three times running. [Its longest tests](three-pools.md) simulate 300 radios.
-- Not begun: `docs/architecture.md`, the README's rewrite, effects as one value, the split of `model/publish/` and `members/`, aiohttp's public server, the field's words, and the index of `bugs/` and `patches/`.
-- The table of waits in the known issues does not yet give symptom, condition and remedy. A merge of thousands of scattered repeats stalls its craft, and has no test.
-- Tangle 10487 is late in one run of eight, and its expected failure can flip with any change of traffic. Two of `chaos/test_limits.py` lie at 30 s, and are not strict.
-- `chains.pml` has no reads, pieces, pages or hand-overs. The storms' wider window on radios remains.
-
-## Speed, and the rest of the release
-
-[Where the time goes](where-the-time-goes.md) says what to do first: asked craft fuse the whole map, and cause the whole tail.
-The benchmark's harness falls behind on a full machine, so it must be given its share before saves are timed there.
-
-- A warm read among 300 standing craft that state no watch takes a third longer than in 0.8.0. New York's listing takes 28 ms, for 24.
-- While a craft is gone and not retired, partial sums now add about 270 MB a year.
-- Not begun: the sheet, the radios' load, [rolling upgrades](rolling-upgrades.md), shore stations, the map's past, the library, and the final check.
-- `docs/benchmarks.md` still has 0.8.0's figures.
-
-## Waits
-
-**Perhaps worse:** on a busy radio, an empty disk's roll call took 38 to 103 s in three runs. [It is untraced](bugs/roll-call-awaits-missed-cards.md), and its test passes only because the recorded traffic has since changed. Any change of the model may turn that test red.
-
-**Worse, or bad luck:** under a duty, 300 simulated patrols agree 58 s after a power cut. Two other seeds take 32 and 24 s. That test passed on 0.8.0 and on 5b3d4251, and is now an expected failure, which any change of the recorded traffic can flip. [It is untraced](bugs/late-streams-after-a-power-cut.md).
-
-These are as in 0.8.0: two founders beside added craft save nothing, a lost disk awaits a craft that is off ([the attempts](waits-that-stay.md)), and among 700 callers a 429 takes 25 s.
-Among 300 real craft, [delays before a power cut](what-the-fixes-cost.md#300-patrols) are untraced. An old feed is refused after about 3,600 calls while a craft is off.
+- **The source grew by another 4,200 lines.** Outside `lab` it has about 67,700, with the page's files and the kernels, for a limit of 61,000.
+- No test patches a private constant. Some still replace private functions, and the mutants do so on purpose.
+- Tests of delivery were searched for assertions on the learned map. Six remain whose batches depend on real timing, and belong on recorded ones: four in `feeder/test_shared_water.py`, and one each in `test_machines.py` and `test_restores.py`.
+- The suite has not passed three times running. `long-partition` failed once at a load of 160, when a sensor was still saving its backlog 27 s after the heal.
+- Not begun: effects as one value, the split of `model/publish/` and `members/`, aiohttp's public server, the field's words, and moving the specifications of `details/` into the manual. "Piece" has three meanings in the code, and "ledger" two.
+- Four open bugs have no failing test: the lone row above, dropped queries, the stall of a merge of scattered repeats, and news that takes 30 s on narrow, lossy links.
+- `docs/benchmarks.md` still has 0.8.0's figures. The README's two commands have not run on two cores.

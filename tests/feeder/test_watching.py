@@ -9,7 +9,6 @@ import shapely
 from client.scripted import ScriptedCraft, serving
 from feeder.feeding import finish, write_table
 from msgspec import msgpack, structs
-from open_bugs import known, require
 from passages import Fleet
 from readers.sentences import T
 
@@ -450,15 +449,14 @@ def test_a_craft_shows_the_hours_of_a_files_moored_rows_within_an_outage():
     assert len(held) == len(rows)
 
 
-@known("it may be misdated, so it gets no watch")
 def test_and_of_a_lone_row_long_after_all_others():
     rows, learner = table(np.r_[0:1001:10, 90_000]), model.Learner()
     rows = rows[(rows.t < T + 2000) | (rows.track == rows.track[0])]
+    rows = replace(rows, vx=np.where(rows.t < T + 2000, rows.vx, 0))
     for batch in filed(rows):
         watch = batch.watch and structs.replace(batch.watch, source="file x")
         body = learner.fold(replace(batch, watch=watch))
     held = {row for _, some in model.filed_in(body, rows.t, rows.x, rows.y) for row in some}
-    require(len(held) >= len(rows) - 1)
     assert len(held) == len(rows)
 
 

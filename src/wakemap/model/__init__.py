@@ -13,6 +13,7 @@ from wakemap.model.fuse.present import margins
 from wakemap.model.learn.stamps import fleet_stamp
 from wakemap.model.learner import Hint, Learner
 from wakemap.model.migrate import diff, patch, totals, upgrade
+from wakemap.model.publish.berths import NINTHS, doubted
 from wakemap.model.publish.body import (
     Sector,
     Totals,
@@ -40,6 +41,7 @@ from wakemap.model.publish.water import (
 __all__ = [
     "AIS",
     "MIGRATED",
+    "NINTHS",
     "Candidates",
     "FleetMap",
     "FleetTime",
@@ -56,6 +58,7 @@ __all__ = [
     "adoption_is_due",
     "components",
     "diff",
+    "doubted",
     "filed_in",
     "fleet_stamp",
     "flow_lines",

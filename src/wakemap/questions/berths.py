@@ -12,8 +12,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from wakemap.area import Floats
-from wakemap.model import MapCells
-from wakemap.model.publish.berths import NINTHS, doubted
+from wakemap.model import NINTHS, MapCells, doubted
 from wakemap.questions.ellipses import Array
 from wakemap.tracks import REST_M_S, Ints, speeds
 
