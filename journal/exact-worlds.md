@@ -49,3 +49,8 @@ The lower error is mostly that of [the tide](margins-of-young-velocities.md): on
 
 `patrol`, `overlap` and `roam` ran on six craft for 4,500 s, with seeds 183100 and 183101, under the rule of ten times. All six were exact, as in 0.8.0, and each RMSE was within 0.001 m/s of 0.8.0's.
 A step of `overlap` took 14.9 and 19.7 bytes, for 9.4 and 14.3. On the first seed that stayed so without the tide's shifts. It came with other changes of the body, probably the cutting of cells at gaps.
+
+## After the score
+
+The rule for few rows had taken 60 both as their number and as the ratio to the larger piece. A piece of nine rows could then join two lanes of 480, and one of forty seeds in `tests/model/test_odd_sensors.py` listed six lanes for eight.
+The ratio is 20 again, as in 0.8.0. The worlds were not scored after that, nor after [the last change of the cuts at gaps](gaps-in-cells.md#a-gap-that-others-sail).

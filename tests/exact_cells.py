@@ -44,6 +44,7 @@ class Exact(SimpleNamespace):
         self.seconds, self.size_m = seconds * np.bincount(cell), np.full(len(groups), size_m)
         self.passes = self.seconds * np.hypot(*self.mean[:, 2:].T) / size_m
         self.component, self.runs = np.full(len(groups), component), np.zeros((len(groups), 2))
+        self.ninths = np.zeros(len(groups), np.int64)
 
     def __len__(self):
         return len(self.seconds)

@@ -166,7 +166,7 @@ def links(pieces: Pieces, pairs: Pairs) -> Links:
 def _bridges(pieces: Pieces, ends: Ints, odds: Floats) -> NDArray[np.bool_]:
     """A few rows may join a much larger piece, but not two: these are the links beyond the best."""
     rows, found = pieces.rows[ends], np.zeros(len(odds), bool)
-    few = (rows < settings.FEW_ROWS) & (settings.FEW_ROWS * rows < rows[::-1]) & (odds > 0)
+    few = (rows < settings.FEW_ROWS) & (settings.MUCH_LARGER * rows < rows[::-1]) & (odds > 0)
     side, link = few.nonzero()
     order = np.lexsort((-odds[link], ends[side, link]))
     found[link[order][1:]] = np.diff(ends[side, link][order]) == 0
