@@ -41,6 +41,7 @@ These fall short of their targets:
 2. Unread craft take over half of the machine, and have not been touched.
 3. A fifth of a core cannot answer five reads a second. With twenty pages open a craft has 252 to 258 MB, for a limit of 256.
 4. `short_boots_pile_up_replay` fails as on 0.8.0, since `Learners._replay_s` starts at 0 in each boot.
+5. [Worse than 0.8.0](where-the-time-goes.md#the-two-commands-again-with-reads-from-a-cut): a new fleet of 300 patrols refuses about five times as many batches in its first seconds, the slowest 1% of batches take twice as long to show everywhere, and 10,000 points take twice as long on a full machine. Standing craft sent 42 kbit/s for 29, perhaps only because they kept up.
 
 The benchmark now times a save from its submission, and its `--core-share` is kinder. Time old code only under the new harness. 1,000 craft have not run.
 

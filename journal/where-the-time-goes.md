@@ -103,3 +103,30 @@ Old and new ran in turn, three times each, on a machine of 32 cores that did not
 
 Reads got better in both, and so did cores among patrols. Saves and cores among standing craft are unchanged within their ranges, and that load still fills the machine. A craft that has built its map holds about a tenth more.
 The host held up the old code's first run of each, so those are not typical.
+
+## The two commands again, with reads from a cut
+
+They ran in the same way, after [reads came from a cut](reads-from-a-cut.md). Every count was exact. The harness has changed since 0.8.0: it times a save from its submission, and has more processes. So saves are left out here.
+
+| Patrols, with four operators | 90056d54 | 00544f36 |
+|---|---|---|
+| Queries dropped, of 700 | 481, 468, 476 | 0, 0, 0 |
+| A point, p50; p99 | Never | 25, 24, 25; 268, 221, 295 |
+| Until a batch is at every craft, p50; p99 | 1,356, 1,335, 1,364; 1,811, 1,807, 1,788 | 849, 846, 855; **3,579, 3,733, 3,876** |
+| That p99 in the first 30 s | 9,428, 5,605, 6,173 | **Over the benchmark's limit** |
+| Batches refused in the first 30 s | 13, 18, 8 | **63, 83, 60** |
+| Cores; the largest craft, MB | 23.6, 22.4, 22.4; 348, 382, 377 | 18.8, 18.2, 19.5; 253, 256, 254 |
+
+| Standing, with twenty operators | 90056d54 | a180019c |
+|---|---|---|
+| Queries dropped, of 6,000 | 4,880, 0, 0 | 459, 0, 0 |
+| A point, p50; p99 | Never, 608, 819; never, 3,706, 6,098 | 3,547, 122, 95; never, 2,958, 2,038 |
+| Until a batch is at every craft, p50 | 82,190, 33,132, 31,615 | 5,365, 2,853, 2,406 |
+| 10,000 points, p50 | Never, 8,485, 5,745 | Never, **19,411, 11,648** |
+| Batches refused in the first 30 s | 28, 0, 0 | **45, 29, 17** |
+| The busiest craft sends, kbit/s | 47, 28, 29 | **42, 42, 42** |
+| Cores; all craft after the check, GB | 20.9, 24.6, 24.6; 30 to 32 | 25.3, 25.3, 25.2; 34 |
+| Patterns right; RMSE, m/s | 12 of 12; 0.199 | 12 of 12; 0.199 |
+
+The host was busy during the first pair of the standing runs. The old code's sensors ran over 30 s late there, so it carried less load, which may explain its fewer bytes and part of the gain in freshness.
+The longer tail of freshness among patrols is the cut's price: an asked craft shows a new shape only with its next map. The refusals after a start, and the slower large reads, are untraced.
