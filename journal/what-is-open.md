@@ -66,7 +66,13 @@ Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operat
 
 ## Tests and structure
 
-- **The source grew by another 4,200 lines.** Outside `lab` it has about 67,700, with the page's files and the kernels, for a limit of 61,000.
+- **The source grew by another 4,300 lines.** Outside `lab` it has about 67,900, with the page's files and the kernels, for a limit of 61,000. Since 5e31211c, 6,000 lines were added and 1,700 deleted.
+  Waiting events, fusing ahead, learning apart, holding discards back and four live detectors went. The mend beside a lost page, gaps, berths, lapses, replays and tickets each stand beside the older rules.
+- **Three checks ask less than before,** each for a case with a proof. A further independent reading found each wider than that proof, and they are yet to be narrowed:
+  `_beyond_telling` does not tie the lost page to the excused craft, and trusts the product's `doubted`. `Storm._settle` gives unrelated disagreements more time once any craft refuses for a lost page. `_cannot_be_told` trusts the product's `heard_by`.
+- **Two promises are weaker.** A craft with a bad disk on a new machine saves nothing until it knows of all discards, even in a fleet that has had none. A craft that is being read may show another's new shape up to 10 s later.
+- Several tests of the feeder now send vessels at rest, which is an easier workload. `feeder/test_waiting_reports.py` covers vessels under way.
+- No independent trial on real craft covered the feeder's tickets, or the model's changes: tides, gaps, berths, margins and `match`.
 - No test patches a private constant. Some still replace private functions, and the mutants do so on purpose.
 - Tests of delivery were searched for assertions on the learned map. Six remain whose batches depend on real timing, and belong on recorded ones: four in `feeder/test_shared_water.py`, and one each in `test_machines.py` and `test_restores.py`.
 - The suite has not passed three times running. `long-partition` failed once at a load of 160, when a sensor was still saving its backlog 27 s after the heal.
