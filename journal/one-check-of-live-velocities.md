@@ -72,6 +72,8 @@ The 1031 rows are those that miss their own step, mostly at a turn, and those be
 - The first version asked a step's length to be right within a second, and took half a metre as the least noise. That alone let 8 degrees and 35% of speed pass. The measured noise already holds a coarse clock's, so both went.
 - It also called a source wrong if most vessels were off in any way. A tide sets each course another way, so small misses now count only if they are alike.
 - It skipped 11 real reports when three ferries docked between two reports. A step now tells only if it began with about the velocity that it ended with.
+- It let no report wait over ten minutes, which was also the longest step. But the step in which a fault begins is not steady, and so tells nothing: each vessel must report twice more.
+  With reports six minutes apart or more, up to five wrong rows were sent before the verdict. The limit is now 2.5 of the longest steps, so it ends no trial that could still have a verdict. Of the tests' cases from 360 to 600 s, 21 failed before, and none does now.
 
 ## What no check can tell
 

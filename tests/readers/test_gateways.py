@@ -4,7 +4,6 @@ import time
 
 import numpy as np
 import pytest
-from open_bugs import known, require
 from readers.sentences import T, tagged, vdm
 from readers.spool import Spool
 
@@ -105,7 +104,7 @@ def test_a_gateway_that_spoils_all_velocities_sends_only_first_reports_before_a_
     assert ("first reports were sent" in said) == (every_s > FIRST_S)
 
 
-@pytest.mark.parametrize("every_s", [30, 60, 180, 300, 420])
+@pytest.mark.parametrize("every_s", [30, 60, 180, 300, 420, 600])
 @pytest.mark.parametrize("fault", [{"speed": 19.4}, {"speed": 5.1}, {"course": 1.6}])
 def test_one_that_is_never_silent_sends_none_however_seldom_vessels_report(feeder, fault, every_s):
     for s in range(0, 4 * every_s, 10):
@@ -119,21 +118,19 @@ def test_one_that_is_never_silent_sends_none_however_seldom_vessels_report(feede
     assert len(sent := feeder.sent) and not np.hypot(sent.vx, sent.vy).any()
 
 
-TOO_LATE = known("a doubted report is sent after ten minutes, before most vessels have shown it")
-
-
-@pytest.mark.parametrize("every_s", [60, 300, pytest.param(360, marks=TOO_LATE)])
-def test_nor_does_one_that_is_never_silent_and_goes_wrong_later(feeder, every_s):
+@pytest.mark.parametrize("every_s", [60, 300, 360, 480, 600])
+@pytest.mark.parametrize("vessels", [3, 6])
+@pytest.mark.parametrize("fault", [{"speed": 19.4}, {"speed": 5.1}, {"course": 1.6}])
+def test_nor_does_one_that_is_never_silent_and_goes_wrong_later(feeder, fault, vessels, every_s):
     for s in range(0, 8 * every_s, 10):
         feeder.now_s = s
-        for vessel in range(6):
-            if s % every_s == vessel * every_s // 60 * 10:
-                feeder.hear(vessel, s, **{"speed": 19.4} if s >= 4 * every_s else {})
+        for vessel in range(vessels):
+            if s % every_s == vessel * every_s // vessels // 10 * 10:
+                feeder.hear(vessel, s, **fault if s >= 4 * every_s else {})
         feeder.hear(9, 0, speed=0, second=s % 60)
         feeder.tick()
-    sailing = misses(feeder.sent[feeder.sent.vx > 0])
-    require(np.sum(sailing < 0.01) == 4 * 6 and len(sailing) <= 5 * 6)
-    assert len(sailing) == 4 * 6
+    sailing = misses(feeder.sent[np.hypot(feeder.sent.vx, feeder.sent.vy) > 0])
+    assert len(sailing) == 4 * vessels and sailing.max() < 0.01
 
 
 @pytest.mark.parametrize("talks_s", [0, 20])

@@ -10,12 +10,13 @@ import time
 from collections import OrderedDict, deque
 from enum import Enum, auto
 
+from wakemap.readers.legs import LEG_S
 from wakemap.readers.radar import Row
-from wakemap.readers.steps import Steps
+from wakemap.readers.steps import LONGEST_TRIAL_S, Steps
 
 _SILENT_S, _PAUSES = (12.0, 60.0), 4
 """A silence lasts so many of the pauses that the source has made during a wait, within these."""
-_LONGEST_S, _RECALLED_FAULTS = 600.0, 100
+_RECALLED_FAULTS = 100
 Key = tuple[float, float, float]
 """A report's t, vx and vy, which are the same in its batch."""
 
@@ -59,7 +60,7 @@ class Doubts:
     def _wait_s(self) -> float:
         steps, is_talking = self._steps, time.monotonic() < self._last_s + self._silent_s
         is_awaited = steps.awaits_second and steps.unproved_t < math.inf and not steps.is_wrong
-        return _LONGEST_S * (steps.is_on_trial or (is_awaited and is_talking))
+        return LONGEST_TRIAL_S if steps.is_on_trial else LEG_S[1] * (is_awaited and is_talking)
 
     def _settle(self) -> None:
         steps, heard_s, since_s = self._steps, self._heard_s, time.monotonic() - self._wait_s

@@ -15,12 +15,12 @@ from wakemap.readers.motion import Motion
 from wakemap.readers.nmea import to_reports
 from wakemap.readers.radar import Row
 from wakemap.readers.reports import NAMED_TRACKS, Reports, Skipped, SourceError
-from wakemap.readers.steps import Seconds, Steps, Tolerance
+from wakemap.readers.steps import LONGEST_TRIAL_S, Seconds, Steps, Tolerance
 
 _TRIAL_S = 45.0
 _TARGETS = Tolerance(math.radians(5), 0.12, unknown_m=80.0, patience_s=12.0)
 """As for a file."""
-_SENTENCES = Tolerance(math.radians(10), 0.25, unknown_m=3.0, patience_s=600.0)
+_SENTENCES = Tolerance(math.radians(10), 0.25, unknown_m=3.0, patience_s=LONGEST_TRIAL_S)
 """Real reports are dated seconds late, and a feed may pass on only one in three minutes."""
 _WINDOW_S, _SPARSE_WINDOW_S, _EVERY_S = 120.0, 600.0, 10.0
 _QUIET_S, _SWEEP_S, _WITNESSES = 12.0, 3.0, 3

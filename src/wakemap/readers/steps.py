@@ -26,6 +26,10 @@ _IN_NOISE, _NOISE_SHARE, _FIX_M, _NOISES = 2.5, 0.04, 0.1, 60
 _GROSS, _STEADY, _MISS, _CLOCK_S = 0.5, 0.3, 0.2, 1.0
 _WITNESSES, _MOST, _VESSELS = 3, 0.75, 4096
 _PACED_S, _RECALLED = 20.0, 20
+_INTERVALS = 2.5
+"""A fault shows once each vessel has made a whole step within it, which takes two reports."""
+LONGEST_TRIAL_S = _INTERVALS * LEG_S[1]
+"""No step is longer than a leg."""
 
 
 class Tolerance(NamedTuple):
@@ -202,12 +206,12 @@ class Steps:
         off = miss(said, noise + change * every_s / 2 / abs(made)) * is_steady
         missed_t = min(before.missed_t if before else math.inf, new.t)
         missed_t = missed_t if miss(new.said * took_s, noise) else math.inf
-        is_unproved = 0 <= new.t - missed_t <= max(_LATELY_S, 2.5 * every_s)
+        is_unproved = 0 <= new.t - missed_t <= max(_LATELY_S, _INTERVALS * every_s)
         self._steps[vessel] = _Step(new.t + every_s, said / made, missed_t, is_unproved, off)
         self._unproved += is_unproved
         self._off[off] += bool(off)
         if is_unproved or off:
-            patience_s = min(2.5 * every_s + 1, self._tolerance.patience_s)
+            patience_s = min(_INTERVALS * every_s + 1, self._tolerance.patience_s)
             self._waits_until_s = max(self._waits_until_s, time.monotonic() + patience_s)
         self.unproved_t = min(self.unproved_t, new.t) if is_unproved else math.inf
         self._proved_t = self._proved_t if is_unproved else new.t
