@@ -5,10 +5,12 @@ The notes are taken at the driver, so they owe nothing to the read service.
 
 import pickle
 import sys
+from functools import partial
 from pathlib import Path
 
 from wakemap.lab.commands import _cuttable
 from wakemap.node import run
+from wakemap.node.reading.pacing import Timing
 from wakemap.replication import craft_name, owner, stream_name
 
 
@@ -30,7 +32,8 @@ def assemble(options, bundle, driver, *others, plain=run.assemble):
 
 
 def main():
-    run.assemble = assemble
+    """It holds its own reviews back, as in a large fleet."""
+    run.assemble, run.Views = assemble, partial(run.Views, timing=Timing(many_craft=0))
     sys.exit(_cuttable.main())
 
 

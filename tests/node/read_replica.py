@@ -5,9 +5,11 @@ import json
 import socket
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from functools import wraps
 from threading import Semaphore
 from types import SimpleNamespace
 
+import uvloop
 from aiohttp import web
 
 from wakemap import model
@@ -21,6 +23,13 @@ from wakemap.replication import Reading, owner, stream_name
 from wakemap.roster import Roster
 
 A, B, RETIRED = 5 << 16 | 1, 9 << 16 | 1002, 3
+NEVER = dict.fromkeys(["least_rest_s", "asked_for_s", "shared_for_s", "longest_held_s"], 600)
+"""No time passes that would matter."""
+AT_ONCE = NEVER | {"least_rest_s": 0, "usual_share": 1, "most_share": 1}
+
+
+def on_a_loop(test):
+    return wraps(test)(lambda **given: uvloop.run(test(**given)))
 
 
 class Map:
@@ -66,16 +75,24 @@ class Replica:
         timing = Timing(**timing)
         self.views = Views(self.craft, Tokens(b"secret"), None, timing, lambda *_: self.fuser)
 
-    def publish(self, counts, shape=None, **fields):
+    def publish(self, counts, shape=None, body=None, **fields):
         """Without a `shape`, the steps only count."""
         for stream, n in counts.items():
             self._shapes[stream] = self._shapes.get(stream, b"") if shape is None else shape
-            body = model.only_counted(b"", n) + self._shapes[stream]
-            heads = (SimpleNamespace(stream=stream, body=body, settled=False),)
+            its = body or model.only_counted(b"", n) + self._shapes[stream]
+            heads = (SimpleNamespace(stream=stream, body=its, settled=False),)
             reading = Reading({stream: n}, 0, 0, n, 0, heads, heads, 0, {stream: n})
             self.readings[owner(stream)] = replace(reading, **fields)
         self.craft.changes += 1
         self.views.on_advanced(set(counts))
+
+    async def end_fuse(self):
+        """Lets the one that stands still go on, and returns once the craft has taken its map."""
+        told = asyncio.Event()
+        self.views.watchers.add(watcher := lambda _: told.set())
+        self.fuser.go_on()
+        await told.wait()
+        self.views.watchers.remove(watcher)
 
     async def read(self):
         """The counts of A and B, from a map of the very shapes that they name."""

@@ -2,27 +2,29 @@
 
 import asyncio
 import weakref
-from functools import wraps
 from random import Random
 from unittest.mock import MagicMock
 
 import pytest
-import uvloop
 from msgspec.structs import replace
-from node.read_replica import RETIRED, A, B, Replica, counts_in, next_event, until, watching
+from node.read_replica import (
+    AT_ONCE,
+    NEVER,
+    RETIRED,
+    A,
+    B,
+    Replica,
+    counts_in,
+    next_event,
+    on_a_loop,
+    until,
+    watching,
+)
 
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.pacing import Pacing, Timing
 from wakemap.node.reading.tokens import Tokens
 from wakemap.replication import owner, stream_name
-
-NEVER = dict.fromkeys(["least_rest_s", "asked_for_s", "shared_for_s", "longest_held_s"], 600)
-"""No time passes that would matter."""
-AT_ONCE = NEVER | {"least_rest_s": 0, "usual_share": 1, "most_share": 1}
-
-
-def on_a_loop(test):
-    return wraps(test)(lambda **given: uvloop.run(test(**given)))
 
 
 async def being_read(**timing):
@@ -131,6 +133,28 @@ async def test_a_read_waits_for_a_map_of_all_that_it_must_reflect(cause):
     assert counts_in(replica.views.snapshot())[1] == 2 and replica.fuser.fuses == 1
     assert await replica.read() == (1 + (cause == "own review"), 2)
     assert replica.map.generations == ({stream_name(A): 1} if cause == "discard" else {})
+
+
+@on_a_loop
+async def test_a_craft_that_only_settles_keeps_its_map_until_the_next_is_ready():
+    replica = await being_read(**AT_ONCE)
+    replica.fuser.is_stopped, shapes = True, replica.map.shapes
+    replica.publish({A: 1}, b"settled")
+    assert await replica.read() == (1, 1) and replica.map.shapes == shapes
+    await until(lambda: replica.fuser.fuses == 2)
+    replica.publish({A: 2})
+    replica.fuser.go_on()
+    assert await replica.read() == (2, 1) and replica.fuser.fuses == 2
+
+
+@on_a_loop
+async def test_a_fuse_that_is_overdue_is_awaited_and_not_begun_again():
+    replica = await being_read(**AT_ONCE | {"longest_held_s": 0.2})
+    replica.fuser.is_stopped = True
+    replica.publish({B: 2}, b"new")
+    await until(lambda: counts_in(replica.views.snapshot()) == (1, 2))
+    replica.fuser.go_on()
+    assert await replica.read() == (1, 2) and replica.fuser.fuses == 2
 
 
 @on_a_loop

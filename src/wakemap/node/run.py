@@ -182,7 +182,7 @@ def assemble(
     bytes_s /= duty_slowness(options.duty_share)
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
     adoption = Adoption(craft, views)
-    learners = Learners(craft, records, driver.write, adoption, budget)
+    learners = Learners(craft, records, driver.write, adoption, budget, views.publish)
     driver.with_ids = adoption.with_ids
     generations = Generations(craft, model.generation, kernel.uptime, hearing)
 

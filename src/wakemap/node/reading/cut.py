@@ -48,9 +48,17 @@ class Cut:
     def may_stay_pinned(self) -> bool:
         """Whether it has all that every read must reflect. A craft takes a retired one's calls."""
         craft = self._craft
-        has_own = craft.me not in self.held and self.held.isdisjoint(craft.roster.retired)
+        has_own = craft.me not in self.held or self._counts_all_of(craft.me)
+        has_own = has_own and self.held.isdisjoint(craft.roster.retired)
         is_current = craft.ready and craft.roster.discards == self._discards
         return has_own and is_current and self.complete >= craft.vouched
+
+    def _counts_all_of(self, craft: int) -> bool:
+        """As when it has only settled."""
+        shown, newest = self.readings.get(craft), self._craft.readings.get(craft)
+        return bool(
+            shown and newest and (shown.token, shown.batches) == (newest.token, newest.batches)
+        )
 
     def covers(self, version: Mapping[int, int]) -> bool:
         """Of a version that the replica covers. It may say no in doubt."""

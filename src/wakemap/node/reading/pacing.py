@@ -29,6 +29,10 @@ class Timing(NamedTuple):
     """A craft that cannot fuse so often makes its reads wait, and lets nothing trail further."""
     credit_s: float = 2.0
     """Of that share, what was not used within so long may be used at once."""
+    many_craft: int = 32
+    """Among so many, a fuse is slow enough for a craft to hold its own reviews back."""
+    flowing_s: float = 3.0
+    """It does so while its batches come closer together. A map waits so long for the next."""
 
 
 class Pacing:

@@ -19,9 +19,10 @@ from wakemap import model
 from wakemap.node.host import memory
 from wakemap.node.reading.cut import Backlog, Cut
 from wakemap.node.reading.pacing import Pacing, Timing
-from wakemap.node.reading.snapshots import Snapshot, Snapshots, Sources, unsettled_in
+from wakemap.node.reading.reviews import Review, Reviews
+from wakemap.node.reading.snapshots import Snapshot, Snapshots, Sources, bodies_of, unsettled_in
 from wakemap.node.reading.tokens import Tokens
-from wakemap.replication import Face, Reading, owner
+from wakemap.replication import Face, Fold, Reading, owner
 
 Watcher = Callable[[Set[int]], None]
 """It is told the craft that the cut shows anew, or none if only the replica has changed."""
@@ -34,6 +35,21 @@ _Fusing = asyncio.Future[model.FleetMap]
 class _Mapped(NamedTuple):
     snapshot: Snapshot
     fusing: _Fusing
+
+
+class _Coming(NamedTuple):
+    """The next map, while it is fused or waits for the batch that carries its review."""
+
+    fusing: _Fusing
+    backlog: Backlog
+    own_shapes: dict[str, bytes]
+    held_until: float
+    """For the steps that came after it began."""
+    review: Review | None
+
+
+def _shapes(bodies: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {name: model.shape(body) for name, body in bodies.items()}
 
 
 class Views:
@@ -65,6 +81,9 @@ class Views:
         self._awaited: asyncio.Future[_Mapped] | None = None
         """By the reads that came while there was none."""
         self._fusing: _Fusing | None = None
+        self._coming: _Coming | None = None
+        self._reviews = Reviews(self._timing)
+        self._fused_at = -inf
         self._next: asyncio.TimerHandle | None = None
         self._next_at = inf
         self._forgetting: asyncio.TimerHandle | None = None
@@ -86,7 +105,45 @@ class Views:
         moved = self._cut.follow(crafts := set(map(owner, keys)))
         if self._craft.me in crafts or crafts & self._craft.roster.retired:
             self.expire()
+        if (coming := self._coming) and not self._cut.may_stay_pinned:
+            me, readings = self._craft.me, self._craft.readings
+            if _shapes(self._own_bodies(readings)) == coming.own_shapes:
+                coming.backlog.readings[me] = readings.get(me)
+                moved |= self._move_on(coming)
         self._on_moved(moved if self._cut.may_stay_pinned else moved | self._release())
+
+    def publish(self, fold: Fold, fine: bytes) -> bytes:
+        """The craft's own next body. While it is read, that is one whose map is ready."""
+        is_slow = len(self._craft.readings) >= self._timing.many_craft
+        is_read = self._pacing.is_read or self._pacing.is_asked
+        body = self._reviews.publish(fold, fine, is_slow and is_read)
+        self._plan()
+        return body
+
+    def _own_bodies(self, readings: Mapping[int, Reading | None]) -> dict[str, bytes]:
+        own = readings.get(me := self._craft.me)
+        return bodies_of(me, own) if own and own.batches else {}
+
+    @property
+    def _review(self) -> Review | None:
+        """One that the next map should have."""
+        if not (held := self._reviews.held) or held.is_due or not self._map:
+            return None
+        own = _shapes(self._own_bodies(self._craft.readings))
+        return held if held.replaces in own.values() else None
+
+    def _move_on(self, coming: _Coming) -> Set[int]:
+        """To that map. If it is still being fused, reads wait for it."""
+        self._map, self._coming, moved = coming.fusing, None, self._cut.advance(coming.backlog)
+        self.expire()
+        self._hold_for(max(coming.held_until - time.monotonic(), 0))
+        return moved
+
+    def _on_overdue(self) -> None:
+        if self._coming and not self._coming.review:
+            self._on_moved(self._move_on(self._coming))
+        else:
+            self.show_all()
 
     def show_all(self) -> None:
         """Gives the map up. Reads of it then wait for the next."""
@@ -94,7 +151,7 @@ class Views:
         self._on_moved(self._release())
 
     def _release(self) -> Set[int]:
-        self._map = None
+        self._map = self._coming = None
         self._hold_for(None)
         return self._cut.release()
 
@@ -103,7 +160,7 @@ class Views:
             self._overdue.cancel()
         self._overdue = None
         if seconds is not None and self._cut.held:
-            self._overdue = asyncio.get_running_loop().call_later(seconds, self.show_all)
+            self._overdue = asyncio.get_running_loop().call_later(seconds, self._on_overdue)
 
     def _on_moved(self, crafts: Set[int]) -> None:
         if crafts:
@@ -215,31 +272,39 @@ class Views:
         return bool(self._awaited) or self._cut.complete < self._wanted_changes
 
     def _plan(self) -> None:
-        if self._fusing or not (self._awaited or self._cut.held):
+        if self._fusing or not (self._awaited or self._cut.held or self._review):
             return
-        if (at := self._pacing.next_at(self._is_awaited)) < self._next_at:
+        if (at := self._due_at()) < self._next_at:
             if self._next:
                 self._next.cancel()
             in_s, self._next_at = max(at - time.monotonic(), 0), at
             self._next = asyncio.get_running_loop().call_later(in_s, self._go_on)
 
+    def _due_at(self) -> float:
+        at = self._pacing.next_at(self._is_awaited or bool(self._review))
+        return max(at, self._fused_at + self._timing.flowing_s) if self._coming else at
+
     def _go_on(self) -> None:
-        self._next_at = inf
+        self._next, self._next_at, self._coming = None, inf, None
         if awaited := self._awaited:
             self._awaited, snapshot = None, self.snapshot()
             self._cut.pin()
             self._map = self._fuse(Backlog({}, self._craft.changes))
             awaited.set_result(_Mapped(snapshot, self._map))
-        elif self._cut.held and self._pacing.is_asked:
-            self._fuse(self._cut.backlog())
-        elif self._cut.held:
+        elif (self._cut.held or self._review) and self._pacing.is_asked:
+            self._fuse(self._cut.backlog(), self._review)
+        elif self._cut.held or self._review:
             self.show_all()
 
-    def _fuse(self, backlog: Backlog) -> _Fusing:
-        """The cut's map, with these newer readings."""
+    def _fuse(self, backlog: Backlog, review: Review | None = None) -> _Fusing:
+        """The cut's map, with these newer readings and the craft's own next review."""
         fuser, before, before_s = self._fuser, self._map, self.fuse_s
         held_until = time.monotonic() + self._timing.longest_held_s
-        sources = Sources.of({**self.readings, **backlog.readings}, self._craft.roster)
+        own = self._own_bodies(readings := {**self.readings, **backlog.readings})
+        if review:
+            own |= {name: review.body for name, it in _shapes(own).items() if it == review.replaces}
+        sources = Sources.of(readings, self._craft.roster)
+        sources.bodies.update(own)
 
         def work() -> model.FleetMap:
             fused = fuser.fuse(*sources)
@@ -252,21 +317,23 @@ class Views:
             moved: Set[int] = frozenset()
             try:
                 fused = await self._in_background(work)
-                if before and before is self._map:
-                    self._map, moved = fusing, self._cut.advance(backlog)
-                    self.expire()
-                    self._hold_for(max(held_until - time.monotonic(), 0))
+                if review:
+                    review.is_due = True
+                elif self._coming:
+                    moved = self._move_on(self._coming)
                 return fused
             except Exception:  # The next read fuses again.
                 moved = self._release()
                 raise
             finally:
-                self._fusing = None
+                self._fusing, self._fused_at = None, time.monotonic()
                 self._pacing.end_fuse(self.fuse_s - before_s)
                 self._on_moved(moved)
 
         self._pacing.begin_fuse()
         self._fusing = fusing = asyncio.create_task(fuse())
+        if before:
+            self._coming = _Coming(fusing, backlog, _shapes(own), held_until, review)
         return fusing
 
     def _keep_fuser(self) -> None:

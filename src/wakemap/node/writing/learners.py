@@ -69,8 +69,11 @@ class Learners:
         write: Write,
         adoption: Adoption,
         budget: Budget | None = None,
+        own_body: Callable[[Fold, bytes], bytes] | None = None,
     ) -> None:
-        """`records` are the ledger's, as this boot found them."""
+        """`records` are the ledger's, as this boot found them. Without a `budget`, `own_body`
+        publishes the craft's own head."""
+        self._own_body = own_body
         self._craft, self._adoption, self._budget = craft, adoption, budget
         self._log = BatchLog(records, write)
         self._head, self._piece, self._retired = _Learning(), _Learning(), _Learning()
@@ -111,7 +114,9 @@ class Learners:
             return None
 
     def _publish(self, fold: Fold, fine: bytes) -> bytes:
-        if not fold.ends_step:
+        if self._own_body and not self._budget and owner(fold.stream) == self._craft.me:
+            body = self._own_body(fold, fine)
+        elif not fold.ends_step:
             body = model.publish(fold.body, fine, 0)
         elif self._budget:
             body = self._budget.publish(fold.body, fine, self._craft.real_now, self._craft.air_load)
