@@ -1,7 +1,8 @@
 """Snapshots and watches, on a stand-in for the replica."""
 
 import asyncio
-from itertools import permutations
+from functools import partial
+from itertools import count, permutations
 from types import SimpleNamespace
 
 import msgspec
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 import uvloop
 from calls import rows
+from node import read_replica
 from node.read_replica import A, B, Replica, next_event, watching
 
 from wakemap import model
@@ -97,7 +99,10 @@ def test_a_watch_ends_without_an_event_once_the_craft_stops_answering(http, body
     uvloop.run(scenario())
 
 
-def test_a_caller_that_stops_reading_holds_little_and_then_gets_the_newest_counts():
+def test_a_caller_that_stops_reading_holds_little_and_then_gets_the_newest_counts(monkeypatch):
+    an_event_for_each_step = partial(read_replica.EventStream, clock=count().__next__)
+    monkeypatch.setattr(read_replica, "EventStream", an_event_for_each_step)
+
     async def scenario():
         replica = Replica()
         async with watching(replica) as (reader, transport):

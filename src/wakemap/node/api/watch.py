@@ -1,10 +1,12 @@
 """One caller's stream of server-sent events."""
 
 import asyncio
+import time
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 from contextlib import suppress
+from math import inf
 
 import msgspec
 from aiohttp import HttpVersion11, web
@@ -18,13 +20,18 @@ from wakemap.node.refusal import Refusal
 from wakemap.replication import Face, Reading, craft_name, owner, round_of, stream_named
 
 _KEEP_ALIVE_S = 10.0
+_PERIOD_S = 0.4
+"""Each event waits for a commit of its own, which costs as much as the gossip that it tells of."""
+_LATEST_S = 0.15  # After a period's end. In a busy fleet, news has woken the craft by then.
+_GOLDEN = 0.618034
 _FULL_EVENT = 2000  # Streams. An old token may be followed by millions.
 
 
 class EventStream:
     """Writes an event in the step that puts it on the disk: waking a task would double its cost.
 
-    While the caller does not read, it holds only which craft have advanced.
+    It sends one event in each period, and all of a craft's callers have the same periods.
+    Meanwhile, and while the caller does not read, it holds only which craft have advanced.
 
     It also tells the last batch of each stream that has finished since the caller's token, or else
     since the call. The `id` of an event is a token from which a later call goes on.
@@ -38,7 +45,11 @@ class EventStream:
         recall: Recall,
         tokens: Tokens,
         since: Mapping[int, int] | None = None,
+        clock: Callable[[], float] = time.monotonic,
     ) -> None:
+        self._clock, self._phase_s = clock, craft.me * _GOLDEN * _PERIOD_S
+        self._rests_until = -inf
+        self._reminder: asyncio.TimerHandle | None = None
         self._tokens = tokens if http.TOKEN_HEADER in request.headers else None
         self._request, self._craft, self._views, self._recall = request, craft, views, recall
         self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
@@ -61,8 +72,10 @@ class EventStream:
             self._rounds = {c: reading.before for c, reading in views.readings.items()}
         self._has_more = self._has_told = False
         self._finished: dict[int, dict[str, int]] = {}
-        self._open = set(self._streams or ())
-        """The named streams whose last batch may not have been announced."""
+        self._open = defaultdict[int, set[int]](set)
+        """By craft, the named streams whose last batch may not have been announced."""
+        for stream in self._streams or ():
+            self._open[owner(stream)].add(stream)
         self._checked: object = None
         """The roster that last accepted the caller's key."""
         self._begun = False
@@ -71,7 +84,7 @@ class EventStream:
 
     def note(self, advanced: Set[int]) -> None:
         self._pending |= advanced if self._streams is None else advanced & self._owners
-        if self._pending or self._unkept:
+        if self._unkept or (self._pending and not self._rests()):
             if not self._begun or self._protocol.writing_paused or not self._is_allowed():
                 self._woken.set()
             elif events := self._take_kept():
@@ -79,11 +92,36 @@ class EventStream:
             if self._has_more:
                 self._woken.set()
 
+    def _rests(self) -> bool:
+        """If so, it sees to it that `note` is called once that is over."""
+        left_s = self._rests_until - self._clock()
+        if left_s > 0 and not self._reminder:
+            loop = asyncio.get_running_loop()
+            self._reminder = loop.call_later(left_s + _LATEST_S, self._remind)
+        return left_s > 0
+
+    def _remind(self) -> None:
+        self._reminder = None
+        self.note(frozenset())
+
+    def _rest(self) -> None:
+        self._forget_reminder()
+        now = self._clock()
+        self._rests_until = now + _PERIOD_S - (now + self._phase_s) % _PERIOD_S
+
+    def _forget_reminder(self) -> None:
+        if self._reminder:
+            self._reminder.cancel()
+        self._reminder = None
+
     def _take_kept(self) -> bytes:
         events, take_more = b"", True
         while True:
-            if not self._unkept and take_more and (event := self._take_event()):
+            may_take = take_more and self._pending and not (self._unkept or self._rests())
+            if may_take and (event := self._take_event()):
                 self._unkept, take_more = (self._recall.keep(), event), not self._has_more
+                if not self._has_more:
+                    self._rest()
             if not (self._unkept and self._recall.has(self._unkept[0])):
                 return events
             events, self._unkept = events + self._unkept[1], None
@@ -97,6 +135,13 @@ class EventStream:
         self._begun = True
         if self._tokens and not (self._views.readings or self._streams):
             self._write(self._id() + b"\n")
+        try:
+            await self._follow()
+        finally:
+            self._forget_reminder()
+        return response
+
+    async def _follow(self) -> None:
         while self._is_allowed():
             if (events := self._take_kept()) or not self._unkept:
                 self._write(events or b":\n\n")
@@ -110,7 +155,6 @@ class EventStream:
                 async with asyncio.timeout(0 if self._has_more else _KEEP_ALIVE_S):
                     await self._woken.wait()
             await self._request.writer.drain()
-        return response
 
     def _is_allowed(self) -> bool:
         roster = self._craft.roster
@@ -120,10 +164,13 @@ class EventStream:
 
     def _take_event(self) -> bytes | None:
         version, ended, wanted, untold = dict[int, int](), {}, self._streams, set()
-        for craft in self._pending & (readings := self._views.readings).keys():
-            reading, announced = readings[craft], self._announced.get(craft, {})
-            newest = self._craft.readings.get(craft)
-            if not newest or finished(newest) != finished(reading):
+        readings = self._views.readings
+        for craft in self._pending:
+            reading, newest = readings.get(craft), self._craft.readings.get(craft)
+            if not (reading and newest):
+                continue
+            announced = self._announced.get(craft, {})
+            if newest is not reading and finished(newest) != finished(reading):
                 continue  # Only the replica has finished streams' counts. The cut will follow it.
             last_ones = None if len(version) > _FULL_EVENT else self._last_batches(craft, reading)
             if last_ones is None:
@@ -134,13 +181,11 @@ class EventStream:
             for stream, n in reading.version.items():
                 if n > announced.get(stream, 0) and (not wanted or stream in wanted):
                     version[stream] = n
-            for stream in [its for its in self._open if owner(its) == craft]:
-                if round_of(stream) >= reading.before:
-                    continue
+            for stream in [its for its in self._open[craft] if round_of(its) < reading.before]:
                 if (last := self._last_batch(stream, reading.finished)) is None:
                     untold.add(craft)
                     continue
-                self._open.remove(stream)
+                self._open[craft].remove(stream)
                 if last > announced.get(stream, 0):
                     version[stream] = last
             self._announced[craft], earlier = reading.version, finished(reading)
