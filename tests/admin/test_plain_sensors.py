@@ -1,5 +1,6 @@
 """Discards and sensors that state no generation, as those that were written for release 0.8.0."""
 
+import json
 import shutil
 import signal
 import time
@@ -64,6 +65,35 @@ def refusal(fleet, method, path, body=None):
         fleet.running.craft[0].api, method, path, fleet.running.sensor_key, body
     )
     return status, reply.get("state"), "wakemap keys" in reply.get("error", "")
+
+
+def test_status_and_healthz_show_that_a_craft_refuses_batches_until_it_is_reminded(
+    make_fleet, tmp_path, state
+):
+    craft = Caller((fleet := make_fleet(3)).running, 0)
+
+    def causes():
+        replies = (craft.get(path)[1] for path in ("/healthz", "/v1/status"))
+        return [reply.get("refuses_batches", "") for reply in replies]
+
+    def status(*options):
+        return run("status", "--fleet", fleet.folder, *options).output
+
+    craft.status()
+    assert causes() == ["", ""] and "Not saving" not in status()
+    copy_while_off(fleet, fleet.folder, tmp_path)
+    copy_while_off(fleet, tmp_path, fleet.folder, meanwhile=lambda: shutil.rmtree(state))
+    craft.status()
+    assert all("forgotten a discard" in its and "wakemap keys" in its for its in causes())
+    assert f"Not saving    craft-000, craft-001, craft-002: {causes()[0]}" in status()
+    assert json.loads(status("--json"))["not_saving"]["craft-002"] == causes()[0]
+    for its in range(3):
+        fleet.kill(its, signal.SIGTERM)
+    fleet.start(0)
+    eventually(lambda: craft.get("/healthz")[0] == 503)  # Alone, it answers no read either.
+    assert "wakemap keys" in causes()[0] and "Not saving    craft-000: " in status()
+    assert run("keys", fleet.folder).exit_code == 0
+    assert causes() == ["", ""] and "Not saving" not in status()
 
 
 @pytest.mark.parametrize("returns_by", ["command", "gossip"])

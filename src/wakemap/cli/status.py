@@ -18,7 +18,7 @@ def command(target: _ask.Target, as_json: bool) -> None:
 
     Exits 1 if no craft can answer, and says what a recovering craft waits for.
     """
-    health = asyncio.run(_poll(target))
+    health, unsaving = asyncio.run(_poll(target))
     recovering = {n: who for n, a in health.items() if (who := a.reply.get("waiting_for"))}
     refusing = {
         name: attempt.reply.get("error", "")
@@ -26,9 +26,17 @@ def command(target: _ask.Target, as_json: bool) -> None:
         if attempt.status == 503 and name not in recovering
     }
     troubles = [*_recovery(recovering), *(("Not ready", f"{n}: {e}") for n, e in refusing.items())]
+    for why in sorted({*unsaving.values()}):
+        names = _names([name for name, its in unsaving.items() if its == why])
+        troubles.append(("Not saving", f"{names}: {why}"))
     silent = [name for name, attempt in health.items() if not attempt.status]
     healthy = [name for name, attempt in health.items() if attempt.status == 200]
-    local = {"recovering": recovering, "not_ready": refusing, "no_answer": silent}
+    local = {
+        "recovering": recovering,
+        "not_ready": refusing,
+        "not_saving": unsaving,
+        "no_answer": silent,
+    }
     try:
         with target.only(healthy or health).operator(patience_s=0) as operator:
             status, members = operator.status(), operator.read("/v1/fleet")["craft"]
@@ -51,12 +59,14 @@ def command(target: _ask.Target, as_json: bool) -> None:
         _health.print_table(members)
 
 
-async def _poll(target: _ask.Target) -> dict[str, Attempt]:
+async def _poll(target: _ask.Target) -> tuple[dict[str, Attempt], dict[str, str]]:
+    """Each craft's reply, and the causes of those that refuse batches."""
     async with session(target.ca) as http:
         health = await target.poll(http, "/healthz", timeout_s=2)
+        unsaving = {n: why for n, a in health.items() if (why := a.reply.get("refuses_batches"))}
         # Only the status says why a craft is not ready.
         unready = target.only(name for name, attempt in health.items() if attempt.status == 503)
-        return health | await unready.poll(http, "/v1/status", timeout_s=2)
+        return health | await unready.poll(http, "/v1/status", timeout_s=2), unsaving
 
 
 def _recovery(recovering: dict[str, list[str]]) -> list[tuple[str, str]]:

@@ -53,6 +53,7 @@ class Status(Read):
     off_map: dict[str, int]
     coarse: list[str]
     left_out: list[str]
+    refuses_batches: NotRequired[str]
 
 
 class Patterns(MapRead):

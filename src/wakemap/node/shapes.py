@@ -127,7 +127,16 @@ class RosterHeld(Struct):
 
 
 class Health(Struct):
+    """`refuses_batches` has the cause and the remedy, while it may have forgotten a discard."""
+
     ready: bool
+    refuses_batches: str | UnsetType = UNSET
+
+
+class Unready(Error):
+    """`refuses_batches` is as in a 200."""
+
+    refuses_batches: str | UnsetType = UNSET
 
 
 class Event(Struct):
@@ -161,6 +170,8 @@ class Status(Read):
     """The craft of whose rows some detail was given up, since every disk that had it was lost."""
     left_out: list[str]
     """The craft of which a summary is not counted, since all copies of a list of boots are lost."""
+    refuses_batches: str | UnsetType = UNSET
+    """The cause and the remedy, while this craft may have forgotten a discard."""
 
 
 SensorState = Literal["traffic", "quiet", "silent", "none", "unknown"]

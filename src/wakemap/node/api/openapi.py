@@ -10,7 +10,18 @@ import msgspec
 from aiohttp import web
 
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
-from wakemap.node.shapes import Behind, Columns, Error, Event, Feed, Gone, Points, Saved, Unsaved
+from wakemap.node.shapes import (
+    Behind,
+    Columns,
+    Error,
+    Event,
+    Feed,
+    Gone,
+    Points,
+    Saved,
+    Unready,
+    Unsaved,
+)
 
 _REF = "#/components/schemas/{name}"
 _ENCODINGS = "application/json", "application/msgpack"
@@ -48,7 +59,7 @@ _PARTICULAR: dict[str, Replies] = {
         403: ("It takes an operator's own key, and no key of the whole fleet.", Error),
         503: ("The craft cannot take it now, or its disk does not have it.", Error),
     },
-    "getHealth": {503: ("/v1/status says why not.", Error)},
+    "getHealth": {503: ("/v1/status says why not.", Unready)},
     "getStatic": {404: ("None such.", Error)},
 }
 """By the call's name: the replies that follow from no rule of `Call.replies`."""
