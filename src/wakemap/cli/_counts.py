@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 
 from wakemap import ranges, replies
 from wakemap.area import KNOT_M_S
-from wakemap.cli import _ask
+from wakemap.cli import _ask, _health
 from wakemap.client import Operator
 
 _RARE = 0.01
@@ -43,6 +43,7 @@ def print_counts(
             label = f"{pattern} {names.get(pattern, '')}" if pattern else "(no pattern)"
             rows.append([label, *map(_figure, own), f"{speed / KNOT_M_S:.1f} kn"])
     _ask.print_table(["Pattern", *totals, "Speed"], rows, "<>" + ">" * len(totals))
+    click.echo(f"Watched for {_health.age(reply.watched_s)} in all.")
     if reply.watched < 0.995:
         share = f"Only {reply.watched:.0%}" if reply.watched >= 0.01 else "Under 1%"
         click.echo(f"{share} of it was watched. The rest may have more traffic.")
