@@ -43,7 +43,7 @@ It is cautious: at slack water all of the means lie in the regions, and those ca
 - **Doubling the doubt about the slope** gained 0.003, and widened every tidal region. It was left out.
 - **One haste for the whole fleet** would be the surest test. It needs every pattern's field to be solved for one point, so it was not built.
 
-One world of eight patrols in still water holds only 0.87, before and after. We think that is the simulator: its 45 vessels to a lane come round again under new ids, with the same speeds, so their mean never reaches the lane's. That was not tested.
+One world of eight patrols in still water holds only 0.87, before and after. We think that is the simulator: its 45 vessels to a lane come round again under new ids, with the same speeds, so their mean never reaches the lane's. [A later trial](two-harbours-and-a-patrol.md#the-patrol-whose-means-held-87) confirmed that.
 
 ## A narrow radio
 

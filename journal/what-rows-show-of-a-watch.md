@@ -84,7 +84,7 @@ A lane beyond the relief's own traffic still stays `active`. The relief sends th
 ## Scores and costs
 
 On 200 fresh seeds from 181300, 0.5% of answers were wrong and 99.5% of margins held. The mends for seed 181461 and for four craft came afterwards, and made that 0.4% and 99.6%. On 200 more from 181500, which nothing was tuned on, it is 0.5% and 99.5%. [Accuracy](../docs/accuracy.md) has that table. Where craft share their vessels out, 98.8 and 99.1% hold for all time. Before this work that was 96.1% on one set of seeds and 98.5% on another, so the gain there is not shown.
-The sweep's margins for guessed watches are still about twice the truth, since most of its harbours have several sensors, each of which may have seen other vessels. Thirty of the 400 harbours miss more than once. Seed 181494 reads a quarter of a lane, with a top of 0.41, where a sensor that shares its vessels out works beside two stated ones. Seed 181564, whose receiver docks and comes as files, reads 4.6 times the truth, with a low edge of 2.1. Those were not traced.
+The sweep's margins for guessed watches are still about twice the truth, since most of its harbours have several sensors, each of which may have seen other vessels. Thirty of the 400 harbours miss more than once. Seed 181494 reads a quarter of a lane, with a top of 0.41, where a sensor that shares its vessels out works beside two stated ones. Seed 181564, whose receiver docks and comes as files, reads 4.6 times the truth, with a low edge of 2.1. [Both are traced](two-harbours-and-a-patrol.md).
 
 For four plain craft over 700 s, a step has 6.744 bytes for 6.739. A fold took 4.8 and 5.5 ms for 5.8, on busy cores, so its cost is within the noise. The margins of a young map of 300 plain craft take 12 ms, as before. An old fleet with many reliefs or shifts was not timed.
 

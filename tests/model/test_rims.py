@@ -1,12 +1,14 @@
 """Several craft watch one disc, which hardly holds its lane."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from open_bugs import require
 from passages import Fleet
-from regular_traffic import disc, vessels
+from regular_traffic import departures, disc, gate, is_useful, observe, reports, route, vessels
 
-from wakemap.lab.accuracy.timetables import MONDAY_T
+from wakemap.lab.accuracy.timetables import MIDDLE, MONDAY_T
 
 CENTRE, IDS = 20_100 + 6900j, np.arange(50)
 
@@ -52,3 +54,17 @@ def test_a_second_crafts_glimpse_adds_nothing_to_an_old_lane():
     rises = [rise(seed) for seed in range(12)]
     require(max(rises) < 1.1)
     assert max(rises) < 1.05
+
+
+@pytest.mark.parametrize(
+    ("east_m", "south_m"), [(-500, 1020), (0, 1020), (-500, 1060), (170, 1060)]
+)
+def test_a_margin_holds_a_lane_whose_fringe_its_craft_watched_far_longer(east_m, south_m):
+    """One sensor sees all of the lane for half an hour, and another a sliver for three hours."""
+    left_t, place = departures(range(-1, 3), 60), MIDDLE + east_m
+    lane = replace(route(left_t), aside_m=np.random.default_rng(2).normal(0, 60, len(left_t)))
+    fleet = observe(Fleet(), "craft", rows := reports(lane), (0, 0.5), 1800, source="wide")
+    observe(fleet, "craft", rows, (0, 3), 1800, disc(place - 1j * south_m, 1000), source="shore")
+    assert is_useful(gate(fleet.map("all"), place)["margins"].rightward, 60, most=3)
+    low, high = gate(fleet.map("all"), place + 2000)["margins"].rightward
+    assert 30 < low < 60 < high < 100

@@ -1,0 +1,58 @@
+# Two harbours and a patrol world that missed their margins
+
+Three misses had been seen and not traced. They have three causes: one is a limit, one was a fault of the reader, and one is the simulator's.
+
+## Seed 181564: a file ends with its last row
+
+This harbour read 4.6 times the truth. Its one receiver was on for an hour, and its lanes closed as that hour began. The last vessel left after 815 s, so the log has no row of the other 46 minutes.
+The sweep's truth is the mean of the hour. The fleet's is the mean of the 818 s that the files span, and for that time it is right: six vessels crossed the gate, which is 26 an hour, and it reads 29 within 13 to 63. The dock and the sharing among three craft, which we had suspected, play no part.
+
+**No program could do better.** Take a receiver that is switched off after the last vessel, and one that listens to empty water for another hour, or week. Their logs have the same bytes, and their means differ by any factor. The same holds before the first row, and for a lone caller that states no watch.
+
+| Option | Why not |
+|---|---|
+| The low reading lets every file go on for twelve hours | A file of one hour would have a low edge of a thirteenth of its count or less, even if it was cut amid traffic. A longer silence would still miss |
+| The same, only if its vessels were seen to leave | A body's quickest pulse fades over five minutes. Here it had 2.95 vessels at the end, for 4.3 usually, which chance gives too. The feeder could tell, but thin traffic ends so in many ordinary files |
+| **The answer says which time it is of** | Chosen |
+
+Neither of the first two was built. A point already gave `watched_s` and `last_watched`, and a pattern `first_seen` and `last_seen`. A gate and a zone gave only the end, so 14 minutes could pass for a week. They now give `watched_s` too, and the commands print it.
+`tests/model/test_ends_of_files.py` builds the two histories. It checks that stated watches give them margins that do not meet, and that the file's answer names the time of its rows and holds the truth of that time.
+The sweep is unchanged, so it still counts this seed as a miss.
+
+## Seed 181494: a long watch of a lane's fringe
+
+This harbour read a quarter of a lane, with a top of 0.41. We had blamed its sensor that shares vessels out, which does not reach that water. Both sensors that matter state their watch, and are on one craft.
+A patrol saw the whole lane for 2,500 s. A standing radar's rim touched the lane's southern fringe for 10,800 s. One of a cell's three probes lay inside that rim, and the other two had 0.19 and 0.18 of its watch.
+A probe with under a fifth of the most is taken to lie outside the cell's rows, so the patrol's rows were divided by the radar's time.
+
+A cell keeps one sum for both sensors, and does not tell which of them brought its rows. We built 24 such lanes, with the rim 50 m inside the lane's middle to 100 m outside it, and asked three gates of each.
+
+| | Gates, in shares of the truth | Margins that miss, of 72 |
+|---|---|---|
+| Before | 0.16 to 1.5 | 36 |
+| Two probes that agree outvote the third | 0.22 to 3.6 | 17 |
+| **The figure stays, and all probes give another reading** | 0.16 to 1.5 | 2 |
+
+Outvoting mended the seed, but read up to 3.6 times the truth where the long watch has much of the lane. So the margin's top now allows for every probe that has a thousandth of the longest watch. Its cause is `mixed_sensors`.
+The two that still miss read 1.5. The rim there takes in some rows and no probe, so the reader sees no sign of it.
+Seed 181494's gate now reaches to 60, for a truth of 43. Ordinary maps hardly have such cells: in three worlds of eight patrols, the new reading adds under 0.1% to the vessels.
+
+On 50 fresh harbours from 185000, no figure of 3,981 changed, and no margin grew by over 2%. Before and after, 99.8% of margins hold where all state a watch, with a width of 1.38 times the truth. They hold 99.8% where some say nothing or are files, and 98.9% where some share their vessels out.
+
+The journal names no other seed of the thirty that missed more than once, and they were not run again.
+
+## The patrol whose means held 87%
+
+These are worlds of the kind `patrol`, with eight craft in still water, after three hours. The simulator gives a vessel that ends its voyage a new id, but lets it keep its own speed. A lane's few dozen vessels thus come round for ever, and their mean speed never reaches the lane's, which the score takes for the truth.
+We ran each world again with a new speed for each voyage, and changed nothing else.
+
+| Seed | Means held | With new speeds | RMSE, m/s | With new speeds |
+|---|---|---|---|---|
+| 183012, the one that was seen | 0.873 | 1.000 | 0.160 | 0.071 |
+| 185200 | 0.988 | 0.999 | 0.093 | 0.075 |
+| 185201 | 1.000 | 1.000 | 0.077 | 0.058 |
+| 185202 | 0.860 | 1.000 | 0.129 | 0.057 |
+| 185203 | 0.986 | Not run | 0.093 | Not run |
+
+The four fresh worlds hold 0.96 on average as they are. A lane's error is the same at all its points and at every hour, so one unlucky lane of seven costs a world a seventh. With vessels that are really new, all of it goes.
+Nothing in the model was changed. Nor was the simulator, since that would change the traffic of every world and every recorded score. Its long runs overstate the error in speed, here by up to twice.
