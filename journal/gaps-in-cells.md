@@ -86,7 +86,47 @@ Without a coastline the fleet knows no land. An island and open water that nobod
 A wide island between narrow channels was missed though chance could not explain it, because the test held the gap against a stretch as wide as itself. It now takes the traffic's density from the narrowest stretch.
 With 12 passes at an island of 300 m, lines ran over 64 m into it in 17% of twelve worlds, for 92%. New York's cells did not change.
 
-One case is open. Where under about five vessels have passed on one side of an island over 200 m wide, they pass for strays, and a line ran into it in a third of the worlds.
+## An island that few have passed
+
+With three vessels on each side of an island of 300 m, a line ran along it in every world. A Poisson count cannot find that gap, since an empty stretch beside three passes is worth too few nats.
+Yet chance does not explain it. Six passes in an open lane of 450 m leave a gap of 330 m with a chance of 5 (1 - 330/450)^6, or 0.2%. So a program could do better.
+
+| Option | Verdict |
+|---|---|
+| The reader keeps lines to where the moments show traffic | Impossible. Two channels 390 m apart have the moments of an even lane of 675 m |
+| The reader stops at wide cells of few passes | Not built. Every young open lane would lose its line |
+| Each cell names where its traffic is | Not built. A row has three spare bits, and a merge of bodies would lose them |
+| A lower threshold for the Poisson count | Not built. A cut was for good, so each false one would stay in the body |
+| **Test the spacing of the passes, take the cut back when the gap fills, and give each line a margin** | Below |
+
+**The test.** Take n passes that fall evenly over a lane of unknown width. Given the outer two, the others fall evenly between them. One spacing then exceeds a share s of that range with a chance of (1 - s)^(n - 2), and any of them with at most n - 1 times that.
+`gaps.around_middle` works this out for the gap around a cell's mean, where its line runs, if no piece has traffic within 40 m of there. The cell is cut if the chance is 5% or less.
+The tree remembers such cuts, and undoes each when its middle is sailed, so a false one costs bytes only while the gap lasts.
+
+These are the worlds, of 24 with any course, in which some vertex lies over 64 m into an island of 300 m.
+
+| Vessels on the two sides | Before | Cut at 1% | **At 5%** | At 15% |
+|---|---|---|---|---|
+| 4 and 1 | Not run | 2 | 0 | 0 |
+| 3 and 2 | 22 | 15 | 1 | 2 |
+| 3 and 3 | 24 | 7 | 2 | 1 |
+| 4 and 4 | 12 | 2 | 0 | 0 |
+| 6 and 2 | 6 | 0 | 0 | 0 |
+| Cells in an open lane of 20 passes | 10.6 | 10.6 | 10.6 | 11.1 |
+
+We first tried 1%, but one cell sees only some of a lane's passes, and a leaf blurs them. At 5%, under 1% of vertices lie so deep, for 77% with three on each side. Two on each side make no pattern, and have no line.
+Open lanes of 6, 10 and 20 passes keep the same lines and cells. New York's week has 184 lines of 570.2 km, for 186 of 570.5, and its bodies grow by 0.09%.
+Bodies of `fields12` have the same size after ten minutes, an hour and a day. Folding took 0 to 9% longer on a busy machine.
+
+**What is left cannot be told from the rows.** Take any rows whose gap has a chance of over 5%. In one history there is an island in that gap. In another the water is open, and one such lane in twenty or more has as wide a gap.
+The fleet gets the same rows in both, and the lane's mean course lies in the gap in the second. So no program can both draw the mean course of open water and keep off such an island.
+(The bound is the exact chance where the gap is over half of the range, since only one spacing can be.) That argument is about one cell's rows at one craft. It does not cover evidence that is spread over several cells, as in the three worlds above.
+
+**So every line carries a margin, which covers all of these cases.** Let a cell's rows have a standard deviation d across its course, and let a vertex lie o to the side of their mean. Their mean square distance to the side of the vertex is o^2 + d^2.
+They cannot all lie farther than its root, whatever their distribution. So some vessel passed within that distance, and a line that is deeper in an island than its margin cannot exist, but for rounding and the sensor's noise.
+The margin also covers an island within a leaf. It is `line_margins_m` in the reply and the export, and a band on the page. The page, the picture and the manual say that a line is no safe water.
+
+It held for every line in the worlds of the table, and for all 184 in New York against the vessels' tracks. It is 69, 139 and 403 m there at the tenth, fiftieth and ninetieth percentiles, and about 170 m in an open lane of 450 m. Drawing New York takes 0.75 s for 0.58.
 
 ## A gap that others sail
 

@@ -76,7 +76,9 @@ of `wakemap init --coastline` it is nil. Lines, and the default rough shoreline,
 Flow lines follow a pattern's field from its busiest cells. A line ends where it leaves the footprints of the cells whose
 course is within 30 degrees of its own, since a field also goes on where no vessel has. Its ends are then cut back to within 1.7 standard deviations
 of some cell's rows. A cell is one Gaussian, so its middle can lie on an island between two channels. If the fleet's coastline has that island, the cell seeds a line in the water on either side,
-and bears none out ashore. Without a coastline, a line can run along the island.
+and bears none out ashore. Without a coastline, a line can run along the island, unless the origin has [cut the cell](../gaps-in-cells.md).
+So each line has a margin. For one vertex and one cell, that is the root mean square distance of the cell's rows to the side of the vertex, with any distance beyond the cell's end, and a thirty-second of its size for rounding.
+A vertex takes its best cell, and a line its worst vertex.
 
 ## Limits
 

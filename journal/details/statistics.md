@@ -20,6 +20,7 @@ more reports than it sends gives each row's `seconds` itself, up to an hour.
 A *cell* holds the sums w, wz and wzzᵀ of one component, and two sums for the slope of speed within
 tracks. Cells start 1,024 m wide, and split down to 128 m where four Gaussians explain far more, and more than they would of a noisy sensor's few rows by chance.
 A cell is also cut where its leaves show [a gap](../gaps-in-cells.md) along its course or across it, into the largest cells that lie on one side.
+A cut that rests only on a few passes, which all miss the cell's middle, is taken back once traffic comes within 40 m of that middle.
 It names the ninths of its square in which [voyages end and others begin](../ends-of-tracks.md), and for how many quarters of its traffic.
 Moored and false rows share one hidden cell.
 

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from open_bugs import known
 from passages import START_T, Fleet, cut, in_order, lane
 
 from wakemap import model
@@ -40,15 +39,58 @@ def test_no_flow_line_runs_along_a_narrow_island_that_no_coastline_shows(y, cour
     assert deepest_m(rows, middle, way, half_m) < half_m / 2
 
 
-@pytest.mark.parametrize(
-    "each_side", [6, pytest.param(3, marks=known("a few vessels on a side pass for strays"))]
-)
-def test_nor_along_a_wide_one_between_narrow_channels_that_few_have_sailed(each_side):
-    middle = 9000 + 8700j
-    rows = lane(np.random.default_rng(0), middle, 6, (0, 2), every_s=60, length_m=6000)
-    sides = (np.unique(rows[way * (rows[:, 2] - middle.imag) > 165, 5]) for way in (1, -1))
-    rows = rows[np.isin(rows[:, 5], [tracks[:each_side] for tracks in sides])]
-    assert deepest_m(rows, middle, 1, 150) < 64
+def few(seed, course, port, starboard):
+    """So many vessels on either side of an island of 300 m, with its middle and its direction."""
+    middle, way = 9000 + 8700j, np.exp(1j * course)
+    rows = lane(np.random.default_rng(seed), middle, 6 * way, (0, 2), every_s=60, length_m=6000)
+    aside_m = ((rows[:, 1] + 1j * rows[:, 2] - middle) / way).imag
+    left, right = (np.unique(rows[side * aside_m > 165, 5]) for side in (1, -1))
+    return rows[np.isin(rows[:, 5], [*left[:port], *right[:starboard]])], middle, way
+
+
+@pytest.mark.parametrize("course", [0, 0.6])
+@pytest.mark.parametrize("vessels", [(6, 6), (3, 3), (4, 4), (6, 2), (4, 1)])
+def test_nor_along_a_wide_one_between_narrow_channels_that_few_have_sailed(vessels, course):
+    assert deepest_m(*few(0, course, *vessels), 150) < 64
+
+
+def margins_m(rows, middle, way):
+    """Each line's margin, and how far it runs from the nearest of these straight tracks."""
+
+    def aside_m(x, y):
+        return ((x + 1j * y - middle) / way).imag
+
+    area, fleet_map = Area(), Fleet().fold("craft", *cut(in_order(rows))).map("all")
+    for lines in model.flow_lines(fleet_map, area):
+        for line in lines:
+            off_m = aside_m(*area.to_xy(*line.lonlat.T))[:, None] - aside_m(*rows.T[1:3])
+            yield line.margin_m, abs(off_m).min(axis=1).max()
+
+
+def test_a_line_in_a_gap_that_chance_may_have_left_has_its_vessels_within_its_margin():
+    rows = sailing([-260, -110, 110, 185, 260, -185])
+    margin_m, off_m = np.transpose(list(margins_m(rows, 9024j, 1)))
+    assert off_m.max() > 64
+    assert np.all(off_m <= margin_m)
+
+
+@pytest.mark.parametrize("vessels", [(3, 2), (3, 3), (7, 1)])
+def test_every_line_beside_an_island_has_vessels_within_its_margin(vessels):
+    found = [it for seed in range(4) for it in margins_m(*few(seed, seed, *vessels))]
+    assert found and all(off_m <= margin_m for margin_m, off_m in found)
+
+
+def test_a_narrow_channel_has_a_narrow_margin():
+    margin_m, _ = np.transpose(list(margins_m(sailing([-20, -10, 10, 20] * 5), 9024j, 1)))
+    assert margin_m.max() < 100
+
+
+def test_a_cut_at_few_passes_is_taken_back_when_others_sail_the_gap():
+    rows = sailing([-220, 200, -180, 220, -200, 180, 190, -190, *range(-150, 151, 20)])
+    fleet = Fleet().fold("craft", *cut(rows[rows[:, 5] < 8]))
+    assert fleet.map("all").cells.size_m.min() < 1024
+    fleet.fold("craft", *cut(rows[rows[:, 5] >= 8]))
+    assert fleet.map("all").cells.size_m.min() == 1024
 
 
 @pytest.mark.parametrize("half_m", [20, 44])

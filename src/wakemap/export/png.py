@@ -73,7 +73,8 @@ def write(source: Source, path: Path) -> None:
             )
             _draw_closed(axes, points(corners), pattern["name"] or pattern["pattern"])
     if entries:
-        title = f"The busiest {_LEGEND_ROWS} of {len(entries)}" * (len(entries) > _LEGEND_ROWS)
+        title = "Lines are mean courses, not safe water"
+        title += f"\nThe busiest {_LEGEND_ROWS} of {len(entries)}" * (len(entries) > _LEGEND_ROWS)
         style: dict[str, Any] = {"frameon": False, "fontsize": "small", "title": title}
         legend = figure.legend(handles=entries[:_LEGEND_ROWS], loc="outside right center", **style)
         for text in legend.get_texts():

@@ -4,7 +4,7 @@ The posterior is sampled once, on a square lattice over the water that has traff
 where vessels were measured, the busiest cell first, and follows the interpolated field. It ends
 where it comes too near another line of its pattern. A field goes on where no vessel has, so a line
 also ends where it leaves the footprints of the cells that are on its course, or runs onto an island
-within one.
+within one. A line is a mean course and no safe water, so each says how far off its vessels may be.
 The lattice and the spacing grow with the map, which bounds both time and size.
 """
 
@@ -44,6 +44,8 @@ _SAILED, _ASKEW_COS = 6.0, 0.87
 """A cell bears a line out within this squared distance in its footprint, and 30 degrees."""
 _CHANNEL = 1.2
 """A cell's channels may lie so many standard deviations to either side of an island in it."""
+_ROUNDING_CELLS = 1 / 32
+"""A cell's centroid and extent may be off by this share of its size."""
 _FAINT = 0.1
 """A cell with less than this share of its pattern's median traffic is left out."""
 _HALF_DIAGONAL = 0.71  # Every point has a node this near.
@@ -55,6 +57,7 @@ Nodes = NDArray[np.complex128]
 class FlowLine(NamedTuple):
     lonlat: Floats  # (n, 2), the way the traffic runs
     speed_m_s: float
+    margin_m: float  # Vessels passed within so far to one side of each vertex.
 
 
 def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
@@ -85,7 +88,7 @@ def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
         share = 0.1 / len(covers) + 0.9 * len(covers[index]) / covered
         lines = tracer.lines(sailed.seeds(), int(MAX_VERTICES * share))
         yield [
-            FlowLine(cut, tracer.mean_speed_m_s(line))
+            FlowLine(cut, tracer.mean_speed_m_s(line), sailed.margin_m(line))
             for line in lines
             for cut in _in_degrees(np.array(line) * step_m, area)
         ]
@@ -150,7 +153,8 @@ class _Sailed:
         self._nodes, self._cell = nodes[order], cell[order]
         port = 1j * cells.velocity / (np.abs(cells.velocity) + 1e-9)
         across = port.real[:, None] * cells.root[:, 0] + port.imag[:, None] * cells.root[:, 1]
-        aside = _CHANNEL * port * np.hypot(*across.T)
+        self._port, self._across_m = port, np.hypot(*across.T)
+        aside = _CHANNEL * port * self._across_m
         self._ashore, self._channels = ashore, cells.place + np.outer((1, -1), aside)
         self._wet = ~self._is_land(self._channels)
 
@@ -170,9 +174,7 @@ class _Sailed:
     def around(self, line: list[complex], seed: int) -> list[complex]:
         """The stretch around one vertex that cells bear out, from near one to near another."""
         at, cells = np.array(line), self._cells
-        first, end = (self._nodes.searchsorted(np.round(at), s) for s in ("left", "right"))
-        vertex = np.arange(len(at)).repeat(end - first)
-        cell = self._cell[moments.runs(first, end - first)]
+        vertex, cell = self._pairs(at)
         off, (xx, xy, yy) = at[vertex] * self._step_m - cells.place[cell], cells.form[cell].T
         turn = np.gradient(at)[vertex] * cells.velocity[cell].conj()
         borne = xx * off.real**2 + 2 * xy * off.real * off.imag + yy * off.imag**2 < _SAILED
@@ -184,6 +186,26 @@ class _Sailed:
         near = beyond_m(off.real, off.imag, cells.root[cell], _END_DEVIATIONS) <= margin_m
         ends = vertex[borne & near & (gaps[vertex] == gaps[seed])]
         return line[ends[0] : ends[-1] + 1] if len(ends) else []
+
+    def margin_m(self, line: list[complex]) -> float:
+        """How far the nearest traffic may lie from a line that `around` has borne out.
+
+        A cell does not say which water within it was sailed. But its rows cannot all lie farther
+        to the side of a vertex than the root of their mean square distance.
+        """
+        at, cells = np.array(line), self._cells
+        vertex, cell = self._pairs(at)
+        off = (at[vertex] * self._step_m - cells.place[cell]) * self._port[cell].conj()
+        across = self._across_m[cell] ** 2
+        half_m = np.sqrt(3 * ((cells.root[cell] ** 2).sum(axis=(1, 2)) - across).clip(0))
+        far_m = np.sqrt(off.real**2 + across + (abs(off.imag) - half_m).clip(0) ** 2)
+        far_m += _ROUNDING_CELLS * cells.size_m[cell]
+        return float(np.minimum.reduceat(far_m, moments.starts(vertex)).max())
+
+    def _pairs(self, at: Nodes) -> tuple[moments.Ints, moments.Ints]:
+        """Each vertex in turn, with each cell that covers it."""
+        first, end = (self._nodes.searchsorted(np.round(at), s) for s in ("left", "right"))
+        return np.arange(len(at)).repeat(end - first), self._cell[moments.runs(first, end - first)]
 
 
 def _in_degrees(line_m: Nodes, area: Area) -> list[Floats]:

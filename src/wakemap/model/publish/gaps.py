@@ -5,6 +5,8 @@ quarters may fit no better, so `significance` cannot tell. Its leaves can. Each 
 over the extent that its moments give, along the cell's course and across it.
 
 Along the course, slow traffic counts for less. So a halt is a gap too, however near its berths are.
+
+A few passes cannot show that a stretch has less than its share, but they can leave it empty.
 """
 
 import numpy as np
@@ -15,7 +17,11 @@ from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 
 LEAST_PASSES = 8
-"""Fewer cannot show a gap."""
+"""Fewer cannot show a gap that has some traffic in it."""
+RARE = 0.05
+"""An empty gap is cut if open water would have one as wide by this chance or less."""
+_OFF_M = 40
+"""It counts only if the cell's middle, where a flow line runs, lies so far from all traffic."""
 _STEP_M, _STEPS_A_CELL, _EDGES = 16, 64, np.arange(-48, 49)
 _ALONG, _ACROSS = range(2)
 _AXIS, _STEPS = np.repeat([_ALONG, _ACROSS], (4, 3)), np.array([4, 7, 12, 20, 6, 9, 16])
@@ -85,6 +91,33 @@ def sides(
     beyond = middle[own] - _EDGES[edge] - _STEPS[kind] / 2
     side = np.sign(beyond) * (2 * abs(beyond) > width[own] + _STEPS[kind] * (own[0] == _ALONG))
     return np.where(nats[cell, kind, edge] > 0, side, np.nan)
+
+
+def around_middle(
+    sums: Floats, cell: Ints, leaves: Floats, row_s: float, is_own: NDArray[np.bool_] | bool = True
+) -> tuple[Floats, Floats]:
+    """The chance that open water has a gap as wide as the one along each cell's middle, which is
+    NaN if it has none, and the side of each leaf. The arguments are those of `sides`.
+
+    Of n passes that fall evenly, two neighbours lie over a share s of their range apart with a
+    chance of at most (n - 1) (1 - s)^(n - 2).
+    """
+    _, mean, cov = moments.gaussians(sums)
+    speed = np.hypot(*mean[:, 2:].T).clip(1e-9)
+    ahead = mean[:, 2:] / speed[:, None]
+    port, first = (ahead[:, ::-1] * (-1, 1))[cell], moments.starts(cell)
+    _, own_mean, own_cov = moments.gaussians(leaves)
+    aside_m = np.einsum("ni,ni->n", port, own_mean[:, :2] - mean[cell, :2])
+    sd_m = np.sqrt(np.einsum("ni,nij,nj->n", port, own_cov[:, :2, :2], port).clip(0))
+    side = np.where(aside_m < 0, -1.0, 1.0)
+    on = side == [[-1], [1]]
+    near_m = np.minimum.reduceat(np.where(on, abs(aside_m) - sd_m, 1e9), first, axis=1)
+    far_m = np.maximum.reduceat((on & is_own) * (abs(aside_m) + sd_m), first, axis=1)
+    length_m = np.sqrt(12 * np.einsum("ni,nij,nj->n", ahead, cov[:, :2, :2], ahead).clip(1))
+    passes = (np.hypot(*sums[:, 3:5].T) / np.maximum(length_m, speed * row_s)).clip(2)
+    sailed = (1 - near_m.sum(axis=0) / far_m.sum(axis=0).clip(1)).clip(0, 1)
+    chance = (passes - 1) * sailed ** (passes - 2)
+    return np.where(near_m.min(axis=0) > _OFF_M, chance, np.nan), side
 
 
 def _busiest_beside(count: Floats) -> Floats:

@@ -6,6 +6,7 @@ import { Sheet, label } from "./sheet.js";
 
 const FRAME_MS = 40;
 const PX_PER_M = 5; // A dash moves this many pixels for each metre that a vessel does.
+const M_PER_DEGREE = 111_200;
 const DASH_PERIOD_PX = 90;
 const ARROW_GAP_PX = 150;
 const LABEL_ROOM_PX = 46;
@@ -62,10 +63,13 @@ export class Flows {
         measurements: properties.measurements,
         bold: look.glowing || (this.#legend.picked && !look.faded) ? 1.7 : look.bold,
         speedPxS: Math.round(properties.line_speeds_m_s[index] * PX_PER_M),
+        marginPx: pixels(sheet, line[0], properties.line_margins_m[index]),
       }));
     });
-    for (const { path, arrows, colour, bold, strength, faded, glowing, dormant } of this.#strokes) {
+    for (const { id, path, arrows, colour, bold, strength, faded, glowing, dormant, marginPx } of this.#strokes) {
       context.strokeStyle = context.fillStyle = colour;
+      context.setLineDash([]);
+      if (id === this.#legend.picked?.id) stroke(context, path, 2 * marginPx, 0.08);
       if (glowing && !faded) stroke(context, path, 9, 0.14);
       context.setLineDash(dormant ? [1, 5] : []);
       stroke(context, path, 1.3 * bold, faded ? 0.12 : strength * (dormant ? 1 : 0.6));
@@ -132,6 +136,10 @@ export class Flows {
       }
     }
   }
+}
+
+function pixels(sheet, [lon, lat], metres) {
+  return sheet.point(lon, lat).distanceTo(sheet.point(lon, lat + metres / M_PER_DEGREE));
 }
 
 function shortened(context, text, widthPx) {
