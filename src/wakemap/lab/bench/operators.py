@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Awaitable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import aiohttp
@@ -58,15 +58,19 @@ async def operate(
     for a point in turn.
 
     Each query carries the token of the one before, so it waits for it. That wait is counted.
-    The last message tells when each batch had been in an answer to all of them.
+    The last message tells when each batch had been in an answer to all of them. All that is worked
+    out and sent afterwards, so that no query waits for it.
     """
     rng, arrivals = np.random.default_rng(share.start), Arrivals(len(share), before)
+    queries: list[Query] = []
+    versions: list[tuple[int, bytes, float]] = []
 
     async def operator(number: int) -> None:
         api = running.craft[craft[number]].api
 
         def note(attempt: Attempt) -> None:
-            arrivals.advance(share.index(number), attempt.reply.get("version", {}), attempt.ended_s)
+            version = msgspec.msgpack.encode(attempt.reply.get("version", {}))
+            versions.append((share.index(number), version, attempt.ended_s))
 
         client = AsyncOperator(
             http, api, running.operator_key, timeout_s=_TIMEOUT_S, patience_s=0, on_attempt=note
@@ -75,16 +79,20 @@ async def operate(
             due_s = await sleep_until(started_s + (turn + number / len(craft)) / QUERIES_PER_S)
             kind = "patterns" if (turn + number) % 2 else "point"
             if (asked_s := time.monotonic()) > due_s + _TIMEOUT_S:
-                link.send(Query(kind, due_s, math.inf))
+                queries.append(Query(kind, due_s, math.inf))
                 continue
             x, y = rng.uniform(0, (running.area.width_m, running.area.height_m))
             query = client.patterns() if kind == "patterns" else client.velocity_at(x=x, y=y)
-            answered_s = await _time(link, kind, due_s, query)
-            link.send(Query("service", due_s, answered_s - asked_s))
+            answered_s = await _time(queries.append, kind, due_s, query)
+            queries.append(Query("service", due_s, answered_s - asked_s))
 
     async with session(running.ca) as http:
         started_s = await link.ready()
         await asyncio.gather(*map(operator, share))
+    for query in queries:
+        link.send(query)
+    for index, version, at_s in versions:
+        arrivals.advance(index, msgspec.msgpack.decode(version), at_s)
     link.send(arrivals.at_all_s)
 
 
@@ -109,11 +117,11 @@ async def survey(link: Link, running: Running, craft: int, from_s: int, until_s:
             due_s, turn = await sleep_until(started_s + second), (second - from_s) % _LARGE_GAP_S
             if turn == 1:
                 request = http.post(f"{api}/v1/velocity", data=body, headers=key)
-                await _time(link, "large", due_s, _read(request))
+                await _time(link.send, "large", due_s, _read(request))
             elif turn == 1 + _LARGE_GAP_S // 2:
-                await _time(link, "decoded", due_s, asyncio.to_thread(decode))
+                await _time(link.send, "decoded", due_s, asyncio.to_thread(decode))
             else:
-                await _time(link, "ping", time.monotonic(), _read(http.get(f"{api}/healthz")))
+                await _time(link.send, "ping", time.monotonic(), _read(http.get(f"{api}/healthz")))
 
 
 async def _read(request: Awaitable[aiohttp.ClientResponse]) -> None:
@@ -123,11 +131,14 @@ async def _read(request: Awaitable[aiohttp.ClientResponse]) -> None:
             pass
 
 
-async def _time(link: Link, kind: str, due_s: float, query: Awaitable[object]) -> float:
+async def _time(
+    report: Callable[[Query], None], kind: str, due_s: float, query: Awaitable[object]
+) -> float:
     """Reports the query, and returns when it was answered: never, if it failed."""
     answered_s = math.inf
     with contextlib.suppress(ClientError, aiohttp.ClientError, TimeoutError):
-        await asyncio.wait_for(query, _TIMEOUT_S)
+        async with asyncio.timeout(_TIMEOUT_S):
+            await query
         answered_s = time.monotonic()
-    link.send(Query(kind, due_s, answered_s - due_s))
+    report(Query(kind, due_s, answered_s - due_s))
     return answered_s
