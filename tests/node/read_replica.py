@@ -6,6 +6,7 @@ import socket
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from functools import wraps
+from itertools import count
 from threading import Semaphore
 from types import SimpleNamespace
 
@@ -112,14 +113,21 @@ async def until(condition):
 
 
 @asynccontextmanager
-async def watching(replica, query="", http="1.1", since=None, limit=1 << 16):
-    """Gives the reader of the reply's body, and the craft's end of the connection."""
+async def watching(replica, query="", http="1.1", since=None, limit=1 << 16, clock=None):
+    """Gives the reader of the reply's body, and the craft's end of the connection. Without a
+    `clock`, each step has its own event."""
     transports = []
 
     async def handler(request):
         transports.append(request.transport)
         watch = EventStream(
-            request, replica.craft, replica.views, replica.recall, Tokens(b""), since
+            request,
+            replica.craft,
+            replica.views,
+            replica.recall,
+            Tokens(b""),
+            since,
+            clock or count().__next__,
         )
         replica.views.watchers.add(watch.note)
         return await watch.serve()

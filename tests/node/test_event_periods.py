@@ -17,7 +17,7 @@ def test_a_stream_of_news_takes_one_commit_a_period_and_its_last_step_is_told():
         replica.recall.keep = lambda: commits.append(0) or 0
         replica.publish({A: 1, B: 1})
         began_s, told = time.monotonic(), {}
-        async with watching(replica) as (reader, _):
+        async with watching(replica, clock=time.monotonic) as (reader, _):
             for n in range(2, 101):
                 replica.publish({(A, B)[n % 2]: n})
                 await asyncio.sleep(0.001)

@@ -77,12 +77,12 @@ def test_a_read_of_another_kind_passes_a_crowd_of_which_some_have_left():
 def test_open_pages_share_a_description_of_the_fleet_while_they_share_a_snapshot(monkeypatch):
     """Each description takes a fiftieth of a second, and a page asks every hundredth."""
     monkeypatch.setattr(overview, "describe", describe := MagicMock(return_value={}))
-    now = [0.0]
+    now, encode = [0.0], MagicMock()
     clocks = (lambda: now[0]), count(0, 0.02).__next__
     shared = overview.Overview(Area(), None, None, None, *clocks)
     for step in range(1000):
         now[0] = step / 100
-        shared.described(0)
-    assert describe.call_count == 10
-    shared.described(1)
-    assert describe.call_count == 11
+        shared.encoded(MagicMock(serial=0, fields={}), encode)
+    assert describe.call_count == encode.call_count == 10
+    shared.encoded(MagicMock(serial=1, fields={}), encode)
+    assert describe.call_count == encode.call_count == 11

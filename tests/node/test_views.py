@@ -1,8 +1,7 @@
 """Snapshots and watches, on a stand-in for the replica."""
 
 import asyncio
-from functools import partial
-from itertools import count, permutations
+from itertools import permutations
 from types import SimpleNamespace
 
 import msgspec
@@ -10,7 +9,6 @@ import numpy as np
 import pytest
 import uvloop
 from calls import rows
-from node import read_replica
 from node.read_replica import A, B, Replica, next_event, watching
 
 from wakemap import model
@@ -99,10 +97,7 @@ def test_a_watch_ends_without_an_event_once_the_craft_stops_answering(http, body
     uvloop.run(scenario())
 
 
-def test_a_caller_that_stops_reading_holds_little_and_then_gets_the_newest_counts(monkeypatch):
-    an_event_for_each_step = partial(read_replica.EventStream, clock=count().__next__)
-    monkeypatch.setattr(read_replica, "EventStream", an_event_for_each_step)
-
+def test_a_caller_that_stops_reading_holds_little_and_then_gets_the_newest_counts():
     async def scenario():
         replica = Replica()
         async with watching(replica) as (reader, transport):
@@ -135,12 +130,12 @@ def test_a_snapshot_of_two_histories_counts_each_call_and_row_once():
     both = {"version": {A: 5, twin: 3}, "before": 4, "finished": 10, "repeats": 2}
     replica.publish({A: 5}, **both, batches=16, unmapped_rows=7)
     snapshot = replica.views.snapshot()
-    assert (snapshot.batches(), snapshot.count(), snapshot.totals) == (18, 2 + 5 + 7, None)
+    assert (snapshot.batches(), snapshot.rows, snapshot.totals) == (18, 2 + 5 + 7, None)
     assert snapshot.fields["finished"] == {"001": {"before": 4, "batches": 10}}
-    assert model.Fuser().fuse(snapshot.bodies).other == snapshot.count()
+    assert model.Fuser().fuse(snapshot.bodies).other == snapshot.rows
     replica.publish({A: 12}, **both, batches=16)
     mended = replica.views.snapshot()
-    assert (mended.count(), len(mended.bodies)) == (snapshot.count(), 2)
+    assert (mended.rows, len(mended.bodies)) == (snapshot.rows, 2)
     assert len({each.fields["digest"] for each in (alone, snapshot, mended)}) == 3
 
 

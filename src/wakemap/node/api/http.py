@@ -61,18 +61,22 @@ def wants_msgpack(request: web.BaseRequest) -> bool:
     return accepts(request, "msgpack")
 
 
+def coding(request: web.BaseRequest) -> web.ContentCoding | None:
+    known = web.ContentCoding.deflate, web.ContentCoding.gzip
+    return next((its for its in known if accepts(request, its.value, "Accept-Encoding")), None)
+
+
 def compress(request: web.BaseRequest, response: web.StreamResponse) -> None:
-    for coding in web.ContentCoding.deflate, web.ContentCoding.gzip:
-        if accepts(request, coding.value, "Accept-Encoding"):
-            return response.enable_compression(coding)
+    if accepted := coding(request):
+        response.enable_compression(accepted)
 
 
-def _encoder(request: web.BaseRequest) -> Callable[[object], bytes]:
+def encoder(request: web.BaseRequest) -> Callable[[object], bytes]:
     return (msgspec.msgpack if wants_msgpack(request) else msgspec.json).encode
 
 
 def encode(request: web.BaseRequest, content: object) -> bytes:
-    return _encoder(request)(content)
+    return encoder(request)(content)
 
 
 def _headers(request: web.BaseRequest) -> dict[str, str]:
@@ -114,7 +118,7 @@ async def reply_in_parts(
     response = streamed(request)
     for part in parts:
         await response.prepare(request)
-        await response.write(head + between + comma.join(map(_encoder(request), part)))
+        await response.write(head + between + comma.join(map(encoder(request), part)))
         head, between = b"", comma
         await asyncio.sleep(0)
     await response.prepare(request)

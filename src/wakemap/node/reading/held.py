@@ -23,7 +23,7 @@ _T = TypeVar("_T")
 
 
 class Maps(Protocol):
-    async def with_map(self, answer: Answer[_T]) -> _T: ...
+    async def with_map(self, answer: Answer[_T], is_brief: bool = False) -> _T: ...
 
 
 @dataclass
@@ -41,7 +41,7 @@ class _Held:
     def wanted_until(self) -> float:
         return self.used_at + _GIVES_WAY_AFTER_S * bool(self.series)
 
-    async def with_map(self, answer: Answer[_T]) -> _T:
+    async def with_map(self, answer: Answer[_T], is_brief: bool = False) -> _T:
         return await self.views.in_worker(lambda: answer(self.snapshot, self.fused))
 
 

@@ -19,6 +19,7 @@ from wakemap.area import Area
 from wakemap.node import shapes
 from wakemap.node.links import addresses
 from wakemap.node.reading import answers, sensing
+from wakemap.node.reading.snapshots import Snapshot
 from wakemap.replication import Face, Health, Site, owner
 
 _STALE_S = 8.0  # Two heartbeats have been missed.
@@ -26,11 +27,12 @@ _LAST_WATER_S = 300.0  # For so long, the map shows watched water as fresh.
 _MOST_BUSY = 0.02
 """The share of the craft's processor time that descriptions of one snapshot take."""
 _LONGEST_SHARED_S = 2.0
+_Encode = Callable[[object], bytes]
 
 
 class Overview:
     """Among 300 craft a description takes as long as a save, so the callers that share a
-    snapshot share it for a moment."""
+    snapshot share a reply for a moment."""
 
     def __init__(
         self,
@@ -44,25 +46,33 @@ class Overview:
         self._describe = partial(describe, area, craft, loss_with, sensors, {})
         self._clock, self._processor_s = clock, processor_s
         self._last: dict[str, Any] = {}
+        self._encoded: dict[_Encode, bytes] = {}
         self._shared_until = -inf
         self._serial = -1
 
-    def described(self, serial: int) -> dict[str, Any]:
-        """No older than the snapshot with this serial, which is the latest."""
-        if self._clock() >= self._shared_until or serial != self._serial:
+    def encoded(self, snapshot: Snapshot, encode: _Encode) -> bytes:
+        """No older than this snapshot, which is the latest."""
+        if self._clock() >= self._shared_until or snapshot.serial != self._serial:
             before_s = self._processor_s()
-            self._last, self._serial = self._describe(), serial
+            self._last = snapshot.fields | self._describe()
+            self._serial, self._encoded = snapshot.serial, {}
             shared_s = (self._processor_s() - before_s) / _MOST_BUSY
             self._shared_until = self._clock() + min(shared_s, _LONGEST_SHARED_S)
-        return self._last | {"now_t": time.time()}
+        if encode not in self._encoded:
+            self._encoded[encode] = encode(self._last)
+        return self._encoded[encode]
 
 
 class _Watch:
-    """What a body's stays say. It holds for as long as the shape does."""
+    """What a body's shape says."""
 
     def __init__(self, body: bytes) -> None:
-        self.body = body
-        self.moves, self.is_unsaid = model.moves(body), model.is_assumed_to_move(body)
+        self.body, self.sector = body, model.sector(body) if body else None
+
+    @cached_property
+    def moves(self) -> tuple[bool, bool]:
+        """And whether its batches leave that unsaid."""
+        return model.moves(self.body), model.is_assumed_to_move(self.body)
 
     @cached_property
     def water(self) -> tuple[float, float, float, float] | None:
@@ -76,26 +86,31 @@ def describe(
     sensors: sensing.Sensing,
     watches: dict[int, _Watch] | None = None,
 ) -> dict[str, Any]:
-    """`watches` keeps each craft's from call to call."""
+    """`watches` keeps each stream's from call to call."""
     watches = {} if watches is None else watches
     sectors, age_s = defaultdict(list), craft.age_s
     saved_at: dict[int, float] = {}
-    newest = defaultdict[int, tuple[int, bytes]](lambda: (0, b""))
-    news_at, silences = craft.news_at(), sensors.silences()
+    newest: dict[int, tuple[int, bytes, int]] = {}
+    news_at, silences, now_t = craft.news_at(), sensors.silences(), time.time()
+    for stream in watches.keys() - craft.summaries.keys():
+        del watches[stream]
     for stream, summary in craft.summaries.items():
         at, (its_t, _) = craft.advanced_at(stream), model.progress([summary.body])
-        newest[owner(stream)] = max(newest[owner(stream)], (its_t, summary.body))
-        if sector := model.sector(summary.body):
-            sectors[owner(stream)].append(
-                (sector.x0, sector.y0, sector.x1, sector.y1, sector.last_t)
-            )
+        one, its = owner(stream), (its_t, summary.body, stream)
+        newest[one] = max(newest.get(one, its), its)
+        watch = watches.get(stream)
+        if not watch or model.shape(summary.body) != model.shape(watch.body):
+            watch = watches[stream] = _Watch(summary.body)
+        watch.body = summary.body
+        if sector := watch.sector:
+            sectors[one].append((sector.x0, sector.y0, sector.x1, sector.y1, float(its_t)))
         if at is not None:
-            saved_at[owner(stream)] = max(at, saved_at.get(owner(stream), at))
+            saved_at[one] = max(at, saved_at.get(one, at))
     silent, retired, listed = set(craft.silent()), craft.roster.retired, []
     for one in sorted({craft.me, *craft.everyone, *retired}):
         reachable, card = one not in silent and one not in retired, craft.cards.get(one)
         address = card and card.presence.address  # Empty for a craft with only a radio.
-        watched_t, body = newest[one]
+        watched_t, _, stream = newest.get(one, (0, b"", 0))
         member = shapes.Member(
             name=craft.roster.name(one),
             host=addresses.split(address)[0] if address else None,
@@ -114,13 +129,10 @@ def describe(
         if one in sectors:
             x0, y0, x1, y1, last_t = zip(*sectors[one], strict=True)
             member.sector = answers.box(area, min(x0), min(y0), max(x1), max(y1))
-            member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
+            member.last_t, member.data_age_s = max(last_t), now_t - max(last_t)
             member.saved_s_ago = age_s(saved_at[one]) if one in saved_at else None
         if watched_t:
-            if one not in watches or model.shape(watches[one].body) != model.shape(body):
-                watches[one] = _Watch(body)
-            watch = watches[one]
-            watch.body, member.moves, member.watch_unsaid = body, watch.moves, watch.is_unsaid
+            member.moves, member.watch_unsaid = (watch := watches[stream]).moves
             if not (reachable and member.sector):
                 member.last_water = answers.box(area, *watch.water) if watch.water else None
         listed.append(member)
@@ -130,6 +142,7 @@ def describe(
     return {
         "craft": listed,
         "area": whole,
+        "now_t": now_t,
         "served_by": craft.roster.name(craft.me),
         "sensors_silent_s": silence.seconds,
         "sensors_heard": silence.known,

@@ -49,11 +49,11 @@ class Recall:
         if self._driver.disk_fails:
             await self.wait(self._driver.craft.changes)
 
-    async def with_map(self, answer: Answer[_T]) -> _T:
+    async def with_map(self, answer: Answer[_T], is_brief: bool = False) -> _T:
         """As that of `Views`."""
         self._driver.keep(self._views.shared().changes)  # The disk works while the map is fused.
         changes, answered = await self._views.with_map(
-            lambda snapshot, fused: (snapshot.changes, answer(snapshot, fused))
+            lambda snapshot, fused: (snapshot.changes, answer(snapshot, fused)), is_brief
         )
         await self.wait(changes)
         return answered

@@ -8,7 +8,7 @@ from functools import cached_property, lru_cache
 from hashlib import blake2b
 from typing import Any, NamedTuple, TypeVar
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
 from wakemap import model
 from wakemap.node.reading.tokens import Tokens
@@ -19,11 +19,14 @@ _TOKENS_REMEMBERED = 16
 _T = TypeVar("_T")
 
 name_of = lru_cache(1 << 14)(stream_name)
+_craft_name = lru_cache(1 << 14)(craft_name)
+_encode = msgpack.Encoder(order="sorted").encode
 
 
 def _discards_in(roster: Roster) -> dict[int, int]:
     """Generations above 0, by craft."""
-    discards = roster.discards or {}
+    if not (discards := roster.discards):
+        return {}
     return {craft: discards[name] for craft, name in enumerate(roster.names) if name in discards}
 
 
@@ -63,18 +66,17 @@ class Sources(NamedTuple):
 
 
 def _hash(content: object) -> int:
-    return int.from_bytes(blake2b(msgpack.encode(content, order="sorted"), digest_size=16).digest())
+    return int.from_bytes(blake2b(_encode(content), digest_size=16).digest())
 
 
-@dataclass(frozen=True, slots=True)
-class _Share:
+class _Share(Struct, gc=False):
     """What one craft adds to a snapshot."""
 
     reading: Reading
     version: dict[str, int]
     bodies: dict[str, bytes]
     unsettled: int
-    is_coarse: bool
+    rows: int
     hash: int
 
     @classmethod
@@ -84,7 +86,8 @@ class _Share:
         sums = {name: zlib.crc32(body) for name, body in bodies.items()}
         counts = version, finished(reading), reading.repeats
         content = counts, sums, unsettled, reading.is_coarse, reading.leaves_out
-        return cls(reading, version, bodies, unsettled, reading.is_coarse, _hash(content))
+        rows = sum(map(model.measurements, bodies.values()))
+        return cls(reading, version, bodies, unsettled, rows, _hash(content))
 
 
 @dataclass(frozen=True)
@@ -95,6 +98,7 @@ class Snapshot:
     `left_out`, if any batch may be."""
     bodies: dict[str, bytes]
     roster: Roster
+    rows: int
     holding_back: int
     """How many streams have yet to be settled."""
     is_whole: bool
@@ -117,9 +121,6 @@ class Snapshot:
         earlier = (its["batches"] for its in self.fields["finished"].values())
         return int(sum(self.fields["version"].values()) + sum(earlier) - self.fields["repeats"])
 
-    def count(self) -> int:
-        return sum(map(model.measurements, self.bodies.values()))
-
 
 def _remove(entries: dict[_T, Any], keys: Iterable[_T]) -> None:
     for key in keys:
@@ -127,11 +128,14 @@ def _remove(entries: dict[_T, Any], keys: Iterable[_T]) -> None:
 
 
 class Snapshots:
-    """Makes each from the last, and from the craft that have moved since."""
+    """Makes each from the last. Its work is by the craft that have moved since."""
 
     def __init__(self, tokens: Tokens, release: str) -> None:
-        self._tokens, self._release_hash = tokens, _hash(release)
+        self._tokens, self._digest = tokens, _hash(release)
         self._shares: dict[int, _Share] = {}
+        self._rows = self._unsettled = 0
+        self._flawed: dict[int, Reading] = {}
+        """The few that have repeats, or have lost something."""
         self._tips: dict[int, int] = {}
         self._version: dict[str, int] = {}
         self._bodies: dict[str, bytes] = {}
@@ -139,19 +143,29 @@ class Snapshots:
         self._own_tokens: deque[str] = deque(maxlen=_TOKENS_REMEMBERED)
         self.last: Snapshot | None = None
 
+    def _add(self, share: _Share, sign: int) -> None:
+        self._digest += sign * share.hash
+        self._rows += sign * share.rows
+        self._unsettled += sign * share.unsettled
+
     def _take_in(self, craft: int, readings: Mapping[int, Reading]) -> None:
         if old := self._shares.pop(craft, None):
+            self._add(old, -1)
             _remove(self._tips, old.reading.token)
             _remove(self._version, old.version)
             _remove(self._bodies, old.bodies)
-            self._finished.pop(craft_name(craft), None)
+            self._finished.pop(_craft_name(craft), None)
+            self._flawed.pop(craft, None)
         if (reading := readings.get(craft)) and reading.batches:
             share = self._shares[craft] = _Share.of(craft, reading)
+            self._add(share, 1)
             self._tips |= reading.token
             self._version |= share.version
             self._bodies |= share.bodies
             if earlier := finished(reading):
-                self._finished[craft_name(craft)] = earlier
+                self._finished[_craft_name(craft)] = earlier
+            if reading.repeats or reading.unmapped_rows or reading.is_coarse or reading.leaves_out:
+                self._flawed[craft] = reading
 
     def surely_covers(self, token: str) -> bool:
         """True for a token of the last few snapshots, which then need not be decoded."""
@@ -166,29 +180,31 @@ class Snapshots:
     ) -> Snapshot:
         for craft in crafts:
             self._take_in(craft, readings)
-        shares = self._shares
-        digest, discards = sum(share.hash for share in shares.values()), _discards_in(roster)
-        self._own_tokens.append(token := self._tokens.token(self._tips, discards))
+        digest, flawed = self._digest, sorted(self._flawed.items())
+        self._own_tokens.append(token := self._tokens.token(self._tips, _discards_in(roster)))
         if roster.discards or roster.labels:  # All else in a roster leaves answers alone.
             digest += _hash((roster.discards or {}, roster.pattern_names))
         fields = {
             "version": self._version.copy(),
             "finished": self._finished.copy(),
-            "repeats": sum(share.reading.repeats for share in shares.values()),
+            "repeats": sum(its.repeats for _, its in flawed),
             "token": token,
-            "digest": f"{(digest + self._release_hash) % (1 << 128):032x}",
+            "digest": f"{digest % (1 << 128):032x}",
         }
-        if left_out := sorted(craft for craft, its in shares.items() if its.reading.leaves_out):
-            fields["left_out"] = [*map(roster.name, left_out)]
+        if left_out := [roster.name(craft) for craft, its in flawed if its.leaves_out]:
+            fields["left_out"] = left_out
+        off_map = {craft: its.unmapped_rows for craft, its in flawed if its.unmapped_rows}
+        retired = (self._shares[craft] for craft in roster.retired if craft in self._shares)
         self.last = Snapshot(
             serial=self.last.serial + 1 if self.last else 0,
             fields=fields,
             bodies=self._bodies.copy(),
             roster=roster,
-            holding_back=sum(its.unsettled for c, its in shares.items() if c not in roster.retired),
-            is_whole=not any(its.unsettled or its.reading.unmapped_rows for its in shares.values()),
-            off_map={c: n for c, its in shares.items() if (n := its.reading.unmapped_rows)},
-            coarse=sorted(craft for craft, its in shares.items() if its.is_coarse),
+            rows=self._rows,
+            holding_back=self._unsettled - sum(its.unsettled for its in retired),
+            is_whole=not (self._unsettled or off_map),
+            off_map=off_map,
+            coarse=[craft for craft, its in flawed if its.is_coarse],
             changes=changes,
         )
         return self.last

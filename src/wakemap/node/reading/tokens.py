@@ -10,8 +10,9 @@ craft's generation.
 
 import base64
 import hmac
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import lru_cache
 from itertools import accumulate, pairwise
 
 from msgspec import msgpack
@@ -22,6 +23,14 @@ from wakemap.replication import FeedId, joined, migrate, owner, split
 
 _FORMAT = b"\1"
 _CHECK_BYTES = 8  # No typing error passes, and no guess.
+
+
+@lru_cache(4)
+def _columns(streams: frozenset[int]) -> tuple[Sequence[int], ...]:
+    """The streams in order, the gaps between their craft, and their rounds and serials."""
+    rows = sorted((owner(stream), *split(stream), stream) for stream in streams)
+    crafts, rounds, serials, ordered = zip(*rows, strict=True) if rows else [()] * 4
+    return ordered, [b - a for a, b in pairwise((0, *crafts))], rounds, serials
 
 
 class Tokens:
@@ -49,10 +58,8 @@ class Tokens:
             return f"{self.token(version)},{self._seal(b'discards', msgpack.encode(discards))}"
         if len(version) == 1:
             return self._seal(b"token", rice.pack(version.keys(), version.values()))
-        rows = sorted((owner(stream), *split(stream), n) for stream, n in version.items())
-        crafts, *columns = zip(*rows, strict=True) if rows else [()] * 4
-        gaps = [b - a for a, b in pairwise((0, *crafts))]
-        return self._seal(b"rounds", rice.pack(gaps, *columns))
+        streams, *columns = _columns(frozenset(version))
+        return self._seal(b"rounds", rice.pack(*columns, [*map(version.__getitem__, streams)]))
 
     def version(self, tokens: str) -> dict[int, int]:
         """What all of the comma-separated tokens cover. A generation is under `~craft`, as no

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from math import inf
 from threading import Lock
 from typing import Any, NamedTuple, TypeVar
+from weakref import WeakSet
 
 from wakemap import model
 from wakemap.node.host import memory
@@ -61,7 +62,10 @@ class Views:
         timing: Timing | None = None,
         new_fuser: Callable[[Any, Any], model.Fuser] = model.Fuser,
         release: str = "",
+        keep: Callable[[int], object] = int,
     ) -> None:
+        """`keep` has so many of the replica's changes put on the disk."""
+        self._keep = keep
         self._timing = timing or Timing()
         self._craft, self._land, self._new_fuser = craft, land, new_fuser
         self._cut, self._snapshots = Cut(craft), Snapshots(tokens, release)
@@ -90,6 +94,9 @@ class Views:
         self._overdue: asyncio.TimerHandle | None = None
         """Set while any craft is held."""
         self._fuser = new_fuser(land, Lock())
+        self._prepared = WeakSet[model.FleetMap]()
+        """The maps that leave nothing costly to a point or a list."""
+        self._using_maps = Lock()
         self._answering = ThreadPoolExecutor(1, "answer")
         self._background = ThreadPoolExecutor(1, "fuse")
         self.watchers: set[Watcher] = set()
@@ -104,7 +111,7 @@ class Views:
     def on_advanced(self, keys: set[int]) -> None:
         moved = self._cut.follow(crafts := set(map(owner, keys)))
         if self._craft.me in crafts or crafts & self._craft.roster.retired:
-            self.expire()
+            self._renew()
         if (coming := self._coming) and not self._cut.may_stay_pinned:
             me, readings = self._craft.me, self._craft.readings
             if _shapes(self._own_bodies(readings)) == coming.own_shapes:
@@ -135,7 +142,7 @@ class Views:
     def _move_on(self, coming: _Coming) -> Set[int]:
         """To that map. If it is still being fused, reads wait for it."""
         self._map, self._coming, moved = coming.fusing, None, self._cut.advance(coming.backlog)
-        self.expire()
+        self._renew()
         self._hold_for(max(coming.held_until - time.monotonic(), 0))
         return moved
 
@@ -198,6 +205,13 @@ class Views:
     def expire(self, in_s: float = 0) -> None:
         self._expires_at = min(self._expires_at, time.monotonic() + in_s)
 
+    def _renew(self) -> None:
+        """While reads keep coming, the next finds its snapshot made, and on the disk."""
+        self.expire()
+        if self._pacing.is_asked and self._craft.ready:
+            self._keep(self._craft.changes)  # It rides on the commit that ends a save.
+            asyncio.get_running_loop().call_soon(self.shared)
+
     def shared(self) -> Snapshot:
         """The last snapshot, with as little more as a read must reflect. A newer one would wait
         for the disk."""
@@ -231,8 +245,9 @@ class Views:
 
     # Its map.
 
-    async def with_map(self, answer: Answer[_T]) -> _T:
-        """Calls `answer` in the thread that answers."""
+    async def with_map(self, answer: Answer[_T], is_brief: bool = False) -> _T:
+        """Calls `answer` in the thread that answers. One that `is_brief` with a prepared map of the
+        present is called here if that thread rests, since waking it would take as long."""
         self._keep_fuser()
         with self._pacing.reading():
             snapshot, fusing = self.shared(), self._map
@@ -241,11 +256,21 @@ class Views:
                 self._plan()
                 snapshot, fusing = await asyncio.shield(self._awaited)
             fused = await asyncio.shield(fusing)
+            if is_brief and fused in self._prepared and self._using_maps.acquire(blocking=False):
+                try:
+                    return answer(snapshot, fused)
+                finally:
+                    self._using_maps.release()
             return await self.in_worker(lambda: answer(snapshot, fused))
 
     def in_worker(self, work: Callable[[], _T]) -> "asyncio.Future[_T]":
-        """A map that reads are given may be used only in the thread that answers."""
-        return asyncio.get_running_loop().run_in_executor(self._answering, work)
+        """A map that reads are given may be used by only one job at a time."""
+
+        def alone() -> _T:
+            with self._using_maps:
+                return work()
+
+        return asyncio.get_running_loop().run_in_executor(self._answering, alone)
 
     def newest(self) -> Sources:
         """The replica's own, which readers may not have been shown."""
@@ -310,7 +335,8 @@ class Views:
             fused = fuser.fuse(*sources)
             for _ in fused.prepare():
                 if before is None or self._is_awaited:  # Reads do the rest as they need it.
-                    break
+                    return fused
+            self._prepared.add(fused)
             return fused
 
         async def fuse() -> model.FleetMap:
