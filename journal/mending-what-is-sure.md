@@ -50,7 +50,7 @@ One refusal is still needless. A craft that has shown a head with only sure call
 
 Storm 398 now runs to its end. The changed timing also gave it eight batches of another craft that are truly in doubt, so the storms had to learn this limit.
 The checker lets a batch go uncounted only if it is in a head that the answer says it leaves out, its feed is in doubt, and a page that it has given up was on no disk. A read that goes backwards is never excused.
-After a heal, a craft that refuses for such a page must count all the rest. It is then emptied, as the manual says.
+After a heal, a craft that refuses for such a page must count all the rest. It is then emptied, as the manual says. Both checks have [since been narrowed](excuses-from-the-truth.md).
 
 ## A backup that comes late
 

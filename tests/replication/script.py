@@ -208,6 +208,24 @@ def forget(s, kinds, hosts):
     s.start(*hosts)
 
 
+def beside_a_lost_page(batches, in_range=None):
+    """Six boots are only on craft that are off and have lost their pages. The origin is blank.
+
+    Two craft are restored to before those boots. They will refuse reads, having shown that past.
+    """
+    s = with_short_window(6, in_range)
+    s.settle(finely=True)
+    old, s.restored, s.away = s.copies(), s.hosts[1:3], s.hosts[3:]
+    s.fly(6, batches)
+    s.wait(70)  # Until no keeper holds an earlier head, from which pages could be made.
+    s.with_pages = {s.away[0]: s.copies()[s.away[0]]}
+    forget(s, "p", s.away)
+    s.stop(*s.hosts)
+    s.put_back({host: old[host] for host in s.restored})
+    s.lose_disks(s.origin)
+    return s
+
+
 def told(s, feed, number):
     """The origin's reply at once, which the checker does not see, since it allows no `unknown`."""
     replies = []

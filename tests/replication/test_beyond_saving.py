@@ -1,7 +1,7 @@
 """What the fleet says once every copy of something is gone, or a craft has been stolen."""
 
 import pytest
-from replication.script import LINKS, Script, forget, with_short_window
+from replication.script import LINKS, Script, beside_a_lost_page, forget, with_short_window
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer
@@ -105,24 +105,6 @@ def test_the_map_stays_coarse_and_says_so_once_a_later_boot_s_piece_is_gone():
     s.fresh()
     s.end(batches=6)
     assert is_coarse(s)
-
-
-def beside_a_lost_page(batches, in_range=None):
-    """Six boots are only on craft that are off and have lost their pages. The origin is blank.
-
-    Two craft are restored to before those boots. They will refuse reads, having shown that past.
-    """
-    s = with_short_window(6, in_range)
-    s.settle(finely=True)
-    old, s.restored, s.away = s.copies(), s.hosts[1:3], s.hosts[3:]
-    s.fly(6, batches)
-    s.wait(70)  # Until no keeper holds an earlier head, from which pages could be made.
-    s.with_pages = {s.away[0]: s.copies()[s.away[0]]}
-    forget(s, "p", s.away)
-    s.stop(*s.hosts)
-    s.put_back({host: old[host] for host in s.restored})
-    s.lose_disks(s.origin)
-    return s
 
 
 @LINKS

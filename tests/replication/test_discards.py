@@ -23,6 +23,12 @@ def test_so_it_does_for_sensors_that_state_nothing(seed):
     Discards(seed, are_plain=True).run()
 
 
+def unless_it_knows_of_a_discard(amnesia, tick=Amnesia.tick):
+    """As if a fleet could tell that it has never had one."""
+    amnesia.may_have_forgotten &= amnesia._members.roster.last_generation > 0
+    tick(amnesia)
+
+
 @pytest.mark.parametrize(
     ("part", "name", "broken", "verdict"),
     [
@@ -30,6 +36,7 @@ def test_so_it_does_for_sensors_that_state_nothing(seed):
         (Dating, "is_assumed", False, "its reply assumed nothing"),
         (Dating, "is_doubtful", False, "was taken"),
         (Amnesia, "tick", Amnesia.on_command, "was taken|has escaped"),
+        (Amnesia, "tick", unless_it_knows_of_a_discard, "was taken"),
     ],
 )
 def test_for_those_the_checker_finds_a_broken_rule(monkeypatch, part, name, broken, verdict):
@@ -53,3 +60,9 @@ def test_the_checker_finds_a_broken_rule(monkeypatch, part, name, broken, verdic
     with pytest.raises(Violation, match=verdict):
         for seed in SEEDS:
             Discards(seed).run()
+
+
+@pytest.mark.parametrize("first", range(0, 100, 20))
+def test_heirs_take_no_good_call_of_a_craft_that_could_tell_them_that_it_had_heard(first):
+    for seed in range(first, first + 20):
+        Discards(seed, are_plain=True).run(rounds=0)

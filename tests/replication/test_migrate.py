@@ -37,7 +37,7 @@ CODEC = replace(toy.CODEC, patch=patch, rows=lambda body: len(attempts_in(body))
 class Unchecked:
     """In place of the checker, which knows only today's bodies."""
 
-    on_boot = on_step = on_durable = staticmethod(lambda *_: None)
+    on_boot = on_step = on_pages = on_durable = staticmethod(lambda *_: None)
 
 
 class Upgraded(Host):

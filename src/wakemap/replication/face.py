@@ -201,15 +201,6 @@ class Face(Part):
         """The craft of which reads leave a head out, since a page is lost."""
         return sorted(self._replica.left_out)
 
-    @property
-    def doubted(self) -> dict[int, int]:
-        """By such craft, the last round of the feeds whose batches may stay uncounted."""
-        return {craft: remnant.doubted for craft, remnant in self._replica.remnants.items()}
-
-    @property
-    def lost_pages(self) -> frozenset[bytes]:
-        return frozenset(self._ledger.cold.pages.lost)
-
     def counts_since(self, craft: int, round_: int | None) -> dict[int, int] | None:
         """The batches of its streams from that round on, or else of those that its heads name.
         None while that takes a page that is on its way."""

@@ -12,11 +12,11 @@ of discards. The fleet's folder may be put back too, and a craft may retire with
 *Plain* sensors state no generation unless a call is refused for it, and a row of theirs may have no
 age. Their own clocks are right. Their craft forget only where some program could notice: see
 `_would_notice`. Where two histories have the same calls and disks, a verdict may be wrong, but
-every reply must say that it was assumed: see `_cannot_be_told`.
+every reply must say that it was assumed: see `dating`.
 """
 
 from collections.abc import Callable, Collection, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
 from math import inf
 from typing import Any
@@ -29,6 +29,7 @@ from wakemap.batch import ONLY_COUNTED, Batch
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import Answer
 from wakemap.lab.dst.checker import Call, Checker
+from wakemap.lab.dst.dating import Command, Row, cannot_be_told
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Trace
@@ -45,6 +46,7 @@ from wakemap.replication import (
     State,
     owner,
 )
+from wakemap.replication.state.registers import Discarded
 from wakemap.roster import Confirmation, Roster
 
 _EPOCH_T = 1.7e9
@@ -84,45 +86,13 @@ def _opened(*signed: bytes) -> rivals.Joined:
     return rivals.opened(signed, msgpack.Decoder(Roster).decode)
 
 
-@dataclass
-class _Row:
-    craft: int
-    measured_at: float
-    has_age: bool
-    known: Known
-    states_it: bool
-    called_at: float = -inf
-    """The last time."""
-    sure_of: int = 0
-    """The greatest generation against which a reply has dated it, without assuming."""
-
-
-@dataclass
-class _Command:
-    generation: int
-    given_at: float
-    heard_at: float = inf
-    """By its craft's sensor, from that craft."""
-    named: frozenset[int] = frozenset()
-    """The batches of its craft's latest feeds, if that had them and answered the command."""
-    is_unreported: bool = False
-    """Its craft has retired, and no other has learned that it had heard."""
-
-
-def _cannot_be_told(batch: int, row: _Row, command: _Command, is_mapped: bool) -> bool:
-    """On the map, its call had the bytes of a fresh one, and no reply to the command could have
-    named it. Off the map, its craft's heirs know no more than if that had never heard."""
-    is_bare = not row.has_age and row.called_at > command.given_at and batch not in command.named
-    return not row.states_it and (is_bare if is_mapped else command.is_unreported)
-
-
 class _Checker(Checker):
     """It leaves losses and doubles to the storms, which can read their bodies."""
 
     def __init__(self, *parts: Any) -> None:
         super().__init__(*parts)
-        self.rows: dict[int, _Row] = {}
-        self.commands: dict[int, _Command] = {}
+        self.rows: dict[int, Row] = {}
+        self.commands: dict[int, Command] = {}
         """By craft, the last."""
         self.known: dict[int, Known] = {}
         """By each craft's sensor."""
@@ -134,7 +104,8 @@ class _Checker(Checker):
 
     def on_call(self, call: Call) -> None:
         self.calls.append(call)
-        self.feeds[call.batch], self.rows[call.batch].called_at = call.feed, self._clock.now
+        self.feeds[call.batch], row = call.feed, self.rows[call.batch]
+        row.called_at, row.feeds_generation = self._clock.now, self.opened_in[call.feed]
 
     def on_step(self, host: Host, craft: Craft) -> None:
         """Nothing is seen on the way."""
@@ -145,6 +116,8 @@ class _Checker(Checker):
             dating = host.generations.date(row.craft, host.received[call.batch])
             if not dating.is_assumed and dating.age_s > -inf:
                 row.sure_of = max(row.sure_of, dating.generation)
+            if host.me == row.craft and (command := self.commands.get(row.craft)):
+                command.is_reported |= command.came_at < row.measured_at < command.cut_off_at
 
     def shortfall(self, read: Answer, back: Collection[Host], finely: bool) -> str:
         if read.unmapped:
@@ -154,13 +127,13 @@ class _Checker(Checker):
                 return f"a row is doubled in {body}"
             for batch in rows:
                 row = self.rows[batch]
-                command = self.commands.get(row.craft, _Command(0, -inf, -inf))
+                command = self.commands.get(row.craft, Command(0, -inf, -inf))
                 is_mapped = batch in body.mapped and body.generation >= command.generation
                 is_wrong = row.measured_at < command.given_at
                 if not is_mapped:
                     is_wrong = row.measured_at > command.heard_at
                 fault = "has escaped" if is_mapped else "was taken"
-                if is_wrong and not _cannot_be_told(batch, row, command, is_mapped):
+                if is_wrong and not cannot_be_told(batch, row, command, is_mapped):
                     return f"row {batch} {fault}: {row}, {command}"
                 if is_wrong and row.sure_of >= command.generation:
                     return f"row {batch} {fault}, and its reply assumed nothing: {row}, {command}"
@@ -207,6 +180,9 @@ class _Host(Host):
 
     def note(self, craft: Craft, by_command: bool = False) -> None:
         self.generations.note(by_command)
+        command = self._observer.commands.get(self.me)
+        if command and self.generations.known().generation == command.generation:
+            command.came_at = min(command.came_at, self.now)
         self.memory = craft.face.signed_roster.signed
         self.settings = replace(self.settings, may_have_forgotten=craft.face.may_have_forgotten)
 
@@ -219,6 +195,11 @@ class _Host(Host):
         if (command := checker.commands.get(self.me)) and known.generation == command.generation:
             dated_at = command.generation + 1 - _EPOCH_T if checker.are_plain else -inf
             command.heard_at = min(command.heard_at, max(self.now, dated_at))
+
+    def _receive(self, sender: int, address: str, datagram: bytes) -> None:
+        if (command := self._observer.commands.get(sender)) and self.now < command.cut_off_at:
+            command.is_reported |= msgpack.encode(Discarded(command.generation)) in datagram
+        super()._receive(sender, address, datagram)
 
     def on_feed(self, feed: FeedId) -> None:
         if self.craft:
@@ -240,8 +221,10 @@ class _Host(Host):
         return self.received[batch]
 
     def _fold(self, fold: Fold) -> Folded | None:
+        given = self._observer.rows[int(fold.rows.batch.x[0])]
+        given.is_inherited |= given.craft != self.me
         if not (judged := self.generations.judge(fold)):
-            self._observer.rows[int(fold.rows.batch.x[0])].states_it = True
+            given.states_it = True
             return None
         fold, generation = judged
         row, is_taken = (int(fold.rows.x[0]),), fold.rows.track[0] == ONLY_COUNTED
@@ -261,15 +244,15 @@ class Discards:
         self._lost_folders: list[Roster] = []
         self._is_loaded = False
 
-    def run(self) -> None:
-        """Raises Violation."""
+    def run(self, rounds: int = 2) -> None:
+        """So many of bad disks, and then a retirement. Raises Violation."""
         fleet, random = self.fleet, self._random
         for sensor in fleet.sensors:
             sensor.in_flight = random.choice((1, 4, MOST_IN_FLIGHT))
             sensor.parallel_feeds, sensor.is_loyal = random.choice((1, 2)), random.random() < 0.3
             sensor.skips = True
         fleet.settle()
-        for _ in range(2):
+        for _ in range(rounds):
             self._load(True)
             for event in self._events(random.choice(self._hosts[:2])):
                 self._clock.run(random.choice((0.01, 0.5, 2.0, 4.0)))
@@ -311,7 +294,7 @@ class Discards:
     def _measure(self, craft: int) -> None:
         if self._is_loaded:
             known, has_age = self._checker.known.get(craft, Known()), self._random.random() < 0.7
-            row = _Row(craft, self._clock.now, has_age, known, not self._checker.are_plain)
+            row = Row(craft, self._clock.now, has_age, known, not self._checker.are_plain)
             self._checker.rows[self.fleet.sensors[craft].submit()] = row
             self._clock.after(self._random.expovariate(5.0), partial(self._measure, craft))
 
@@ -327,7 +310,7 @@ class Discards:
         discards = (fleet.roster.discards or {}) | {fleet.roster.name(host.me): generation}
         fleet.roster = structs.replace(fleet.roster, discards=discards)
         self._clock.log(f"{host} is discarded: {generation}")
-        self._checker.commands[host.me] = _Command(generation, self._clock.now)
+        self._checker.commands[host.me] = Command(generation, self._clock.now)
 
     def _discard(self, host: _Host) -> None:
         def obey(craft: Craft) -> None:
@@ -343,6 +326,7 @@ class Discards:
             self._catch_up(structs.replace(self.fleet.roster, confirmations=own))
             craft.offer_roster(toy.sign_roster(self.fleet.roster))
             host.note(craft)
+            self._checker.commands[host.me].is_reported = True
 
         replies: list[Confirmation] = []
         if host.craft:
@@ -367,14 +351,19 @@ class Discards:
         random, heir = self._random, self._hosts[2]
         discard = random.choice((self._discard, self._discard_late))
         retire = partial(self.fleet.retire, host.me, heir, random.random() < 0.5)
+        is_first, was_busy = random.random() < 0.7, random.random() < 0.5
         self._load(True)
-        is_first = random.random() < 0.7
-        is_late = not is_first or discard == self._discard_late
+        self._clock.run(1.0)
+        self._is_loaded = was_busy
         if is_first:
             self._clock.run(random.uniform(0, 2))
             discard(host)
         self._clock.run(random.choice((0.01, 1.0, 3.0)))
         self.fleet.partition([host])
+        if is_first:
+            self._checker.commands[host.me].cut_off_at = self._clock.now
+        if not was_busy:  # So only its card can tell its heirs that it had heard.
+            self._load(True)
         self._clock.run(1.0)
         self._load(False)
         retire()
@@ -382,9 +371,6 @@ class Discards:
             self._clock.run(random.choice((0.0, 2.0)))
             self._discard_late(host)
         self._clock.run(random.choice((0.0, 2.0)))
-        command, others = self._checker.commands[host.me], (its.craft for its in self.fleet.serving)
-        heard = max(its.face.heard_by(host.me) for its in others if its)
-        command.is_unreported = is_late and heard < command.generation
         self.fleet.sensors[host.me].stand_in = heir
         self._heal()
 

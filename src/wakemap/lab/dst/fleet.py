@@ -241,13 +241,14 @@ class Fleet:
             f"{h} differs from {ready[0][0]}" for h, its in ready if its != ready[0][1]
         ]
 
-    def unsettled(self, finely: bool = False) -> list[str]:
-        """What keeps the running craft that are not retired from being whole, idle and alike."""
+    def unsettled(self, finely: bool = False, refusing: Collection[Host] = ()) -> list[str]:
+        """What keeps the running craft that are not retired from being whole, idle and alike.
+        Those that are `refusing` need answer no read, but must count what is owed."""
         running = [(host, host.craft) for host in self.serving if host.craft]
         heard = [host for host in self.hosts if host.craft and not self.roster.shuts_out(host.me)]
         faults = self.disagreements([host for host, _ in running])
         for host, craft in running:
-            if not craft.ready:
+            if not craft.ready and host not in refusing:
                 faults.append(f"{host} waits for {craft.face.waiting_for()}")
             elif not faults and (lack := self.checker.shortfall(answer(craft), heard, finely)):
                 faults.append(f"{lack}, at {host}")

@@ -1,6 +1,6 @@
 """One machine: a disk that outlives crashes, and the process that drives a `Craft` on it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import filterfalse
@@ -59,15 +59,20 @@ class Disk:
 
     def cold(self, kinds: str) -> dict[bytes, bytes]:
         """By name, all in its ledger and on its shelf whose names begin with one of these."""
-        recent = (its for its in self.records.items() if its[0].startswith("cold/"))
-        found = {key[:14]: data for key, data in self.shelf.items()}
-        found |= {bytes.fromhex(key.removeprefix("cold/")): data[6:] for key, data in recent}
-        return {name: data for name, data in found.items() if chr(name[0]) in kinds}
+        shelved = {key[:14]: data for key, data in self.shelf.items() if chr(key[0]) in kinds}
+        return shelved | _cold_in(self.records, kinds)
+
+
+def _cold_in(records: Mapping[str, bytes], kinds: str) -> dict[bytes, bytes]:
+    prefixes = tuple(f"cold/{letter:x}" for letter in kinds.encode())
+    recent = (its for its in records.items() if its[1] and its[0].startswith(prefixes))
+    return {bytes.fromhex(key.removeprefix("cold/")): data[6:] for key, data in recent}
 
 
 class Observer(Protocol):
     def on_boot(self, host: "Host") -> None: ...
     def on_fold(self, batch: int) -> None: ...
+    def on_pages(self, pages: Mapping[bytes, bytes]) -> None: ...
     def on_step(self, host: "Host", craft: Craft) -> None: ...
     def on_durable(self, host: "Host", stored: list[bytes], heard: list[bytes] = ...) -> None: ...
 
@@ -320,4 +325,5 @@ class Host:
             after.pop(key, None)
         self.disk.records, self.disk.copied = after, False
         heard = heard_in(records) if self.settings.short_range else []  # Else its log has gaps.
+        self._observer.on_pages(_cold_in(records, "p"))
         self._observer.on_durable(self, [*records.values()], heard)

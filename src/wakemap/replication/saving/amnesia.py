@@ -1,7 +1,8 @@
 """A craft that may have forgotten a discard takes no batch, since its sums could not be parted.
 
 That is one with a bad disk on a machine that has not run it, or was put back too. It goes on once
-it knows of every discard that two craft remember, or that one has from a command.
+it knows of every discard that two craft remember, or that one has from a command. To know of none
+proves nothing, since a backup from before the first discard is that of a fleet without any.
 
 Its neighbours may be too few, or in doubt themselves. So each passes on the word that it has had of
 others, and from the second round on, one that remembers asks its own neighbours too.
