@@ -117,6 +117,7 @@ These are the worlds, of 24 with any course, in which some vertex lies over 64 m
 We first tried 1%, but one cell sees only some of a lane's passes, and a leaf blurs them. At 5%, under 1% of vertices lie so deep, for 77% with three on each side. Two on each side make no pattern, and have no line.
 Open lanes of 6, 10 and 20 passes keep the same lines and cells. New York's week has 184 lines of 570.2 km, for 186 of 570.5, and its bodies grow by 0.09%.
 Bodies of `fields12` have the same size after ten minutes, an hour and a day. Folding took 0 to 9% longer on a busy machine.
+One fresh world of each of the 29 kinds whose craft stand, with 12 craft, has the same patterns and errors as before. Only `slow` has larger steps, of 5.7 bytes for 5.6.
 
 **What is left cannot be told from the rows.** Take any rows whose gap has a chance of over 5%. In one history there is an island in that gap. In another the water is open, and one such lane in twenty or more has as wide a gap.
 The fleet gets the same rows in both, and the lane's mean course lies in the gap in the second. So no program can both draw the mean course of open water and keep off such an island.
