@@ -10,7 +10,6 @@ from exact_cells import FIRST, Exact, bend, posterior, sail
 from wakemap import model
 from wakemap.model.fuse.census import Decoder
 from wakemap.model.fuse.present import Present
-from wakemap.model.fuse.present.sheets import Tiles
 from wakemap.model.publish import body as bodies
 
 SECTOR = (0, 0, 2300, 2300)
@@ -129,7 +128,7 @@ def test_rounding_and_holding_back_cost_little_accuracy():
         fits = [posterior([Exact(np.vstack(batches), 4.0)], 300)]
         for body in (stream.body, stream.coarse):
             census = Decoder().census({"stream": body})
-            present = Present(census, np.array([-1, -1, 0]), Tiles())
+            present = Present(census, np.array([-1, -1, 0]))
             fits.append(posterior([bodies.read(body).cells], 300, trust=partial(present.trust, 0)))
         squares += [((fit.velocity(*xy.T).mean - bend(xy)) ** 2).sum() for fit in fits]
     assert np.sqrt(squares / squares[0]).max() < 1.1

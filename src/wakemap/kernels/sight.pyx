@@ -5,81 +5,106 @@ cimport cython
 from libc.math cimport fabs, sqrt
 
 cdef enum:
-    SHAPE = 1, X = 6, Y, RX, RY, XX, XY, YY, RINGS = 5, DISC = 0, POLYGON
+    SHAPE = 1, X = 6, Y, RX, RY, XX, XY, YY, MARK, RINGS = 5, TURNS = 64, DISC = 0, POLYGON
 
-cdef struct Sweep:
+cdef struct Water:
     double cos, sin, half, scale
     double rings2[RINGS]
+    const double *corners
+    long count
 
 
-cdef void sweep(Sweep *disc, double r2, double xx, double xy, double yy) noexcept nogil:
-    cdef double excess = sqrt((xx - yy) * (xx - yy) + 4 * xy * xy), ramp, inner, outer
-    cdef double most = (xx + yy + excess) / 2, left = max(xx + yy - excess, 0.0) / 2
+cdef inline double plus(double value) noexcept nogil:
+    return (value + fabs(value)) / 2  # With no branch to foresee.
+
+
+cdef void as_disc(Water *its, double r2, double xx, double xy, double yy) noexcept nogil:
+    cdef double excess = sqrt((xx - yy) * (xx - yy) + 4 * xy * xy), most = (xx + yy + excess) / 2
     cdef double east = most - yy if xx >= yy else xy, north = xy if xx >= yy else most - xx
+    cdef double length = sqrt(east * east + north * north), left = plus(xx + yy - excess) / 2
+    cdef double ramp = sqrt(12 * left * r2), inner = plus(r2 - ramp)
+    cdef double outer = r2 + ramp if ramp < r2 else 1.5 * r2 + 6 * left + 1e-6
     cdef int ring
-    cdef double length = sqrt(east * east + north * north)
-    disc.cos, disc.sin = east / length if length else 1, north / length if length else 0
-    ramp, disc.half = sqrt(12 * left * r2), sqrt(3 * (most - left) + 1e-6)
-    inner, outer = max(r2 - ramp, 0.0), r2 + ramp if ramp < r2 else 1.5 * r2 + 6 * left + 1e-6
-    disc.scale = r2 / (inner + outer) / (disc.half * <double>RINGS)
+    its.cos, its.sin = east / length if length else 1, north / length if length else 0
+    its.half = sqrt(3 * (most - left) + 1e-6)
+    its.scale = r2 / (inner + outer) / (its.half * <double>RINGS)
     for ring in range(RINGS):
-        disc.rings2[ring] = inner + (ring + 0.5) / <double>RINGS * (outer - inner)
+        its.rings2[ring] = inner + (ring + 0.5) / <double>RINGS * (outer - inner)
 
 
-cdef inline double swept(Sweep *disc, double east, double north) noexcept nogil:
-    cdef double along = fabs(east * disc.cos + north * disc.sin), chord, total = 0
+cdef inline double swept(Water *its, double east, double north) noexcept nogil:
+    cdef double along = fabs(east * its.cos + north * its.sin), past = plus(along - its.half)
+    cdef double aside = north * its.cos - east * its.sin, chord, total = 0
     cdef int ring
-    cdef double aside = north * disc.cos - east * disc.sin, past = max(along - disc.half, 0.0)
-    if past * past + aside * aside >= disc.rings2[RINGS - 1]:
-        return 0
-    for ring in range(RINGS):
-        chord = sqrt(max(disc.rings2[ring] - aside * aside, 0.0))
-        total += max(min(along + chord, disc.half) - max(along - chord, -disc.half), 0.0)
-    return total * disc.scale
+    for ring in range(RINGS if past * past + aside * aside < its.rings2[RINGS - 1] else 0):
+        chord = sqrt(plus(its.rings2[ring] - aside * aside))
+        total += plus(min(along + chord, its.half) - max(along - chord, -its.half))
+    return total * its.scale
+
+
+cdef void as_outline(Water *its, const double[:, ::1] corners, long number) noexcept nogil:
+    its.count = 0
+    for at in range(corners.shape[0] - 1, -1, -1):
+        if corners[at, 0] == number:
+            its.corners, its.count = &corners[at, 0], its.count + 1
+
+
+cdef bint within(Water *its, double east, double north) noexcept nogil:
+    cdef double x = east * its.cos + north * its.sin, y = north * its.cos - east * its.sin
+    cdef bint inside = False
+    cdef long at
+    for at in range(its.count):
+        a, b = &its.corners[3 * at], &its.corners[3 * (at + 1 if at + 1 < its.count else 0)]
+        if (y < a[2]) != (y < b[2]):
+            inside ^= x < a[1] + (y - a[2]) * ((b[1] - a[1]) / (b[2] - a[2]))
+    return inside
 
 
 def pairs(
-    const double[:, ::1] table, size_t stay, double outline, const double[:, ::1] xy, size_t run,
-    const double[:, ::1] boxes, long long[:, ::1] found, double[::1] shares,
+    const double[:, ::1] table, const double[:, ::1] corners, const double[::1] turns, long stay,
+    const double[:, ::1] xy, long run, const double[:, ::1] boxes,
+    long long[:, ::1] found, double[::1] shares,
 ):
-    cdef size_t box, at, count = 0, points = xy.shape[1], room = min(found.shape[1], len(shares))
-    cdef double wide, high, east, north, share
-    cdef const double *its
-    cdef Sweep disc
-    if table.shape[1] <= YY or (len(xy), boxes.shape[1], len(found)) != (2, 4, 2):
-        raise ValueError("the arrays do not fit")
+    cdef long box, at, count = 0, points = xy.shape[1], room = len(shares) - points
+    cdef double wide, high, east, north, share, spread
+    cdef Water its
     with nogil:
-        while stay < <size_t>table.shape[0] and count + points <= room:
-            its, disc.half = &table[stay, 0], 0
-            wide = its[RX] * (outline if its[SHAPE] == POLYGON else 1) + 3.2 * sqrt(its[XX] + its[YY])
-            high = wide if its[SHAPE] <= POLYGON else its[RY]
-            for box in range(<size_t>boxes.shape[0]):
-                if (fabs(boxes[box, 0] - its[X]) > wide + boxes[box, 2]) | (
-                    fabs(boxes[box, 1] - its[Y]) > high + boxes[box, 3]
-                ):
+        while stay < table.shape[0] and count <= room:
+            row, its.scale, stay = &table[stay, 0], -1, stay + 1
+            spread = sqrt(row[XX] + row[YY])
+            wide = row[RX] if row[SHAPE] > POLYGON else 1.01 * row[RX] + 3.2 * spread
+            high = row[RY] if row[SHAPE] > POLYGON else wide
+            for box in range(boxes.shape[0]):
+                east, north = fabs(boxes[box, 0] - row[X]), fabs(boxes[box, 1] - row[Y])
+                if (east > wide + boxes[box, 2]) | (north > high + boxes[box, 3]):
                     continue
-                if not disc.half:
-                    sweep(&disc, its[RX] * its[RX], its[XX], its[XY], its[YY])
+                if its.scale < 0 and row[SHAPE] == DISC:
+                    as_disc(&its, row[RX] * row[RX], row[XX], row[XY], row[YY])
+                elif its.scale < 0 and row[SHAPE] == POLYGON:
+                    as_outline(&its, corners, <long>row[MARK] // TURNS)
+                    at, its.scale = 2 * (<size_t>row[MARK] % TURNS), 1 / max(row[RX], 1.0)
+                    its.cos, its.sin = turns[at], turns[at + 1]
                 for at in range(box * run, min(box * run + run, points)):
-                    east, north = xy[0, at] - its[X], xy[1, at] - its[Y]
-                    if its[SHAPE] != DISC:
+                    east, north = xy[0, at] - row[X], xy[1, at] - row[Y]
+                    if row[SHAPE] != DISC:
                         share = -wide <= east < wide and -high <= north < high
-                    elif its[XX] + its[YY]:
-                        share = swept(&disc, east, north)
+                    elif spread:
+                        share = swept(&its, east, north)
                     else:
-                        share = east * east + north * north <= its[RX] * its[RX]
-                    found[0, count], found[1, count], shares[count] = at, stay, share
-                    count += share > 0
-            stay += 1
+                        share = east * east + north * north <= row[RX] * row[RX]
+                    if row[SHAPE] == POLYGON and share:
+                        share = -1 if spread else within(&its, east * its.scale, north * its.scale)
+                    found[0, count], found[1, count], shares[count] = at, stay - 1, share
+                    count += share != 0
     return stay, count
 
 
-def add(
-    double[:, ::1] sums, const long long[::1] points, const long long[::1] stays,
-    const double[::1] shares, const double[:, ::1] values,
-):
-    cdef size_t at, column, width = min(sums.shape[1], values.shape[1])
-    with nogil, cython.boundscheck(True):
-        for at in range(<size_t>shares.shape[0]):
+@cython.boundscheck(True)
+def add(double[:, ::1] sums, const long long[::1] to, const long long[::1] of,
+        const double[::1] shares, const double[:, ::1] values):
+    cdef long at, column, width = min(sums.shape[1], values.shape[1])
+    with nogil:
+        for at in range(shares.shape[0]):
+            total, its, share = &sums[to[at], 0], &values[of[at], 0], shares[at]
             for column in range(width):
-                sums[points[at], column] += shares[at] * values[stays[at], column]
+                total[column] += share * its[column]

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.settings import posterior as settings
 
@@ -24,6 +25,7 @@ _FIELDS = {
 }
 STORED = np.dtype([(name, "f4", shape) for name, shape in _FIELDS.items()])
 _WIDE = np.dtype([(name, "f8", shape) for name, shape in _FIELDS.items()])
+_WORDS, _MIXING = STORED.itemsize // 4, np.full(4, 0x9E37_79B9_7F4A_7C15, np.uint64).cumprod()
 
 Cells = NDArray[np.void]
 
@@ -32,8 +34,16 @@ def joined(pieces: Iterable[bytes]) -> Cells:
     return np.frombuffer(b"".join(pieces), STORED)
 
 
-def each(pieces: Iterable[bytes]) -> list[bytes]:
-    return joined(pieces).view(f"V{STORED.itemsize}").tolist()
+def paired(old: Cells, new: Cells) -> tuple[Ints, Ints]:
+    """The places of equal cells, one to one. A few of those that share a mean may be missed."""
+    words = np.concatenate([each.view("u4").reshape(-1, _WORDS) for each in (old, new)])
+    keys = words[:, :4].astype(np.uint64) @ _MIXING << np.uint64(1)
+    keys[len(old) :] |= np.uint64(1)
+    order = keys.argsort()
+    at = np.flatnonzero((keys := keys.take(order))[:-1] ^ keys[1:] == 1)
+    first, second = order.take(at), order.take(at + 1)
+    same = (words.take(first, axis=0) == words.take(second, axis=0)).all(axis=1)
+    return first[same], second[same] - len(old)
 
 
 def widened(cells: Cells) -> Cells:

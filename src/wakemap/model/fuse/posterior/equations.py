@@ -25,6 +25,7 @@ _QUANTUM = 2.0**-16
 """Rows are rounded to this, so sums of their products are exact, and the same in any order."""
 _CELLS_AT_ONCE = 300
 """The products of their rows stay in the processor's cache."""
+_WHOLE = np.dtype(f"V{stored.STORED.itemsize}")
 _SQUARE_BITS = 40  # See `splines.square_of`.
 
 
@@ -151,10 +152,11 @@ class Equations:
             return [b"".join(wanted.elements()), b""]
         changed = dict(wanted.items() ^ self._pieces.items())
         new, old = (
-            Counter(stored.each(piece * held[piece] for piece in changed))
+            stored.joined(piece * held[piece] for piece in changed)
             for held in (wanted, self._pieces)
         )
-        return [b"".join((new - old).elements()), b"".join((old - new).elements())]
+        both = zip((new, old), stored.paired(new, old), strict=True)
+        return [np.delete(cells.view(_WHOLE), same).tobytes() for cells, same in both]
 
     def _add(self, squares: Ints, sums: Floats, sloped: bool) -> None:
         at = self._squares.searchsorted(squares)

@@ -5,7 +5,10 @@ The last watch of a point is no later than the end of any stay that reaches it. 
 than the start of a stay that had it well in sight, or than the end of one that always had.
 """
 
+from typing import NamedTuple
+
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
@@ -16,12 +19,25 @@ _SURELY, _FRINGE, _ALWAYS = 0.15, 0.4, 0.99
 """Shares of a stay for which a point was in sight: see journal/last-watched.md."""
 
 
+class Spans(NamedTuple):
+    """Of each stay, as far as its stream has come."""
+
+    start: Floats
+    end: Floats
+    broken: NDArray[np.bool_]
+
+    @classmethod
+    def of(cls, table: stays.Table, now: Floats) -> "Spans":
+        """`now` is the time of each stay's stream."""
+        start, end = np.minimum([table["start"], table["end"]], now)
+        return cls(start, end, table["seconds"] < settings.UNBROKEN * (end - start))
+
+
 class Visits:
-    def __init__(self, table: stays.Table, now: Floats, guessed_t: Floats) -> None:
-        """`now` is the time of each stay's stream. `guessed_t` is each point's last other watch."""
-        self._start, self._end = np.minimum([table["start"], table["end"]], now)
-        self._broken = table["seconds"] < settings.UNBROKEN * (self._end - self._start)
-        self._best, self._low, self._high = np.tile(guessed_t, (3, 1))
+    def __init__(self, spans: Spans, guessed_t: Floats) -> None:
+        """`guessed_t` is each point's last other watch."""
+        self._start, self._end, self._broken = spans
+        self._best, self._low, self._high = np.array([guessed_t] * 3)
         self._first = np.full(len(guessed_t), np.inf)
 
     def add(self, point: Ints, stay: Ints, share: Floats) -> None:
