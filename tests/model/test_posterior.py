@@ -10,7 +10,7 @@ from wakemap.area import Area
 from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.pieces import NO_PATTERN
 from wakemap.model.fuse.posterior.equations import Equations, update, value_rows
-from wakemap.model.fuse.posterior.field import Field
+from wakemap.model.fuse.posterior.field import Field, velocities
 from wakemap.model.settings import posterior as settings
 from wakemap.node.land import Land
 
@@ -22,6 +22,10 @@ CHI2_95 = 5.991
 def fit(equations, pieces):
     update([equations], [pieces], [SPACING_M])
     return Field(equations, 120, 1)
+
+
+def at(field, xy):
+    return velocities([(field, slice(None))], xy)
 
 
 def growing_pieces():
@@ -66,7 +70,7 @@ def test_the_recursive_posterior_equals_a_dense_batch_fit(count):
             field = fit(equations, pieces)
     columns = SimpleNamespace(**{name: cells[name] for name in cells.dtype.names})
     mean, doubt, spread = DenseField(columns, SPACING_M, 120).at(xy := points(count))
-    found = field.at(xy)
+    found = at(field, xy)
     np.testing.assert_allclose(found.speed[:, None] * found.course, mean, atol=1e-5)
     np.testing.assert_allclose(found.doubt, doubt, rtol=1e-4)
     np.testing.assert_allclose(found.spread, spread, rtol=1e-4)
@@ -85,9 +89,9 @@ def test_only_changed_cells_are_absorbed_and_no_history_changes_a_bit(monkeypatc
         pieces = [pieces[at] for at in rng.permutation(len(pieces))[3:]]
         pieces += [stages[rng.integers(3)][at] for at in rng.integers(len(stages[0]), size=3)]
         absorbed.clear()
-        found = fit(equations, pieces).at(xy)
+        found = at(fit(equations, pieces), xy)
         assert 0 < sum(absorbed) <= 6
-        np.testing.assert_equal(found, fit(Equations(), sorted(pieces)).at(xy))
+        np.testing.assert_equal(found, at(fit(Equations(), sorted(pieces)), xy))
 
 
 def test_regions_cover_fresh_vessels_and_true_means(sailed):

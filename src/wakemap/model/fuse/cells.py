@@ -25,7 +25,8 @@ _FIELDS = {
 }
 STORED = np.dtype([(name, "f4", shape) for name, shape in _FIELDS.items()])
 _WIDE = np.dtype([(name, "f8", shape) for name, shape in _FIELDS.items()])
-_WORDS, _MIXING = STORED.itemsize // 4, np.full(4, 0x9E37_79B9_7F4A_7C15, np.uint64).cumprod()
+_WORDS, _ONE = STORED.itemsize // 4, np.uint64(1)
+_MIXING = np.full(4, 0x9E37_79B9_7F4A_7C15, np.uint64).cumprod()
 
 Cells = NDArray[np.void]
 
@@ -36,14 +37,15 @@ def joined(pieces: Iterable[bytes]) -> Cells:
 
 def paired(old: Cells, new: Cells) -> tuple[Ints, Ints]:
     """The places of equal cells, one to one. A few of those that share a mean may be missed."""
-    words = np.concatenate([each.view("u4").reshape(-1, _WORDS) for each in (old, new)])
-    keys = words[:, :4].astype(np.uint64) @ _MIXING << np.uint64(1)
-    keys[len(old) :] |= np.uint64(1)
+    words = [each.view("u4").reshape(-1, _WORDS) for each in (old, new)]
+    keys = np.concatenate([each[:, :4].astype(np.uint64) @ _MIXING for each in words]) << _ONE
+    keys[len(old) :] |= _ONE
     order = keys.argsort()
     at = np.flatnonzero((keys := keys.take(order))[:-1] ^ keys[1:] == 1)
-    first, second = order.take(at), order.take(at + 1)
-    same = (words.take(first, axis=0) == words.take(second, axis=0)).all(axis=1)
-    return first[same], second[same] - len(old)
+    first, second = order.take(at), order.take(at + 1) - len(old)
+    same = np.ones(len(at), bool)
+    same[np.flatnonzero(words[0].take(first, 0) != words[1].take(second, 0)) // _WORDS] = False
+    return first[same], second[same]
 
 
 def widened(cells: Cells) -> Cells:
@@ -54,6 +56,8 @@ def widened(cells: Cells) -> Cells:
 def polar(velocity: Floats) -> tuple[Floats, Floats]:
     """Speeds (...,) and courses as unit vectors (..., 2). Without motion, the course is east."""
     speed = np.sqrt(velocity[..., 0] ** 2 + velocity[..., 1] ** 2)[..., None]
+    if speed.all():
+        return np.maximum(speed[..., 0], settings.SLOWEST_M_S), velocity / speed.astype(float)
     course = np.where(speed > 0, velocity, (1, 0)) / np.where(speed > 0, speed, 1)
     return np.maximum(speed[..., 0], settings.SLOWEST_M_S), course
 

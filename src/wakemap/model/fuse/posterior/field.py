@@ -13,6 +13,7 @@ seconds, as a radar's noise, and some never, as a vessel's own pace or a sensor'
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -114,7 +115,7 @@ class Field:
 
     def __init__(self, equations: Equations, age_s: float, fuller: float) -> None:
         """`fuller` scales the cells' weight: see `Present.trust`."""
-        self._grid = grid = equations.grid
+        self.grid = grid = equations.grid
         values, slopes = equations.values, equations.slopes
         # The splines sum to one, so the equations also hold sum w phi, sum w and sum w y.
         gram, moments = grid.entries(values.gram), grid.total(values.moments)
@@ -139,8 +140,9 @@ class Field:
         sloped = Observed(gram, moments[:1], square, count, alike, 1, 0)
         haste = Haste(moments[1:], hasty, (both - square - hasty) / 2)
         bend = math.sqrt(squares[0] / seconds + settings.SPREADS[0] ** 2) / settings.SPEED_BEND_M
-        self._speed = speed = Process(grid, bend, speeds, sloped, haste=haste)
-        self._course = course = Process(grid, settings.COURSE_BEND_M / grid.spacing_m**2, courses)
+        speed = Process(grid, bend, speeds, sloped, haste=haste)
+        course = Process(grid, settings.COURSE_BEND_M / grid.spacing_m**2, courses)
+        self.processes = speed, course
         beta = np.concatenate([speed.beta, course.beta]).T + level
 
         # How vessels differ from the field, between cells and within them. At each knot that is
@@ -158,17 +160,31 @@ class Field:
         unseen = between * (1 + np.minimum(np.array([speed.free, course.free]) / (rows / 4), 1))
         beta[:, 0] += unseen[:, 0] / 2  # The mean of a log-normal speed.
         misfit, (a, variance) = between[:, 0] * course.roughness, speed.haste
-        self._table = np.column_stack([beta, unseen + within, misfit, speed.tilt * variance**0.5])
+        self.table = np.column_stack([beta, unseen + within, misfit, speed.tilt * variance**0.5])
         self.haste = settings.HASTE_PER_S * a, settings.HASTE_PER_S**2 * variance
         """How fast the log of all its vessels' speeds has changed: the mean, and the variance."""
 
-    def at(self, xy: Floats) -> Velocity:
-        square, phi, beyond_m = self._grid.locate(xy)
-        knots, both = self._grid.knots, (self._speed, self._course)
-        found = (phi[:, None] @ self._table.take(knots.take(square, axis=0), axis=0))[:, 0]
-        # Beyond its grid a field is taken to stay as it is, with the prior's doubt about that.
-        doubt = [p.factor.variances(knots, square, phi) + p.roughness * beyond_m**2 for p in both]
-        doubt[0] += found[:, 6] ** 2
-        speed, course = np.exp(found[:, 0].clip(-3, 5)), stored.polar(found[:, 1:3])[1]
-        misfit = 1000**0.5 * found[:, 5] ** 0.25
-        return Velocity(speed, course, np.minimum(doubt, 1).T, found[:, 3:5], misfit)
+
+def velocities(fields: Sequence[tuple[Field, slice]], xy: Floats) -> Velocity:
+    """At (n, 2) points, a slice of which is each field's. Few steps are for one field alone."""
+    spacing_m, (centres, doubt, roughness) = np.empty((len(xy), 1)), np.empty((3, len(xy), 2))
+    square, found = np.empty(len(xy), np.int64), np.empty((len(xy), 1, 7))
+    for field, own in fields:
+        spacing_m[own] = field.grid.spacing_m
+    keys = splines.square_of(place := xy / spacing_m, 1)
+    for field, own in fields:
+        square[own], centres[own] = field.grid.locate(keys[own], place[own])
+    place = place - centres + 0.5
+    phi = splines.basis(within := np.minimum(np.maximum(place, 0), 1)).copy()
+    for field, own in fields:
+        knots, its = field.grid.knots, phi[own]
+        found[own] = its[:, None] @ field.table.take(knots.take(square[own], axis=0), axis=0)
+        for kind, process in enumerate(field.processes):
+            doubt[own, kind] = process.factor.variances(knots, square[own], its)
+            roughness[own, kind] = process.roughness
+    # Beyond its grid a field is taken to stay as it is, with the prior's doubt about that.
+    doubt += roughness * (np.hypot(*(place - within).T)[:, None] * spacing_m) ** 2
+    doubt[:, 0] += (found := found[:, 0])[:, 6] ** 2
+    speed, course = np.exp(found[:, 0].clip(-3, 5)), stored.polar(found[:, 1:3])[1]
+    misfit = 1000**0.5 * found[:, 5] ** 0.25
+    return Velocity(speed, course, np.minimum(doubt, 1), found[:, 3:5], misfit)

@@ -26,6 +26,7 @@ Land = Callable[[Floats], Mask]
 
 _CELLS_AT_ONCE = 4000  # A megabyte of scratch memory.
 _HEADINGS = 32
+_RUN = np.arange(32)
 _PAIRS_IN_TILE = 60_000
 """Of points and cells. Fewer would leave numpy's overhead, and more the processor's cache."""
 
@@ -94,13 +95,30 @@ def _shapes(cells: Cells, broad: Floats | float) -> Floats:
 
 def box(xy: Floats) -> Floats:
     """(2, 2, 1): the lowest and the highest of (n, 2) points."""
-    return np.array([xy.min(axis=0, initial=np.inf), xy.max(axis=0, initial=-np.inf)])[:, :, None]
+    own = xy.T.copy()
+    return np.array([own.min(axis=1, initial=np.inf), own.max(axis=1, initial=-np.inf)])[:, :, None]
 
 
 def reaching(box: Floats, place: Floats) -> Ints:
     """Which of some cells, given as rows of x, y and reach, reach a `box`."""
     gap = np.maximum(np.maximum(box[0] - place[:2], place[:2] - box[1]), 0) ** 2
     return (gap[0] + gap[1] < place[2] ** 2).nonzero()[0]
+
+
+class Index:
+    """Finds the cells that reach a box. Those in a row lie together, so whole runs are left out."""
+
+    def __init__(self, place: Floats) -> None:
+        """As `places` gives them."""
+        self._place, firsts = place, np.arange(0, place.shape[1], len(_RUN))
+        self._low = np.minimum.reduceat(place[:2] - place[2], firsts, axis=1)
+        self._high = np.maximum.reduceat(place[:2] + place[2], firsts, axis=1)
+
+    def reaching(self, box: Floats) -> Ints:
+        meets = (self._low <= box[1]) & (self._high >= box[0])
+        at = ((meets[0] & meets[1]).nonzero()[0][:, None] * len(_RUN) + _RUN).ravel()
+        at = at[: at.searchsorted(self._place.shape[1])]
+        return at.take(reaching(box, self._place.take(at, axis=1)))
 
 
 def places(cells: Cells) -> Floats:
@@ -168,11 +186,18 @@ def known(tile: Tile, xy: Floats, cells: Cells, ashore: Mask) -> Mask:
     margin_m[ashore[tile.points]] = 0
     answered = (tile.nearest_m < margin_m) & (track_m > 0)  # That settles most points cheaply.
     if not answered.all():
-        doubtful, near = np.flatnonzero(~answered), stored.widened(cells.take(tile.cells))
-        points, fade, root = tile.points[doubtful], tile.fade[doubtful], near["root"]
-        east, north = (xy[points, k, None] - near["mean"][:, k] for k in (0, 1))
-        within = beyond_m(east, north, root, settings.EXTENT) <= margin_m[doubtful, None]
-        answered[doubtful] = (within & (fade > 0)).any(axis=1)
+        doubtful = np.flatnonzero(~answered)
+        # The likeliest cell settles most of the rest.
+        row, column = np.arange(len(doubtful)), tile.density[doubtful].argmax(axis=1)
+        for _ in range(2):
+            point, near = doubtful[row], stored.widened(cells.take(tile.cells[column]))
+            east, north = (xy[tile.points[point]] - near["mean"][:, :2]).T
+            within = beyond_m(east, north, near["root"], settings.EXTENT) <= margin_m[point]
+            answered[point[within & (tile.fade[point, column] > 0)]] = True
+            doubtful = np.flatnonzero(~answered)
+            row, column = (tile.fade[doubtful] > 0).nonzero()
+            if not len(row):
+                break
     return answered
 
 

@@ -58,15 +58,15 @@ def totals(owners: Ints, values: Floats, count: int) -> Floats:
 def outer(vectors: Floats) -> Floats:
     """v v^T as xx, xy, yy."""
     x, y = vectors.T
-    return np.column_stack([x * x, x * y, y * y])
+    return np.array([x * x, x * y, y * y]).T.copy()
 
 
 def oriented(mean: Floats, along: Floats | float, across: Floats | float) -> Floats:
     """The covariance with these variances along and across each mean, relative to speed^2."""
-    xx, xy, yy = outer(mean).T
-    return np.column_stack(
-        [along * xx + across * yy, (along - across) * xy, along * yy + across * xx]
-    )
+    x, y = mean.T
+    xx, yy = x * x, y * y
+    each = along * xx + across * yy, (along - across) * (x * y), along * yy + across * xx
+    return np.array(each).T.copy()
 
 
 def merged(parts: Gaussians, keys: Ints) -> Gaussians:

@@ -24,6 +24,7 @@ TWICE = np.where(PAIRS[0] == PAIRS[1], 1.0, 2.0)
 """...of which all but the diagonal stand for two."""
 _ENTRY = np.zeros((9, 9), int)
 _ENTRY[PAIRS] = _ENTRY.T[PAIRS] = range(45)
+_POINTS_AT_ONCE = 512
 _SEARCH_AT_ONCE = 1 << 18  # Pairs of a point and a square: 2 MB an array.
 
 
@@ -136,20 +137,17 @@ class Grid:
         each = [v.take(self._first) * v.take(self._second) for v in vectors]
         return sum(each[1:], each[0]) * self._twice
 
-    def locate(self, xy: Floats) -> tuple[Ints, Floats, Floats]:
-        """Each point's square and nine splines. One beyond the grid is moved to the nearest square,
-        and the last array has how far, in metres."""
-        keys, place = square_of(xy, self.spacing_m), xy / self.spacing_m
+    def locate(self, keys: Ints, place: Floats) -> tuple[Ints, Floats]:
+        """The squares of (n, 2) places in units of the spacing, and their centres. For one beyond
+        the grid, that is the nearest square. `keys` are as `square_of` gives them."""
         square = self.squares[:-1].searchsorted(keys)
-        (beyond,) = (self.squares[square] != keys).nonzero()
+        (beyond,) = (self.squares.take(square) != keys).nonzero()
         step = _SEARCH_AT_ONCE // len(self.squares) + 1
         for first in range(0, len(beyond), step):
             some = beyond[first : first + step]
             east, north = (place[some, k, None] - self._centres[:, k] for k in (0, 1))
             square[some] = (east * east + north * north).argmin(axis=1)
-        place = place - self._centres[square] + 0.5
-        within = np.minimum(np.maximum(place, 0), 1)
-        return square, basis(within), np.hypot(*(place - within).T) * self.spacing_m
+        return square, self._centres.take(square, axis=0)
 
 
 class Cholesky:
@@ -169,16 +167,20 @@ class Cholesky:
     def variances(self, knots: Ints, square: Ints, phi: Floats) -> Floats:
         """phi^T A^-1 phi for each row of `phi` (n, 9), which has the splines of its `square`."""
         width, size = self._band.shape
-        if len(phi) < width:  # |L^-1 phi|^2
-            columns = np.zeros((len(phi), size))
-            columns[np.arange(len(phi))[:, None], knots[square]] = phi
-            solved, _ = _lapack().dtbtrs(self._band, columns.T, "L")
-            return (solved * solved).sum(axis=0)
+        if len(phi) < width:  # |L^-1 phi|^2, which is 0 up to the first knot.
+            first = int((own := knots.take(square, axis=0)).min(initial=size - 1))
+            columns = np.zeros((len(phi), size - first))
+            columns[np.arange(len(phi))[:, None], own - first] = phi
+            solved, _ = _lapack().dtbtrs(self._band[:, first:], columns.T, "L", overwrite_b=True)
+            return np.einsum("kn,kn->n", solved, solved)
         if self._blocks is None:
             first, second = knots[:, PAIRS[0]], knots[:, PAIRS[1]]
             self._blocks = self._inverse()[np.minimum(first, second), np.abs(first - second)]
-        pushed = unpacked(self._blocks).take(square, axis=0) @ phi[:, :, None]
-        return np.einsum("nj,nj->n", phi, pushed[:, :, 0])
+        found = np.empty(len(phi))
+        for some in (slice(at, at + _POINTS_AT_ONCE) for at in range(0, len(phi), _POINTS_AT_ONCE)):
+            pushed = unpacked(self._blocks.take(square[some], axis=0)) @ phi[some, :, None]
+            found[some] = np.einsum("nj,nj->n", phi[some], pushed[:, :, 0])
+        return found
 
     def _inverse(self) -> Floats:
         """The band of S = A^-1, by blocks from the last to the first (Takahashi's recursion):

@@ -65,16 +65,14 @@ class Doubts:
     def of_points(self, xy: Floats, density: Floats, watched_s: Floats) -> Margins:
         """`watched_s` are those of the map's hour, if it has one. The footprints blur a lane more
         than its `density` does, so theirs is one more reading."""
-        cells, rates = self._cells, self._present.rates(self._when)
-        at = footprints.reaching(footprints.box(xy), self._places)
-        columns = [rates[at], *(its[at] / cells.stated_s[at] for _, its in self.readings)]
-        gains, ones = 1e6 * np.transpose(columns), np.ones(len(at))
-        near = footprints.Near(cells.stored[at], at, ones, 0 * ones, 0 * ones)
-        counts, passes = np.zeros((len(xy), len(columns))), np.zeros(len(xy))
+        at = self._index.reaching(footprints.box(xy))
+        gains, ones = self._gains.take(at, axis=0), np.ones(len(at))
+        near = footprints.Near(self._cells.stored.take(at), at, ones, 0 * ones, 0 * ones)
+        counts, passes = np.zeros((len(xy), gains.shape[1])), np.zeros(len(xy))
+        alone = near.cells["passes"] / self._sensors.take(at)
         for tile in footprints.tiles(xy, near):
-            counts[tile.points] = tile.density @ gains[tile.cells]
-            own = near.cells["passes"][tile.cells] / self._sensors[at[tile.cells]]
-            passes[tile.points] = tile.density @ (own / tile.peak)
+            counts[tile.points] = tile.density @ gains.take(tile.cells, axis=0)
+            passes[tile.points] = tile.density @ (alone.take(tile.cells) / tile.peak)
         blurred, *others = counts.T * (watched_s > 0)
         sharper = np.where(blurred > 0, density / blurred.clip(1e-12), 1).clip(max=settings.SHARPER)
         causes = [cause for cause, _ in self.readings]
@@ -95,5 +93,11 @@ class Doubts:
         return margins.around(density, self._when, evidence, readings)
 
     @cached_property
-    def _places(self) -> Floats:
-        return footprints.places(self._cells.stored)
+    def _gains(self) -> Floats:
+        """(n, 1 + readings): what turns each cell's seconds into vessels, times a million."""
+        others = (its / self._cells.stated_s for _, its in self.readings)
+        return 1e6 * np.column_stack([self._present.rates(self._when), *others])
+
+    @cached_property
+    def _index(self) -> footprints.Index:
+        return footprints.Index(footprints.places(self._cells.stored))

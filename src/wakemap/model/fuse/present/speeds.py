@@ -44,6 +44,29 @@ class Change(NamedTuple):
         return mean, (features @ self.cov * features).sum(axis=1)
 
 
+class Pace(NamedTuple):
+    """All that a point needs of one pattern's speed. Variances are of its logarithm."""
+
+    drifted: float
+    """The variance that its changes have added to the long run's."""
+    spread: float
+    """That between its vessels."""
+    age_s: float
+    """Of its rows, on average."""
+    unseen: float
+    usual_top_m_s: float
+    """The speed of its fastest piece in the long run, and then now."""
+    top_m_s: float
+    change: Change | None
+
+    def at(self, x: Floats, y: Floats, haste: tuple[float, float]) -> tuple[Floats, Floats]:
+        """The mean and the variance of its change."""
+        if self.change:
+            return self.change.at(np.array([x, y]).T)
+        mean, variance = hastened(haste, self.age_s)
+        return np.full(len(x), float(mean)), np.full(len(x), float(variance))
+
+
 def fit(
     xy: Floats, y: Floats, vessels: Floats, spread: float, window_s: float, is_tide: bool
 ) -> Change | None:
