@@ -25,8 +25,8 @@ _FIELDS = {
 }
 STORED = np.dtype([(name, "f4", shape) for name, shape in _FIELDS.items()])
 _WIDE = np.dtype([(name, "f8", shape) for name, shape in _FIELDS.items()])
-_WORDS, _ONE = STORED.itemsize // 4, np.uint64(1)
-_MIXING = np.full(4, 0x9E37_79B9_7F4A_7C15, np.uint64).cumprod()
+_WORDS = STORED.itemsize // 4
+_MIXING = np.full(_WORDS, 0x9E37_79B9, np.uint32).cumprod(dtype=np.uint32)
 
 Cells = NDArray[np.void]
 
@@ -36,13 +36,14 @@ def joined(pieces: Iterable[bytes]) -> Cells:
 
 
 def paired(old: Cells, new: Cells) -> tuple[Ints, Ints]:
-    """The places of equal cells, one to one. A few of those that share a mean may be missed."""
+    """The places of equal cells, one to one. Any whose checksums clash may be missed."""
     words = [each.view("u4").reshape(-1, _WORDS) for each in (old, new)]
-    keys = np.concatenate([each[:, :4].astype(np.uint64) @ _MIXING for each in words]) << _ONE
-    keys[len(old) :] |= _ONE
-    order = keys.argsort()
-    at = np.flatnonzero((keys := keys.take(order))[:-1] ^ keys[1:] == 1)
-    first, second = order.take(at), order.take(at + 1) - len(old)
+    sums = [np.einsum("nk,k->n", each, _MIXING) for each in words]
+    first, second = (each.argsort() for each in sums)
+    ours, theirs = sums[0].take(first), sums[1].take(second)
+    partner = theirs.searchsorted(ours) + np.arange(len(ours)) - ours.searchsorted(ours)
+    at = np.flatnonzero(partner < theirs.searchsorted(ours, "right"))
+    first, second = first.take(at), second.take(partner.take(at))
     same = np.ones(len(at), bool)
     same[np.flatnonzero(words[0].take(first, 0) != words[1].take(second, 0)) // _WORDS] = False
     return first[same], second[same]

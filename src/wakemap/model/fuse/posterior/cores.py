@@ -81,19 +81,25 @@ class Cores:
         fits = self._fits.take(cells, axis=0)
         if np.isnan(fits).any():  # Any column, since a row may have been copied as it was written.
             new = splines.distinct(cells[np.isnan(fits).any(axis=1)])
-            for some in (new[at : at + _CORES_AT_ONCE] for at in range(0, len(new), _CORES_AT_ONCE)):
+            for some in (
+                new[at : at + _CORES_AT_ONCE] for at in range(0, len(new), _CORES_AT_ONCE)
+            ):
                 self._fits[some] = _fitted(self._cells.take(some), self._box.take(some, axis=1))
             fits = self._fits.take(cells, axis=0)
         box = self._box.take(cells, axis=1)
         sides_m = box[2:] - box[:2]
-        exponent = (_terms(*(xy.T - box[:2]) / sides_m - 0.5) * fits[:, :5]).sum(axis=1) - fits[:, 5]
+        exponent = (_terms(*(xy.T - box[:2]) / sides_m - 0.5) * fits[:, :5]).sum(axis=1) - fits[
+            :, 5
+        ]
         return fits[:, 6] * np.exp(exponent.clip(-50, 1)) / (sides_m[0] * sides_m[1])
 
 
 class Density:
     """Vessels a square metre at some points, tile by tile. It is 0 where nobody has watched."""
 
-    def __init__(self, cores: Cores, at: Ints, near: Near, xy: Floats, watched_s: Floats | None) -> None:
+    def __init__(
+        self, cores: Cores, at: Ints, near: Near, xy: Floats, watched_s: Floats | None
+    ) -> None:
         """The `near` cells are those `at` some places among the `cores`."""
         self._cores, self._at, self._near, self._xy = cores, at, near, xy
         busy = near.cells["passes"] / (near.cells["passes"] + settings.CORE_PASSES)

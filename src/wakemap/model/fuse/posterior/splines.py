@@ -168,10 +168,10 @@ class Cholesky:
         """phi^T A^-1 phi for each row of `phi` (n, 9), which has the splines of its `square`."""
         width, size = self._band.shape
         if len(phi) < width:  # |L^-1 phi|^2, which is 0 up to the first knot.
-            first = int((own := knots.take(square, axis=0)).min(initial=size - 1))
-            columns = np.zeros((len(phi), size - first))
-            columns[np.arange(len(phi))[:, None], own - first] = phi
-            solved, _ = _lapack().dtbtrs(self._band[:, first:], columns.T, "L", overwrite_b=True)
+            start = int((own := knots.take(square, axis=0)).min(initial=size - 1))
+            columns = np.zeros((len(phi), size - start))
+            columns[np.arange(len(phi))[:, None], own - start] = phi
+            solved, _ = _lapack().dtbtrs(self._band[:, start:], columns.T, "L", overwrite_b=True)
             return np.einsum("kn,kn->n", solved, solved)
         if self._blocks is None:
             first, second = knots[:, PAIRS[0]], knots[:, PAIRS[1]]
