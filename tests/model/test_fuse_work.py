@@ -10,6 +10,8 @@ from wakemap import model
 from wakemap.area import Area
 from wakemap.lab.bench import ageing
 from wakemap.lab.worlds import make_world
+from wakemap.model.fuse.posterior import footprints
+from wakemap.model.publish import body
 from wakemap.model.publish.stays import Stays
 
 CRAFT = 24
@@ -59,7 +61,7 @@ def test_a_fuse_samples_little_more_than_the_stays_of_the_streams_that_changed(p
     (early, late), fuser = patrols, model.Fuser()
     prepared(fuser, early)
     from_nothing = pairs()
-    prepared(fuser, {name: model.only_counted(body, 5) for name, body in early.items()})
+    prepared(fuser, {name: model.only_counted(its, 5) for name, its in early.items()})
     counted = pairs()
     prepared(fuser, early | dict([next(iter(late.items()))]))
     one = pairs()
@@ -96,3 +98,64 @@ def test_a_map_that_is_read_while_the_next_are_prepared_answers_as_a_fresh_one(p
                 for column, due_column in zip(columns, due_columns, strict=True):
                     np.testing.assert_allclose(column, due_column, atol=1e-9)
             bodies, shown = newer, following.result()
+
+
+def everything(fused, x, y):
+    found = fused.velocity(x, y)
+    margins = fused.density_margins(x, y, found.density)
+    return fused.cells.vessels, found.weight, found.mean, found.cov, found.density, *margins[:2]
+
+
+def test_no_earlier_read_or_map_changes_a_bit_of_an_answer(patrols):
+    (early, late), fuser, rng = patrols, model.Fuser(), np.random.default_rng(1)
+    places = prepared(fuser, early).cells.mean[:, :2]
+    for count in 300, 1, 7:
+        fuser.fuse(early).velocity(*rng.permutation(places)[:count].T)
+    newer = early | dict(list(late.items())[:5])
+    for count in 1, 1, 5, 200:
+        x, y = rng.permutation(places)[:count].T
+        used, fresh = (everything(its.fuse(newer), x, y) for its in (fuser, model.Fuser()))
+        np.testing.assert_equal(used, fresh)
+
+
+def test_a_core_is_fitted_once_for_as_long_as_its_cell_stays(patrols, monkeypatch):
+    (early, late), fuser, fitted, plain = patrols, model.Fuser(), [], np.linalg.solve
+    x, y = prepared(fuser, early).cells.mean[:, :2].T
+
+    def counted(a, b):  # Only a core has five unknowns.
+        fitted.append(len(a) * (a.shape[1:] == (5, 5)))
+        return plain(a, b)
+
+    def steps(bodies):
+        fused = prepared(fuser, bodies)
+        fitted.clear()
+        fused.density(x, y), fused.during("all").density(x, y)
+        return sum(fitted)
+
+    monkeypatch.setattr(np.linalg, "solve", counted)
+    first, again, after_a_review = map(steps, (early, early, early | dict([*late.items()][:1])))
+    assert first > len(x) and again == 0 and after_a_review < first / 8
+
+
+def test_a_point_tries_only_the_stays_of_the_streams_around_it(patrols, monkeypatch):
+    fused, tried, plain = prepared(model.Fuser(), patrols[0]), [], Stays.covering_in_parts
+
+    def counted(own, x, y):
+        tried.append(len(own.table) * len(x))
+        return plain(own, x, y)
+
+    monkeypatch.setattr(Stays, "covering_in_parts", counted)
+    for x, y in (places := fused.cells.mean[::40, :2]):
+        everything(fused, [x], [y])
+    all_stays = sum(len(body.watched(its).table) for its in patrols[0].values())
+    assert 0 < sum(tried) / len(places) < all_stays / 4
+
+
+def test_an_index_finds_the_same_cells_as_a_search_of_all_and_tries_few(monkeypatch):
+    rng, tried, plain = np.random.default_rng(2), [], footprints.reaching
+    xy = rng.uniform(0, 40_000, (2, 500)).repeat(41, axis=1) + rng.normal(0, 700, (2, 20_500))
+    index = footprints.Index(places := np.vstack([xy, rng.uniform(300, 900, 20_500)]))
+    monkeypatch.setattr(footprints, "reaching", lambda *its: tried.append(its[1]) or plain(*its))
+    for box in map(footprints.box, xy.T[::-999, None]):
+        assert len(found := index.reaching(box)) and found.tolist() == plain(box, places).tolist()
+    assert np.mean([each.shape[1] for each in tried]) < 20_500 / 4

@@ -1,7 +1,9 @@
 """A `Fuser` that has seen any history of replicas answers exactly as a new one does."""
 
 import numpy as np
+import passages
 import pytest
+from regular_traffic import box, departures, observe, reports, route
 from scenes import Fleet, clutter, field, fuse, lane, wanderers
 
 from wakemap import model
@@ -90,3 +92,17 @@ def test_velocities_do_not_depend_on_which_maps_and_periods_were_asked_before():
         got, wanted = (m.during(period).velocity(*points) for m in (warm, fuse(bodies)))
         for column in ("pattern", "weight", "mean", "cov", "mean_cov", "density"):
             np.testing.assert_allclose(getattr(got, column), getattr(wanted, column), atol=1e-9)
+
+
+def test_water_whose_cells_are_gone_makes_no_rim_beside_it():
+    """Exposure is sampled in tiles of 2,048 m. A lane runs just south of the edge of one."""
+    fleet, edge = passages.Fleet(), 9000 + 10_240j
+    rows = reports(route(departures(range(-1, 1)), edge - 110j, 1200))
+    observe(fleet, "radar", rows, (0, 0.5), water=box(edge, 900 + 900j))
+    for camera in "first", "second":
+        observe(fleet, camera, rows[:0], (0, 0.5), water=box(edge + 400j, 900 + 512j))
+    beyond = reports(route(departures(range(-1, 1)), edge + 1500j, 1200))
+    observe(fleet, "gone", beyond, (0, 0.5), water=box(edge + 1500j, 900 + 300j))
+    fuser, later = model.Fuser(), {k: its for k, its in fleet.fine.items() if k != "gone"}
+    assert fuser.fuse(fleet.fine).patterns
+    assert fuser.fuse(later).patterns == model.Fuser().fuse(later).patterns != []

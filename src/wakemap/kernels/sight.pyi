@@ -17,7 +17,8 @@ def pairs(
 ) -> tuple[int, int]:
     """Fills `found` with points and stays, from one `stay` on, for as long as all points would fit.
     Returns the next stay and the number of pairs. `boxes` has the middle and the half sides of each
-    `run` of points. Indexing is not checked, so only `Stays` may call this.
+    `run` of points, then the farthest east of all up to it, and the farthest west of all from it
+    on. Indexing is not checked, so only `Stays` may call this.
 
     A disc's moving centre sweeps evenly along its longer axis. The variance that is left makes it
     a mixture of sizes, whose mean area is its own. A polygon that stands has the points from which

@@ -65,7 +65,7 @@ def pairs(
     const double[:, ::1] xy, long run, const double[:, ::1] boxes,
     long long[:, ::1] found, double[::1] shares,
 ):
-    cdef long box, at, count = 0, points = xy.shape[1], room = len(shares) - points
+    cdef long box, at, first = 0, count = 0, points = xy.shape[1], room = len(shares) - points
     cdef double wide, high, east, north, share, spread
     cdef Water its
     with nogil:
@@ -74,7 +74,13 @@ def pairs(
             spread = sqrt(row[XX] + row[YY])
             wide = row[RX] if row[SHAPE] > POLYGON else 1.01 * row[RX] + 3.2 * spread
             high = row[RY] if row[SHAPE] > POLYGON else wide
-            for box in range(boxes.shape[0]):
+            while first and boxes[first - 1, 4] >= row[X] - wide:
+                first -= 1
+            while first < boxes.shape[0] and boxes[first, 4] < row[X] - wide:
+                first += 1
+            for box in range(first, boxes.shape[0]):
+                if boxes[box, 5] > row[X] + wide:
+                    break
                 east, north = fabs(boxes[box, 0] - row[X]), fabs(boxes[box, 1] - row[Y])
                 if (east > wide + boxes[box, 2]) | (north > high + boxes[box, 3]):
                     continue

@@ -106,8 +106,8 @@ class Joiner:
 
 
 def _pairs(ends: Ints, facts: Floats) -> Pairs:
-    apart, odds, extra, left = facts.T[:4]
-    return Pairs(ends, apart, odds, extra, left, facts.T[4:])
+    apart, odds, extra, left = (columns := facts.T.copy())[:4]
+    return Pairs(ends, apart, odds, extra, left, columns[4:])
 
 
 def gaps(pieces: Pieces, far: Pairs, exposed: NDArray[np.bool_]) -> Links:

@@ -9,7 +9,8 @@ import numpy as np
 from wakemap.area import Floats
 from wakemap.kernels import sight
 from wakemap.model.fuse.present.traffic import Traffic
-from wakemap.model.fuse.watches import EVER, LATELY, PIXEL_M, PIXELS, Watches, exposures
+from wakemap.model.fuse.watches import EVER, LATELY, Watches, exposures
+from wakemap.model.fuse.waters import PIXEL_M, PIXELS
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, stays
 

@@ -1,0 +1,122 @@
+"""Where one stream's stays lie, whatever their times. A sensor that stands keeps this for good."""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.kernels import sight
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import stays
+
+PIXELS = 8
+"""Along each side of a tile."""
+PIXEL_M = stays.TILE_M / PIXELS
+_WATER = np.r_[0, 1, 6:14]
+"""The columns of a stay that say which sensor watched what."""
+_UNTIMED = np.r_[2, _WATER]
+_FEW = 2
+"""A sensor that stands has no more waters than this."""
+_OUTWARD = np.array([[-1], [-1], [1], [1]])
+_CENTRES = (np.indices((PIXELS, PIXELS)).reshape(2, 1, -1) + 0.5) * PIXEL_M
+
+_Pair = tuple[Ints, Ints, Floats]
+
+
+def meet(boxes: Floats, tiles: Ints) -> NDArray[np.bool_]:
+    """(n, tiles): whether each of (4, n) boxes reaches into each tile."""
+    (west, south, east, north), (x, y) = boxes[:, :, None], stays.tile_corners(tiles)
+    across = (west <= x + stays.TILE_M) & (x <= east)
+    return np.asarray(across & (south <= y + stays.TILE_M) & (y <= north))
+
+
+class Waters:
+    """Its methods are pure functions. It only remembers earlier work."""
+
+    def __init__(self, own: stays.Stays, key: bytes) -> None:
+        self._stays, self._key, table = own, key, own.table
+        filed = (table["source"] % 2 == 1) & (table["shape"] < stays.BOX)
+        is_assumed = table["sensor"] == stays.ASSUMED
+        self.guessed = filed | is_assumed & (table["shape"] >= stays.BOX)
+        """The stays of files, and of a caller that says nothing and stands."""
+        self.filed = not len(table) or bool(filed.any())
+        """Whether it has a file's. It may then have rows of water that another craft has stated."""
+        self.roves = bool((is_assumed & ~self.guessed).any())
+        """Whether a caller that says nothing has moved."""
+        self.is_alone = bool(stays.is_marked(table, stays.ALONE).any())
+        """Whether the batches that say nothing are one sensor's."""
+        self.idles = bool(stays.may_idle(table["source"]).any())
+        """Whether a sensor may have been in standby while it was said to watch."""
+        places = stays.columns(table)[:, 6:13]
+        self.differ = bool((places != places[:1]).any())
+        self._boxes = own.boxes()[:, ~self.guessed]
+        self.box = (_OUTWARD * self._boxes).max(axis=1, initial=-np.inf) * _OUTWARD[:, 0]
+        """The west, south, east and north of the stays that are not guessed."""
+        self._near, self._reached = b"", np.zeros(0, np.int64)
+        self._parts: dict[bool, tuple[stays.Stays, Ints, Ints]] = {}
+        self._covered: dict[object, tuple[bytes, list[_Pair]]] = {}
+        """By their use: the last points, and how its few stays cover those."""
+
+    @classmethod
+    def of(cls, own: stays.Stays, earlier: "Waters | None") -> "Waters":
+        key = stays.columns(own.table).take(_UNTIMED, axis=1).tobytes() + own.corners.tobytes()
+        return earlier if earlier and earlier._key == key else cls(own, key)
+
+    def reached(self, near: Ints) -> Ints:
+        """Those of some tiles that its stated stays reach. It is the same array for the same."""
+        if near.tobytes() != self._near:
+            tiles = near[meet(self._boxes, near).any(axis=0)]
+            if tiles.tobytes() != self._reached.tobytes():
+                self._reached = tiles
+            self._near = near.tobytes()
+        return self._reached
+
+    def at_pixels(self, tiles: Ints, seconds: Floats) -> Floats:
+        """(kinds, 3, tiles, pixels): the sums of (3, stays) seconds, over the stated stays."""
+        if (pairs := self._kept("pixels", tiles)) is None:
+            x, y = (stays.tile_corners(tiles)[:, :, None] + _CENTRES).reshape(2, -1)
+            pairs = self._cover("pixels", tiles, x, y, guessed=False)
+        return self._sums(pairs, False, seconds, (len(tiles), PIXELS**2))
+
+    def at_probes(self, z: stays.Places, guessed: bool, seconds: Floats) -> Floats:
+        """The same at some points, over the guessed stays or over the others."""
+        if (pairs := self._kept(guessed, z)) is None:
+            pairs = self._cover(guessed, z, z.real.ravel(), z.imag.ravel(), guessed)
+        return self._sums(pairs, guessed, seconds, z.shape)
+
+    def _kept(self, use: object, asked: NDArray[np.generic]) -> Iterable[_Pair] | None:
+        last, pairs = self._covered.get(use, (None, None))
+        return pairs if last == asked.tobytes() else None
+
+    def _cover(
+        self, use: object, asked: NDArray[np.generic], x: Floats, y: Floats, guessed: bool
+    ) -> Iterable[_Pair]:
+        distinct = self._part(guessed)[0]
+        if len(distinct.table) > _FEW:
+            return distinct.covering_in_parts(x, y)
+        self._covered[use] = asked.tobytes(), (pairs := list(distinct.covering_in_parts(x, y)))
+        return pairs
+
+    def _sums(
+        self, pairs: Iterable[_Pair], guessed: bool, seconds: Floats, shape: tuple[int, ...]
+    ) -> Floats:
+        distinct, at, slot = self._part(guessed)
+        values, sums = np.zeros((2 * len(distinct.table), 3)), np.zeros((math.prod(shape), 6))
+        np.add.at(values, slot, seconds.T.take(at, axis=0))
+        for part in pairs:
+            sight.add(sums, *part, values.reshape(-1, 6))
+        return sums.T.reshape(2, 3, *shape)
+
+    def _part(self, guessed: bool) -> tuple[stays.Stays, Ints, Ints]:
+        """The waters of its guessed stays or of the others. Then those stays, and for each, twice
+        its water's place plus its kind."""
+        if guessed not in self._parts:
+            own = self._stays.take(at := np.flatnonzero(self.guessed == guessed))
+            same, kinds = np.arange(len(at)), stays.kinds(own.table)
+            if (own.table["shape"] == stays.POLYGON).sum() > 1:  # Each file states the same water.
+                _, first, same = np.unique(stays.columns(own.table)[:, _WATER], True, True, axis=0)
+                own = own.take(first)
+            self._parts[guessed] = own, at, 2 * same.ravel() + kinds
+        return self._parts[guessed]
