@@ -24,10 +24,10 @@ cdef void as_disc(Water *its, double r2, double xx, double xy, double yy) noexce
     cdef double length = sqrt(east * east + north * north), left = plus(xx + yy - excess) / 2
     cdef double ramp = sqrt(12 * left * r2), inner = plus(r2 - ramp)
     cdef double outer = r2 + ramp if ramp < r2 else 1.5 * r2 + 6 * left + 1e-6
-    cdef int ring
     its.cos, its.sin = east / length if length else 1, north / length if length else 0
     its.half = sqrt(3 * (most - left) + 1e-6)
     its.scale = r2 / (inner + outer) / (its.half * <double>RINGS)
+    cdef int ring
     for ring in range(RINGS):
         its.rings2[ring] = inner + (ring + 0.5) / <double>RINGS * (outer - inner)
 
@@ -51,8 +51,7 @@ cdef void as_outline(Water *its, const double[:, ::1] corners, long number) noex
 
 cdef bint within(Water *its, double east, double north) noexcept nogil:
     cdef double x = east * its.cos + north * its.sin, y = north * its.cos - east * its.sin
-    cdef bint inside = False
-    cdef long at
+    cdef long at, inside = False
     for at in range(its.count):
         a, b = &its.corners[3 * at], &its.corners[3 * (at + 1 if at + 1 < its.count else 0)]
         if (y < a[2]) != (y < b[2]):
@@ -62,16 +61,16 @@ cdef bint within(Water *its, double east, double north) noexcept nogil:
 
 def pairs(
     const double[:, ::1] table, const double[:, ::1] corners, const double[::1] turns, long stay,
-    const double[:, ::1] xy, long run, const double[:, ::1] boxes,
-    long long[:, ::1] found, double[::1] shares,
+    const double[:, ::1] xy, long run, const double[:, ::1] boxes, long long[:, ::1] found,
+    double[::1] shares,
 ):
     cdef long box, at, first = 0, count = 0, points = xy.shape[1], room = len(shares) - points
-    cdef double wide, high, east, north, share, spread
+    cdef double wide, high, east, north, share, spread, r2
     cdef Water its
     with nogil:
         while stay < table.shape[0] and count <= room:
             row, its.scale, stay = &table[stay, 0], -1, stay + 1
-            spread = sqrt(row[XX] + row[YY])
+            spread, r2 = sqrt(row[XX] + row[YY]), row[RX] * row[RX]
             wide = row[RX] if row[SHAPE] > POLYGON else 1.01 * row[RX] + 3.2 * spread
             high = row[RY] if row[SHAPE] > POLYGON else wide
             while first and boxes[first - 1, 4] >= row[X] - wide:
@@ -85,7 +84,7 @@ def pairs(
                 if (east > wide + boxes[box, 2]) | (north > high + boxes[box, 3]):
                     continue
                 if its.scale < 0 and row[SHAPE] == DISC:
-                    as_disc(&its, row[RX] * row[RX], row[XX], row[XY], row[YY])
+                    as_disc(&its, r2, row[XX], row[XY], row[YY])
                 elif its.scale < 0 and row[SHAPE] == POLYGON:
                     as_outline(&its, corners, <long>row[MARK] // TURNS)
                     at, its.scale = 2 * (<size_t>row[MARK] % TURNS), 1 / max(row[RX], 1.0)
@@ -94,10 +93,8 @@ def pairs(
                     east, north = xy[0, at] - row[X], xy[1, at] - row[Y]
                     if row[SHAPE] != DISC:
                         share = -wide <= east < wide and -high <= north < high
-                    elif spread:
-                        share = swept(&its, east, north)
                     else:
-                        share = east * east + north * north <= row[RX] * row[RX]
+                        share = swept(&its, east, north) if spread else east**2 + north**2 <= r2
                     if row[SHAPE] == POLYGON and share:
                         share = -1 if spread else within(&its, east * its.scale, north * its.scale)
                     found[0, count], found[1, count], shares[count] = at, stay - 1, share
