@@ -1,6 +1,6 @@
-# Two harbours and a patrol world that missed their margins
+# Harbours and a patrol world that missed their margins
 
-Three misses had been seen and not traced. They have three causes: one is a limit, one was a fault of the reader, and one is the simulator's.
+Three misses had been seen and not traced. They have three causes: one is a limit, one was a fault of the reader, and one is the simulator's. The check on fresh seeds then met two more.
 
 ## Seed 181564: a file ends with its last row
 
@@ -40,6 +40,17 @@ Seed 181494's gate now reaches to 60, for a truth of 43. Ordinary maps hardly ha
 On 50 fresh harbours from 185000, no figure of 3,981 changed, and no margin grew by over 2%. Before and after, 99.8% of margins hold where all state a watch, with a width of 1.38 times the truth. They hold 99.8% where some say nothing or are files, and 98.9% where some share their vessels out.
 
 The journal names no other seed of the thirty that missed more than once, and they were not run again.
+
+## Two of the fresh harbours
+
+**Seed 185028 listed a tenth of a lane.** Its zones and gates were right, but the rest of the lane stayed in no pattern for five days. Only a sensor without ids, which scans every three minutes, saw that part, and such rows form no tracks.
+They can found a piece together, as a crowd, but that was tried only if the whole stream formed no tracks. This craft had two other sensors that did.
+Crowds are now also tried while any one of several sources sends rows without ids that form none. The lane reads 3.8 for 0.44, and the truth is 4.4. A craft with one source learns exactly as before, as every craft of the lab's worlds does.
+`tests/model/test_untracked_source.py` has the case, and checks that such a source's false returns make no pattern. Our first version of it passed on the old code, since two sensors that begin together find their crowds before the stream is known to track.
+
+**Seed 185043 reads a quarter, with tops of 0.72 to 0.98 of the truth.** It is not mended. Two sensors that state no watch each share their vessels out, and one craft gets half of both. One runs all day, and the other for 13 hours.
+That craft is taken to have watched the second sensor's water for 96 hours, where the truth is 52. The high reading would take the nights off, but one lane's piece spans both waters and so never falls silent, and of the other lane's 44 silent hours it takes off 33.
+It could let a craft that has two callers watch for only as long as its shortest neighbour. That would widen the margins of all such craft for a class that holds 98.9%, so we left it as the tail of a 95% margin.
 
 ## The patrol whose means held 87%
 

@@ -141,6 +141,12 @@ class Sensor(msgspec.Struct):
         return float(self.estimates[1]) ** 0.5 * known
 
     @property
+    def forms_no_tracks(self) -> bool:
+        """Whether it is still sending rows without ids, of which hardly any follow another."""
+        is_tried = len(self.recent) >= _LESSON_ROWS and self.batches > settings.CONFIRMED_HITS
+        return is_tried and self.followed_share < _LOST_SHARE < self.share
+
+    @property
     def is_slow(self) -> bool:
         """A few false returns that fit by chance also have long intervals."""
         return self.interval_s >= settings.SLOW_S and self.followed_share > 0.1
