@@ -46,6 +46,7 @@ The journal names no other seed of the thirty that missed more than once, and th
 **Seed 185028 listed a tenth of a lane.** Its zones and gates were right, but the rest of the lane stayed in no pattern for five days. Only a sensor without ids, which scans every three minutes, saw that part, and such rows form no tracks.
 They can found a piece together, as a crowd, but that was tried only if the whole stream formed no tracks. This craft had two other sensors that did.
 Crowds are now also tried while any one of several sources sends rows without ids that form none. The lane reads 3.8 for 0.44, and the truth is 4.4. A craft with one source learns exactly as before, as every craft of the lab's worlds does.
+Of the other 49 harbours, only two have other bodies now. All their 213 margins hold, and as many answers as before are a quarter off.
 `tests/model/test_untracked_source.py` has the case, and checks that such a source's false returns make no pattern. Our first version of it passed on the old code, since two sensors that begin together find their crowds before the stream is known to track.
 
 **Seed 185043 reads a quarter, with tops of 0.72 to 0.98 of the truth.** It is not mended. Two sensors that state no watch each share their vessels out, and one craft gets half of both. One runs all day, and the other for 13 hours.
