@@ -73,8 +73,8 @@ class Replica:
             readings=self.readings, roster=roster, ready=True, me=1, changes=0, vouched=-1
         )
         self.recall = SimpleNamespace(keep=lambda: 0, has=lambda changes: True)
-        timing = Timing(**timing)
-        self.views = Views(self.craft, Tokens(b"secret"), None, timing, lambda *_: self.fuser)
+        parts, self.kept = (Tokens(b"secret"), None, Timing(**timing)), []
+        self.views = Views(self.craft, *parts, lambda *_: self.fuser, keep=self.kept.append)
 
     def publish(self, counts, shape=None, body=None, **fields):
         """Without a `shape`, the steps only count."""

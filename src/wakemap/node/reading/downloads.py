@@ -10,27 +10,13 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, nullcontext
 from typing import Any, TypeVar
 
+from wakemap.node.reading.turnstile import Turnstile
 from wakemap.node.refusal import Refusal
 
 MOST_UNSENT_BYTES = 48 << 20
 """Ten answers for 10,000 points of twelve candidates each."""
 _P = TypeVar("_P")
 _T = TypeVar("_T")
-
-
-@asynccontextmanager
-async def in_turn(line: asyncio.Lock | asyncio.Semaphore, turn_s: float) -> AsyncIterator[None]:
-    """For costly work, so that a cheap read waits behind little of it."""
-    try:
-        async with asyncio.timeout(turn_s):
-            await line.acquire()
-    except TimeoutError:
-        why = "too many large questions are waiting; retry later, or ask another craft"
-        raise Refusal(429, why) from None
-    try:
-        yield
-    finally:
-        line.release()
 
 
 class CutOffError(TimeoutError):
@@ -79,7 +65,8 @@ class Downloads:
         for its turn, since a client waits five seconds for the first byte."""
         self.turn_s = turn_s
         self._most_bytes, self._pause_s, self._fair_s = most_bytes, pause_s, fair_s
-        self._solving = asyncio.Lock()
+        self._solving = Turnstile(turn_s)
+        self.require_room = self._solving.require_room
         self._unsent: dict[int, Portions[Any]] = {}
 
     @asynccontextmanager
@@ -109,7 +96,7 @@ class Downloads:
 
     @asynccontextmanager
     async def _turn(self) -> AsyncIterator[None]:
-        async with in_turn(self._solving, self.turn_s):
+        async with self._solving.turn():
             self._make_room()
             yield
 

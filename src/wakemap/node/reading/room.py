@@ -16,6 +16,10 @@ class Room:
         self._waiting: dict[Hashable, deque[asyncio.Future[None]]] | None = None
         """None while no read has just gone on."""
 
+    @property
+    def is_crowded(self) -> bool:
+        return bool(self._waiting)
+
     def require(self, call: Hashable) -> None:
         if self._taken[call] >= self._places:
             raise Refusal(429, "too many reads are waiting; retry later, or ask another craft")
