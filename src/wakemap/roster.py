@@ -84,6 +84,8 @@ class Roster(msgspec.Struct, frozen=True):
     """By pattern id, how often its name has changed. Of two names, the greater count's holds."""
     namer: int | msgspec.UnsetType = msgspec.UNSET
     """The craft that signed this in the authority's place, for an operator. It has only names."""
+    time_zone: str | msgspec.UnsetType = msgspec.UNSET
+    """Of the fleet's civil days, by its IANA name, unless that is UTC. It never changes."""
 
     @property
     def named_at(self) -> int | None:

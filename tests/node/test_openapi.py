@@ -25,8 +25,10 @@ from straight_lanes import crossing_lanes
 from wakemap.admin.authority import Authority
 from wakemap.client import session
 from wakemap.credentials import Bundle
+from wakemap.history.archive import Cursor
 from wakemap.lab.launcher import LocalFleet
 from wakemap.node.api.openapi import document
+from wakemap.node.past import letters
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.run import assemble
 from wakemap.release import Release
@@ -110,7 +112,7 @@ class Caller:
             assert documented, f"{method} {route}: {response.status} {await response.text()}"
             assert all(header in response.headers for header in documented.get("headers", ()))
             reply = await self._checked(response, documented.get("content"))
-        if body is not None and response.status == 200:
+        if not isinstance(body, bytes | None) and response.status == 200:
             schema = operation["requestBody"]["content"]["application/json"]["schema"]
             Draft202012Validator(schema).validate(body)
         self.seen.add((method, route, response.status))
@@ -128,7 +130,8 @@ class Caller:
             reply = json.loads(await response.read())
         else:
             reply = await (response.text if "text" in response.content_type else response.read)()
-        Draft202012Validator(media.get("x-event-data", media["schema"])).validate(reply)
+        form = "x-past-days" if "from" in response.url.query else "x-event-data"
+        Draft202012Validator(media.get(form, media["schema"])).validate(reply)
         return reply
 
     async def expect(self, status, *call, **options):
@@ -317,6 +320,21 @@ async def a_lost_disk_and_no_coastline(call):
 
 async def a_station(call):
     assert (await call.expect(400, "POST", "/v1/feeds", craft=3))["state"] == "refused"
+    call.names["feed"] = (await call.expect(201, "POST", "/v1/feeds"))["feed"]
+    await call.expect(200, *PUT_BATCH, BATCH)
+    for read in ("POST", "/v1/gate"), ("POST", "/v1/zone"), ("GET", "/v1/density"):
+        days = "from=2026-01-04&to=2026-01-05&by=day&whole=true"
+        async with asyncio.timeout(60):
+            while (await call(*read, craft=3, query=days))[0] != 200:
+                await asyncio.sleep(0.2)
+        assert "ask shore-000" in (await call.expect(400, *read, query=days))["error"]
+    bundle = Bundle.load(call.fleet.folder / "bundles/shore-000")
+    letter, tallies = letters.sealed(bundle, letters.Request(0, b"", Cursor())), "/v1/tallies"
+    await call.expect(200, "POST", tallies, letter)
+    await call.expect(401, "POST", tallies, letter, craft=1)
+    (archive := Path(call.fleet.running.craft[0].data, "history.db")).unlink()
+    archive.symlink_to("nowhere/history.db")
+    await call.expect(503, "POST", tallies, letter)
 
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():

@@ -90,6 +90,7 @@ class Authority(Folder):
         coastline: bytes | None = None,
         peer_port: int = PEER_PORT,
         shore: int = 0,
+        time_zone: str | None = None,
     ) -> "Authority":
         """The last of the `hosts` are those of the `shore` stations."""
         if (folder / FLEET_FILE).exists():
@@ -112,6 +113,7 @@ class Authority(Folder):
             {},
             peer_port=peer_port,
             fleets_format=FORMAT,
+            time_zone=time_zone or msgspec.UNSET,
         )
         authority = Authority(folder, held)
         held.keys = {kind: [api_keys.derived(held.signing_key, kind, "1")] for kind in KEY_KINDS}

@@ -66,6 +66,7 @@ class Secrets(msgspec.Struct):
     """By name, a discard that release 0.8.0 has held back. Only its generation is used."""
     fleets_format: int = FIRST_FORMAT
     stations: frozenset[int] = frozenset()
+    time_zone: str | msgspec.UnsetType = msgspec.UNSET
 
     def own_checksum(self) -> int:
         return credentials.checksum(self.fleet, self.area, self.token_secret)
@@ -100,6 +101,7 @@ class Secrets(msgspec.Struct):
             dict(self.confirmations) or msgspec.UNSET,
             shore=self.stations or msgspec.UNSET,
             namings=dict(self.namings) or msgspec.UNSET,
+            time_zone=self.time_zone,
         )
 
     def changed(self) -> None:

@@ -49,6 +49,10 @@ class Folder:
         return self._held.area
 
     @property
+    def time_zone(self) -> str:
+        return self._held.time_zone or "UTC"
+
+    @property
     def peer_port(self) -> int:
         return self._held.peer_port
 

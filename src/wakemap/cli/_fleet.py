@@ -1,5 +1,7 @@
 """Options that describe a fleet."""
 
+from zoneinfo import available_timezones
+
 import click
 
 from wakemap.admin import shore
@@ -18,6 +20,24 @@ apis = click.option(
     help="A running craft to tell.  [default: those in DIR/running.json]",
 )
 stations = count("--shore", 0, 100, "How many shore stations, which take no batches.  [default: 0]")
+
+
+def _zone_named(_: click.Context, __: click.Parameter, text: str | None) -> str | None:
+    if text is None:
+        return None
+    zones = {name.lower(): name for name in available_timezones() - {"localtime", "Factory"}}
+    if (given := text.strip().lower().replace(" ", "_")) in zones:
+        return zones[given]
+    like = [zones[name] for name in zones if name.endswith(f"/{given}")] or ["Europe/London"]
+    raise click.BadParameter(f"{text!r} is no time zone; give an IANA name, such as {min(like)}")
+
+
+time_zone = click.option(
+    "--time-zone",
+    metavar="ZONE",
+    callback=_zone_named,
+    help="Whose civil days the past is kept by, such as Europe/London.  [default: UTC]",
+)
 
 
 def _pair(text: str, separator: str) -> tuple[float, float]:

@@ -20,6 +20,7 @@ from wakemap.credentials import PEER_PORT
 @count("--peer-port", 1, 65535, "The UDP port of direct links between craft.", default=PEER_PORT)
 @_fleet.area_options
 @_fleet.coastline
+@_fleet.time_zone
 def command(
     folder: Path,
     craft: int | None,
@@ -29,6 +30,7 @@ def command(
     size_km: str | None,
     centre: str | None,
     coastline: Path | None,
+    time_zone: str | None,
 ) -> None:
     """Make a fleet: its area, its credentials, and one bundle for each craft."""
     listed = hosts.replace(",", " ").split() if hosts else []
@@ -36,7 +38,7 @@ def command(
     craft = (len(listed) - shore if listed else 3) if craft is None else craft
     area = _fleet.area(size_km, centre) or Area()
     land = read_coastline(coastline, area) or _fleet.shoreline(area)
-    Authority.create(folder, craft, area, listed, land, peer_port, shore)
+    Authority.create(folder, craft, area, listed, land, peer_port, shore, time_zone)
     click.echo(
         f"Made a fleet of {craft} craft{f' and {shore} ashore' * bool(shore)} in {folder}.\n"
         f"On this machine: wakemap up {folder}\n"

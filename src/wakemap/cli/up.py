@@ -6,8 +6,11 @@ from pathlib import Path
 import click
 
 from wakemap.admin.authority import Authority
+from wakemap.admin.coastline import read as read_coastline
 from wakemap.admin.fleet_file import FLEET_FILE
+from wakemap.area import Area
 from wakemap.cli import _fleet, _options
+from wakemap.errors import WakemapError
 from wakemap.lab.launcher import LocalFleet
 
 _NEXT = """The fleet holds no traffic yet. In another terminal, send it some:
@@ -22,6 +25,7 @@ _NEXT = """The fleet holds no traffic yet. In another terminal, send it some:
 @_fleet.stations
 @_fleet.area_options
 @_fleet.coastline
+@_fleet.time_zone
 @_options.radio_kbit("the craft's own")
 def command(
     folder: Path,
@@ -30,6 +34,7 @@ def command(
     size_km: str | None,
     centre: str | None,
     coastline: Path | None,
+    time_zone: str | None,
     radio_kbit: float | None,
 ) -> None:
     """Run a whole fleet on this machine, until stopped."""
@@ -38,8 +43,12 @@ def command(
             signal.signal(number, _stop)
     area = _fleet.area(size_km, centre)
     try:
-        if area and craft and not coastline and not (folder / FLEET_FILE).exists():
-            Authority.create(folder, craft, area, (), _fleet.shoreline(area), shore=shore or 0)
+        if craft and not (folder / FLEET_FILE).exists():
+            made = area or Area()
+            land = read_coastline(coastline, made) or (_fleet.shoreline(area) if area else None)
+            Authority.create(folder, craft, made, (), land, shore=shore or 0, time_zone=time_zone)
+        elif time_zone and (folder / FLEET_FILE).exists():
+            _require_zone(Authority(folder), time_zone)
         with LocalFleet(
             folder, craft, area, coastline=coastline, radio_kbit=radio_kbit, shore=shore
         ) as fleet:
@@ -60,6 +69,11 @@ def command(
                         click.echo(f"{name} has ended {how}.", err=True)
     except KeyboardInterrupt:
         pass
+
+
+def _require_zone(fleet: Authority, time_zone: str) -> None:
+    if fleet.time_zone != time_zone:
+        raise WakemapError(f"this fleet's days are those of {fleet.time_zone}, which cannot change")
 
 
 def _stop(*_: object) -> None:

@@ -11,7 +11,7 @@ from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates, Parts
 from wakemap.model.fuse.present import margins
 from wakemap.model.learn.stamps import fleet_stamp
-from wakemap.model.learner import Hint, Learner
+from wakemap.model.learner import Hint, Learner, Seen
 from wakemap.model.migrate import diff, patch, totals, upgrade
 from wakemap.model.publish.berths import NINTHS, doubted
 from wakemap.model.publish.body import (
@@ -29,6 +29,7 @@ from wakemap.model.publish.gossip import only_counted, publish
 from wakemap.model.publish.stated import in_water
 from wakemap.model.publish.stays import AIS, MIGRATED, is_file, source_number
 from wakemap.model.publish.water import (
+    dates,
     filed_in,
     is_assumed_to_move,
     last_water,
@@ -54,9 +55,11 @@ __all__ = [
     "Pattern",
     "Period",
     "Sector",
+    "Seen",
     "Totals",
     "adoption_is_due",
     "components",
+    "dates",
     "diff",
     "doubted",
     "filed_in",

@@ -20,9 +20,11 @@ from aiohttp import web
 from wakemap import model
 from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
+from wakemap.history import Grid, Recorder
 from wakemap.node import newcomers
 from wakemap.node.api.backups import Backups
 from wakemap.node.api.metrics import Metrics
+from wakemap.node.api.past import PastCalls
 from wakemap.node.api.questions import Questions
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
@@ -39,6 +41,8 @@ from wakemap.node.links.direct import Direct
 from wakemap.node.links.group import FRAME_OVERHEAD_BYTES
 from wakemap.node.links.radio import Radio
 from wakemap.node.links.rationing import Rationing
+from wakemap.node.past.gathering import Gathering
+from wakemap.node.past.keeping import Keeping
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.downloads import Downloads
 from wakemap.node.reading.held import HeldMaps
@@ -182,7 +186,9 @@ def assemble(
     bytes_s /= duty_slowness(options.duty_share)
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
     adoption = Adoption(craft, views)
-    learners = Learners(craft, records, driver.write, adoption, budget, views.publish)
+    grid = Grid(bundle.area, craft.roster.time_zone or "UTC")
+    recorder = Recorder(grid, records, driver.write, craft.me, lambda: craft.in_doubt)
+    learners = Learners(craft, records, driver.write, adoption, budget, views.publish, recorder)
     driver.with_ids = adoption.with_ids
     generations = Generations(craft, model.generation, kernel.uptime, hearing)
 
@@ -202,6 +208,8 @@ def assemble(
     monitor.receiver_silent_s = lambda: water.receiver_silent_s
     reads.sensing.follow()
     metered = bundle.area if options.pattern_metrics else None
+    keeping, ask = Keeping(recorder, options.data), Questions(bundle.area, reads)
+    gathering = Gathering(bundle, craft, grid, keeping, recall)
     return application(
         bundle,
         craft,
@@ -210,11 +218,12 @@ def assemble(
             bundle, driver, monitor, tokens, learners, generations, water.turns, options.max_rows
         ),
         reads=reads,
-        ask=Questions(bundle.area, reads),
+        ask=ask,
         rosters=Rosters(bundle, driver, generations, options.bundle / API_CERTIFICATE_FILE),
         water=WaterCalls(water, lambda: tokens.generation_text(generations.known())),
         metrics=Metrics(driver, monitor, views, water, learners, reads.sensing, metered),
-        backups=Backups(bundle, driver, store, admission),
+        backups=Backups(bundle, driver, store, admission, options.data),
+        past=PastCalls(bundle, craft, keeping, gathering, ask, (admission, views, recall)),
     )
 
 

@@ -81,6 +81,11 @@ class Fold(NamedTuple):
     """If not, the next fold replaces the new body, which therefore needs only its counts."""
     is_repeat: bool = False
     """The head has these rows already, so only the piece is used."""
+    call: tuple[int, int, int] = 0, 0, 0
+    position: int = 0
+    """Among the batches of its stream, from 1."""
+    earlier: int = 0
+    """The batches and repeats of the head before it."""
 
 
 @dataclass(slots=True)

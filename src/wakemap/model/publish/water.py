@@ -86,6 +86,15 @@ def watched_hours(body: bytes, sources: set[int] | None = None) -> Floats:
     return np.column_stack([table["start"], table["end"]])[np.isin(table["source"], [*sources])]
 
 
+def dates(body: bytes) -> tuple[float, float]:
+    """All that a fine body has watched, or seen under way, lies between these. The first is the
+    later if it has nothing."""
+    table, records = bodies.watched(body := migrate.current(body)).table, bodies.components(body)
+    records = records[(records["count"] > 0) & (records["id"] != bodies.REST)]
+    every = np.r_[table["start"], table["end"], records["first_t"], records["last_t"]]
+    return (float(every.min()), float(every.max())) if len(every) else (1.0, 0.0)
+
+
 def last_water(body: bytes, within_s: float) -> tuple[float, float, float, float] | None:
     """The box around all that it watched within so long of its last watch: x0, y0, x1 and y1."""
     table, corners = bodies.watched(body)

@@ -3,10 +3,12 @@
 import asyncio
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from aiohttp import web
 
 from wakemap.credentials import Bundle
+from wakemap.history.archive import Archive
 from wakemap.node.driver import Driver
 from wakemap.node.reading.admission import Admission
 from wakemap.node.refusal import Refusal
@@ -26,7 +28,10 @@ def _share(parts: Iterator[bytes]) -> bytearray:
 
 
 class Backups:
-    def __init__(self, bundle: Bundle, driver: Driver, store: Store, admission: Admission) -> None:
+    def __init__(
+        self, bundle: Bundle, driver: Driver, store: Store, admission: Admission, folder: Path
+    ) -> None:
+        self._folder = folder
         self._bundle, self._driver, self._store, self._admission = bundle, driver, store, admission
         self._turn = asyncio.Lock()
 
@@ -55,4 +60,5 @@ class Backups:
                 503, "this craft's disk is slow or full; back up another", waiting_for=[]
             ) from None
         records, wholes = self._store.committed(), await asyncio.to_thread(pack)
-        return backups.packed(self._bundle, t, records, wholes, self._store.shelf)
+        tallies = Archive(self._folder).contents()
+        return backups.packed(self._bundle, t, records, wholes, self._store.shelf, tallies)

@@ -6,7 +6,7 @@ import logging
 import re
 import time
 import zlib
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any, TypeVar, get_args
 
 import msgspec
@@ -172,8 +172,9 @@ def decoded(request: web.Request, body: bytes | bytearray, kind: type[_T]) -> _T
         raise Refusal(400, f"the body cannot be read as its Content-Type: {error}") from None
 
 
-def query(request: web.Request, kind: type[_Q]) -> _Q:
-    known = kind.__struct_fields__
+def query(request: web.Request, kind: type[_Q], others: Sequence[str] = ()) -> _Q:
+    """The call also takes the `others`."""
+    known = *kind.__struct_encode_fields__, *others
     given: dict[str, object] = {}
     for name, text in request.query.items():
         if name not in known:

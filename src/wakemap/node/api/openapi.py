@@ -10,8 +10,10 @@ import msgspec
 from aiohttp import web
 
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
+from wakemap.node.api.past import DaysQuery
 from wakemap.node.shapes import (
     Behind,
+    Cells,
     Columns,
     Error,
     Event,
@@ -22,6 +24,8 @@ from wakemap.node.shapes import (
     Unready,
     Unsaved,
 )
+from wakemap.past_replies import PastCells, PastGate, PastZone
+from wakemap.replies import Gate, Zone
 
 _REF = "#/components/schemas/{name}"
 _ENCODINGS = "application/json", "application/msgpack"
@@ -55,6 +59,10 @@ _PARTICULAR: dict[str, Replies] = {
         503: ("The craft follows and spreads it, but its disk does not have it.", Error),
     },
     "getBackup": {503: ("The craft is catching up, or its disk is slow or full.", Behind)},
+    "getTallies": {
+        401: ("The body is not a station's.", Error),
+        503: ("The craft cannot read its disk.", Error),
+    },
     "putName": {
         403: ("It takes an operator's own key, and no key of the whole fleet.", Error),
         503: ("The craft cannot take it now, or its disk does not have it.", Error),
@@ -63,6 +71,8 @@ _PARTICULAR: dict[str, Replies] = {
     "getStatic": {404: ("None such.", Error)},
 }
 """By the call's name: the replies that follow from no rule of `Call.replies`."""
+_OF_PAST_DAYS: dict[object, type] = {Gate: PastGate, Zone: PastZone, Cells: PastCells}
+"""By a call's usual answer, that to `from` and `to`."""
 _OF_READS: Replies = {
     400: ("A parameter is unknown or wrong, or the token is not of this fleet.", Error),
     410: ("The token's batches are lost, or the map that `hold` names is not held.", Gone),
@@ -132,6 +142,8 @@ def document(app: web.Application) -> bytes:
         if not isinstance(kind, str):
             # As an extension, so that a client which is made from this keeps one type of reply.
             other = {"x-shape-columns": schema(Columns)} if kind is Points else {}
+            if kind in _OF_PAST_DAYS:
+                other = {"x-past-days": schema(_OF_PAST_DAYS[kind])}
             return {encoding: {"schema": schema(kind)} | other for encoding in _ENCODINGS}
         media = {"schema": {"type": "object", "additionalProperties": True}}
         if "octet-stream" in kind:
@@ -154,8 +166,9 @@ def document(app: web.Application) -> bytes:
         if call.query:
             token = {"name": "Wakemap-Token", "in": "header", "description": _TOKEN}
             parameters += [token | {"schema": _TEXT}] + [
-                {"name": field.name, "in": "query", "schema": schema(field.type)}
-                for field in msgspec.structs.fields(call.query)
+                {"name": field.encode_name, "in": "query", "schema": schema(field.type)}
+                for query in [call.query] + [DaysQuery] * (call.answer in _OF_PAST_DAYS)
+                for field in msgspec.structs.fields(query)
             ]
         return {
             "operationId": call.name,

@@ -105,11 +105,7 @@ class Questions:
     async def gate(self, request: web.Request) -> web.Response:
         """How many vessels an hour cross a line of 2 to 32 points."""
         query, body = await self._given(request, Positions)
-        if not 2 <= len(points := self._points(body)) <= _MAX_LINE_POINTS:
-            raise Refusal(400, f"a line has 2 to {_MAX_LINE_POINTS} points, not {len(points)}")
-        if (line := shapely.LineString(points)).length < 1:
-            raise Refusal(400, "the line is under a metre long; give points that differ")
-
+        line = self.line(body)
         north = self._area.true_north(*shapely.get_coordinates(line.centroid).T).item()
         async with self._reads.turn(request, query) as maps, self._counting.turn(maps):
             snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
@@ -121,13 +117,23 @@ class Questions:
     async def zone(self, request: web.Request) -> web.Response:
         """How many vessels are under way in a polygon of 3 to 256 corners."""
         query, body = await self._given(request, Positions)
-        with _as_400():
-            water = batches.polygon(self._points(body), _MAX_CORNERS)
+        water = self.polygon(body)
 
         def answer(fields: dict[str, Any], fleet_map: FleetMap, _: object) -> replies.Zone:
             return replies.Zone(**fields, **questions.zone(fleet_map, water))
 
         return await self._reads.from_map(request, query, answer, self._counting)
+
+    def line(self, body: Positions) -> shapely.LineString:
+        if not 2 <= len(points := self._points(body)) <= _MAX_LINE_POINTS:
+            raise Refusal(400, f"a line has 2 to {_MAX_LINE_POINTS} points, not {len(points)}")
+        if (line := shapely.LineString(points)).length < 1:
+            raise Refusal(400, "the line is under a metre long; give points that differ")
+        return line
+
+    @_as_400()
+    def polygon(self, body: Positions) -> shapely.Polygon:
+        return batches.polygon(self._points(body), _MAX_CORNERS)
 
     async def _given(self, request: web.Request, kind: type[_Body]) -> tuple[MapQuery, _Body]:
         return http.query(request, MapQuery), await self._reads.body(request, kind)

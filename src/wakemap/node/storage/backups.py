@@ -2,9 +2,10 @@
 
     title | salt | parts, each after its length | an empty part
 
-The parts are `About`, and then the records of the ledger, the checkpoint and the shelf. They keep
-their format, so the craft migrates them as it does any old folder. Each part is encrypted under a
-secret of the fleet's bundles: a ledger has recent rows and a radio's keys, which no API key gives.
+The parts are `About`, and then the records of the ledger, the checkpoint and the shelf, and the
+tallies. They keep their format, so the craft migrates them as it does any old folder. Each part is
+encrypted under a secret of the fleet's bundles: a ledger has recent rows and a radio's keys, which
+no API key gives.
 """
 
 import hmac
@@ -22,6 +23,7 @@ from msgspec import Raw, Struct, msgpack
 
 from wakemap.credentials import Bundle, make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
+from wakemap.history.archive import Archive
 from wakemap.node.storage import database
 from wakemap.node.storage.shelf import ShelfFile
 from wakemap.node.storage.store import FORMAT, RESTORED
@@ -42,6 +44,7 @@ class _Part(Struct, omit_defaults=True):
     records: dict[str, bytes] = {}
     whole: Raw = Raw()
     shelf: dict[bytes, bytes] = {}
+    tallies: list[bytes] = []
 
 
 def _cipher(bundle: Bundle, salt: bytes) -> ChaCha20Poly1305:
@@ -54,14 +57,16 @@ def packed(
     records: Mapping[str, bytes],
     wholes: Iterable[Whole],
     shelf: ShelfFile,
+    tallies: Iterable[list[bytes]] = (),
 ) -> Iterator[bytes]:
-    """The shelf comes last, since records leave the ledger only once they are there."""
+    """The shelf and the tallies come last: records leave the ledger only once they are there."""
     cipher = _cipher(bundle, salt := os.urandom(_SALT_BYTES))
     parts = chain(
         [About(FORMAT, bundle.craft, t)],
         (_Part(records={key: value}) for key, value in records.items()),
         (_Part(whole=Raw(msgpack.encode(whole))) for whole in wholes),
         (_Part(shelf=values) for values in shelf.contents()),
+        (_Part(tallies=some) for some in tallies),
     )
     yield _TITLE + salt
     for number, part in enumerate(chain(map(msgpack.encode, parts), [b""])):
@@ -125,10 +130,12 @@ def restore(path: Path, bundle: Bundle, folder: Path) -> About:
 
 def _unpack(parts: Iterable[bytes], format_: int, holder: str, folder: Path) -> None:
     records, wholes = dict[str, bytes](), list[Raw]()
-    with closing(ShelfFile(folder)) as shelf:
+    with closing(ShelfFile(folder)) as shelf, closing(Archive(folder)) as archive:
         for part in map(msgpack.Decoder(_Part).decode, parts):
             records |= part.records
             wholes += [part.whole] if part.whole else []
+            if part.tallies:
+                archive.add(part.tallies)
             if part.shelf:
                 shelf.write(part.shelf)
                 if any(shelf.get(key) != value for key, value in part.shelf.items()):

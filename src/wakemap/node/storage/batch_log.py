@@ -1,7 +1,7 @@
 """What the origin's disk holds of a learner: a checkpoint, and the batches since.
 
     model/state   the learner's exact state, and the mark of the fine body that it had reached
-    model/I       the I-th batch after that, its hint, and the mark of the fine body before it
+    model/I       the I-th batch after that, its hint and place, and the mark of the body before it
 
 Records reach the disk in order, each together with the summary that it led to. A new checkpoint
 deletes the batches. The marks tell what belongs to a history that the craft has since left.
@@ -17,6 +17,7 @@ from msgspec import ValidationError, msgpack
 
 from wakemap import model
 from wakemap.batch import Batch, Watch
+from wakemap.history import Place, Recorder
 
 MOST_BATCHES = 512
 """A checkpoint takes up to 1.5 MB of the flash, and a restart 2 to 3 ms for each batch since."""
@@ -64,11 +65,20 @@ class Packed(NamedTuple):
         return Batch(**held, watch=watch, arrived_t=arrived_t)
 
 
+class _Logged(NamedTuple):
+    before: bytes
+    packed: Packed
+    hint: model.Hint
+    place: Place | None = None
+
+
 class BatchLog:
-    def __init__(self, records: Mapping[str, bytes], write: Write) -> None:
-        """`records` are the ledger's."""
+    def __init__(
+        self, records: Mapping[str, bytes], write: Write, recorder: Recorder | None = None
+    ) -> None:
+        """`records` are the ledger's. The `recorder`'s open tallies last by the same log."""
         self._records = {key: its for key, its in records.items() if key.startswith(_PREFIX)}
-        self._write = write
+        self._write, self._recorder = write, recorder
         self.length = 0
 
     def _put(self, name: str | int, value: bytes) -> None:
@@ -78,10 +88,14 @@ class BatchLog:
     def checkpoint(self, learner: model.Learner, fine: bytes) -> None:
         self.clear()
         self._put("state", msgpack.encode((mark(fine), learner.state())))
+        if self._recorder:
+            self._recorder.checkpoint()
 
-    def append(self, fine: bytes, batch: Packed, hint: model.Hint) -> None:
+    def append(
+        self, fine: bytes, batch: Packed, hint: model.Hint, place: Place | None = None
+    ) -> None:
         """`fine` is the body before the batch."""
-        self._put(self.length, msgpack.encode((mark(fine), batch, hint)))
+        self._put(self.length, msgpack.encode((mark(fine), batch, hint, place)))
         self.length += 1
 
     def replay(self, fine: bytes) -> model.Learner | None:
@@ -103,22 +117,24 @@ class BatchLog:
             return
         self.length = 0
         yield learner, reached, b""
-        for before, batch, hint in self._batches():
+        for before, packed, hint, place in self._batches():
             if before != reached:
                 return
-            reached = mark(fine := learner.fold(batch, hint))
+            reached = mark(fine := learner.fold(packed.batch(), hint))
+            if self._recorder and place:
+                self._recorder.add_again(place, packed.rows, learner.seen)
             self.length += 1
             yield learner, reached, fine
 
-    def _batches(self) -> Iterator[tuple[bytes, Batch, model.Hint]]:
+    def _batches(self) -> Iterator[_Logged]:
         for index in range(MOST_BATCHES):
             if not (record := self._records.get(f"{_PREFIX}{index}")):
                 return
             try:
-                before, packed, hint = msgpack.decode(record, type=tuple[bytes, Packed, model.Hint])
+                logged = msgpack.decode(record, type=_Logged)
             except ValidationError:  # Of another release.
                 return
-            yield before, packed.batch(), hint
+            yield logged
 
     def clear(self) -> None:
         for key in self._records:

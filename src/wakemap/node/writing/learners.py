@@ -17,6 +17,7 @@ from msgspec import structs
 
 from wakemap import model
 from wakemap.batch import Batch
+from wakemap.history import Place, Recorder
 from wakemap.node.bodies import check
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
 from wakemap.node.writing.adoption import Adoption
@@ -70,12 +71,13 @@ class Learners:
         adoption: Adoption,
         budget: Budget | None = None,
         own_body: Callable[[Fold, bytes], bytes] | None = None,
+        recorder: Recorder | None = None,
     ) -> None:
         """`records` are the ledger's, as this boot found them. Without a `budget`, `own_body`
         publishes the craft's own head."""
-        self._own_body = own_body
+        self._own_body, self._recorder = own_body, recorder
         self._craft, self._adoption, self._budget = craft, adoption, budget
-        self._log = BatchLog(records, write)
+        self._log = BatchLog(records, write, recorder)
         self._head, self._piece, self._retired = _Learning(), _Learning(), _Learning()
         self._has_folded = False
         self._replay_s = 0.0
@@ -107,11 +109,21 @@ class Learners:
     def fold(self, fold: Fold, generation: int) -> Folded | None:
         """None if the model fails. The next fold then goes on from the body alone."""
         try:
-            return self._learn(fold, fold.rows, fold.piece or b"", generation)
+            folded = self._learn(fold, fold.rows, fold.piece or b"", generation)
         except Exception:
             log.exception("the model failed on a batch, so it is not counted")
             self.failures += 1
+            self._seal()  # The log may have that batch.
             return None
+        learner = (self._head if owner(fold.stream) == self._craft.me else self._retired).learner
+        seen = learner.seen if learner and not fold.is_repeat else None
+        if self._recorder:
+            self._recorder.add(fold, generation, seen)
+        return folded
+
+    def _seal(self) -> None:
+        if self._recorder:
+            self._recorder.seal()
 
     def _publish(self, fold: Fold, fine: bytes) -> bytes:
         if self._own_body and not self._budget and owner(fold.stream) == self._craft.me:
@@ -134,7 +146,7 @@ class Learners:
             return Folded(fold.body, fold.fine, _Learning().fold(b"", batch, hint))
         if owner(fold.stream) == self._craft.me:
             head, hint = self._head, self._hint(home(self._craft.me), fold.body, generation)
-            fine = self._fold_own(fold.fine, batch, hint, anew)
+            fine = self._fold_own(fold.fine, batch, hint, anew, Place.of(fold))
         else:  # A retired craft's call in doubt.
             head, hint = self._retired, model.Hint(scattered=True, generation=generation)
             fine = head.fold(fold.fine, batch, hint, anew)
@@ -146,7 +158,9 @@ class Learners:
             return Folded(body, fine, alone)
         return Folded(body, fine, self._piece.fold(piece, batch, structs.replace(hint, adopted=())))
 
-    def _fold_own(self, fine: bytes, batch: Batch, hint: model.Hint, anew: _Resume) -> bytes:
+    def _fold_own(
+        self, fine: bytes, batch: Batch, hint: model.Hint, anew: _Resume, place: Place
+    ) -> bytes:
         head = self._head
         if head.learner and head.fine == fine and self._log.length == MOST_BATCHES:
             self._checkpoint(head.learner, fine)
@@ -156,7 +170,7 @@ class Learners:
         finally:
             self._has_folded = True
         self._replay_s += time.thread_time() - began_s
-        self._log.append(fine, Packed.of(batch), hint)
+        self._log.append(fine, Packed.of(batch), hint, place)
         return finer
 
     def _resume(self, fine: bytes, anew: _Resume) -> model.Learner:
@@ -164,6 +178,8 @@ class Learners:
         learner = None if self._has_folded else self._log.replay(fine)
         if learner is None and fine:
             log.info("no learner here has made its statistics; going on from them alone")
+        if learner is None:
+            self._seal()
         if learner is None or self._log.length == MOST_BATCHES:
             self._checkpoint(learner := learner or anew(fine), fine)
         return learner

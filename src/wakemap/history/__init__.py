@@ -1,0 +1,11 @@
+"""The map's past. Each craft adds up its batches by day in *tallies*, and stations add those up.
+
+    recorder -> tally -> archive (craft) -> archive (station) -> accounts -> tables -> answers
+
+Only `archive` and `past` touch a disk. See docs/history.md and journal/daily-tallies.md.
+"""
+
+from wakemap.history.grid import Grid
+from wakemap.history.recorder import Place, Recorder, head_of
+
+__all__ = ["Grid", "Place", "Recorder", "head_of"]

@@ -1,0 +1,152 @@
+"""A station's rules: which of a craft's tallies count, and what is then missing on each day.
+
+They are given only tallies whose positions the station's summary of that craft has.
+
+1. Of tallies that share a call, the largest counts. So no row counts twice, and the order of their
+   arrival does not matter. What a loser alone has is missing on its days.
+2. Only those of the craft's last generation are added up.
+3. Positions that the summary counts and no tally has are missing. Their days are those of the
+   labels that the craft has just shown. Failing that, they may be of any day that the summary had
+   reached when it first counted them.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from wakemap.history.grid import Ints
+from wakemap.history.tally import Head, Label, Position, Runs, beyond, count, united
+
+_RECENT = 4
+"""So many of a craft's latest tallies may be drafts."""
+
+
+class Brief(NamedTuple):
+    """A label without its runs, of which a year has millions."""
+
+    first: Position
+    last: Position
+    positions: int
+    rows: int
+    generation: int
+    before: Head
+    days: dict[int, tuple[int, int]]
+
+    @classmethod
+    def of(cls, label: Label) -> "Brief":
+        counts = count(label.positions), label.rows, label.generation
+        return cls(label.first, label.last, *counts, label.before, label.days)
+
+
+class Entry(NamedTuple):
+    serial: int
+    name: bytes
+    brief: Brief
+    label: Label | None
+    """If it may share a call with another."""
+
+
+class _Gap(NamedTuple):
+    """At least so much of what a head had is in no tally."""
+
+    positions: int
+    rows: int
+    head: Head
+
+
+@dataclass
+class Account:
+    """Of one craft."""
+
+    generation: int = 0
+    positions: int = 0
+    """That some tally has."""
+    rows: int = 0
+    """Of the tallies that share no call."""
+    reached: Position = 0, 0
+    gaps: list[_Gap] = field(default_factory=list)
+    losers: Counter[int] = field(default_factory=Counter)
+    """By day, the rows of the tallies that do not count, though no other has all their calls."""
+    recent: dict[Position, dict[int, tuple[int, int]]] = field(default_factory=dict)
+    """The `days` of the latest tallies, by their first position."""
+    counted: Ints = field(default_factory=lambda: np.zeros((0, 3), np.int64))
+    """A row for each day of each tally that counts: the day, its serial, and some of its name."""
+
+
+def account(entries: Sequence[Entry], generation: int) -> Account:
+    """`generation` is the roster's. A tally may know of a later one."""
+    own = Account(max([generation, *(entry.brief.generation for entry in entries)]))
+    losers, counted = _losers(entries, own), []
+    rows, shared = 0, Runs()
+    for serial, name, brief, label in sorted(entries, key=lambda its: (its.brief.first, its.name)):
+        head = brief.before
+        if head.positions - own.positions > (own.gaps[-1].positions if own.gaps else 0):
+            own.gaps.append(_Gap(head.positions - own.positions, max(head.rows - rows, 0), head))
+        own.positions += beyond(label.positions, shared) if label else brief.positions
+        shared, rows = united(shared + label.positions) if label else shared, rows + brief.rows
+        own.reached = max(own.reached, brief.last)
+        if serial not in losers:
+            own.rows += brief.rows
+            if brief.generation == own.generation:
+                key = int.from_bytes(name[:7])
+                counted += [(day, serial, key) for day in brief.days]
+    latest = sorted((entry.brief for entry in entries), key=lambda brief: brief.last)[-_RECENT:]
+    own.recent = {brief.first: brief.days for brief in latest}
+    own.counted = np.array(counted, np.int64).reshape(-1, 3)
+    return own
+
+
+def _losers(entries: Sequence[Entry], own: Account) -> set[int]:
+    rivals = [(-its.brief.generation, -its.brief.positions, its.name, its) for its in entries]
+    taken, losers = Runs(), dict[int, Label]()
+    for *_, (serial, _, _, label) in sorted(its for its in rivals if its[-1].label):
+        if label and beyond(label.calls, taken) == count(label.calls):
+            taken = united(taken + label.calls)
+        elif label:
+            losers[serial] = label
+    for label in losers.values():
+        if label.generation == own.generation and beyond(label.calls, taken):
+            own.losers.update({day: rows for day, (_, rows) in label.days.items()})
+    return set(losers)
+
+
+def missing(
+    own: Account, now: Head, version: Mapping[int, int], shown: Iterable[Label], days: range
+) -> dict[int, int]:
+    """By day, the most rows that may be lacking. A day of watching alone may lack none, and is
+    listed all the same. `now` and `version` are of a summary that has all of the account."""
+    found, unknown = Counter(own.losers), now.positions - own.positions
+    dated: Runs = ()
+    for label in {its.first: its for its in sorted(shown, key=lambda its: its.last)}.values():
+        if news := _news(label, own.reached, version):
+            dated, had = united(dated + news), own.recent.get(label.first, {})
+            for day, (batches, rows) in label.days.items():
+                if label.generation >= own.generation and batches > had.get(day, (0, 0))[0]:
+                    found[day] += rows - had.get(day, (0, 0))[1]
+    if (undated := unknown - count(dated)) > 0:
+        every, rows = np.array(days), max(now.rows - own.rows, 0)
+        elsewhen = np.zeros((2, len(every)), np.int64)
+        for gap in *own.gaps, _Gap(unknown, rows, now):
+            apart = (every < gap.head.first_day) | (every > gap.head.last_day)
+            apart |= gap.head.generation < own.generation
+            elsewhen = np.maximum(elsewhen, np.outer(gap[:2], apart))
+        at = elsewhen[0] < undated
+        for day, most in zip(every[at].tolist(), (rows - elsewhen[1, at]).tolist(), strict=True):
+            found[day] = max(found[day], most)
+    return {day: rows for day, rows in sorted(found.items()) if day in days}
+
+
+def _news(label: Label, reached: Position, version: Mapping[int, int]) -> Runs:
+    """Its positions that the summary has, beyond all those of the account."""
+    runs = (
+        run._replace(
+            first=max(run.first, reached[1] + 1) if run.stream == reached[0] else run.first,
+            last=min(run.last, version.get(run.stream, 0)),
+        )
+        for run in label.positions
+        if run.stream >= reached[0]
+    )
+    return tuple(run for run in runs if run.first <= run.last)

@@ -1,0 +1,306 @@
+"""Adds each batch that a craft folds to an open tally, and seals that when its time has come.
+
+    tally/open    the open tallies, as of the learner's last checkpoint. Its log has the rest
+    tally/NAME    a sealed one, until the archive has it
+
+These are records of the ledger, so they reach the disk together with the summary.
+
+A tally is sealed when its rows reach a later day, at a discard, and whenever the craft goes on from
+a summary that it did not make. A station takes a tally whole or not at all. So the batches that
+another history may have too are kept apart: guests have a tally of their own, and each has one
+while the disk is in doubt.
+"""
+
+import logging
+import math
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import msgpack, structs
+from numpy.typing import NDArray
+
+from wakemap import model
+from wakemap.area import KNOT_M_S, Floats
+from wakemap.batch import SQUARE_M, Batch, Squares
+from wakemap.history import grid as grids
+from wakemap.history.grid import Cover, Grid, Places
+from wakemap.history.sheet import Kind, Sheet
+from wakemap.history.tally import Head, Label, Position, Run, Tally, name_of, united
+from wakemap.replication import Fold, owner
+
+_PREFIX, _OPEN = "tally/", "tally/open"
+_MOST_SHEETS, _MOST_RUNS, _MOST_TRACKS = 8, 2048, 8192
+_JOINED_S, _PAID_S, _FASTEST_M_S = (20, 600), 120, 50
+"""Reports that lie so far apart are joined by a straight line, if the later one has paid for most
+of the gap or for `_PAID_S`. If not, the learner has found its vessel out of sight in between."""
+_ROUNDING_S = 60
+"""A summary's dates may be off by so much."""
+
+log = logging.getLogger(__name__)
+
+
+class Place(NamedTuple):
+    """Of a batch, in its craft's history."""
+
+    position: Position
+    call: tuple[int, int, int]
+    is_guest: bool
+
+    @classmethod
+    def of(cls, fold: Fold) -> "Place":
+        return cls((fold.stream, fold.position), fold.call, fold.piece is None)
+
+
+def head_of(grid: Grid, positions: int, fine: bytes) -> Head:
+    first_t, last_t = model.dates(fine) if fine else (1, 0)
+    days = grid.day(max(first_t - _ROUNDING_S, 0)), grid.day(last_t + _ROUNDING_S)
+    counts = positions, model.measurements(fine), model.generation(fine)
+    return Head(*counts, *(days if first_t <= last_t else (1, 0)))
+
+
+class _Open:
+    def __init__(self, grid: Grid, tally: Tally) -> None:
+        self._grid, self._label = grid, tally.label
+        self.generation, self._rows = tally.label.generation, tally.label.rows
+        self._runs = [*tally.label.positions], [*tally.label.calls]
+        self.days = dict(tally.label.days)
+        self._sheets = {(its.day, its.kind): Sheet.of(grid, its) for its in tally.sheets}
+        self._box: NDArray[np.float64] | None = None
+        self._guessed_t = -math.inf
+
+    @property
+    def is_full(self) -> bool:
+        if len(self._runs[0]) + len(self._runs[1]) > 2 * _MOST_RUNS:
+            self._runs = [*united(self._runs[0])], [*united(self._runs[1])]
+            if len(self._runs[0]) + len(self._runs[1]) > _MOST_RUNS:
+                return True
+        return len(self._sheets) >= _MOST_SHEETS
+
+    def label(self) -> Label:
+        positions, calls = map(united, self._runs)
+        days = dict(sorted(self.days.items()))
+        return structs.replace(
+            self._label, positions=positions, calls=calls, rows=self._rows, days=days
+        )
+
+    def tally(self, exactly: bool = False) -> Tally:
+        sheets = (sheet.packed(exactly) for _, sheet in sorted(self._sheets.items()))
+        return Tally(self.label(), tuple(sheets))
+
+    def count(self, place: Place, rows: int) -> None:
+        (stream, n), (*feed, number) = place.position, place.call
+        news = Run(stream, 0, n, n), Run(feed[0], feed[1], number, number)
+        for runs, new in zip(self._runs, news, strict=True):
+            runs[-1:] = united([*runs[-1:], new])
+        self._rows += rows
+
+    def add(self, seen: model.Seen, ways: Places, sails: NDArray[np.bool_]) -> None:
+        batch, days = seen.batch, dict[int, int]()
+        kind = Kind.GUESSED if not batch.watch else Kind.AIS if batch.watch.ais else Kind.RADAR
+        places, seconds = batch.x + 1j * batch.y, np.asarray(batch.seconds)
+        for day, its in _by_day(self._grid, batch.t):
+            days[day], at = int(its.sum()), its & sails
+            self._sheet(day, kind).sail(places[at], ways[at], seconds[at])
+        water, spans = self._watched(seen)
+        for from_t, until_t in spans:
+            for day in range(self._grid.day(max(from_t, 0)), self._grid.day(until_t) + 1):
+                part = max(from_t, self._grid.start(day)), min(until_t, self._grid.start(day + 1))
+                if part[0] < part[1]:
+                    days.setdefault(day, 0)
+                    if not (batch.watch or seen.moves):
+                        self._sheet(day, kind).watch_as_before(water[0])
+                    self._sheet(day, kind).watch(water, *part)
+        for day, rows in days.items():
+            had = self.days.get(day, (0, 0))
+            self.days[day] = had[0] + 1, had[1] + rows
+
+    def _sheet(self, day: int, kind: Kind) -> Sheet:
+        if (day, kind) not in self._sheets:
+            self._sheets[day, kind] = Sheet(self._grid, day, kind)
+        return self._sheets[day, kind]
+
+    def _watched(self, seen: model.Seen) -> tuple[Cover, tuple[tuple[float, float], ...]]:
+        batch, (spans, squares) = seen.batch, seen.added
+        if batch.watch is None:
+            return self._guessed_water(batch, seen.moves), self._guessed_spans(batch, spans)
+        if isinstance(water := batch.watch.water, Squares):
+            centres, seconds = squares or (np.zeros(0, complex), np.zeros(0))
+            shares = seconds / max(batch.watch.seconds, 1e-9)
+            return _of_squares(self._grid, centres[shares > 0], shares[shares > 0]), spans
+        return grids.watched(self._grid, water), spans
+
+    def _guessed_water(self, batch: Batch, moves: bool) -> Cover:
+        """The box around its rows. If its sensor stands still, that is around all so far."""
+        box = np.array([-batch.x.min(), -batch.y.min(), batch.x.max(), batch.y.max()])
+        self._box = box = box if moves or self._box is None else np.maximum(box, self._box)
+        at, _ = self._grid.within(*(box * (-1, -1, 1, 1)))
+        return at, np.ones(len(at))
+
+    def _guessed_spans(
+        self, batch: Batch, spans: tuple[tuple[float, float], ...]
+    ) -> tuple[tuple[float, float], ...]:
+        """The learner's leave out the time that another sensor of the craft has watched too."""
+        first_t, last_t = batch.t.min() - np.asarray(batch.seconds).min(), float(batch.t.max())
+        own = max(float(first_t), self._guessed_t), last_t
+        self._guessed_t = max(self._guessed_t, last_t)
+        return (own,) if own[1] - own[0] > 2 * sum(b - a for a, b in spans) else spans
+
+
+def _by_day(grid: Grid, t: Floats) -> Iterator[tuple[int, NDArray[np.bool_]]]:
+    left = np.ones(len(t), bool)
+    while left.any():
+        day = grid.day(first_t := float(t[left].min()))
+        its = left & ((t < grid.start(day + 1)) | (t == first_t))
+        yield day, its
+        left = left & ~its
+
+
+def _of_squares(grid: Grid, centres: Places, shares: Floats) -> Cover:
+    across = max(int(SQUARE_M // grid.square_m), 1)
+    steps = SQUARE_M * ((np.arange(across) + 0.5) / across - 0.5)
+    at, inside = grid.squares((centres[:, None] + (steps + 1j * steps[:, None]).ravel()).ravel())
+    at, number = np.unique(at, return_inverse=True)
+    part = (SQUARE_M / across / grid.square_m) ** 2
+    return at, part * np.bincount(number, shares.repeat(across**2)[inside], len(at)).astype(float)
+
+
+class Recorder:
+    def __init__(
+        self,
+        grid: Grid,
+        records: Mapping[str, bytes],
+        write: Callable[[str, bytes], None],
+        me: int,
+        in_doubt: Callable[[], bool],
+    ) -> None:
+        """`records` are the ledger's, as this boot found them."""
+        self._grid, self._write, self._me, self._in_doubt = grid, write, me, in_doubt
+        self.sealed = {k: v for k, v in records.items() if k.startswith(_PREFIX) and k != _OPEN}
+        """By their records' keys, those that the archive may lack."""
+        self._open: dict[bool, _Open] = {}
+        """By whether it is of guests."""
+        self._reached: Position = 0, 0
+        self._tracks: dict[int, tuple[float, complex]] = {}
+        """The time and place of each one's last row."""
+        self._drafts: list[bytes] | None = None
+        if _OPEN in records:
+            kept = msgpack.decode(records[_OPEN], type=tuple[Position, dict[bool, Tally]])
+            self._reached, self._open = kept[0], {k: _Open(grid, v) for k, v in kept[1].items()}
+        self._may_be_old = in_doubt()
+
+    @contextmanager
+    def _guarded(self) -> Iterator[None]:
+        """A fault here must cost no batch, and leave no tally that names what it lacks."""
+        try:
+            yield
+        except Exception:
+            log.exception("cannot tally a batch; stations will report the open days as missing")
+            self._open, self._drafts = {}, None
+            self.checkpoint()
+
+    def add(self, fold: Fold, generation: int, seen: model.Seen | None) -> None:
+        """Once the fold has succeeded. Its `rows` are a batch."""
+        with self._guarded():
+            self._add_new(fold, generation, seen)
+
+    def _add_new(self, fold: Fold, generation: int, seen: model.Seen | None) -> None:
+        place, craft = Place.of(fold), owner(fold.stream)
+        generation = max(generation, model.generation(fold.fine))
+        if self._may_be_old or (craft == self._me and self._ends_at(generation, seen)):
+            self.seal()
+        is_alone = craft != self._me or (place.is_guest and self._in_doubt())
+        tally = None if is_alone else self._open.get(place.is_guest)
+        if is_new := tally is None:
+            label = Label(
+                craft, generation, head_of(self._grid, fold.earlier, fold.fine), (), (), 0, {}
+            )
+        tally = tally or _Open(self._grid, Tally(label, ()))
+        self._add(tally, place, 0 if fold.is_repeat else len(fold.rows), seen)
+        if is_alone:
+            self._keep(tally)
+        if craft == self._me:
+            self._reached = place.position
+            if is_new:
+                self._open |= {} if is_alone else {place.is_guest: tally}
+                self.checkpoint()
+
+    def _ends_at(self, generation: int, seen: model.Seen | None) -> bool:
+        if any(its.generation != generation or its.is_full for its in self._open.values()):
+            return True
+        newest = max((day for its in self._open.values() for day in its.days), default=math.inf)
+        if seen is None:
+            return False
+        last_t = seen.batch.watch.t if seen.batch.watch else seen.batch.t.max(initial=0)
+        return self._grid.day(last_t - 1e-3) > newest
+
+    def add_again(self, place: Place, rows: int, seen: model.Seen | None) -> None:
+        """A batch of the learner's log, at a boot."""
+        if place.position > self._reached and place.is_guest in self._open:
+            with self._guarded():
+                self._add(self._open[place.is_guest], place, rows, seen)
+            self._reached = place.position
+
+    def _add(self, tally: _Open, place: Place, rows: int, seen: model.Seen | None) -> None:
+        self._drafts = None
+        tally.count(place, rows)
+        if seen:
+            tally.add(seen, *self._ways(seen))
+
+    def _ways(self, seen: model.Seen) -> tuple[Places, NDArray[np.bool_]]:
+        """What each row's vessel has sailed in its seconds, and whether it was under way."""
+        batch, seconds = seen.batch, np.asarray(seen.batch.seconds)
+        velocities = batch.vx + 1j * batch.vy
+        ways, sails = velocities * seconds, seen.is_traffic & (abs(velocities) >= KNOT_M_S)
+        if batch.track is None:
+            return ways, sails
+        reports = zip(batch.t.tolist(), (batch.x + 1j * batch.y).tolist(), strict=True)
+        tracks = zip(batch.track.tolist(), reports, strict=True)
+        if len(self._tracks) > _MOST_TRACKS:
+            self._tracks = dict([*self._tracks.items()][_MOST_TRACKS // 2 :])
+        if seconds.max(initial=0) < 0.9 * _JOINED_S[0]:
+            self._tracks.update(tracks)
+            return ways, sails
+        for row, (track, (t, place)) in enumerate(tracks):
+            then, there = self._tracks.pop(track, (math.inf, 0))
+            self._tracks[track], gap_s = (t, place), t - then
+            is_paid = _JOINED_S[0] <= gap_s <= _JOINED_S[1] and seconds[row] >= 0.9 * min(
+                gap_s, _PAID_S
+            )
+            if is_paid and abs(way := place - there) < _FASTEST_M_S * gap_s:
+                ways[row], sails[row] = way, abs(way) >= KNOT_M_S * gap_s
+        return ways, sails
+
+    def seal(self) -> None:
+        """All that are open."""
+        self._may_be_old = False
+        if self._open:
+            for tally in self._open.values():
+                self._keep(tally)
+            self._open, self._drafts = {}, None
+            self.checkpoint()
+
+    def _keep(self, tally: _Open) -> None:
+        encoded = msgpack.encode(tally.tally())
+        self.sealed[key := _PREFIX + name_of(encoded).hex()] = encoded
+        self._write(key, encoded)
+
+    def release(self, key: str) -> None:
+        """The archive has that sealed one on its disk."""
+        if self.sealed.pop(key, None):
+            self._write(key, b"")
+
+    def checkpoint(self) -> None:
+        tallies = {key: its.tally(exactly=True) for key, its in self._open.items()}
+        self._write(_OPEN, msgpack.encode((self._reached, tallies)))
+
+    def labels(self) -> list[Label]:
+        """Of the open tallies."""
+        return [its.label() for its in self._open.values()]
+
+    def drafts(self) -> list[bytes]:
+        """The open tallies, as they would be if they were sealed now."""
+        if self._drafts is None:
+            self._drafts = [msgpack.encode(its.tally()) for its in self._open.values()]
+        return self._drafts

@@ -1,0 +1,155 @@
+"""A *sheet*: what one kind of sensor of one craft has seen and watched on one day, by square.
+
+Vessel time and watched time stay together, so water whose sheet is lacking reads as unwatched, and
+not as empty.
+"""
+
+import math
+import zlib
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.history.grid import Cover, Grid, Ints, Places
+
+WAYS = np.exp(2j * np.pi * np.arange(8) / 8)
+SECONDS, WATCHED, LAYERS = 8, 9, 10
+"""The first eight layers are the metres sailed in each of the WAYS. Then come the seconds of
+vessels under way, and the seconds watched."""
+
+_STEPS, _UNITS = 8, np.array([16.0] * 8 + [2.0])
+"""A sealed sum of traffic takes a byte, with so many steps to a doubling beyond its unit."""
+_PARTS_OF_A_SQUARE, _MOST_PARTS = 4, 64
+_MOST_WAITING = 32
+
+
+class Kind(IntEnum):
+    RADAR = 0
+    AIS = 1
+    """It sees only the vessels that report themselves."""
+    GUESSED = 2
+    """It does not say what it watched."""
+
+
+class Raster(NamedTuple):
+    squares: Ints
+    sums: Floats
+    """(squares, LAYERS)"""
+    hours: NDArray[np.uint32]
+    """Of each square: a bit for each hour of the day in which it was watched."""
+
+
+class Packed(Struct, frozen=True, array_like=True):
+    day: int
+    kind: Kind
+    first_s: float
+    last_s: float
+    """Its watch began and ended so long after the day's start."""
+    most_s: float
+    """The longest that any square was watched. It is 0 while the sums are kept exactly."""
+    data: bytes
+
+    def raster(self) -> Raster:
+        width = 8 + LAYERS * (1 if self.most_s else 4)
+        data = np.frombuffer(zlib.decompress(self.data), np.uint8).reshape(width, -1).T
+        steps, hours = data[:, :8].copy().view("<u4").T
+        if self.most_s:
+            sums = np.empty((len(data), LAYERS))
+            sums[:, :WATCHED] = _SCALE[data[:, 8:-1]] * _UNITS
+            sums[:, WATCHED] = self.most_s * (data[:, -1] / 255) ** 2
+        else:
+            sums = data[:, 8:].copy().view("<f4").astype(float)
+        return Raster(steps.cumsum(dtype=np.int64), sums, hours)
+
+
+_SCALE = np.exp2(np.arange(256) / _STEPS) - 1
+
+
+class Sheet:
+    """One that still takes batches. It adds them up a few at a time, which costs far less."""
+
+    def __init__(self, grid: Grid, day: int, kind: Kind) -> None:
+        self._grid, self._day, self._kind, self._start = grid, day, kind, grid.start(day)
+        self._first_s, self._last_s = math.inf, -math.inf
+        self._raster = Raster(np.zeros(0, np.int64), np.zeros((0, LAYERS)), np.zeros(0, np.uint32))
+        self._rows: list[tuple[Places, Places, Floats]] = []
+        self._watches: list[tuple[Ints, Floats, int]] = []
+
+    @classmethod
+    def of(cls, grid: Grid, packed: Packed) -> "Sheet":
+        sheet = cls(grid, packed.day, packed.kind)
+        sheet._first_s, sheet._last_s = packed.first_s, packed.last_s
+        sheet._raster = packed.raster()
+        return sheet
+
+    def sail(self, places: Places, ways: Places, seconds: Floats) -> None:
+        """Of vessels that have come these ways to these places."""
+        self._rows.append((places, ways, seconds))
+        if len(self._rows) >= _MOST_WAITING:
+            self._add_up()
+
+    def watch(self, water: Cover, from_t: float, until_t: float) -> None:
+        from_s, until_s = from_t - self._start, until_t - self._start
+        self._first_s, self._last_s = min(self._first_s, from_s), max(self._last_s, until_s)
+        hours = (1 << math.ceil(until_s / 3600)) - (1 << int(from_s // 3600))
+        self._watches.append((water[0], water[1] * (until_s - from_s), hours))
+        if len(self._watches) >= _MOST_WAITING or len(water[0]) * 8 > self._grid.size:
+            self._add_up()
+
+    def watch_as_before(self, water: Ints) -> None:
+        """Takes these squares, and all its others, for watched as long as any has been."""
+        if not np.isin(water, self._raster.squares, assume_unique=True).all():
+            self._watches.append((water, np.zeros(len(water)), 0))
+            self._add_up()
+            _, sums, hours = self._raster
+            sums[:, WATCHED], hours[:] = sums[:, WATCHED].max(), np.bitwise_or.reduce(hours)
+
+    def _add_up(self) -> None:
+        old, (sailed, layers, amounts) = self._raster, self._drawn()
+        is_used = np.zeros(self._grid.size, bool)
+        for some in old.squares, sailed, *(watch[0] for watch in self._watches):
+            is_used[some] = True
+        squares, place = np.flatnonzero(is_used), np.empty(self._grid.size, np.int64)
+        place[squares] = np.arange(count := len(squares))
+        sums = np.bincount(place[sailed] * LAYERS + layers, amounts, count * LAYERS).astype(float)
+        new = Raster(squares, sums.reshape(count, LAYERS), np.zeros(count, np.uint32))
+        new.sums[place[old.squares]] += old.sums
+        new.hours[place[old.squares]] = old.hours
+        for water, seconds, hours in self._watches:
+            new.sums[place[water], WATCHED] += seconds
+            new.hours[place[water]] |= hours
+        self._raster, self._rows, self._watches = new, [], []
+
+    def _drawn(self) -> tuple[Ints, Ints, Floats]:
+        """The squares, layers and amounts of the rows that wait. A long way is cut into parts."""
+        if not self._rows:
+            return np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0)
+        places, ways, seconds = map(np.concatenate, zip(*self._rows, strict=True))
+        parts = np.ceil(abs(ways) * _PARTS_OF_A_SQUARE / self._grid.square_m).clip(1, _MOST_PARTS)
+        row = np.repeat(np.arange(len(ways)), parts.astype(int))
+        back = (np.arange(len(row)) - (parts.cumsum() - parts)[row] + 0.5) / parts[row]
+        at, inside = self._grid.squares(places[row] - back * ways[row])
+        row = row[inside]
+        way, beyond = np.divmod(np.angle(ways), np.pi / 4)
+        metres = abs(ways) * 2**0.5 * np.sin([np.pi / 4 - beyond, beyond])  # They add up to it.
+        layers = np.array([way % 8, (way + 1) % 8, np.full(len(way), SECONDS)], np.int64)
+        amounts = np.vstack([metres, seconds]) / parts
+        return np.tile(at, 3), layers[:, row].ravel(), amounts[:, row].ravel()
+
+    def packed(self, exactly: bool = False) -> Packed:
+        self._add_up()
+        (squares, sums, hours), most_s = self._raster, 0.0
+        if exactly:
+            codes = sums.astype("<f4").view(np.uint8)
+        else:
+            most_s = float(sums[:, WATCHED].max(initial=1e-9))
+            traffic = _STEPS * np.log2(1 + sums[:, :WATCHED].clip(0) / _UNITS)
+            levels = np.c_[traffic, 255 * np.sqrt(sums[:, WATCHED] / most_s)]
+            codes = np.rint(levels).clip(0, 255).astype(np.uint8)
+        where = np.c_[np.diff(squares, prepend=0), hours].astype("<u4").view(np.uint8)
+        data = zlib.compress(np.hstack([where, codes]).T.tobytes(), 1 if exactly else 6)
+        return Packed(self._day, self._kind, self._first_s, self._last_s, most_s, data)

@@ -1,0 +1,102 @@
+"""A *tally*: the sheets of some batches of one craft, and a label that says exactly which.
+
+A batch has a *position*: its stream, and its number there. It also has a call. A summary counts
+positions, so those tell what a station lacks. But two histories of a craft may have one call at two
+positions, so calls tell what would count twice.
+"""
+
+from collections.abc import Iterable
+from hashlib import blake2b
+from typing import NamedTuple
+
+from msgspec import Struct, msgpack
+
+from wakemap.history.sheet import Packed
+
+Position = tuple[int, int]
+
+
+class Run(NamedTuple):
+    """Consecutive calls of one feed, or positions of one stream, whose `feed` is then 0."""
+
+    stream: int
+    feed: int
+    first: int
+    last: int
+
+
+Runs = tuple[Run, ...]
+
+
+def united(runs: Iterable[Run]) -> Runs:
+    """In order, and with none that meet."""
+    found: list[Run] = []
+    for run in sorted(runs):
+        if found and found[-1][:2] == run[:2] and run.first <= found[-1].last + 1:
+            found[-1] = found[-1]._replace(last=max(found[-1].last, run.last))
+        else:
+            found.append(run)
+    return tuple(found)
+
+
+def count(runs: Iterable[Run]) -> int:
+    return sum(run.last - run.first + 1 for run in runs)
+
+
+def beyond(runs: Runs, others: Runs) -> int:
+    """How many the others lack."""
+    return count(united(runs + others)) - count(others)
+
+
+class Head(NamedTuple):
+    """What a craft's summary has had at some moment."""
+
+    positions: int
+    rows: int
+    generation: int
+    first_day: int
+    last_day: int
+    """All that it has added to the map is of these days."""
+
+
+class Label(Struct, frozen=True, array_like=True):
+    craft: int
+    generation: int
+    before: Head
+    """As it was before this tally's first batch."""
+    positions: Runs
+    calls: Runs
+    rows: int
+    """With those that were only counted."""
+    days: dict[int, tuple[int, int]]
+    """The batches and the rows that add to each."""
+
+    @property
+    def first(self) -> Position:
+        """Every draft of a tally has the same."""
+        return self.positions[0].stream, self.positions[0].first
+
+    @property
+    def last(self) -> Position:
+        return self.positions[-1].stream, self.positions[-1].last
+
+    @property
+    def tips(self) -> dict[int, int]:
+        """The last position in each stream."""
+        return {run.stream: run.last for run in self.positions}
+
+    def meets(self, other: "Label") -> bool:
+        pairs = (self.calls, other.calls), (self.positions, other.positions)
+        return any(beyond(own, others) < count(own) for own, others in pairs)
+
+
+class Tally(Struct, frozen=True, array_like=True):
+    label: Label
+    sheets: tuple[Packed, ...]
+
+
+decode = msgpack.Decoder(Tally).decode
+
+
+def name_of(encoded: bytes) -> bytes:
+    return blake2b(encoded, digest_size=12).digest()

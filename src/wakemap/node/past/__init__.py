@@ -1,0 +1,1 @@
+"""Runs `wakemap.history` on a real disk and network."""

@@ -1,0 +1,277 @@
+"""A station fetches tallies from all members that a direct link reaches, and answers from them."""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import date
+from math import inf
+from typing import Any, NamedTuple
+
+import aiohttp
+from yarl import URL
+
+from wakemap import model
+from wakemap.credentials import Bundle
+from wakemap.history import Grid, accounts, head_of
+from wakemap.history.accounts import Account
+from wakemap.history.archive import Cursor
+from wakemap.history.past import Past
+from wakemap.history.places import Place
+from wakemap.history.tally import Head, Label
+from wakemap.node.links import addresses
+from wakemap.node.past import letters
+from wakemap.node.past.keeping import Keeping
+from wakemap.node.past.letters import Reply, Request
+from wakemap.node.reading.recall import Recall
+from wakemap.node.refusal import Refusal
+from wakemap.past_replies import Missing
+from wakemap.replication import Face, Reading, Site, round_of
+
+_ASK_EVERY_S, _ASK_STATIONS_EVERY_S, _AGAIN_S = 30.0, 10.0, 5.0
+_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=20)
+_LABELS_WAIT_S = 0.5
+_AT_ONCE = 32
+_TABLES_EVERY_S = 10.0
+_OLD_ROUNDS = 64
+"""So many boots ago, a stream is taken to be whole without a look at the lists of boots."""
+
+log = logging.getLogger(__name__)
+
+
+class Days(NamedTuple):
+    """What a place has had on some days."""
+
+    whole: dict[str, Any]
+    periods: list[dict[str, Any]]
+    """Each has the fields of a reply, from `from` and `to` to `missing`."""
+    known: list[int]
+    """All the days that the station has a tally of, in order."""
+
+
+@dataclass
+class _Source:
+    asked_at: float = -inf
+    positions: int = -1
+    """Of its summary here, when it was last asked."""
+    fetching: asyncio.Task[None] | None = None
+    trouble: str = ""
+    is_short_of_room: bool = False
+    showing: tuple[int, asyncio.Task[list[Label]]] | None = None
+    """Its labels, asked for when its summary here had so many positions."""
+
+
+@dataclass
+class _Waiting:
+    """The tallies that the archive has yet to admit."""
+
+    opening: int = -1
+    upto: int = 0
+    labels: dict[int, Label] = field(default_factory=dict)
+
+
+def _positions(reading: Reading | None) -> int:
+    return reading.batches + reading.repeats if reading else 0
+
+
+class Gathering:
+    def __init__(self, bundle: Bundle, craft: Face, grid: Grid, keeping: Keeping, recall: Recall):
+        self._bundle, self._craft, self._keeping, self._recall = bundle, craft, keeping, recall
+        self.grid, self._archive, self._in_thread = grid, keeping.archive, keeping.in_thread
+        self._past = Past(grid, keeping.archive, keeping.folder)
+        self._sources: dict[int, _Source] = {}
+        self._cursors: dict[int, Cursor] = {}
+        self._accounts: Mapping[int, Account] = {}
+        self._waiting, self._room = _Waiting(), asyncio.Semaphore(_AT_ONCE)
+        self._session: aiohttp.ClientSession | None = None
+        self._unmade: set[tuple[int, int]] = set()
+        self._tables_at, self._trouble = -inf, ""
+
+    @property
+    def short_of_room(self) -> list[int]:
+        own = [self._craft.me] * self._keeping.is_short_of_room
+        return sorted(own + [key for key, its in self._sources.items() if its.is_short_of_room])
+
+    async def close(self) -> None:
+        for source in self._sources.values():
+            for task in filter(None, (source.fetching, source.showing and source.showing[1])):
+                task.cancel()
+        if self._session:
+            await self._session.close()
+
+    async def tend(self) -> None:
+        """About once a second."""
+        try:
+            await self._admit()
+            generations = self._craft.roster.generations()
+            self._accounts = await self._in_thread(self._past.accounts, generations)
+            self._cursors = await self._in_thread(self._archive.cursors)
+            self._fetch_what_is_due()
+            await self._make_tables()
+            self._trouble = ""
+        except (OSError, Refusal) as error:
+            if not self._trouble:
+                log.error("cannot keep the past (%s); trying on", error)
+            self._trouble = str(error) or "its disk is slow or full"
+
+    async def _admit(self) -> None:
+        if self._waiting.opening != self._archive.openings:
+            self._waiting = _Waiting(self._archive.openings)
+        waiting = self._waiting
+        waiting.labels |= await self._in_thread(self._archive.waiting, waiting.upto)
+        waiting.upto = max([waiting.upto, *waiting.labels])
+        if due := {key: its for key, its in waiting.labels.items() if self._is_counted(its)}:
+            await self._recall.wait(self._craft.changes)  # No restart takes that summary back.
+            await self._in_thread(self._archive.admit, due)
+            waiting.labels = {key: its for key, its in waiting.labels.items() if key not in due}
+
+    def _is_counted(self, label: Label) -> bool:
+        if not (reading := self._craft.readings.get(label.craft)):
+            return False
+        tips = {s: n for s, n in label.tips.items() if round_of(s) >= reading.before - _OLD_ROUNDS}
+        return bool(self._craft.reflects(tips))
+
+    async def _make_tables(self) -> None:
+        """Those of the days that have ceased to change, for a second at a time."""
+        if (now := time.monotonic()) < self._tables_at:
+            return
+        generations = self._craft.roster.generations()
+        was, self._unmade = self._unmade, {*await self._in_thread(self._past.unmade, generations)}
+        for day, _ in sorted(was & self._unmade, reverse=True):
+            if day < self.grid.day(time.time()):
+                await self._in_thread(self._past.make, day, generations)
+            if time.monotonic() > now + 1:
+                return
+        self._tables_at = now + _TABLES_EVERY_S
+
+    def _fetch_what_is_due(self) -> None:
+        craft, now = self._craft, time.monotonic()
+        for member in craft.everyone.difference(craft.silent()):
+            source, reading = (
+                self._sources.setdefault(member, _Source()),
+                craft.readings.get(member),
+            )
+            lacks = _positions(reading) > self._accounts.get(member, Account()).positions
+            pause_s = _ASK_STATIONS_EVERY_S if member in craft.roster.stations else _ASK_EVERY_S
+            if lacks and reading and all(head.settled for head in reading.heads):
+                is_news = source.positions != _positions(reading)
+                pause_s = 0 if is_news else _AGAIN_S if source.trouble else pause_s
+            is_free = not source.fetching or source.fetching.done()
+            if is_free and now >= source.asked_at + pause_s and self._url(member):
+                source.asked_at, source.positions = now, _positions(reading)
+                source.fetching = asyncio.create_task(self._fetch(member, source, lacks))
+
+    def _url(self, member: int) -> URL | None:
+        """None unless both have a direct link. A radio has no room for tallies."""
+        own, card = map(self._craft.cards.get, (self._craft.me, member))
+        if not (own and card and own.presence.address and card.presence.address):
+            return None
+        host = addresses.split(card.presence.address)[0]
+        for site in (URL(note.api) for note in card.presence.notes if isinstance(note, Site)):
+            is_here = addresses.is_loopback(host) or card.presence.machine == own.presence.machine
+            if is_here or not addresses.is_loopback(site.host or ""):
+                is_any = addresses.is_any(site.host or "")
+                return (site.with_host(host) if is_any else site).with_path(letters.PATH)
+        return None
+
+    async def _call(self, member: int, after: Cursor, **wanted: bool) -> Reply:
+        """Raises ValueError if that fails. The letters vouch for themselves, so TLS need not."""
+        if not self._session:
+            connector = aiohttp.TCPConnector(ssl=False, limit=0, keepalive_timeout=2 * _ASK_EVERY_S)
+            self._session = aiohttp.ClientSession(connector=connector, timeout=_TIMEOUT)
+        request = Request(member, os.urandom(8), after, **wanted)
+        sent, url = letters.sealed(self._bundle, request), self._url(member) or ""
+        try:
+            async with self._session.post(url, data=sent, allow_redirects=False) as response:
+                response.raise_for_status()
+                writer, reply = letters.opened(self._bundle, await response.read(), Reply)
+        except (aiohttp.ClientError, OSError) as error:
+            raise ValueError(str(error) or "it does not answer") from error
+        if (writer, reply.nonce) != (member, request.nonce):
+            raise ValueError("another member answers at its address")
+        return reply
+
+    async def _fetch(self, member: int, source: _Source, with_drafts: bool) -> None:
+        after, has_more = self._cursors.get(member, Cursor()), True
+        try:
+            while has_more:
+                async with self._room:
+                    reply = await self._call(member, after, with_drafts=with_drafts)
+                    if reply.tallies or reply.cursor != after:
+                        await self._in_thread(
+                            self._archive.add, reply.tallies, (member, reply.cursor)
+                        )
+                after, has_more = reply.cursor, reply.has_more
+            source.trouble, source.is_short_of_room = "", reply.is_short_of_room
+        except (ValueError, OSError) as error:
+            if not source.trouble:
+                log.warning(
+                    "cannot fetch the days of %s: %s", self._craft.roster.name(member), error
+                )
+            source.trouble = str(error)
+
+    async def _labels(self, member: int) -> list[Label]:
+        try:
+            after = self._cursors.get(member, Cursor())
+            return (await self._call(member, after, only_labels=True)).labels
+        except ValueError:
+            return []
+
+    async def ask(self, place: Place, periods: Sequence[range]) -> Days:
+        """`periods` are spans of days that follow each other. Raises OSError if the disk fails."""
+        told = await self._in_thread(
+            self._past.ask, place, periods, self._craft.roster.generations()
+        )
+        every = range(periods[0].start, periods[-1].stop)
+        missing: dict[int, list[Missing]] = {day: [] for day in every}
+        names = {day: date.fromordinal(day).isoformat() for day in every}
+        for craft, by_day in await self._missing(told.accounts, every):
+            name = self._craft.roster.name(craft)
+            for day, rows in by_day.items():
+                missing[day].append({"craft": name, "day": names[day], "rows": rows})
+
+        def dated(days: range, figures: dict[str, Any]) -> dict[str, Any]:
+            lacked = [entry for day in days for entry in missing[day]]
+            return {"from": names[days[0]], "to": names[days[-1]], **figures, "missing": lacked}
+
+        return Days(dated(every, told.whole), [*map(dated, periods, told.periods)], told.days)
+
+    async def _missing(
+        self, told: Mapping[int, Account], days: range
+    ) -> Iterator[tuple[int, dict[int, int]]]:
+        """A craft's labels date its newest batches, if they are asked for after those have come."""
+        readings, roster = dict(self._craft.readings), self._craft.roster
+        own = {key: told.get(key) or Account(roster.generation(key)) for key in sorted(readings)}
+        lacking = [key for key in own if _positions(readings[key]) > own[key].positions]
+        asked = {key: task for key in lacking if (task := self._showing(key, readings[key]))}
+        waiting = [*self._waiting.labels.values()]
+        if asked:
+            await asyncio.wait(asked.values(), timeout=_LABELS_WAIT_S)
+
+        def of(craft: int) -> tuple[int, dict[int, int]]:
+            shown = asked[craft].result() if craft in asked and asked[craft].done() else []
+            shown = [label for label in shown + waiting if label.craft == craft]
+            head = self._head(readings[craft], is_dated=craft in lacking)
+            return craft, accounts.missing(own[craft], head, readings[craft].version, shown, days)
+
+        return map(of, own)
+
+    def _showing(self, craft: int, reading: Reading) -> asyncio.Task[list[Label]] | None:
+        source = self._sources.setdefault(craft, _Source())
+        if source.trouble or not self._url(craft) or craft not in self._craft.everyone:
+            return None
+        if not source.showing or source.showing[0] != _positions(reading):
+            source.showing = _positions(reading), asyncio.create_task(self._labels(craft))
+        return source.showing[1]
+
+    def _head(self, reading: Reading, is_dated: bool) -> Head:
+        """Only a settled body has all its dates."""
+        bodies, days = [head.body for head in reading.heads if head.body], (0, date.max.toordinal())
+        if is_dated and all(head.settled and not head.chain.coarse for head in reading.heads):
+            found = [head_of(self.grid, 0, body)[-2:] for body in bodies]
+            found = [its for its in found if its[0] <= its[1]] or [(1, 0)]
+            days = min(its[0] for its in found), max(its[1] for its in found)
+        rows = sum(model.measurements(its.body) for its in reading.mapped) + reading.unmapped_rows
+        return Head(_positions(reading), rows, max(map(model.generation, bodies), default=0), *days)

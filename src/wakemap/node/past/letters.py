@@ -1,0 +1,59 @@
+"""What a station asks of an archive over HTTP, and what it is told.
+
+A bundle holds no API key and no authority for TLS. So each letter is signed by the member that
+wrote it, and encrypted under a secret of the fleet's bundles.
+"""
+
+import hmac
+import os
+from typing import TypeVar
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+from msgspec import Struct, msgpack
+
+from wakemap.credentials import Bundle, sign, verify
+from wakemap.history.archive import Cursor
+from wakemap.history.tally import Label
+
+PATH, MEDIA_TYPE = "/v1/tallies", "application/octet-stream"
+_NONCE_BYTES = 12
+_T = TypeVar("_T", "Request", "Reply")
+
+
+class Request(Struct, tag=True):
+    to: int
+    nonce: bytes
+    after: Cursor
+    only_labels: bool = False
+    with_drafts: bool = False
+
+
+class Reply(Struct, tag=True):
+    nonce: bytes
+    cursor: Cursor
+    has_more: bool
+    tallies: list[bytes]
+    labels: list[Label]
+    is_short_of_room: bool
+
+
+def _cipher(bundle: Bundle) -> ChaCha20Poly1305:
+    return ChaCha20Poly1305(hmac.digest(bundle.token_secret, b"wakemap tallies", "sha256"))
+
+
+def sealed(bundle: Bundle, letter: Request | Reply) -> bytes:
+    signed = bundle.certificate, sign(bundle.private_key, b"letter", msgpack.encode(letter))
+    nonce = os.urandom(_NONCE_BYTES)
+    return nonce + _cipher(bundle).encrypt(nonce, msgpack.encode(signed), None)
+
+
+def opened(bundle: Bundle, data: bytes, kind: type[_T]) -> tuple[int, _T]:
+    """With the member that wrote it. Raises ValueError unless it is one of this fleet."""
+    try:
+        plain = _cipher(bundle).decrypt(data[:_NONCE_BYTES], data[_NONCE_BYTES:], None)
+    except InvalidTag:
+        raise ValueError("it is not of this fleet") from None
+    certificate, signed = msgpack.decode(plain, type=tuple[bytes, bytes])
+    member, key = bundle.open_certificate(certificate)
+    return member, msgpack.decode(verify(key, b"letter", signed), type=kind)

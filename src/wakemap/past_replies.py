@@ -1,0 +1,92 @@
+"""The replies about past days, whose types a station and the Python client share."""
+
+from typing import Annotated, Literal, NotRequired, TypedDict
+
+from msgspec import Meta
+
+from wakemap.replies import (
+    Count,
+    FinishedByCraft,
+    Margin,
+    MarginCause,
+    Share,
+    Time,
+    TimeMargin,
+    Version,
+)
+
+
+class Missing(TypedDict):
+    """The answer may lack up to so many `rows` of that craft and day, or some of its watch."""
+
+    craft: str
+    day: str
+    rows: Count
+
+
+_Dates = TypedDict("_Dates", {"from": str, "to": str})
+
+
+class _Days(_Dates):
+    hours: Annotated[float, Meta(ge=0, description="Those watched, in whole or in part.")]
+    missing: list[Missing]
+
+
+class _PlacesDays(_Days):
+    watched: Share
+    last_watched: Time | None
+    last_watched_margin: TimeMargin
+
+
+class GateDays(_PlacesDays):
+    """Vessels an hour, in the `hours` of those days."""
+
+    rightward: float
+    leftward: float
+    margins: dict[Literal["rightward", "leftward"], Margin]
+    margin_causes: dict[Literal["rightward", "leftward"], MarginCause]
+
+
+class ZoneDays(_PlacesDays):
+    """The vessels under way, on average over the `hours` of those days."""
+
+    vessels: float
+    margin: Margin
+    margin_cause: MarginCause
+
+
+class CellsDays(_Days):
+    """Means over each cell, by rows from the south. `hours` is that of the watched cells."""
+
+    densities: list[float]
+    density_margins: list[Margin]
+    margin_causes: list[MarginCause]
+    watched_s: list[float]
+    last_watched: list[Time | None]
+    last_watched_margins: list[TimeMargin]
+
+
+class _PastRead(TypedDict):
+    version: Version
+    finished: FinishedByCraft
+    repeats: Count
+    token: str
+    digest: str
+    left_out: NotRequired[list[str]]
+    time_zone: str
+    note: NotRequired[Annotated[str, Meta(description="Why `hours` is 0.")]]
+    short_of_room: NotRequired[Annotated[list[str], Meta(description="Their disks are.")]]
+
+
+class PastGate(GateDays, _PastRead):
+    periods: NotRequired[list[GateDays]]
+
+
+class PastZone(ZoneDays, _PastRead):
+    periods: NotRequired[list[ZoneDays]]
+
+
+class PastCells(CellsDays, _PastRead):
+    lon: list[float]
+    lat: list[float]
+    periods: NotRequired[list[CellsDays]]
