@@ -24,11 +24,13 @@ class Identity(NamedTuple):
 
     @classmethod
     def of(cls, path: Path) -> "Identity":
-        with open(path, "rb") as file:
-            fd = file.fileno()
+        fd = os.open(path, os.O_RDONLY)
+        try:
             generation = _ask(fd, _FS_IOC_GETVERSION, bytes(8))
             subvolume = _ask(fd, _BTRFS_IOC_INO_LOOKUP, _BTRFS_ROOT)
             return cls(generation, subvolume, born_ns(fd), os.fstat(fd).st_mtime_ns)
+        finally:
+            os.close(fd)
 
     def is_still(self, was: "Identity") -> bool:
         """FAT rounds a time down once the file has left the cache."""

@@ -143,15 +143,16 @@ class Driver:
             self._guard(self._drain)
 
     def _drain(self) -> None:
-        while fold := self._core.take_fold():
+        core = self._core
+        while fold := core.take_fold():
             fold.done(self.fold(fold))
         self._send()
-        (roster, kept), self._told_of = self._told_of, (self.craft.roster, self.kept)
-        if roster is not self.craft.roster:
+        (roster, kept), self._told_of = self._told_of, (core.members.roster, core.heard.kept)
+        if is_new := roster is not core.members.roster:
             self.on_roster()
-        if (advanced := self._core.take_advanced()) or roster is not self.craft.roster:
+        if (advanced := core.take_advanced()) or is_new:
             self.on_advanced(advanced)
-        if kept != self.kept:
+        if kept != core.heard.kept:
             self.on_kept()
         self._set_timer()
         self._start_writes()
@@ -185,9 +186,10 @@ class Driver:
             self._commits.put(records)  # Last, or its thread would take turns with this one.
 
     def _send(self, farewell: bool = False) -> None:
-        io, to_wire, format_ = self._io, self.release.to_wire, self.craft.roster.format
+        io, to_wire, roster = self._io, self.release.to_wire, self._core.members.roster
+        format_ = roster.format
         if self._direct:
-            self._direct.sessions.retire(self.craft.roster.retired)
+            self._direct.sessions.retire(roster.retired)
         for address, datagram in io.take_datagrams() if io.datagrams else ():
             message = datagram if datagram == BECKON else to_wire(datagram, format_)
             if self._radio and address.startswith(ON_AIR):  # Only to or from a retired craft.

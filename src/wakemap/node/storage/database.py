@@ -170,6 +170,7 @@ class Database:
             ]
             self._read()
             self._descriptor, self._stamp = descriptor, Stamp(path, descriptor)
+            self._stamps = *(journal.stamp for journal in self._journals), self._stamp
             self._dates_reads = self._stamp.dates_reads()
             self._write_parity()
             sync(folder)
@@ -282,10 +283,8 @@ class Database:
 
     def fates(self) -> dict[Fate, str]:
         """Of the files that others have touched, each with the name of one."""
-        stamps = *(journal.stamp for journal in self._journals), self._stamp
-        found = {stamp.fate(): stamp.path.name for stamp in stamps}
-        found.pop(Fate.UNTOUCHED, None)
-        if Fate.REMOVED in found and not self._dates_reads:
+        found = {fate: stamp.path.name for stamp in self._stamps if (fate := stamp.fate())}
+        if found and Fate.REMOVED in found and not self._dates_reads:
             found[Fate.CARRIED_OFF] = found.pop(Fate.REMOVED)
         return found
 

@@ -38,6 +38,7 @@ class PlacedStore(Store):
     def __init__(self, folder: Path, holder: str) -> None:
         self._found = migrate.ledger_files(folder, born_ns)  # Opening makes the missing ones.
         self._turn, self._bound, self.is_copy = 0, False, False
+        self._canaries = [folder / f"ledger.canary-{place}" for place in range(_RING)]
         super().__init__(folder, holder)
         self._replace(range(self._turn + 1, self._turn + _RING), durably=True)
 
@@ -56,7 +57,7 @@ class PlacedStore(Store):
         super()._migrate()
 
     def _canary(self, turn: int) -> Path:
-        return self._folder / f"ledger.canary-{turn % _RING}"
+        return self._canaries[turn % _RING]
 
     def _identity(self, turn: int) -> Identity | None:
         try:
@@ -68,7 +69,7 @@ class PlacedStore(Store):
         with suppress(OSError):  # A full disk takes none, and `commit` then keeps the last.
             for canary in map(self._canary, turns):
                 canary.unlink(missing_ok=True)
-                canary.touch(0o600)
+                canary.touch(0o600, exist_ok=False)
             if durably:
                 sync(self._folder)
 

@@ -9,7 +9,6 @@ _LONG_AGO_NS = 10**18
 
 
 class Fate(Enum):
-    UNTOUCHED = "is as it was"
     CHANGED = "has been written by another program"
     REMOVED = "has been removed"
     CARRIED_OFF = "has been removed, and may have been moved to another disk"
@@ -19,7 +18,7 @@ class Fate(Enum):
 
 class Stamp:
     def __init__(self, path: Path, descriptor: int) -> None:
-        self.path, self._descriptor = path, descriptor
+        self.path, self._name, self._descriptor = path, os.fsencode(path), descriptor
         self.renew()
         self.note_own_read()
 
@@ -38,15 +37,16 @@ class Stamp:
         """After this craft's own write."""
         self._was = os.fstat(self._descriptor)
 
-    def fate(self) -> Fate:
+    def fate(self) -> Fate | None:
+        """None if it is as it was."""
         try:
-            now, was = self.path.stat(), self._was
+            now, was = os.stat(self._name), self._was
         except FileNotFoundError:
             return self._fate_without_its_name()
-        if not os.path.samestat(now, was):
+        if now.st_ino != was.st_ino or now.st_dev != was.st_dev:
             return Fate.REPLACED
-        is_same = (now.st_size, now.st_mtime_ns) == (was.st_size, was.st_mtime_ns)
-        return Fate.UNTOUCHED if is_same else Fate.CHANGED
+        is_same = now.st_size == was.st_size and now.st_mtime_ns == was.st_mtime_ns
+        return None if is_same else Fate.CHANGED
 
     def _fate_without_its_name(self) -> Fate:
         """A move to another disk reads a file, and removes it."""

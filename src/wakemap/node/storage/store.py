@@ -217,6 +217,8 @@ class Store:
 
     def _inspect(self, thoroughly: bool) -> None:
         fates = self._database.fates()
+        if not (fates or thoroughly or self._displaced):
+            return None
         if fate := next((its for its in (Fate.REPLACED, Fate.MOVED) if its in fates), None):
             return self._give_way(fates[fate], fate)
         self._displaced = ""
