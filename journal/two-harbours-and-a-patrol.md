@@ -53,6 +53,17 @@ Of the other 49 harbours, only two have other bodies now. All their 213 margins 
 That craft is taken to have watched the second sensor's water for 96 hours, where the truth is 52. The high reading would take the nights off, but one lane's piece spans both waters and so never falls silent, and of the other lane's 44 silent hours it takes off 33.
 It could let a craft that has two callers watch for only as long as its shortest neighbour. That would widen the margins of all such craft for a class that holds 98.9%, so we left it as the tail of a 95% margin.
 
+A second reader tried two narrower rules on the same 50 harbours, which have 3,981 answers. Neither changes a figure or a stated watch's margin.
+
+| For a craft with two callers, each cell may have lapsed for | Margins over 2% wider | This harbour's misses | The first three tops, over the truth |
+|---|---|---|---|
+| Its own piece's lapses, as now | | 11 | 0.86, 0.83, 0.84 |
+| The longest of any of the craft's pieces | 154 | 10 | 0.86, 0.89, 0.92 |
+| [That, with no allowance for ordinary gaps](patches/the-longest-lapse-of-two-callers.patch) | 330, by up to half | 10 | 0.94, 0.96, 0.99 |
+
+With the second rule the high reading has the true 52 hours, so the hours are not all of the cause. Both worst readings hold at once here, and the truth lies at the very edge, where chance and a sensor that misses a tenth of its reports decide.
+More width would be tuned to one seed and paid for by all others. So it stays a miss: one harbour in fifty, of a margin that allows one answer in twenty.
+
 ## The patrol whose means held 87%
 
 These are worlds of the kind `patrol`, with eight craft in still water, after three hours. The simulator gives a vessel that ends its voyage a new id, but lets it keep its own speed. A lane's few dozen vessels thus come round for ever, and their mean speed never reaches the lane's, which the score takes for the truth.

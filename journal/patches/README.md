@@ -49,3 +49,4 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [write-a-callers-card](write-a-callers-card.patch) | 90056d54 | [lost-disk-saves-in-a-finished-round](../bugs/lost-disk-saves-in-a-finished-round.md) |
 
 The files `adapted-bug-scripts*.patch` apply to no commit. They adapt the bug scripts that outside testers wrote, which are not in this repository.
+| [the-longest-lapse-of-two-callers](the-longest-lapse-of-two-callers.patch) | 4329989d | [two-harbours-and-a-patrol](../two-harbours-and-a-patrol.md) |
