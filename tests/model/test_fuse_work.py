@@ -5,14 +5,19 @@ from threading import Lock
 
 import numpy as np
 import pytest
+from passages import Fleet
+from regular_traffic import departures, disc, observe, reports, route
 
 from wakemap import model
 from wakemap.area import Area
+from wakemap.lab.accuracy.timetables import MIDDLE, MONDAY_T
 from wakemap.lab.bench import ageing
 from wakemap.lab.worlds import make_world
 from wakemap.model.fuse.posterior import footprints
+from wakemap.model.fuse.present.week import Week
 from wakemap.model.publish import body
 from wakemap.model.publish.stays import Stays
+from wakemap.model.publish.week import Timetables
 
 CRAFT = 24
 pytestmark = pytest.mark.long
@@ -159,3 +164,44 @@ def test_an_index_finds_the_same_cells_as_a_search_of_all_and_tries_few(monkeypa
     for box in map(footprints.box, xy.T[::-999, None]):
         assert len(found := index.reaching(box)) and found.tolist() == plain(box, places).tolist()
     assert np.mean([each.shape[1] for each in tried]) < 20_500 / 4
+
+
+@pytest.fixture(scope="module")
+def shifts():
+    """Twelve radars in a row after two hours, and each after ten minutes more."""
+    fleet, later = Fleet(), {}
+    lanes = {str(k): MIDDLE + 1500j * k for k in range(12)}
+    rows = {k: reports(route(departures(range(-1, 3)), at, 2000)) for k, at in lanes.items()}
+    for hours, bodies in ((0, 2), early := {}), ((2, 2.15), later):
+        for name, middle in lanes.items():
+            observe(fleet, name, rows[name], hours, 600, disc(middle, 2000))
+        bodies.update(fleet.coarse)
+    return early, later
+
+
+def other_times(fused):
+    x, y = fused.cells.mean[:3, :2].T
+    maps = fused.during("all"), fused.at(MONDAY_T + 4000)
+    return [(its.patterns, *everything(its, x, y)) for its in maps]
+
+
+def test_only_the_streams_that_changed_lay_out_their_hours_again(shifts, monkeypatch):
+    (early, later), fuser, calls, plain = shifts, model.Fuser(), [], Timetables.watched_s
+    other_times(fuser.fuse(early))
+    monkeypatch.setattr(Timetables, "watched_s", lambda *its: calls.append(its[0]) or plain(*its))
+    found = other_times(fuser.fuse(newer := early | {"5": later["5"]}))
+    assert len(set(calls)) == 1
+    np.testing.assert_equal(found, other_times(model.Fuser().fuse(newer)))
+
+
+def test_maps_are_prepared_for_other_times_only_while_those_are_asked_about(shifts, monkeypatch):
+    (bodies, later), fuser, laid_out, plain = shifts, model.Fuser(), [], Week.__init__
+    monkeypatch.setattr(Week, "__init__", lambda *its: laid_out.append(1) or plain(*its))
+    ahead = []
+    for count, name in enumerate(list(later)[:9]):
+        laid_out.clear()
+        fused = prepared(fuser, bodies := bodies | {name: later[name]})
+        ahead.append(len(laid_out))
+        if count < 3:
+            other_times(fused)
+    assert ahead == [0, 0, 1, 1, 1, 1, 0, 0, 0]

@@ -1,7 +1,7 @@
 """The components of all streams as flat arrays, decoding only the bodies whose cells changed."""
 
 from collections.abc import Mapping, Sequence
-from functools import reduce
+from functools import partial, reduce
 from itertools import chain, pairwise
 from operator import add
 from typing import NamedTuple
@@ -44,9 +44,8 @@ class Census(NamedTuple):
     def slots(self, seconds: Floats) -> Floats:
         """(c, SLOTS): the components' vessel time, by the hour of the day and by the day."""
         pairs = zip(self.watches.each, np.split(seconds, self.starts[1:]), strict=False)
-        return np.vstack(
-            [np.zeros((0, SLOTS)), *(watch.timetables.slots(own) for watch, own in pairs)]
-        )
+        each = (watch.kept("slots", partial(watch.timetables.slots, s), s) for watch, s in pairs)
+        return np.vstack([np.zeros((0, SLOTS)), *each])
 
 
 class _Decoded(NamedTuple):
