@@ -32,11 +32,17 @@ def meet(boxes: Floats, tiles: Ints) -> NDArray[np.bool_]:
     return np.asarray(across & (south <= y + stays.TILE_M) & (y <= north))
 
 
+def _untimed(own: stays.Stays) -> tuple[bytes, bytes]:
+    return stays.columns(own.table).take(_UNTIMED, axis=1).tobytes(), own.corners.tobytes()
+
+
 class Waters:
     """Its methods are pure functions. It only remembers earlier work."""
 
-    def __init__(self, own: stays.Stays, key: bytes) -> None:
-        self._stays, self._key, table = own, key, own.table
+    def __init__(self, own: stays.Stays) -> None:
+        self._stays, table = own, own.table
+        self.kinds = sorted(set(stays.kinds(table).tolist()))
+        """Of its sensors. Its sums have a row for each."""
         filed = (table["source"] % 2 == 1) & (table["shape"] < stays.BOX)
         is_assumed = table["sensor"] == stays.ASSUMED
         self.guessed = filed | is_assumed & (table["shape"] >= stays.BOX)
@@ -61,8 +67,7 @@ class Waters:
 
     @classmethod
     def of(cls, own: stays.Stays, earlier: "Waters | None") -> "Waters":
-        key = stays.columns(own.table).take(_UNTIMED, axis=1).tobytes() + own.corners.tobytes()
-        return earlier if earlier and earlier._key == key else cls(own, key)
+        return earlier if earlier and _untimed(earlier._stays) == _untimed(own) else cls(own)
 
     def reached(self, near: Ints) -> Ints:
         """Those of some tiles that its stated stays reach. It is the same array for the same."""
@@ -96,27 +101,30 @@ class Waters:
         distinct = self._part(guessed)[0]
         if len(distinct.table) > _FEW:
             return distinct.covering_in_parts(x, y)
-        self._covered[use] = asked.tobytes(), (pairs := list(distinct.covering_in_parts(x, y)))
+        point, stay, share = distinct.covering(x, y)
+        pairs = [(point.copy(), stay.copy(), share.copy())]  # With no spare room.
+        self._covered[use] = asked.tobytes(), pairs
         return pairs
 
     def _sums(
         self, pairs: Iterable[_Pair], guessed: bool, seconds: Floats, shape: tuple[int, ...]
     ) -> Floats:
-        distinct, at, slot = self._part(guessed)
-        values, sums = np.zeros((2 * len(distinct.table), 3)), np.zeros((math.prod(shape), 6))
-        np.add.at(values, slot, seconds.T.take(at, axis=0))
+        (distinct, at, slot), width = self._part(guessed), 3 * len(self.kinds)
+        values, sums = np.zeros((len(distinct.table), width)), np.zeros((math.prod(shape), width))
+        np.add.at(values.reshape(-1, 3), slot, seconds.T.take(at, axis=0))
         for part in pairs:
-            sight.add(sums, *part, values.reshape(-1, 6))
-        return sums.T.reshape(2, 3, *shape)
+            sight.add(sums, *part, values)
+        return sums.T.reshape(len(self.kinds), 3, *shape)
 
     def _part(self, guessed: bool) -> tuple[stays.Stays, Ints, Ints]:
-        """The waters of its guessed stays or of the others. Then those stays, and for each, twice
-        its water's place plus its kind."""
+        """The waters of its guessed stays or of the others. Then those stays, and each one's row in
+        a table by water and kind."""
         if guessed not in self._parts:
-            own = self._stays.take(at := np.flatnonzero(self.guessed == guessed))
-            same, kinds = np.arange(len(at)), stays.kinds(own.table)
+            at = np.flatnonzero(self.guessed == guessed)
+            own = self._stays if len(at) == len(self.guessed) else self._stays.take(at)
+            same, kinds = np.arange(len(at)), stays.kinds(own.table) * (len(self.kinds) > 1)
             if (own.table["shape"] == stays.POLYGON).sum() > 1:  # Each file states the same water.
                 _, first, same = np.unique(stays.columns(own.table)[:, _WATER], True, True, axis=0)
                 own = own.take(first)
-            self._parts[guessed] = own, at, 2 * same.ravel() + kinds
+            self._parts[guessed] = own, at, len(self.kinds) * same.ravel() + kinds
         return self._parts[guessed]

@@ -4,18 +4,22 @@ Each stream keeps *sheets*: its stays, sampled at the pixels of some tiles. A pr
 of those, but takes its own stream exactly. At a rim, it takes all streams exactly.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from wakemap.area import Floats
 from wakemap.kernels import sight
 from wakemap.model.fuse.present.traffic import Traffic
-from wakemap.model.fuse.watches import EVER, LATELY, Watches, exposures
+from wakemap.model.fuse.watches import EVER, LATELY, Sheet, Watches, exposures
 from wakemap.model.fuse.waters import PIXEL_M, PIXELS
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, stays
 
 _MEMORY_S = pulses.MEMORY_S[:, None]
 _PERIODS = PIXELS**2 * np.arange(3)[:, None, None]
+_SHEETS_AT_ONCE = 32
+"""So many keep to the processor's cache."""
 _RIM = 0.75
 """A pixel with under this share of a neighbour's watch may lie across some stream's rim."""
 
@@ -23,35 +27,49 @@ _RIM = 0.75
 def at_probes(watches: Watches, cells: Traffic, own: Floats) -> tuple[Floats, Floats]:
     """(kinds, periods, probes, n) seconds, as in `own`, which are each cell's own stream's. Then
     (probes, n), the time as of which they are faded."""
-    x, y, now, fleet = cells.wide.real, cells.wide.imag, watches.now, np.zeros(own.shape)
-    column, row = np.floor(np.array([x, y]) / PIXEL_M).astype(np.int64) & PIXELS - 1
+    x, y, now = cells.wide.real.copy(), cells.wide.imag.copy(), watches.now
+    column, row = (np.floor(each / PIXEL_M).astype(np.int64) & PIXELS - 1 for each in (x, y))
     wanted, tile = _distinct(stays.tiles_of(x, y))
-    pixel, stacks = column * PIXELS + row, watches.stacks(wanted)
+    pixel, sheets = column * PIXELS + row, watches.sheets(wanted)
     tile_t = np.full(len(wanted), -np.inf)
-    for stream, place, _ in stacks.values():
+    for stream, place in (_rows(each, wanted) for each in sheets.values()):
         np.maximum.at(tile_t, place, now[stream])
-    t, own_t = tile_t.take(tile), now.take(cells.stream)
-    at_rim = (own[:, EVER] > 0) & np.c_[[kind not in stacks for kind in (0, 1)]][..., None]
-    left = np.exp((own_t - t).clip(max=0) / _MEMORY_S[:, None])
-    for kind, (stream, place, stack) in stacks.items():
-        slots = np.full((len(now), len(wanted)), -1)
-        slots[stream, place] = np.arange(len(place))
-        slot = slots.take(cells.stream * len(wanted) + tile)
-        sampled = stack.take(slot * 3 * PIXELS**2 + pixel + _PERIODS) * (slot >= 0)
-        error = sampled - own[kind]
-        error[LATELY] *= left
-        faded = np.vstack([np.ones(len(place)), np.exp((now[stream] - tile_t[place]) / _MEMORY_S)])
-        sums, rows = np.zeros((3, len(wanted), PIXELS**2)), 3 * np.arange(len(place))
-        for period, total in enumerate(sums):
-            sight.add(total, place, rows + period, faded[period], stack.reshape(-1, PIXELS**2))
-        fleet[kind] = sums.reshape(3, -1).take(at := tile * PIXELS**2 + pixel, axis=1) - error
-        is_less = fleet[kind, EVER] < _RIM * _most_beside(sums[EVER], wanted).take(at)
-        at_rim[kind] = np.where(sampled[EVER] > 0, is_less, own[kind, EVER] > 0)
-    if (at_rim := at_rim.any(axis=0)).any():
+    t, own_t, at = tile_t.take(tile), now.take(cells.stream), tile * PIXELS**2 + pixel
+    fleet, at_rim = np.zeros(own.shape), np.zeros(x.shape, bool)
+    for kind, total, its in zip(watches.kinds, fleet, own, strict=True):
+        sums = np.zeros((3, len(wanted), PIXELS**2))
+        for first in range(0, len(each := sheets.get(kind, [])), _SHEETS_AT_ONCE):
+            stream, place = _rows(some := each[first : first + _SHEETS_AT_ONCE], wanted)
+            stack = np.concatenate([sheet.pixels for sheet in some]).reshape(-1, PIXELS**2)
+            left = np.ones(len(place)), *np.exp((now[stream] - tile_t[place]) / _MEMORY_S)
+            for period in range(3):
+                sight.add(
+                    sums[period], place, np.arange(period, len(stack), 3), left[period], stack
+                )
+            slots = np.full((stream[-1] - stream[0] + 1, len(wanted)), -1)
+            slots[stream - stream[0], place] = np.arange(len(place))
+            span = slice(*cells.stream.searchsorted([stream[0], stream[-1] + 1]))
+            slot = slots.take((cells.stream[span] - stream[0]) * len(wanted) + tile[:, span])
+            total[..., span] = stack.take(slot * 3 * PIXELS**2 + pixel[:, span] + _PERIODS)
+            total[..., span] *= slot >= 0
+        is_sampled = total[EVER] > 0
+        if each:  # The sum of all, less the error of its own stream's pixel.
+            total -= its
+            total[LATELY] *= np.exp((own_t - t).clip(max=0) / _MEMORY_S[:, None])
+            np.subtract(sums.reshape(3, -1).take(at, axis=1), total, out=total)
+        is_less = total[EVER] < _RIM * _most_beside(sums[EVER], wanted).take(at)
+        at_rim |= np.where(is_sampled, is_less, its[EVER] > 0)
+    if at_rim.any():
         t = np.where(at_rim, np.maximum(t, own_t), t)
-        fleet[..., at_rim] = _exactly(watches, x[at_rim], y[at_rim], t[at_rim])
+        fleet[..., at_rim] = _exactly(watches, x[at_rim], y[at_rim], t[at_rim])[watches.kinds]
     np.maximum(fleet, 0, out=fleet)
     return fleet, np.where(fleet[:, EVER].sum(axis=0) > 1e-6, t, -np.inf)
+
+
+def _rows(sheets: Sequence[Sheet], wanted: Ints) -> tuple[Ints, Ints]:
+    """For each of their tiles: its stream, and its place among the `wanted`."""
+    streams, tiles, _ = zip(*sheets, strict=True)
+    return np.repeat(streams, list(map(len, tiles))), wanted.searchsorted(np.concatenate(tiles))
 
 
 def _distinct(keys: Ints) -> tuple[Ints, Ints]:
