@@ -101,9 +101,8 @@ def test_a_restart_refolds_a_batch_at_a_time_and_a_fold_may_cut_in(turns, monkey
         for turn in range(turns):
             await asyncio.sleep(0)
             assert len(folds) <= turn + 1
-        folds.clear()
         crashing.save(last)
-        assert len(folds) == (1 if turns == 100 else 21) + 1  # And the piece's.
+        assert len(folds) == 21 + 1  # And the piece's.
         await restoring
 
     asyncio.run(scenario())
@@ -237,13 +236,31 @@ def test_a_retired_crafts_call_leaves_the_log_alone():
     assert (origin.disk, model.measurements(origin.bodies[1])) == (disk, len(second))
 
 
-def test_slow_folds_bring_the_checkpoint_forward(monkeypatch):
+@pytest.mark.parametrize("boots", [False, True])
+def test_slow_folds_bring_the_checkpoint_forward_however_short_the_boots(monkeypatch, boots):
     slow = SimpleNamespace(thread_time=itertools.count().__next__, time=lambda: 0.0)
     monkeypatch.setattr(learners, "time", slow)
     origin = Origin()
     for batch in batches(20):
+        if boots:
+            origin.boot()
+            asyncio.run(origin.learners.restore())
         origin.save(batch)
         assert sum(bool(v) for k, v in origin.disk.items() if k.startswith("model/")) <= 1 + 3
+
+
+def test_a_log_that_is_ahead_of_the_head_is_replayed_up_to_it():
+    steady, crashing, (first, second, third) = Origin(), Origin(), batches(3)
+    for origin, its in ((steady, (first,)), (crashing, (first, second))):
+        for batch in its:
+            origin.save(batch)
+    crashing.bodies = steady.bodies
+    crashing.boot()
+    asyncio.run(crashing.learners.restore())
+    for origin in steady, crashing:
+        origin.save(third)
+    fine = steady.bodies[1]
+    assert state(crashing.disk, fine) == state(steady.disk, fine)
 
 
 def test_a_log_of_another_history_is_not_replayed():

@@ -10,6 +10,7 @@ deletes the batches. The marks tell what belongs to a history that the craft has
 import zlib
 from collections.abc import Callable, Iterator, Mapping
 from hashlib import blake2b
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -80,6 +81,9 @@ class BatchLog:
         self._records = {key: its for key, its in records.items() if key.startswith(_PREFIX)}
         self._write, self._recorder = write, recorder
         self.length = 0
+        self._rest = self._stages()
+        self._reached: tuple[model.Learner, bytes] | None = None
+        """The learner that has been folding the log again, and the mark of its body."""
 
     def _put(self, name: str | int, value: bytes) -> None:
         self._records[key := f"{_PREFIX}{name}"] = value
@@ -99,15 +103,23 @@ class BatchLog:
         self.length += 1
 
     def replay(self, fine: bytes) -> model.Learner | None:
-        """The learner as it was when it made `fine`. None if this disk never had it."""
-        wanted = mark(fine)
-        return next((learner for learner, reached, _ in self._stages() if reached == wanted), None)
+        """The learner as it was when it made `fine`. None if this disk never had it.
 
-    def refolds(self) -> Iterator[tuple[model.Learner, bytes]]:
-        """The learner and its fine body, after each batch since the checkpoint."""
-        return ((learner, fine) for learner, _, fine in self._stages() if fine)
+        It goes on from where `refold` is, unless that has gone past `fine`.
+        """
+        reached, self._reached, wanted = self._reached, None, mark(fine)
+        rest, self._rest = self._rest, iter(())
+        stages = chain([reached], rest, self._stages()) if reached else self._stages()
+        return next((learner for learner, its in stages if its == wanted), None)
 
-    def _stages(self) -> Iterator[tuple[model.Learner, bytes, bytes]]:
+    def refold(self) -> bool:
+        """Does one batch's share of the first `replay`. False if none is left to do."""
+        before, self._reached = self._reached, None  # A fold that fails spoils its learner.
+        stage = next(self._rest, None)
+        self._reached = stage or before
+        return stage is not None
+
+    def _stages(self) -> Iterator[tuple[model.Learner, bytes]]:
         if not (record := self._records.get(f"{_PREFIX}state")):
             return
         reached, state = msgpack.decode(record, type=tuple[bytes, bytes])
@@ -116,15 +128,15 @@ class BatchLog:
         except ValueError:  # Of another release.
             return
         self.length = 0
-        yield learner, reached, b""
+        yield learner, reached
         for before, packed, hint, place in self._batches():
             if before != reached:
                 return
-            reached = mark(fine := learner.fold(packed.batch(), hint))
+            reached = mark(learner.fold(packed.batch(), hint))
             if self._recorder and place:
                 self._recorder.add_again(place, packed.rows, learner.seen)
             self.length += 1
-            yield learner, reached, fine
+            yield learner, reached
 
     def _batches(self) -> Iterator[_Logged]:
         for index in range(MOST_BATCHES):

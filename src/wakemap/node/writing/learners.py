@@ -81,7 +81,7 @@ class Learners:
         self._head, self._piece, self._retired = _Learning(), _Learning(), _Learning()
         self._has_folded = False
         self._replay_s = 0.0
-        """The processor time of the head's folds since the last checkpoint."""
+        """The processor time of the head's folds since the last checkpoint, in whichever boot."""
         self._fleet_time = model.FleetTime()
         self.failures = 0
         """Folds that the model failed on."""
@@ -89,14 +89,15 @@ class Learners:
     async def restore(self) -> None:
         """Folds the log again, a batch at a time, so that the craft serves others meanwhile.
 
-        A fold that cannot wait for this replays the log by itself.
+        A fold that cannot wait for this does the rest by itself.
         """
         with suppress(Exception):  # The next fold meets the same error, and reports it.
-            for stage in () if self._has_folded else self._log.refolds():
-                self._head = _Learning(*stage)
-                await asyncio.sleep(0)
-                if self._has_folded:
+            while not self._has_folded:
+                began_s = time.thread_time()
+                if not self._log.refold():
                     break
+                self._replay_s += time.thread_time() - began_s
+                await asyncio.sleep(0)
 
     def _hint(self, key: int, body: bytes, generation: int) -> model.Hint:
         craft = self._craft
