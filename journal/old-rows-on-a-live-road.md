@@ -50,4 +50,6 @@ Rows at rest within a file's outage came with no watch either. Their batches now
 In the file's own water, that stay would join its neighbour and blur its hours. Under a source of its own, it doubled the margins, with the cause `guessed_watch`.
 With the box, two invented files kept their counts and margins for now and for all time, and one hour's count moved by 3%.
 
-A single row long after all others gets no watch, since it may be misdated and would move `last_watched`. A replay from another ledger counts that one row again.
+We believed that a single row long after all others got no watch, and so counted again in another ledger's replay. The code did leave out a lone row in a file's last stretch, if that was unwatched.
+But that stretch is always watched. Every outage ends a scan before the row that ends it, a scan is longer than nothing, and the last stretch ends after the last row. So the exception could not be reached, and is deleted.
+In 204 invented files, with gaps from 400 s to three days, the craft knew the lone row's hours each time. A replay at real craft sets that row aside.

@@ -189,3 +189,22 @@ def test_moored_rows_of_an_outage_count_once_as_a_file_grows_and_is_replayed(
     until(lambda: Caller(fleet.running).status()["measurements"] > 68)
     process.terminate()
     assert finish(process)["skipped"] == {FED_BEFORE: 24}
+
+
+@pytest.mark.parametrize("speed", [0, 10])
+def test_a_files_lone_last_row_counts_once_in_another_ledgers_replay(
+    feed, make_fleet, tmp_path, speed
+):
+    def line(s, vessel, speed=10):
+        fields = {"lon": -4 + s % 1000 * 7.83e-5, "lat": 53.8 + vessel / 500, "second": s % 60}
+        return tagged(vdm(mmsi=367000000 + vessel, speed=speed, **fields), T + s).encode()
+
+    fleet, lone = make_fleet(3), line(6000, 9, speed)
+    lines = [line(s, vessel) for s in range(0, 101, 10) for vessel in range(4)]
+    log = log_of(tmp_path / "log", [*lines, lone, b""])
+    assert finish(feed(log, fleet.folder, "--state-dir", tmp_path / "other"))["saved"] == 45
+    process, address = listening(feed, fleet.folder)
+    broadcast([lone, report(9000)], address)
+    until(lambda: Caller(fleet.running).status()["measurements"] > 45)
+    process.terminate()
+    assert finish(process)["skipped"] == {FED_BEFORE: 1}

@@ -460,6 +460,20 @@ def test_and_of_a_lone_row_long_after_all_others():
     assert len(held) == len(rows)
 
 
+@pytest.mark.parametrize("every_s", [0.2, 10, 180])
+@pytest.mark.parametrize("gap_s", [400, 5000, 90_000])
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_files_last_scan_is_watched_though_it_is_one_row_at_rest(every_s, gap_s, moves):
+    rows = table(np.r_[every_s * np.arange(30), 30 * every_s + gap_s])[:-4]
+    rows = replace(rows, vx=np.r_[rows.vx[:-1], 0])
+    fixes = [(T + every_s * scan, 1000 + 300 * scan, 10_000) for scan in range(30 * moves)]
+    learner, last = model.Learner(), rows[-1:]
+    for batch in filed(rows, fixes):
+        body = learner.fold(replace(batch, watch=structs.replace(batch.watch, source="file x")))
+    assert batch.t[-1] == last.t[0] and batch.watch.seconds > 0
+    assert model.filed_in(body, last.t, last.x, last.y)
+
+
 @pytest.mark.parametrize(("scans", "every_s"), [(1, 1), (2, 180), (6, 600), (40, 360)])
 @pytest.mark.parametrize("apart_s", [0, 7])
 def test_a_few_scans_stand_for_as_long_as_they_watched(scans, every_s, apart_s):
