@@ -21,7 +21,7 @@ Without the empty claim both happened, since two heirs of one copy used the same
 | A backlog chooses its next call | The client leaves a feed after any doubt, so a named call may never be made | A claim goes before the first call on every new feed, and not only at an heir's start |
 | One backlog at a time | A feeder carries those that it inherits beside its own. One's call would be another's named next, and a plain restart would set good rows aside | Each backlog has feeds of its own |
 | It names its calls before it holds a row | A craft that cannot save opens no feed, and that is just when backlogs grow | A feeder remembers one feed of each craft. A new backlog names a random number on it, which a craft takes as a guest |
-| A claim is made at once | It can be in doubt | It is stored as any batch in doubt. Rows wait for it for 10 s at most |
+| A claim is made at once | It can be in doubt | It is stored as any batch in doubt. Rows wait for it |
 
 Random numbers alone would have been simpler. But each is a guest, with a piece of its own, and a craft takes only so many while others are away. So only a run's first claim has one.
 
@@ -79,16 +79,46 @@ A feeder that has had its own backlog's turn from the start makes the claim alon
 Two smaller faults showed on the way. A question about a named call that got no reply was taken for "not counted", and now the call waits if that craft is the one it goes to.
 And a feeder's backlogs had one name at the craft, so that the turn of one replaced that of another.
 
+## Rows that went ahead of their claim
+
+Rows at first waited for a claim for 10 s at most, so that a claim in doubt held up nothing. A copy then found no sign of them, and a test counted them twice.
+
+The limit is deleted, since the courier has one already. A craft at which rows wait for 15 s is stuck, and they go to a stand-in, behind a claim of their own there.
+With no stand-in they stay in the backlog, and the feeder says why. We had feared a craft that takes rows and refuses claims. But a claim is sent as a repeat, and those are refused only after years with a craft gone, shortly before all batches are.
+
+Waiting without end showed three more things.
+
+| What | So |
+|---|---|
+| A copy that was made while the claim was on its way named only later calls, and the rows' own call was not among them | The first call of a feed is named before its claim |
+| A claim at another craft than the rows' is not watched by the courier | The feeder asks every 2 s which claim can be made. The rows' craft makes that of a retired one |
+| A craft that has taken over another's address never settles the other's claim | It says whose feed that is, and the claim is passed over |
+
+## Rows that had no claim to make
+
+Only its own craft can count a claim. So rows went out with none if every craft that the backlog named was off, as when a feeder was pointed at a neighbour of its sunk craft. A copy that found that craft back sent them again.
+
+| Option | Verdict |
+|---|---|
+| Make the claim when the craft is back | The copy may get there first, and putting it back ends the original |
+| Set every known copy aside | That also hits a folder that was only moved, and misses an image |
+| A claim that any craft can count, under the backlog's name | It needs a new kind of call in replication |
+| **The backlog waits on disk, and fresh rows go to a new one** | Chosen. The feeder names the craft to start or retire |
+
+The rule holds for a feeder that runs on too, since a copy can hold its rows as well. Retired craft need no rule, because any craft counts their calls.
+But nobody can tell whether a retired craft counted a call before it sank, so a known copy that names one is set aside. It used to wait for ever.
+
+To keep that wait rare, a feeder now names a stand-in as soon as that can save, and not only at its next feed. A copy from before then does not name the stand-in.
+So the stand-in's call is first only named, then a claim is made, and only then does it become a claim itself. That costs one empty batch for each stand-in that starts late.
+
 ## Cost
 
 Seals took a feed and an empty batch every ten minutes, and one at each stop. Claims take one at each start, and one after each batch in doubt. The first rows on a new feed wait for one more save.
-A craft that opens feeds and saves nothing is now left after 25 s, and not 15. It gets no further claim while 16 are in doubt there.
+Each new feed also costs one question about its claim. A craft that opens feeds and saves nothing gets no further claim while 16 are in doubt there.
 
 ## Left
 
-- **An image whose craft cannot answer** has the bits of a plain restart, which must go on sending. The file `restored` makes it wait.
+- **An image whose craft cannot answer** has the bits of a plain restart, which must go on sending at a stand-in that it names. The file `restored` makes it wait.
 - **A command that has never sent a batch** names no call, also if it has only kept reports in another's water. A known copy from that time is set aside, sent or not. An unmarked image counts twice.
 - **Two clones that reach no craft in common** both send, unless one knows that it is a copy. The original must go on at a stand-in, as it does without a clone.
-- **A claim that stays in doubt for 10 s** lets the rows go ahead. Until it or its mark is counted, a copy finds no sign of them, and sends them again. An expected failure in `test_copies.py` shows that.
-  Rows could wait for as long as their own craft gives the claim no reply. They cannot wait for one that it refuses, since a craft may take no guests for days.
 - Damage voids the named calls, since an older page may name calls that the backlog itself has made.

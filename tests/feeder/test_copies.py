@@ -5,8 +5,11 @@ import json
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
+import sys
 import tarfile
+from contextlib import closing
 
 import msgspec
 import pytest
@@ -14,8 +17,7 @@ from calls import Caller, eventually
 from calls import rows as some_rows
 from client.scripted import ScriptedCraft, reply, serving
 from feeder import old_ledgers
-from feeder.feeding import broadcast, finish, listening, report, says
-from open_bugs import known, require
+from feeder.feeding import broadcast, finish, listening, report, says, spooled
 from readers.eight_rows import until
 from readers.sentences import T
 
@@ -35,7 +37,8 @@ class Neighbour(ScriptedCraft):
 
     async def _put(self, request):
         is_own = request.match_info["feed"] in self.feeds
-        return await super()._put(request) if is_own else self._answer("pending")
+        why = "this feed belongs to craft-000, which may count the batch; retry there"
+        return await super()._put(request) if is_own else reply(503, state="pending", error=why)
 
 
 def copy_while_it_runs(process, state, image):
@@ -69,7 +72,7 @@ def test_a_copy_counts_once_though_its_feeder_ran_on_and_was_killed(feed, tmp_pa
         copy_while_it_runs(process, state, image)
         if way == "a new feed":
             craft.script.append("absent")
-        if way == "a stand-in":  # Or the feeder would keep trying it, for 25 s each time.
+        if way == "a stand-in":  # Or the feeder would keep trying it, for 15 s each time.
             craft.can_save = False
         else:
             craft.chance = lambda: "saved"
@@ -255,20 +258,122 @@ def test_an_heir_whose_claim_arrives_after_another_heirs_sends_nothing(feed, tmp
     assert craft.rows() == list(range(T, T + 5)) and aside[-2:] == [T + 3, T + 4]
 
 
-@known("rows wait for their claim for 10 s at most")
-def test_a_copy_counts_once_though_rows_went_ahead_of_a_claim_that_never_arrived(feed, tmp_path):
+def with_a_claim_held_up(feed, craft, tmp_path):
+    """Its feed has ended, and the network holds the claim that goes before the next."""
+    process = held_up(feed, craft)
+    copy_while_it_runs(process, tmp_path / "wakemap", tmp_path / "clone")
+    craft.delays = lambda _, number, batch: not batch["t"]
+    craft.ended |= {craft.calls[0][0]: "absent"}
+    craft.chance = lambda: "saved"
+    until(lambda: craft.delayed)
+    return process
+
+
+def test_a_copy_counts_once_though_a_claim_never_arrived(feed, tmp_path):
+    """The original repeats its claim after 30 s, and only then sends the rows."""
     with serving(TakingTurns()) as craft:
-        process = held_up(feed, craft)
-        copy_while_it_runs(process, tmp_path / "wakemap", tmp_path / "clone")
-        craft.delays = lambda _, number, batch: not batch["t"]
-        craft.ended |= {craft.calls[0][0]: "absent"}
-        craft.chance = lambda: "saved"
+        process = with_a_claim_held_up(feed, craft, tmp_path)
         until(lambda: len(craft.rows()) == 5)
         process.kill()
-        require(craft.delayed)
         craft.turns = Turns()
-        put_back(feed, craft, tmp_path / "clone")
+        assert put_back(feed, craft, tmp_path / "clone")["skipped"] == {IN_A_COPY: 4}
     assert craft.rows() == list(range(T, T + 5))
+
+
+def test_so_does_a_copy_that_was_made_while_the_claim_was_on_its_way(feed, tmp_path):
+    with serving(TakingTurns()) as craft:
+        process = with_a_claim_held_up(feed, craft, tmp_path)
+        copy_while_it_runs(process, tmp_path / "wakemap", tmp_path / "image")
+        craft.run(craft.let_go())
+        until(lambda: len(craft.rows()) == 5)
+        process.kill()
+        craft.turns = Turns()
+        assert put_back(feed, craft, tmp_path / "image")["skipped"] == {IN_A_COPY: 4}
+    assert craft.rows() == list(range(T, T + 5))
+
+
+def test_rows_go_to_a_stand_in_while_their_craft_saves_no_claim(feed):
+    with serving(ScriptedCraft()) as craft, serving(Neighbour()) as other:
+        process, address = listening(feed, craft, "--api", other.api)
+        broadcast([report(0)], address)
+        until(lambda: craft.rows() and len(other.feeds) > 1)
+        craft.ended |= {craft.calls[0][0]: "absent"}
+        craft.chance = lambda: "cut-early"
+        broadcast([report(1)], address)
+        until(other.rows)
+        process.kill()
+    assert (craft.rows(), other.rows()) == ([T], [T + 1])
+
+
+def test_fresh_rows_go_to_a_craft_that_has_taken_over_the_address_of_their_own(feed):
+    with serving(Neighbour()) as craft:
+        process, address = listening(feed, craft)
+        broadcast([report(0)], address)
+        until(lambda: craft.rows() and not craft.news["backlog"])
+        craft.replace()
+        broadcast([report(1)], address)  # It is in doubt until its craft is retired.
+        says(process, "Waiting")
+        broadcast([report(2)], address)
+        says(process, "waits on disk")
+        broadcast([report(3)], address)
+        until(lambda: T + 3 in craft.rows())
+        process.kill()
+
+
+def test_a_copy_counts_once_though_an_heir_was_given_only_a_craft_that_it_does_not_name(
+    feed, tmp_path
+):
+    state, image = tmp_path / "wakemap", tmp_path / "image"
+    with serving(ScriptedCraft()) as craft, serving(Neighbour()) as other:
+        (process := held_up(feed, craft)).terminate()
+        finish(process)
+        shutil.copytree(state, image)
+        craft.run(craft.stop())
+        put_back(feed, other, state)
+        craft.chance = lambda: "saved"
+        craft.run(craft.start())
+        assert put_back(feed, craft, image)["saved"] == 4
+    assert sorted(craft.rows() + other.rows()) == list(range(T, T + 5))
+
+
+def test_a_running_feeders_rows_wait_for_their_craft_while_fresh_ones_go_on(feed, tmp_path):
+    """The stand-in could not save until that craft was off."""
+    with serving(ScriptedCraft()) as craft, serving(Neighbour()) as other:
+        other.can_save = False
+        process, address = listening(feed, craft, "--api", other.api)
+        broadcast([report(0)], address)
+        until(lambda: craft.rows() and not craft.news["backlog"])
+        craft.run(craft.stop())
+        broadcast([report(1)], address)
+        says(process, "Waiting")
+        other.can_save = True
+        assert craft.api in says(process, "waits on disk")
+        broadcast([report(2)], address)
+        until(other.rows)
+        process.terminate()
+        finish(process)
+        assert other.rows() == [T + 2]
+        craft.run(craft.start())
+        put_back(feed, craft, tmp_path / "wakemap", "--api", other.api)
+    assert craft.rows() == [T, T + 1]
+
+
+def test_a_stand_in_that_starts_late_takes_all_rows_once_their_craft_is_off(feed):
+    with serving(ScriptedCraft()) as craft, serving(Neighbour()) as other:
+        other.can_save = False
+        process, address = listening(feed, craft, "--api", other.api)
+        broadcast([report(0)], address)
+        until(craft.rows)
+        other.can_save = True
+        until(lambda: len(craft.folded) > 1 and any(t is None for *_, t in craft.calls[1:]))
+        until(lambda: len(other.feeds) > 1 and not craft.news["backlog"])
+        craft.chance = lambda: "cut-early"
+        broadcast([report(1)], address)
+        says(process, "Waiting")
+        craft.run(craft.stop())
+        broadcast([report(2)], address)
+        until(lambda: T + 2 in other.rows())
+        process.kill()
 
 
 def test_a_craft_refuses_a_batch_once_another_feeder_has_had_its_turn(make_fleet):
@@ -397,7 +502,7 @@ def test_a_killed_feeders_copy_counts_once_though_its_craft_is_off(left, feed, t
 
 
 @pytest.mark.parametrize("change", ["chmod", "restored"])
-def test_while_its_craft_is_off_only_a_backlog_that_may_be_a_copy_waits(feed, tmp_path, change):
+def test_while_its_craft_is_off_a_backlog_waits_and_says_why(feed, tmp_path, change):
     state = tmp_path / "wakemap"
     with serving(ScriptedCraft()) as craft, serving(Neighbour()) as other:
         process, address = listening(feed, craft)
@@ -416,4 +521,49 @@ def test_while_its_craft_is_off_only_a_backlog_that_may_be_a_copy_waits(feed, tm
         craft.run(craft.start())
     assert waiting == 4
     assert ("is a copy" in str(summary["warnings"])) == (change == "restored")
-    assert bool(other.rows()) == (change == "chmod")
+    assert ("waits on disk" in str(summary["warnings"])) == (change == "chmod")
+    assert not other.rows()
+
+
+def test_a_backlog_goes_out_when_its_craft_is_retired_and_its_copy_does_not(left, feed, tmp_path):
+    (fleet, count), image = left, shutil.copytree(tmp_path / "wakemap", tmp_path / "image")
+    heir, address = listening(feed, fleet.folder, "--craft", "craft-001")
+    assert "craft-000" in says(heir, "waits on disk")
+    broadcast([report(5, lon=-4.1)], address)
+    until(lambda: count() == 3)
+    retire = [sys.executable, "-m", "wakemap", "retire", fleet.folder, "craft-000"]
+    subprocess.run(retire, check=True)
+    until(lambda: count() == 8)
+    heir.terminate()
+    finish(heir)
+    copy, _ = listening(feed, fleet.folder, "--craft", "craft-001", "--state-dir", image)
+    says(copy, "not sent again")
+    assert count() == 8
+
+
+def test_a_retired_crafts_claim_is_made_at_another(feed, make_fleet, tmp_path):
+    """The rows are heard while their craft is off, so they are in no call yet."""
+    fleet, state = make_fleet(4), tmp_path / "wakemap"
+    caller = Caller(fleet.running, 1)
+    for number in range(2):
+        process, address = listening(
+            feed, fleet.folder, "--craft", "craft-000", address=old_ledgers.ADDRESS
+        )
+        broadcast([report(number)], address)
+        until(
+            lambda number=number: spooled(tmp_path) if number else caller.status()["measurements"]
+        )
+        process.terminate()
+        finish(process)
+        if not number:
+            fleet.kill(0)
+    subprocess.run(
+        [sys.executable, "-m", "wakemap", "retire", fleet.folder, "craft-000"], check=True
+    )
+    [backlog] = state.glob("live-*.sqlite")
+    with closing(sqlite3.connect(backlog)) as db:
+        [label] = db.execute("SELECT label FROM label").fetchone()
+    _, name, number = json.loads(label)["claims"]["craft-000"]
+    listening(feed, fleet.folder, "--craft", "craft-001")
+    until(lambda: caller.status()["measurements"] == 2)
+    assert caller.write("PUT", f"/v1/feeds/{name}/batches/{number}", {})[1]["state"] == "saved"

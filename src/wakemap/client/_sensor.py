@@ -423,6 +423,8 @@ async def repeat(
     )
     if _state(attempt) == "absent":
         return Receipt("refused", error=attempt.error)
+    if attempt.status == 400 and not attempt.is_foreign:  # That craft does not know the feed.
+        return Receipt("pending", error=attempt.error, status=400)
     return _receipt(attempt, after_doubt=True)
 
 

@@ -40,7 +40,7 @@ from wakemap.readers.spool import note_decoded
 
 _UNNAMED = re.compile(r"-$|/dev/(stdin|fd/)|/proc/self/")
 """Sources that are another pipe for each process."""
-_ALL, _MOST_MARKS = 1 << 62, 4
+_ALL, _MOST_MARKS = 1 << 62, 16
 _READ_ROWS = 32 * 200
 """A whole window of full batches."""
 
@@ -282,9 +282,21 @@ class Backlog(Outbox):
         parcel = like.emptied()
         parcel.craft, (parcel.api, parcel.feed, parcel.number) = craft, call
         claims = claims | {craft: fresh} if fresh else claims
-        marks = *(its for its in marks if its != (craft, call)), (craft, call.following())
+        kept = (its for its in marks if its not in ((craft, call), (craft, fresh)))
+        marks = *kept, (craft, call.following())
         self.amend(self._store(parcel, "sent"), claims=claims, marks=marks[-_MOST_MARKS:])
         return parcel
+
+    def name(self, calls: Calls) -> None:
+        """For its copies to ask about."""
+        if self.label:
+            self.amend(marks=(*self.label.marks, *calls.items())[-_MOST_MARKS:])
+
+    def promote(self, calls: Calls) -> None:
+        """Those that it has named become its claims."""
+        if self.label:
+            marks = tuple(its for its in self.label.marks if its not in calls.items())
+            self.amend(claims=self.label.claims | calls, marks=marks)
 
     def relabel(self, label: Label, *step: Statement) -> None:
         self.label, data = label, msgspec.json.encode(label)

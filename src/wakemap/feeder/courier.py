@@ -18,6 +18,7 @@ from typing import Any, Self
 from wakemap.batch import MAX_ROWS
 from wakemap.client import AsyncSensor, Attempt, ClientError, Receipt, repeat
 from wakemap.feeder.fleet import Fleet
+from wakemap.feeder.next_calls import Call
 from wakemap.feeder.outbox import Outbox
 from wakemap.feeder.parcel import Parcel
 
@@ -32,8 +33,9 @@ Gate = Callable[[Any, str], Awaitable[Attempt | str | None]]
 """Is awaited before each attempt, with its outbox and its craft. If it raises, so does the courier.
 If it returns an attempt that failed, the call is not made, and fails alike. Any text is the ticket
 that the call carries."""
-Prelude = Callable[["Courier", Any, Parcel, str], Awaitable[None]]
-"""Is awaited before the first call on each feed, with its outbox, its batch and its craft."""
+Prelude = Callable[["Courier", Any, Parcel, str, Call], Awaitable[None]]
+"""Is awaited before the first call on each feed, with its outbox, batch and craft, and that call.
+If that takes too long, the craft is stuck."""
 
 
 @dataclass(slots=True)
@@ -210,7 +212,7 @@ class Courier:
                 if feed not in confirmed:
                     await self._fleet.confirm(craft)
                     began_s = time.monotonic()
-                    await self._prelude(self, outbox, parcel, craft)
+                    await self._prelude(self, outbox, parcel, craft, Call(api, feed, number))
                     confirmed.add(feed)
                     if self._is_live and (lane := self._lanes.get((craft, outbox))):
                         lane.moved_s += time.monotonic() - began_s  # Its call has yet to begin.
@@ -245,6 +247,8 @@ class Courier:
                     endpoint, body = fleet.endpoint(craft, parcel.api), parcel.to_send()
                     endpoint.headers[_TICKET_HEADER] = said or ""
                     receipt = await repeat(endpoint, body, feed, parcel.number, 2 * _STUCK_S)
+                if receipt.status == 400 and craft == parcel.craft and parcel.counts_nothing:
+                    receipt = Receipt("refused")  # No copy can ask about this claim either.
                 if receipt.state != "pending":
                     del self._doubts[parcel]
                     return receipt

@@ -2,12 +2,13 @@
 
 1. A backlog names calls that nobody has made: at each craft, the *next* on the feed that carries
    its rows, and a *claim*. One commit records a call and names the one after it.
-2. Before its first call on any feed it makes a claim, which is an empty batch. So whichever way its
-   rows go out, one of the calls that any earlier copy names is counted first. An heir that was
-   given other addresses makes a claim of the earlier ones, which may be of the same craft.
+2. Before its first call on any feed it names that call, makes a claim, which is an empty batch, and
+   waits until that is settled. So whichever way its rows go out, one of the calls that any earlier
+   copy names is counted first. If it has no claim at their craft, it makes any that it can.
+   If it can make none, it is *stranded*, and waits on disk. Fresh rows go to a new backlog.
 3. An heir asks about all of them. If one is counted, it has an old copy, and sets the rows aside.
 4. A craft that is away cannot tell. Its heir then waits if it knows that it has a copy. Otherwise
-   it looks like any restart, and goes on.
+   it looks like any restart, and goes on if it can make a claim.
 5. A command names nothing until it sends its first batch. A known copy from that time is set aside.
 6. A craft answers a call and its repeat alike. So the feeders of two clones take turns. Each call
    carries its turn's *ticket*, and the craft refuses it if another has had the turn since, or if it
@@ -16,6 +17,8 @@
 8. A feeder may have a claim in doubt that its clone then makes. So unless it has always had the
    turn, it also makes the calls after its claim, the *marks*, one by one, until it has made two
    under one ticket. Nobody else can have tried the second, so each clone names a counted call.
+9. A call at a further craft is named before a claim, and becomes a claim itself only after that.
+   So any copy names the one or the other.
 """
 
 import asyncio
@@ -23,10 +26,12 @@ import math
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from contextlib import suppress
+from itertools import compress, starmap
 from pathlib import Path
 from typing import NamedTuple
 
-from wakemap.client import Attempt, repeat
+from wakemap.client import Attempt, Endpoint, repeat
 from wakemap.errors import WakemapError
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.fleet import TIMEOUT_S, Fleet
@@ -38,10 +43,16 @@ _TIMEOUT_S, _ASKED_CRAFT = 5.0, 8
 TRUSTED_S, _HELD_S = 3.0, 10.0
 _NO_BATCH = b"\x80"
 """An empty map. A call with it only asks."""
+_ANOTHERS = "this feed belongs to"
+"""So a craft says of the call of another that is not retired."""
 
 
 class Overtaken(WakemapError):
     """The feeder of a clone has a backlog's turn, or has gone on with it."""
+
+
+class Stranded(WakemapError):
+    """None of a backlog's claims can be made now."""
 
 
 class Call(NamedTuple):
@@ -137,10 +148,7 @@ class BacklogTurn:
         """That craft must answer for its own. Any other may be away."""
         named, endpoint = self._named(), self._fleet.endpoint(craft)
         own = [its for its in named if its[0] == craft]
-        paths = (f"/v1/feeds/{call.feed}/batches/{call.number}" for _, call in own)
-        attempts = await asyncio.gather(
-            *(endpoint.call("PUT", path, TIMEOUT_S, _NO_BATCH) for path in paths)
-        )
+        attempts = await asyncio.gather(*(_ask_about(endpoint, call) for _, call in own))
         found = {its for its, attempt in zip(own, attempts, strict=True) if attempt.status == 200}
         found.update(await counted(self._fleet, [craft], [its for its in named if its not in own]))
         if found.intersection(self._named()):
@@ -148,13 +156,48 @@ class BacklogTurn:
         return next((attempt for attempt in attempts if not attempt.status), None)
 
 
-async def to_claim(fleet: Fleet, able: list[str], claims: Calls) -> str | None:
-    """The craft whose claim can be made now."""
-    if found := next((craft for craft in able if craft in claims), None):
-        return found
-    earlier = [its for its in claims.items() if its[0] not in fleet.target.craft]
-    states = await _states(fleet, able, earlier)
-    return next((craft for (craft, _), its in states if its != {"pending"}), None)
+async def to_claim(fleet: Fleet, craft: str, claims: Calls) -> str | None:
+    """Whose claim can be made now, before rows that go to that craft. It takes a retired one's."""
+
+    async def can_be_made(other: str, call: Call) -> bool:
+        there = fleet.endpoint(other, call.api)
+        opening, its, said = await asyncio.gather(
+            there.call("POST", "/v1/feeds", _TIMEOUT_S),
+            _ask_about(there, call, _TIMEOUT_S),
+            _ask_about(fleet.endpoint(craft), call, _TIMEOUT_S),
+        )
+        return (opening.status == 201 and _is_taken(its)) or _is_taken(said)
+
+    if craft in claims:
+        while not (asked := await _ask_about(fleet.endpoint(craft), claims[craft])).status:
+            await asyncio.sleep(0.5)
+        if _ANOTHERS not in asked.error:
+            return craft
+    found = await asyncio.gather(*starmap(can_be_made, claims.items()))
+    return next(compress(claims, found), None)
+
+
+async def is_stranded(fleet: Fleet, craft: str, claims: Calls) -> bool:
+    """False also if that craft does not say."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(2 * _TIMEOUT_S):
+            return bool(claims) and not await to_claim(fleet, craft, claims)
+    return False
+
+
+async def are_retired(fleet: Fleet, craft: str, named: Named) -> bool:
+    """Whether that craft, which is none of theirs, takes these calls."""
+    asked = (_ask_about(fleet.endpoint(craft), call, _TIMEOUT_S) for _, call in named)
+    return craft not in dict(named) and all(map(_is_taken, await asyncio.gather(*asked)))
+
+
+def _is_taken(asked: Attempt) -> bool:
+    return "state" in asked.reply and _ANOTHERS not in asked.error
+
+
+async def _ask_about(endpoint: Endpoint, call: Call, timeout_s: float = TIMEOUT_S) -> Attempt:
+    path = f"/v1/feeds/{call.feed}/batches/{call.number}"
+    return await endpoint.call("PUT", path, timeout_s, _NO_BATCH)
 
 
 async def counted(fleet: Fleet, able: list[str], named: Named) -> Named:

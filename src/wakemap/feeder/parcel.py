@@ -56,6 +56,10 @@ class Parcel:
         return float(t.min()), float(t.max())
 
     @property
+    def counts_nothing(self) -> bool:
+        return not (len(self) or self.body["watch"]["seconds"])
+
+    @property
     def waited_s(self) -> float:
         return age_s(self.body["heard"], stamp()) if "heard" in self.body else 0.0
 

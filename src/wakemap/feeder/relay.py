@@ -26,7 +26,7 @@ from wakemap.feeder.doubted import Doubted
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.memo import Memo, machine
-from wakemap.feeder.next_calls import TRUSTED_S, BacklogTurn, Call, Overtaken
+from wakemap.feeder.next_calls import TRUSTED_S, BacklogTurn, Call, Calls, Overtaken, Stranded
 from wakemap.feeder.owners import Owners
 from wakemap.feeder.parcel import GUESSED_S, Parcel
 from wakemap.feeder.recorder import Recorder
@@ -41,8 +41,6 @@ _FEW_BATCHES = 2
 _FORMER_S = 600.0
 """By then its last run's claims have lapsed. One that still stands is a clone's."""
 _ASK_EVERY_S, _LAST_WORD_S, _INHERIT_EVERY_S = 2.0, 3.0, 30.0
-_CLAIM_S = 10.0
-"""A claim that takes longer is in doubt, and so holds up no other batch."""
 _MOST_DOUBTED = 16
 """Claims at one craft. One that opens feeds and saves nothing would get ever more."""
 IN_A_COPY = "in an old copy of a backlog"
@@ -90,6 +88,8 @@ class Relay:
         self._turns: dict[Backlog, BacklogTurn] = {}
         self._lookouts: dict[Backlog, Lookout] = {}
         self._claiming: dict[asyncio.Task[None], tuple[Backlog, str]] = {}
+        self._like: Parcel | None = None
+        """A batch of its own backlog, from which claims are made."""
         self._ask_now, self._remembering = asyncio.Event(), asyncio.Lock()
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
@@ -123,7 +123,7 @@ class Relay:
                 self._tally.total -= self._tally.waiting
                 self._label, self._lookouts = structs.replace(self._label, fleet=""), {}
                 self._memo = Memo()
-            except Overtaken:  # It goes on as their heir.
+            except (Overtaken, Stranded):  # It goes on as their heir.
                 self._tally.total -= self._tally.waiting
                 self._lookouts = {}
 
@@ -187,9 +187,10 @@ class Relay:
         self._lookouts[self._own] = self._lookout(fleet, self._label)
         self._turns[self._own] = self._turn_of(fleet, self._own)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
-        prelude = partial(self._make_claim, fleet)
+        prelude, self._like = partial(self._before_feed, fleet), None
         async with Courier(fleet, self._tally, True, self._hold_turn, prelude) as courier:
             courier.spawn(self._keep_turns(courier))
+            courier.spawn(self._keep_naming(fleet, courier))
             await self._ask(courier, owners)
             courier.spawn(self._keep_asking(courier, owners))
             inherited_s, is_ending = -math.inf, False
@@ -262,6 +263,8 @@ class Relay:
                 del self._lookouts[backlog]
                 self._tally.total -= rows
                 await asyncio.to_thread(backlog.close)
+                if not rows:
+                    self._source.skipped.notes.pop(backlog.path.stem, None)
                 continue
             if is_old:
                 path = await backlog.in_thread(backlog.set_aside, parcels, fleet.area)
@@ -281,24 +284,55 @@ class Relay:
                 self._tally.errors["unknown"] = "Damage has taken the record of what was sent."
             courier.send(backlog, parcels)
 
-    async def _make_claim(
-        self, fleet: Fleet, courier: Courier, backlog: Backlog, like: Parcel, craft: str
+    async def _before_feed(
+        self, fleet: Fleet, courier: Courier, backlog: Backlog, like: Parcel, craft: str, call: Call
     ) -> None:
-        """At that craft if it has one there. It names new ones, there and at the stand-ins."""
-        fresh, claims = (
-            await next_calls.opened(fleet, [craft]),
-            (backlog.label or self._label).claims,
-        )
-        claimed = await next_calls.to_claim(fleet, [craft, *courier.able], claims)
-        doubted = sum(its == claimed for _, its in self._claiming.values())
-        if claimed and "watch" in like.body and doubted < _MOST_DOUBTED:
-            following = fresh.get(claimed) or next_calls.unused(claims)[claimed]
-            task = courier.spawn(self._claim(courier, backlog, like, claimed, following))
-            self._claiming[task] = backlog, claimed
-            task.add_done_callback(self._claiming.pop)
-            await asyncio.wait([task], timeout=_CLAIM_S)
-            courier.check()
-        courier.spawn(self._name_claims(fleet, backlog, fresh, courier.able))
+        backlog.amend(nexts=(backlog.label or self._label).nexts | {craft: call})
+        self._like = like if backlog is self._own else self._like
+        fresh = await next_calls.opened(fleet, {craft, *self._unnamed(courier, backlog)})
+        await self._make_claim(fleet, courier, backlog, like, craft, fresh)
+
+    def _unnamed(self, courier: Courier, backlog: Backlog) -> set[str]:
+        first = courier.able[: next_calls.CLAIMED_CRAFT]
+        return {*first} - (backlog.label or self._label).claims.keys()
+
+    async def _keep_naming(self, fleet: Fleet, courier: Courier) -> None:
+        """A stand-in may start after the feed has."""
+        while True:
+            await asyncio.sleep(_ASK_EVERY_S)
+            unnamed, like = self._unnamed(courier, self._own), self._like
+            if like is not None and unnamed and (fresh := await next_calls.opened(fleet, unnamed)):
+                await self._make_claim(fleet, courier, self._own, like, courier.able[0], fresh)
+
+    async def _make_claim(
+        self, fleet: Fleet, courier: Courier, backlog: Backlog, like: Parcel, at: str, fresh: Calls
+    ) -> None:
+        """For as long as it takes, before rows go to that craft. The `fresh` calls then become
+        claims, by rule 9 of `next_calls`."""
+        backlog.name(fresh)
+        made = dict[str, asyncio.Task[None]]()
+        while (claims := (backlog.label or self._label).claims) and "watch" in like.body:
+            if not (claimed := await next_calls.to_claim(fleet, at, claims)):
+                self._memo.feeds |= fresh
+                await self._remember()
+                raise Stranded
+            doubted = [task for task, (_, its) in self._claiming.items() if its == claimed]
+            if claimed not in made and len(doubted) < _MOST_DOUBTED:
+                following = fresh.pop(claimed, None) or next_calls.unused(claims)[claimed]
+                task = courier.spawn(self._claim(courier, backlog, like, claimed, following))
+                made[claimed], self._claiming[task] = task, (backlog, claimed)
+                task.add_done_callback(self._claiming.pop)
+            awaited = made.values() or doubted
+            await asyncio.wait(awaited, timeout=_ASK_EVERY_S, return_when=asyncio.FIRST_COMPLETED)
+            if any(task.done() for task in made.values()):
+                break
+        courier.check()
+        backlog.promote(fresh)
+        claims = (backlog.label or self._label).claims
+        feeds = {craft: claims[craft] for craft in courier.able if craft in claims}
+        if backlog is self._own and not feeds.items() <= self._memo.feeds.items():
+            self._memo.feeds = feeds
+            courier.spawn(self._remember())
 
     async def _claim(
         self, courier: Courier, backlog: Backlog, like: Parcel, craft: str, fresh: Call | None
@@ -310,26 +344,11 @@ class Relay:
             breaks, parcel = max(turn.breaks, 0), backlog.claim(craft, call, like, fresh)
             await backlog.flush()
             courier.send(backlog, [parcel])
-            while not parcel.is_settled:
+            while not parcel.is_settled and parcel.feed == call.feed:  # Or that feed has ended.
                 await asyncio.sleep(0.01)
             if craft not in courier.able:  # A call at an earlier address has no ticket.
                 await turn.hold(courier.able[0], renews=True)
             owed, call, fresh = 2 if turn.breaks > breaks else owed - 1, call.following(), None
-
-    async def _name_claims(
-        self, fleet: Fleet, backlog: Backlog, fresh: next_calls.Calls, able: list[str]
-    ) -> None:
-        def name(calls: next_calls.Calls) -> next_calls.Calls:
-            if backlog in self._lookouts:
-                backlog.amend(claims=calls | (backlog.label or self._label).claims)
-            return (backlog.label or self._label).claims
-
-        first = able[: next_calls.CLAIMED_CRAFT]
-        claims = name(await next_calls.opened(fleet, {*first} - name(fresh).keys()))
-        feeds = {craft: claims[craft] for craft in first if craft in claims}
-        if backlog is self._own and feeds != self._memo.feeds:
-            self._memo.feeds = feeds
-            await self._remember()
 
     async def _remember(self) -> None:
         async with self._remembering:
@@ -372,9 +391,24 @@ class Relay:
             )
             return None
         if doubted and backlog.is_copy:
+            unsure = [its for its in label.named if its[0] in doubted]
+            if able and await next_calls.are_retired(fleet, able[0], unsure):  # None can ever tell.
+                notes.pop(backlog.path.stem, None)
+                return True
             notes[backlog.path.stem] = (
                 f"The backlog in {backlog.path} is a copy, and may have been sent. It waits until "
                 f"{doubted[0]} answers or is retired."
+            )
+            return None
+        if (
+            doubted is not None
+            and able
+            and await next_calls.is_stranded(fleet, able[0], label.claims)
+        ):
+            notes[backlog.path.stem] = (
+                f"The backlog in {backlog.path} waits on disk, since only "
+                f"{' or '.join(label.claims)} can record that it was sent. Start that craft, or "
+                "retire it if it is lost."
             )
             return None
         notes.pop(backlog.path.stem, None)
