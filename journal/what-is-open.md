@@ -11,8 +11,6 @@ Fresh seeds begin at 185000 for worlds, and at 227000 for storms.
 
 | What | Lead |
 |---|---|
-| A copy of a feeder's folder sends again the rows that went ahead of a claim in doubt | In `Relay._make_claim`, let rows wait while their own craft gives the claim no reply ([the entry](a-backlogs-next-calls.md)) |
-| Another ledger's replay counts a file's lone last row again | `is_noted` in `feeder/watches.py` leaves such a row out. 38 invented files did not reach that case, since their last scan was watched. Find a file that does, or delete the exception |
 | A gateway that goes wrong later, with reports six minutes apart, gets up to five rows past | Wait for 2.5 of the intervals that it has shown, in place of ten minutes (`readers/doubts.py`) |
 | A flow line runs along a wide island that under five vessels have passed on one side | They pass for strays, and `gaps.LEAST_PASSES` is 8 ([the entry](gaps-in-cells.md)) |
 
@@ -77,5 +75,5 @@ Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operat
 - Tests of delivery were searched for assertions on the learned map. Six remain whose batches depend on real timing, and belong on recorded ones: four in `feeder/test_shared_water.py`, and one each in `test_machines.py` and `test_restores.py`.
 - The suite has not passed three times running. `long-partition` failed once at a load of 160, when a sensor was still saving its backlog 27 s after the heal.
 - Not begun: effects as one value, the split of `model/publish/` and `members/`, aiohttp's public server, the field's words, and moving the specifications of `details/` into the manual. "Piece" has three meanings in the code, and "ledger" two.
-- Four open bugs have no failing test: the lone row above, dropped queries, the stall of a merge of scattered repeats, and news that takes 30 s on narrow, lossy links.
+- Three open bugs have no failing test: dropped queries, the stall of a merge of scattered repeats, and news that takes 30 s on narrow, lossy links.
 - `docs/benchmarks.md` still has 0.8.0's figures. The README's two commands have not run on two cores.
