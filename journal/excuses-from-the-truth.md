@@ -44,6 +44,14 @@ Three things tell them: a datagram with the card, a confirmation, and a batch th
 
 The workload hid the case too. The retiring craft was always under load, so its own new sums told the heirs. In half of the seeds its sensor is now idle until the cut. Then 3 of 60 seeds catch the heir that overlooks the card.
 
+## What fresh seeds found
+
+Of 422 storms from 227000, three failed, and each fails in the same way under the wide checks. None of the 422 used an excuse for a lost page.
+
+Of 130 runs with plain sensors from 227200, one let a bad row escape. A call without ages waited for its turn at a craft that had booted on a bad disk, with a clock that was an hour fast. A late discard came meanwhile.
+Such a craft dates a discard by the clocks, and its own put the discard an hour before the call. But the call had come before the craft heard, so the discard takes it in any case. No clock may now clear such a call, and it is refused.
+We did not take its rows instead, since a craft may note a returning discard a moment after it has begun to take good calls again.
+
 ## A fleet that has never had a discard
 
 A craft with a bad disk on a new machine [saves nothing until it is reminded](a-doubtful-discard-is-refused.md), even if its fleet has never had a discard. We looked for a case in which that wait can safely go, and found none.

@@ -309,3 +309,14 @@ def test_the_later_rows_of_a_batch_without_tracks_are_learned_as_if_alone(machin
     bodies = [model.Learner().fold(its) for its in (machine.fold(received), received.batch[2:])]
     assert cells(bodies[0]).tolist() == cells(bodies[1]).tolist() != []
     assert model.measurements(bodies[0]) == 4
+
+
+def test_a_fast_clock_cannot_pass_a_call_that_came_before_a_bad_disk_s_craft_heard(machine):
+    """The call waits for its turn, and a late discard comes meanwhile."""
+    machine.boot(error_s=3600, forgets=True)
+    machine.t += 1
+    received = machine.receive(rows(1, track=[1]))
+    machine.t += 2
+    machine.give()
+    machine.hear()
+    assert machine.fold(received) is None

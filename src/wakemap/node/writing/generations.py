@@ -48,7 +48,8 @@ class Dating(NamedTuple):
     is_assumed: bool = False
     """The same call would need another answer in another history."""
     is_doubtful: bool = False
-    """The clocks put some row on both sides of the discard, or on neither."""
+    """The clocks put some row on both sides of the discard, or on neither. Or they put one after
+    it, whose call came before its craft had heard."""
 
 
 class Generations:
@@ -119,6 +120,8 @@ class Generations:
         least_s, most_s = self._ages_s(craft, generation, received, known_s)
         age_s = max(least_s, known_s)
         is_doubtful = most_s - least_s > _AGREEING_S and received.has_age_within(age_s, most_s)
+        if craft == self._craft.me and known_s < 0:  # It came first, so no clock can clear it.
+            is_doubtful |= received.has_age_within(-inf, age_s)
         return Dating(generation, age_s, True, is_doubtful)
 
     def _ages_s(
