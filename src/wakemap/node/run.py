@@ -99,7 +99,9 @@ def run(options: Options) -> None:
     options.release.check((first := bundle.open_roster(bundle.roster)).format)
     name = first.name(bundle.craft)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
-    sys.setswitchinterval(0.0001)  # A save must not wait long for a thread that is fusing.
+    # A save must not wait long for a thread that is fusing. But at a tenth of this, handing the
+    # lock to and fro took a fifth of a slow craft's time.
+    sys.setswitchinterval(0.001)
     try:
         with PlacedStore(options.data, f"{bundle.fleet}/{bundle.craft}") as store:
             again = uvloop.run(_serve(options, bundle, store))
@@ -181,7 +183,8 @@ def assemble(
     hearing: Hearing,
 ) -> web.Application:
     craft, records, tokens = driver.craft, driver.take_records(), Tokens(bundle.token_secret)
-    views = Views(craft, tokens, Land(bundle.coastline, bundle.area), release=options.release.name)
+    land = Land(bundle.coastline, bundle.area)
+    views = Views(craft, tokens, land, release=options.release.name, keep=driver.keep)
     bytes_s = FLEET_BYTES_PER_KBIT * options.radio_kbit / (1 + len(craft.others))
     bytes_s /= duty_slowness(options.duty_share)
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
