@@ -4,6 +4,7 @@ import pytest
 from replication.script import Script
 from replication.test_admission import offer_a_batch
 
+from wakemap.lab.dst.storm import attempt
 from wakemap.replication import MOST_IN_FLIGHT
 
 
@@ -124,3 +125,20 @@ def test_a_starved_craft_saves_within_three_seconds_of_its_keepers_deaths():
     began = s.clock.now
     s.save(s.origin, within_s=60)
     expect(s.clock.now - began <= 3)
+
+
+@pytest.mark.long
+@known("after many bad disks; none of these is traced to its end")
+@pytest.mark.parametrize(
+    ("seed", "fault"),
+    [
+        (227050, "waits for ['craft-000'"),
+        (227183, "unknown, although its feed is on record"),
+        (227231, "does not answer an earlier token"),
+    ],
+    ids=["hand-overs stall", "an old call is unknown", "a token gets no 410"],
+)
+def test_every_promise_holds_in_a_storm_that_still_fails(seed, fault):
+    failure, _ = attempt(seed)
+    assert failure is None or fault in failure
+    expect(failure is None)
