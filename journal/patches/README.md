@@ -43,10 +43,10 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [speak-of-a-roll-call](speak-of-a-roll-call.patch) | 77987927 | [roll-call-awaits-missed-cards](../bugs/roll-call-awaits-missed-cards.md) |
 | [speak-of-an-answer](speak-of-an-answer.patch) | 748ecf3e | [roll-call-awaits-missed-cards](../bugs/roll-call-awaits-missed-cards.md) |
 | [successors](successors.patch) | 90056d54 | [two-lanes-in-one-piece](../two-lanes-in-one-piece.md) |
+| [the-longest-lapse-of-two-callers](the-longest-lapse-of-two-callers.patch) | 4329989d | [two-harbours-and-a-patrol](../two-harbours-and-a-patrol.md) |
 | [twin-tracks](twin-tracks.patch) | 90056d54 | [twin-tracks](../twin-tracks.md) |
 | [vouching-by-report](vouching-by-report.patch) | 90056d54 | [vouching-by-report](../vouching-by-report.md) |
 | [weighing-whole-tracks](weighing-whole-tracks.patch) | fa01aa6f | [gates-and-zones](../gates-and-zones.md), [steady-ids](../steady-ids.md) |
 | [write-a-callers-card](write-a-callers-card.patch) | 90056d54 | [lost-disk-saves-in-a-finished-round](../bugs/lost-disk-saves-in-a-finished-round.md) |
 
 The files `adapted-bug-scripts*.patch` apply to no commit. They adapt the bug scripts that outside testers wrote, which are not in this repository.
-| [the-longest-lapse-of-two-callers](the-longest-lapse-of-two-callers.patch) | 4329989d | [two-harbours-and-a-patrol](../two-harbours-and-a-patrol.md) |
