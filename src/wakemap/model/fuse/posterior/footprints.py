@@ -127,7 +127,8 @@ def places(cells: Cells) -> Floats:
 
 def within_ends(cells: Cells) -> Cells:
     """A lane's cells, none of which reaches over END_M past all of them, ahead or astern."""
-    cells, turns = cells.copy(), 2 * np.pi * np.arange(_HEADINGS) / _HEADINGS
+    cells = cells.view(np.uint8).copy().view(cells.dtype)  # Far quicker than field by field.
+    turns = 2 * np.pi * np.arange(_HEADINGS) / _HEADINGS
     way = np.array([np.cos(turns), np.sin(turns)])
     along_m = cells["mean"][:, :2] @ way
     end_m = (along_m + cells["size_m"][:, None] / 2).max(axis=0)

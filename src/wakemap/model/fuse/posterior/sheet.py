@@ -19,7 +19,7 @@ class Sheet:
         self.waters, labels = waters, range(NO_PATTERN, len(waters) - 1)
         each = [waters[label] for label in labels]
         sizes = [len(water.cells) for water in each]
-        self.cells = stored.joined(water.cells.tobytes() for water in each)
+        self.cells = np.concatenate([its.cells.view(np.uint8) for its in each]).view(stored.STORED)
         self.labels = np.repeat(labels, sizes)
         broad = [water.breadth if len(water.cells) else 0.0 for water in each[1:]]
         self.broad = np.repeat([0.0, *broad], sizes)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import cached_property
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,8 @@ from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.posterior import footprints, splines
 from wakemap.model.fuse.posterior.equations import Equations, spacing_m, update
 from wakemap.model.fuse.posterior.field import Field
+from wakemap.model.fuse.present.union import numbered
+from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
 
@@ -52,10 +55,15 @@ class Water:
         return age_s * self.fastest > settings.END_M
 
     @cached_property
+    def _squares(self) -> Ints:
+        """Each cell's, numbered from 0."""
+        return numbered(splines.square_of(self.places[:2].T, settings.CELL_M))
+
+    @cached_property
     def breadth(self) -> float:
         """From 0 for a lane to 1 for a broad field, by its area over its length."""
-        squares = splines.distinct(splines.square_of(self.places[:2].T, settings.CELL_M))
-        area_m2, z = len(squares) * settings.CELL_M**2, self.places[0] + 1j * self.places[1]
+        area_m2 = (self._squares.max(initial=-1) + 1) * settings.CELL_M**2
+        z = self.places[0] + 1j * self.places[1]
         length_m = np.sqrt(6 * (z.var() + abs(np.mean((z - z.mean()) ** 2)))) + settings.CELL_M
         return float(np.interp(area_m2 / length_m, settings.WIDTHS_M, (0, 1)))
 
@@ -73,12 +81,13 @@ class Water:
         hour's. Where all have k times its own piece's seconds, it should weigh s / (1 + k s / S).
         So does one of s / (1 + (k - 1) s / S) alone. k is rounded, so that cells seldom change.
         """
-        cells, squares = self.cells.copy(), splines.square_of(self.places[:2].T, settings.CELL_M)
-        seconds, square = cells["seconds"], splines.distinct(squares).searchsorted(squares)
-        _, own = np.unique(square * len(self.pieces) + self.piece, return_inverse=True)
+        data, square = bytearray(self.cells.view(np.uint8)), self._squares
+        seconds = np.frombuffer(data, stored.STORED)["seconds"]
+        own = numbered(self.piece * (len(square) + 1) + square)
         k = _rounded(np.bincount(square, seconds)[square] / np.bincount(own, seconds)[own])
-        cells["seconds"] = seconds / (1 + (k - 1) * seconds / settings.SATURATION_S)
-        return [cells.tobytes()]
+        seconds[:] = seconds / (1 + (k - 1) * seconds / settings.SATURATION_S)
+        whole, ends = bytes(data), accumulate(map(len, self.pieces), initial=0)
+        return [whole[start:stop] for start, stop in pairwise(ends)]
 
 
 def solve(patterns: Sequence[tuple[Traffic, Water]]) -> list[Field]:
