@@ -343,6 +343,16 @@ def test_fuses_take_a_bounded_share_of_the_time(fuse_s, is_awaited, most_share, 
     assert starts[-1] - starts[-2] < 1.01 * most_apart_s
 
 
+def test_after_a_slow_fuse_the_rest_leaves_time_for_the_next_before_anything_is_overdue():
+    now = [0.0]
+    pacing = Pacing(Timing(), lambda: now[0])
+    for _ in range(2):
+        pacing.begin_fuse()
+        now[0] += 3
+        pacing.end_fuse(0.3)
+    assert pacing.next_at(False) == now[0] + 1
+
+
 def test_a_fuse_that_waited_long_for_a_processor_is_followed_by_no_long_rest():
     now = [0.0]
     pacing = Pacing(Timing(), lambda: now[0])

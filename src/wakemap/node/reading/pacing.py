@@ -30,9 +30,9 @@ class Timing(NamedTuple):
     credit_s: float = 2.0
     """Of that share, what was not used within so long may be used at once."""
     many_craft: int = 32
-    """Among so many, a fuse is slow enough for a craft to hold its own reviews back."""
+    """Among so many, a fuse is slow enough for a craft to fuse its own reviews ahead."""
     flowing_s: float = 3.0
-    """It does so while its batches come closer together. A map waits so long for the next."""
+    """It holds one back only while batches come closer together. Its map waits so long for it."""
 
 
 class Pacing:
@@ -60,9 +60,9 @@ class Pacing:
 
     @property
     def is_asked(self) -> bool:
-        """Whether another read is to be expected. A lone one is no reason to fuse again."""
-        is_recent = self.is_read or self._clock() < self._read_at + self._timing.asked_for_s
-        return self._is_series and is_recent
+        """Whether another read may be expected. A lone one that has ended is no reason to."""
+        is_recent = self._clock() < self._read_at + self._timing.asked_for_s
+        return self.is_read or (self._is_series and is_recent)
 
     def next_at(self, is_awaited: bool) -> float:
         return self._rested_at if is_awaited else max(self._rested_at, self._due_at)
@@ -75,6 +75,8 @@ class Pacing:
         took_s, used_s = (now - self._began_at, processor_s) if self._has_fused else (0, 0)
         self._has_fused = True
         usual_s = took_s / timing.usual_share - took_s
-        self._due_at = now + max(timing.least_rest_s, min(usual_s, timing.most_rest_s))
+        # A step may be held through this fuse, the rest, the next fuse and the wait for a batch.
+        spare_s = timing.longest_held_s - 2 * took_s - timing.flowing_s
+        self._due_at = now + max(timing.least_rest_s, min(usual_s, timing.most_rest_s, spare_s))
         paid_until = max(self._rested_at, self._began_at - timing.credit_s)
         self._rested_at = paid_until + used_s / timing.most_share
