@@ -3,15 +3,17 @@
 The notes are taken at the driver, so they owe nothing to the read service.
 """
 
+import logging
 import pickle
 import sys
-from functools import partial
 from pathlib import Path
 
 from wakemap.lab.commands import _cuttable
 from wakemap.node import run
 from wakemap.node.reading.pacing import Timing
 from wakemap.replication import craft_name, owner, stream_name
+
+HELD = "a review is held, or carried by a later batch"
 
 
 def assemble(options, bundle, driver, *others, plain=run.assemble):
@@ -31,9 +33,20 @@ def assemble(options, bundle, driver, *others, plain=run.assemble):
     return application
 
 
+class Views(run.Views):
+    """It holds its own reviews back, as in a large fleet, and logs each time."""
+
+    def __init__(self, *given, **named):
+        super().__init__(*given, **named, timing=Timing(many_craft=0))
+
+    def publish(self, fold, fine, body, may_hold):
+        if (saved := super().publish(fold, fine, body, may_hold)) != body:
+            logging.info(HELD)
+        return saved
+
+
 def main():
-    """It holds its own reviews back, as in a large fleet."""
-    run.assemble, run.Views = assemble, partial(run.Views, timing=Timing(many_craft=0))
+    run.assemble, run.Views = assemble, Views
     sys.exit(_cuttable.main())
 
 

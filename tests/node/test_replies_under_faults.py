@@ -17,6 +17,7 @@ from urllib.request import Request, urlopen
 import numpy as np
 import pytest
 from calls import Caller
+from recorded_craft import HELD
 from scenes import AREA, START_T, field, lane
 
 from wakemap import model
@@ -150,6 +151,7 @@ def test_sampled_replies_are_fresh_fuses_of_their_versions(tmp_path, monkeypatch
         for job in jobs:
             job.result()
 
+    assert sum(log.read_text().count(HELD) for log in (tmp_path / "logs").iterdir()) >= 10
     lists = {}
     for _, reply in clients.replies:
         if "patterns" in reply:

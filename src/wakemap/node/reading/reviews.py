@@ -1,7 +1,8 @@
-"""Holds a craft's own review back until its readers' next map has it.
+"""Has a craft's own review reach its readers' next map before it reaches the replica.
 
-Every read must reflect the craft's own batches, so a review would make reads wait for a fuse. The
-batch that is due one only counts, and a later batch carries that review. This is for speed alone:
+Every read must reflect the craft's own batches, so a review would make reads wait for a fuse. On
+radios a save takes longer than a fuse, so that only has to begin with the fold. On direct links the
+batch only counts, and a later batch carries the review. All this is for speed alone:
 journal/own-reviews-wait-for-their-map.md.
 """
 
@@ -20,36 +21,39 @@ class Review:
     body: bytes
     replaces: bytes
     """A shape."""
-    held_until: float
-    is_due: bool = False
-    """Whether the next batch carries it."""
+    held_until: float | None = None
+    """None once a batch carries it."""
+    is_fused: bool = False
 
 
 class Reviews:
     def __init__(self, timing: Timing, clock: Callable[[], float] = time.monotonic) -> None:
         self._timing, self._clock = timing, clock
         self._fine, self._folded_at = b"", -inf
-        self.held: Review | None = None
+        self.latest: Review | None = None
 
-    def publish(self, fold: Fold, fine: bytes, is_read: bool) -> bytes:
-        """The coarse body after each fold of the craft's own head, which has made `fine`."""
-        now, held, shape = self._clock(), self.held, model.shape(fold.body)
-        may_hold = is_read and now < self._folded_at + self._timing.flowing_s
+    def publish(self, fold: Fold, fine: bytes, body: bytes, is_read: bool, may_hold: bool) -> bytes:
+        """What to save for a fold of the craft's own head, which has made `fine` and `body`."""
+        now, shape = self._clock(), model.shape(fold.body)
+        may_hold &= is_read and now < self._folded_at + self._timing.flowing_s
         # A review has rows that may never have been saved, unless this fold goes on from them.
         goes_on, self._fine, self._folded_at = fold.fine == self._fine, fine, now
-        if not (held or may_hold) and fold.ends_step:
-            return model.publish(fold.body, fine)
-        counted = model.publish(fold.body, fine, 0)
-        only_counts = model.shape(counted) == shape  # A discard does more.
-        if held and not (goes_on and only_counts and held.replaces == shape):
-            held = self.held = None
-        if not fold.ends_step or (held and may_hold and not held.is_due and now < held.held_until):
-            return counted
-        if held:
-            self.held = None
-            return model.publish(held.body, fine, 0)
-        body = model.publish(fold.body, fine)
-        if may_hold and only_counts and model.shape(body) != shape:
-            self.held = Review(body, shape, now + self._timing.longest_held_s)
-            return counted
+        if (held := self.latest) and held.held_until is not None:
+            if goes_on and held.replaces == shape and (counted := _counted(fold.body, fine)):
+                if not fold.ends_step or (may_hold and not held.is_fused and now < held.held_until):
+                    return counted
+                held.held_until = None
+                return model.publish(held.body, fine, 0)
+            self.latest = None
+        if is_read and model.shape(body) != shape:
+            self.latest = Review(body, shape)
+            if may_hold and (counted := _counted(fold.body, fine)):
+                self.latest.held_until = now + self._timing.longest_held_s
+                return counted
         return body
+
+
+def _counted(coarse: bytes, fine: bytes) -> bytes | None:
+    """None if the shape cannot wait, as after a discard."""
+    counted = model.publish(coarse, fine, 0)
+    return counted if model.shape(counted) == model.shape(coarse) else None

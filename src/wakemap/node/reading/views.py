@@ -119,11 +119,10 @@ class Views:
                 moved |= self._move_on(coming)
         self._on_moved(moved if self._cut.may_stay_pinned else moved | self._release())
 
-    def publish(self, fold: Fold, fine: bytes) -> bytes:
-        """The craft's own next body. While it is read, that is one whose map is ready."""
+    def publish(self, fold: Fold, fine: bytes, body: bytes, may_hold: bool) -> bytes:
+        """The craft's own next body, as `Reviews` gives it."""
         is_slow = len(self._craft.readings) >= self._timing.many_craft
-        is_read = self._pacing.is_read or self._pacing.is_asked
-        body = self._reviews.publish(fold, fine, is_slow and is_read)
+        body = self._reviews.publish(fold, fine, body, is_slow and self._pacing.is_asked, may_hold)
         self._plan()
         return body
 
@@ -134,10 +133,10 @@ class Views:
     @property
     def _review(self) -> Review | None:
         """One that the next map should have."""
-        if not (held := self._reviews.held) or held.is_due or not self._map:
+        if not (review := self._reviews.latest) or review.is_fused or not self._map:
             return None
         own = _shapes(self._own_bodies(self._craft.readings))
-        return held if held.replaces in own.values() else None
+        return review if review.replaces in own.values() else None
 
     def _move_on(self, coming: _Coming) -> Set[int]:
         """To that map. If it is still being fused, reads wait for it."""
@@ -343,8 +342,8 @@ class Views:
             moved: Set[int] = frozenset()
             try:
                 fused = await self._in_background(work)
-                if review:
-                    review.is_due = True
+                if review and self._coming:
+                    review.is_fused = True
                 elif self._coming:
                     moved = self._move_on(self._coming)
                 return fused

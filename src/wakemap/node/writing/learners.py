@@ -70,11 +70,11 @@ class Learners:
         write: Write,
         adoption: Adoption,
         budget: Budget | None = None,
-        own_body: Callable[[Fold, bytes], bytes] | None = None,
+        own_body: Callable[[Fold, bytes, bytes, bool], bytes] | None = None,
         recorder: Recorder | None = None,
     ) -> None:
-        """`records` are the ledger's, as this boot found them. Without a `budget`, `own_body`
-        publishes the craft's own head."""
+        """`records` are the ledger's, as this boot found them. `own_body` may put off a review of
+        the craft's own head, unless a `budget` has paid for it."""
         self._own_body, self._recorder = own_body, recorder
         self._craft, self._adoption, self._budget = craft, adoption, budget
         self._log = BatchLog(records, write, recorder)
@@ -127,14 +127,14 @@ class Learners:
             self._recorder.seal()
 
     def _publish(self, fold: Fold, fine: bytes) -> bytes:
-        if self._own_body and not self._budget and owner(fold.stream) == self._craft.me:
-            body = self._own_body(fold, fine)
-        elif not fold.ends_step:
+        if not fold.ends_step:
             body = model.publish(fold.body, fine, 0)
         elif self._budget:
             body = self._budget.publish(fold.body, fine, self._craft.real_now, self._craft.air_load)
         else:
             body = model.publish(fold.body, fine)
+        if self._own_body and owner(fold.stream) == self._craft.me:
+            body = self._own_body(fold, fine, body, not self._budget)
         check(fold.body, body, model.measurements(fine))
         return body
 
