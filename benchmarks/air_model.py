@@ -42,7 +42,7 @@ from wakemap.replication.saving.placement import KEEPERS
 from wakemap.replication.state.landmarks import EVERY
 
 BOOTS_S = 5  # After a power cut, as for 300 processes on 32 cores.
-MOTIONS = click.Choice(["stand", "patrol"])
+MOTIONS = click.Choice(["stand", "patrol", "roam"])
 
 
 def holders(places):
