@@ -37,6 +37,7 @@ from scipy.spatial.distance import cdist
 
 from wakemap.lab.bench import ageing
 from wakemap.replication import Craft, Effects, Settings, owner, provisioned
+from wakemap.replication.limits import LIMITS
 from wakemap.replication.saving.ledger import Standing
 from wakemap.replication.saving.placement import KEEPERS
 from wakemap.replication.state.landmarks import EVERY
@@ -70,6 +71,7 @@ def install(air, apart_s=0, running=(0, 1)):
     for side in set(sides := air.sides.tolist()):
         settings = Settings(len(air.nodes), "", 0, b"", short_range=True, direct=False)
         witness, held = Craft(settings, Effects(0, random), air.codec, provisioned()), []
+        are_few = len(sides) - sides.count(side) <= LIMITS.few_off
         for craft, its_side in enumerate(sides):
             last = starts[craft] + apart_s * (its_side == side and side in running)
             for at in (
@@ -81,7 +83,8 @@ def install(air, apart_s=0, running=(0, 1)):
             near = (parted if its_side == side and side in running else together)[craft]
             held += [(version(craft, last), near)] if version(craft, last).n else []
             has_landed = air.patrols and its_side not in running
-            if its_side != side and side in running and (has_landed or side in air.sides[near]):
+            is_settled = are_few and (has_landed or side in air.sides[near])
+            if its_side != side and side in running and is_settled:
                 witness.replica.offer(version(craft, last).settle())
         checkpoint = witness.checkpoint()()
         for node in air.nodes:

@@ -16,7 +16,10 @@ def codec_of(
     def mend(bodies: list[bytes]) -> bytes:
         return add([*map(with_ids, bodies)])
 
-    return Codec(model.diff, model.patch, open_roster, model.measurements, mend)
+    def time(body: bytes) -> int:
+        return model.progress([body])[0]
+
+    return Codec(model.diff, model.patch, open_roster, model.measurements, mend, time)
 
 
 def check(old: bytes, new: bytes, rows: int) -> None:

@@ -42,6 +42,7 @@ class Limits:
     settling_bytes_s: float = 400
     """Of all streams together. The busiest channel carries each byte five times: 16 kbit/s."""
     lull_bytes: int = 30_000
+    few_off: int = 15  # Their settlings take about as many bytes.
 
     # Memory. What is forgotten costs only time.
     awaiting_calls: int = 256  # Four times as many as may be queued, for repeats.

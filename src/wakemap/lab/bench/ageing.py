@@ -35,6 +35,7 @@ from wakemap.node.bodies import codec_of
 from wakemap.node.storage.batch_log import BatchLog
 from wakemap.node.storage.store import Store
 from wakemap.replication import QUORUM, Codec, Effects, home, owner, provisioned
+from wakemap.replication.limits import LIMITS
 from wakemap.replication.saving.ledger import Held, Ledger
 from wakemap.replication.state.cold import Cold
 from wakemap.replication.state.landmarks import EVERY
@@ -202,7 +203,8 @@ def install_apart(
 ) -> list[Summary]:
     """The same for two sides, of which the first `running` have gone on.
 
-    Those save with keepers on their side, and have settled what they kept of the others.
+    Those save with keepers on their side. If the others are few, they have settled what they kept
+    of them.
     """
     authority = Authority(folder)
     bundle = Bundle.load(authority.bundle_folder(0))
@@ -220,10 +222,11 @@ def install_apart(
         known = {c: p if sides[c] == side < running else p[:2] for c, p in pasts.items()}
         last = {craft: version(craft, past[-1]) for craft, past in known.items()}
         near = {c: parted[c] if sides[c] == side < running else together[c] for c in pasts}
+        are_few = sum(sides[craft] != side for craft in pasts) <= LIMITS.few_off
         for craft, past in known.items():
             for its in past:
                 replica.offer(version(craft, its))
-            if sides[craft] != side < running and side in sides[near[craft]]:
+            if are_few and sides[craft] != side < running and side in sides[near[craft]]:
                 replica.offer(last[craft].settle())
         checkpoint = replica.checkpoint()()
         for craft in np.flatnonzero(sides == side).tolist():
