@@ -270,21 +270,23 @@ def run(air, scenario, o):
     if scenario == "heal":
         air.part(west)
         install(air, 600)
-    elif off:
+    elif off and scenario != "cold":
         air.part(np.array([node in off for node in nodes], int))
         install(air, o["off_s"], running=(0,))
         air.part(0 * air.sides)
     elif scenario != "cold":
         install(air)
     boot(air, [node for node in nodes if node not in off])
+    if air.patrols:
+        air.clock.after(2, partial(fly, air, returns))
     if scenario == "cold":
-        air.sensing = True
-        reports = [phase(air, f"{at} to {at + 10} s", 10) for at in range(0, o["seconds"], 10)]
+        air.sensing, span_s = True, max(10, o["seconds"] // 8)
+        starts = range(0, o["seconds"], span_s)
+        reports = [phase(air, f"{at} to {at + span_s} s", span_s) for at in starts]
+        click.echo(f"in all: {account(air, 0)}")
         air.clock.run(o["stay"])
         click.echo(f"last refusal at {air.refused_at:.0f} s")
         return [report() for report in reports]
-    if air.patrols:
-        air.clock.after(2, partial(fly, air, returns))
     air.clock.run(o["boot"])
     air.sensing = True
     for node in nodes if scenario == "cut" else ():
