@@ -15,7 +15,7 @@ from threading import Event, Lock, Thread
 
 from wakemap.credentials import Bundle
 from wakemap.node.bodies import codec_of
-from wakemap.node.host import kernel
+from wakemap.node.host import kernel, memory
 from wakemap.node.host.clock import Clock
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.group import Core
@@ -113,7 +113,7 @@ class Driver:
         self.keep_revocations: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         self.on_kept: Callable[[], None] = lambda: None
         self._told_of = self.craft.roster, self.kept
-        self._checkpoint_needed = asyncio.Event()
+        self._checkpoint_needed, self._roster_came = asyncio.Event(), asyncio.Event()
         self._failing: set[str] = set()
         """The files whose last write failed, or hangs."""
         self._writing: dict[str, int] = {}
@@ -149,6 +149,8 @@ class Driver:
         self._send()
         (roster, kept), self._told_of = self._told_of, (core.members.roster, core.heard.kept)
         if is_new := roster is not core.members.roster:
+            self._roster_came.set()
+            self._roster_came.clear()
             self.on_roster()
         if (advanced := core.take_advanced()) or is_new:
             self.on_advanced(advanced)
@@ -156,6 +158,9 @@ class Driver:
             self.on_kept()
         self._set_timer()
         self._start_writes()
+
+    async def new_roster(self) -> None:
+        await self._roster_came.wait()
 
     @property
     def kept(self) -> int:
@@ -386,6 +391,7 @@ class Driver:
             wholes = pack()
             if done := self._attempt("checkpoint", partial(self._store.write_checkpoint, wholes)):
                 self._checkpoint_bytes = sum(len(whole.data) for whole in wholes)
+            memory.give_back()  # Also what the boot and the learner's checkpoints have freed.
             return done
 
         with self as core:

@@ -12,7 +12,6 @@ from wakemap.node.links import addresses
 
 _LOOK_UP_EVERY_S = 5.0  # By then the seeds have served, as a rule.
 _AT_ONCE = 64
-_CHECK_EVERY_S = 0.5
 
 
 async def keep_identity(driver: Driver, bundle: Bundle) -> None:
@@ -25,7 +24,7 @@ async def keep_identity(driver: Driver, bundle: Bundle) -> None:
     while not own.disputes(craft.roster, craft.me):
         bundle.check_against(craft.roster)
         driver.release.check(craft.roster.format)
-        await asyncio.sleep(_CHECK_EVERY_S)
+        await driver.new_roster()
     durable = asyncio.Event()
     with driver as core:  # So that no later boot disturbs the other.
         core.io.when_durable(durable.set)
