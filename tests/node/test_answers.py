@@ -89,3 +89,13 @@ def test_json_from_columns_is_that_of_the_shapes(scale, span):
     found = answers.rounded(candidates(scale), [p.id for p in PATTERNS], *span)
     expected = msgspec.json.decode(msgspec.json.encode(answers.candidates(found)))
     assert json.loads(b"[%b]" % columns.json_lists(found)) == expected
+
+
+@pytest.mark.parametrize("scale", [1, 1e4])
+def test_points_that_were_solved_apart_can_be_taken_in_any_order(scale):
+    found, ids = candidates(scale), [pattern.id for pattern in PATTERNS]
+    spans = [answers.rounded(found, ids, *span) for span in ((0, 1), (1, 3), (3, 8))]
+    lists = [listed for span in spans for listed in answers.candidates(span)]
+    for points in [6, 0, 5, 2, 1, 7, 3, 4], [4], [3, 2]:
+        taken = answers.joined(spans).take(np.array(points))
+        assert answers.candidates(taken) == [lists[point] for point in points]

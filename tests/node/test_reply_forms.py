@@ -14,6 +14,7 @@ from straight_lanes import crossing_lanes
 from wakemap.node.api import columnar
 from wakemap.node.reading.answers import STEPS, Rounded
 from wakemap.node.reading.downloads import Downloads
+from wakemap.velocities import Velocities
 
 
 @pytest.fixture(scope="module")
@@ -57,6 +58,41 @@ def test_columns_hold_what_the_lists_do(lanes, count):
     for name, values in arrays.items():
         found = np.frombuffer(packed[name], "<i4" if name in ("point", "part_candidate") else "<f8")
         np.testing.assert_array_equal(found, np.array(values, float).ravel())
+
+
+@pytest.mark.long
+def test_many_points_are_answered_in_the_order_in_which_they_were_asked(lanes):
+    x, y = np.random.default_rng(1).uniform(0, 8000, (2, 1200)).tolist()
+    whole = json.loads(fetch(lanes, "/v1/velocity?hold=new", {}, {"x": x, "y": y})[1])
+    path, packed = f"/v1/velocity?hold={whole['digest']}", {"Accept": "application/msgpack"}
+    thirds = [{"x": x[at : at + 400], "y": y[at : at + 400]} for at in (0, 400, 800)]
+    few = Velocities.of((1200,), [json.loads(fetch(lanes, path, {}, its)[1]) for its in thirds])
+    _, body = fetch(lanes, f"{path}&shape=columns", packed, {"x": x, "y": y})
+    assert len(few.point) > 100
+    for many in (
+        Velocities.of((1200,), [whole]),
+        Velocities.of_columns(msgspec.msgpack.decode(body)),
+    ):
+        for name, column in many.columns().items():
+            if column.dtype == object:
+                assert column.tolist() == few.columns()[name].tolist()
+            else:
+                np.testing.assert_allclose(column, few.columns()[name], atol=2e-7)
+
+
+def test_the_client_unpacks_the_parts_of_columns():
+    numbers = np.arange(21.0).reshape(3, 7) - 5
+    reply = dict.fromkeys(("weight", "vx", "vy"), bytes(24)) | {"pattern": ["a", None, "b"]}
+    reply |= dict.fromkeys(("densities", "watched_s", "last_watched"), bytes(8))
+    reply |= dict.fromkeys(("density_margins", "last_watched_margins"), bytes(16))
+    reply |= {"cov": bytes(96), "mean_cov": bytes(96), "point": bytes(12), "margin_causes": [None]}
+    reply |= {f"part_{k}": numbers[:, n].tobytes() for n, k in enumerate(("weight", "vx", "vy"))}
+    reply |= {"part_cov": numbers[:, 3:].tobytes(), "part_candidate": np.int32([0, 0, 2]).tobytes()}
+    each = [
+        {"weight": weight, "vx": vx, "vy": vy, "cov": [cov[:2], cov[2:]]}
+        for weight, vx, vy, *cov in numbers.tolist()
+    ]
+    assert Velocities.of_columns(reply).parts.tolist() == [each[:2], None, each[2:]]
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,8 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from functools import partial
 from typing import Any
 
+import numpy as np
+
 from wakemap.area import Floats
 from wakemap.model import FleetMap
 from wakemap.node.inputs import MapQuery
@@ -20,6 +22,7 @@ _CHEAP_POINTS = 20
 """So many wait in no line."""
 _FEW_POINTS = 500
 """So many are one job."""
+_STRIPS = 3
 _GAUSSIANS_AT_ONCE = 20_000
 """Solving more points together is faster, but takes memory."""
 
@@ -45,17 +48,22 @@ class Points:
     ) -> AbstractAsyncContextManager[tuple[_Whole, _Portions]]:
         """In portions of `step` points. A grid's water is that `of_cells`, from the same map."""
         water: Water = defaultdict(list)
+        # Points that lie together share their cells. A grid's do already.
+        order = None if of_cells or len(x) <= _FEW_POINTS else _by_place(x, y)
+        if order is not None:
+            x, y = x[order], y[order]
 
         def solve_some(
             portions: _Portions, snapshot: Snapshot, fused: FleetMap
         ) -> tuple[Snapshot, FleetMap]:
-            fleet_map, start, size = query.view(fused), step * len(portions), _FEW_POINTS
+            fleet_map, start, size = query.view(fused), _points(portions), _FEW_POINTS
             if portions:
                 size = _GAUSSIANS_AT_ONCE * start // sum(map(_gaussians, portions))
             stop = start + step * (size // step + 1)
             found = fleet_map.velocity(x[start:stop], y[start:stop])
-            for first in range(0, count := len(found.density), step):
-                last = min(first + step, count)
+            count = len(found.density)
+            for first in range(0, count, each := step if order is None else count):
+                last = min(first + each, count)
                 portions.append(answers.rounded(found, fleet_map.ids, first, last))
             if not of_cells:
                 its = answers.water(fleet_map, x[start:stop], y[start:stop], found.density)
@@ -63,18 +71,37 @@ class Points:
                     water[name] += values
             return snapshot, fused
 
+        def put_back(portions: _Portions, places: answers.Ints) -> None:
+            whole = answers.joined(portions)
+            portions.clear()
+            portions.extend(whole.take(places[at : at + step]) for at in range(0, len(x), step))
+            for name, values in water.items():
+                water[name] = list(map(values.__getitem__, places.tolist()))
+
         async def solve(portions: _Portions) -> _Whole:
             is_modest = _CHEAP_POINTS < len(x) <= _FEW_POINTS
             async with self._of_few.turn(maps) if is_modest else nullcontext():
                 snapshot, fused = await maps.with_map(partial(solve_some, portions))
-            while step * len(portions) < len(x):  # Other reads get their turn in between.
+            while _points(portions) < len(x):  # Other reads get their turn in between.
                 await self._views.in_worker(partial(solve_some, portions, snapshot, fused))
+            if order is not None:
+                await self._views.in_worker(partial(put_back, portions, order.argsort()))
             if of_cells:
                 fleet_map = await self._views.in_worker(partial(query.view, fused))
                 water.update(await of_cells(fleet_map))
             return snapshot.fields | query.fields(), water
 
         return self._downloads.solved(solve, _bytes, len(x) > _FEW_POINTS)
+
+
+def _by_place(x: Floats, y: Floats) -> answers.Ints:
+    """Up and down some strips that each hold as many points."""
+    strip = x.argsort(kind="stable").argsort() * _STRIPS // len(x)
+    return np.lexsort((np.where(strip % 2, -y, y), strip))
+
+
+def _points(portions: _Portions) -> int:
+    return sum(len(each.densities) for each in portions)
 
 
 def _gaussians(each: answers.Rounded) -> int:

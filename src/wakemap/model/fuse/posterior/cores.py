@@ -111,7 +111,7 @@ class Density:
 
     def add(self, tile: Tile) -> None:
         left, cell_s = 1 - self._share.take(tile.cells), self._cell_s.take(tile.cells)
-        tails = tile.density @ (left * (cell_s <= 0))
+        tails = 0 if cell_s.all() else tile.density @ (left * (cell_s <= 0))
         if cell_s.any():
             scaled = _scale(cell_s, self._point_s.take(tile.points)[:, None])
             scaled *= tile.density

@@ -24,7 +24,6 @@ TWICE = np.where(PAIRS[0] == PAIRS[1], 1.0, 2.0)
 """...of which all but the diagonal stand for two."""
 _ENTRY = np.zeros((9, 9), int)
 _ENTRY[PAIRS] = _ENTRY.T[PAIRS] = range(45)
-_POINTS_AT_ONCE = 512
 _SEARCH_AT_ONCE = 1 << 18  # Pairs of a point and a square: 2 MB an array.
 
 
@@ -175,11 +174,12 @@ class Cholesky:
             return np.einsum("kn,kn->n", solved, solved)
         if self._blocks is None:
             first, second = knots[:, PAIRS[0]], knots[:, PAIRS[1]]
-            self._blocks = self._inverse()[np.minimum(first, second), np.abs(first - second)]
-        found = np.empty(len(phi))
-        for some in (slice(at, at + _POINTS_AT_ONCE) for at in range(0, len(phi), _POINTS_AT_ONCE)):
-            pushed = unpacked(self._blocks.take(square[some], axis=0)) @ phi[some, :, None]
-            found[some] = np.einsum("nj,nj->n", phi[some], pushed[:, :, 0])
+            blocks = self._inverse()[np.minimum(first, second), np.abs(first - second)]
+            self._blocks = (blocks * TWICE).T.copy()
+        found, start, phi = np.zeros(len(phi)), 0, phi.T.copy()
+        for count, last in enumerate(phi, 1):  # The rows of the lower triangle.
+            row = self._blocks[start : (start := start + count)].take(square, axis=1)
+            found += last * np.einsum("kn,kn->n", row, phi[:count])
         return found
 
     def _inverse(self) -> Floats:
