@@ -1,11 +1,13 @@
 import math
 
 import pytest
+from msgspec.structs import astuple
 
 from wakemap.errors import WakemapError
 from wakemap.lab.bench import Plan, operators
 from wakemap.lab.bench.figures import Latency
 from wakemap.lab.bench.freshness import Arrivals
+from wakemap.lab.bench.itemised import Itemised
 from wakemap.lab.bench.meters import Series
 
 
@@ -68,3 +70,17 @@ def test_a_batch_is_read_by_all_once_the_operators_of_every_process_have_had_it(
     assert sorted(number for share in operators.shares(12) for number in share) == [*range(12)]
     each = [{("a", 1): 2.0, ("a", 2): 3.0}, {("a", 1): 2.5}]
     assert operators.read_by_all(each) == {("a", 1): 2.5}
+
+
+def test_a_channel_has_the_parts_of_those_in_range_at_each_time_and_of_all_their_boots():
+    itemised = Itemised()
+    for second in range(11):
+        reach = {"a": ["b"], "b": ["a"], "c": ["b"] * (second < 5)}
+        itemised.on_reach(second, reach)
+        itemised.on_sent("a", second, {"names": 125 * second})
+        itemised.on_sent("c", second, {"leaps": 1000 * (second if second <= 2 else second - 2)})
+    itemised.on_sent("b", 8, {})
+    itemised.on_sent("b", 9, {"names": 5000})
+    shares = itemised.shares(0, 10)
+    assert astuple(shares["names"]) == pytest.approx((5, 10 / 3, 0))
+    assert astuple(shares["leaps"]) == pytest.approx((4, 4, 8))

@@ -4,7 +4,7 @@ The driver drains them in that order after each call, the folds from `Craft.take
 is in flight at a time, and whatever must follow an fsync waits in `when_durable`.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import wraps
@@ -111,6 +111,8 @@ class Effects:
         self.datagrams: list[tuple[str, bytes]] = []
         self.frames: list[bytes] = []
         """To broadcast."""
+        self.air_bytes = Counter[str]()
+        """Of all frames so far, by what they are for."""
         self.before_commit: Callable[[], None] = lambda: None
         """May add records that are not worth a commit of their own."""
         self.commit_s = 0.0

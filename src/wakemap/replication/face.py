@@ -1,5 +1,6 @@
 """What may be read of a craft's core. Nothing here changes it, or has an effect."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from math import inf
@@ -157,6 +158,11 @@ class Face(Part):
     def on_air_s(self) -> float:
         """For how long its radio has sent in this boot, by its stated rate."""
         return self._airtime.on_air_s
+
+    @property
+    def air_bytes(self) -> Counter[str]:
+        """Of this boot's frames, by what they are for."""
+        return self._io.air_bytes
 
     def has_spare_duty(self) -> bool:
         """Whether its radio may send more than its own saves need."""

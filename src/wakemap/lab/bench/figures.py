@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from wakemap.lab.accuracy.scoring import Score
+from wakemap.lab.bench.itemised import Share
 from wakemap.lab.bench.meters import Readings, Series
 from wakemap.lab.bench.plan import Plan
 from wakemap.lab.oracle import Verdict
@@ -94,6 +95,8 @@ class Phase(Struct, kw_only=True):
     """Batches that no other figure has, since their craft was off or alone within 30 s of them."""
     radio: Radio
     radio_cross_check: Radio | None
+    parts: dict[str, Share] = {}
+    """What the bytes on the air are for."""
     freshness: Latency
     freshness_in_reach: Latency | None = None
     """Without the craft that others' landings left with under two in range. Those cannot save."""

@@ -268,6 +268,7 @@ class Measurement:
             out_of_touch=offered - len(due),
             radio=radios[0] if radios else Radio.of("metrics", meters.reported, *span),
             radio_cross_check=radios[1] if len(radios) > 1 else None,
+            parts=meters.itemised.shares(*span),
             freshness=Latency.of(map(freshness.of, timed)),
             spread={f"{s:.0%}": Latency.of(freshness.of(o, s) for o in timed) for s in (0.5, 0.9)},
             last_craft={self._subject.running.craft[i].name: n for i, n in last.most_common()},

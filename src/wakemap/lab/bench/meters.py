@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
@@ -15,13 +16,15 @@ from wakemap.area import Floats
 from wakemap.client import session
 from wakemap.fleet import Running, RunningCraft
 from wakemap.lab.air import Air
+from wakemap.lab.bench.itemised import Itemised
 from wakemap.lab.network import PrivateNetwork
 
 WORST_SPAN_S = 10
 _SCRAPE_GAP_S = 5.0
 _CONNECTING_AT_ONCE = 32
 """A thousand TLS handshakes at once all time out, and then are all tried again at once."""
-_SCRAPED = ("wakemap_radio_bytes_total", "process_cpu_seconds_total", "process_resident_memory")
+_PARTS = "wakemap_broadcast_bytes_total"
+_SCRAPED = _PARTS, "wakemap_radio_bytes", "process_cpu_seconds", "process_resident_memory"
 
 
 class Series:
@@ -85,7 +88,7 @@ class Meters:
         pids: Callable[[], Mapping[str, int]],
     ) -> None:
         self.kernel, self.reported, self.harness = Readings(), Readings(), Readings()
-        self.failed_scrapes = 0
+        self.itemised, self.failed_scrapes = Itemised(), 0
         self._running, self._network, self._pids = running, network, pids
         craft = set(pids().values())
         own = [psutil.Process(), *psutil.Process().children(recursive=True)]
@@ -96,6 +99,7 @@ class Meters:
         for craft in self._running.craft if self._network else ():
             self.kernel.sent_bytes.add(craft.name, at_s, 0)
             self.kernel.received_bytes.add(craft.name, at_s, 0)
+            self.itemised.on_sent(host(craft), at_s, {})
 
     async def read_kernel(self, until_s: float) -> None:
         """Once a second."""
@@ -141,6 +145,7 @@ class Meters:
                 self.kernel.sent_bytes.add(craft.name, now_s, sent.get(host(craft), 0))
                 self.kernel.received_bytes.add(craft.name, now_s, received.get(host(craft), 0))
         if isinstance(self._network, Air):
+            self.itemised.on_reach(time.monotonic(), self._network.reach())
             for name, seconds in self._network.on_air_s().items():
                 self.kernel.on_air_s.add(name, time.monotonic(), seconds)
         for readings, pids in ((self.kernel, self._pids()), (self.harness, self._harness_pids)):
@@ -160,8 +165,10 @@ class Meters:
                 raise_for_status=True,
             ) as response:
                 now_s, text = time.monotonic(), await response.text()
-        except (aiohttp.ClientError, TimeoutError):
+        except (aiohttp.ClientError, TimeoutError) as error:
             self.failed_scrapes += 1
+            if getattr(error, "errno", None) == errno.ECONNREFUSED:
+                self.itemised.on_sent(host(craft), time.monotonic(), {})
             return
         series = {
             ("wakemap_radio_bytes_total", "sent"): self.reported.sent_bytes,
@@ -170,10 +177,12 @@ class Meters:
             ("process_resident_memory_bytes", None): self.reported.resident_bytes,
         }
         wanted = "\n".join(line for line in text.splitlines() if line.startswith(_SCRAPED))
-        for family in text_string_to_metric_families(wanted):
-            for sample in family.samples:
-                if (key := (sample.name, sample.labels.get("direction"))) in series:
-                    series[key].add(craft.name, now_s, sample.value)
+        samples = [s for family in text_string_to_metric_families(wanted) for s in family.samples]
+        for sample in samples:
+            if (key := (sample.name, sample.labels.get("direction"))) in series:
+                series[key].add(craft.name, now_s, sample.value)
+        if parts := {s.labels["part"]: s.value for s in samples if s.name == _PARTS}:
+            self.itemised.on_sent(host(craft), now_s, parts)
 
 
 def host(craft: RunningCraft) -> str:

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Mapping
 
+from msgspec.structs import astuple
+
 from wakemap.lab.accuracy.scoring import Score
 from wakemap.lab.bench.figures import Direction, Latency, Phase, Radio, Report, Run
 from wakemap.lab.oracle import Verdict
@@ -18,14 +20,23 @@ _QUERIES = {
 
 
 def details(report: Report) -> str:
-    """Every phase, but for the one that is in the headline."""
+    """Every phase, but for the one that is in the headline; and what the air has carried."""
     blocks = [
         _block(f"{name}, {title}", phase)
         for name, run in {"wakemap": report.wakemap, **report.rivals}.items()
         for title, phase in run.phases.items()
         if (name, title) != ("wakemap", "warm")
     ]
-    return "\n\n".join(blocks)
+    parts = [_parts(title, phase) for title, phase in report.wakemap.phases.items() if phase.parts]
+    return "\n\n".join([*blocks, *parts])
+
+
+def _parts(title: str, phase: Phase) -> str:
+    rows = {part: astuple(share) for part, share in phase.parts.items()}
+    rows["all"] = tuple(map(sum, zip(*rows.values(), strict=True)))
+    lines = [f"{f'kbit/s, {title}':<20}{'busiest channel':>15}{'mean channel':>15}  busiest craft"]
+    lines += [f"{part:<20}" + "".join(f"{its:15.2f}" for its in row) for part, row in rows.items()]
+    return "\n".join(lines)
 
 
 def before_maps(phases: Mapping[str, Phase], verdict: Verdict, proportional_mb: float) -> str:

@@ -124,6 +124,11 @@ class Metrics(Collector):
         radio.add_metric(["sent"], sum(port.sent_bytes for port in driver.ports))
         radio.add_metric(["received"], sum(port.received_bytes for port in driver.ports))
         yield radio
+        meaning = "IP bytes that it has broadcast, by what they are for"
+        parts = CounterMetricFamily("wakemap_broadcast_bytes", meaning, labels=["part"])
+        for part, size in sum((port.air_bytes for port in driver.ports), craft.air_bytes).items():
+            parts.add_metric([part], size)
+        yield parts
         meaning = "Since a feed whose rows wait had any settled"
         stalled = GaugeMetricFamily("wakemap_feed_stalled_seconds", meaning, labels=["awaits"])
         feeds = self._water.feeds

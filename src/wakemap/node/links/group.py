@@ -30,6 +30,7 @@ Only a receiver sees a loss. So every eighth frame begins with a craft that is b
 
 import secrets
 import zlib
+from collections import Counter
 from collections.abc import Callable, Hashable, Mapping
 from itertools import product
 from math import inf
@@ -155,6 +156,8 @@ class Group:
         self._last_letter = b"", -inf
         self._reports: list[bytes] = []
         self._waiting = Waiting(self._try_aside)
+        self.air_bytes = Counter[str]()
+        """What it has added to the core's frames and their envelopes, by what that is for."""
 
     def tend(self, now: float) -> None:
         """Call it at every tick."""
@@ -185,9 +188,11 @@ class Group:
         if (greeting := self._met.greeting(now)) and len(greeting + frame) > _MOST_TEXT_BYTES:
             self._emit(alone := self._frame(key, b"", greeting))
             self._core.charge_air(1, HEADER_BYTES + len(alone))
+            self.air_bytes["greetings"] += HEADER_BYTES + len(alone)
             greeting = b""
         elif greeting:
             self._core.charge_air(0, len(greeting))
+            self.air_bytes["greetings"] += len(greeting)
         self._emit(self._frame(key, frame, greeting))
 
     def send(self, craft: int, letter: bytes, now: float) -> None:
@@ -241,6 +246,7 @@ class Group:
     def _frame(self, key: Key, frame: bytes, greeting: bytes = b"") -> bytes:
         if (nonce := self._frames.take())[-1] % _REPORT_EVERY == 0:
             frame = self._random.choice(self._reports or [bytes(_REPORT_BYTES)]) + frame
+            self.air_bytes["headers"] += _REPORT_BYTES
         kind = _GREETS if greeting else b""
         return self._mask.put_on(nonce + self._ring.era + key.seal(nonce, greeting + frame, kind))
 
@@ -285,6 +291,7 @@ class Group:
         size_bytes = HEADER_BYTES + len(packet.data) - FRAME_OVERHEAD_BYTES
         if has_room := self._core.take_air(size_bytes, packet.is_urgent, packet.stamp):
             self._emit(packet.data)
+            self.air_bytes["keys"] += HEADER_BYTES + len(packet.data)
         return has_room
 
     def _signed(self, nonce: bytes, said: Hello | Page) -> bytes:

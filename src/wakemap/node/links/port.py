@@ -2,6 +2,7 @@
 
 import logging
 from abc import ABC, abstractmethod
+from collections import Counter
 from math import inf
 
 IP_PKTINFO = 8  # Linux's; Python names it from 3.12 on.
@@ -14,6 +15,8 @@ log = logging.getLogger(__name__)
 class Port(ABC):
     def __init__(self) -> None:
         self.sent_bytes = self.received_bytes = self.rejected = 0
+        self.air_bytes = Counter[str]()
+        """What a radio sends beside the core's frames, by what that is for."""
         self._troubles: dict[str, str] = {}
         self._complained_at = -inf
 

@@ -61,7 +61,7 @@ class Radio(Port):
         self.group = Group(
             self._bundle, core, records, self._emit, self._kbit, Random(), self._slowness
         )
-        self._charge = core.charge_air
+        self._charge, self.air_bytes = core.charge_air, self.group.air_bytes
 
     def attest(self, address: str, checksum: bytes) -> bytes | None:
         return self.group.attest(address.removeprefix(ON_AIR), checksum)

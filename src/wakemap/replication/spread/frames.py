@@ -217,6 +217,10 @@ class Draft:
         return fits
 
 
+def size_in_frame(part: bytes) -> int:
+    return len(part) - len(_ONLY_BYTES) * (part[0:3:2] == _ONLY_BYTES)
+
+
 def encode(head: Head, parts: Iterable[bytes]) -> bytes:
     flags = head.caught_up << 7 | head.able << 6 | head.has_more << 5 | head.serial % SERIALS
     load, beat = min(round(head.load * _LEVELS), _LEVELS), bisect(_BEAT_ENDS_S, head.beat_s)

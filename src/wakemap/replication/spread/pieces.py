@@ -47,6 +47,10 @@ class Outbox:
     def has_more(self) -> bool:
         return any(cut.due for cut in self._cut.values())
 
+    def whole(self, piece: Piece) -> bytes:
+        """The part of a piece that it has just sent."""
+        return self._cut[piece.blob].data
+
     def remind(self, blob: int) -> bool:
         """Whether it still has that part. One cell then goes, and its readers ask for the rest."""
         if cut := self._cut.get(blob):
