@@ -24,13 +24,12 @@ from wakemap.node import health
 from wakemap.node.links.ciphers import Window
 from wakemap.node.links.group import FRAME_OVERHEAD_BYTES
 from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
-from wakemap.replication import Codec, Craft, Effects, Folded, Settings, Site, provisioned, wire
+from wakemap.replication import Codec, Craft, Effects, Folded, Settings, Site, provisioned
 from wakemap.replication.spread import frames, records, versions
 from wakemap.replication.state import landmarks
 from wakemap.roster import Roster
 
 FSYNC_S, FOLD_S = 0.002, 0.006
-SETTLE = 4  # The first byte of such a step.
 DRIFT = 50e-6  # Of a cheap crystal, either way.
 
 
@@ -234,10 +233,9 @@ class Air:
 
     def send(self, node, frame):
         size = len(frame) + self.settings.frame_overhead_bytes
-        sizes = [its for part in frames.decode(frame)[1] for its in itemised(part)]
-        for name, its in (*sizes, ("headers", size - sum(its for _, its in sizes)), ("#", 1)):
+        for name, its in (*node.io.air_bytes.items(), ("#", 1)):
             self.sent[name][node.me] += its
-
+        node.io.air_bytes.clear()
         node.frames += 1
         heard = node.me, f"{node.me}/{node.booted_at}", node.frames, frame
 
@@ -251,41 +249,3 @@ class Air:
         self.clock.after(
             node.emits_at - self.clock.now, partial(self.channel.send, node.me, size, sent)
         )
-
-
-def itemised(part):
-    """Its bytes by kind. Records are steps, their names, and words without steps."""
-    size = len(frames.encode_part(part))
-    if isinstance(part, frames.Brief | frames.Named):
-        is_brief = isinstance(part, frames.Brief)
-        data, width = (part.data[: -records.CHECK_BYTES], 1) if is_brief else (part.data, 3)
-        found, _ = records.unpack(data, width)
-        steps = [(step_kind(step), len(step) - 1) for *_, its in found for step in its]
-        rest = size - (2 if is_brief else 0) - sum(its for _, its in steps)
-        words = rest * sum(not its for *_, its in found) // len(found)
-        return [*steps, ("words", words), ("names" if is_brief else "full names", rest - words)]
-    message = wire.decode(part.message) if isinstance(part, frames.Letter) else part
-    if isinstance(message, frames.Save | wire.Append):
-        sizes = [
-            ("new keepers", len(its.fine) + piece) if its.afresh else pair
-            for its in message.advances
-            for piece in [len(its.piece) if isinstance(its.piece, bytes) else 0]
-            for pair in [("saves: fine", len(its.fine)), ("saves: piece", piece)][: 2 - its.afresh]
-        ]
-        sizes += [("saves: steps", len(step)) for its in message.advances for step in its.steps]
-        return [*sizes, ("saves: names", size - sum(its for _, its in sizes))]
-    return [(kind(part), size)]
-
-
-def step_kind(step):
-    return "settlings" if step[0] == SETTLE else "counts" if len(step) <= 4 else "detail"
-
-
-def kind(part):
-    if isinstance(part, frames.Letter):
-        return type(wire.decode(part.message)).__name__
-    if isinstance(part, frames.Piece):
-        return ("settlings" if part.version[2] & 1 else "Leap") if part.version else "new keepers"
-    if isinstance(part, frames.Entire):
-        return "Entire" if part.whole.key >> 17 else "card"
-    return type(part).__name__

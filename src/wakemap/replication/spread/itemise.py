@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterable, Iterator
 
 from wakemap.replication import wire
 from wakemap.replication.spread import frames, records
+from wakemap.replication.state.registers import is_settling
 from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
-_SETTLE = 4  # The first byte of such a step.
 _COUNT_BYTES = 4  # A longer step has detail.
 _ROWS: dict[type, str] = {
     frames.Hears: "neighbours",
@@ -83,7 +83,7 @@ def _of_records(part: frames.Brief | frames.Named, size: int) -> Iterator[tuple[
 def _row_of_step(key: int, step: bytes) -> str:
     if key < FIRST_STREAM_KEY:
         return "cards"
-    if step[0] == _SETTLE:
+    if is_settling(step):
         return "settlings"
     return "counts" if len(step) <= _COUNT_BYTES else "detail"
 
