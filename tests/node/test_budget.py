@@ -7,6 +7,7 @@ from wakemap import model
 from wakemap.lab.air import area_for
 from wakemap.lab.bench import ageing
 from wakemap.lab.worlds import make_world
+from wakemap.model.publish import body as bodies
 from wakemap.node.writing.budget import Budget
 
 
@@ -25,6 +26,18 @@ def test_reviews_keep_to_the_rate_and_counts_never_wait():
             assert sum(reviews) <= 3 * second
             reviews.append(len(model.diff(counted, body, 0)))
     assert len(reviews) > 2 and len(model.components(body))
+
+
+def test_on_a_narrow_radio_reviews_without_news_are_rarer():
+    *_, (_, fine) = fines(10)
+    (rows, step, t), reviews = bodies.position(fine), dict.fromkeys((1, 4), 0)
+    for slack in reviews:
+        body = model.publish(b"", fine)
+        for second in range(1, 513):
+            before, later = body, bodies.counted(fine, rows, step + second, t + second)
+            body = model.publish(before, later, slack=slack)
+            reviews[slack] += model.shape(body) != model.shape(before)
+    assert reviews == {1: 16, 4: 4}
 
 
 def test_craft_that_start_together_take_turns():

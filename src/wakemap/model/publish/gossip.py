@@ -33,6 +33,7 @@ def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf, slack: flo
 
     A review sends only its `most_cells` most urgent cells. With none it waits, but for a discard.
     A cell that was sent goes again once it is off by `slack` times the usual dead-band.
+    Reviews without news are as many times rarer.
     """
     if not fine:
         return fine
@@ -44,9 +45,10 @@ def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf, slack: flo
         counted = bodies.write(counted, bodies.components(counted), bodies.rows(counted), live=0)
     if not (forced or most_cells):
         return counted
-    pulse = forced or _is_due(was, head, present.PULSE_S) or _has_history(was, head)
+    stretch = int(slack)
+    pulse = forced or _is_due(was, head, present.PULSE_S, stretch) or _has_history(was, head)
     news = pulse or _has_news(coarse, fine)
-    if not (news or _is_due(was, head, settings.REVIEW_S)):
+    if not (news or _is_due(was, head, settings.REVIEW_S, stretch)):
         return counted
     most_cells = math.inf if forced else most_cells
     rows = _review(bodies.rows(coarse), bodies.rows(fine), most_cells, 1 if forced else slack)
@@ -122,13 +124,13 @@ def _has_history(was: np.void, head: np.void) -> bool:
     return bool(was["since_t"] - head["since_t"] > present.SLACK_S + watched_s / 8 or passed_s < 0)
 
 
-def _is_due(was: np.void, head: np.void, period_s: int) -> bool:
+def _is_due(was: np.void, head: np.void, period_s: int, stretch: int) -> bool:
     """Each stream has its own phase, so that they do not all send in the same second."""
-    phase = 7 * (int(head["x0"]) >> 2) + 19 * (int(head["y0"]) >> 2)
+    phase, period_s = 7 * (int(head["x0"]) >> 2) + 19 * (int(head["y0"]) >> 2), stretch * period_s
     before, now = int(was["last_t"]), int(head["last_t"])
     if before == now:
         return bool(was["step"] // _REVIEW_BATCHES != head["step"] // _REVIEW_BATCHES)
-    if now - was["review_t"] > 2 * present.PULSE_S:  # It had to wait.
+    if now - was["review_t"] > 2 * stretch * present.PULSE_S:  # It had to wait.
         return True
     return (before + phase) // period_s != (now + phase) // period_s
 
