@@ -16,6 +16,13 @@ from wakemap.replies import (
 )
 
 
+class Misdirected(TypedDict):
+    """`error` says what is wrong. A craft that is asked about past days names the `stations`."""
+
+    error: str
+    stations: NotRequired[list[str]]
+
+
 class Missing(TypedDict):
     """The answer may lack up to so many `rows` of that craft and day, or some of its watch."""
 
@@ -34,6 +41,7 @@ class _Days(_Dates):
 
 class _PlacesDays(_Days):
     watched: Share
+    watched_s: Annotated[float, Meta(ge=0, description="By all sensors, added up.")]
     last_watched: Time | None
     last_watched_margin: TimeMargin
 

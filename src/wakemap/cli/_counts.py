@@ -15,15 +15,15 @@ _RARE = 0.01
 _TOTALS = "All traffic", "  95% margin", "  best guess"
 
 
-def _figure(value: float) -> str:
+def figure(value: float) -> str:
     return f"{value:,.0f}" if value >= 99.5 else f"{round(value, 3):.3g}"
 
 
 def _column(value: float, margin: replies.Pair, cause: replies.MarginCause) -> Sequence[str]:
     """A cell for each of `_TOTALS`."""
     if cause:
-        return ranges.span(margin), "", _figure(value)
-    return _figure(value), " to ".join(map(_figure, margin)), ""
+        return ranges.span(margin), "", figure(value)
+    return figure(value), " to ".join(map(figure, margin)), ""
 
 
 def print_counts(
@@ -41,7 +41,7 @@ def print_counts(
     for pattern, *own, speed in map(astuple, reply.patterns):
         if sum(own) >= _RARE * sum(figures):
             label = f"{pattern} {names.get(pattern, '')}" if pattern else "(no pattern)"
-            rows.append([label, *map(_figure, own), f"{speed / KNOT_M_S:.1f} kn"])
+            rows.append([label, *map(figure, own), f"{speed / KNOT_M_S:.1f} kn"])
     _ask.print_table(["Pattern", *totals, "Speed"], rows, "<>" + ">" * len(totals))
     click.echo(f"Watched for {_health.age(reply.watched_s)} in all.")
     if reply.watched < 0.995:

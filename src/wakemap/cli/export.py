@@ -6,9 +6,10 @@ from pathlib import Path
 
 import click
 
-from wakemap.cli import _ask
+from wakemap.cli import _ask, _days
 from wakemap.cli._options import Number
-from wakemap.export import FORMATS, LAYERS, export
+from wakemap.export import FORMATS, LAYERS, export, export_past
+from wakemap.export.past import Past
 
 
 @click.command()
@@ -31,6 +32,7 @@ from wakemap.export import FORMATS, LAYERS, export
     default="patterns",
     help="Of GeoJSON: the patterns, or the water by when it was last watched.",
 )
+@_days.options
 @_ask.time_options
 @_ask.options("operator")
 @click.option("--json", "as_json", is_flag=True, help="Say what was written as JSON.")
@@ -42,6 +44,7 @@ def command(
     period: str,
     at: float | None,
     layer: str,
+    days: _days.Days | None,
     target: _ask.Target,
     as_json: bool,
 ) -> None:
@@ -52,7 +55,14 @@ def command(
     .nc       the velocity grid, as CF NetCDF
     .csv      the velocity grid, as a table
     .png      a picture of the patterns
+
+    With --from and --to, each format has the density of those days instead.
     """
+    if days:
+        if pattern or layer != "patterns":
+            raise click.UsageError("past days have only density, so no --pattern or --layer")
+        with days.operator(target) as operator:
+            return _of_days(Past(operator, *days, step_m), file, file_format, as_json)
     with target.operator() as operator:
         if str(file) == "-":
             with tempfile.TemporaryDirectory() as folder:
@@ -68,3 +78,17 @@ def command(
         if unwatched := source.unwatched_share:
             click.echo(f"{unwatched:.0%} of the area, with any land, was not watched.")
         _ask.explain_ranges(source.causes)
+
+
+def _of_days(past: Past, file: Path, file_format: str | None, as_json: bool) -> None:
+    reply = past.reply
+    if str(file) == "-":
+        with tempfile.TemporaryDirectory() as folder:
+            export_past(past, draft := Path(folder, "export"), file_format or "geojson")
+            click.echo(draft.read_bytes(), nl=False)
+    else:
+        export_past(past, file, file_format)
+        said = f"Wrote {file} for {reply['from']} to {reply['to']} ({reply['time_zone']})."
+        facts = {"file": str(file), "missing": reply["missing"]} | _ask.version_of(reply)
+        click.echo(_ask.to_json(facts) if as_json else said)
+    _days.print_caveats(reply, err=as_json or str(file) == "-")

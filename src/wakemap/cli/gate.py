@@ -1,23 +1,39 @@
 """`wakemap gate`: how many vessels cross a line."""
 
+from collections.abc import Mapping
+from functools import partial
 from typing import Any
 
-from wakemap.cli import _ask, _health, _places
+from wakemap.cli import _ask, _days, _health, _places
 from wakemap.cli._counts import print_counts
+
+
+def _side(side: str, period: Mapping[str, Any]) -> _days.Count:
+    return period[side], period["margins"][side], period["margin_causes"][side]
+
+
+_OF_DAYS = {f"{side.title()}, an hour": partial(_side, side) for side in ("rightward", "leftward")}
 
 
 @_places.command("LON,LAT LON,LAT...")
 @_ask.options("operator")
+@_days.options
 @_ask.time_options
 @_ask.json_option
-def command(places: dict[str, Any], target: _ask.Target, as_json: bool, **when: Any) -> None:
+def command(
+    places: dict[str, Any], target: _ask.Target, days: _days.Days | None, as_json: bool, **when: Any
+) -> None:
     """Show how many vessels an hour cross a line, to each side as seen from its first point.
 
     \b
     wakemap gate -74.058,40.603 -74.032,40.610 --period all --fleet DIR
+    wakemap gate -74.058,40.603 -74.032,40.610 --from 2020-12-01 --to 2020-12-07 --by day
     """
-    with target.operator() as operator:
+    with days.operator(target) if days else target.operator() as operator:
         _places.warn_if_swapped(operator, **places)
+        if days:
+            past = operator.past_gate(*days[:3], whole=days.whole, **places)
+            return _ask.print_json(past) if as_json else _days.print_days(past, _OF_DAYS)
         gate = operator.gate(**when, **places)
         if as_json:
             _ask.print_json(gate)

@@ -5,6 +5,7 @@ from wakemap.client._blocking import NotSaved, Operator, Saved, Sensor
 from wakemap.client._generations import later_generation
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, session
 from wakemap.client._operator import AsyncOperator, is_finished, reflects
+from wakemap.client._past import By
 from wakemap.client._sensor import AsyncSensor, Receipt, repeat
 from wakemap.client._target import Role, Target
 from wakemap.replies import Forecasts, Gate, Matches, Zone
@@ -14,6 +15,7 @@ __all__ = [
     "AsyncOperator",
     "AsyncSensor",
     "Attempt",
+    "By",
     "ClientError",
     "Densities",
     "Endpoint",

@@ -26,6 +26,7 @@ from wakemap.client._http import (
     encode,
     pauses_s,
 )
+from wakemap.client._past import AsyncPast
 from wakemap.replies import LOSSES, Forecasts, Gate, Matches, Zone
 from wakemap.tracks import SECONDS
 
@@ -74,6 +75,11 @@ class _Event(msgspec.Struct):
     """The `id` of some, from which a later watch goes on."""
 
 
+def _turns_away(attempt: Attempt) -> bool:
+    """Another member may know the key, or be a station."""
+    return attempt.denied or "stations" in attempt.reply
+
+
 class _Search:
     """One call's way through the craft."""
 
@@ -103,12 +109,12 @@ class _Search:
         self._first = False
         found = filter(None, [attempt, self._failure])
         self._failure = max(
-            found, key=lambda a: 1 if a.denied else 2 * bool(a.status), default=None
+            found, key=lambda a: 1 if _turns_away(a) else 2 * bool(a.status), default=None
         )
 
     async def go_on(self) -> None:
         failure, over = self._failure, self._left_s <= 0
-        if failure and failure.denied and (over or not self.untried):
+        if failure and _turns_away(failure) and (over or not self.untried):
             raise ClientError(failure.error, failure.status, failure.reply)
         if over and failure:
             raise Unavailable(failure.error, failure.status, failure.reply)
@@ -118,7 +124,7 @@ class _Search:
             await asyncio.sleep(min(next(self._pauses), self._left_s))
 
 
-class AsyncOperator:
+class AsyncOperator(AsyncPast):
     """Asks the first of `apis`, and moves on to the next when a craft cannot answer.
 
     Calls take turns, so each carries the token of the one before: even concurrent callers get
@@ -318,7 +324,7 @@ class AsyncOperator:
                 continue
             if attempt.status == 200 and unsent and not search.untried:
                 token, unsent = f"{token},{unsent}", ""  # Only the craft can tell if they are lost.
-            if 400 <= attempt.status < 500 and attempt.status != 429 and not attempt.denied:
+            if 400 <= attempt.status < 500 and attempt.status != 429 and not _turns_away(attempt):
                 raise ClientError(attempt.error, attempt.status, attempt.reply)
             try:
                 await self._move_on(search, endpoint, attempt if attempt.status != 200 else None)

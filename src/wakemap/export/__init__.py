@@ -3,12 +3,15 @@
 import importlib.util
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from wakemap.client import ClientError, Operator
 from wakemap.credentials import sync
 from wakemap.errors import MissingExtra, WakemapError
 from wakemap.export import water
+from wakemap.export.past import Past
 from wakemap.export.source import Source
 from wakemap.gis import geojson
 
@@ -36,6 +39,29 @@ def export(
     layer: str = "patterns",
 ) -> Source:
     """Writes `path` whole, or leaves it as it was. Returns what the file was made from."""
+    file_format = _format(path, file_format)
+    if layer == "water" and file_format != "geojson":
+        raise WakemapError("--layer is for GeoJSON; the other formats have the water already")
+    with _draft_of(path) as draft:
+        patience = time.monotonic() + _PATIENCE_S
+        while True:
+            try:
+                source = Source(operator, step_m, pattern_ids, period, at)
+                _write(source, draft, file_format, layer)
+                return source
+            except ClientError as error:  # The map was let go, or other exports hold theirs.
+                if error.status not in (410, 429) or time.monotonic() > patience:
+                    raise
+
+
+def export_past(past: Past, path: Path, file_format: str | None = None) -> None:
+    """Likewise whole, or not at all."""
+    write = getattr(past, f"write_{_format(path, file_format)}")
+    with _draft_of(path) as draft:
+        write(draft)
+
+
+def _format(path: Path, file_format: str | None) -> str:
     file_format = file_format or SUFFIXES.get(path.suffix.lower())
     if file_format not in FORMATS:
         raise WakemapError(
@@ -46,26 +72,20 @@ def export(
         extra, package = _EXTRAS[file_format]
         if not importlib.util.find_spec(package):
             raise MissingExtra(f"the format {file_format}", extra, package)
-    if layer == "water" and file_format != "geojson":
-        raise WakemapError("--layer is for GeoJSON; the other formats have the water already")
+    return file_format
+
+
+@contextmanager
+def _draft_of(path: Path) -> Iterator[Path]:
     if path.exists() and not path.is_file():
         raise WakemapError(f"{path} is not a plain file; give a file's name, or - for the terminal")
     try:
         with tempfile.TemporaryDirectory(dir=path.resolve().parent, prefix=".wakemap-") as folder:
-            draft, patience = Path(folder, "draft"), time.monotonic() + _PATIENCE_S
-            while True:
-                try:
-                    source = Source(operator, step_m, pattern_ids, period, at)
-                    _write(source, draft, file_format, layer)
-                    break
-                except ClientError as error:  # The map was let go, or other exports hold theirs.
-                    if error.status not in (410, 429) or time.monotonic() > patience:
-                        raise
+            yield (draft := Path(folder, "draft"))
             sync(draft)
             sync(draft.replace(path.resolve()).parent)
     except OSError as error:
         raise WakemapError(f"cannot write {path}: {error.strerror or error}") from error
-    return source
 
 
 def _write(source: Source, path: Path, file_format: str, layer: str) -> None:

@@ -15,7 +15,7 @@ from matplotlib.lines import Line2D
 from matplotlib.patches import Patch, Rectangle
 
 from wakemap import ranges
-from wakemap.area import KNOT_M_S, Floats
+from wakemap.area import KNOT_M_S, Area, Floats
 from wakemap.client import Densities
 from wakemap.export import water
 from wakemap.export.source import Source
@@ -49,15 +49,7 @@ def write(source: Source, path: Path) -> None:
         return np.column_stack([unwrap(line[:, 0], source.area.lon), line[:, 1]])
 
     shades = _draw_water(axes, source.water(box), box, source.now_t)
-    for rings, filled in outlines(source.coastline()):
-        for ring, colour in zip(rings, chain([_LAND], repeat(_WATER)), strict=False):
-            # A ring moves as a whole, or one that crosses the antipode would cross the picture.
-            lon, lat = ring.T
-            if abs(source.area.lon) > _NEAR_DATE_LINE_DEG:  # Its rings may not be cut there.
-                lon = np.unwrap(lon, period=360)
-            for turned in (lon - 360, lon, lon + 360):
-                if turned.min() <= east and turned.max() >= west:
-                    axes.fill(turned, lat, fill=filled, closed=filled, fc=colour, ec=_SHORE, lw=0.6)
+    draw_land(axes, source.coastline(), source.area, box)
 
     features = sorted(source.flows()["features"], key=lambda f: -f["properties"]["vessels"])
     entries = []
@@ -86,6 +78,19 @@ def write(source: Source, path: Path) -> None:
     if shades or advice:
         figure.legend(handles=shades, loc="outside lower center", ncols=len(shades) or 1, **below)
     figure.savefig(path, format="png", dpi=150, bbox_inches="tight")
+
+
+def draw_land(axes: Axes, coastline: dict[str, Any] | None, area: Area, box: Box) -> None:
+    west, _, east, _ = box
+    for rings, filled in outlines(coastline):
+        for ring, colour in zip(rings, chain([_LAND], repeat(_WATER)), strict=False):
+            # A ring moves as a whole, or one that crosses the antipode would cross the picture.
+            lon, lat = ring.T
+            if abs(area.lon) > _NEAR_DATE_LINE_DEG:  # Its rings may not be cut there.
+                lon = np.unwrap(lon, period=360)
+            for turned in (lon - 360, lon, lon + 360):
+                if turned.min() <= east and turned.max() >= west:
+                    axes.fill(turned, lat, fill=filled, closed=filled, fc=colour, ec=_SHORE, lw=0.6)
 
 
 def _dates(source: Source) -> str:

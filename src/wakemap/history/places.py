@@ -90,11 +90,12 @@ class _Watch(NamedTuple):
     def hourly(self) -> Any:
         return (self.hours > 0) / np.maximum(self.hours, 1e-9)
 
-    def fields(self, shares: Floats, last_t: Floats) -> dict[str, Any]:
-        newest_t = float(last_t[shares > 0].max(initial=0)) or None
+    def fields(self, shares: Floats, total: Total) -> dict[str, Any]:
+        newest_t = float(total.last_t[shares > 0].max(initial=0)) or None
         return {
             "hours": round(float(self.hours), 3),
             "watched": float(self.share),
+            "watched_s": round(float(shares @ total.sums[:, WATCHED] / (self.share or 1)), 1),
             "last_watched": newest_t,
             "last_watched_margin": (newest_t and newest_t - 3600, newest_t),
         }
@@ -141,7 +142,7 @@ class Line:
         doubts = np.abs(moved).sum(axis=0), passages, watch.hourly
         low, high, causes = watch.margins(_OF_GATES, rates, *doubts)
         sides = "rightward", "leftward"
-        return watch.fields(self._shares, total.last_t) | {
+        return watch.fields(self._shares, total) | {
             **dict(zip(sides, rates.round(4).tolist(), strict=True)),
             "margins": dict(zip(sides, np.c_[low, high].round(4).tolist(), strict=True)),
             "margin_causes": dict(zip(sides, causes.tolist(), strict=True)),
@@ -166,7 +167,7 @@ class Water:
         passages = within[:SECONDS].sum() / _DETOUR / self._across_m
         doubts = self._rim @ vessels, passages, _one_passage(self._across_m) * watch.hourly
         low, high, cause = watch.margins(_OF_ZONES, value, *doubts)
-        return watch.fields(self._shares, total.last_t) | {
+        return watch.fields(self._shares, total) | {
             "vessels": round(float(value), 5),
             "margin": (round(float(low), 5), round(float(high), 5)),
             "margin_cause": cause,

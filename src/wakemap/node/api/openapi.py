@@ -24,7 +24,7 @@ from wakemap.node.shapes import (
     Unready,
     Unsaved,
 )
-from wakemap.past_replies import PastCells, PastGate, PastZone
+from wakemap.past_replies import Misdirected, PastCells, PastGate, PastZone
 from wakemap.replies import Gate, Zone
 
 _REF = "#/components/schemas/{name}"
@@ -112,6 +112,8 @@ class Call(NamedTuple):
             replies |= {status: (why, error) for status, why in _OF_BODIES.items()}
         if self.query:
             replies |= _OF_READS
+        if self.answer in _OF_PAST_DAYS:
+            replies[400] = _OF_READS[400][0] + " Or it takes a station.", Misdirected
         if self.takes_no_parameters:
             replies[400] = "A parameter was given.", Error
         if self.keys:

@@ -159,7 +159,7 @@ class PastCalls:
             remedy = "this fleet has none; make one with `wakemap add DIR --shore`"
             remedy = f"ask {' or '.join(stations)}" if stations else remedy
             why = f"only a shore station answers for past days: {remedy}"
-            raise Refusal(400, why)
+            raise Refusal(400, why, stations=stations)
 
     async def gate(self, request: web.Request) -> dict[str, Any]:
         query, body = (
