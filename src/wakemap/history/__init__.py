@@ -6,6 +6,6 @@ Only `archive` and `past` touch a disk. See docs/history.md and journal/daily-ta
 """
 
 from wakemap.history.grid import Grid
-from wakemap.history.recorder import Place, Recorder, head_of
+from wakemap.history.recorder import Place, Recorder
 
-__all__ = ["Grid", "Place", "Recorder", "head_of"]
+__all__ = ["Grid", "Place", "Recorder"]

@@ -17,8 +17,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from wakemap.history import summaries
 from wakemap.history.grid import Ints
 from wakemap.history.tally import Head, Label, Position, Runs, beyond, count, united
+from wakemap.replication import Reading
 
 _RECENT = 4
 """So many of a craft's latest tallies may be drafts."""
@@ -114,19 +116,24 @@ def _losers(entries: Sequence[Entry], own: Account) -> set[int]:
 
 
 def missing(
-    own: Account, now: Head, version: Mapping[int, int], shown: Iterable[Label], days: range
+    own: Account,
+    reading: Reading,
+    describe: summaries.Describe,
+    shown: Iterable[Label],
+    days: range,
 ) -> dict[int, int]:
     """By day, the most rows that may be lacking. A day of watching alone may lack none, and is
-    listed all the same. `now` and `version` are of a summary that has all of the account."""
-    found, unknown = Counter(own.losers), now.positions - own.positions
+    listed all the same. `reading` is of summaries that have all of the account."""
+    found, unknown = Counter(own.losers), summaries.positions(reading) - own.positions
     dated: Runs = ()
     for label in {its.first: its for its in sorted(shown, key=lambda its: its.last)}.values():
-        if news := _news(label, own.reached, version):
+        if news := _news(label, own.reached, reading.version):
             dated, had = united(dated + news), own.recent.get(label.first, {})
             for day, (batches, rows) in label.days.items():
                 if label.generation >= own.generation and batches > had.get(day, (0, 0))[0]:
                     found[day] += rows - had.get(day, (0, 0))[1]
     if (undated := unknown - count(dated)) > 0:
+        now = summaries.head(reading, describe)
         every, rows = np.array(days), max(now.rows - own.rows, 0)
         elsewhen = np.zeros((2, len(every)), np.int64)
         for gap in *own.gaps, _Gap(unknown, rows, now):

@@ -15,6 +15,7 @@ import logging
 import math
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -25,9 +26,10 @@ from wakemap import model
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import SQUARE_M, Batch, Squares
 from wakemap.history import grid as grids
+from wakemap.history import summaries
 from wakemap.history.grid import Cover, Grid, Places
 from wakemap.history.sheet import Kind, Sheet
-from wakemap.history.tally import Head, Label, Position, Run, Tally, name_of, united
+from wakemap.history.tally import Label, Position, Run, Tally, name_of, united
 from wakemap.replication import Fold, owner
 
 _PREFIX, _OPEN = "tally/", "tally/open"
@@ -35,8 +37,6 @@ _MOST_SHEETS, _MOST_RUNS, _MOST_TRACKS = 8, 2048, 8192
 _JOINED_S, _PAID_S, _FASTEST_M_S = (20, 600), 120, 50
 """Reports that lie so far apart are joined by a straight line, if the later one has paid for most
 of the gap or for `_PAID_S`. If not, the learner has found its vessel out of sight in between."""
-_ROUNDING_S = 60
-"""A summary's dates may be off by so much."""
 
 log = logging.getLogger(__name__)
 
@@ -51,13 +51,6 @@ class Place(NamedTuple):
     @classmethod
     def of(cls, fold: Fold) -> "Place":
         return cls((fold.stream, fold.position), fold.call, fold.piece is None)
-
-
-def head_of(grid: Grid, positions: int, fine: bytes) -> Head:
-    first_t, last_t = model.dates(fine) if fine else (1, 0)
-    days = grid.day(max(first_t - _ROUNDING_S, 0)), grid.day(last_t + _ROUNDING_S)
-    counts = positions, model.measurements(fine), model.generation(fine)
-    return Head(*counts, *(days if first_t <= last_t else (1, 0)))
 
 
 class _Open:
@@ -174,8 +167,10 @@ class Recorder:
         write: Callable[[str, bytes], None],
         me: int,
         in_doubt: Callable[[], bool],
+        describe: summaries.Describe | None = None,
     ) -> None:
         """`records` are the ledger's, as this boot found them."""
+        self._describe = describe or partial(summaries.describe, grid)
         self._grid, self._write, self._me, self._in_doubt = grid, write, me, in_doubt
         self.sealed = {k: v for k, v in records.items() if k.startswith(_PREFIX) and k != _OPEN}
         """By their records' keys, those that the archive may lack."""
@@ -207,15 +202,13 @@ class Recorder:
 
     def _add_new(self, fold: Fold, generation: int, seen: model.Seen | None) -> None:
         place, craft = Place.of(fold), owner(fold.stream)
-        generation = max(generation, model.generation(fold.fine))
         if self._may_be_old or (craft == self._me and self._ends_at(generation, seen)):
             self.seal()
         is_alone = craft != self._me or (place.is_guest and self._in_doubt())
         tally = None if is_alone else self._open.get(place.is_guest)
         if is_new := tally is None:
-            label = Label(
-                craft, generation, head_of(self._grid, fold.earlier, fold.fine), (), (), 0, {}
-            )
+            before = self._describe(fold.fine)._replace(positions=fold.earlier)
+            label = Label(craft, generation, before, (), (), 0, {})
         tally = tally or _Open(self._grid, Tally(label, ()))
         self._add(tally, place, 0 if fold.is_repeat else len(fold.rows), seen)
         if is_alone:

@@ -7,20 +7,21 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
+from functools import partial
 from math import inf
 from typing import Any, NamedTuple
 
 import aiohttp
 from yarl import URL
 
-from wakemap import model
 from wakemap.credentials import Bundle
-from wakemap.history import Grid, accounts, head_of
+from wakemap.history import Grid, accounts, summaries
 from wakemap.history.accounts import Account
 from wakemap.history.archive import Cursor
 from wakemap.history.past import Past
 from wakemap.history.places import Place
-from wakemap.history.tally import Head, Label
+from wakemap.history.summaries import positions
+from wakemap.history.tally import Label
 from wakemap.node.links import addresses
 from wakemap.node.past import letters
 from wakemap.node.past.keeping import Keeping
@@ -28,15 +29,13 @@ from wakemap.node.past.letters import Reply, Request
 from wakemap.node.reading.recall import Recall
 from wakemap.node.refusal import Refusal
 from wakemap.past_replies import Missing
-from wakemap.replication import Face, Reading, Site, round_of
+from wakemap.replication import Face, Reading, Site
 
 _ASK_EVERY_S, _ASK_STATIONS_EVERY_S, _AGAIN_S = 30.0, 10.0, 5.0
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=20)
 _LABELS_WAIT_S = 0.5
 _AT_ONCE = 32
 _TABLES_EVERY_S = 10.0
-_OLD_ROUNDS = 64
-"""So many boots ago, a stream is taken to be whole without a look at the lists of boots."""
 
 log = logging.getLogger(__name__)
 
@@ -70,10 +69,6 @@ class _Waiting:
     opening: int = -1
     upto: int = 0
     labels: dict[int, Label] = field(default_factory=dict)
-
-
-def _positions(reading: Reading | None) -> int:
-    return reading.batches + reading.repeats if reading else 0
 
 
 class Gathering:
@@ -122,16 +117,10 @@ class Gathering:
         waiting = self._waiting
         waiting.labels |= await self._in_thread(self._archive.waiting, waiting.upto)
         waiting.upto = max([waiting.upto, *waiting.labels])
-        if due := {key: its for key, its in waiting.labels.items() if self._is_counted(its)}:
+        if due := {k: its for k, its in waiting.labels.items() if summaries.has(self._craft, its)}:
             await self._recall.wait(self._craft.changes)  # No restart takes that summary back.
             await self._in_thread(self._archive.admit, due)
             waiting.labels = {key: its for key, its in waiting.labels.items() if key not in due}
-
-    def _is_counted(self, label: Label) -> bool:
-        if not (reading := self._craft.readings.get(label.craft)):
-            return False
-        tips = {s: n for s, n in label.tips.items() if round_of(s) >= reading.before - _OLD_ROUNDS}
-        return bool(self._craft.reflects(tips))
 
     async def _make_tables(self) -> None:
         """Those of the days that have ceased to change, for a second at a time."""
@@ -153,14 +142,14 @@ class Gathering:
                 self._sources.setdefault(member, _Source()),
                 craft.readings.get(member),
             )
-            lacks = _positions(reading) > self._accounts.get(member, Account()).positions
+            lacks = positions(reading) > self._accounts.get(member, Account()).positions
             pause_s = _ASK_STATIONS_EVERY_S if member in craft.roster.stations else _ASK_EVERY_S
             if lacks and reading and all(head.settled for head in reading.heads):
-                is_news = source.positions != _positions(reading)
+                is_news = source.positions != positions(reading)
                 pause_s = 0 if is_news else _AGAIN_S if source.trouble else pause_s
             is_free = not source.fetching or source.fetching.done()
             if is_free and now >= source.asked_at + pause_s and self._url(member):
-                source.asked_at, source.positions = now, _positions(reading)
+                source.asked_at, source.positions = now, positions(reading)
                 source.fetching = asyncio.create_task(self._fetch(member, source, lacks))
 
     def _url(self, member: int) -> URL | None:
@@ -244,17 +233,18 @@ class Gathering:
         """A craft's labels date its newest batches, if they are asked for after those have come."""
         readings, roster = dict(self._craft.readings), self._craft.roster
         own = {key: told.get(key) or Account(roster.generation(key)) for key in sorted(readings)}
-        lacking = [key for key in own if _positions(readings[key]) > own[key].positions]
+        lacking = [key for key in own if positions(readings[key]) > own[key].positions]
         asked = {key: task for key in lacking if (task := self._showing(key, readings[key]))}
         waiting = [*self._waiting.labels.values()]
         if asked:
             await asyncio.wait(asked.values(), timeout=_LABELS_WAIT_S)
 
+        describe = partial(summaries.describe, self.grid)
+
         def of(craft: int) -> tuple[int, dict[int, int]]:
             shown = asked[craft].result() if craft in asked and asked[craft].done() else []
             shown = [label for label in shown + waiting if label.craft == craft]
-            head = self._head(readings[craft], is_dated=craft in lacking)
-            return craft, accounts.missing(own[craft], head, readings[craft].version, shown, days)
+            return craft, accounts.missing(own[craft], readings[craft], describe, shown, days)
 
         return map(of, own)
 
@@ -262,16 +252,6 @@ class Gathering:
         source = self._sources.setdefault(craft, _Source())
         if source.trouble or not self._url(craft) or craft not in self._craft.everyone:
             return None
-        if not source.showing or source.showing[0] != _positions(reading):
-            source.showing = _positions(reading), asyncio.create_task(self._labels(craft))
+        if not source.showing or source.showing[0] != positions(reading):
+            source.showing = positions(reading), asyncio.create_task(self._labels(craft))
         return source.showing[1]
-
-    def _head(self, reading: Reading, is_dated: bool) -> Head:
-        """Only a settled body has all its dates."""
-        bodies, days = [head.body for head in reading.heads if head.body], (0, date.max.toordinal())
-        if is_dated and all(head.settled and not head.chain.coarse for head in reading.heads):
-            found = [head_of(self.grid, 0, body)[-2:] for body in bodies]
-            found = [its for its in found if its[0] <= its[1]] or [(1, 0)]
-            days = min(its[0] for its in found), max(its[1] for its in found)
-        rows = sum(model.measurements(its.body) for its in reading.mapped) + reading.unmapped_rows
-        return Head(_positions(reading), rows, max(map(model.generation, bodies), default=0), *days)

@@ -1,0 +1,48 @@
+"""What the past reads of a craft's summaries."""
+
+from collections.abc import Callable
+from datetime import date
+
+from wakemap import model
+from wakemap.history.grid import Grid
+from wakemap.history.tally import Head, Label
+from wakemap.replication import Face, Reading, round_of
+
+Describe = Callable[[bytes], Head]
+"""Of a body. It does not know its positions, and only a fine one has all its dates."""
+
+_ROUNDING_S = 60
+"""A body's dates may be off by so much."""
+_OLD_ROUNDS = 64
+"""So many boots ago, a stream is taken to be whole without a look at the lists of boots."""
+_NO_DAYS, _ALL_DAYS = (1, 0), (0, date.max.toordinal())
+
+
+def describe(grid: Grid, body: bytes) -> Head:
+    first_t, last_t = model.dates(body) if body else _NO_DAYS
+    days = grid.day(max(first_t - _ROUNDING_S, 0)), grid.day(last_t + _ROUNDING_S)
+    counts = model.measurements(body), model.generation(body)
+    return Head(0, *counts, *(days if first_t <= last_t else _NO_DAYS))
+
+
+def positions(reading: Reading | None) -> int:
+    return reading.batches + reading.repeats if reading else 0
+
+
+def head(reading: Reading, of_body: Describe) -> Head:
+    """Of all the heads that a read counts."""
+    found = {its.stream: of_body(its.body) for its in reading.heads}
+    days = _ALL_DAYS
+    if all(its.settled and not its.chain.coarse for its in reading.heads):
+        spans = [its[-2:] for its in found.values() if its[-2:] != _NO_DAYS] or [_NO_DAYS]
+        days = min(first for first, _ in spans), max(last for _, last in spans)
+    rows = sum(found[its.stream].rows for its in reading.mapped) + reading.unmapped_rows
+    return Head(positions(reading), rows, max(its.generation for its in found.values()), *days)
+
+
+def has(member: Face, label: Label) -> bool:
+    """Whether that member counts all the positions of a tally."""
+    if not (reading := member.readings.get(label.craft)):
+        return False
+    tips = {s: n for s, n in label.tips.items() if round_of(s) >= reading.before - _OLD_ROUNDS}
+    return bool(member.reflects(tips))
