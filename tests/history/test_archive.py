@@ -8,14 +8,14 @@ from msgspec import msgpack
 
 from wakemap.history import Grid, Recorder
 from wakemap.history.archive import NAME, Archive, Cursor
-from wakemap.history.tally import Head, Label, Run, Tally
+from wakemap.history.tally import Label, Run, Scope, Tally
 from wakemap.node.past.keeping import Keeping
-from wakemap.node.past.letters import Request
+from wakemap.node.past.messages import TallyRequest
 
 
 def tally(first, last, stream=9):
     runs = (Run(stream, 0, first, last),), (Run(stream, 1, first, last),)
-    return msgpack.encode(Tally(Label(0, 0, Head(0, 0, 0, 1, 0), *runs, last, {5: (1, 1)}), ()))
+    return msgpack.encode(Tally(Label(0, 0, Scope(0, 0, 0, 1, 0), *runs, last, {5: (1, 1)}), ()))
 
 
 def admitted(archive, *tallies):
@@ -68,7 +68,7 @@ def test_a_craft_without_room_says_so_and_keeps_its_days_in_the_ledger(tmp_path,
     async def tended():
         await keeping.store()
         await keeping.check_room()
-        return await keeping.answer(Request(0, b"", Cursor()))
+        return await keeping.answer(TallyRequest(0, b"", Cursor()))
 
     asyncio.run(keeping.store())
     assert (ledger["tally/a"], "keeping them in the ledger" in caplog.text) == (tally(1, 5), True)

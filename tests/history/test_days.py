@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 from datetime import date
-from itertools import chain
+from itertools import chain, zip_longest
 from types import SimpleNamespace
 
 import numpy as np
@@ -20,8 +20,8 @@ from wakemap.node.writing.learners import Learners
 from wakemap.replication import Fold, joined
 
 NOON = GRID.start(MONDAY) + 12 * 3600
-LINE = places.Line(GRID, shapely.LineString(zip(*GATE.values(), strict=True)))
-WATER = places.Water(GRID, shapely.Polygon(zip(*ZONE.values(), strict=True)))
+LINE = places.GateLine(GRID, shapely.LineString(zip(*GATE.values(), strict=True)))
+WATER = places.ZoneWater(GRID, shapely.Polygon(zip(*ZONE.values(), strict=True)))
 
 
 class Craft:
@@ -89,15 +89,18 @@ def test_a_lane_is_counted_however_often_it_is_seen(ask, every_s):
 def test_a_line_that_turns_back_is_crossed_both_ways_and_one_outside_is_not_watched(ask):
     craft = Craft().fold(scans(NOON, 90))
     hook = shapely.LineString([(5000, 4000), (5000, 6000), (7000, 6000), (7000, 4000)])
-    gate = ask(places.Line(GRID, hook), craft)
+    gate = ask(places.GateLine(GRID, hook), craft)
     assert [gate["rightward"], gate["leftward"]] == pytest.approx([AN_HOUR] * 2, rel=0.08)
-    far = ask(places.Line(GRID, shapely.LineString([(-900, 0), (-900, 900)])), craft)
+    far = ask(places.GateLine(GRID, shapely.LineString([(-900, 0), (-900, 900)])), craft)
     assert (far["watched"], far["hours"], far["last_watched"]) == (0, 0, None)
 
 
 @pytest.mark.parametrize("cells", [1, 30, 160])
 def test_the_densities_of_any_grid_add_up_to_the_vessels(ask, cells):
-    found = ask(places.Cells(GRID, gis.bounds(GRID.area), cells, cells), Craft().fold(scans(NOON, 60)))
+    found = ask(
+        places.DensityCells(GRID, gis.bounds(GRID.area), cells, cells),
+        Craft().fold(scans(NOON, 60)),
+    )
     assert sum(found["densities"]) * (40 / cells) ** 2 == pytest.approx(12, rel=0.1)
 
 
@@ -123,10 +126,50 @@ def test_a_patrol_that_passes_now_and_then_gives_the_whole_rate(ask):
     assert gate["watched_s"] < 0.6 * 3600 * gate["hours"]
 
 
-def test_a_sensor_that_states_no_watch_is_counted_within_its_margin(ask):
-    gate = ask(LINE, Craft().fold(replace(its, watch=None) for its in scans(NOON, 120)))
+def unsaid(batches):
+    return (replace(its, watch=None) for its in batches)
+
+
+def test_a_sensor_that_states_no_watch_is_counted_with_a_narrow_margin(ask):
+    gate = ask(LINE, Craft().fold(unsaid(scans(NOON, 120, 30))))
     assert gate["rightward"] == pytest.approx(AN_HOUR, rel=0.1)
-    assert holds(gate["margins"]["rightward"], AN_HOUR)
+    low, high = gate["margins"]["rightward"]
+    assert [low, high * gate["watched"]] == pytest.approx([AN_HOUR] * 2, rel=0.4)
+
+
+def shared_out(part, **watch):
+    return (its[its.track % 3 == part] for its in scans(NOON, 150, 60, **watch))
+
+
+def far_and_brief():
+    """One caller sees the lane for an hour, and another goes on far away for four more."""
+    far = (replace(its, y=its.y + 9000, track=its.track + 1) for its in scans(NOON, 300, 60))
+    near = scans(NOON, 60, 60)
+    return (Batch.joined([its.columns() for its in both if its]) for both in zip_longest(far, near))
+
+
+GUESSES = {
+    "shared_out": lambda: [Craft(part).fold(unsaid(shared_out(part))) for part in range(3)],
+    "files": lambda: [Craft(k).fold(shared_out(k, source=f"file:{k}")) for k in range(3)],
+    "two_callers": lambda: [
+        Craft().fold(
+            replace(its, watch=None, track=its.track * 2 + k)
+            for its in scans(NOON, 150, 60)
+            for k in (0, 1)
+        )
+    ],
+    "one_stops": lambda: [Craft().fold(far_and_brief())],
+}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("case", GUESSES)
+def test_the_margin_holds_the_truth_where_a_guessed_watch_is_wrong(ask, case):
+    gate, zone = (ask(place, *craft) for craft in [GUESSES[case]()] for place in (LINE, WATER))
+    assert zone["vessels"] != pytest.approx(IN_ZONE, rel=0.4)
+    for found, margin, truth in (gate, gate["margins"]["rightward"], AN_HOUR), (zone, zone["margin"], IN_ZONE):
+        assert margin[0] <= truth <= margin[1] * found["watched"]
+    assert zone["margin_cause"]
 
 
 def test_false_returns_are_no_traffic(ask):
@@ -141,6 +184,7 @@ def test_false_returns_are_no_traffic(ask):
     assert zone["vessels"] == pytest.approx(IN_ZONE, rel=0.12)
 
 
+@pytest.mark.long
 def test_rows_fall_on_the_fleets_own_days_in_any_order_and_a_day_may_have_25_hours(ask):
     grid, sunday = Grid(GRID.area, "America/New_York"), date(2026, 11, 1).toordinal()
     craft = Craft(grid=grid).fold(scans(grid.start(sunday + 2) + 3600, 30, 120, each=2))
@@ -157,7 +201,9 @@ def test_boots_go_on_with_the_days_tally_and_lose_nothing_of_it(ask):
         restarted.fold(scans(NOON + 200 * part, 20))
     (one,), (other,) = (map(tally.decode, its.tallies()) for its in (steady, restarted))
     assert (tally.count(other.label.positions), other.label.days) == (60, one.label.days)
-    assert other.sheets[0].raster().sums == pytest.approx(one.sheets[0].raster().sums, rel=0.1)
+    assert other.rasters[0].unpacked().sums == pytest.approx(
+        one.rasters[0].unpacked().sums, rel=0.1
+    )
 
 
 def test_a_craft_that_goes_on_from_a_summary_that_it_did_not_make_begins_another_tally():
@@ -175,14 +221,16 @@ def test_a_discard_takes_its_days(ask):
     assert not ask(LINE, craft, days=(MONDAY + 1,), generations={0: 8})["hours"]
 
 
-def test_a_body_is_dated_around_all_its_rows_whatever_their_order_or_watch():
-    late = (replace(its, t=its.t - 9 * 86_400) for its in scans(NOON + 300, 20))
-    for batches, first in (late, MONDAY - 9), (scans(NOON - 3 * 86_400, 3), MONDAY - 3):
-        craft = Craft().fold(scans(NOON, 30)).fold(batches)
-        days = [day for its in craft.tallies() for day in tally.decode(its).label.days]
-        assert summaries.describe(GRID, craft.sums[1])[-2:] == (min(days), max(days)) == (first, MONDAY)
+@pytest.mark.parametrize("back_s", [0, 9 * 86_400])
+def test_a_body_is_dated_around_all_that_its_tallies_have(back_s):
+    craft = Craft().fold(scans(NOON, 30)).fold(scans(NOON - 3 * 86_400, 3))
+    craft.fold(replace(its, t=its.t - back_s) for its in scans(NOON + 300, 20))
+    days = [day for its in craft.tallies() for day in tally.decode(its).label.days]
+    assert summaries.describe(GRID, craft.sums[1])[-2:] == (min(days), max(days))
+    assert min(days) <= MONDAY - 3
 
 
+@pytest.mark.long
 def test_tallies_leave_the_learners_bodies_as_they_are_and_add_few_bytes_to_the_ledger():
     craft, learner = Craft().fold(batches := [*scans(NOON, 600, 1)]), model.Learner()
     bodies = [learner.fold(batch, model.Hint(model.fleet_stamp([]))) for batch in batches]

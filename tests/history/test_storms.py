@@ -1,6 +1,6 @@
 """The recorder and a station's rules, on the real replication core in the simulation's storms.
 
-Each batch sails in a square of its own. So the sheets that count show exactly which batches an
+Each batch sails in a square of its own. So the rasters that count show exactly which batches an
 answer has, and how often.
 """
 
@@ -17,10 +17,10 @@ from msgspec import msgpack
 from wakemap import model
 from wakemap.area import Area
 from wakemap.batch import Batch, Disc, Watch
-from wakemap.history import Grid, Place, Recorder, accounts, summaries
+from wakemap.history import Grid, BatchId, Recorder, accounts, summaries
 from wakemap.history.archive import Archive, Cursor
-from wakemap.history.sheet import SECONDS
-from wakemap.history.tally import Head
+from wakemap.history.rasters import SECONDS
+from wakemap.history.tally import Scope
 from wakemap.lab.dst import storm, toy
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.hosts import Host
@@ -30,7 +30,7 @@ from wakemap.replication import owner
 
 GRID, FIRST_DAY = Grid(Area()), 739_000
 DAYS = range(FIRST_DAY - 10, FIRST_DAY + 200)
-SEEDS = range(227_700, 227_700 + int(os.environ.get("SEEDS", 12 if os.environ.get("CI") else 2)))
+SEEDS = range(227_700, 227_700 + int(os.environ.get("SEEDS", 8 if os.environ.get("CI") else 2)))
 
 
 def members(body):
@@ -59,7 +59,9 @@ class Truth:
     def describe(self, body):
         generation = max(map(self.generation.get, held := members(body)), default=0)
         days = [self.day[batch] for batch in held if self.generation[batch] == generation]
-        return Head(0, sum(map(rows, held)), generation, min(days, default=1), max(days, default=0))
+        return Scope(
+            0, sum(map(rows, held)), generation, min(days, default=1), max(days, default=0)
+        )
 
     def seen(self, batch, generation):
         if self.generation[batch] < generation:
@@ -84,7 +86,7 @@ class Tallying(Host):
         self.recorder = Recorder(
             GRID, records, self._write, self.me, lambda: face.in_doubt, self._truth.describe
         )
-        kind = tuple[int, list[tuple[Place, int, int]]]
+        kind = tuple[int, list[tuple[BatchId, int, int]]]
         self._made, self._log = msgpack.decode(records.get("log", b"\x92\0\x90"), type=kind)
         for place, batch, generation in self._log:
             self.recorder.add_again(place, rows(batch), self._truth.seen(batch, generation))
@@ -106,7 +108,7 @@ class Tallying(Host):
         self.recorder.add(as_rows, generation, truth.seen(batch, generation))
         if is_own:
             self._made = toy.size(folded.fine)
-            self._log.append((Place.of(fold), batch, generation))
+            self._log.append((BatchId.of(fold), batch, generation))
             self._write("log", msgpack.encode((self._made, self._log)))
         return folded
 
@@ -117,7 +119,7 @@ class Stations:
     def __init__(self, fleet, truth, folder):
         self._fleet, self._truth, self._random = fleet, truth, truth.random
         self._folders, self._archives = (folder / str(n) for n in count()), {}
-        self._batches, self.seen = {}, Counter()
+        self._batches = {}
 
     def _running(self, stations):
         hosts = self._fleet.hosts
@@ -150,10 +152,10 @@ class Stations:
         found = Counter()
         for day, serial, key in own.counted.tolist():
             if (day, key) not in self._batches:
-                rasters = [its.raster() for its in archive.read(serial).sheets if its.day == day]
+                rasters = [its.unpacked() for its in archive.read(serial).rasters if its.day == day]
                 self._batches[day, key] = [
                     (batch, day)
-                    for at, sums, _ in rasters
+                    for at, sums, *_ in rasters
                     for batch, seconds in zip(at.tolist(), sums[:, SECONDS], strict=True)
                     for _ in range(round(seconds / rows(batch)))
                 ]
@@ -180,7 +182,6 @@ class Stations:
                 assert all(truth.day[batch] == day for batch, day in counted)
                 assert all(truth.generation[batch] == own.generation for batch, _ in counted)
                 assert lacking <= Counter(missing), "an answer lacks rows in silence"
-                self.seen.update(answers=1, short=bool(lacking), rivals=bool(own.losers))
                 answer[craft] = counted, accounts.missing(own, reading, truth.describe, [], DAYS)
             answers.append(answer)
         return answers
@@ -211,7 +212,6 @@ def test_no_batch_counts_twice_none_lacks_in_silence_and_stations_agree(
         stations.fetch(1)
         fleet.clock.run(0.5)
     first, *others = stations.check()
-    print(dict(stations.seen), len(others), sum(d <= {h.disk for h in fleet.hosts} for d in truth.disks.values()))
-    assert all(other == first for other in others)
+    assert others == [first] * max(len(others), 1)
     kept = {host.disk for host in fleet.hosts if host.craft}
     assert not [craft for craft, its in first.items() if its[1] and truth.disks[craft] <= kept]

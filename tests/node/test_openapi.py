@@ -28,7 +28,7 @@ from wakemap.credentials import Bundle
 from wakemap.history.archive import Cursor
 from wakemap.lab.launcher import LocalFleet
 from wakemap.node.api.openapi import document
-from wakemap.node.past import letters
+from wakemap.node.past import messages
 from wakemap.node.reading.tokens import Tokens
 from wakemap.node.run import assemble
 from wakemap.release import Release
@@ -329,12 +329,12 @@ async def a_station(call):
                 await asyncio.sleep(0.2)
         assert "ask shore-000" in (await call.expect(400, *read, query=days))["error"]
     bundle = Bundle.load(call.fleet.folder / "bundles/shore-000")
-    letter, tallies = letters.sealed(bundle, letters.Request(0, b"", Cursor())), "/v1/tallies"
-    await call.expect(200, "POST", tallies, letter)
-    await call.expect(401, "POST", tallies, letter, craft=1)
+    asked, tallies = messages.sealed(bundle, messages.TallyRequest(0, b"", Cursor())), "/v1/tallies"
+    await call.expect(200, "POST", tallies, asked)
+    await call.expect(401, "POST", tallies, asked, craft=1)
     (archive := Path(call.fleet.running.craft[0].data, "history.db")).unlink()
     archive.symlink_to("nowhere/history.db")
-    await call.expect(503, "POST", tallies, letter)
+    await call.expect(503, "POST", tallies, asked)
 
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():

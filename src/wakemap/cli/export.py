@@ -9,7 +9,7 @@ import click
 from wakemap.cli import _ask, _days
 from wakemap.cli._options import Number
 from wakemap.export import FORMATS, LAYERS, export, export_past
-from wakemap.export.past import Past
+from wakemap.export.past import PastDensity
 
 
 @click.command()
@@ -62,7 +62,7 @@ def command(
         if pattern or layer != "patterns":
             raise click.UsageError("past days have only density, so no --pattern or --layer")
         with days.operator(target) as operator:
-            return _of_days(Past(operator, *days, step_m), file, file_format, as_json)
+            return _of_days(PastDensity(operator, *days, step_m), file, file_format, as_json)
     with target.operator() as operator:
         if str(file) == "-":
             with tempfile.TemporaryDirectory() as folder:
@@ -80,7 +80,7 @@ def command(
         _ask.explain_ranges(source.causes)
 
 
-def _of_days(past: Past, file: Path, file_format: str | None, as_json: bool) -> None:
+def _of_days(past: PastDensity, file: Path, file_format: str | None, as_json: bool) -> None:
     reply = past.reply
     if str(file) == "-":
         with tempfile.TemporaryDirectory() as folder:

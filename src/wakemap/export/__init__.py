@@ -11,7 +11,7 @@ from wakemap.client import ClientError, Operator
 from wakemap.credentials import sync
 from wakemap.errors import MissingExtra, WakemapError
 from wakemap.export import water
-from wakemap.export.past import Past
+from wakemap.export.past import PastDensity
 from wakemap.export.source import Source
 from wakemap.gis import geojson
 
@@ -54,7 +54,7 @@ def export(
                     raise
 
 
-def export_past(past: Past, path: Path, file_format: str | None = None) -> None:
+def export_past(past: PastDensity, path: Path, file_format: str | None = None) -> None:
     """Likewise whole, or not at all."""
     write = getattr(past, f"write_{_format(path, file_format)}")
     with _draft_of(path) as draft:

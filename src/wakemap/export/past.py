@@ -36,7 +36,7 @@ class Layer(NamedTuple):
         return sum(max(its["rows"], 1) for its in self.missing)
 
 
-class Past:
+class PastDensity:
     def __init__(
         self, operator: Operator, first: str, last: str, by: By, whole: bool, step_m: float | None
     ) -> None:

@@ -19,7 +19,7 @@ import numpy as np
 
 from wakemap.history import summaries
 from wakemap.history.grid import Ints
-from wakemap.history.tally import Head, Label, Position, Runs, beyond, count, united
+from wakemap.history.tally import Label, Position, Runs, Scope, beyond, count, united
 from wakemap.replication import Reading
 
 _RECENT = 4
@@ -34,7 +34,7 @@ class Brief(NamedTuple):
     positions: int
     rows: int
     generation: int
-    before: Head
+    before: Scope
     days: dict[int, tuple[int, int]]
 
     @classmethod
@@ -56,7 +56,7 @@ class _Gap(NamedTuple):
 
     positions: int
     rows: int
-    head: Head
+    head: Scope
 
 
 @dataclass

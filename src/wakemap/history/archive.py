@@ -42,7 +42,7 @@ class Cursor(NamedTuple):
     name: bytes = b""
 
 
-class Page(NamedTuple):
+class TallyPage(NamedTuple):
     tallies: list[bytes]
     cursor: Cursor
     has_more: bool
@@ -113,7 +113,7 @@ class Archive:
         row = db.execute("select cursor from cursors where source = ?", (source,)).fetchone()
         return msgpack.decode(row[0], type=Cursor) if row else Cursor()
 
-    def page(self, after: Cursor) -> Page:
+    def page(self, after: Cursor) -> TallyPage:
         """It begins anew if the cursor is another file's, or this one has been rolled back."""
         with self._transaction() as db:
             (own,) = db.execute("select cursor from cursors where source = -1").fetchone()
@@ -126,14 +126,14 @@ class Archive:
             query = "select serial, name, data from tallies where serial > ? order by serial"
             for serial, name, data in db.execute(query, (after.serial,)):
                 if size >= _PAGE_BYTES:
-                    return Page(found, after, True)
+                    return TallyPage(found, after, True)
                 after, size = Cursor(own, serial, name), size + len(data)
                 found += [data] * (name_of(data) == name)
-            return Page(found, after, False)
+            return TallyPage(found, after, False)
 
     def contents(self) -> Iterator[list[bytes]]:
         """All, a page at a time."""
-        page = Page([], Cursor(), self._path.exists())
+        page = TallyPage([], Cursor(), self._path.exists())
         while page.has_more:
             yield (page := self.page(page.cursor)).tallies
         self.close()

@@ -91,7 +91,7 @@ class Past:
             self._table(day)
 
     def _path(self, day: int) -> Path:
-        return self._folder / f"{day}-{self._keys[day]:x}.1"
+        return self._folder / f"{day}-{self._keys[day]:x}.2"
 
     def _table(self, day: int) -> Table:
         shape = self._grid.size, tables.COLUMNS
@@ -100,8 +100,8 @@ class Past:
         every = [own.counted[own.counted[:, 0] == day] for own in self._accounts.values()]
         counted = np.vstack(every)
         tallies = map(self._archive.read, counted[counted[:, 2].argsort(), 1].tolist())
-        sheets = ((its.label.craft, sheet) for its in tallies for sheet in its.sheets)
-        table = tables.table(self._grid, (its for its in sheets if its[1].day == day))
+        rasters = ((its.label.craft, raster) for its in tallies for raster in its.rasters)
+        table = tables.table(self._grid, (its for its in rasters if its[1].day == day))
         with suppress(OSError):  # A full disk only makes answers slow.
             make_private_folder(self._folder)
             write_private(self._path(day), table.tobytes())

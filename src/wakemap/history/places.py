@@ -1,7 +1,8 @@
 """What the tables of some days say of a line, a polygon or a grid of cells.
 
 A margin has three parts: a share of the figure; what moving the place by half a square changes,
-since a lane may lie anywhere within its squares; and the chance of its few passages.
+since a lane may lie anywhere within its squares; and the chance of its few passages. Where a watch
+was guessed, it is then widened to hold the other readings.
 """
 
 from itertools import pairwise
@@ -9,13 +10,12 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 import shapely
-from scipy import sparse
 
 from wakemap import gis
 from wakemap.area import Floats
 from wakemap.history.grid import Grid, Ints
-from wakemap.history.sheet import SECONDS, WATCHED, WAYS
-from wakemap.history.tables import CHANCE, DOUBT, HOURS
+from wakemap.history.rasters import SECONDS, WATCHED, WAYS
+from wakemap.history.tables import CHANCE, HIGH, HOURS, LOW
 
 _PROBES = 8
 """Across a square."""
@@ -60,15 +60,18 @@ class _Watch(NamedTuple):
     share: Any
     hours: Any
     chance: Any
-    doubt: Any
+    fewer: Any
+    more: Any
+    """The factors between which guessed watches leave the traffic."""
 
     @classmethod
     def of(cls, shares: Any, sums: Floats) -> "_Watch":
         """`shares` has each square's share of the place."""
         seen = shares @ (sums[:, HOURS] > 0).astype(float)
-        hours, chance, doubt = (shares @ sums[:, [HOURS, CHANCE, DOUBT]]).T
-        means = hours / np.maximum(seen, 1e-12), *([chance, doubt] / np.maximum(hours, 1e-12))
-        return cls(np.minimum(seen.round(6), 1), *means)
+        hours, chance, *seconds = (shares @ sums[:, [HOURS, CHANCE, SECONDS, LOW, HIGH]]).T
+        means = hours / np.maximum(seen, 1e-12), chance / np.maximum(hours, 1e-12)
+        factors = (np.add(seconds[1:], 1e-12)) / (seconds[0] + 1e-12)
+        return cls(np.minimum(seen.round(6), 1), *means, *factors)
 
     def margins(
         self, errors: _Errors, value: Any, moved: Any, passages: Any, one: Any
@@ -76,15 +79,15 @@ class _Watch(NamedTuple):
         """Low, high and the cause. `one` is what a passage would add, if there were none."""
         unit = np.where(passages > 0.5, value / np.maximum(passages, 0.5), one)
         few, unseen = (unit**2 * (passages + 1) * its for its in (errors.each, self.chance))
-        guessed = (self.doubt * value) ** 2
         known = (errors.share * value) ** 2 + (errors.of_moving * moved) ** 2
-        half = 1.96 * np.sqrt(known + few + unseen + guessed)
-        high = (value + half) / np.where(self.share > 0, self.share, 1)
-        parts = np.array([few, unseen + ((high - value - half) / 1.96) ** 2, guessed])
+        half = 1.96 * np.sqrt(known + few + unseen)
+        unseen += ((value + half) * (1 / np.where(self.share > 0, self.share, 1) - 1) / 1.96) ** 2
+        high = (value + half) * self.more / np.where(self.share > 0, self.share, 1)
+        parts = np.array([few, unseen, (value * (self.more - self.fewer) / 1.5) ** 2])
         is_wide = 1.96 * np.sqrt(parts.sum(axis=0)) > _WIDE * value
         cause = np.where(self.share > 0, np.where(is_wide, parts.argmax(axis=0), 3), 1)
         causes = np.array(["few_vessels", "unwatched", "guessed_watch", None], object)
-        return np.maximum(value - half, 0), high, causes[cause]
+        return np.maximum(value - half, 0) * self.fewer, high, causes[cause]
 
     @property
     def hourly(self) -> Any:
@@ -106,7 +109,7 @@ def _hourly(sums: Floats) -> Floats:
     return np.asarray(sums[:, :WATCHED] / sums[:, HOURS, None].clip(1e-9))
 
 
-class Line:
+class GateLine:
     """Its passages are the metres sailed across a band along it, over the band's width."""
 
     def __init__(self, grid: Grid, line: shapely.LineString) -> None:
@@ -149,7 +152,7 @@ class Line:
         }
 
 
-class Water:
+class ZoneWater:
     def __init__(self, grid: Grid, polygon: shapely.Polygon) -> None:
         rim_m, weights = grid.square_m / 4, np.zeros((3, grid.size))
         for own, by_m in zip(weights, (0, rim_m, -rim_m), strict=True):
@@ -179,10 +182,12 @@ def _one_passage(across_m: Any) -> Any:
     return across_m / 5 / 3600
 
 
-class Cells:
+class DensityCells:
     """Of a grid in degrees, by rows from the south."""
 
     def __init__(self, grid: Grid, box: gis.Box, columns: int, rows: int) -> None:
+        from scipy import sparse  # A craft that is asked nothing never loads it.
+
         west, south, east, north = box
         high_m = (north - south) * 111_200 / rows
         wide_m = (east - west) * 111_200 * np.cos(np.radians((north + south) / 2)) / columns

@@ -24,16 +24,16 @@ from numpy.typing import NDArray
 
 from wakemap import model
 from wakemap.area import KNOT_M_S, Floats
-from wakemap.batch import SQUARE_M, Batch, Squares
+from wakemap.batch import SQUARE_M, Batch, Squares, Watch
 from wakemap.history import grid as grids
 from wakemap.history import summaries
 from wakemap.history.grid import Cover, Grid, Places
-from wakemap.history.sheet import Kind, Sheet
+from wakemap.history.rasters import Kind, OpenRaster
 from wakemap.history.tally import Label, Position, Run, Tally, name_of, united
 from wakemap.replication import Fold, owner
 
 _PREFIX, _OPEN = "tally/", "tally/open"
-_MOST_SHEETS, _MOST_RUNS, _MOST_TRACKS = 8, 2048, 8192
+_MOST_RASTERS, _MOST_RUNS, _MOST_TRACKS = 8, 2048, 8192
 _JOINED_S, _PAID_S, _FASTEST_M_S = (20, 600), 120, 50
 """Reports that lie so far apart are joined by a straight line, if the later one has paid for most
 of the gap or for `_PAID_S`. If not, the learner has found its vessel out of sight in between."""
@@ -41,15 +41,15 @@ of the gap or for `_PAID_S`. If not, the learner has found its vessel out of sig
 log = logging.getLogger(__name__)
 
 
-class Place(NamedTuple):
-    """Of a batch, in its craft's history."""
+class BatchId(NamedTuple):
+    """A batch's place in its craft's history."""
 
     position: Position
     call: tuple[int, int, int]
     is_guest: bool
 
     @classmethod
-    def of(cls, fold: Fold) -> "Place":
+    def of(cls, fold: Fold) -> "BatchId":
         return cls((fold.stream, fold.position), fold.call, fold.piece is None)
 
 
@@ -59,7 +59,7 @@ class _Open:
         self.generation, self._rows = tally.label.generation, tally.label.rows
         self._runs = [*tally.label.positions], [*tally.label.calls]
         self.days = dict(tally.label.days)
-        self._sheets = {(its.day, its.kind): Sheet.of(grid, its) for its in tally.sheets}
+        self._rasters = {(its.day, its.kind): OpenRaster.of(grid, its) for its in tally.rasters}
         self._box: NDArray[np.float64] | None = None
         self._guessed_t = -math.inf
 
@@ -69,7 +69,7 @@ class _Open:
             self._runs = [*united(self._runs[0])], [*united(self._runs[1])]
             if len(self._runs[0]) + len(self._runs[1]) > _MOST_RUNS:
                 return True
-        return len(self._sheets) >= _MOST_SHEETS
+        return len(self._rasters) >= _MOST_RASTERS
 
     def label(self) -> Label:
         positions, calls = map(united, self._runs)
@@ -79,10 +79,10 @@ class _Open:
         )
 
     def tally(self, exactly: bool = False) -> Tally:
-        sheets = (sheet.packed(exactly) for _, sheet in sorted(self._sheets.items()))
-        return Tally(self.label(), tuple(sheets))
+        rasters = (raster.packed(exactly) for _, raster in sorted(self._rasters.items()))
+        return Tally(self.label(), tuple(rasters))
 
-    def count(self, place: Place, rows: int) -> None:
+    def count(self, place: BatchId, rows: int) -> None:
         (stream, n), (*feed, number) = place.position, place.call
         news = Run(stream, 0, n, n), Run(feed[0], feed[1], number, number)
         for runs, new in zip(self._runs, news, strict=True):
@@ -91,11 +91,14 @@ class _Open:
 
     def add(self, seen: model.Seen, ways: Places, sails: NDArray[np.bool_]) -> None:
         batch, days = seen.batch, dict[int, int]()
-        kind = Kind.GUESSED if not batch.watch else Kind.AIS if batch.watch.ais else Kind.RADAR
+        kind = _kind(batch.watch)
         places, seconds = batch.x + 1j * batch.y, np.asarray(batch.seconds)
         for day, its in _by_day(self._grid, batch.t):
             days[day], at = int(its.sum()), its & sails
-            self._sheet(day, kind).sail(places[at], ways[at], seconds[at])
+            if kind == Kind.GUESSED:
+                leeway = seconds[at].sum() * np.array([1, *((1, 1) if batch.watch else seen.leeway)])
+                self._raster(day, kind).doubt(places[at], batch.t[at], leeway)
+            self._raster(day, kind).sail(places[at], ways[at], seconds[at])
         water, spans = self._watched(seen)
         for from_t, until_t in spans:
             for day in range(self._grid.day(max(from_t, 0)), self._grid.day(until_t) + 1):
@@ -103,16 +106,16 @@ class _Open:
                 if part[0] < part[1]:
                     days.setdefault(day, 0)
                     if not (batch.watch or seen.moves):
-                        self._sheet(day, kind).watch_as_before(water[0])
-                    self._sheet(day, kind).watch(water, *part)
+                        self._raster(day, kind).watch_as_before(water[0])
+                    self._raster(day, kind).watch(water, *part)
         for day, rows in days.items():
             had = self.days.get(day, (0, 0))
             self.days[day] = had[0] + 1, had[1] + rows
 
-    def _sheet(self, day: int, kind: Kind) -> Sheet:
-        if (day, kind) not in self._sheets:
-            self._sheets[day, kind] = Sheet(self._grid, day, kind)
-        return self._sheets[day, kind]
+    def _raster(self, day: int, kind: Kind) -> OpenRaster:
+        if (day, kind) not in self._rasters:
+            self._rasters[day, kind] = OpenRaster(self._grid, day, kind)
+        return self._rasters[day, kind]
 
     def _watched(self, seen: model.Seen) -> tuple[Cover, tuple[tuple[float, float], ...]]:
         batch, (spans, squares) = seen.batch, seen.added
@@ -139,6 +142,14 @@ class _Open:
         own = max(float(first_t), self._guessed_t), last_t
         self._guessed_t = max(self._guessed_t, last_t)
         return (own,) if own[1] - own[0] > 2 * sum(b - a for a, b in spans) else spans
+
+
+def _kind(watch: Watch | None) -> Kind:
+    if watch is None or watch.source.startswith("guessed"):
+        return Kind.GUESSED
+    if model.is_file(model.source_number(watch.source)):
+        return Kind.FILED_AIS if watch.ais else Kind.FILED_RADAR
+    return Kind.AIS if watch.ais else Kind.RADAR
 
 
 def _by_day(grid: Grid, t: Floats) -> Iterator[tuple[int, NDArray[np.bool_]]]:
@@ -201,7 +212,7 @@ class Recorder:
             self._add_new(fold, generation, seen)
 
     def _add_new(self, fold: Fold, generation: int, seen: model.Seen | None) -> None:
-        place, craft = Place.of(fold), owner(fold.stream)
+        place, craft = BatchId.of(fold), owner(fold.stream)
         if self._may_be_old or (craft == self._me and self._ends_at(generation, seen)):
             self.seal()
         is_alone = craft != self._me or (place.is_guest and self._in_doubt())
@@ -228,14 +239,14 @@ class Recorder:
         last_t = seen.batch.watch.t if seen.batch.watch else seen.batch.t.max(initial=0)
         return self._grid.day(last_t - 1e-3) > newest
 
-    def add_again(self, place: Place, rows: int, seen: model.Seen | None) -> None:
+    def add_again(self, place: BatchId, rows: int, seen: model.Seen | None) -> None:
         """A batch of the learner's log, at a boot."""
         if place.position > self._reached and place.is_guest in self._open:
             with self._guarded():
                 self._add(self._open[place.is_guest], place, rows, seen)
             self._reached = place.position
 
-    def _add(self, tally: _Open, place: Place, rows: int, seen: model.Seen | None) -> None:
+    def _add(self, tally: _Open, place: BatchId, rows: int, seen: model.Seen | None) -> None:
         self._drafts = None
         tally.count(place, rows)
         if seen:

@@ -5,10 +5,10 @@ from datetime import date
 
 from wakemap import model
 from wakemap.history.grid import Grid
-from wakemap.history.tally import Head, Label
+from wakemap.history.tally import Label, Scope
 from wakemap.replication import Face, Reading, round_of
 
-Describe = Callable[[bytes], Head]
+Describe = Callable[[bytes], Scope]
 """Of a body. It does not know its positions, and only a fine one has all its dates."""
 
 _ROUNDING_S = 60
@@ -18,18 +18,18 @@ _OLD_ROUNDS = 64
 _NO_DAYS, _ALL_DAYS = (1, 0), (0, date.max.toordinal())
 
 
-def describe(grid: Grid, body: bytes) -> Head:
+def describe(grid: Grid, body: bytes) -> Scope:
     first_t, last_t = model.dates(body) if body else _NO_DAYS
     days = grid.day(max(first_t - _ROUNDING_S, 0)), grid.day(last_t + _ROUNDING_S)
     counts = model.measurements(body), model.generation(body)
-    return Head(0, *counts, *(days if first_t <= last_t else _NO_DAYS))
+    return Scope(0, *counts, *(days if first_t <= last_t else _NO_DAYS))
 
 
 def positions(reading: Reading | None) -> int:
     return reading.batches + reading.repeats if reading else 0
 
 
-def head(reading: Reading, of_body: Describe) -> Head:
+def head(reading: Reading, of_body: Describe) -> Scope:
     """Of all the heads that a read counts."""
     found = {its.stream: of_body(its.body) for its in reading.heads}
     days = _ALL_DAYS
@@ -37,7 +37,7 @@ def head(reading: Reading, of_body: Describe) -> Head:
         spans = [its[-2:] for its in found.values() if its[-2:] != _NO_DAYS] or [_NO_DAYS]
         days = min(first for first, _ in spans), max(last for _, last in spans)
     rows = sum(found[its.stream].rows for its in reading.mapped) + reading.unmapped_rows
-    return Head(positions(reading), rows, max(its.generation for its in found.values()), *days)
+    return Scope(positions(reading), rows, max(its.generation for its in found.values()), *days)
 
 
 def has(member: Face, label: Label) -> bool:

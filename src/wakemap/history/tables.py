@@ -1,8 +1,12 @@
-"""A day's *table*: all craft's sheets added up, with a row for each square.
+"""A day's *table*: all craft's rasters added up, with a row for each square.
 
 Each sensor sends every vessel that it sees. So the traffic of a square is what all have seen, over
 the time for which all have watched. The table has that times the hours in which any did, and so the
 tables of several days add up.
+
+A watch that was guessed, or is a file's, also has other readings. The high one takes it that no
+two such sensors saw the same vessels, and that a caller watched only in the hours in which it had
+traffic nearby. The low one takes it that each watched all its box, and may have been two sensors.
 """
 
 from collections import defaultdict
@@ -13,64 +17,104 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.history.grid import Grid
-from wakemap.history.sheet import LAYERS, SECONDS, WATCHED, Kind, Packed
+from wakemap.history.rasters import LAYERS, SECONDS, WATCHED, Kind, PackedRaster, Raster
 
-HOURS, CHANCE, DOUBT, LAST_S, COLUMNS = range(LAYERS, LAYERS + 5)
-"""After a sheet's layers: the hours; those times the variance that unwatched moments add to each
-passage; those times the relative error of guessed watches; and when in the day it was last watched.
-"""
+HOURS, CHANCE, LOW, HIGH, LAST_S, COLUMNS = range(LAYERS, LAYERS + 6)
+"""After a raster's layers: the hours; those times the variance that unwatched moments add to each
+passage; the two other readings of its `SECONDS`; and when in the day it was last watched."""
 Table = NDArray[np.float32]
 
 _GLIMPSE_S, _GLIMPSE = 60, 0.1
 """A square counts as unwatched under so many seconds, if that is under this share of its hours."""
-_GUESS = 0.15
+_NEARBY = 4
+"""Squares across."""
 
 
-def table(grid: Grid, sheets: Iterable[tuple[int, Packed]]) -> Table:
-    """Each sheet comes with its craft. The result depends on their order, in its last bits."""
-    by_craft = defaultdict[int, list[Packed]](list)
-    for craft, sheet in sheets:
-        by_craft[craft].append(sheet)
+class _Guesses:
+    """The watches of the callers that say nothing, by square."""
+
+    def __init__(self, grid: Grid) -> None:
+        self._grid = grid
+        self.used_s, self.longest_s = np.zeros((2, grid.size))
+        """Of those that had traffic there: the time of all, and the longest."""
+        self.every_s, self.quiet_s = np.zeros((2, grid.size))
+        """The same, with those that had none."""
+        self.least, self.most = np.zeros((2, grid.size))
+        """Their vessel time."""
+
+    def add(self, rasters: list[tuple[PackedRaster, Raster]]) -> None:
+        """One craft's. Its box may have water that it cannot see, and that others can."""
+        grid, (weighed, *others) = self._grid, np.sum([its.leeway for its, _ in rasters], axis=0)
+        watched_s, seconds = np.zeros((2, grid.size))
+        row, column = np.divmod(np.arange(grid.size), grid.columns)
+        block = row // _NEARBY * grid.columns + column // _NEARBY
+        hours, busy = np.zeros((2, grid.size), np.uint32)
+        for _, its in rasters:
+            watched_s[its.squares] += its.sums[:, WATCHED]
+            seconds[its.squares] += its.sums[:, SECONDS]
+            hours[its.squares] |= its.hours
+            np.bitwise_or.at(busy, block[its.squares], its.busy)
+        idle = np.bitwise_count(hours) / np.bitwise_count(busy)[block].clip(1)
+        fewer, more = np.divide(others, weighed) if weighed else (1, 1)
+        self.least += seconds * fewer
+        self.most += seconds * more * idle.clip(1)
+        self.used_s += watched_s * (seconds > 0)
+        self.every_s += watched_s
+        self.longest_s = np.maximum(self.longest_s, watched_s * (seconds > 0))
+        self.quiet_s = np.maximum(self.quiet_s, watched_s)
+
+
+def table(grid: Grid, rasters: Iterable[tuple[int, PackedRaster]]) -> Table:
+    """Each raster comes with its craft. The result depends on their order, in its last bits."""
+    by_craft, guesses = defaultdict[int, list[PackedRaster]](list), _Guesses(grid)
+    for craft, packed in rasters:
+        by_craft[craft].append(packed)
     sums, marks = np.zeros((len(Kind), grid.size, LAYERS)), np.zeros(grid.size, np.uint32)
-    first_s, last_s = np.full(grid.size, np.inf), np.zeros(grid.size)
-    squared, guessed, longest = np.zeros((3, grid.size))
+    first_s, (last_s, squared) = np.full(grid.size, np.inf), np.zeros((2, grid.size))
     for its in by_craft.values():
-        watched_s, guessed_s, has_traffic = np.zeros((3, grid.size))
-        for sheet in its:
-            at, own, hours = sheet.raster()
-            sums[sheet.kind, at] += own
+        watched_s, own = np.zeros(grid.size), [(packed, packed.unpacked()) for packed in its]
+        for packed, (at, added, hours, _) in own:
+            sums[packed.kind, at] += added
             marks[at] |= hours
-            watched_s[at] += own[:, WATCHED]
-            if sheet.kind == Kind.GUESSED:
-                guessed_s[at] += own[:, WATCHED]
-                has_traffic[at] += own[:, SECONDS]
-            at = at[hours > 0]
-            first_s[at] = np.minimum(first_s[at], sheet.first_s)
-            last_s[at] = np.maximum(last_s[at], sheet.last_s)
+            watched_s[at] += added[:, WATCHED]
+            seen = at[hours > 0]
+            first_s[seen] = np.minimum(first_s[seen], packed.first_s)
+            last_s[seen] = np.maximum(last_s[seen], packed.last_s)
         squared += watched_s**2
-        if guessed_s.any():  # Its box may have water that it cannot see, and that others can.
-            guessed += guessed_s * (has_traffic > 0)
-            longest = np.maximum(longest, guessed_s)
+        if guessed := [pair for pair in own if pair[0].kind == Kind.GUESSED]:
+            guesses.add(guessed)
 
-    radar_s, ais_s = sums[Kind.RADAR, :, WATCHED], sums[Kind.AIS, :, WATCHED]
-    watched_s = radar_s + ais_s * np.where(radar_s > 0, _worth_of_ais(sums), 1) + guessed
-    is_guess = (guessed > 0) | (watched_s == 0)
-    watched_s = np.where(watched_s > 0, watched_s, longest)
+    radar, ais = sums[Kind.RADAR] + sums[Kind.FILED_RADAR], sums[Kind.AIS] + sums[Kind.FILED_AIS]
+    worth = np.where(radar[:, WATCHED] > 0, _worth_of_ais(radar, ais), 1)
+    stated_s, every = radar[:, WATCHED] + worth * ais[:, WATCHED], sums.sum(axis=0)
+    watched_s = stated_s + guesses.used_s
+    watched_s = np.where(watched_s > 0, watched_s, guesses.quiet_s).clip(1e-9)
     span_s = np.minimum(3600.0 * np.bitwise_count(marks), (last_s - first_s).clip(0))
-    span_s *= (watched_s > 0) & (watched_s >= np.minimum(_GLIMPSE_S, _GLIMPSE * span_s))
-    every, found = sums.sum(axis=0), np.zeros((grid.size, COLUMNS), np.float32)
-    found[:, :WATCHED] = every[:, :WATCHED] * (span_s / watched_s.clip(1e-9))[:, None]
-    found[:, WATCHED], found[:, LAST_S] = (every_s := every[:, WATCHED]) * (span_s > 0), last_s
+    span_s *= watched_s >= np.minimum(_GLIMPSE_S, _GLIMPSE * span_s)
+
+    # What is not sure to have seen every vessel may have watched for nothing beyond the longest.
+    filed_s = sums[Kind.FILED_RADAR, :, WATCHED] + worth * sums[Kind.FILED_AIS, :, WATCHED]
+    sure_s = np.max([stated_s - filed_s, np.minimum(filed_s, span_s), guesses.longest_s], axis=0)
+    sure_s = np.where(filed_s + guesses.used_s > 0, sure_s, watched_s).clip(1e-9)
+    stated = every[:, SECONDS] - sums[Kind.GUESSED, :, SECONDS]
+    low = (stated + guesses.least) / np.maximum(stated_s + guesses.every_s, watched_s)
+    high = (stated + guesses.most) / np.minimum(sure_s, watched_s)
     # A craft that watches a share p of the time sees a passage by that chance: sum p (1 - p).
+    every_s = every[:, WATCHED]
     chance = (every_s * span_s - squared).clip(0) / every_s.clip(1e-9) ** 2
-    # Craft that guess may have seen other vessels in one square, and not the same.
-    doubt = is_guess * (_GUESS + (guessed / longest.clip(1e-9) - 1).clip(0) / 2)
-    found[:, [HOURS, CHANCE, DOUBT]] = (span_s / 3600 * [np.ones(grid.size), chance, doubt]).T
-    return found
+    traffic = every[:, :WATCHED] * (span_s / watched_s)[:, None]
+    rest = (
+        every_s * (span_s > 0),
+        span_s / 3600,
+        span_s / 3600 * chance,
+        span_s * low,
+        span_s * high,
+    )
+    return np.column_stack([traffic, *rest, last_s]).astype(np.float32)
 
 
-def _worth_of_ais(sums: Floats) -> float:
+def _worth_of_ais(radar: Floats, ais: Floats) -> float:
     """The share of a radar's vessels that AIS has heard, in the squares that both have watched."""
-    seconds, watched_s = (sums[[Kind.RADAR, Kind.AIS], :, layer] for layer in (SECONDS, WATCHED))
-    radar, ais = (seconds * watched_s.min(axis=0) / watched_s.clip(1e-9)).sum(axis=1)
-    return float(min(ais / radar, 1)) if radar else 1.0
+    both_s = np.minimum(radar[:, WATCHED], ais[:, WATCHED])
+    seen, heard = (its[:, SECONDS] @ (both_s / its[:, WATCHED].clip(1e-9)) for its in (radar, ais))
+    return float(min(heard / seen, 1)) if seen else 1.0

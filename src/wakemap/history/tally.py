@@ -1,4 +1,4 @@
-"""A *tally*: the sheets of some batches of one craft, and a label that says exactly which.
+"""A *tally*: the rasters of some batches of one craft, and a label that says exactly which.
 
 A batch has a *position*: its stream, and its number there. It also has a call. A summary counts
 positions, so those tell what a station lacks. But two histories of a craft may have one call at two
@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, msgpack
 
-from wakemap.history.sheet import Packed
+from wakemap.history.rasters import PackedRaster
 
 Position = tuple[int, int]
 
@@ -48,7 +48,7 @@ def beyond(runs: Runs, others: Runs) -> int:
     return count(united(runs + others)) - count(others)
 
 
-class Head(NamedTuple):
+class Scope(NamedTuple):
     """What a craft's summary has had at some moment."""
 
     positions: int
@@ -62,7 +62,7 @@ class Head(NamedTuple):
 class Label(Struct, frozen=True, array_like=True):
     craft: int
     generation: int
-    before: Head
+    before: Scope
     """As it was before this tally's first batch."""
     positions: Runs
     calls: Runs
@@ -92,7 +92,7 @@ class Label(Struct, frozen=True, array_like=True):
 
 class Tally(Struct, frozen=True, array_like=True):
     label: Label
-    sheets: tuple[Packed, ...]
+    rasters: tuple[PackedRaster, ...]
 
 
 decode = msgpack.Decoder(Tally).decode

@@ -1,6 +1,6 @@
 """What may be read of a craft's core. Nothing here changes it, or has an effect."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from math import inf
@@ -21,6 +21,8 @@ from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, 
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import owner, round_of
 from wakemap.roster import Roster
+
+_MOST_ERRANDS = 256
 
 
 class _Readings(Mapping[int, Reading]):
@@ -59,6 +61,8 @@ class Face(Part):
         self.readings: Mapping[int, Reading] = _Readings(shared.replica)
         """By craft."""
         self.cards: Mapping[int, Card] = shared.members.cards
+        self.errands = deque[tuple[int, bytes]](maxlen=_MOST_ERRANDS)
+        """What neighbours have told its driver, which takes them from here."""
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
         self.awaited: Callable[[], list[int]] = recovery.awaited
         self.awaited_sponsors: Callable[[], list[int]] = shared.members.awaited_sponsors

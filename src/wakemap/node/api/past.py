@@ -18,8 +18,8 @@ from wakemap.history import places
 from wakemap.node import inputs
 from wakemap.node.api import http
 from wakemap.node.api.questions import Questions
-from wakemap.node.past import letters
-from wakemap.node.past.gathering import Days, Gathering
+from wakemap.node.past import messages
+from wakemap.node.past.gathering import Gathering, PlaceDays
 from wakemap.node.past.keeping import Keeping
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.recall import Recall
@@ -115,7 +115,7 @@ class PastCalls:
         roster = self._craft.roster
         try:
             sent = bytes(await http.body(request))
-            asker, asked = letters.opened(self._bundle, sent, letters.Request)
+            asker, asked = messages.opened(self._bundle, sent, messages.TallyRequest)
         except ValueError:
             raise Refusal(401, "only this fleet's stations make this call") from None
         if asker not in roster.stations - roster.retired or asked.to != self._craft.me:
@@ -125,7 +125,7 @@ class PastCalls:
         except OSError as error:
             raise Refusal(503, f"this craft cannot read its past days: {error}") from None
         return web.Response(
-            body=letters.sealed(self._bundle, reply), content_type=letters.MEDIA_TYPE
+            body=messages.sealed(self._bundle, reply), content_type=messages.MEDIA_TYPE
         )
 
     def beside(
@@ -167,7 +167,7 @@ class PastCalls:
             await http.read_body(request, inputs.Positions),
         )
         return await self._answer(
-            request, query, partial(places.Line, self._grid, self._questions.line(body))
+            request, query, partial(places.GateLine, self._grid, self._questions.line(body))
         )
 
     async def zone(self, request: web.Request) -> dict[str, Any]:
@@ -176,7 +176,7 @@ class PastCalls:
             await http.read_body(request, inputs.Positions),
         )
         return await self._answer(
-            request, query, partial(places.Water, self._grid, self._questions.polygon(body))
+            request, query, partial(places.ZoneWater, self._grid, self._questions.polygon(body))
         )
 
     async def density(self, request: web.Request) -> dict[str, Any]:
@@ -188,7 +188,7 @@ class PastCalls:
             raise Refusal(400, why)
         lon, lat = gis.centres(box, cells.columns, cells.rows)
         axes = {"lon": gis.unwrap(lon, 0).round(7).tolist(), "lat": lat.round(7).tolist()}
-        placed = partial(places.Cells, self._grid, box, cells.columns, cells.rows)
+        placed = partial(places.DensityCells, self._grid, box, cells.columns, cells.rows)
         return await self._answer(request, query, placed) | axes
 
     async def _answer(
@@ -216,7 +216,7 @@ class PastCalls:
         fields = snapshot.fields | {"time_zone": self._grid.time_zone} | days.whole
         return fields | {name: value for name, value in more.items() if value}
 
-    def _why_empty(self, days: Days, asked: range) -> str:
+    def _why_empty(self, days: PlaceDays, asked: range) -> str:
         if days.whole["hours"]:
             return ""
         if any(day in asked for day in days.known):

@@ -23,9 +23,9 @@ from wakemap.history.places import Place
 from wakemap.history.summaries import positions
 from wakemap.history.tally import Label
 from wakemap.node.links import addresses
-from wakemap.node.past import letters
+from wakemap.node.past import messages
 from wakemap.node.past.keeping import Keeping
-from wakemap.node.past.letters import Reply, Request
+from wakemap.node.past.messages import TallyReply, TallyRequest
 from wakemap.node.reading.recall import Recall
 from wakemap.node.refusal import Refusal
 from wakemap.past_replies import Missing
@@ -40,7 +40,7 @@ _TABLES_EVERY_S = 10.0
 log = logging.getLogger(__name__)
 
 
-class Days(NamedTuple):
+class PlaceDays(NamedTuple):
     """What a place has had on some days."""
 
     whole: dict[str, Any]
@@ -162,20 +162,20 @@ class Gathering:
             is_here = addresses.is_loopback(host) or card.presence.machine == own.presence.machine
             if is_here or not addresses.is_loopback(site.host or ""):
                 is_any = addresses.is_any(site.host or "")
-                return (site.with_host(host) if is_any else site).with_path(letters.PATH)
+                return (site.with_host(host) if is_any else site).with_path(messages.PATH)
         return None
 
-    async def _call(self, member: int, after: Cursor, **wanted: bool) -> Reply:
-        """Raises ValueError if that fails. The letters vouch for themselves, so TLS need not."""
+    async def _call(self, member: int, after: Cursor, **wanted: bool) -> TallyReply:
+        """Raises ValueError if that fails. The messages vouch for themselves, so TLS need not."""
         if not self._session:
             connector = aiohttp.TCPConnector(ssl=False, limit=0, keepalive_timeout=2 * _ASK_EVERY_S)
             self._session = aiohttp.ClientSession(connector=connector, timeout=_TIMEOUT)
-        request = Request(member, os.urandom(8), after, **wanted)
-        sent, url = letters.sealed(self._bundle, request), self._url(member) or ""
+        request = TallyRequest(member, os.urandom(8), after, **wanted)
+        sent, url = messages.sealed(self._bundle, request), self._url(member) or ""
         try:
             async with self._session.post(url, data=sent, allow_redirects=False) as response:
                 response.raise_for_status()
-                writer, reply = letters.opened(self._bundle, await response.read(), Reply)
+                writer, reply = messages.opened(self._bundle, await response.read(), TallyReply)
         except (aiohttp.ClientError, OSError) as error:
             raise ValueError(str(error) or "it does not answer") from error
         if (writer, reply.nonce) != (member, request.nonce):
@@ -208,7 +208,7 @@ class Gathering:
         except ValueError:
             return []
 
-    async def ask(self, place: Place, periods: Sequence[range]) -> Days:
+    async def ask(self, place: Place, periods: Sequence[range]) -> PlaceDays:
         """`periods` are spans of days that follow each other. Raises OSError if the disk fails."""
         told = await self._in_thread(
             self._past.ask, place, periods, self._craft.roster.generations()
@@ -225,7 +225,7 @@ class Gathering:
             lacked = [entry for day in days for entry in missing[day]]
             return {"from": names[days[0]], "to": names[days[-1]], **figures, "missing": lacked}
 
-        return Days(dated(every, told.whole), [*map(dated, periods, told.periods)], told.days)
+        return PlaceDays(dated(every, told.whole), [*map(dated, periods, told.periods)], told.days)
 
     async def _missing(
         self, told: Mapping[int, Account], days: range

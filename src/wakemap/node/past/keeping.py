@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from wakemap.history import Recorder, tally
 from wakemap.history.archive import Archive
-from wakemap.node.past.letters import Reply, Request
+from wakemap.node.past.messages import TallyReply, TallyRequest
 
 _LEAST_FREE_BYTES = 256 << 20
 """Twice what the ledger's journals may need."""
@@ -57,7 +57,7 @@ class Keeping:
                 why = "its disk has only %d MB left. It drops none of its past days, so make room"
                 log.warning(why, free // 10**6)
 
-    async def answer(self, request: Request) -> Reply:
+    async def answer(self, request: TallyRequest) -> TallyReply:
         """A tally moves from the recorder to the archive, so they are read in that order."""
         recorder = self._recorder
         labels = recorder.labels() if request.only_labels else []
@@ -67,4 +67,4 @@ class Keeping:
         if request.only_labels:
             labels, tallies = labels + [tally.decode(its).label for its in tallies], []
         is_short = self.is_short_of_room or self._is_failing
-        return Reply(request.nonce, page.cursor, page.has_more, tallies, labels, is_short)
+        return TallyReply(request.nonce, page.cursor, page.has_more, tallies, labels, is_short)

@@ -18,7 +18,7 @@ from msgspec import ValidationError, msgpack
 
 from wakemap import model
 from wakemap.batch import Batch, Watch
-from wakemap.history import Place, Recorder
+from wakemap.history import BatchId, Recorder
 
 MOST_BATCHES = 512
 """A checkpoint takes up to 1.5 MB of the flash, and a restart 2 to 3 ms for each batch since."""
@@ -70,7 +70,7 @@ class _Logged(NamedTuple):
     before: bytes
     packed: Packed
     hint: model.Hint
-    place: Place | None = None
+    place: BatchId | None = None
 
 
 class BatchLog:
@@ -96,7 +96,7 @@ class BatchLog:
             self._recorder.checkpoint()
 
     def append(
-        self, fine: bytes, batch: Packed, hint: model.Hint, place: Place | None = None
+        self, fine: bytes, batch: Packed, hint: model.Hint, place: BatchId | None = None
     ) -> None:
         """`fine` is the body before the batch."""
         self._put(self.length, msgpack.encode((mark(fine), batch, hint, place)))

@@ -17,7 +17,7 @@ from msgspec import structs
 
 from wakemap import model
 from wakemap.batch import Batch
-from wakemap.history import Place, Recorder
+from wakemap.history import BatchId, Recorder
 from wakemap.node.bodies import check
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
 from wakemap.node.writing.adoption import Adoption
@@ -147,7 +147,7 @@ class Learners:
             return Folded(fold.body, fold.fine, _Learning().fold(b"", batch, hint))
         if owner(fold.stream) == self._craft.me:
             head, hint = self._head, self._hint(home(self._craft.me), fold.body, generation)
-            fine = self._fold_own(fold.fine, batch, hint, anew, Place.of(fold))
+            fine = self._fold_own(fold.fine, batch, hint, anew, BatchId.of(fold))
         else:  # A retired craft's call in doubt.
             head, hint = self._retired, model.Hint(scattered=True, generation=generation)
             fine = head.fold(fold.fine, batch, hint, anew)
@@ -160,7 +160,7 @@ class Learners:
         return Folded(body, fine, self._piece.fold(piece, batch, structs.replace(hint, adopted=())))
 
     def _fold_own(
-        self, fine: bytes, batch: Batch, hint: model.Hint, anew: _Resume, place: Place
+        self, fine: bytes, batch: Batch, hint: model.Hint, anew: _Resume, place: BatchId
     ) -> bytes:
         head = self._head
         if head.learner and head.fine == fine and self._log.length == MOST_BATCHES:

@@ -1,6 +1,6 @@
-"""A *sheet*: what one kind of sensor of one craft has seen and watched on one day, by square.
+"""A *raster*: what one kind of sensor of one craft has seen and watched on one day, by square.
 
-Vessel time and watched time stay together, so water whose sheet is lacking reads as unwatched, and
+Vessel time and watched time stay together, so water whose raster is lacking reads as unwatched, and
 not as empty.
 """
 
@@ -32,7 +32,10 @@ class Kind(IntEnum):
     AIS = 1
     """It sees only the vessels that report themselves."""
     GUESSED = 2
-    """It does not say what it watched."""
+    """It does not say what it watched, or its feeder has guessed that."""
+    FILED_RADAR = 3
+    FILED_AIS = 4
+    """Another file of the same hours may have other vessels, or the same."""
 
 
 class Raster(NamedTuple):
@@ -41,9 +44,11 @@ class Raster(NamedTuple):
     """(squares, LAYERS)"""
     hours: NDArray[np.uint32]
     """Of each square: a bit for each hour of the day in which it was watched."""
+    busy: NDArray[np.uint32]
+    """If that was guessed: likewise for the hours in which it had traffic."""
 
 
-class Packed(Struct, frozen=True, array_like=True):
+class PackedRaster(Struct, frozen=True, array_like=True):
     day: int
     kind: Kind
     first_s: float
@@ -52,45 +57,55 @@ class Packed(Struct, frozen=True, array_like=True):
     most_s: float
     """The longest that any square was watched. It is 0 while the sums are kept exactly."""
     data: bytes
+    leeway: tuple[float, ...] = 0, 0, 0
+    """The vessel time of a guessed watch: as it was weighed, at least and at most."""
 
-    def raster(self) -> Raster:
-        width = 8 + LAYERS * (1 if self.most_s else 4)
+    def unpacked(self) -> Raster:
+        width = 12 + LAYERS * (1 if self.most_s else 4)
         data = np.frombuffer(zlib.decompress(self.data), np.uint8).reshape(width, -1).T
-        steps, hours = data[:, :8].copy().view("<u4").T
+        steps, hours, busy = data[:, :12].copy().view("<u4").T
         if self.most_s:
             sums = np.empty((len(data), LAYERS))
-            sums[:, :WATCHED] = _SCALE[data[:, 8:-1]] * _UNITS
+            sums[:, :WATCHED] = _SCALE[data[:, 12:-1]] * _UNITS
             sums[:, WATCHED] = self.most_s * (data[:, -1] / 255) ** 2
         else:
-            sums = data[:, 8:].copy().view("<f4").astype(float)
-        return Raster(steps.cumsum(dtype=np.int64), sums, hours)
+            sums = data[:, 12:].copy().view("<f4").astype(float)
+        return Raster(steps.cumsum(dtype=np.int64), sums, hours, busy)
 
 
 _SCALE = np.exp2(np.arange(256) / _STEPS) - 1
 
 
-class Sheet:
+class OpenRaster:
     """One that still takes batches. It adds them up a few at a time, which costs far less."""
 
     def __init__(self, grid: Grid, day: int, kind: Kind) -> None:
         self._grid, self._day, self._kind, self._start = grid, day, kind, grid.start(day)
         self._first_s, self._last_s = math.inf, -math.inf
-        self._raster = Raster(np.zeros(0, np.int64), np.zeros((0, LAYERS)), np.zeros(0, np.uint32))
+        marks = np.zeros((2, 0), np.uint32)
+        self._raster = Raster(np.zeros(0, np.int64), np.zeros((0, LAYERS)), *marks)
+        self._leeway, self._busy = np.zeros(3), list[tuple[Ints, NDArray[np.uint32]]]()
         self._rows: list[tuple[Places, Places, Floats]] = []
         self._watches: list[tuple[Ints, Floats, int]] = []
 
     @classmethod
-    def of(cls, grid: Grid, packed: Packed) -> "Sheet":
-        sheet = cls(grid, packed.day, packed.kind)
-        sheet._first_s, sheet._last_s = packed.first_s, packed.last_s
-        sheet._raster = packed.raster()
-        return sheet
+    def of(cls, grid: Grid, packed: PackedRaster) -> "OpenRaster":
+        raster = cls(grid, packed.day, packed.kind)
+        raster._first_s, raster._last_s = packed.first_s, packed.last_s
+        raster._raster, raster._leeway = packed.unpacked(), np.array(packed.leeway, float)
+        return raster
 
     def sail(self, places: Places, ways: Places, seconds: Floats) -> None:
         """Of vessels that have come these ways to these places."""
         self._rows.append((places, ways, seconds))
         if len(self._rows) >= _MOST_WAITING:
             self._add_up()
+
+    def doubt(self, places: Places, t: Floats, leeway: Floats) -> None:
+        """Of the vessels that a guessed watch is about to `sail`."""
+        at, inside = self._grid.squares(places)
+        self._busy.append((at, np.exp2((t[inside] - self._start) // 3600).astype(np.uint32)))
+        self._leeway += leeway
 
     def watch(self, water: Cover, from_t: float, until_t: float) -> None:
         from_s, until_s = from_t - self._start, until_t - self._start
@@ -105,24 +120,26 @@ class Sheet:
         if not np.isin(water, self._raster.squares, assume_unique=True).all():
             self._watches.append((water, np.zeros(len(water)), 0))
             self._add_up()
-            _, sums, hours = self._raster
+            _, sums, hours, _ = self._raster
             sums[:, WATCHED], hours[:] = sums[:, WATCHED].max(), np.bitwise_or.reduce(hours)
 
     def _add_up(self) -> None:
         old, (sailed, layers, amounts) = self._raster, self._drawn()
         is_used = np.zeros(self._grid.size, bool)
-        for some in old.squares, sailed, *(watch[0] for watch in self._watches):
+        for some in old.squares, sailed, *(its[0] for its in self._watches), *(its[0] for its in self._busy):
             is_used[some] = True
         squares, place = np.flatnonzero(is_used), np.empty(self._grid.size, np.int64)
         place[squares] = np.arange(count := len(squares))
         sums = np.bincount(place[sailed] * LAYERS + layers, amounts, count * LAYERS).astype(float)
-        new = Raster(squares, sums.reshape(count, LAYERS), np.zeros(count, np.uint32))
+        new = Raster(squares, sums.reshape(count, LAYERS), *np.zeros((2, count), np.uint32))
         new.sums[place[old.squares]] += old.sums
-        new.hours[place[old.squares]] = old.hours
+        new.hours[place[old.squares]], new.busy[place[old.squares]] = old.hours, old.busy
+        for some, bits in self._busy:
+            np.bitwise_or.at(new.busy, place[some], bits)
         for water, seconds, hours in self._watches:
             new.sums[place[water], WATCHED] += seconds
             new.hours[place[water]] |= hours
-        self._raster, self._rows, self._watches = new, [], []
+        self._raster, self._rows, self._watches, self._busy = new, [], [], []
 
     def _drawn(self) -> tuple[Ints, Ints, Floats]:
         """The squares, layers and amounts of the rows that wait. A long way is cut into parts."""
@@ -140,9 +157,9 @@ class Sheet:
         amounts = np.vstack([metres, seconds]) / parts
         return np.tile(at, 3), layers[:, row].ravel(), amounts[:, row].ravel()
 
-    def packed(self, exactly: bool = False) -> Packed:
+    def packed(self, exactly: bool = False) -> PackedRaster:
         self._add_up()
-        (squares, sums, hours), most_s = self._raster, 0.0
+        (squares, sums, hours, busy), most_s = self._raster, 0.0
         if exactly:
             codes = sums.astype("<f4").view(np.uint8)
         else:
@@ -150,6 +167,7 @@ class Sheet:
             traffic = _STEPS * np.log2(1 + sums[:, :WATCHED].clip(0) / _UNITS)
             levels = np.c_[traffic, 255 * np.sqrt(sums[:, WATCHED] / most_s)]
             codes = np.rint(levels).clip(0, 255).astype(np.uint8)
-        where = np.c_[np.diff(squares, prepend=0), hours].astype("<u4").view(np.uint8)
+        where = np.c_[np.diff(squares, prepend=0), hours, busy].astype("<u4").view(np.uint8)
         data = zlib.compress(np.hstack([where, codes]).T.tobytes(), 1 if exactly else 6)
-        return Packed(self._day, self._kind, self._first_s, self._last_s, most_s, data)
+        watch = self._first_s, self._last_s, most_s
+        return PackedRaster(self._day, self._kind, *watch, data, tuple(self._leeway.tolist()))

@@ -1,6 +1,6 @@
 """What a station asks of an archive over HTTP, and what it is told.
 
-A bundle holds no API key and no authority for TLS. So each letter is signed by the member that
+A bundle holds no API key and no authority for TLS. So each message is signed by the member that
 wrote it, and encrypted under a secret of the fleet's bundles.
 """
 
@@ -18,10 +18,10 @@ from wakemap.history.tally import Label
 
 PATH, MEDIA_TYPE = "/v1/tallies", "application/octet-stream"
 _NONCE_BYTES = 12
-_T = TypeVar("_T", "Request", "Reply")
+_T = TypeVar("_T", "TallyRequest", "TallyReply")
 
 
-class Request(Struct, tag=True):
+class TallyRequest(Struct, tag=True):
     to: int
     nonce: bytes
     after: Cursor
@@ -29,7 +29,7 @@ class Request(Struct, tag=True):
     with_drafts: bool = False
 
 
-class Reply(Struct, tag=True):
+class TallyReply(Struct, tag=True):
     nonce: bytes
     cursor: Cursor
     has_more: bool
@@ -42,8 +42,8 @@ def _cipher(bundle: Bundle) -> ChaCha20Poly1305:
     return ChaCha20Poly1305(hmac.digest(bundle.token_secret, b"wakemap tallies", "sha256"))
 
 
-def sealed(bundle: Bundle, letter: Request | Reply) -> bytes:
-    signed = bundle.certificate, sign(bundle.private_key, b"letter", msgpack.encode(letter))
+def sealed(bundle: Bundle, message: TallyRequest | TallyReply) -> bytes:
+    signed = bundle.certificate, sign(bundle.private_key, b"message", msgpack.encode(message))
     nonce = os.urandom(_NONCE_BYTES)
     return nonce + _cipher(bundle).encrypt(nonce, msgpack.encode(signed), None)
 
@@ -56,4 +56,4 @@ def opened(bundle: Bundle, data: bytes, kind: type[_T]) -> tuple[int, _T]:
         raise ValueError("it is not of this fleet") from None
     certificate, signed = msgpack.decode(plain, type=tuple[bytes, bytes])
     member, key = bundle.open_certificate(certificate)
-    return member, msgpack.decode(verify(key, b"letter", signed), type=kind)
+    return member, msgpack.decode(verify(key, b"message", signed), type=kind)
