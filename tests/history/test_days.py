@@ -167,7 +167,10 @@ GUESSES = {
 def test_the_margin_holds_the_truth_where_a_guessed_watch_is_wrong(ask, case):
     gate, zone = (ask(place, *craft) for craft in [GUESSES[case]()] for place in (LINE, WATER))
     assert zone["vessels"] != pytest.approx(IN_ZONE, rel=0.4)
-    for found, margin, truth in (gate, gate["margins"]["rightward"], AN_HOUR), (zone, zone["margin"], IN_ZONE):
+    for found, margin, truth in (
+        (gate, gate["margins"]["rightward"], AN_HOUR),
+        (zone, zone["margin"], IN_ZONE),
+    ):
         assert margin[0] <= truth <= margin[1] * found["watched"]
     assert zone["margin_cause"]
 

@@ -11,9 +11,8 @@ import pytest
 from admin.commands import run
 from calls import Caller, eventually
 from history.lanes import AN_HOUR, GATE, GRID, IN_ZONE, MONDAY, ZONE, scans
-from released.test_released import HERE, unpacked
+from released.test_released import HERE, unpacked, write_off_the_sunk_craft
 
-from wakemap.admin.authority import Authority
 from wakemap.client import ClientError, Operator, Unavailable, body_of
 from wakemap.lab.launcher import LocalFleet
 
@@ -98,12 +97,15 @@ def test_a_day_that_went_with_its_crafts_disk_is_missing_and_later_days_are_whol
     restore(fleet, 0, None)
     fleet.start(3)
     Caller(fleet.running).status()
+    assert run("settle", "--fleet", fleet.folder).exit_code == 0
     with station(fleet, token=send(fleet, 0, day=3)) as operator:
         assert operator.past_zone(LAST, LAST, whole=True, **ZONE)["hours"] == 0.25
         lacked = [{"craft": "craft-000", "day": "2026-01-06", "rows": 360}]
         eventually(lambda: operator.past_zone(FIRST, LAST, **ZONE)["missing"] == lacked)
         assert "lacks" in operator.past_zone(FIRST, "2026-01-07", **ZONE)["note"]
-    status, reply, _ = Caller(fleet.running, 3).get(f"/v1/density?from={FIRST}&to={LAST}&whole=true")
+    status, reply, _ = Caller(fleet.running, 3).get(
+        f"/v1/density?from={FIRST}&to={LAST}&whole=true"
+    )
     assert (status, reply["waiting_for"]) == (503, ["craft-000"])
 
 
@@ -121,18 +123,17 @@ def test_earlier_days_are_whole_while_batches_flow_but_a_late_one_shows_at_once(
 
 def test_the_rows_of_release_0_8_are_missing_on_their_days_until_a_discard(tmp_path):
     folder = unpacked(HERE / "0.8.0.tar.xz", tmp_path / "old")
-    with Authority.editing(folder) as authority:
-        authority.add(None, None, True)
-        authority.save()
+    write_off_the_sunk_craft(folder)
+    assert run("add", folder, "--shore").exit_code == 0
     with LocalFleet(folder) as fleet, station(fleet) as operator:
         run("settle", "--fleet", folder)
         patterns = operator.patterns("all")["patterns"]
         day = date.fromordinal(GRID.day(patterns[0]["last_seen"]))
         missing = operator.past_density(day, day, columns=1, rows=1)["missing"]
         assert {its["craft"] for its in missing} >= set(patterns[0]["craft"])
-        operator.include(send(fleet, 0, day=400))
-        later = date.fromordinal(MONDAY + 400)
-        assert operator.past_density(later, later, whole=True, columns=1, rows=1)["hours"]
+        operator.include(send(fleet, 0, day=-2000))
+        before = date.fromordinal(MONDAY - 2000)
+        assert operator.past_density(before, before, whole=True, columns=1, rows=1)["hours"]
         assert operator.past_density(day, day, columns=1, rows=1)["missing"] == missing
         assert run("discard", folder, *{its["craft"] for its in missing}).exit_code == 0
         assert not operator.past_density(day, day, whole=True, columns=1, rows=1)["missing"]
@@ -181,24 +182,23 @@ def test_each_export_has_the_density_of_each_period(harbour, tmp_path):
         assert file["density"][:].count(axis=(1, 2)).tolist() == [len(cells) // 2] * 2 + [0]
 
 
-@pytest.mark.parametrize(
-    ("query", "cause"),
-    [
-        ("from=1/5/2026&to=2026-01-08", "`from` is '1/5/2026', which is no date"),
-        ("from=2026-01-05&to=2026-02-30", "day is out of range"),
-        ("from=2026-01-05", "`to` is missing"),
-        ("by=day", "`from` is missing"),
-        ("from=2026-01-08&to=2026-01-05", "before `from`"),
-        ("from=2000-01-01&to=2026-01-05", "3,660 at most"),
-        ("from=2026-01-05&to=2026-01-08&period=all", "`period` is not for past days"),
-        ("from=2026-01-05&to=2026-01-08&by=hour", "'hour'"),
-        ("from=2026-01-05&to=2026-12-08&by=day", "cells in all periods"),
-        ("from=2026-01-05&to=2026-01-08&form=x", "unknown query parameter `form`"),
-    ],
-)
-def test_a_bad_question_is_told_its_cause(harbour, query, cause):
-    status, reply, _ = Caller(harbour.running, 3).get(f"/v1/density?{query}")
-    assert (status, cause in reply["error"]) == (400, True)
+def test_a_bad_question_is_told_its_cause(harbour):
+    causes = {
+        "from=1/5/2026&to=2026-01-08": "`from` is '1/5/2026', which is no date",
+        "from=2026-01-05&to=2026-02-30": "day is out of range",
+        "from=2026-01-05": "`to` is missing",
+        "by=day": "`from` is missing",
+        "from=2026-01-08&to=2026-01-05": "before `from`",
+        "from=2000-01-01&to=2026-01-05": "3,660 at most",
+        "from=2026-01-05&to=2026-01-08&period=all": "`period` is not for past days",
+        "from=2026-01-05&to=2026-01-08&by=hour": "'hour'",
+        "from=2026-01-05&to=2026-12-08&by=day": "cells in all periods",
+        "from=2026-01-05&to=2026-01-08&form=x": "unknown query parameter `form`",
+    }
+    for query, cause in causes.items():
+        status, reply, _ = Caller(harbour.running, 3).get(f"/v1/density?{query}")
+        assert status == 400
+        assert cause in reply["error"]
 
 
 def test_days_without_data_and_a_craft_say_why(harbour, tmp_path):

@@ -17,7 +17,7 @@ from msgspec import msgpack
 from wakemap import model
 from wakemap.area import Area
 from wakemap.batch import Batch, Disc, Watch
-from wakemap.history import Grid, BatchId, Recorder, accounts, summaries
+from wakemap.history import BatchId, Grid, Recorder, accounts, summaries
 from wakemap.history.archive import Archive, Cursor
 from wakemap.history.rasters import SECONDS
 from wakemap.history.tally import Scope

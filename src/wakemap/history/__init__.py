@@ -8,4 +8,4 @@ Only `archive` and `past` touch a disk. See docs/history.md and journal/daily-ta
 from wakemap.history.grid import Grid
 from wakemap.history.recorder import BatchId, Recorder
 
-__all__ = ["Grid", "BatchId", "Recorder"]
+__all__ = ["BatchId", "Grid", "Recorder"]

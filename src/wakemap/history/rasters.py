@@ -126,7 +126,12 @@ class OpenRaster:
     def _add_up(self) -> None:
         old, (sailed, layers, amounts) = self._raster, self._drawn()
         is_used = np.zeros(self._grid.size, bool)
-        for some in old.squares, sailed, *(its[0] for its in self._watches), *(its[0] for its in self._busy):
+        for some in (
+            old.squares,
+            sailed,
+            *(its[0] for its in self._watches),
+            *(its[0] for its in self._busy),
+        ):
             is_used[some] = True
         squares, place = np.flatnonzero(is_used), np.empty(self._grid.size, np.int64)
         place[squares] = np.arange(count := len(squares))

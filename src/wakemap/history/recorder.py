@@ -96,7 +96,9 @@ class _Open:
         for day, its in _by_day(self._grid, batch.t):
             days[day], at = int(its.sum()), its & sails
             if kind == Kind.GUESSED:
-                leeway = seconds[at].sum() * np.array([1, *((1, 1) if batch.watch else seen.leeway)])
+                leeway = seconds[at].sum() * np.array(
+                    [1, *((1, 1) if batch.watch else seen.leeway)]
+                )
                 self._raster(day, kind).doubt(places[at], batch.t[at], leeway)
             self._raster(day, kind).sail(places[at], ways[at], seconds[at])
         water, spans = self._watched(seen)

@@ -54,7 +54,8 @@ class _Guesses:
             seconds[its.squares] += its.sums[:, SECONDS]
             hours[its.squares] |= its.hours
             np.bitwise_or.at(busy, block[its.squares], its.busy)
-        idle = np.bitwise_count(hours) / np.bitwise_count(busy)[block].clip(1)
+        counts = np.bitwise_count([hours, busy[block]]).astype(float)
+        idle = np.maximum(*(np.divide(*(counts - edge).clip(1)) for edge in (0, 1)))  # Of an hour.
         fewer, more = np.divide(others, weighed) if weighed else (1, 1)
         self.least += seconds * fewer
         self.most += seconds * more * idle.clip(1)
