@@ -49,14 +49,14 @@ Each track in sight loses one gap.
 `lab/sums.py` recomputes the weights from the rows, and holds the cells' totals against them, and against bounds that know none of these rules. For
 rows without ids it can only use the totals that the body says it was given.
 
-## Format 5
+## Format 6
 
 A body is a header, up to 255 components, tables of stays and hours, and up to 4,096 cells, as plain
 records. Beyond that the lightest cells merge. Only range-coded differences of up to 256 KiB are sent or
 stored, with no checksum of their own. The decoder guesses that rows arrive at the old pace and that
 open stays go on, so such a step takes no bytes. The bodies of disjoint batches add up to one.
 The table of hours also has *timetables*: five bits for each of 24 hours and 7 days. The 64 largest components with half an hour of vessel time have one, and those with twelve hours another of their speed.
-So have the stays with gaps, which share up to 512 that differ. `model/migrate/` reads the formats of all earlier releases.
+So have the stays with gaps, which share up to 512 that differ. A difference has a timetable digit by digit, and expects the digits to change that did in the timetable before. `model/migrate/` reads the formats of all earlier releases.
 
 Bytes, from `python benchmarks/steps.py fields12 mixed lanes --seed 51`:
 
@@ -79,6 +79,7 @@ Day-old streams of `fields12`, with four uneven batches in a step (`--motion M -
 Every craft relays every review. So on radios the fleet shares 1.5 bytes of reviews a second for each kbit/s of `--radio-kbit`. A craft's share falls to a tenth
 as the channels around it go from 40 to 50% full. A craft in debt publishes only its exact counts.
 
+As a craft's share falls below 6 bytes a second, its cells' dead-bands widen and its reviews without news become rarer, both by up to four times.
 A review holds the most urgent cells: 24 at least, and more on a faster radio. A new piece of up to about 3 km that has no room is *sketched* as one cell, which is all that
 the patterns need, and its own cells follow. Of 300 new craft on 300 kbit/s, all are in the map after four minutes. At five minutes their velocities err by about a fifth more than without a budget,
 and in some worlds severalfold. After fifteen most are within a tenth, but twelve flows in every sector can take longer. [The journal](../a-budget-of-detail.md) has the method.

@@ -1,10 +1,12 @@
 """Bodies as 0.6.0 stored them: a lane through an outage and a relief, and one that closed.
 
-The last tests have one of 0.7.0: two days of a lane with four vessels from 07:00 to 19:00.
+Later tests have one of 0.7.0: two days of a lane with four vessels from 07:00 to 19:00.
+The last have one of 0.8.0.
 """
 
 import json
 from base64 import b64decode
+from hashlib import sha256
 from pathlib import Path
 
 import numpy as np
@@ -137,3 +139,27 @@ def test_the_first_step_after_an_upgrade_is_short(batches):
     step = model.diff(old, new := model.only_counted(old, 150), batches)
     assert model.patch(old, step, batches) == new
     assert len(step) < 24
+
+
+def patrol_of_0_8_0():
+    """A day-old patrol's body without its cells, the same ten minutes later, and what was kept."""
+    stored = json.loads(Path(__file__).with_name("bodies-0.8.0.json").read_text())
+    old = model.patch(b"", b64decode(stored["whole"]))
+    return old, model.patch(old, b64decode(stored["leap"])), stored
+
+
+def test_a_body_with_timetables_keeps_its_bytes_and_a_stream_goes_on_from_it():
+    old, later, stored = patrol_of_0_8_0()
+    assert sha256(later).hexdigest() == stored["sha256"]
+    assert model.diff(old, later) == b64decode(stored["leap"])
+    new = model.only_counted(later, 150)
+    for one, other in (old, new), (new, old), (b"", new):
+        assert model.patch(one, model.diff(one, other)) == other
+    assert len(model.diff(later, new)) < 24
+
+
+def test_ten_minutes_of_a_patrol_s_timetables_take_fewer_bytes_than_they_did():
+    *both, stored = patrol_of_0_8_0()
+    old, later = (model.only_counted(body, 0) for body in both)
+    assert model.patch(old, leap := model.diff(old, later)) == later
+    assert len(leap) < 0.85 * len(b64decode(stored["leap"]))

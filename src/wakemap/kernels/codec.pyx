@@ -29,19 +29,12 @@ include "codec_counts.pxi"
 include "codec_tables.pxi"
 include "codec_cells.pxi"
 
-cdef enum:
-    DELTA_BYTES = 1 << 18
-
 cdef uint8_t wire[DELTA_BYTES]
 cdef uint16_t chances[MODELS * SLOTS]
 
 PRIORS_SHAPE = MODELS, SLOTS
 SHAPE_AT = sizeof(Header) - 8 * (EXTRAS - SINCE)
 NO_BODY = bytes(sizeof(Header))
-
-
-cdef inline Coder coder(bint writing, uint8_t* data, Py_ssize_t size) noexcept:
-    return Coder(writing, False, data, size, 0, 0, 0xFFFFFFFFu, &chances[0], NULL)
 
 
 cdef class Codec:
@@ -78,7 +71,7 @@ cdef class Codec:
 
     def diff(self, bytes old not None, bytes new not None, int batches=1, int64_t[:, :, ::1] tally=None):
         """What `patch` needs to turn one body into another. A whole body is `diff(b"", body)`."""
-        cdef Coder c = coder(True, wire, DELTA_BYTES)
+        cdef Coder c = Coder(True, False, &wire[0], DELTA_BYTES, 0, 0, 0xFFFFFFFFu, &chances[0], NULL)
         if not old and not new:
             return b""
         if tally is not None and tally.size == 2 * MODELS * SLOTS:
@@ -93,7 +86,7 @@ cdef class Codec:
     def patch(self, bytes old not None, delta, int batches=1):
         """The body that a difference leads to. Raises ValueError if it is malformed."""
         cdef bytes data = delta if type(delta) is bytes else bytes(delta)
-        cdef Coder c = coder(False, data, len(data))
+        cdef Coder c = Coder(False, False, data, len(data), 0, 0, 0xFFFFFFFFu, &chances[0], NULL)
         if not old and not data:
             return b""
         if len(data) > DELTA_BYTES:

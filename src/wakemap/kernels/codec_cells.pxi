@@ -1,8 +1,5 @@
 # The cells: first changes and removals, then additions.
 
-cdef enum:
-    CHANGED, FIRST, BESIDE
-
 cdef int edited[CELLS]
 
 
@@ -55,7 +52,6 @@ cdef int walk_values(Coder* c, Rules* rules, int kind, int last, Cell* cell, Cel
 
 cdef void walk_edits(Coder* c, Rules* rules, Body* goal) noexcept:
     cdef int i, count = 0, at = -1, size = header.cells, grain = GRAINS - 1
-    cdef Cell* aim
     for i in range(size if c.writing else 0):
         aim = twin(goal.cells, goal.header.cells, cells + i)
         if aim == NULL or memcmp(aim, cells + i, sizeof(Cell)):
@@ -90,7 +86,6 @@ cdef void walk_additions(Coder* c, Rules* rules, Body* goal) noexcept:
     cdef int64_t* box = header.extra + BOX
     cdef Cell cell
     cdef Cell* aim = &NO_CELL
-    cdef Cell* like
     cdef Component* part = components
     for i in range(<int>goal.header.cells):
         if twin(cells, header.cells, goal.cells + i) == NULL:
@@ -128,8 +123,7 @@ cdef Cell* walk_cells(Coder* c, Rules* rules, Body* old, Body* goal) noexcept:
     cdef bint whole = not old.header.format, lost = False, differ
     cdef int kept = 0
     for i in range(old.header.components):
-        if i >= header.components or components[i].id != old.components[i].id:
-            lost = True
+        lost |= i >= header.components or components[i].id != old.components[i].id
     differ = header.cells != goal.header.cells or size and memcmp(old.cells, goal.cells, size) != 0
     if not lost and not bit(c, M_FLAG + whole, F_CELLS, differ):
         return old.cells

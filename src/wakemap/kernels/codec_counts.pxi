@@ -63,7 +63,6 @@ cdef bint born[COMPONENTS]
 cdef void walk_members(Coder* c, Body* old, Body* goal, bint whole) noexcept:
     cdef int size = old.header.components, goal_size = goal.header.components
     cdef bint differ = size != goal_size, held = True
-    cdef Component* was
     for i in range(0 if differ else size):
         differ |= old.components[i].id != goal.components[i].id
     differ = bit(c, M_FLAG + whole, F_MEMBERS, differ)
@@ -78,10 +77,8 @@ cdef void walk_members(Coder* c, Body* old, Body* goal, bint whole) noexcept:
             aims[i], born[i] = aim if aim else &NO_COMPONENT, was == NULL
             components[i] = was[0] if was else NO_COMPONENT
             if born[i]:
-                components[i].id = id
-                components[i].field[0] = components[i].field[1] = header.extra[REVIEW]
-                if header.format < REVIEWED:
-                    components[i].field[0] = components[i].field[1] = header.last_t
+                born_t = header.extra[REVIEW] if header.format >= REVIEWED else header.last_t
+                components[i].id, components[i].field[0], components[i].field[1] = id, born_t, born_t
 
 
 cdef void walk_shares(Coder* c, bint whole, int64_t left) noexcept:
@@ -107,7 +104,6 @@ cdef void walk_shares(Coder* c, bint whole, int64_t left) noexcept:
 
 cdef void walk_fields(Coder* c, Rules* rules, int i, int first, int last) noexcept:
     cdef int64_t* field = components[i].field
-    cdef int64_t guess
     for k in range(first, last):
         guess = components[i - 1].field[k] if born[i] and i and k != 3 else field[k]
         field[k] = limited(c, M_FIELD + 2 * k + born[i], guess, aims[i].field[k], rules.field[k])

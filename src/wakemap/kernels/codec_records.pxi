@@ -1,7 +1,9 @@
 # The records of a body as `model/publish/body.py` lays them out, and the models that code them.
 
 cdef enum:
-    REVIEWED = 4  # The first format with reviews. Later ones differ from it only by their `Rules`.
+    REVIEWED = 4  # The first format with reviews. The next differs from it only by its `Rules`.
+    BY_DIGITS = 6  # The first that codes timetables digit by digit.
+    HOURS = 168  # The first key of a timetable.
     COMPONENTS = 255
     CELLS = 4096
     DEPTH = 15
@@ -21,6 +23,8 @@ cdef enum:
     REMAINDERS = 3
     GRAINS = 8
     SCALES = 16
+    DELTA_BYTES = 1 << 18
+    CHANGED = 0, FIRST, BESIDE  # The kinds of cell in a difference.
 
 cdef enum:  # The slots of M_FLAG, of which the second model serves a whole body.
     F_EXTRAS, F_MEMBERS, F_COUNTS, F_LIVES, F_PULSES, F_LIFE, F_TAG, F_CELLS, F_DROPPED
@@ -38,7 +42,8 @@ cdef enum:
     M_FIELD = M_COUNT + SCALES
     M_CHANGED = M_FIELD + 2 * FIELDS
     M_ENTRY = M_CHANGED + TABLES  # By column, then changed, first or added.
-    M_TAG_SIZE = M_ENTRY + 3 * COLUMNS
+    M_DIGIT = M_ENTRY + 3 * COLUMNS  # The last at its place stayed or changed, or its row is new.
+    M_TAG_SIZE = M_DIGIT + 3
     M_TAG_BYTE, M_UNPLACED, M_SHIFT, M_EDITS, M_ADDED, M_LEVEL, M_COLUMN, M_ROW, M_GRAIN
     M_GAP = M_GRAIN + 3 * GRAINS
     M_VALUE = M_GAP + SCALES  # By grain, then changed, first or with a neighbour, then value.

@@ -22,18 +22,13 @@ cdef struct Coder:
     int64_t* tally  # If set, counts the decisions by model, slot and value.
 
 
-cdef inline void carry(Coder* c) noexcept:
-    for i in range(min(c.at, c.size) - 1 if c.low >> 32 else -1, -1, -1):
+cdef inline void shift_byte(Coder* c) noexcept:
+    for i in range(min(c.at, c.size) - 1 if c.writing and c.low >> 32 else -1, -1, -1):  # A carry.
         c.data[i] += 1
         if c.data[i]:
             break
-
-
-cdef inline void shift_byte(Coder* c) noexcept:
-    if c.writing:
-        carry(c)
-        if c.at < c.size:
-            c.data[c.at] = <uint8_t>(c.low >> 24)
+    if c.writing and c.at < c.size:
+        c.data[c.at] = <uint8_t>(c.low >> 24)
     c.low = (c.low & 0xFFFFFFu) << 8
     if not c.writing and c.at < c.size:
         c.low |= c.data[c.at]

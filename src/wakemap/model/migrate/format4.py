@@ -16,7 +16,3 @@ def coder() -> codec.Codec:
     return bodies.make_codec(
         (FORMAT, 1, 2), extras.values(), bodies.FIELDS.values(), priors.TABLE, entries=entries
     )
-
-
-def upgraded(body: bytes) -> bytes:
-    return bytes([bodies.FORMAT]) + body[1:]
