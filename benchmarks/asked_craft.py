@@ -124,16 +124,17 @@ async def fly(running, real, scans, watched, started_s, options, times):
                     pass
 
     async def meter():
-        process, used = psutil.Process(asked.pid), []
+        processes, used = [psutil.Process(running.craft[craft].pid) for craft in real[:2]], []
         for at_s in started_s + options.warm_up, until_s:
             await sleep_until(at_s)
             key = {"Authorization": f"Bearer {running.operator_key}"}
             lines = (await (await http.get(f"{asked.api}/metrics", headers=key)).text()).split("\n")
             fuse_s = next(its.split()[1] for its in lines if its.startswith("wakemap_fuse_sec"))
-            used.append([sum(process.cpu_times()[:2]), float(fuse_s)])
-        cores, fusing = np.diff(used, axis=0)[0] / (options.seconds - options.warm_up)
+            used.append([*(sum(its.cpu_times()[:2]) for its in processes), float(fuse_s)])
+        cores, unread, fusing = np.diff(used, axis=0)[0] / (options.seconds - options.warm_up)
         peak = Path(f"/proc/{asked.pid}/status").read_text().split("VmHWM:")[1].split()[0]
         print(f"{cores:.3f} cores, {fusing:.3f} of them fusing; a peak of {int(peak) // 1024} MB")
+        print(f"A craft that nobody reads: {1000 * unread:.1f} ms of a core each second")
 
     async with session() as http, asyncio.TaskGroup() as group:
         pages = (page(started_s + 2 * k / options.pages) for k in range(options.pages))

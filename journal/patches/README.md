@@ -36,6 +36,7 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [patrols-and-power-cuts](patrols-and-power-cuts.patch) | d329c40c | [patrols-and-the-duty](../patrols-and-the-duty.md) |
 | [pay-a-crossing-by-its-distance](pay-a-crossing-by-its-distance.patch) | bd37458c | [counts-that-stay-wrong](../counts-that-stay-wrong.md) |
 | [pulses-that-keep-up-after-a-break](pulses-that-keep-up-after-a-break.patch) | 90056d54 | [a-pulse-waited-while-its-watch-grew](../bugs/a-pulse-waited-while-its-watch-grew.md) |
+| [pulls-that-ride-on-wakings](pulls-that-ride-on-wakings.patch) | 84033729 | [an-unread-craft](../an-unread-craft.md) |
 | [reads-await-a-hand-over](reads-await-a-hand-over.patch) | 90056d54 | [a-roll-call-awaits-hand-overs](../a-roll-call-awaits-hand-overs.md), [waits-that-stay](../waits-that-stay.md) |
 | [room-for-noisy-tracks](room-for-noisy-tracks.patch) | 90056d54 | [noisy-radars-lose-their-tracks](../bugs/noisy-radars-lose-their-tracks.md) |
 | [scraps-set-no-bar](scraps-set-no-bar.patch) | df8bb7a7 | [a-glimpse-unlisted-a-young-lane](../bugs/a-glimpse-unlisted-a-young-lane.md) |
