@@ -1,9 +1,12 @@
 """What a radio's frames hold, and how much of the air they may take."""
 
+from contextlib import suppress
 from random import Random
 from unittest.mock import patch
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 from replication import heads
 from replication.test_broadcast import chain, overheard, spreads
 from replication.test_fleet_life import load
@@ -15,12 +18,21 @@ from wakemap.replication.spread import frames, records
 from wakemap.replication.spread.neighbours import Neighbour
 from wakemap.replication.spread.pieces import Inbox, Outbox
 from wakemap.replication.spread.records import Record
+from wakemap.replication.state.registers import batches
+from wakemap.replication.state.streams import COUNTS, LAST_KEY
 
 SOME = [
     Record(home(3), 5 << 32 | 77, 1000, [b"\0ab", b"\0", b"\4x"]),
     Record(home(299), 1 << 32, 1 << 40, []),
     Record(7, 9, 2, [b"\0"]),
 ]
+RECORDS = st.builds(
+    Record,
+    st.integers(0, LAST_KEY) | st.integers(0, 999) | st.integers(0, 999).map(home),
+    st.integers(0, LAST_KEY),
+    st.integers(0, 2 * COUNTS - 1),
+    st.lists(st.binary(min_size=1, max_size=40), max_size=9),
+)
 LONG = frames.Named(Random(1).randbytes(5000))
 SENDER = Neighbour(1, "", 1, 0, 0, frames.Head(0, True, True, False, 0, 0.25), frozenset([0]))
 
@@ -129,3 +141,28 @@ def test_a_craft_that_doubts_its_disk_keeps_its_duty_cycle_from_its_boot_on_and_
         assert 0.005 < on_air_s(heard, [0]) / (fleet.clock.now - began) <= 0.01
     states = {str(call.outcome.state) for call in fleet.checker.calls if call.outcome}
     assert "saved" in states
+
+
+@given(st.lists(RECORDS, min_size=1, max_size=20, unique_by=lambda record: record.key))
+def test_any_records_come_back(some):
+    known = {key: (epoch, mark + 2 * batches(steps)) for key, epoch, mark, steps in some}
+    assert sorted(records.read_named(records.named(some))) == sorted(some)
+    if some := [record for record in some if record.may_be_brief and batches(record.steps) < 8]:
+        found, fits = records.read_brief(records.brief(some), known.get)
+        assert fits and sorted(found) == sorted(some)
+
+
+@given(st.binary(max_size=60))
+def test_any_bytes_are_read_as_records_or_refused(data):
+    with suppress(ValueError):
+        assert all(record.key <= LAST_KEY for record in records.read_named(frames.Named(data)))
+    with suppress(ValueError):
+        assert not records.read_brief(frames.Brief(data), lambda _: (1, 100))[1]
+
+
+def test_twenty_usual_steps_and_a_heartbeat_take_under_two_bytes_each_beside_their_checksum():
+    random = Random(1)
+    heads = [home(craft) for craft in random.sample(range(300), 20)]
+    some = [Record(key, 1, 2 * random.randrange(999), [b"\7"]) for key in heads]
+    data = records.brief([*some, Record(200, 1, 8, [b"\0"])]).data
+    assert len(data) - records.CHECK_BYTES < 2 * 21 - 4
