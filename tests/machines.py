@@ -73,12 +73,13 @@ class Machines(ExitStack):
         made = self.wakemap("init", self.fleet, "--hosts", hosts, *options)
         assert made.returncode == 0, made.stderr
 
-    def start(self, *machines, options=()):
+    def start(self, *machines, options=(), before=()):
         for machine in machines:
             bundle, data = (
                 self.fleet / kind / f"craft-00{machine}" for kind in ("bundles", "data")
             )
-            command = [*self.inside(machine), *WAKEMAP, "node", bundle, "--data", data, *options]
+            command = [*self.inside(machine), *before, *WAKEMAP, "node", bundle, "--data", data]
+            command += options
             command += ["--machine", f"machine-{machine}"]  # They share a host name.
             with open(self.folder / f"log-{machine}", "ab") as log:
                 self.craft[machine] = craft = subprocess.Popen(command, stderr=log)

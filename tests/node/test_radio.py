@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from calls import eventually, rows
 from machines import Machines
+from tools import need
 
 HOSTS = "10.7.0.1", "10.7.0.2", "10.7.0.3"
 RADIO = "--radio", "air"
@@ -67,6 +68,55 @@ def test_radios_that_come_late_go_and_have_no_routes(lan):
     assert metric('wakemap_radio_bytes_total{direction="received"}') > 1000
     # A craft is not counted from when its address changes until it answers there.
     eventually(lambda: metric("wakemap_neighbours") == 2, within_s=10)
+
+
+def count_frames(lan):
+    """A function that gives each machine's packets by IP and raw ones, since its last call."""
+    kinds = "udp dport 7402", "ether type 0x88b5"
+    rules = [f"add rule bridge t c iif sky{m} {kind} counter" for m in range(3) for kind in kinds]
+    hook = "add table bridge t; add chain bridge t c { type filter hook prerouting priority 0; }"
+    lan.sh("hub", f"nft '{'; '.join([hook, *rules])}'")
+    before = np.zeros((3, 2), int)
+
+    def since():
+        listed = subprocess.check_output([*lan.inside("hub"), "nft", "list", "ruleset"], text=True)
+        new = np.array(re.findall(r"packets (\d+)", listed), int).reshape(3, 2) - before
+        before[:] += new
+        return new
+
+    return since
+
+
+@pytest.mark.long
+def test_raw_frames_go_only_while_all_in_range_can_hear_them(lan):
+    need("nft")
+    fit(lan, 0, 1, 2)
+    since = count_frames(lan)
+    lan.start(0, 1, 2, options=[*RADIO, "--raw-frames"])
+    assert lan.joins(*HOSTS) == 15
+
+    def are_raw():
+        time.sleep(1)
+        by_ip, raw = since().T
+        return not by_ip.any() and raw.all()
+
+    eventually(are_raw, within_s=40)
+    assert lan.joins(*HOSTS) == 30
+    lan.craft[2].kill()
+    lan.craft[2].wait()
+    lan.start(2, options=[*RADIO, "--raw-frames"], before=["setpriv", "--bounding-set=-net_raw"])
+    lan.says(2, "frames go by IP: --raw-frames needs CAP_NET_RAW")
+    assert lan.joins(*HOSTS) == 45
+
+
+@pytest.mark.long
+def test_craft_with_raw_frames_join_through_radios_that_pass_only_ip(lan):
+    need("nft")
+    fit(lan, 0, 1, 2)
+    count_frames(lan)
+    lan.sh("hub", "nft add rule bridge t c ether type 0x88b5 drop")
+    lan.start(0, 1, 2, options=[*RADIO, "--raw-frames"])
+    assert lan.joins(*HOSTS) == 15
 
 
 def test_a_craft_with_a_radio_and_a_direct_link_joins_the_two(lan):

@@ -67,6 +67,14 @@ def radio_kbit(rate_default: str) -> Decorator:
     )
 
 
+raw_frames = click.option(
+    "--raw-frames",
+    is_flag=True,
+    help="A craft leaves out IP and UDP wherever all in its range can hear that. It needs the"
+    " capability CAP_NET_RAW.",
+)
+
+
 def radio(rate_default: str) -> Decorator:
     """Adds `--radio-kbit` and `--duty`."""
     duty = click.option(

@@ -38,6 +38,7 @@ def check(radio: tuple[str, ...], radio_kbit: float | None, duty: float | None, 
     " --seed is given.",
 )
 @_options.radio(str(USUAL_KBIT))
+@_options.raw_frames
 @click.option("--machine", help="Craft on one machine share this name.  [default: the host name]")
 @click.option(
     "--tls",

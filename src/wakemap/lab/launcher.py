@@ -122,6 +122,7 @@ class LocalFleet:
         radio_kbit: float | None = None,
         duty: float | None = None,
         shore: int | None = None,
+        raw_frames: bool = False,
     ) -> None:
         self.folder = Path(folder).resolve()
         self._is_found = (self.folder / FLEET_FILE).exists()
@@ -147,6 +148,7 @@ class LocalFleet:
         self._coastline = coastline
         told = ("--radio-kbit", radio_kbit or (duty and USUAL_KBIT)), ("--duty", duty)
         self._options = [word for name, value in told if value for word in (name, str(value))]
+        self._options += ["--raw-frames"] * raw_frames
         self._processes: dict[int, Forked | subprocess.Popen[bytes]] = {}
         self._cleanup = ExitStack()
 

@@ -38,7 +38,6 @@ from wakemap.node.host import kernel, memory
 from wakemap.node.land import Land
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
-from wakemap.node.links.group import FRAME_OVERHEAD_BYTES
 from wakemap.node.links.radio import Radio
 from wakemap.node.links.rationing import Rationing
 from wakemap.node.past.gathering import Gathering
@@ -81,6 +80,7 @@ class Options:
     radio_kbit: float
     duty: float | None
     """In per cent."""
+    raw_frames: bool
     machine: str | None
     tls: Path | None
     coastline: Path | None
@@ -235,7 +235,9 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     api_host, peer_host = _default_hosts(bundle)
     api = await _listening(options.api, api_host, API_PORT)
     kbit, duty = options.radio_kbit, options.duty_share
-    radio = None if options.radio is None else Radio(bundle, options.radio, kbit, duty)
+    radio = None
+    if options.radio is not None:
+        radio = Radio(bundle, options.radio, kbit, duty, options.raw_frames)
     linked = not radio or options.advertise or options.seeds
     link = await _Link.open(options, bundle, peer_host) if linked else None
     if link and radio and duty:
@@ -261,7 +263,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         newest_format=options.release.format,
         radio_kbit=kbit,
         duty=duty,
-        frame_overhead_bytes=FRAME_OVERHEAD_BYTES,
+        frame_overhead_bytes=radio.frame_overhead_bytes if radio else 0,
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store, options.release)

@@ -78,6 +78,7 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
             idle=True,
             radio_kbit=plan.radio_kbit,
             duty=plan.duty,
+            raw_frames=plan.raw_frames,
         )
         places = air.places if air else world.sectors.centres
         before = _status(_age(fleet.folder, plan, world, places, sides))

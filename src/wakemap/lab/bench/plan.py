@@ -51,7 +51,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """With it, the radios share one channel of this rate."""
     radio_kbit: float | None = None
     duty: float | None = None
-    """These two are options of each craft."""
+    raw_frames: bool = False
+    """These three are options of each craft."""
     speed_m_s: float = 0
     off: float = 0
     """The share of the craft that is off, from halfway through the warm-up."""
@@ -112,6 +113,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             raise WakemapError("No craft is off, so none can return: add --off.")
         if self.speed_m_s and not self.range_km:
             raise WakemapError("Only radios notice movement: add --range-km.")
+        if self.raw_frames and not self.range_km:
+            raise WakemapError("--raw-frames is for radios: add --range-km.")
         if self.reach_km and (self.range_km or self.partition_s):
             raise WakemapError("--reach-km goes with neither --range-km nor --partition.")
         if self.off and (self.kill or not 0 < round(self.off * self.craft) < self.craft - 3):

@@ -62,6 +62,7 @@ def headline(report: Report) -> str:
         *([f"one channel of {plan.kbit:g} kbit/s"] if plan.kbit else []),
         *([f"craft told {plan.radio_kbit:g} kbit/s"] if plan.radio_kbit else []),
         *([f"duty {plan.duty:g}%"] if plan.duty else []),
+        *(["raw frames, counted without IP and UDP"] if plan.raw_frames else []),
         *([f"moving at {plan.speed_m_s:g} m/s"] if plan.speed_m_s else []),
         *([f"{len(plan.shifts[0])} off, swapped every {plan.swap_every_s} s"] if plan.off else []),
         *([f"{len(plan.docked)} at their docks"] if plan.flies else []),

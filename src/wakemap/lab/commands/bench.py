@@ -13,7 +13,7 @@ from click import IntRange
 
 from wakemap.area import Area
 from wakemap.cli import _fleet
-from wakemap.cli._options import FOLDER, Number, count, duration, share
+from wakemap.cli._options import FOLDER, Number, count, duration, raw_frames, share
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab import bench
@@ -62,6 +62,7 @@ _DEFAULT_CRAFT = 30
     "Then send ten times the load for this long, and the usual load for 15 s.",
 )
 @_world.radios
+@raw_frames
 @click.option(
     "--speed",
     "speed_m_s",

@@ -3,10 +3,13 @@
 Every packet goes to the limited broadcast address, so there is no ARP. The interface may come late,
 go, or change its address.
 
+With `raw_frames`, packets go without IP and UDP where all in range can hear those: see `raw`.
+
 Under a duty cycle, all else that leaves through the interface is charged to the craft's account.
 """
 
 import errno
+import logging
 import socket
 import struct
 import time
@@ -17,8 +20,8 @@ from random import Random
 
 from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
-from wakemap.node.links import interfaces
-from wakemap.node.links.group import HEADER_BYTES, Core, Group
+from wakemap.node.links import interfaces, raw
+from wakemap.node.links.group import FRAME_OVERHEAD_BYTES, HEADER_BYTES, Core, Group
 from wakemap.node.links.other_traffic import OtherTraffic
 from wakemap.node.links.port import IP_PKTINFO, Port
 from wakemap.replication import ON_AIR, duty_slowness
@@ -30,13 +33,23 @@ _LOOK_EVERY_S = 1.0
 """While it cannot send or hears nobody, which is how a change of the interface shows."""
 _QUIET_AFTER_S = 5.0
 
+log = logging.getLogger(__name__)
+
 
 class Radio(Port):
     group: Group
 
     def __init__(
-        self, bundle: Bundle, interface: str, kbit: float, duty: float | None = None
+        self,
+        bundle: Bundle,
+        interface: str,
+        kbit: float,
+        duty: float | None = None,
+        raw_frames: bool = False,
     ) -> None:
+        """`raw_frames` saves a tenth of a busy channel. It is off since it takes a capability that
+        the service lacks, and passes by the firewall. Turn it on where the channel or the duty is
+        short: see journal/names-and-headers.md."""
         if not 0 < len(interface.encode()) < 16 or not hasattr(socket, "SO_BINDTODEVICE"):
             raise WakemapError("--radio takes the name of a Linux network interface, such as wlan0")
         super().__init__()
@@ -56,6 +69,14 @@ class Radio(Port):
         self._fault = ""
         self._heard: dict[str, float] = {}
         """When each host was last heard."""
+        self._raw, self._ways = None, raw.Ways(self._slowness)
+        self._for_others: socket.socket | None = None
+        try:
+            self._raw = raw.RawSocket(self.interface) if raw_frames else None
+        except OSError as error:
+            log.warning("frames go by IP: --raw-frames needs CAP_NET_RAW and AF_PACKET (%s)", error)
+        self._spared_bytes = HEADER_BYTES - raw.HEADER_BYTES if self._raw else 0
+        self.frame_overhead_bytes = FRAME_OVERHEAD_BYTES - self._spared_bytes
 
     def join(self, core: Core, records: Mapping[str, bytes]) -> None:
         self.group = Group(
@@ -120,13 +141,17 @@ class Radio(Port):
         return self._own if self._own in near else near[0]
 
     def _open(self) -> None:
-        self._socket = opened = socket.socket(type=socket.SOCK_DGRAM)
-        self._fault = ""
+        self._socket = socket.socket(type=socket.SOCK_DGRAM)
+        self._for_others = socket.socket(type=socket.SOCK_DGRAM) if self._raw else None
+        self._fault, device = "", self.interface.encode()
         try:
-            opened.setblocking(False)
-            opened.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, self.interface.encode())
-            opened.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-            opened.bind(("", RADIO_PORT))
+            for opened in filter(None, (self._socket, self._for_others)):
+                opened.setblocking(False)
+                opened.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, device)
+                opened.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+            self._socket.bind(("", RADIO_PORT))
+            if self._raw:
+                self._raw.bind()
         except OSError as error:
             self._fault = f"cannot listen on UDP port {RADIO_PORT}: {error.strerror}"
             if error.errno == errno.EPERM:
@@ -134,28 +159,60 @@ class Radio(Port):
             self.close()
 
     def close(self) -> None:
-        if self._socket:
-            self._socket.close()
-        self._socket = None
+        for opened in filter(None, (self._socket, self._for_others)):
+            opened.close()
+        self._socket = self._for_others = None
 
     def _emit(self, packet: bytes) -> None:
         if self._socket:
             try:
-                sent = self._socket.sendmsg([packet], self._source, 0, _EVERYONE)
-                self.sent_bytes += sent + HEADER_BYTES
-                self._sent_packets += 1
+                if self._raw and self._for_others:
+                    self._send_either_way(packet, self._raw, self._socket, self._for_others)
+                else:
+                    self._send_by_ip(packet, self._socket)
                 self._fault = ""
             except OSError as error:  # A lost frame.
                 down = error.errno in (errno.ENETUNREACH, errno.ENETDOWN)
                 self._fault = "it is down" if down else f"cannot send: {error.strerror}"
+
+    def _send_either_way(
+        self, packet: bytes, bare: raw.RawSocket, in_need: socket.socket, for_others: socket.socket
+    ) -> None:
+        """The core has counted it as raw."""
+        way, shows_raw = self._ways.choose(len(packet), time.monotonic())
+        if way is not raw.Way.RAW:
+            self._send_by_ip(packet, in_need if way is raw.Way.IP_IN_NEED else for_others)
+            self.air_bytes["headers"] += (more := self._spared_bytes + shows_raw * raw.HEADER_BYTES)
+            self._charge(shows_raw, more)
+        if way is raw.Way.RAW or shows_raw:
+            self.sent_bytes += bare.send(b"" if shows_raw else packet)
+            self._sent_packets += 1
+
+    def _send_by_ip(self, packet: bytes, through: socket.socket) -> None:
+        self.sent_bytes += through.sendmsg([packet], self._source, 0, _EVERYONE) + HEADER_BYTES
+        self._sent_packets += 1
 
     def losses(self, now: float) -> dict[int, float]:
         return self.group.losses(now)
 
     def receive(self, now: float) -> Iterator[tuple[int, str, bytes]]:
         """Each frame that has arrived, after its craft and the name of that one's boot."""
+        for address, packet in self._packets(now):
+            try:
+                if opened := self.group.receive(packet, now):
+                    self._understood_at = now
+                    yield opened
+            except Exception as error:
+                self.reject(address, error, now)
+
+    def _packets(self, now: float) -> Iterator[tuple[str, bytes]]:
         if not self._socket:
             return
+        for packet in self._raw.receive(_MOST_AT_ONCE) if self._raw else ():
+            self.received_bytes += len(packet) + raw.HEADER_BYTES
+            self._ways.raw_heard_at = self._heard_at = now
+            if packet:
+                yield "a sender of raw frames", packet
         read, own = self._socket.recvfrom_into, self._host
         for _ in range(_MOST_AT_ONCE):
             try:
@@ -164,15 +221,11 @@ class Radio(Port):
                 return
             if host == own:
                 continue
-            address, packet = f"{host}:{port}", bytes(self._buffer[:size])
             self.received_bytes += size + HEADER_BYTES
             self._heard[host] = self._heard_at = now
-            try:
-                if opened := self.group.receive(packet, now):
-                    self._understood_at = now
-                    yield opened
-            except Exception as error:
-                self.reject(address, error, now)
+            if port == RADIO_PORT:
+                self._ways.need_heard_at = now
+            yield f"{host}:{port}", bytes(self._buffer[:size])
 
     def trouble(self) -> str:
         """Why it may reach too few craft."""
@@ -193,7 +246,8 @@ class Radio(Port):
         other += f", and hears {', '.join(hosts[:3])}" * bool(hosts)
         if filters := " and ".join(interfaces.source_filters(self.interface)):
             other += f". Or rp_filter drops craft that it has no route to; set {filters} to 0"
-        if not hosts:
+        other += ". Or a radio drops --raw-frames in one direction" * bool(self._raw)
+        if not hosts and now - self._ways.raw_heard_at > _QUIET_AFTER_S:
             why = f"nothing is heard; is a craft in range, and is UDP port {RADIO_PORT} open?"
         elif self._troubles:
             return "{}: {}".format(*min(self._troubles.items()))
