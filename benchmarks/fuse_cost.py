@@ -1,16 +1,18 @@
-"""What an operator's craft spends on the pattern list with its margins, five times a second,
-without a network.
+"""The processor time of fuses and reads, in one thread and without a network.
 
-    python benchmarks/fuse_cost.py --craft 1000 --seconds 100
+    python benchmarks/fuse_cost.py --patrols patrols.pickle
+    python benchmarks/fuse_cost.py --world fields12 --craft 1000
 
-Each read follows a change in a fifth of the bodies. The times are the reading thread's CPU time.
+The recording of patrols is the one that asked_craft.py makes. Each map follows three seconds.
 """
 
-import gc
 import math
 import os
+import pickle
 import time
 import tracemalloc
+from collections import defaultdict
+from pathlib import Path
 
 import click
 import numpy as np
@@ -19,57 +21,72 @@ from wakemap import model
 from wakemap.area import Area
 from wakemap.lab.accuracy.trial import run_offline
 from wakemap.lab.worlds import KINDS, make_world
+from wakemap.node.host import memory
+from wakemap.node.reading import answers
 
-READS_A_SECOND = 5
-SPAN_S = 20
+MAPS, APART_S, POINTS = 9, 3, 10
 
-
-def fuse_ms(fuser: model.Fuser, replica: dict[str, bytes]) -> float:
-    started_s = time.thread_time()
-    fleet_map = fuser.fuse(replica)
-    for pattern in fleet_map.patterns:
-        fleet_map.margin(pattern.id)
-    return 1e3 * (time.thread_time() - started_s)
+Replica = dict[str, bytes]
 
 
-def memory_mb(replica: dict[str, bytes]) -> float:
-    """Held by a fuser and its map once they have answered a point, without the bodies."""
-    tracemalloc.start()
-    fuser = model.Fuser()
-    fleet_map = fuser.fuse(replica)
-    fleet_map.velocity([0.0], [0.0])
-    gc.collect()
-    held, _ = tracemalloc.get_traced_memory()
-    tracemalloc.stop()
-    return held / 1e6
+def recorded(path: Path) -> list[Replica]:
+    _, aged, _, seconds = pickle.loads(path.read_bytes())
+    bodies, replicas = {craft: its.coarse for craft, its in aged.items()}, []
+    for steps in seconds[: MAPS * APART_S]:
+        bodies |= {craft: model.patch(bodies[craft], step, 0) for craft, step in steps.items()}
+        replicas.append({f"{craft:04}-1.1": body for craft, body in bodies.items()})
+    return replicas[::APART_S]
+
+
+def learned(kind: str, craft: int, seconds: int, seed: int) -> list[Replica]:
+    side_m, replicas = 40_000 * math.sqrt(craft / 300), list[Replica]()
+    world = make_world(kind, seed, Area(width_m=side_m, height_m=side_m), craft)
+    cores = len(os.sched_getaffinity(0))
+    run_offline(world, [seconds], cores, on_second=lambda _, now: replicas.append(dict(now)))
+    return replicas[-MAPS * APART_S :: APART_S]
+
+
+def prepared(fuser: model.Fuser, replica: Replica) -> model.FleetMap:
+    list((fused := fuser.fuse(replica)).prepare())
+    return fused
+
+
+def read(fused: model.FleetMap, xy: np.ndarray) -> None:
+    answers.water(fused, *xy.T, fused.velocity(*xy.T).density)
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--patrols", type=click.Path(exists=True, path_type=Path))
 @click.option("--world", "kind", type=click.Choice(list(KINDS)), default="fields12")
 @click.option("--craft", type=click.IntRange(3, 1000), default=300)
-@click.option("--seconds", type=click.IntRange(SPAN_S), default=100)
-@click.option("--silent", is_flag=True, help="No sensor states its watch.")
+@click.option("--seconds", type=click.IntRange(MAPS * APART_S), default=66)
 @click.option("--seed", type=click.IntRange(0), default=0)
-@click.option("--processes", type=click.IntRange(1), default=os.cpu_count())
-def main(kind: str, craft: int, seconds: int, silent: bool, seed: int, processes: int) -> None:
-    size_m = 40_000 * math.sqrt(craft / 300)
-    world = make_world(
-        kind, seed, Area(width_m=size_m, height_m=size_m), craft, silent=float(silent)
-    )
-    fuser, replica, samples = model.Fuser(), dict[str, bytes](), list[float]()
+def main(patrols: Path | None, kind: str, craft: int, seconds: int, seed: int) -> None:
+    replicas = recorded(patrols) if patrols else learned(kind, craft, seconds, seed)
+    memory.keep_for_reuse()
+    prepared(model.Fuser(), dict([*replicas[0].items()][:3]))  # It imports what a fuse needs.
+    times_ms, fuser, rng = defaultdict(list), model.Fuser(), np.random.default_rng(seed)
 
-    def read(now_s: int, bodies: dict[str, bytes]) -> None:
-        for turn in range(READS_A_SECOND):
-            replica.update(list(bodies.items())[turn::READS_A_SECOND])
-            samples.append(fuse_ms(fuser, replica))
-        if now_s % SPAN_S == 0:
-            click.echo(
-                f"to {now_s} s: mean {np.mean(samples):.1f} ms, most {max(samples):.1f},"
-                f" from nothing {fuse_ms(model.Fuser(), replica):.0f}; {memory_mb(replica):.1f} MB"
-            )
-            samples.clear()
+    def timed(name, work, *given):
+        began_s, result = time.thread_time(), work(*given)
+        times_ms[name].append(1e3 * (time.thread_time() - began_s))
+        return result
 
-    run_offline(world, [seconds], processes, on_second=read)
+    for number, replica in enumerate(replicas):
+        fused = timed("a later fuse" if number else "the first fuse", prepared, fuser, replica)
+        places = fused.cells.mean[:, :2]
+        for xy in rng.choice(places, (POINTS, 1)) + rng.normal(0, 100, (POINTS, 1, 2)):
+            timed("a point", read, fused, xy)
+    for name in "10,000 points", "10,000 others":
+        timed(name, read, fused, rng.uniform(places.min(axis=0), places.max(axis=0), (10_000, 2)))
+    for name, each in times_ms.items():
+        click.echo(f"{name}: {np.median(each):.1f} ms, at most {max(each):.1f}")
+    tracemalloc.start()
+    fuser = model.Fuser()
+    for replica in replicas[:3]:
+        fused = prepared(fuser, replica)
+    held, peak = tracemalloc.get_traced_memory()
+    click.echo(f"a fuser and its map: {held / 1e6:.0f} MB, at most {peak / 1e6:.0f}")
 
 
 if __name__ == "__main__":

@@ -87,7 +87,7 @@ A typical read is now cheap, and the tail is what fills each operator's line. Th
 
 ## What a fuse still costs
 
-Of 400 ms under the profiler, for three seconds' reviews:
+[A later entry](what-a-fuse-costs.md) has what was done about it. Of 400 ms under the profiler, for three seconds' reviews:
 
 | Part | ms |
 |---|---|

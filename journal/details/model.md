@@ -145,8 +145,8 @@ An id resolves while any piece carries it. If that piece's group no longer passe
 ## Cost and agreement
 
 A `Fuser` remembers decoded bodies and the odds of unchanged pairs, but its answer never depends on
-that. Beyond 48 neighbours a piece, pairs are thinned and judged afresh. At 300 craft, a fuse of a young
-`fields12` takes 49 to 62 ms of a shared AMD EPYC's CPU (`python benchmarks/fuse_cost.py --seed 11 --seconds 60`).
+that. Beyond 48 neighbours a piece, pairs are thinned and judged afresh. A stream keeps its watch as sampled, and a cell keeps its core.
+[What a fuse and a point cost](../what-a-fuse-costs.md) has the times.
 
 Choices use integers and IEEE +, -, x, / and square roots in a fixed order, with a rational function
 for the logarithm. A test compares the lists under other BLAS kernels, with numpy's SIMD code off.

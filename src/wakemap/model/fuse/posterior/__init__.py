@@ -1,7 +1,7 @@
 """From the labelled cells of all streams to the candidates at a point.
 
 - `traffic`: each pattern's cells, and the work that is kept from map to map.
-- `sheet`: the cells of all patterns together, with their `cores`.
+- `table`: the cells of all patterns together, with their `cores`.
 - `footprints`: each pattern's share of the traffic, and where there are answers at all.
 - `equations`: each pattern's sufficient statistics on its `splines`, updated recursively.
 - `field`: its Gaussian processes, from those alone.

@@ -11,10 +11,10 @@ from wakemap.model.fuse.posterior.cores import Cores
 from wakemap.model.fuse.posterior.traffic import Water
 
 
-class Sheet:
+class CellTable:
     """It follows from the cells alone, so the maps of all periods and hours share it."""
 
-    def __init__(self, waters: Sequence[Water], earlier: "Sheet | None") -> None:
+    def __init__(self, waters: Sequence[Water], earlier: "CellTable | None") -> None:
         """The last is in no pattern. Its cells come first, in the order of the labels."""
         self.waters, labels = waters, range(NO_PATTERN, len(waters) - 1)
         each = [waters[label] for label in labels]

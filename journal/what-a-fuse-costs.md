@@ -1,0 +1,111 @@
+# What a fuse and a point cost
+
+## The problem, and how we knew
+
+Among 300 patrols, forty operators lost 7 to 53% of their queries ([reads from a cut](reads-from-a-cut.md)). Each asked craft fused every second or two, for 0.2 to 0.3 s, and a point cost it 8.5 ms in the model.
+
+The figures here are one thread's processor time, offline, on recorded bodies. `python benchmarks/fuse_cost.py` repeats them. There are two fleets:
+
+| | Streams | Stays | Cells | Streams that change in three seconds |
+|---|---|---|---|---|
+| Patrols, three hours old | 300 | 13,400 | 21,000 | 30 |
+| Standing, a minute old, under twelve fields | 300 | 300 | 14,500 | 132 |
+
+The machine was shared, and the same code took from 1 to 1.5 times its best. So versions ran in turn, three times each, and a difference of under a sixth shows nothing.
+
+## The floor
+
+These are estimates, for the patrols.
+
+| Work | What sets it | Floor, ms |
+|---|---|---|
+| A first fuse | 6 million pairs of a point and a stay, with five roots each; 21,000 cells into their equations; the join | 200 |
+| A fuse of three seconds' reviews, as the model is | Thirty streams' 600,000 pairs; the join's sweeps; some 600 passes over all cells; fourteen banded factors | 50 |
+| The same, if all of it were recursive | A review changes 1.07 of a stream's 45 stays, and 1.4 of its 76 cells | 15 |
+| A point | 130 stays, 300 cells and two fields are 0.05 ms of arithmetic. But numpy needs about 700 calls for them | 1.2 |
+| 10,000 points | Each lies within the reach of 300 cells, or 670 under twelve fields, and of 120 stays. Its margin takes the cells again | 200; 350 |
+
+## What each change gains
+
+Each row adds to the one above. A cell has three runs, in milliseconds. A point includes its margin and its watch.
+
+| Patrols | The first fuse | A later fuse | A point | 10,000 points |
+|---|---|---|---|---|
+| Before | 1,801, 1,660, 1,515 | 373, 317, 306 | 9.2, 7.3, 7.0 | 1,419, 1,352, 1,103 |
+| 1. Discs in a native loop | 911, 866, 734 | 249, 245, 201 | 8.9, 8.5, 6.0 | 1,254, 1,049, 1,005 |
+| 2. Outlines and sums in it too; no work for guesses where there are none | 842, 704, 711 | 233, 203, 186 | 8.0, 6.4, 5.2 | 1,185, 1,140, 1,014 |
+| 3. A table of all cells, kept cores, and fields read together | 887, 828, 843 | 223, 242, 238 | 3.9, 4.0, 4.0 | 814, 877, 849 |
+| 4. Waters kept apart from times; the join's facts in columns | 762, 802, 656 | 234, 232, 180 | 4.3, 4.1, 2.9 | 751, 807, 627 |
+| 5. Sheets summed a few at a time, for the kinds that there are | 840, 791, 650 | 213, 217, 177 | 4.1, 3.5, 3.0 | 734, 863, 611 |
+
+| Standing | The first fuse | A later fuse | A point | 10,000 points |
+|---|---|---|---|---|
+| Before | 702, 760, 744 | 369, 377, 279 | 12.7, 13.8, 9.2 | 1,251, 1,164, 775 |
+| 1 | **781**, 658, 656 | **385**, 352, **333** | **13.7**, 13.1, **11.0** | 1,081, 1,096, **1,067** |
+| 2 | 511, 588, 649 | 312, 359, 357 | 9.8, 12.6, 11.4 | 1,145, 1,092, 762 |
+| 3 | 698, 584, 522 | 314, 311, 274 | 4.4, 4.4, 3.9 | 785, 714, 584 |
+| 4 | 586, 500, 586 | 289, 267, 245 | 4.9, 4.6, 3.3 | 641, 652, 478 |
+| 5 | 423, 605, 575 | 309, 227, 184 | 4.7, 3.4, 2.8 | 620, 583, 501 |
+
+FINAL
+
+**The fuse misses its floor threefold.** It is now flat: the native loop is a sixth of it, and no other line has 3%.
+
+1. **The native loop** (`kernels/sight.pyx`) finds the pairs of a point and a stay. It takes 25 to 40 ns a pair where numpy took 200, and lets go of Python's lock meanwhile. It has no sine or arc tangent, so every processor gets the same shares.
+2. With no guessed watch in the fleet, every point still built an empty union of them, for 1.3 ms. A pattern's changed cells were found with a dictionary of 21,000 strings, and are now paired by sorted checksums.
+3. **A point's work is prepared with the map.** All cells are in one table, with a box for each run of 32. A point tries only the streams whose stays are around it. A pattern's drift is worked out once. Tidy water skips the mixtures.
+4. A sensor that stands keeps all that follows from its water alone. Two reductions in the join ran across a transposed table, and took 20 ms among standing craft.
+5. This is mostly for memory: the peak of a patrol fuse fell from 97 to 88 MB, of which 54 stay.
+
+### Cores are kept, and answers stay pure
+
+Fitting the cores of a point's cells took 1 ms, and a third of a large read. An earlier proposal kept them for one map, and admitted that an answer's last digit could then depend on earlier reads: a matrix product rounds a row differently by its place among others.
+Each core now has products of its own, so a fit depends on its cell alone. It then serves every later map that has the same cell. Fitting all cores ahead would add 250 ms to the first fuse, and was not built.
+
+### A wrong answer on the way
+
+A `Fuser` kept sampling a tile after its last cell had gone, to spare each stream a check. That tile's pixels then told a rim where a new fuser saw none. In a made case, two craft with the same summaries counted 1.56 and 2.01 vessels.
+No such difference showed among 60 recorded patrols. The tiles now follow from the cells alone (`test_water_whose_cells_are_gone_makes_no_rim_beside_it`).
+
+### Are the answers the same?
+
+At 80 single points and 10,000 more, on eight maps of each fleet, every figure was within 2 parts in 10¹² of the earlier code's, with one exception.
+A point within a millimetre of the rim of a disc that stood still had a share of 0.5 or of 1, by whether any other stay in the same call had moved. It now has 1 or 0. Stays and pixels lie on a lattice, so that occurs, and it moved some cells by 0.3%.
+
+## Other times
+
+Nobody had timed `period=all` or `at` on a fresh map of patrols. Each map laid out the hours of all 300 streams again, in the thread that answers.
+
+| Patrols, ms | Before | Each stream keeps its hours | And the map is prepared |
+|---|---|---|---|
+| The first point of all time on a map | 277 to 345 | 103 | 3 |
+| Then the first with `at` | 140 to 185 | 97 | 8 |
+| The list with `at`, again | 32 to 46 | 10 | 10; nothing for the same time |
+
+A map is prepared for another time if two of the last four were asked about it. That doubles the fuse, so one scrape of the metrics must not set it off. Our first rule, one read in the last eight maps, would have.
+A stream keeps only the hours in which it has watched, and only once they are asked for. That is 26 MB for 300 patrols of a week, by estimate. Correcting the legs 128 at a time cut such a read's peak among standing craft from 156 to 100 MB.
+
+Gates and zones gained from the native loop alone: from 200 to 250 ms to 70 to 90, and from 160 to 50. A density grid went from 370 to 160 ms. Forecasts are unchanged: a map's first costs 60 ms, and later ones 10.
+
+Sixteen patrols at the same density cost the same after a day as after three hours: a fuse took 21 and 23 ms, and a point 2.1 in both. A stream keeps about 64 stays at most. No 300 patrols of a day were timed here.
+
+## 10,000 points
+
+MANY
+
+## Weighed, and not built
+
+| Design | What it would gain | Why not |
+|---|---|---|
+| Exact running sums at every probe, in place of sheets and rims. A review would add one stay and take one away | A fifth of a fuse, 8 MB, and the error of the pixels | It changes every count, which needs all worlds scored again. Faded sums need an epoch for each tile. **It is the best next step** |
+| Keep the sum of each stream's older stays | 6 ms a second | 5 MB, and patrols return to old stays |
+| Each cell's footprint in the table | 0.25 ms of a point | 5 ms of each fuse, which ten points do not repay |
+| Tiles of 15,000 to 120,000 pairs, for 60,000 | Nothing | The smaller ones are up to half slower |
+| `-fno-math-errno` for the native loop | Nothing | Measured |
+| Decode and sample all changed streams in one call | A third of the first fuse, by estimate | Every stream's work would have to be kept in slices of shared arrays |
+
+We guessed that the discs were most of a fuse, and that a kernel would make it five times cheaper. They were two fifths.
+
+## How it is guarded
+
+`tests/model/test_fuse_work.py` counts the stays that a fuse and a point try, the cores that are fitted again, and the streams that lay out their hours again. It also holds answers after other reads and maps against a new fuser's, to the last bit.
