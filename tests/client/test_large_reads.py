@@ -6,7 +6,8 @@ import tracemalloc
 import numpy as np
 import pytest
 from aiohttp import web
-from client.scripted import ScriptedCraft, reply, serving
+from client.scripted import ScriptedCraft, serving
+from msgspec import msgpack
 
 from wakemap import Operator
 from wakemap.client import Unavailable, _blocking
@@ -19,10 +20,17 @@ CANDIDATE = PART | {"pattern": "a", "mean_cov": PART["cov"], "parts": [PART] * 8
 def solving(points, meanwhile=lambda: asyncio.sleep(0)):
     async def velocity(_):
         await meanwhile()
-        water = dict.fromkeys(["densities", "watched_s", "last_watched"], [1] * points)
-        water |= {"density_margins": [[0, 2]] * points, "margin_causes": [None] * points}
-        water["last_watched_margins"] = [[1, 1]] * points
-        return reply(200, points=[[CANDIDATE]] * points, digest="d", **water)
+        names = "weight", "vx", "vy", "cov"
+        numbers = dict.fromkeys(["densities", "watched_s", "last_watched"], 1)
+        numbers |= {"density_margins": [0, 2], "last_watched_margins": [1, 1]}
+        numbers |= {name: CANDIDATE[name] for name in (*names, "mean_cov")}
+        numbers |= {f"part_{name}": [PART[name]] * 8 for name in names}
+        columns = {name: np.array([its] * points, "<f8").tobytes() for name, its in numbers.items()}
+        index = np.arange(points, dtype="<i4")
+        columns |= {"point": index.tobytes(), "part_candidate": index.repeat(8).tobytes()}
+        texts = {"pattern": ["a"] * points, "margin_causes": [None] * points}
+        body = msgpack.encode({"digest": "d", **texts, **columns})
+        return web.Response(body=body, content_type="application/msgpack")
 
     craft = ScriptedCraft()
     craft.more_routes = [web.post("/v1/velocity", velocity)]

@@ -26,7 +26,7 @@ def exported_while(fleet, path, happen):
 
         def read_then(*call):
             reply = read(*call)
-            if "points" in reply and pending:
+            if "point" in reply and pending:
                 pending.pop()()
             return reply
 
