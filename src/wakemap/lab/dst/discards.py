@@ -79,6 +79,8 @@ _CODEC = replace(
     patch=lambda _, new, *__: new,
     rows=lambda body: len((its := _read(body)).mapped + its.other),
     add=_add,
+    bare=bytes,
+    completed=lambda bare, *_: [bare],
 )
 
 

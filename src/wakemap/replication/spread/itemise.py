@@ -91,5 +91,7 @@ def _row_of_step(key: int, step: bytes) -> str:
 def _of_advance(advance: wire.Advance) -> Iterator[tuple[str, int]]:
     whom = "keepers" if advance.afresh else "saves"
     yield f"{whom}: head", len(advance.fine)
-    yield f"{whom}: piece", len(advance.piece) if isinstance(advance.piece, bytes) else 0
+    yield f"{whom}: piece", len(advance.bare or b"")
+    parts = advance.piece if isinstance(advance.piece, tuple) else [advance.piece]
+    yield f"{whom}: piece", sum(len(its) for its in parts if isinstance(its, bytes))
     yield "saves: steps", sum(map(len, advance.steps))
