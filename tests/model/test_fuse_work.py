@@ -156,6 +156,14 @@ def test_a_point_tries_only_the_stays_of_the_streams_around_it(patrols, monkeypa
     assert 0 < sum(tried) / len(places) < all_stays / 4
 
 
+def test_few_cells_are_asked_whether_a_point_among_traffic_has_an_answer(patrols, monkeypatch):
+    fused, asked, plain = prepared(model.Fuser(), patrols[0]), [], footprints.beyond_m
+    monkeypatch.setattr(footprints, "beyond_m", lambda *its: asked.append(its[0]) or plain(*its))
+    cells = fused.cells
+    x, y = (cells.mean[:, :2] + cells.root[:, :2, 0]).T
+    assert len(set(fused.velocity(x, y).point)) == len(x) >= sum(map(len, asked))
+
+
 def test_an_index_finds_the_same_cells_as_a_search_of_all_and_tries_few(monkeypatch):
     rng, tried, plain = np.random.default_rng(2), [], footprints.reaching
     xy = rng.uniform(0, 40_000, (2, 500)).repeat(41, axis=1) + rng.normal(0, 700, (2, 20_500))

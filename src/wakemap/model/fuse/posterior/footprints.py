@@ -53,6 +53,7 @@ class Tile(NamedTuple):
     density: Floats  # (p, c), vessels a square metre
     peak: Floats  # (c,), the density at each centroid
     fade: Floats  # (p, c)
+    nearest_m: Floats  # (p,), at least the distance to the nearest centroid
 
 
 class Support(NamedTuple):
@@ -159,12 +160,13 @@ def tiles(xy: Floats, near: Near) -> Iterator[Tile]:
             centre, per_reach2 = place[:2] - own[0, :, None], -2 / place[2] ** 2
             *form, peak = shapes.take(cells, axis=1)
             fade = powers @ _fading(centre, per_reach2)
+            nearest_m = place[2].max() * np.sqrt(np.abs(1 - fade.max(axis=1) / 2))
             np.clip(fade, 0, 1, out=fade)
             q = powers @ _quadratic(centre, *form)
             q *= q
             density = np.divide(fade, q, out=q)
             density *= peak
-            yield Tile(points, cells, density, peak, fade)
+            yield Tile(points, cells, density, peak, fade, nearest_m)
 
 
 def _fading(centre: Floats, factor: Floats) -> Floats:
@@ -192,16 +194,19 @@ def known(tile: Tile, xy: Floats, cells: Cells, ashore: Mask) -> Mask:
     track_m = tile.fade @ (cells["passes"][tile.cells] * cells["size_m"][tile.cells]).astype(float)
     margin_m = settings.NEAR_M + settings.LONE_M / (1 + track_m / settings.BUSY_M)
     margin_m[ashore[tile.points]] = 0
-    # The likeliest cell settles most points cheaply.
-    own, likeliest = xy.take(tile.points, axis=0), tile.cells.take(tile.density.argmax(axis=1))
-    answered = np.hypot(*(own - cells["mean"][likeliest, :2]).T) < margin_m
-    answered &= track_m > 0
+    answered = (tile.nearest_m < margin_m) & (track_m > 0)  # That settles most points cheaply.
+
+    def settle(point: Ints, column: Ints) -> None:
+        near = stored.widened(cells.take(tile.cells[column]))
+        east, north = (xy[tile.points[point]] - near["mean"][:, :2]).T
+        within = beyond_m(east, north, near["root"], settings.EXTENT) <= margin_m[point]
+        answered[point[within & (tile.fade[point, column] > 0)]] = True
+
+    if len(doubtful := np.flatnonzero(~answered)):  # The likeliest cell settles most of the rest.
+        settle(doubtful, tile.density[doubtful].argmax(axis=1))
     if len(doubtful := np.flatnonzero(~answered)):
         row, column = (tile.fade[doubtful] > 0).nonzero()
-        point, near = doubtful[row], stored.widened(cells.take(tile.cells[column]))
-        east, north = (own[point] - near["mean"][:, :2]).T
-        beyond = beyond_m(east, north, near["root"], settings.EXTENT)
-        answered[point[beyond <= margin_m[point]]] = True
+        settle(doubtful[row], column)
     return answered
 
 
