@@ -28,16 +28,18 @@ def test_reviews_keep_to_the_rate_and_counts_never_wait():
     assert len(reviews) > 2 and len(model.components(body))
 
 
-def test_on_a_narrow_radio_reviews_without_news_are_rarer():
+@pytest.mark.parametrize(("slack", "tide", "due"), [(1, 0, 16), (4, 0, 4), (4, 4, 16)])
+def test_on_a_narrow_radio_reviews_are_rarer_unless_the_speeds_change(slack, tide, due):
     *_, (_, fine) = fines(10)
-    (rows, step, t), reviews = bodies.position(fine), dict.fromkeys((1, 4), 0)
-    for slack in reviews:
-        body = model.publish(b"", fine)
-        for second in range(1, 513):
-            before, later = body, bodies.counted(fine, rows, step + second, t + second)
-            body = model.publish(before, later, slack=slack)
-            reviews[slack] += model.shape(body) != model.shape(before)
-    assert reviews == {1: 16, 4: 4}
+    (rows, step, t), body, reviews = bodies.position(fine), model.publish(b"", fine), 0
+    for second in range(1, 513):
+        records = model.components(fine).copy()
+        records["now_speed"] += tide * second // 8
+        later = bodies.counted(fine, rows, step + second, t + second)
+        later = bodies.write(later, records, bodies.rows(later))
+        before, body = body, model.publish(body, later, slack=slack)
+        reviews += model.shape(body) != model.shape(before)
+    assert reviews == due
 
 
 def test_craft_that_start_together_take_turns():

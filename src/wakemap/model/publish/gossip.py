@@ -33,7 +33,7 @@ def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf, slack: flo
 
     A review sends only its `most_cells` most urgent cells. With none it waits, but for a discard.
     A cell that was sent goes again once it is off by `slack` times the usual dead-band.
-    Reviews without news are as many times rarer.
+    Reviews without news are as many times rarer, unless the speeds change.
     """
     if not fine:
         return fine
@@ -47,6 +47,8 @@ def publish(coarse: bytes, fine: bytes, most_cells: float = math.inf, slack: flo
         return counted
     stretch = int(slack)
     pulse = forced or _is_due(was, head, present.PULSE_S, stretch) or _has_history(was, head)
+    if not pulse and _is_due(was, head, present.PULSE_S, 1):
+        pulse = _have_speeds_changed(coarse, fine)
     news = pulse or _has_news(coarse, fine)
     if not (news or _is_due(was, head, settings.REVIEW_S, stretch)):
         return counted
@@ -116,6 +118,16 @@ def _rebased(
     for name, step in pulses.SPEED_STEPS.items():
         records[name] = np.rint(records[name] + np.log(true_m / sent_m) / step).clip(*FIELDS[name])
     return records
+
+
+def _have_speeds_changed(coarse: bytes, fine: bytes) -> bool:
+    """Of the same components, and on average over their vessels, as in a tide."""
+    was, own = bodies.components(coarse), bodies.components(fine)
+    if was["id"].tobytes() != own["id"].tobytes():
+        return True
+    own, vessels = _rebased(own, bodies.rows(fine), bodies.rows(coarse)), pulses.lately(own)[0]
+    steps = np.abs(own["now_speed"] - was["now_speed"])
+    return bool(vessels @ steps > settings.SPEED_NEWS_STEPS * vessels.sum())
 
 
 def _has_history(was: np.void, head: np.void) -> bool:

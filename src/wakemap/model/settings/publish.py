@@ -23,6 +23,8 @@ DETAIL, YOUNG_DETAIL = (1 / 32, 1 / 16), 0.25
 
 REVIEW_S = 16
 """Seconds between reviews of a coarse body, unless there is news."""
+SPEED_NEWS_STEPS = 1.5
+"""Where pulses are rare, one goes at its usual time if the speeds are off by so many steps."""
 FULL_NATS = 1.0
 """The dead-band of a full cell. It is seldom re-sent in any case, so it can afford a tight one."""
 YOUNG_NATS, YOUNG_PASSES = 3.0, 20
