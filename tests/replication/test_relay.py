@@ -6,6 +6,7 @@ import pytest
 from replication.test_broadcast import chain, overheard, parts_of, spreads
 from replication.test_fleet_life import load
 
+from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import home, wire
 from wakemap.replication.spread import frames
@@ -47,6 +48,27 @@ def test_a_lossy_chain_repeats_steps_without_being_asked():
                 spreads(fleet, 5)
                 times_s.append(fleet.clock.now - began)
     assert sorted(times_s)[6 * 15 - 1] < 2.5
+
+
+def test_the_craft_at_the_mouth_of_a_bay_asks_for_a_step_though_all_inside_have_asked():
+    """Craft 3 alone joins the bay to the rest, and misses every copy of a step."""
+    fleet = Fleet(12, in_range=lambda a, b: (a < 3) == (b < 3) or {a, b} == {2, 3})
+    fleet.settle()
+    load(fleet, 3)
+    broadcast, deaf_until = fleet.network.broadcast, 0
+
+    def unless_deaf(craft, source, frame):
+        if craft != 2 or fleet.clock.now > deaf_until:
+            broadcast(craft, source, frame)
+
+    fleet.network.broadcast = unless_deaf
+    with patch("wakemap.replication.spread.listings.Listings.due", return_value=[]):
+        for _ in range(4):
+            fleet.save(fleet.hosts[0], within_s=5)
+            assert spreads(fleet, 3)
+            fleet.save(fleet.hosts[0], within_s=5)
+            deaf_until = fleet.clock.now + 1.2
+            assert spreads(fleet, 3)
 
 
 def test_a_keeper_that_missed_more_than_a_frame_gets_the_oldest_saves_first():
