@@ -19,7 +19,7 @@ from wakemap.history.accounts import Brief, Entry
 from wakemap.history.tally import Label, Tally, beyond, count, name_of
 
 NAME = "history.db"
-_PAGE_BYTES = 1 << 19
+PAGE_BYTES = 1 << 19
 _WAITS, _ALONE, _MEETS = range(3)
 _TABLES = """
 create table if not exists tallies (serial integer primary key autoincrement, name blob unique,
@@ -113,7 +113,7 @@ class Archive:
         row = db.execute("select cursor from cursors where source = ?", (source,)).fetchone()
         return msgpack.decode(row[0], type=Cursor) if row else Cursor()
 
-    def page(self, after: Cursor) -> TallyPage:
+    def page(self, after: Cursor, most_bytes: int = PAGE_BYTES) -> TallyPage:
         """It begins anew if the cursor is another file's, or this one has been rolled back."""
         with self._transaction() as db:
             (own,) = db.execute("select cursor from cursors where source = -1").fetchone()
@@ -125,7 +125,7 @@ class Archive:
             found, size = list[bytes](), 0
             query = "select serial, name, data from tallies where serial > ? order by serial"
             for serial, name, data in db.execute(query, (after.serial,)):
-                if size >= _PAGE_BYTES:
+                if size >= most_bytes:
                     return TallyPage(found, after, True)
                 after, size = Cursor(own, serial, name), size + len(data)
                 found += [data] * (name_of(data) == name)

@@ -21,6 +21,7 @@ from wakemap.node.api.questions import Questions
 from wakemap.node.past import messages
 from wakemap.node.past.gathering import Gathering, PlaceDays
 from wakemap.node.past.keeping import Keeping
+from wakemap.node.past.relaying import Relaying
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.views import Views
@@ -83,13 +84,14 @@ class PastCalls:
         craft: Face,
         keeping: Keeping,
         gathering: Gathering,
+        relaying: Relaying,
         questions: Questions,
         reading: tuple[Admission, Views, Recall],
     ) -> None:
         self._bundle, self._craft, self._questions = bundle, craft, questions
         self._keeping, self._gathering, self._grid = keeping, gathering, gathering.grid
         self._admission, self._views, self._recall = reading
-        self._waiting = 0
+        self._relaying, self._waiting = relaying, 0
 
     async def running(self, _: web.Application) -> AsyncIterator[None]:
         """For as long as the API is served."""
@@ -106,6 +108,7 @@ class PastCalls:
                     await self._keeping.check_room()
                 if self._craft.is_station:
                     await self._gathering.tend()
+                await self._relaying.tend()
             except Exception:  # The map goes on, and answers say what the past lacks.
                 log.exception("keeping the past has failed")
             await asyncio.sleep(_TICK_S)

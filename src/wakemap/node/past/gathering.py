@@ -1,4 +1,4 @@
-"""A station fetches tallies from all members that a direct link reaches, and answers from them."""
+"""A station fetches tallies from all members that it reaches, and answers from them."""
 
 import asyncio
 import logging
@@ -33,6 +33,8 @@ from wakemap.replication import Face, Reading, Site
 
 _ASK_EVERY_S, _ASK_STATIONS_EVERY_S, _AGAIN_S = 30.0, 10.0, 5.0
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=20)
+_CALL_EVERY_S = 900.0
+"""At most, through other members, while its batches flow."""
 _LABELS_WAIT_S = 0.5
 _AT_ONCE = 32
 _TABLES_EVERY_S = 10.0
@@ -55,6 +57,10 @@ class _Source:
     asked_at: float = -inf
     positions: int = -1
     """Of its summary here, when it was last asked."""
+    called_at: float = -inf
+    called: int = -1
+    relayed: int = -1
+    """The same, of its last call through other members, and of the last that brought all."""
     fetching: asyncio.Task[None] | None = None
     trouble: str = ""
     is_short_of_room: bool = False
@@ -153,7 +159,7 @@ class Gathering:
                 source.fetching = asyncio.create_task(self._fetch(member, source, lacks))
 
     def _url(self, member: int) -> URL | None:
-        """None unless both have a direct link. A radio has no room for tallies."""
+        """None unless both have a direct link. A radio has no room for HTTP."""
         own, card = map(self._craft.cards.get, (self._craft.me, member))
         if not (own and card and own.presence.address and card.presence.address):
             return None
@@ -200,6 +206,30 @@ class Gathering:
                     "cannot fetch the days of %s: %s", self._craft.roster.name(member), error
                 )
             source.trouble = str(error)
+
+    def beyond_direct_links(self) -> dict[int, TallyRequest]:
+        """Of the craft whose news is due, and that only other members can reach."""
+        craft, found = self._craft, {}
+        for member in sorted(craft.others.difference(craft.silent()) & craft.readings.keys()):
+            source, reading = self._sources.setdefault(member, _Source()), craft.readings[member]
+            had = self._accounts.get(member, Account()).positions
+            is_due = source.relayed < 0 or time.monotonic() > source.called_at + _CALL_EVERY_S
+            is_due |= all(head.settled for head in reading.heads)
+            is_news = source.relayed != positions(reading) > had
+            if is_news and is_due and (source.trouble or not self._url(member)):
+                after = self._cursors.get(member, Cursor())
+                found[member] = TallyRequest(member, b"", after, with_drafts=True)
+        return found
+
+    def on_called(self, member: int) -> None:
+        source = self._sources[member]
+        source.called, source.called_at = positions(self._craft.readings.get(member)), time.monotonic()
+
+    async def take_relayed(self, member: int, reply: TallyReply) -> None:
+        await self._in_thread(self._archive.add, reply.tallies, (member, reply.cursor))
+        source, self._cursors[member] = self._sources[member], reply.cursor
+        source.relayed = -1 if reply.has_more else source.called
+        source.is_short_of_room = reply.is_short_of_room
 
     async def _labels(self, member: int) -> list[Label]:
         try:

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from wakemap.history import Recorder, tally
-from wakemap.history.archive import Archive
+from wakemap.history.archive import PAGE_BYTES, Archive
 from wakemap.node.past.messages import TallyReply, TallyRequest
 
 _LEAST_FREE_BYTES = 256 << 20
@@ -57,13 +57,13 @@ class Keeping:
                 why = "its disk has only %d MB left. It drops none of its past days, so make room"
                 log.warning(why, free // 10**6)
 
-    async def answer(self, request: TallyRequest) -> TallyReply:
+    async def answer(self, request: TallyRequest, most_bytes: int = PAGE_BYTES) -> TallyReply:
         """A tally moves from the recorder to the archive, so they are read in that order."""
         recorder = self._recorder
         labels = recorder.labels() if request.only_labels else []
         tallies = [*recorder.sealed.values(), *(recorder.drafts() if request.with_drafts else ())]
-        page = await self.in_thread(self.archive.page, request.after)
-        tallies += page.tallies
+        page = await self.in_thread(self.archive.page, request.after, most_bytes)
+        tallies = page.tallies if page.has_more else page.tallies + tallies
         if request.only_labels:
             labels, tallies = labels + [tally.decode(its).label for its in tallies], []
         is_short = self.is_short_of_room or self._is_failing

@@ -1,7 +1,7 @@
-"""What a station asks of an archive over HTTP, and what it is told.
+"""What a station asks of an archive and what it is told.
 
-A bundle holds no API key and no authority for TLS. So each message is signed by the member that
-wrote it, and encrypted under a secret of the fleet's bundles.
+A bundle holds no API key and no authority for TLS. So over HTTP each message is signed by the
+member that wrote it, and encrypted under a secret of the fleet's bundles.
 """
 
 import hmac
@@ -21,7 +21,7 @@ _NONCE_BYTES = 12
 _T = TypeVar("_T", "TallyRequest", "TallyReply")
 
 
-class TallyRequest(Struct, tag=True):
+class TallyRequest(Struct, array_like=True, tag=0):
     to: int
     nonce: bytes
     after: Cursor
@@ -29,7 +29,7 @@ class TallyRequest(Struct, tag=True):
     with_drafts: bool = False
 
 
-class TallyReply(Struct, tag=True):
+class TallyReply(Struct, array_like=True, tag=1):
     nonce: bytes
     cursor: Cursor
     has_more: bool

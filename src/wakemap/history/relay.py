@@ -1,0 +1,202 @@
+"""Carries a craft's tallies to a station that no direct link joins it to, from hop to hop.
+
+1. The station floods a small *call* for one craft. Whoever hears it notes which of its neighbours
+   are fewer hops from the station, as in AODV's route discovery (RFC 3561).
+2. The craft cuts its reply into parts. Each member hands a part to such a neighbour until one has
+   acknowledged it. So a tally is heard along one path, and not everywhere.
+3. The station calls one craft at a time, and only as often as its budget of bytes allows.
+
+Nothing here is on a disk. A call that fails is made again in that craft's next turn.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Mapping
+from dataclasses import dataclass, field
+from math import inf
+from random import Random
+
+from msgspec import DecodeError, Struct, msgpack
+
+from wakemap.replication import remember
+
+BYTES_S = 25.0
+"""Of all stations' replies and calls together. Each byte is heard a few times at any place."""
+_CALL_BYTES = 800
+"""What a flood counts for."""
+_BURST_BYTES = 600_000
+"""Over the fleet's size. A small fleet's channel has room."""
+_PART_BYTES, _AT_ONCE, _MOST_QUEUED = 500, 2, 64
+_AGAIN_S, _TRIES = 2.5, 8
+_ENOUGH_COPIES, _STUBBORN = 3, 0.15
+"""After so many copies of a call, a member passes it on only by this chance."""
+_PATIENCE_S = 40.0
+_RECALLED = 16
+
+Trip = tuple[int, int]
+"""A station, and its number for one call."""
+
+
+class _Message(Struct, array_like=True):
+    trip: Trip
+
+
+class _Call(_Message, tag=0):
+    hops: int
+    craft: int
+    request: bytes
+
+
+class _Part(_Message, tag=1):
+    index: int
+    last: int
+    data: bytes
+
+
+class _Taken(_Message, tag=2):
+    index: int
+
+
+_decode = msgpack.Decoder(_Call | _Part | _Taken).decode
+
+
+@dataclass
+class _Way:
+    heard: dict[int, int] = field(default_factory=dict)
+    """By neighbour, its hops from the station."""
+    hops: float = inf
+    """This member's, once it has dealt with the call."""
+    taken: set[int] = field(default_factory=set)
+
+
+@dataclass
+class _Sending:
+    part: _Part
+    tries: int = 0
+    due_at: float = -inf
+
+
+class Relay:
+    """Every member has one. `tell` gives some neighbours a message, which may be lost."""
+
+    def __init__(self, me: int, tell: Callable[[Iterable[int], bytes], None], random: Random):
+        self._me, self._tell, self._random = me, tell, random
+        self._ways: dict[Trip, _Way] = {}
+        self._queue: dict[tuple[Trip, int], _Sending] = {}
+        self.requests: list[tuple[Trip, bytes]] = []
+        """For this member. Its driver takes them from here, and has each `answer`ed."""
+        self.arrived: list[_Part] = []
+        """For this station."""
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._queue)
+
+    def call(self, craft: int, request: bytes, neighbours: Collection[int]) -> Trip:
+        trip = self._me, self._random.getrandbits(16)
+        remember(self._ways, trip, _Way(hops=0), _RECALLED)
+        self._tell(neighbours, msgpack.encode(_Call(trip, 0, craft, request)))
+        return trip
+
+    def answer(self, trip: Trip, reply: bytes) -> None:
+        last = (len(reply) - 1) // _PART_BYTES
+        for index in range(last + 1):
+            data = reply[index * _PART_BYTES : (index + 1) * _PART_BYTES]
+            self._queue[trip, index] = _Sending(_Part(trip, index, last, data))
+
+    def tick(
+        self, now: float, told: Iterable[tuple[int, bytes]], neighbours: Collection[int]
+    ) -> None:
+        """About once a second, with all that neighbours have told it since."""
+        calls: dict[Trip, _Call] = {}
+        for sender, data in told:
+            try:
+                message = _decode(data)
+            except DecodeError:
+                continue
+            if isinstance(message, _Call):
+                way = self._ways.get(message.trip) or _Way()
+                remember(self._ways, message.trip, way, _RECALLED)
+                way.heard[sender], calls[message.trip] = message.hops, message
+            elif isinstance(message, _Part):
+                self._on_part(sender, message)
+            else:
+                self._queue.pop((message.trip, message.index), None)
+        for call in calls.values():
+            self._on_call(call, neighbours)
+        self._hand_on(now, neighbours)
+
+    def _on_call(self, call: _Call, neighbours: Collection[int]) -> None:
+        if (way := self._ways.get(call.trip)) is None or way.hops < inf:
+            return
+        if not (near := [hops for member, hops in way.heard.items() if member in neighbours]):
+            return  # None of them hears this member.
+        way.hops = call.hops = min(near) + 1
+        if call.craft == self._me:
+            self.requests.append((call.trip, call.request))
+        elif (
+            len(way.heard) < _ENOUGH_COPIES
+            or call.craft in neighbours
+            or self._random.random() < _STUBBORN
+        ):
+            self._tell([its for its in neighbours if its not in way.heard], msgpack.encode(call))
+
+    def _on_part(self, sender: int, part: _Part) -> None:
+        if (way := self._ways.get(part.trip)) is None or len(self._queue) >= _MOST_QUEUED:
+            return
+        self._tell([sender], msgpack.encode(_Taken(part.trip, part.index)))
+        if part.index not in way.taken:
+            way.taken.add(part.index)
+            if part.trip[0] == self._me:
+                self.arrived.append(part)
+            else:
+                self._queue[part.trip, part.index] = _Sending(part)
+
+    def _hand_on(self, now: float, neighbours: Collection[int]) -> None:
+        for key, sending in [*self._queue.items()][:_AT_ONCE]:
+            if now < sending.due_at:
+                continue
+            way = self._ways.get(key[0], _Way())
+            nearer = [
+                its for its, hops in way.heard.items() if hops < way.hops and its in neighbours
+            ]
+            if not nearer or sending.tries == _TRIES:  # The rest would be of no use.
+                self._queue = {k: its for k, its in self._queue.items() if k[0] != key[0]}
+                return
+            nearer.sort(key=way.heard.__getitem__)
+            self._tell([nearer[sending.tries // 2 % len(nearer)]], msgpack.encode(sending.part))
+            sending.tries, sending.due_at = sending.tries + 1, now + _AGAIN_S
+
+
+class Calling:
+    """A station's turns. It has a budget of `bytes_s`, so a backlog makes delay, and not load."""
+
+    def __init__(self, relay: Relay, now: float, members: int, bytes_s: float = BYTES_S) -> None:
+        self._relay, self._bytes_s, self._burst = relay, bytes_s, _BURST_BYTES / members
+        self._credit, self._now, self._ends_at = self._burst, now, -inf
+        self._called_at: dict[int, float] = {}
+        self._craft, self._trip = -1, (-1, 0)
+        self._parts: dict[int, bytes] = {}
+
+    def is_due(self, now: float) -> bool:
+        credit = self._credit + (now - self._now) * self._bytes_s
+        self._credit, self._now = min(credit, self._burst), now
+        return now >= self._ends_at and self._credit > 0
+
+    def call(self, requests: Mapping[int, bytes], neighbours: Collection[int]) -> int:
+        """For that of these craft which has waited longest. Returns it."""
+        self._craft = min(requests, key=lambda craft: self._called_at.get(craft, -inf))
+        self._called_at[self._craft], self._ends_at = self._now, self._now + _PATIENCE_S
+        self._credit, self._parts = self._credit - _CALL_BYTES, {}
+        self._trip = self._relay.call(self._craft, requests[self._craft], neighbours)
+        return self._craft
+
+    def reply(self, now: float) -> tuple[int, bytes] | None:
+        """With its craft, once it is whole."""
+        arrived, self._relay.arrived, found = self._relay.arrived, [], None
+        for part in arrived:
+            self._credit -= len(part.data)
+            if part.trip == self._trip:
+                self._parts[part.index], self._ends_at = part.data, now + _PATIENCE_S
+                if len(self._parts) > part.last:
+                    found = self._craft, b"".join(data for _, data in sorted(self._parts.items()))
+                    self._ends_at = now
+        return found
