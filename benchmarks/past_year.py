@@ -49,7 +49,9 @@ def a_day(kind, motion, sectors, every_s):
             began = time.process_time()
             recorders[sector].add(fold, 0, seen)
             took_s.append(time.process_time() - began)
-    return [max(its.drafts() + [*its.sealed.values()], key=len) for its in recorders.values()], took_s
+    return [
+        max(its.drafts() + [*its.sealed.values()], key=len) for its in recorders.values()
+    ], took_s
 
 
 def moved(recorded, craft, day):
@@ -59,7 +61,9 @@ def moved(recorded, craft, day):
         for name in ("positions", "calls")
     }
     label = structs.replace(its.label, craft=craft, days={day: (1, its.label.rows)}, **runs)
-    return msgpack.encode(tally.Tally(label, tuple(structs.replace(r, day=day) for r in its.rasters)))
+    return msgpack.encode(
+        tally.Tally(label, tuple(structs.replace(r, day=day) for r in its.rasters))
+    )
 
 
 def timed(name, ask):
@@ -68,7 +72,9 @@ def timed(name, ask):
         began = time.monotonic()
         assert ask()["hours"]
         took_s.append(time.monotonic() - began)
-    click.echo(f"{name:28}first {took_s[0]:.2f} s, then {min(took_s[1:]):.2f} to {max(took_s[1:]):.2f}")
+    click.echo(
+        f"{name:28}first {took_s[0]:.2f} s, then {min(took_s[1:]):.2f} to {max(took_s[1:]):.2f}"
+    )
 
 
 @click.command(help=__doc__)
@@ -80,7 +86,9 @@ def timed(name, ask):
 def main(world, motion, recorded, every, days):
     tallies, took_s = a_day(world, motion, range(0, 300, 300 // recorded), every)
     sizes = np.quantile([*map(len, tallies)], (0, 0.5, 1)).round().tolist()
-    click.echo(f"A day's tally: least, median and most {sizes} B. A batch: {np.mean(took_s) * 1e3:.2f} ms")
+    click.echo(
+        f"A day's tally: least, median and most {sizes} B. A batch: {np.mean(took_s) * 1e3:.2f} ms"
+    )
     if not days:
         return
     with tempfile.TemporaryDirectory() as scratch:
@@ -95,7 +103,9 @@ def main(world, motion, recorded, every, days):
         for day, _ in past.unmade({}):
             past.make(day, {})
         archive.close()
-        sizes = [sum(its.stat().st_size for its in data.glob(f)) >> 20 for f in ("*.db", "*.days/*")]
+        sizes = [
+            sum(its.stat().st_size for its in data.glob(f)) >> 20 for f in ("*.db", "*.days/*")
+        ]
         click.echo(
             f"Taking them in: {admitted - began:.0f} s. Tables: {time.monotonic() - admitted:.0f} s."
             f" Archive and tables: {sizes} MB"
@@ -109,8 +119,12 @@ def main(world, motion, recorded, every, days):
             large = {"x": [0, 4e4, 4e4, 0], "y": [0, 0, 4e4, 4e4]}
             for by in None, "day":
                 timed(f"A gate, by {by}", lambda by=by: operator.past_gate(*span, by, **line))
-                timed(f"A zone of 3 km, by {by}", lambda by=by: operator.past_zone(*span, by, **small))
-                timed(f"The whole area, by {by}", lambda by=by: operator.past_zone(*span, by, **large))
+                timed(
+                    f"A zone of 3 km, by {by}", lambda by=by: operator.past_zone(*span, by, **small)
+                )
+                timed(
+                    f"The whole area, by {by}", lambda by=by: operator.past_zone(*span, by, **large)
+                )
             for by in None, "month":
                 timed(f"All density, by {by}", lambda by=by: operator.past_density(*span, by))
             status = Path(f"/proc/{fleet.pid(3)}/status").read_text()

@@ -10,41 +10,14 @@ import netCDF4
 import pytest
 from admin.commands import run
 from calls import Caller, eventually
-from history.lanes import AN_HOUR, GATE, GRID, IN_ZONE, MONDAY, ZONE, scans
+from history.asking import FIRST, LAST, as_sent, send, station, whole
+from history.lanes import GATE, GRID, IN_ZONE, MONDAY, ZONE
 from released.test_released import HERE, unpacked, write_off_the_sunk_craft
 
-from wakemap.client import ClientError, Operator, Unavailable, body_of
+from wakemap.client import ClientError, Operator, Unavailable
 from wakemap.lab.launcher import LocalFleet
 
 pytestmark = pytest.mark.long
-FIRST, LAST = "2026-01-05", "2026-01-08"
-
-
-def send(fleet, craft, day, count=30, after_s=0):
-    """Returns the token of the last batch."""
-    caller = Caller(fleet.running, craft)
-    feed, first_t = caller.feed(), GRID.start(MONDAY + day) + 12 * 3600 + after_s
-    for number, batch in enumerate(scans(first_t, count, 30), 1):
-        body = json.loads(json.dumps(body_of(batch), default=lambda array: array.tolist()))
-        status, reply = caller.put(feed, number, body)
-        assert status == 200
-    return reply["token"]
-
-
-def station(fleet, number=0, token=""):
-    running = fleet.running
-    return Operator(running.shore[number].api, running.operator_key, token=token, patience_s=60)
-
-
-def whole(fleet, number=0, token=""):
-    """By day: the hours, and the vessels an hour."""
-    with station(fleet, number, token) as operator:
-        periods = operator.past_gate(FIRST, LAST, "day", whole=True, **GATE)["periods"]
-    return [(its["hours"], its["rightward"]) for its in periods]
-
-
-def as_sent(days, *hours):
-    return days == [(its, pytest.approx(AN_HOUR * bool(its), rel=0.1)) for its in hours]
 
 
 def restore(fleet, index, file):

@@ -223,7 +223,10 @@ class Gathering:
 
     def on_called(self, member: int) -> None:
         source = self._sources[member]
-        source.called, source.called_at = positions(self._craft.readings.get(member)), time.monotonic()
+        source.called, source.called_at = (
+            positions(self._craft.readings.get(member)),
+            time.monotonic(),
+        )
 
     async def take_relayed(self, member: int, reply: TallyReply) -> None:
         await self._in_thread(self._archive.add, reply.tallies, (member, reply.cursor))
