@@ -50,7 +50,7 @@ def a_day(kind, motion, sectors, every_s):
             recorders[sector].add(fold, 0, seen)
             took_s.append(time.process_time() - began)
     return [
-        max(its.drafts() + [*its.sealed.values()], key=len) for its in recorders.values()
+        max(*its.drafts(), *its.sealed.values(), b"", key=len) for its in recorders.values()
     ], took_s
 
 
@@ -107,8 +107,8 @@ def main(world, motion, recorded, every, days):
             sum(its.stat().st_size for its in data.glob(f)) >> 20 for f in ("*.db", "*.days/*")
         ]
         click.echo(
-            f"Taking them in: {admitted - began:.0f} s. Tables: {time.monotonic() - admitted:.0f} s."
-            f" Archive and tables: {sizes} MB"
+            f"Taking them in: {admitted - began:.0f} s."
+            f" Tables: {time.monotonic() - admitted:.0f} s. Archive and tables: {sizes} MB"
         )
         with LocalFleet(folder) as fleet, Operator.of_fleet(folder, "shore-000") as operator:
             raster = tally.decode(tallies[len(tallies) // 2]).rasters[0].unpacked()
@@ -119,9 +119,7 @@ def main(world, motion, recorded, every, days):
             large = {"x": [0, 4e4, 4e4, 0], "y": [0, 0, 4e4, 4e4]}
             for by in None, "day":
                 timed(f"A gate, by {by}", lambda by=by: operator.past_gate(*span, by, **line))
-                timed(
-                    f"A zone of 3 km, by {by}", lambda by=by: operator.past_zone(*span, by, **small)
-                )
+                timed(f"A zone, by {by}", lambda by=by: operator.past_zone(*span, by, **small))
                 timed(
                     f"The whole area, by {by}", lambda by=by: operator.past_zone(*span, by, **large)
                 )

@@ -6,11 +6,13 @@
    acknowledged it. So a tally is heard along one path, and not everywhere.
 3. The station calls one craft at a time, and only as often as its budget of bytes allows.
 
-Nothing here is on a disk. A call that fails is made again in that craft's next turn.
+Nothing here is on a disk. A reply that breaks off goes on in that craft's next turn.
 """
 
+import zlib
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
+from itertools import count
 from math import inf
 from random import Random
 
@@ -43,9 +45,12 @@ class _Call(_Message, tag=0):
     hops: int
     craft: int
     request: bytes
+    begun: tuple[int, int] = 0, 0
+    """The checksum of a reply that broke off, and how many of its first parts have come."""
 
 
 class _Part(_Message, tag=1):
+    check: int
     index: int
     last: int
     data: bytes
@@ -64,6 +69,7 @@ class _Way:
     """By neighbour, its hops from the station."""
     hops: float = inf
     """This member's, once it has dealt with the call."""
+    begun: tuple[int, int] = 0, 0
     taken: set[int] = field(default_factory=set)
 
 
@@ -90,17 +96,20 @@ class Relay:
     def is_busy(self) -> bool:
         return bool(self._queue)
 
-    def call(self, craft: int, request: bytes, neighbours: Collection[int]) -> Trip:
+    def call(
+        self, craft: int, request: bytes, begun: tuple[int, int], neighbours: Collection[int]
+    ) -> Trip:
         trip = self._me, self._random.getrandbits(16)
         remember(self._ways, trip, _Way(hops=0), _RECALLED)
-        self._tell(neighbours, msgpack.encode(_Call(trip, 0, craft, request)))
+        self._tell(neighbours, msgpack.encode(_Call(trip, 0, craft, request, begun)))
         return trip
 
     def answer(self, trip: Trip, reply: bytes) -> None:
-        last = (len(reply) - 1) // _PART_BYTES
-        for index in range(last + 1):
+        last, check = (len(reply) - 1) // _PART_BYTES, zlib.crc32(reply)
+        its, first = self._ways.get(trip, _Way()).begun
+        for index in range(first * (its == check), last + 1):
             data = reply[index * _PART_BYTES : (index + 1) * _PART_BYTES]
-            self._queue[trip, index] = _Sending(_Part(trip, index, last, data))
+            self._queue[trip, index] = _Sending(_Part(trip, check, index, last, data))
 
     def tick(
         self, now: float, told: Iterable[tuple[int, bytes]], neighbours: Collection[int]
@@ -131,6 +140,7 @@ class Relay:
             return  # None of them hears this member.
         way.hops = call.hops = min(near) + 1
         if call.craft == self._me:
+            way.begun = call.begun
             self.requests.append((call.trip, call.request))
         elif (
             len(way.heard) < _ENOUGH_COPIES
@@ -174,7 +184,8 @@ class Calling:
         self._credit, self._now, self._ends_at = self._burst, now, -inf
         self._called_at: dict[int, float] = {}
         self._craft, self._trip = -1, (-1, 0)
-        self._parts: dict[int, bytes] = {}
+        self._parts: dict[int, tuple[int, dict[int, bytes]]] = {}
+        """By craft, the checksum and the parts of a reply that is not whole yet."""
 
     def is_due(self, now: float) -> bool:
         credit = self._credit + (now - self._now) * self._bytes_s
@@ -185,8 +196,10 @@ class Calling:
         """For that of these craft which has waited longest. Returns it."""
         self._craft = min(requests, key=lambda craft: self._called_at.get(craft, -inf))
         self._called_at[self._craft], self._ends_at = self._now, self._now + _PATIENCE_S
-        self._credit, self._parts = self._credit - _CALL_BYTES, {}
-        self._trip = self._relay.call(self._craft, requests[self._craft], neighbours)
+        self._credit -= _CALL_BYTES
+        check, parts = self._parts.get(self._craft, (0, {}))
+        begun = check, next(index for index in count() if index not in parts)
+        self._trip = self._relay.call(self._craft, requests[self._craft], begun, neighbours)
         return self._craft
 
     def reply(self, now: float) -> tuple[int, bytes] | None:
@@ -195,8 +208,11 @@ class Calling:
         for part in arrived:
             self._credit -= len(part.data)
             if part.trip == self._trip:
-                self._parts[part.index], self._ends_at = part.data, now + _PATIENCE_S
-                if len(self._parts) > part.last:
-                    found = self._craft, b"".join(data for _, data in sorted(self._parts.items()))
-                    self._ends_at = now
+                check, parts = self._parts.pop(self._craft, (0, {}))
+                parts = (parts if check == part.check else {}) | {part.index: part.data}
+                if len(parts) > part.last:
+                    found = self._craft, b"".join(data for _, data in sorted(parts.items()))
+                    self._trip, self._ends_at = (-1, 0), now
+                else:
+                    self._parts[self._craft], self._ends_at = (part.check, parts), now + _PATIENCE_S
         return found

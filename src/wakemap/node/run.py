@@ -42,6 +42,7 @@ from wakemap.node.links.radio import Radio
 from wakemap.node.links.rationing import Rationing
 from wakemap.node.past.gathering import Gathering
 from wakemap.node.past.keeping import Keeping
+from wakemap.node.past.relaying import Relaying
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.downloads import Downloads
 from wakemap.node.reading.held import HeldMaps
@@ -213,6 +214,7 @@ def assemble(
     metered = bundle.area if options.pattern_metrics else None
     keeping, ask = Keeping(recorder, options.data), Questions(bundle.area, reads)
     gathering = Gathering(bundle, craft, grid, keeping, recall)
+    relaying = Relaying(driver, keeping, gathering)
     return application(
         bundle,
         craft,
@@ -226,7 +228,9 @@ def assemble(
         water=WaterCalls(water, lambda: tokens.generation_text(generations.known())),
         metrics=Metrics(driver, monitor, views, water, learners, reads.sensing, metered),
         backups=Backups(bundle, driver, store, admission, options.data),
-        past=PastCalls(bundle, craft, keeping, gathering, ask, (admission, views, recall)),
+        past=PastCalls(
+            bundle, craft, keeping, gathering, relaying, ask, (admission, views, recall)
+        ),
     )
 
 
