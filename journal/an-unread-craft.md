@@ -80,8 +80,12 @@ We first suspected the asked craft, since the refusals were about ten for each o
 | A commit for each event of each watch, while the benchmark has several open at once | Not measured apart | They share one in each period |
 | The checkpoint that a first read waits for | 50 | The same |
 | The first folds of the piece's learner, which sweeps often while it is young | 30 more than later | The same |
-| Every craft's new boot: its link, its name in each vector, and its reading | 35 | The same |
+| Every craft's new boot: its link, and its name in each vector | 35 | The same |
+| A watch of named streams took a reading of every craft as it began | 10 | Only of those that it names |
 | The first fold restored the learner again, if its log had no batch | 15 | The boot's own restoring is kept |
+
+**The refusals are not mended.** With the shared events and the kept restoring, 300 patrols with forty operators still refused 103 batches in their first 30 s, on 25 cores. Earlier runs of that command had refused 184 to 400.
+Once warm, they took 21.3 cores for 26.5, of which about 14 were the unread craft's. That was one pair of runs on a quiet host, and the reads had also become cheaper.
 
 Why 0.8.0 refused fewer was not shown. Its benchmark had fewer processes, whose sensors ran late on a full machine, and so spread the start out.
 

@@ -68,7 +68,7 @@ class EventStream:
                 self._position[owner(stream)][stream] = n
         self._rounds = {c: min(map(round_of, its)) for c, its in self._position.items()}
         """By craft, the first round in which a stream may have finished untold."""
-        if since is None:
+        if since is None and not self._streams:
             self._rounds = {c: reading.before for c, reading in views.readings.items()}
         self._has_more = self._has_told = False
         self._finished: dict[int, dict[str, int]] = {}
