@@ -9,7 +9,7 @@ The figures here are one thread's processor time, offline, on recorded bodies. `
 | | Streams | Stays | Cells | Streams that change in three seconds |
 |---|---|---|---|---|
 | Patrols, three hours old | 300 | 13,400 | 21,000 | 30 |
-| Standing, a minute old, under twelve fields | 300 | 300 | 14,500 | 132 |
+| Standing, about a minute old, under twelve fields | 300 | 300 | 14,500 | 132 |
 
 The machine was shared, and the same code took from 1 to 1.5 times its best. So versions ran in turn, three times each, and a difference of under a sixth shows nothing.
 
@@ -47,7 +47,8 @@ Each row adds to the one above. A cell has three runs, in milliseconds. A point 
 | 4 | 586, 500, 586 | 289, 267, 245 | 4.9, 4.6, 3.3 | 641, 652, 478 |
 | 5 | 423, 605, 575 | 309, 227, 184 | 4.7, 3.4, 2.8 | 620, 583, 501 |
 
-FINAL
+In the machine's quietest minute, single runs gave the patrols 590 ms for the first fuse against 1,250, 150 for a later one against 280, and 2 for a point against 5.
+On four real craft (`benchmarks/asked_craft.py`, one run), a point took 7.7 ms at the median and 17 at the 99th percentile, and the asked craft's peak was 219 MB. That run also had the changes of the serving.
 
 **The fuse misses its floor threefold.** It is now flat: the native loop is a sixth of it, and no other line has 3%.
 
@@ -91,7 +92,22 @@ Sixteen patrols at the same density cost the same after a day as after three hou
 
 ## 10,000 points
 
-MANY
+A real craft held the summaries of either fleet, and the Python client asked it five times for scattered points. The times are seconds on the clock, on a full machine, and the first read of each series is apart.
+
+| | Patrols | Standing | The client's share, standing |
+|---|---|---|---|
+| Before | 5.4; 3.9 to 4.5 | 3.7; 3.4 to 4.1 | 1.8 to 2.4 |
+| With the changes above, at a quieter time | 1.6; 1.1 to 1.3 | 2.7; 2.7 to 3.8 | 1.6 to 2.8 |
+| And solved by place, and asked for as columns | 2.1; 0.70 to 0.88 | 0.93; 0.60 to 0.78 | 0.04 to 0.11 |
+
+**That misses the 0.5 s that was wanted.** At a quieter time the patrols took 0.53 to 0.60. What is left is the footprints of 7 to 10 million pairs of a point and a cell, twice over.
+
+- Points were solved in the order asked, about 1,700 at a time. Scattered ones then met all cells in every portion, and fitted the same cores six times. They are now solved in strips, and put back in order.
+- The client made a dictionary of each of 120,000 candidates. It now reads the columns that the API already had. `Velocities.packed` is still MessagePack, which is written from a template.
+- **One change lost, and was taken back.** To spare a pass, we tried each point's likeliest cell in place of its nearest, to tell whether it has an answer. So many points stayed in doubt that the read took twice as long. We first blamed the busy machine.
+
+**Why had it become twice as slow as release 0.8.0 among standing craft?** Offline, that release solved the points in 1.1 s of processor time, and the later code in 1.4, of which 0.25 was the new margins.
+But the later code also fused in a second thread meanwhile. Beside such fuses on busy cores, the same read took 2.3 to 2.6 s on the clock, and waited 130 to 220 times for Python's lock. Those are two runs each, and were not repeated among 300 real craft.
 
 ## Weighed, and not built
 
