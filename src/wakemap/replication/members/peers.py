@@ -92,7 +92,7 @@ class Peers:
     @property
     def narrow(self) -> bool:
         """Whether this craft's own radio is, for what it carries."""
-        return self.paths.are_crowded(self._io.now) and self.rtt_s > NARROW_RTT_S
+        return self.rtt_s > NARROW_RTT_S and self.paths.are_crowded(self._io.now)
 
     @property
     def patience(self) -> float:
