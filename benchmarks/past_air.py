@@ -56,7 +56,7 @@ def phase(air, name, span_s):
     for node in air.nodes:
         clock.after(clock.random.random(), partial(each_second, node))
     report = plain(air, name, span_s)
-    load = sum(second.get("Errand", 0) for second in air.seconds[first:])
+    load = sum(second.get("tallies", 0) for second in air.seconds[first:])
     spent = counts["calls"] * 800 + counts["replies"] * int(SIZE)
     click.echo(
         f"{dict(counts)} in {span_s} s. At the worst place {load.max():.0f} B, for {spent} B of the"

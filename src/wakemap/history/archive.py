@@ -78,6 +78,11 @@ class Archive:
                 self._path.replace(self._path.with_name(f"history.damaged-{os.urandom(4).hex()}"))
             raise OSError(f"{NAME}: {error}") from error
 
+    def open(self) -> int:
+        """Returns its `openings`."""
+        with self._transaction():
+            return self.openings
+
     def close(self) -> None:
         if self._connection:
             self._connection.close()

@@ -42,10 +42,10 @@ class Past:
 
     def accounts(self, generations: Mapping[int, int]) -> Mapping[int, Account]:
         """Later calls change none that this has returned."""
-        archive, crafts = self._archive, self._archive.crafts()
-        if self._opening != archive.openings:
-            self._accounts, self._keys, self._opening = {}, {}, archive.openings
-            archive.changed.update(crafts)
+        archive = self._archive
+        if self._opening != (opening := archive.open()):
+            archive.changed.update(archive.crafts())
+            self._accounts, self._keys, self._opening = {}, {}, opening
         archive.changed.update(dict(generations.items() - self._generations.items()))
         self._generations = generations
         for craft in [*archive.changed]:
@@ -61,16 +61,16 @@ class Past:
     def ask(self, place: Place, periods: Sequence[range], generations: Mapping[int, int]) -> Told:
         """What a place has had in each of some spans of days, and in all of them together."""
         accounts, at = self.accounts(generations), place.squares
-        whole, found = Total(np.zeros((len(at), LAST_S)), np.zeros(len(at))), []
+        whole, found = Total(np.zeros((len(at), tables.COLUMNS)), np.zeros(len(at))), []
         for days in periods:
-            total = Total(np.zeros_like(whole.sums), np.zeros(len(at)))
+            total = Total(np.zeros(whole.sums.shape), np.zeros(len(at)))
             for day in filter(self._keys.__contains__, days):
                 rows = self._table(day).take(at, axis=0)
-                total.sums[:] += rows[:, :LAST_S]
+                np.add(total.sums, rows, out=total.sums)
                 last_t = rows[:, LAST_S].astype(float).round() + self._grid.start(day)
                 np.copyto(total.last_t, last_t, where=rows[:, HOURS] > 0)
             found.append(place.figures(total))
-            whole.sums[:] += total.sums
+            np.add(whole.sums, total.sums, out=whole.sums)
             np.maximum(whole.last_t, total.last_t, out=whole.last_t)
         figures = found[0] if len(found) == 1 else place.figures(whole)
         return Told(figures, found, accounts, sorted(self._keys))

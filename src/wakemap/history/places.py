@@ -68,7 +68,7 @@ class _Watch(NamedTuple):
     def of(cls, shares: Any, sums: Floats) -> "_Watch":
         """`shares` has each square's share of the place."""
         seen = shares @ (sums[:, HOURS] > 0).astype(float)
-        hours, chance, *seconds = (shares @ sums[:, [HOURS, CHANCE, SECONDS, LOW, HIGH]]).T
+        hours, chance, *seconds = (shares @ sums).T[[HOURS, CHANCE, SECONDS, LOW, HIGH]]
         means = hours / np.maximum(seen, 1e-12), chance / np.maximum(hours, 1e-12)
         factors = (np.add(seconds[1:], 1e-12)) / (seconds[0] + 1e-12)
         return cls(np.minimum(seen.round(6), 1), *means, *factors)
@@ -204,6 +204,7 @@ class DensityCells:
         self.squares, square = np.unique(at, return_inverse=True)
         entries = np.full(len(at), 1 / (across * up)), (cell.ravel()[inside], square)
         self._shares = sparse.csr_array(entries, (columns * rows, len(self.squares)))
+        self._cells = np.arange(columns * rows).repeat(np.diff(self._shares.indptr))
         self._square_m, self._across_m = grid.square_m, max((wide_m * high_m) ** 0.5, grid.square_m)
 
     def figures(self, total: Total) -> dict[str, Any]:
@@ -214,8 +215,8 @@ class DensityCells:
         passages = metres * self._across_m / self._square_m**2
         one = _one_passage(self._across_m) * watch.hourly / (self._across_m / 1000) ** 2
         low, high, causes = watch.margins(_OF_CELLS, density, 0, passages, one)
-        last_t = shares.sign().multiply(total.last_t).max(axis=1).toarray() if sums.size else low
-        times = [t or None for t in np.ravel(last_t).tolist()]
+        np.maximum.at(last_t := np.zeros(len(low)), self._cells, total.last_t[shares.indices])
+        times = [t or None for t in last_t.tolist()]
         seen = watch.share > 0
         return {
             "hours": round(float(watch.hours[seen].mean()), 3) if seen.any() else 0.0,

@@ -4,10 +4,11 @@ Vessel time and watched time stay together, so water whose raster is lacking rea
 not as empty.
 """
 
+import lzma
 import math
 import zlib
 from enum import IntEnum
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -25,6 +26,11 @@ _STEPS, _UNITS = 8, np.array([16.0] * 8 + [2.0])
 """A sealed sum of traffic takes a byte, with so many steps to a doubling beyond its unit."""
 _PARTS_OF_A_SQUARE, _MOST_PARTS = 4, 64
 _MOST_WAITING = 32
+_LZMA: Any = {
+    "format": lzma.FORMAT_RAW,
+    "filters": [{"id": lzma.FILTER_LZMA2, "lc": 4, "pb": 0, "dict_size": 1 << 16}],
+}
+"""It saves a fifth of a radio's bytes over zlib."""
 
 
 class Kind(IntEnum):
@@ -62,7 +68,8 @@ class PackedRaster(Struct, frozen=True, array_like=True):
 
     def unpacked(self) -> Raster:
         width = 12 + LAYERS * (1 if self.most_s else 4)
-        data = np.frombuffer(zlib.decompress(self.data), np.uint8).reshape(width, -1).T
+        plain = lzma.decompress(self.data, **_LZMA) if self.most_s else zlib.decompress(self.data)
+        data = np.frombuffer(plain, np.uint8).reshape(width, -1).T
         steps, hours, busy = data[:, :12].copy().view("<u4").T
         if self.most_s:
             sums = np.empty((len(data), LAYERS))
@@ -173,6 +180,7 @@ class OpenRaster:
             levels = np.c_[traffic, 255 * np.sqrt(sums[:, WATCHED] / most_s)]
             codes = np.rint(levels).clip(0, 255).astype(np.uint8)
         where = np.c_[np.diff(squares, prepend=0), hours, busy].astype("<u4").view(np.uint8)
-        data = zlib.compress(np.hstack([where, codes]).T.tobytes(), 1 if exactly else 6)
+        plain = np.hstack([where, codes]).T.tobytes()
+        data = zlib.compress(plain, 1) if exactly else lzma.compress(plain, **_LZMA)
         watch = self._first_s, self._last_s, most_s
         return PackedRaster(self._day, self._kind, *watch, data, tuple(self._leeway.tolist()))

@@ -1,5 +1,6 @@
 """Runs a member's part in `history.relay`: it passes calls and replies on, and answers its own."""
 
+import zlib
 from collections.abc import Iterable
 from contextlib import suppress
 from random import Random
@@ -34,11 +35,12 @@ class Relaying:
         if craft.errands or relay.is_busy:
             told = [craft.errands.popleft() for _ in range(len(craft.errands))]
             relay.tick(craft.now, told, craft.neighbours)
-        with suppress(OSError, DecodeError):  # The craft's next turn makes up for it.
+        with suppress(OSError, DecodeError, zlib.error):  # The craft's next turn makes up for it.
             while relay.requests:
                 trip, asked = relay.requests.pop()
                 request = msgpack.decode(asked, type=TallyRequest)
-                relay.answer(trip, msgpack.encode(await self._keeping.answer(request, _PAGE_BYTES)))
+                reply = await self._keeping.answer(request, _PAGE_BYTES)
+                relay.answer(trip, zlib.compress(msgpack.encode(reply)))
             if craft.is_station and craft.ready:
                 await self._call()
 
@@ -48,7 +50,8 @@ class Relaying:
         calling = self._calling or Calling(self._relay, craft.now, len(roster.names), bytes_s)
         self._calling = calling
         if found := calling.reply(craft.now):
-            await self._gathering.take_relayed(found[0], msgpack.decode(found[1], type=TallyReply))
+            reply = msgpack.decode(zlib.decompress(found[1]), type=TallyReply)
+            await self._gathering.take_relayed(found[0], reply)
         if calling.is_due(craft.now) and (requests := self._gathering.beyond_direct_links()):
             encoded = {member: msgpack.encode(its) for member, its in requests.items()}
             self._gathering.on_called(calling.call(encoded, craft.neighbours))

@@ -23,6 +23,7 @@ _ROWS: dict[type, str] = {
     frames.Echo: "probes",
     wire.Keep: "keepers: whole",
     wire.Notes: "notes",
+    wire.Errand: "tallies",
 }
 
 Whole = Callable[[frames.Piece], bytes]
