@@ -109,6 +109,20 @@ A real craft held the summaries of either fleet, and the Python client asked it 
 **Why had it become twice as slow as release 0.8.0 among standing craft?** Offline, that release solved the points in 1.1 s of processor time, and the later code in 1.4, of which 0.25 was the new margins.
 But the later code also fused in a second thread meanwhile. Beside such fuses on busy cores, the same read took 2.3 to 2.6 s on the clock, and waited 130 to 220 times for Python's lock. Those are two runs each, and were not repeated among 300 real craft.
 
+## Memory
+
+One real craft held 300 streams, in a fleet of four processes. Each figure is the peak of one run, in MB.
+
+| | Peak |
+|---|---|
+| Unread; after its first point, of which SciPy's LAPACK is 19 | 100; 157 |
+| Among patrols that go on, asked five times a second | 219 |
+| And for 10,000 points every five seconds | 226 |
+| Among standing craft that do not change, after flows, grids and 10,000 points | 219 |
+
+A fuser and its map keep 54 MB, and the next map takes up to 30 more while it is made. So the 220 MB that were wanted hold only just, and not under large reads.
+**Among 300 real craft the largest had 359 MB,** before large reads were solved by place. Four craft did not repeat that, and it is untraced.
+
 ## Weighed, and not built
 
 | Design | What it would gain | Why not |
