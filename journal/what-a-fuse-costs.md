@@ -123,6 +123,10 @@ One real craft held 300 streams, in a fleet of four processes. Each figure is th
 A fuser and its map keep 54 MB, and the next map takes up to 30 more while it is made. So the 220 MB that were wanted hold only just, and not under large reads.
 **Among 300 real craft the largest had 359 MB,** before large reads were solved by place. Four craft did not repeat that, and it is untraced.
 
+**An open map page among 300 standing craft also misses:** it peaked at 291 MB, where a small board has 256. Flow lines and a grid are drawn while the next map is made, and offline the three together take 119 MB.
+The allocator is not the cause: trimming the heap after each fuse gave 121, and mapping every array over 512 kB gave 118, each for a sixth more time. No single array has over 5 MB.
+Pausing the fuse while a page is drawn would save about 15 MB, and sharing the copies of the cells about 10. Neither was built.
+
 ## Weighed, and not built
 
 | Design | What it would gain | Why not |
