@@ -187,9 +187,7 @@ class Air:
         self.stations = roster.stations
         diff, patch, rows = map(lru_cache(1 << 14), (model.diff, model.patch, model.measurements))
         add = itemgetter(0)  # So that a mended head stays on its tape.
-        self.codec = Codec(
-            diff, patch, lambda _: roster, rows, add, bare=lru_cache(256)(model.bare)
-        )
+        self.codec = Codec(diff, patch, lambda _: roster, rows, add)
         self.seen, self.saved, self.seconds, self.senders = defaultdict(list), [], [], []
         self.sent = defaultdict(lambda: [0] * size)
         self.sensing, self.has_stopped, self.changed_at, self.refused_at = False, False, 0, 0

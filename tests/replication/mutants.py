@@ -26,7 +26,6 @@ from replication.removals import (
     only_as_origin,
     only_own_calls,
     only_published,
-    past_a_guest,
     returning,
     unmarked,
     value,
@@ -162,11 +161,6 @@ rule("a mend makes the whole", "saving.mending.Mending._add_piece",
      "links.test_a_head_is_not_taken_from_a_craft_that_has_lost_its_pages")
 rule("a boot's last head is kept", "saving.ledger.Ledger.pieces_of", without_heads,
      "links.test_a_boot_that_goes_on_after_a_mend_has_taken_its_first_batches_is_mended_again")
-rule("a bare piece is completed", "saving.ledger._stored", always(b""),
-     "bare_pieces.test_rows_reach_the_map_after_a_rollback_and_then_the_loss_of_that_disk",
-     fate="lost")
-rule("a bare piece takes no guest", "saving.ledger.Held.after", past_a_guest,
-     "bare_pieces.test_a_late_guest_is_no_part_of_the_piece", beside=0, after=0)
 rule("a mend opens pages", "saving.mending._MOST_LINKS", value(0),
      "links.test_a_copy_that_goes_on_after_a_mend_is_added_to_boots_in_a_page", flights=2)
 rule("a coarse head is mended alone", "saving.mending.Mending._mend",

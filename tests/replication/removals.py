@@ -172,15 +172,3 @@ def by_its_card(machine):
         return card.presence.machine if card else machine(self, craft)
 
     return placed
-
-
-def past_a_guest(after):
-    """A bare piece stays as it is through a save that leaves the piece unchanged."""
-
-    def keeping(held, codec, advance):
-        if isinstance(held.piece, tuple) and advance.bare is None and advance.piece is None:
-            new = after(replace(held, piece=b""), codec, advance)
-            return new and replace(new, piece=held.piece)
-        return after(held, codec, advance)
-
-    return keeping

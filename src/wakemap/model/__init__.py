@@ -28,7 +28,6 @@ from wakemap.model.publish.fleet_time import FleetTime
 from wakemap.model.publish.gossip import only_counted, publish
 from wakemap.model.publish.stated import in_water
 from wakemap.model.publish.stays import AIS, MIGRATED, is_file, source_number
-from wakemap.model.publish.subtraction import bare, completed
 from wakemap.model.publish.water import (
     dates,
     filed_in,
@@ -59,8 +58,6 @@ __all__ = [
     "Seen",
     "Totals",
     "adoption_is_due",
-    "bare",
-    "completed",
     "components",
     "dates",
     "diff",

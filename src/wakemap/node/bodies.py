@@ -19,8 +19,7 @@ def codec_of(
     def time(body: bytes) -> int:
         return model.progress([body])[0]
 
-    rows = model.measurements
-    return Codec(model.diff, model.patch, open_roster, rows, mend, time, model.bare, completed)
+    return Codec(model.diff, model.patch, open_roster, model.measurements, mend, time)
 
 
 def check(old: bytes, new: bytes, rows: int) -> None:
@@ -29,14 +28,6 @@ def check(old: bytes, new: bytes, rows: int) -> None:
         raise ValueError("the count was not conserved")
     if model.patch(old, model.diff(old, new)) != new:
         raise ValueError("the difference does not reproduce the statistics")
-
-
-def completed(bare: bytes, piece: bytes, earlier: bytes, later: bytes) -> list[bytes]:
-    try:
-        return model.completed(bare, piece, earlier, later)
-    except Exception as error:
-        log.exception("the model failed to subtract a summary; some rows stay in `other`")
-        raise ValueError("these bodies cannot be subtracted") from error
 
 
 def add(bodies: list[bytes]) -> bytes:

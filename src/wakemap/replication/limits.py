@@ -19,8 +19,6 @@ class Limits:
     reply_bytes: int = 16_000  # Of one reply, or one card. The first item always goes.
 
     # Pieces.
-    saves_with_pieces: int = 2
-    """On radios, after a boot's first save or a guest. Guests seldom come alone."""
     pieces: int = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
     unwritten_pieces: int = 256  # A boot awaits so many once more, which spares most commits.
     sweep_written_every_s: float = 60.0

@@ -79,8 +79,6 @@ _CODEC = replace(
     patch=lambda _, new, *__: new,
     rows=lambda body: len((its := _read(body)).mapped + its.other),
     add=_add,
-    bare=bytes,
-    completed=lambda bare, *_: [bare],
 )
 
 

@@ -33,8 +33,6 @@ _CODEC = replace(
     patch=lambda _, delta, *__: delta and delta.ljust(_TALLY.size, b"\0"),
     rows=lambda body: _total([body])[0],
     add=_add,
-    bare=bytes,
-    completed=lambda bare, *_: [bare],
 )
 
 

@@ -104,8 +104,6 @@ CODEC = Codec(
     msgpack.Decoder(Roster).decode,
     lambda body: rows_in(batches(body)),
     b"".join,
-    bare=lambda _: b"",
-    completed=lambda _, piece, earlier, later: [piece + later[len(earlier) :]],
 )
 
 

@@ -293,8 +293,8 @@ class Mending(Part):
         return total if has_page and is_all else None
 
     def _add_piece(self, total: _Sum, name: bytes) -> None:
-        if (data := self._ledger.piece(name)) and all(parts := unpacked(self._codec, data)):
-            total.bodies += parts
+        if body := unpacked(self._codec, self._ledger.piece(name)):
+            total.bodies.append(body)
         else:
             total.lacking.add(name)
 
