@@ -10,6 +10,7 @@ from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import home, wire
 from wakemap.replication.spread import frames
+from wakemap.replication.spread.airtime import Airtime, Radio
 from wakemap.replication.spread.appends import Appends
 from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.state.registers import usual_batches
@@ -48,6 +49,15 @@ def test_a_lossy_chain_repeats_steps_without_being_asked():
                 spreads(fleet, 5)
                 times_s.append(fleet.clock.now - began)
     assert sorted(times_s)[6 * 15 - 1] < 2.5
+
+
+@pytest.mark.parametrize(
+    ("fleet", "near", "share"), [(300, 4, 0.6), (300, 9, 0.75), (300, 20, 1), (150, 4, 1)]
+)
+def test_in_a_large_fleet_a_craft_with_few_neighbours_sends_sooner(fleet, near, share):
+    airtime = Airtime(Radio(300, 46), 0)
+    airtime.review(fleet, near, 0, near)
+    assert airtime.beats_apart_s(0) == pytest.approx(share * airtime.usual_beat_s)
 
 
 def test_the_craft_at_the_mouth_of_a_bay_asks_for_a_step_though_all_inside_have_asked():

@@ -1,6 +1,7 @@
 """When a craft may send. Every frame counts, whatever is in it, by its time on the air.
 
 1. A frame goes on each *beat*. The beat is longer on a slow radio, and among many craft.
+   There, a craft with few others near it sends sooner: news is slowest where the channel is empty.
 2. A craft has its share of `_FAIR` of the channel. In debt to that, it sends nothing, so that all
    in range together cannot jam.
 3. For a backlog it may borrow, up to `_PEAK`, while no channel in its range is `_FULL`. It leaves
@@ -24,6 +25,8 @@ _BEAT_KBIT = 10.5
 """Of the channel's time, for each sender in a beat. Empty frames then fill a twelfth of it."""
 _FLEET_OVER_CROWD = 15  # As with 300 craft on 40 km, at a range of 5.
 _USUAL_CROWD, _HUGE_FLEET = 20, 500
+_EVEN_CROWD, _MOST_HASTE, _HASTY_FLEET = 12, 0.6, 150
+"""Among fewer senders it sends sooner, down to that share of a beat, if the fleet is larger."""
 _FAIR, _PEAK = 0.3, 0.55
 _QUIET, _BUSY, _CROWDED, _FULL = 0.12, 0.4, 0.6, 0.8
 _SAVING_BEATS, _RESTING_BEATS = 1, 3
@@ -68,7 +71,7 @@ class Airtime:
         self._proved_at = now
         self.usual_beat_s = self.beat_s = radio.least_beat_s
         """The second is longer while debts hold its frames back. Every timeout follows it."""
-        self._share = _FAIR
+        self._share, self._haste = _FAIR, 1.0
         self._meets_until, self._crowds_beat_s = -inf, SHORTEST_BEAT_S
         self.save_heard_at = self.letter_at = now
         self.other_tutors = 0
@@ -140,7 +143,8 @@ class Airtime:
         if self._is_meeting(now):
             return max(self.usual_beat_s / _MEETING_HASTE, self._crowds_beat_s)
         is_held_back = self.bursts and self.bursts.is_held_back(now)
-        return max(self.usual_beat_s, _HELD_BEATS * self.radio.least_beat_s * bool(is_held_back))
+        apart_s = max(self._haste * self.usual_beat_s, self.radio.least_beat_s)
+        return max(apart_s, _HELD_BEATS * self.radio.least_beat_s * bool(is_held_back))
 
     def _sent_lately(self, now: float) -> float:
         return self._sent_share * exp((self._sent_at - now) / LATELY_S)
@@ -227,8 +231,10 @@ class Airtime:
         self._load, self._load_at = self._load * kept + share, now
         self._own_load = self._own_load * kept + share * is_own
 
-    def review(self, fleet: int, crowd: int, worst_load: float) -> None:
-        """`crowd` is the most senders on any channel that this craft loads."""
+    def review(self, fleet: int, crowd: int, worst_load: float, near: float = inf) -> None:
+        """`crowd` is the most senders on any channel that it loads. `near` are on its own."""
+        haste = max((near + crowd) / 2 / _EVEN_CROWD, _MOST_HASTE)
+        self._haste = min(haste, 1.0) if fleet > _HASTY_FLEET else 1.0
         before_s, self.usual_beat_s = self.usual_beat_s, self._proved.beat_s(fleet, crowd)
         if self.slowness > 1:
             unlimited = replace(self._proved, least_beat_s=SHORTEST_BEAT_S)
