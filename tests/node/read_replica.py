@@ -25,8 +25,9 @@ from wakemap.roster import Roster
 
 A, B, RETIRED = 5 << 16 | 1, 9 << 16 | 1002, 3
 NEVER = dict.fromkeys(["least_rest_s", "asked_for_s", "shared_for_s", "longest_held_s"], 600)
+NEVER |= {"fields_for_s": 600}
 """No time passes that would matter."""
-AT_ONCE = NEVER | {"least_rest_s": 0, "usual_share": 1, "most_share": 1}
+AT_ONCE = NEVER | {"least_rest_s": 0, "usual_share": 1, "most_share": 1, "fields_after_s": 0}
 
 
 def on_a_loop(test):
@@ -42,6 +43,9 @@ class Map:
     def prepare(self):
         for self.steps in 1, 2, 3:
             yield
+
+    def forget_fields(self):
+        self.steps = min(self.steps, 2)
 
 
 def shapes_of(bodies):

@@ -6,14 +6,18 @@ import zlib
 from contextlib import AsyncExitStack
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 from node.read_replica import AT_ONCE, NEVER, A, B, Replica, on_a_loop, until
+from scenes import Fleet, lane
 
 from wakemap import model
 from wakemap.node.api import whole
+from wakemap.node.reading.pacing import Pacing, Timing
 from wakemap.node.reading.turnstile import Turnstile
+from wakemap.node.reading.views import Brief
 from wakemap.node.refusal import Refusal
 from wakemap.replication import joined
 
@@ -47,7 +51,7 @@ async def test_a_read_after_an_own_batch_finds_its_snapshot_made_and_kept():
 @on_a_loop
 async def test_a_brief_answer_wakes_no_thread_unless_the_map_is_unprepared_or_in_use():
     async def is_answered_here():
-        where = await replica.views.with_map(lambda *_: threading.current_thread(), is_brief=True)
+        where = await replica.views.with_map(lambda *_: threading.current_thread(), Brief.POINT)
         return where is threading.current_thread()
 
     replica = Replica(**AT_ONCE)
@@ -99,3 +103,52 @@ async def test_a_question_that_would_wait_too_long_is_refused_without_waiting(jo
             30 - waiting
         )
     await asyncio.gather(*crowd[:waiting])
+
+
+@on_a_loop
+async def test_no_field_is_solved_ahead_for_readers_of_the_list():
+    replica = Replica(**AT_ONCE)
+    for _ in range(2):
+        await replica.views.with_map(lambda *_: None, Brief.LIST)
+    replica.publish({B: 1})
+    await until(lambda: replica.views.readings)
+    assert await replica.views.with_map(lambda _, its: its.steps, Brief.LIST) == Brief.LIST
+
+
+def test_a_page_s_few_large_reads_end_before_the_next_fuse_and_steady_ones_delay_none():
+    now = [0.0]
+    pacing = Pacing(Timing(), lambda: now[0])
+    for now[0] in 0, 0.25, 0.5:
+        pacing.on_read_of_fields(is_large=True)
+    assert (pacing.next_at(False), pacing.had_large_reads, pacing.needs_fields) == (1, True, False)
+    assert pacing.next_at(True) < now[0]
+    for now[0] in 2, 4, 6:
+        pacing.on_read_of_fields(is_large=True)
+    assert pacing.next_at(False) < 0 and pacing.needs_fields and not pacing.had_large_reads
+    now[0] += 3
+    assert not pacing.needs_fields
+
+
+@on_a_loop
+async def test_what_a_large_read_has_left_in_a_map_is_freed_before_the_next_is_fused():
+    replica = Replica(**AT_ONCE | {"fields_after_s": 600})
+    await replica.read()
+    await replica.read()
+    await replica.views.in_worker(lambda: list(replica.map.prepare()))
+    replica.fuser.is_stopped = True
+    replica.publish({B: 1})
+    await until(lambda: replica.fuser.fuses == 2)
+    assert replica.map.steps == Brief.LIST
+    await replica.end_fuse()
+
+
+def test_a_map_that_has_forgotten_its_fields_answers_as_before():
+    fleet, fuser = Fleet(2), model.Fuser()
+    fused = fuser.fuse(fleet.watch([lane((1, 8), (19, 9))], range(20)).bodies)
+    x, y = np.linspace(1000, 19_000, 20), np.linspace(8000, 9000, 20)
+    before = fused.velocity(x, y), fused.cells
+    fused.forget_fields()
+    list(fuser.fuse(fleet.watch([lane((1, 8), (19, 9))], range(20, 80)).bodies).prepare())
+    assert len(before[0].mean) and fused.cells is not before[1]
+    assert np.array_equal(fused.velocity(x, y).mean, before[0].mean)
+    assert np.array_equal(fused.cells.vessels, before[1].vessels)

@@ -9,7 +9,7 @@ from typing import Protocol, TypeVar
 
 from wakemap import model
 from wakemap.node.reading.snapshots import Snapshot
-from wakemap.node.reading.views import Answer, Views
+from wakemap.node.reading.views import Answer, Brief, Views
 from wakemap.node.refusal import Refusal
 
 NEW = "new"
@@ -23,7 +23,7 @@ _T = TypeVar("_T")
 
 
 class Maps(Protocol):
-    async def with_map(self, answer: Answer[_T], is_brief: bool = False) -> _T: ...
+    async def with_map(self, answer: Answer[_T], brief: Brief | None = None) -> _T: ...
 
 
 @dataclass
@@ -41,7 +41,7 @@ class _Held:
     def wanted_until(self) -> float:
         return self.used_at + _GIVES_WAY_AFTER_S * bool(self.series)
 
-    async def with_map(self, answer: Answer[_T], is_brief: bool = False) -> _T:
+    async def with_map(self, answer: Answer[_T], brief: Brief | None = None) -> _T:
         return await self.views.in_worker(lambda: answer(self.snapshot, self.fused))
 
 

@@ -16,6 +16,10 @@ class Timing(NamedTuple):
     """Reads share a snapshot for so long after the cut has gone beyond it."""
     asked_for_s: float = 4.0
     """Maps are fused in the background while reads come closer together than this."""
+    fields_for_s: float = 3.0
+    """Their fields are solved there too while reads of those come closer together than this,"""
+    fields_after_s: float = 6.0
+    """and have for so long. Fields take as much memory as the rest of a map."""
     forget_after_s: float = 20.0
     """Without reads, the map and the fuser's earlier work are then dropped."""
     least_rest_s: float = 0.5
@@ -42,7 +46,7 @@ class Pacing:
         self._timing, self._clock = timing, clock
         self._reads = 0
         self._read_at = self._due_at = self._rested_at = -inf
-        self._began_at = -inf
+        self._began_at = self._fields_since = self._fields_at = self._large_at = -inf
         self._has_fused = self._is_series = False
 
     @contextmanager
@@ -53,6 +57,21 @@ class Pacing:
             yield
         finally:
             self._reads, self._read_at = self._reads - 1, self._clock()
+
+    def on_read_of_fields(self, is_large: bool = False) -> None:
+        if (now := self._clock()) >= self._fields_at + self._timing.fields_for_s:
+            self._fields_since = now
+        self._fields_at, self._large_at = now, now if is_large else self._large_at
+
+    @property
+    def needs_fields(self) -> bool:
+        has_lasted = self._fields_at >= self._fields_since + self._timing.fields_after_s
+        return has_lasted and self._clock() < self._fields_at + self._timing.fields_for_s
+
+    @property
+    def had_large_reads(self) -> bool:
+        """A few since the last fuse, and not steady ones."""
+        return self._large_at > self._began_at and not self.needs_fields
 
     @property
     def is_read(self) -> bool:
@@ -65,7 +84,9 @@ class Pacing:
         return self.is_read or (self._is_series and is_recent)
 
     def next_at(self, is_awaited: bool) -> float:
-        return self._rested_at if is_awaited else max(self._rested_at, self._due_at)
+        """It lets a few large reads end first, or their memory and its own would add up."""
+        free_at = -inf if self.needs_fields else self._large_at + self._timing.least_rest_s
+        return self._rested_at if is_awaited else max(self._rested_at, self._due_at, free_at)
 
     def begin_fuse(self) -> None:
         self._began_at = self._clock()

@@ -5,7 +5,7 @@ import asyncio
 from typing import TypeVar
 
 from wakemap.node.driver import Driver
-from wakemap.node.reading.views import Answer, Views
+from wakemap.node.reading.views import Answer, Brief, Views
 from wakemap.node.refusal import Refusal
 
 _PATIENCE_S = 4.0
@@ -49,11 +49,11 @@ class Recall:
         if self._driver.disk_fails:
             await self.wait(self._driver.craft.changes)
 
-    async def with_map(self, answer: Answer[_T], is_brief: bool = False) -> _T:
+    async def with_map(self, answer: Answer[_T], brief: Brief | None = None) -> _T:
         """As that of `Views`."""
         self._driver.keep(self._views.shared().changes)  # The disk works while the map is fused.
         changes, answered = await self._views.with_map(
-            lambda snapshot, fused: (snapshot.changes, answer(snapshot, fused)), is_brief
+            lambda snapshot, fused: (snapshot.changes, answer(snapshot, fused)), brief
         )
         await self.wait(changes)
         return answered

@@ -11,10 +11,11 @@ import asyncio
 import time
 from collections.abc import Callable, Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
+from enum import IntEnum
 from math import inf
 from threading import Lock
 from typing import Any, NamedTuple, TypeVar
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 from wakemap import model
 from wakemap.node.host import memory
@@ -27,10 +28,18 @@ from wakemap.replication import Face, Fold, Reading, owner
 
 Watcher = Callable[[Set[int]], None]
 """It is told the craft that the cut shows anew, or none if only the replica has changed."""
+_TIMER_SLACK_S = 0.002
 _T = TypeVar("_T")
 Answer = Callable[[Snapshot, model.FleetMap], _T]
 """The map has the snapshot's shapes. Only the snapshot has the count of all measurements."""
 _Fusing = asyncio.Future[model.FleetMap]
+
+
+class Brief(IntEnum):
+    """A read of the present that costs little once its map's `prepare` has made so many steps."""
+
+    LIST = 2
+    POINT = 4
 
 
 class _Mapped(NamedTuple):
@@ -94,8 +103,8 @@ class Views:
         self._overdue: asyncio.TimerHandle | None = None
         """Set while any craft is held."""
         self._fuser = new_fuser(land, Lock())
-        self._prepared = WeakSet[model.FleetMap]()
-        """The maps that leave nothing costly to a point or a list."""
+        self._prepared = WeakKeyDictionary[model.FleetMap, int]()
+        """How many steps each map's `prepare` has made."""
         self._using_maps = Lock()
         self._answering = ThreadPoolExecutor(1, "answer")
         self._background = ThreadPoolExecutor(1, "fuse")
@@ -244,9 +253,11 @@ class Views:
 
     # Its map.
 
-    async def with_map(self, answer: Answer[_T], is_brief: bool = False) -> _T:
-        """Calls `answer` in the thread that answers. One that `is_brief` with a prepared map of the
-        present is called here if that thread rests, since waking it would take as long."""
+    async def with_map(self, answer: Answer[_T], brief: Brief | None = None) -> _T:
+        """Calls `answer` in the thread that answers. A `brief` one is called here if its map is
+        prepared and that thread rests, since waking it would take as long."""
+        if brief is not Brief.LIST:
+            self._pacing.on_read_of_fields()
         self._keep_fuser()
         with self._pacing.reading():
             snapshot, fusing = self.shared(), self._map
@@ -255,14 +266,20 @@ class Views:
                 self._plan()
                 snapshot, fusing = await asyncio.shield(self._awaited)
             fused = await asyncio.shield(fusing)
-            if is_brief and fused in self._prepared and self._using_maps.acquire(blocking=False):
+            is_cheap = brief and self._prepared.get(fused, 0) >= brief
+            if is_cheap and self._using_maps.acquire(blocking=False):
                 try:
                     return answer(snapshot, fused)
                 finally:
                     self._using_maps.release()
-            return await self.in_worker(lambda: answer(snapshot, fused))
+            return await self._alone(lambda: answer(snapshot, fused))
 
     def in_worker(self, work: Callable[[], _T]) -> "asyncio.Future[_T]":
+        """For the further steps of a large read."""
+        self._pacing.on_read_of_fields(is_large=True)
+        return self._alone(work)
+
+    def _alone(self, work: Callable[[], _T]) -> "asyncio.Future[_T]":
         """A map that reads are given may be used by only one job at a time."""
 
         def alone() -> _T:
@@ -309,7 +326,10 @@ class Views:
         return max(at, self._fused_at + self._timing.flowing_s) if self._coming else at
 
     def _go_on(self) -> None:
-        self._next, self._next_at, self._coming = None, inf, None
+        self._next, self._next_at = None, inf
+        if self._due_at() > time.monotonic() + _TIMER_SLACK_S:
+            return self._plan()
+        self._coming = None
         if awaited := self._awaited:
             self._awaited, snapshot = None, self.snapshot()
             self._cut.pin()
@@ -329,13 +349,19 @@ class Views:
             own |= {name: review.body for name, it in _shapes(own).items() if it == review.replaces}
         sources = Sources.of(readings, self._craft.roster)
         sources.bodies.update(own)
+        spent = before.result() if before and self._pacing.had_large_reads else None
 
         def work() -> model.FleetMap:
+            memory.keep_for_reuse(large_arrays=self._pacing.needs_fields)
+            if spent:
+                self._make_room(spent)
             fused = fuser.fuse(*sources)
-            for _ in fused.prepare():
-                if before is None or self._is_awaited:  # Reads do the rest as they need it.
-                    return fused
-            self._prepared.add(fused)
+            for steps, _ in enumerate(fused.prepare(), 1):
+                self._prepared[fused] = steps
+                is_enough = steps >= Brief.LIST and not self._pacing.needs_fields
+                if before is None or self._is_awaited or is_enough:
+                    return fused  # Reads do the rest as they need it.
+            self._prepared[fused] = Brief.POINT
             return fused
 
         async def fuse() -> model.FleetMap:
@@ -361,6 +387,13 @@ class Views:
             self._coming = _Coming(fusing, backlog, _shapes(own), held_until, review)
         return fusing
 
+    def _make_room(self, spent: model.FleetMap) -> None:
+        """Frees what large reads have left in a map, before the next is made beside it."""
+        with self._using_maps:
+            self._prepared[spent] = min(self._prepared[spent], Brief.LIST)
+            spent.forget_fields()
+        memory.give_back()
+
     def _keep_fuser(self) -> None:
         if self._forgetting:
             self._forgetting.cancel()
@@ -374,4 +407,5 @@ class Views:
         self._fuser = self._new_fuser(self._land, Lock())
         self._pacing = Pacing(self._timing)
         self.show_all()
+        memory.keep_for_reuse()
         self._in_background(memory.give_back)
