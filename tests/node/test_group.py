@@ -134,10 +134,18 @@ def air(tmp_path):
     return Air(tmp_path / "fleet")
 
 
-def test_a_frame_takes_27_bytes_and_nothing_else_is_sent(air):
+def long_nonce(air, end):
+    """That of its next frame that has one whole."""
+    while len(air.shout(end, b"")) or len(air.sent[-1][1]) < 27:
+        pass
+    return end.group._mask.take_off(air.sent[-1][1])[:10]
+
+
+def test_a_frame_takes_21_bytes_or_every_eighth_30_and_nothing_else_is_sent(air):
+    air.meet()
     for end in air.ends:
         assert all(len(air.shout(end, b"secret")) == 4 for _ in range(8))
-    assert sorted(len(packet) - 6 for _, packet in air.sent) == [27] * 35 + [27 + 3] * 5
+    assert sorted(len(packet) - 6 for _, packet in air.sent) == [21] * 35 + [27 + 3] * 5
     assert max(packet[0] for _, packet in air.sent) < 64  # From there on, 0.6.0's frames begin.
     assert not any(b"secret" in packet for _, packet in air.sent)
 
@@ -155,7 +163,7 @@ def test_images_of_one_disk_repeat_no_nonce(air):
         end.boot()
         air.meet()
         assert air.shout(end) == air.shout(end) == [1, 2, 3, 4]
-        nonces |= {end.group._mask.take_off(packet)[:10] for _, packet in air.sent}
+        nonces |= {long_nonce(air, end), long_nonce(air, end)}
     assert len(nonces) == 600
 
 
@@ -168,10 +176,41 @@ def test_a_nonce_that_repeats_gives_no_text_away():
 
 
 def test_a_frame_is_sealed_by_the_librarys_cipher(air):
+    air.meet()
+    secret, nonce = air.ends[0].bundle.token_secret, long_nonce(air, air.ends[0])
     air.shout(air.ends[0])
-    secret, packet = air.ends[0].bundle.token_secret, air.sent[0][1]
-    cipher, packet = AESGCMSIV(_derive(secret, b"text of frames")), Mask(secret).take_off(packet)
-    assert cipher.decrypt(packet[:10] + bytes(2), packet[11:], b"").endswith(b"the map")
+    cipher = AESGCMSIV(_derive(secret, b"text of frames"))
+    long, short = (Mask(secret).take_off(packet) for _, packet in air.sent[-2:])
+    assert cipher.decrypt(nonce + bytes(2), long[11:], b"") == bytes(3)
+    assert cipher.decrypt(nonce[:7] + short[2:5] + bytes(2), short[5:], b"") == b"the map"
+
+
+def test_two_groups_that_send_short_frames_join_in_three_beats(air):
+    air.in_range = lambda one, other: one.bundle.craft % 2 == other.bundle.craft % 2
+    for end in air.ends:
+        end.boot()
+    air.run(10)
+    air.in_range = lambda one, other: True
+    air.run(3 * BEAT_S)
+    assert all(len(air.shout(end)) == 4 for end in air.ends)
+
+
+def test_the_short_frames_of_two_copies_of_a_craft_are_both_heard(air):
+    air.ends.append(copy := End(air, air.bundle(0)))
+    air.run(10)
+    assert all(air.shout(end) == [1, 2, 3, 4] for end in [air.ends[0], copy] * 8)
+
+
+def test_a_craft_that_is_added_among_short_frames_takes_their_key(air):
+    air.ends.pop()
+    air.retire(4, *air.ends)
+    air.run(70)
+    mark = air.ends[0].group._ring.mark
+    for _ in range(6):
+        air.fleet.provision(added := air.fleet.add(None, None))
+        air.ends[4:] = [new := End(air, air.bundle(added))]
+        air.run(14)
+        assert air.shout(new) == [0, 1, 2, 3] and new.group._ring.mark == mark
 
 
 def test_a_neighbour_that_has_missed_any_number_of_frames_hears_the_next(air):
@@ -351,7 +390,7 @@ def test_a_retirement_in_a_lossy_crowd_takes_two_seconds_of_a_narrow_channel(tmp
 def test_frames_under_a_members_name_do_not_silence_it_past_the_retirement(air):
     member, stolen = air.ends[1], air.ends[4]
     air.run(3)
-    counter = int.from_bytes(stolen.group._mask.take_off(air.sent[1][1])[2:10])
+    counter = int.from_bytes(long_nonce(air, member)[2:])
     stolen.group._frames = Nonces(1, (counter | 0xFFFF_FFFF) - 1)
     air.shout(stolen)
     air.ends.remove(stolen)

@@ -1,9 +1,11 @@
-"""What surrounds every packet on a radio, in 26 bytes. No I/O.
+"""What surrounds every packet on a radio, in 26 bytes or 21. No I/O.
 
     craft (2)   counter (8)   AES-256-GCM-SIV text   tag (16)
 
 Craft and counter are the *nonce*. Each boot draws where its counter starts, so no disk can repeat
-one. The craft and the counter's high half are the *boot's name*.
+one. The craft and the counter's high half are the *boot's name*. Most frames are *short*: they have
+only the counter's last three bytes, and those who have met the boot know the rest. The cipher still
+takes the whole nonce, so a wrong guess opens nothing.
 
 The cipher is that of RFC 8452. A nonce that repeats, as after a snapshot of memory, shows only
 whether two packets are the same.
@@ -26,7 +28,8 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from wakemap.replication import VERSION
 
 NAME_BYTES, NONCE_BYTES, TAG_BYTES = 6, 10, 16
-ENVELOPE_BYTES = NONCE_BYTES + TAG_BYTES
+SHORT_NONCE_BYTES, _LOW_BYTES = 5, 3
+SHORT_ENVELOPE_BYTES = SHORT_NONCE_BYTES + TAG_BYTES
 _BLOCK_BYTES = 16
 _PADDING = bytes(12 - NONCE_BYTES)
 _MASKED_BITS = 126
@@ -39,6 +42,17 @@ def _derive(secret: bytes, purpose: bytes) -> bytes:
 
 def craft_of(nonce: bytes) -> int:
     return int.from_bytes(nonce[:2])
+
+
+def shortened(nonce: bytes) -> bytes:
+    return nonce[:2] + nonce[-_LOW_BYTES:]
+
+
+def completed(short: bytes, name: bytes, newest: int) -> bytes:
+    """The nearest nonce of that boot, from the low half of its last counter."""
+    turn = 1 << 8 * _LOW_BYTES
+    number = newest + (int.from_bytes(short[2:]) - newest + turn // 2) % turn - turn // 2
+    return name + (number % (1 << 32)).to_bytes(NONCE_BYTES - NAME_BYTES)
 
 
 class Key:
@@ -99,7 +113,7 @@ class Mask:
         return _walk(self._encrypt, self._mixed(head, rest)) + rest
 
     def take_off(self, packet: bytes) -> bytes:
-        if len(packet) < ENVELOPE_BYTES:
+        if len(packet) < SHORT_ENVELOPE_BYTES:
             raise ValueError("it is no craft of this release")
         head, rest = packet[:_BLOCK_BYTES], packet[_BLOCK_BYTES:]
         return self._mixed(_walk(self._decrypt, head), rest) + rest

@@ -4,8 +4,9 @@ A *frame* is the core's, under the fleet key (see `keyring`), and counts once it
 (see `meetings`). Until a craft is retired there is nothing else. Hellos, pages and letters are
 `asides`, under a key that every bundle gives, which keeps out only strangers.
 
-A frame names its key's *era*, after its nonce. So one under a key that has ended, such as a
-recording, draws no question, though that key is on no disk.
+A *long* frame has its whole nonce, and then its key's *era*. So one under a key that has ended, such
+as a recording, draws no question, though that key is on no disk. Every eighth frame is long, and so
+are all while a craft hears anything but the frames of boots that it has met, under its own key.
 
 A craft asks whoever sends any other that it cannot open. Each of its own frames begins a *turn*, in
 which it asks once and sends the roster once. So that goes at the pace which the crowd in range
@@ -45,13 +46,15 @@ from wakemap.node.links import asides
 from wakemap.node.links.asides import Hello, Letter, Page, Signed
 from wakemap.node.links.ciphers import Window
 from wakemap.node.links.envelope import (
-    ENVELOPE_BYTES,
     NAME_BYTES,
     NONCE_BYTES,
+    SHORT_ENVELOPE_BYTES,
+    SHORT_NONCE_BYTES,
     Key,
     Mask,
     Nonces,
     craft_of,
+    shortened,
 )
 from wakemap.node.links.keyring import Keyring
 from wakemap.node.links.meetings import MOST_BOOTS, MOST_IN_RANGE, Meetings
@@ -67,8 +70,10 @@ _REPORTED_LOSS = 0.7  # The edge of every radio's range is lossy.
 _MOST_ROSTERS = 16
 _GREETS = b"greets"
 HEADER_BYTES = header_bytes("0.0.0.0")
-FRAME_OVERHEAD_BYTES = HEADER_BYTES + ENVELOPE_BYTES + 1
-_MOST_TEXT_BYTES = 1280 - FRAME_OVERHEAD_BYTES - _REPORT_BYTES
+FRAME_OVERHEAD_BYTES = HEADER_BYTES + SHORT_ENVELOPE_BYTES
+_LONGER_BYTES = NONCE_BYTES + 1 - SHORT_NONCE_BYTES
+_MOST_TEXT_BYTES = 1280 - FRAME_OVERHEAD_BYTES - _LONGER_BYTES - _REPORT_BYTES
+_LONG_FRAMES, _LONG_AFTER_A_RETIREMENT = 3, 64
 _STAMP_BYTES, _AT_ONCE_S = 4, 0.2
 _QUESTION_KBIT = 10.5  # Of the channel's time, for each craft in range: three questions' length.
 _REPLY_BYTES, _LONGEST_HUSH_S = 700, 0.5  # Beside the roster.
@@ -131,6 +136,7 @@ class Group:
         self._private = X25519PrivateKey.generate()
         self._public = self._private.public_key().public_bytes_raw()
         self._met = Meetings(bundle, self._frames, random)
+        self._long_due = _LONG_FRAMES
         self._unopened: dict[bytes, bytes] = {}
         self._asides_seen: dict[bytes, Window] = {}
         self._pairs: dict[bytes, _Pair] = {}
@@ -190,10 +196,15 @@ class Group:
             self._core.charge_air(1, HEADER_BYTES + len(alone))
             self.air_bytes["greetings"] += HEADER_BYTES + len(alone)
             greeting = b""
-        elif greeting:
-            self._core.charge_air(0, len(greeting))
-            self.air_bytes["greetings"] += len(greeting)
-        self._emit(self._frame(key, frame, greeting))
+        is_long = bool(self._long_due or greeting or self._roster(now).handing_over)
+        self._long_due, packet = (
+            max(self._long_due - 1, 0),
+            self._frame(key, frame, greeting, is_long),
+        )
+        if more := len(packet) - len(frame) - SHORT_ENVELOPE_BYTES:
+            self._core.charge_air(0, more)
+            self.air_bytes.update(greetings=len(greeting), headers=more - len(greeting))
+        self._emit(packet)
 
     def send(self, craft: int, letter: bytes, now: float) -> None:
         """To or from a retired craft, once that has asked and been answered."""
@@ -216,12 +227,18 @@ class Group:
         nonce, sealed, craft = packet[:NONCE_BYTES], packet[NONCE_BYTES:], craft_of(packet)
         if now >= self._turn_at + _LONGEST_TURN_S * self._slow:
             self._take_turn(now)
+        for whole in self._met.nonces(packet[:SHORT_NONCE_BYTES]) if self._ring.keys else ():
+            if (text := self._ring.keys[0].open(whole, packet[SHORT_NONCE_BYTES:])) is not None:
+                return self._on_frame(whole, text, False, now)
         is_added = self._bundle.craft >= (roster.founders or inf)
         for key, kind in product(self._ring.keys, (b"", _GREETS)):
             if (text := key.open(nonce, sealed[1:], kind)) is not None:
+                if key is not self._ring.keys[0] or nonce[:NAME_BYTES] not in self._met:
+                    self._lengthen()
                 if is_added and key is not self._ring.keys[0]:
                     remember(self._unread, nonce[:NAME_BYTES], nonce, MOST_IN_RANGE)
                 return self._on_frame(nonce, text, bool(kind), now)
+        self._lengthen()
         if (aside := self._aside_key.open(nonce, sealed)) is not None:
             self._on_aside(nonce, asides.decode(aside), now)
         elif not self._ring.has_ended(era=sealed[0]):
@@ -229,6 +246,8 @@ class Group:
                 raise ValueError("it belongs to another fleet, or runs another release of wakemap")
             if self._has_a_real_name(nonce):
                 self._on_unread(nonce, roster, now)
+            elif not (self._met.knows(craft) or craft in roster.retired):
+                self._ring.expect()  # It may be a short frame.
         elif self._ring.keys and is_added and self._has_a_real_name(nonce):
             self._on_unread(nonce, roster, now)
         return None
@@ -243,10 +262,14 @@ class Group:
                     self._reports.append(name[:2] + bytes([round(100 * inward)]))
         return found
 
-    def _frame(self, key: Key, frame: bytes, greeting: bytes = b"") -> bytes:
+    def _lengthen(self, frames: int = _LONG_FRAMES) -> None:
+        self._long_due = max(self._long_due, frames)
+
+    def _frame(self, key: Key, frame: bytes, greeting: bytes = b"", is_long: bool = True) -> bytes:
         if (nonce := self._frames.take())[-1] % _REPORT_EVERY == 0:
             frame = self._random.choice(self._reports or [bytes(_REPORT_BYTES)]) + frame
-            self.air_bytes["headers"] += _REPORT_BYTES
+        elif not is_long:
+            return self._mask.put_on(shortened(nonce) + key.seal(nonce, frame))
         kind = _GREETS if greeting else b""
         return self._mask.put_on(nonce + self._ring.era + key.seal(nonce, greeting + frame, kind))
 
@@ -281,6 +304,7 @@ class Group:
             self._waiting.clear()
             self._sent_after.clear()
             self._tries.clear()
+            self._lengthen(_LONG_AFTER_A_RETIREMENT)
             self._core.on_meeting()
         return roster
 

@@ -20,7 +20,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 
 from wakemap.credentials import Bundle
 from wakemap.node.links.ciphers import Window, tag
-from wakemap.node.links.envelope import NAME_BYTES, NONCE_BYTES, Nonces, craft_of
+from wakemap.node.links.envelope import NAME_BYTES, NONCE_BYTES, Nonces, completed, craft_of
 from wakemap.replication import remember
 
 MOST_BOOTS = 16_384  # Three days of a fleet in which a craft lands every 15 s.
@@ -29,6 +29,7 @@ _ECHO_BYTES, _MOST_ECHOES = 6, 24
 _ECHOED = 1 << 8 * _ECHO_BYTES - 2
 _FOR_ECHO, _FOR_CERTIFICATE = 1, 2
 _RECENT_FRAMES = 1024  # A backlog has so many within the beat of the tightest duty.
+_MOST_COPIES = 3  # Of one craft, in range at once.
 _FORGET_AFTER_S = 600.0
 _IN_RANGE_S = 60.0
 _PRIME = 2**255 - 19
@@ -58,6 +59,8 @@ class Meetings:
         self._bundle, self._frames, self._random = bundle, frames, random
         self._boots: dict[bytes, _Boot] = {}
         """By name, the last heard last."""
+        self._of_craft: dict[int, dict[bytes, _Boot]] = {}
+        """The same, of each craft's last few."""
         self._to_echo: dict[bytes, bytes] = {}
         """By name, a nonce."""
         self._counted: dict[int, float] = {}
@@ -69,6 +72,14 @@ class Meetings:
     def in_range(self, now: float) -> dict[bytes, Window | None]:
         last = list(self._boots.items())[-MOST_IN_RANGE:]
         return {name: boot.window for name, boot in last if now - boot.heard_at < _IN_RANGE_S}
+
+    def knows(self, craft: int) -> bool:
+        return craft in self._of_craft
+
+    def nonces(self, short: bytes) -> list[bytes]:
+        """Those that a short frame may have, the likeliest first."""
+        boots = reversed(self._of_craft.get(craft_of(short), {}).items())
+        return [completed(short, name, boot.window.newest) for name, boot in boots if boot.window]
 
     def forget_counters(self) -> None:
         for boot in self._boots.values():
@@ -121,6 +132,7 @@ class Meetings:
         if not boot.window.take(number):
             return None
         boot.heard_at = now
+        remember(self._of_craft.setdefault(craft_of(name), {}), name, boot, _MOST_COPIES)
         remember(self._counted, int.from_bytes(nonce) % _ECHOED, now, _RECENT_FRAMES)
         if certificate and not boot.secret:
             signer, public_key = self._bundle.open_certificate(certificate)
