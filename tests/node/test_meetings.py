@@ -85,7 +85,7 @@ def test_a_lossy_crowd_that_starts_at_once_meets_for_200_bytes_each(tmp_path):
     for end in air.ends:
         end.boot()
     air.run(10 * BEAT_S)
-    assert sum(len(packet) - 34 for _, packet in air.sent) < 26 * 200
+    assert sum(max(len(packet) - 34, 0) for _, packet in air.sent) < 26 * 200
     air.loss = 0
     assert all(len(air.shout(end)) == 25 for end in air.ends)
 
