@@ -35,6 +35,13 @@ All craft seal their frames under one *fleet key*. Every packet is a broadcast.
 
 A nonce that repeats shows only whether two packets are the same.
 
+That is a *long* packet. Seven frames in eight are *short*: they have the craft, the counter's last three bytes, and no era. A reader completes the nonce from a boot that it has met.
+A craft sends only long frames for three frames after it has heard anything else than a met boot under its own key, for 64 after a retirement, and while a retired craft hands over.
+
+Short frames weaken nothing. The key, the nonce and the tag of 16 bytes are those of a long frame, so the cipher's argument is the same, and a wrong guess of the nonce opens nothing.
+A reader tries at most three boots of a craft, which gives a forger three more chances in 2^128. The window against replays takes the whole counter, and a boot is met only through long frames.
+A recording or noise can make craft send long frames, which costs six bytes each.
+
 A boot's frames count once it has echoed one of the reader's last 1,024 frames, or one that has just counted there, and until it has been silent for ten minutes. Certificates go with a pair's first save.
 An acknowledgement of a save is six bytes of a keyed hash, under a secret of the two certificates. See [Meeting on a radio](../meeting-on-a-radio.md).
 

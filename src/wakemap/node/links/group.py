@@ -4,9 +4,9 @@ A *frame* is the core's, under the fleet key (see `keyring`), and counts once it
 (see `meetings`). Until a craft is retired there is nothing else. Hellos, pages and letters are
 `asides`, under a key that every bundle gives, which keeps out only strangers.
 
-A *long* frame has its whole nonce, and then its key's *era*. So one under a key that has ended, such
-as a recording, draws no question, though that key is on no disk. Every eighth frame is long, and so
-are all while a craft hears anything but the frames of boots that it has met, under its own key.
+A *long* frame has its whole nonce, and then its key's *era*. So one under a key that has ended,
+such as a recording, draws no question, though that key is on no disk. Every eighth frame is long,
+and so are all while a craft hears anything but the frames of met boots under its own key.
 
 A craft asks whoever sends any other that it cannot open. Each of its own frames begins a *turn*, in
 which it asks once and sends the roster once. So that goes at the pace which the crowd in range
