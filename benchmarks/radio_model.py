@@ -211,6 +211,7 @@ class Air:
 @click.option("--warm-up", default=8)
 @click.option("--seed", default=1)
 def main(**options):
+    secrets.token_bytes = Random(options["seed"]).randbytes  # Cookies decide crossed handshakes.
     air, span_s = Air(options), options["seconds"]
     air.clock.run(BOOT_S + options["warm_up"])
     reports = [air.phase("steady", span_s)]
