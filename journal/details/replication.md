@@ -85,7 +85,7 @@ the 8 s above stretch with it. [The journal](../frames-that-stand-alone.md) has 
 
 | Matter | How | File |
 |---|---|---|
-| The air | All craft on a channel share 30% of its time equally, for frames of every kind. For a backlog, one may take up to 55% while each channel that it loads is under 80% full, or 60% where others send backlogs too. Once nobody near is saving, only its own channel counts. `--duty` is never exceeded | `airtime` |
+| The air | All craft on a channel share 30% of its time equally, for frames of every kind. For a backlog, one may take up to 55% while each channel that it loads is under 80% full, or 60% where others send backlogs too. Once nobody near is saving, only its own channel counts, and it sends its frames in *trains* of nearly half a beat. `--duty` is never exceeded | `airtime` |
 | Duty cycle | A craft earns eight tenths of its share while it runs, and may save up a tenth of an hour's share, which is 10 s at 2.8%, for neighbours that catch up. The last tenth covers savings that an image brings back unnoticed. The account is on its disk. A new craft starts with it full, and one with a lost or copied disk with nothing. Time off earns nothing, and a boot forfeits about half a second. A disk that proves old only later, as an image does, pays back all that it showed | `duty` |
 | Bursts | Most radios spread a duty evenly, by holding packets back. So a craft runs only about 3 kB ahead of the even pace, and further only as neighbours echo its frames promptly. Once one radio has let a long burst through, all craft that have seen no queue use theirs so. One that is held back says so, and its pupils turn to others ([why](../a-duty-spent-evenly.md)) | `bursts` |
 | A tight duty | Below 2.8%, detail, repeats and the timers of keys and hand-overs slow in proportion | `duty` |
@@ -95,6 +95,7 @@ the 8 s above stretch with it. [The journal](../frames-that-stand-alone.md) has 
 | Listing | Each craft lists its versions in turn, 64 craft at a time, which shows whatever has been missed. That goes seven times as fast once batches have stopped. A craft that boots or meets strangers has one neighbour list all at once. After a boot it answers reads once it holds all that was listed in reply to its own nonce | `listings`, `versions` |
 | Answers | From six beats after it hears a roll call, a craft asks a neighbour on each beat for up to eight cards of running craft that do not show their answer yet | `answers` |
 | Repair | A craft that is behind asks on every beat, and for all that is long it asks one neighbour, its *tutor*. Past 64 batches it gets a *leap*: the difference from a version that both hold, up to 3,000 batches back. Where neither works, it gets the whole. Lost pieces are asked for by number | `wants`, `backlog`, `pieces` |
+| Passing leaps on | A craft that has just leapt on more than eight streams names them, and its tutor, in every frame. The tutor sends it all its own other leaps unasked, from the versions that it held itself. An ask that comes within 0.4 beats of its answer is taken to have crossed it ([why](../passing-leaps-on.md)) | `passing` |
 | A faster radio | A tutor times the echo of a long frame. If that proves the radio faster than `--radio-kbit`, the backlog uses up to 1,000 kbit/s as its rate | `probing` |
 | Pauses | A fleet of over 150 waits five beats between saves, at most 3.5 s, and then for the next batch. So 300 craft on 300 kbit/s save four batches at a time, and one step carries them all. A full channel, or a fleet of over 500, stretches that to at most 7 s. A small fleet with a beat under 0.45 s makes no pause | `pauses` |
 | Saves | One frame carries a save to its keepers, which are the nearest craft. Their replies, and any repeat, wait for a frame that goes anyway. Where there is no pause, a sensor with a backlog is answered at once | `letters`, `appends` |

@@ -7,7 +7,7 @@
 3. For a backlog it may borrow, up to `_PEAK`, while no channel in its range is `_FULL`. It leaves
    a turn to each other craft that it or its neighbours have asked for one: those may not hear it.
    Once nobody near is saving, agreement is all that is left to do. Then only its own channel
-   counts, and it leaves no turns: more frames collide, but more also arrive.
+   counts, and its turn is a *train* of frames. Spread out, each would spoil two of a hidden sender.
 4. Nothing borrows from a `duty` cycle, and `bursts` says how fast that may be spent. The beat is so
    long that empty frames take at most half of it. Frames and other packets take turns.
    A boot takes ten frames to meet and to save. Under a tight duty, savings shorten those beats.
@@ -30,7 +30,8 @@ _EVEN_CROWD, _MOST_HASTE, _HASTY_FLEET = 12, 0.6, 150
 _FAIR, _PEAK = 0.3, 0.55
 _QUIET, _BUSY, _CROWDED, _FULL = 0.12, 0.4, 0.6, 0.8
 _SAVING_BEATS, _RESTING_BEATS = 1, 3
-_TURN = 1.2  # Times the length of its own frame.
+_TURN = 1.2  # Times the length of its own frames.
+_TRAIN_BEATS, _LONG_BYTES = 0.45, 500
 PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 1000
 """See `probing`. Other uses may need the rest of a fast radio, unless its craft is told of it."""
 _RESERVE_S = 20.0
@@ -76,8 +77,9 @@ class Airtime:
         self.save_heard_at = self.letter_at = now
         self.other_tutors = 0
         """That its neighbours, or it, have asked for a backlog."""
-        self.on_air_s = self._load = self._own_load = self._worst_load = 0.0
+        self.on_air_s = self._load = self._own_load = self._missed_load = self._worst_load = 0.0
         self._load_at = self._peak_until = self._fair_until = now
+        self._train_until = self._turn_at = now
         self._duty, self._was_a_frame = duty, True
         self._sent_share, self._sent_at = RESTED, now
 
@@ -105,21 +107,27 @@ class Airtime:
         """Its own frames do not count: one sender alone does not collide."""
         return self.worst_load(now) - self._own_load * self._kept(now) < _BUSY
 
-    def _is_resting(self, now: float) -> bool:
+    def is_resting(self, now: float) -> bool:
         return now - self.letter_at > _RESTING_BEATS * self.usual_beat_s
 
     def may_borrow(self, now: float) -> bool:
         """Several tutors collide, so they stop sooner, and sooner still beside saves."""
         is_saving = now - self.save_heard_at < _SAVING_BEATS * self.usual_beat_s
         load = self.worst_load(now) if is_saving else self.load(now)
+        worst_load = self.worst_load(now)
+        if self.is_resting(now):  # Frames that collided have shared their time.
+            load, worst_load = load - self._missed_load * self._kept(now) / 2, load
         is_crowded = self.other_tutors and load >= _CROWDED
-        worst_load = load if self._is_resting(now) else self.worst_load(now)
         return worst_load < _FULL and not is_crowded and self._may_spend(now)
 
-    def free_at(self, now: float) -> float:
-        """No frame may go sooner."""
+    def has_turn(self, now: float) -> bool:
+        return not self._train_until <= now < self._turn_at
+
+    def free_at(self, now: float, is_beat: bool = True) -> float:
+        """No frame may go sooner. Any but that of a beat also waits for its turn."""
         fair_at = now if self.may_borrow(now) else self._fair_until
-        return max(fair_at, self._peak_until, self._duty_until)
+        turn_at = now if is_beat or self.has_turn(now) else self._turn_at
+        return max(fair_at, turn_at, self._peak_until, self._duty_until)
 
     @property
     def has_spare_duty(self) -> bool:
@@ -206,15 +214,14 @@ class Airtime:
 
     def on_heard(self, now: float, frame_bytes: int, missed: int) -> None:
         """The sender's frames that were missed took their time too."""
-        self._count(now, self._span_s(now, frame_bytes) * (1 + missed))
+        self._count(now, self._span_s(now, frame_bytes), missed=missed)
 
     def on_sent(self, now: float, frame_bytes: int) -> None:
         """A duty cycle goes by the rate that it was told."""
         span_s, told_s = self._span_s(now, frame_bytes), self.radio.span_s(frame_bytes)
         self.on_air_s += told_s
         self._sent_share, self._sent_at = self._sent_lately(now) + told_s / LATELY_S, now
-        turns = 0 if self._is_resting(now) else _TURN * self.other_tutors
-        self._peak_until = max(now, self._peak_until) + span_s * max(1 / _PEAK, 1 + turns)
+        self._take_turn(now, span_s, frame_bytes > _LONG_BYTES)
         since = min(max(self._fair_until, now - self.usual_beat_s), now)
         self._fair_until = now if self.may_borrow(now) else since + span_s / self._share
         if self._duty and self.bursts:
@@ -226,9 +233,18 @@ class Airtime:
         pause_s = min(max(self.free_at(now) - now, self.beats_apart_s(now)), longest_s)
         self.beat_s = max(self.beat_s + (pause_s - self.beat_s) / 4, self.usual_beat_s)
 
-    def _count(self, now: float, span_s: float, is_own: bool = False) -> None:
+    def _take_turn(self, now: float, span_s: float, is_long: bool) -> None:
+        if is_long and now >= self._turn_at and self.is_resting(now) and self.may_borrow(now):
+            self._train_until = now + _TRAIN_BEATS * self.usual_beat_s
+        turns = _TURN * self.other_tutors * self.has_turn(now)  # Else beats could fill all turns.
+        self._turn_at = max(now, self._turn_at) + span_s * max(1 / _PEAK, 1 + turns)
+        share = 1 if now < self._train_until else _PEAK
+        self._peak_until = max(now, self._peak_until) + span_s / share
+
+    def _count(self, now: float, span_s: float, is_own: bool = False, missed: int = 0) -> None:
         kept, share = self._kept(now), span_s / max(self.usual_beat_s, 1)
-        self._load, self._load_at = self._load * kept + share, now
+        self._load, self._load_at = self._load * kept + share * (1 + missed), now
+        self._missed_load = self._missed_load * kept + share * missed
         self._own_load = self._own_load * kept + share * is_own
 
     def review(self, fleet: int, crowd: int, worst_load: float, near: float = inf) -> None:

@@ -9,6 +9,7 @@ that has leapt *offers* its new version, and the neighbours that lack it choose 
 
 from dataclasses import dataclass
 from enum import IntEnum
+from math import inf
 from typing import NamedTuple
 
 from wakemap.replication.part import Part, Shared
@@ -33,10 +34,11 @@ _BRIEF_BYTES, _NAME_BYTES, _LEAP_BYTES = 3, 14, 100
 _UNCUT_BYTES = 1100  # A shorter part waits for a frame that has room for all of it.
 _FOLLOWING_BYTES = 600  # Of steps after a leap.
 _LEAPT_BEATS = 6
+_CROSSING_BEATS = 0.4  # An ask that comes so soon after its answer was made before that arrived.
 OFFERS, _MOST_OFFERS = 2, 64
-_SPARED_BYTES = 550  # Of a frame, among other tutors. Shorter frames collide less.
+_SPARED_BYTES = 550  # Of a frame, among other tutors and saves. Shorter frames collide less.
 _DEFLATED = 1.2  # Short wholes shrink by more than this.
-_MOST_CUT = 32
+_MOST_CUT, _MOST_ANSWERED = 32, 64
 _FEW_CRAFT = 48  # Their streams fit one ask.
 
 
@@ -67,6 +69,16 @@ class Ask(NamedTuple):
         if back:
             base = (-(-base // EVERY) - back) * EVERY
         return Ask(epoch, mark, 0 if has_none else base, Urge(rest % len(Urge)))
+
+
+class Presumed(Ask):
+    """One that its craft has not made: see `passing`."""
+
+    @staticmethod
+    def like(entry: Entry | None) -> "Presumed":
+        """For a craft that holds the same."""
+        held = (entry.epoch, entry.mark, entry.base()) if entry else (0, 0, 0)
+        return Presumed(*held, Urge.INSISTS)
 
 
 def _last_base(mark: int) -> int:
@@ -108,6 +120,8 @@ class Backlog(Part):
         """For want of room. It opens the next frame."""
         self._rivalled: set[int] = set()
         self._leapt_at: dict[Entry, float] = {}
+        self._answered: dict[Entry, tuple[float, int, int, int]] = {}
+        """Of the last long answers: when each went, its base, its mark, and who heard it."""
         self._cut: dict[int, tuple[int, frames.Version, int]] = {}
         """By key, of the last part that went in pieces: its base, its end and its checksum."""
 
@@ -131,10 +145,10 @@ class Backlog(Part):
         """Lately, so that some neighbours may still be far behind on it."""
         return entry in self._leapt_at
 
-    def on_leapt(self, entry: Entry, is_news: bool) -> None:
+    def on_leapt(self, entry: Entry, is_offered: bool) -> None:
         if entry.is_stream:
             self._leapt_at[entry] = self._io.now
-        if is_news:
+        if is_offered:
             self._offers[entry.key] = OFFERS if entry.is_stream else 1
 
     def offer(self, key: int) -> None:
@@ -166,9 +180,34 @@ class Backlog(Part):
                 if entry and epoch == versions.RIVAL:
                     self.on_rival(entry)
                 if entry and (epoch, mark) < (entry.epoch, entry.mark):
-                    self._asked.setdefault(entry, {})[asker] = ask
+                    if not self._has_crossed(entry, asker, ask):
+                        self._asked.setdefault(entry, {})[asker] = ask
                 elif ask.urge:  # The asker takes this craft to have more than it does.
                     self.offer(key)
+
+    def on_answer(self, entry: Entry, base: int, served: int) -> None:
+        """A leap from that count, or the whole, has gone to these from any craft."""
+        if entry.is_stream:
+            answer = self._io.now, base, entry.mark, served
+            remember(self._answered, entry, answer, _MOST_ANSWERED)
+
+    def _has_crossed(self, entry: Entry, asker: Neighbour, ask: Ask) -> bool:
+        at, base, mark, served = self._answered.get(entry, (-inf, 0, 0, 0))
+        fits = base <= ask.base and ask.mark < mark and ask.urge != Urge.NO_STEPS
+        is_recent = self._io.now - at < _CROSSING_BEATS * self._airtime.usual_beat_s
+        return fits and is_recent and bool(asker.bit & served)
+
+    def presume(self, pupil: Neighbour, key: int, ask: Presumed) -> None:
+        """Unless it has asked for that itself."""
+        entry = self._replica.entries.get(key)
+        is_behind = entry and ask[:2] < (entry.epoch, entry.mark)
+        if entry and is_behind and not self._has_crossed(entry, pupil, ask):
+            self._asked.setdefault(entry, {}).setdefault(pupil, ask)
+
+    def presume_nothing(self, pupil: Neighbour) -> None:
+        for entry, asks in [*self._asked.items()]:
+            if isinstance(asks.get(pupil), Presumed):
+                self._forget(entry, [pupil])
 
     def _forget(self, entry: Entry, askers: list[Neighbour]) -> None:
         asks = self._asked[entry]
@@ -243,16 +282,20 @@ class Backlog(Part):
             if part := debt.needy and self._unasked(entry, debt):
                 self._send(draft, entry, part, debt.start // 2)
 
-    def fill_long(self, draft: Draft) -> None:
-        """What most have asked for goes first, so that the others are served meanwhile."""
+    def fill_long(self, draft: Draft) -> list[int]:
+        """What most have asked for goes first, so that the others are served meanwhile.
+
+        Returns the keys that it has answered.
+        """
         self._outbox.fill(draft, self._io.now, with_letters=False)
         may_wait = self._airtime.may_borrow(self._io.now)
-        least = _SPARED_BYTES if self._airtime.other_tutors else _LEAP_BYTES
-        me, fleet = self._members.me, len(self._members.others)
+        is_spared = self._airtime.other_tutors and not self._airtime.is_resting(self._io.now)
+        least = _SPARED_BYTES if is_spared else _LEAP_BYTES
+        me, fleet, answered = self._members.me, len(self._members.others), list[int]()
         asked = sorted(self._asked.items(), key=lambda its: turn(me, its[0].key, fleet))
         for entry, asks in sorted(asked, key=lambda its: -len(its[1])):
             if draft.room < least:
-                return
+                break
             base = min(ask.base for ask in asks.values())
             if self._remind(entry, base, max(ask.mark for ask in asks.values())):
                 self._outbox.fill(draft, self._io.now, with_letters=False)
@@ -260,12 +303,15 @@ class Backlog(Part):
                 is_uncut = draft.room < len(frames.encode_part(part)) <= _UNCUT_BYTES
                 if is_uncut and may_wait and entry is not self._put_off:
                     self._put_off = entry
-                    return
+                    break
                 self._send(draft, entry, part, base)
+                self.on_answer(entry, base, self._neighbours.all)
+                answered.append(entry.key)
             else:
                 self.offer(entry.key)
             del self._asked[entry]
             self._put_off = None
+        return answered
 
     def _send(self, draft: Draft, entry: Entry, part: frames.Part, base: int) -> None:
         if not draft.add(part):

@@ -93,6 +93,15 @@ class Offer(_Part, tag=5):
     data: bytes
 
 
+class Leapt(_Part, tag=24):
+    """The craft on whose streams the sender has just leapt: see `passing`."""
+
+    crafts: bytes
+    tutor: CraftId | None = None
+    needless: bytes = b""
+    """Those of its tutor's that it does not need either."""
+
+
 class Wants(_Part, tag=6):
     """To `craft`: send what follows these versions."""
 
@@ -192,7 +201,7 @@ class Echo(_Part, tag=22):
 
 
 Part = (
-    Hears | Hail | Brief | Named | Listing | Offer | Wants | Leap | Entire | Wholes
+    Hears | Hail | Brief | Named | Listing | Offer | Wants | Leapt | Leap | Entire | Wholes
     | Letter | Save | Acks | NamedAck | Piece | Missing | Probe | Echo
 )  # fmt: skip
 

@@ -14,6 +14,7 @@ _ROWS: dict[type, str] = {
     frames.Hail: "listings",
     frames.Listing: "listings",
     frames.Offer: "offers",
+    frames.Leapt: "offers",
     frames.Wants: "asks",
     frames.Missing: "asks",
     frames.Wholes: "cards",

@@ -1,6 +1,7 @@
 """How a craft on a radio catches up, and helps its neighbours to.
 
 `listings` show what it lacks, `wants` asks for that, and a neighbour's `backlog` answers.
+Where many lack the same, `passing` takes the place of the asks.
 """
 
 from collections.abc import Callable
@@ -12,14 +13,15 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import OnExchanged, frames, records, runs, trails, versions
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.spread.answers import Answers
-from wakemap.replication.spread.backlog import NOWHERE, Backlog
+from wakemap.replication.spread.backlog import NOWHERE, Backlog, Presumed
 from wakemap.replication.spread.frames import Version
 from wakemap.replication.spread.listings import Listings
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
+from wakemap.replication.spread.passing import Passing
 from wakemap.replication.spread.pieces import Inbox, Outbox
 from wakemap.replication.spread.probing import Probing
 from wakemap.replication.spread.relay import Relay
-from wakemap.replication.spread.wants import Wants
+from wakemap.replication.spread.wants import FAR_MARKS, Wants
 from wakemap.replication.state import landmarks
 from wakemap.replication.state.entry import Entry
 from wakemap.replication.state.registers import ROSTER_KEY, Summary, Whole, batches
@@ -55,6 +57,7 @@ class Repair(Part):
         self.wants = wants = Wants(shared, parts.neighbours, parts.airtime)
         self._listings = Listings(shared, parts.neighbours, parts.airtime, wants, on_exchanged)
         self._answers = Answers(shared, parts.neighbours, wants, parts.backlog)
+        self._passing = Passing(shared, parts.airtime, parts.backlog)
         self._probing, self._emit = Probing(shared, parts.airtime), emit
         self._pupil: Neighbour | None = None
         """The last that took this craft as its tutor, until nothing is owed."""
@@ -68,6 +71,7 @@ class Repair(Part):
         self._ready = ready
 
     def review(self) -> None:
+        self._passing.review()
         self._listings.review(self._ready)
 
     def is_worth_a_frame(self) -> bool:
@@ -82,11 +86,14 @@ class Repair(Part):
         """Adds all that is short. On a channel in use, hurried asks would only collide."""
         if is_beat and self.wants.caught_up:
             self._answers.on_beat()
+        coming = self._inbox.coming(self._io.now)
         if is_due := is_beat or self._airtime.is_quiet(self._io.now) or self._hurries():
             self._untold = 0
-            self.wants.ask(draft, self._inbox.coming(self._io.now))
+            self.wants.ask(draft, coming, self._passing.offers())
             if hail := self._listings.hail():
                 draft.add(hail)
+        if leapt := self._passing.part(self.wants.tutor, coming):
+            draft.add(leapt)
         if is_beat:
             self._listings.on_beat()
         self._list(draft, is_beat, leaving * is_beat)
@@ -104,12 +111,14 @@ class Repair(Part):
         """A backlog waits while the channel is full, so that saves keep the craft's own share."""
         now, airtime = self._io.now, self._airtime
         self._backlog.fill_news(draft)
-        if not airtime.may_borrow(now) and now < self._answered_at + _WAIT_BEATS * airtime.beat_s:
+        may_go = airtime.has_turn(now) and airtime.may_borrow(now)
+        if not may_go and now < self._answered_at + _WAIT_BEATS * airtime.beat_s:
             return
         self._answered_at = now
         probe = self._pupil and self._probing.probe(self._pupil)
         is_probed = probe and draft.add(probe)
-        self._backlog.fill_long(draft)
+        for key in self._backlog.fill_long(draft):
+            self._passing.spare(key)
         if is_probed:
             self._probing.frame_bytes = frames.ROOM_BYTES - draft.room
         if not (self._backlog.has_more or self._outbox.has_more):
@@ -125,6 +134,12 @@ class Repair(Part):
                 if part.craft == me:
                     self._pupil = sender if part.is_tutor else self._pupil
                     self._look_soon(True)
+            case frames.Leapt() if self.wants.caught_up:
+                self._passing.on_told(sender, part)
+                if part.tutor is not None:
+                    self.wants.on_tutor(sender, part.tutor)
+                if part.tutor == me:
+                    self._look_soon(False)
             case frames.Probe():
                 self._airtime.on_proved(self._io.now, part.kbit)
                 if part.craft == me and self._airtime.has_duty(self._io.now):
@@ -165,6 +180,8 @@ class Repair(Part):
         lacking, is_open = {}, False
         for key, epoch, mark in versions.read(data, entries):
             entry = entries.get(key)
+            if entry and entry.mark - mark > FAR_MARKS and entry.epoch >= epoch:
+                self._passing.spare(key)
             if entry and entry.epoch == epoch and entry.mark >= mark and key not in wants.lacks:
                 continue
             if entry and (
@@ -183,29 +200,39 @@ class Repair(Part):
     def _on_entire(self, sender: Neighbour, entire: frames.Entire) -> None:
         whole = entire.whole
         was_lacked = self._replica.lacks(whole.key, whole.epoch, whole.mark)
+        before = Presumed.like(self._replica.entries.get(whole.key))
         self._replica.offer_whole(whole)
         entry = self._replica.entries.get(whole.key)
+        self._passing.spare(whole.key)
         if entry and (entry.epoch, entry.mark) == (whole.epoch, whole.mark):
             self._relay.on_copy(entry, NOWHERE, sender.reach)
+            self._backlog.on_answer(entry, 0, sender.reach)
             if was_lacked:
-                self._on_leapt(entry, whole, dict(runs.unpack(entire.trail, 1)).get(0, []))
+                trail = dict(runs.unpack(entire.trail, 1)).get(0, [])
+                self._on_leapt(entry, before, whole, trail)
 
     def _on_leap(self, sender: Neighbour, entry: Entry, leap: frames.Leap) -> None:
         base_n = leap.landmark * landmarks.EVERY + leap.beyond
         mark = 2 * base_n + leap.rise
+        self._passing.spare(entry.key)
         if mark > entry.mark or self.wants.known(entry.key)[0] > entry.epoch:
             is_own = leap.beyond and base_n == entry.n
             base = entry.register if is_own else entry.landmarks.at(self._codec, base_n)
             if not (goal := base and landmarks.after_leap(self._codec, base, leap.data)):
                 if base_n <= entry.n:
                     self.wants.on_misfit(sender, entry.key, base_n)
+                if self._members.me in sender.hears:
+                    self.wants.doubt(entry.key, sender)
                 return
             held, steps = entry.register, dict(runs.unpack(leap.steps, 2))
+            before = Presumed.like(entry)
             self._replica.offer_chain(goal, steps.get(1, []))
             if entry.register is not held:
-                self._on_leapt(entry, goal, steps.get(0) or self._as_steps(held, goal))
+                trail = steps.get(0) or self._as_steps(held, goal)
+                self._on_leapt(entry, before, goal, trail)
         if mark == entry.mark:
             self._relay.on_copy(entry, 2 * base_n, sender.reach)
+            self._backlog.on_answer(entry, base_n, sender.reach)
 
     def _as_steps(self, held: Summary, goal: Summary) -> list[bytes]:
         """A power cut takes a stream's last step, but not its head. Others can be sent it anew."""
@@ -214,8 +241,11 @@ class Repair(Part):
         fits = 1 < count <= min(_ONE_SAVE, landmarks.EVERY - held.n % landmarks.EVERY)
         return [self._codec.usual_step(held, count, goal.body)] if is_usual and fits else []
 
-    def _on_leapt(self, entry: Entry, goal: Whole | Summary, trail: list[bytes]) -> None:
+    def _on_leapt(
+        self, entry: Entry, before: Presumed, goal: Whole | Summary, trail: list[bytes]
+    ) -> None:
         trails.extend_log(entry, goal, [(goal.epoch, goal.mark - 2 * batches(trail), trail)])
         self._untold += entry.is_stream
         self._relay.on_leapt(entry)
-        self._backlog.on_leapt(entry, is_news=self.wants.caught_up)
+        is_offered = self.wants.caught_up and not self._passing.on_leapt(entry, before)
+        self._backlog.on_leapt(entry, is_offered)
