@@ -12,13 +12,14 @@ from replication.test_broadcast import chain, overheard, spreads
 from replication.test_fleet_life import load
 
 from wakemap.lab.channel import HALOW
+from wakemap.lab.dst import toy
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import home
-from wakemap.replication.spread import frames, records
+from wakemap.replication.spread import frames, records, versions
 from wakemap.replication.spread.neighbours import Neighbour
 from wakemap.replication.spread.pieces import Inbox, Outbox
 from wakemap.replication.spread.records import Record
-from wakemap.replication.state.registers import batches
+from wakemap.replication.state.registers import Card, Health, Presence, Site, batches
 from wakemap.replication.state.streams import COUNTS, LAST_KEY
 
 SOME = [
@@ -64,6 +65,14 @@ def test_a_craft_that_is_a_whole_turn_of_the_low_bits_behind_takes_no_wrong_step
             fleet.save(fleet.hosts[0])
     assert spreads(fleet, 8)
     fleet.settle()
+
+
+def test_two_usual_cards_deflate_to_under_half():
+    notes = [(Site(f"http://10.1.2.{craft}:7400"), Health(0, 0, None)) for craft in (17, 230)]
+    cards = [Card(at, 1 << 32, 0, Presence("", 9, 300, its, 8)) for at, its in enumerate(notes)]
+    part = versions.wholes(short := [*map(toy.CODEC.whole, cards)], Random(1))
+    assert versions.read_wholes(part) == short
+    assert len(part.deflated) < sum(len(whole.data) for whole in short) / 2
 
 
 def sent_by(outbox):

@@ -26,6 +26,11 @@ _DRAWS, _SALTS = 4, 64
 _ODD = 0x9E3779B1
 _COLUMNS = 7
 _RAW, _MOST_INFLATED_BYTES = -12, 1 << 16  # The first is deflate without a header.
+_PRIMER = (
+    b"\x93\x9c\xcf\1\0\0\x91\x99\xcf\1\0\0\x91\x92\2\1\x90\0\0\0\x90\1\1\0\1\xc0\x90\x92\0\0\x90\x90\xc4"
+    b"https://craft-0\x95\xa0\xce\x92\x92\r\xb5http://10.1.0.:7400\x94\x0c\0\0\xc0\x08"
+)
+"""Deflate's preset dictionary: what most first heads have in common, and most cards."""
 Row = Sequence[int]
 """A key, an epoch, a mark, and any more numbers."""
 
@@ -79,12 +84,13 @@ def wholes(short: list[Whole], random: Random) -> Wholes:
     short = sorted(short, key=lambda whole: place(whole.key))
     rows = {whole.key: (whole.key, whole.epoch, whole.mark) for whole in short}
     data = msgpack.encode([whole.data for whole in short])
-    return Wholes(pack(rows.values(), random, rows), zlib.compress(data, wbits=_RAW))
+    deflate = zlib.compressobj(wbits=_RAW, zdict=_PRIMER)
+    return Wholes(pack(rows.values(), random, rows), deflate.compress(data) + deflate.flush())
 
 
 def read_wholes(part: Wholes) -> list[Whole]:
     try:
-        data = zlib.decompressobj(_RAW).decompress(part.deflated, _MOST_INFLATED_BYTES)
+        data = zlib.decompressobj(_RAW, _PRIMER).decompress(part.deflated, _MOST_INFLATED_BYTES)
     except zlib.error as error:
         raise ValueError("damaged wholes") from error
     found = zip(read(part.versions, {}), msgpack.decode(data, type=list[bytes]), strict=True)
