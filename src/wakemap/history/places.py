@@ -50,7 +50,7 @@ class _Errors(NamedTuple):
 _OF_GATES, _OF_ZONES, _OF_CELLS = (
     _Errors(0.12, 1, 0.25),
     _Errors(0.08, 0.5, 0.125),
-    _Errors(0.3, 0, 0.5),
+    _Errors(0.12, 0.5, 0.5),
 )
 
 
@@ -214,7 +214,8 @@ class DensityCells:
         metres = shares @ sums[:, :SECONDS].sum(axis=1) / _DETOUR
         passages = metres * self._across_m / self._square_m**2
         one = _one_passage(self._across_m) * watch.hourly / (self._across_m / 1000) ** 2
-        low, high, causes = watch.margins(_OF_CELLS, density, 0, passages, one)
+        moved = density * self._square_m / self._across_m  # A lane may lie in the next cell.
+        low, high, causes = watch.margins(_OF_CELLS, density, moved, passages, one)
         np.maximum.at(last_t := np.zeros(len(low)), self._cells, total.last_t[shares.indices])
         times = [t or None for t in last_t.tolist()]
         seen = watch.share > 0
