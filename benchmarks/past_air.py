@@ -1,10 +1,10 @@
 """What tallies add to the radios' load, on the production core and the channel of `air_model`.
 
-    PAST="2500 20 corner" python benchmarks/past_air.py steady --motion patrol ...
+    PAST="3500 10 corner" python benchmarks/past_air.py steady --motion patrol ...
 
-It takes the options of `air_model.py`. `PAST` has the bytes of a reply, a factor on the budget, and
-where the station is: `corner` or `middle`. A craft that stays in the air plays the station. The
-factor brings enough calls into a short run. The load that is printed is that of the true budget.
+It takes the options of `air_model.py`. `PAST` has the bytes of a reply, the seconds between calls, and
+where the station is: `corner` or `middle`. A craft that stays in the air plays the station. It
+calls far more often than its budget allows. The load that is printed is that of the true budget.
 """
 
 import os
@@ -18,7 +18,9 @@ import numpy as np
 
 from wakemap.history import relay
 
-SIZE, FACTOR, WHERE = os.environ.get("PAST", "2500 20 corner").split()
+SIZE, PAUSE_S, WHERE = os.environ.get("PAST", "3500 10 corner").split()
+LAST_S = 100
+"""Of the run, in which no call is made."""
 plain = air_model.phase
 
 
@@ -28,12 +30,17 @@ def phase(air, name, span_s):
     away_m = np.hypot(*(air.places - air.places.mean(axis=0) * (WHERE == "middle")).T)
     station = air.nodes[np.where(np.all(stays, axis=0), away_m, np.inf).argmin()]
 
+    def tell(craft, readers, data):
+        counts[("floods", "parts", "acknowledgements")[data[1]]] += 1
+        craft.tell(readers, data)
+
     def relay_of(node):
         if node.craft not in relays:
-            relays[node.craft] = relay.Relay(node.me, node.craft.tell, Random(node.me))
+            relays[node.craft] = relay.Relay(node.me, partial(tell, node.craft), Random(node.me))
         return relays[node.craft]
 
-    calling = relay.Calling(relay_of(station), clock.now, 300, relay.BYTES_S * int(FACTOR))
+    calling = relay.Calling(relay_of(station), clock.now, 300, 1e6, int(PAUSE_S))
+    ends_at = clock.now + span_s - LAST_S
 
     def tend(node):
         own, face = relay_of(node), node.craft.face
@@ -41,8 +48,8 @@ def phase(air, name, span_s):
         while own.requests:
             own.answer(own.requests.pop()[0], bytes(int(SIZE)))
         if node is station:
-            counts["replies"] += bool(calling.reply(clock.now))
-            if calling.is_due(clock.now):
+            counts["replies"] += len(calling.replies(clock.now))
+            if calling.is_due(clock.now) and clock.now < ends_at:
                 flying = [its.me for its in air.nodes if its.craft and its is not station]
                 clock.random.shuffle(flying)
                 calling.call(dict.fromkeys(flying, bytes(32)), face.neighbours)

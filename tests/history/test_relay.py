@@ -52,9 +52,9 @@ class Square:
                 while own.requests:
                     trip, request = own.requests.pop()
                     own.answer(trip, Random(request).randbytes(size))
-            if found := self.calling.reply(now):
-                assert found[1] == Random(bytes([found[0]])).randbytes(size)
-                yield found[0]
+            for craft, reply in self.calling.replies(now):
+                assert reply == Random(bytes([craft])).randbytes(size)
+                yield craft
             if self.calling.is_due(now):
                 self.calling.call({k: bytes([k]) for k in range(1, ACROSS**2)}, self.near(0))
 

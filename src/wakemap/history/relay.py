@@ -27,11 +27,11 @@ _CALL_BYTES = 800
 _BURST_BYTES = 600_000
 """Over the fleet's size. A small fleet's channel has room."""
 _PART_BYTES, _AT_ONCE, _MOST_QUEUED = 500, 2, 64
-_AGAIN_S, _TRIES = 2.5, 8
+_AGAIN_S, _TRIES = 8.0, 8
+"""On a busy channel, a message and its answer each wait seconds for a frame."""
 _ENOUGH_COPIES, _STUBBORN = 3, 0.15
 """After so many copies of a call, a member passes it on only by this chance."""
-_PATIENCE_S = 40.0
-_RECALLED = 16
+_RECALLED = 64
 
 Trip = tuple[int, int]
 """A station, and its number for one call."""
@@ -179,11 +179,15 @@ class Relay:
 class Calling:
     """A station's turns. It has a budget of `bytes_s`, so a backlog makes delay, and not load."""
 
-    def __init__(self, relay: Relay, now: float, members: int, bytes_s: float = BYTES_S) -> None:
+    def __init__(
+        self, relay: Relay, now: float, members: int, bytes_s: float = BYTES_S, pause_s: float = 60
+    ) -> None:
+        """It calls again once a reply is whole, or none of it has come for `pause_s`."""
         self._relay, self._bytes_s, self._burst = relay, bytes_s, _BURST_BYTES / members
-        self._credit, self._now, self._ends_at = self._burst, now, -inf
+        self._credit, self._now, self._ends_at, self._pause_s = self._burst, now, -inf, pause_s
         self._called_at: dict[int, float] = {}
-        self._craft, self._trip = -1, (-1, 0)
+        self._trips: dict[Trip, int] = {}
+        """With their craft. The newest comes last."""
         self._parts: dict[int, tuple[int, dict[int, bytes]]] = {}
         """By craft, the checksum and the parts of a reply that is not whole yet."""
 
@@ -194,25 +198,30 @@ class Calling:
 
     def call(self, requests: Mapping[int, bytes], neighbours: Collection[int]) -> int:
         """For that of these craft which has waited longest. Returns it."""
-        self._craft = min(requests, key=lambda craft: self._called_at.get(craft, -inf))
-        self._called_at[self._craft], self._ends_at = self._now, self._now + _PATIENCE_S
+        craft = min(requests, key=lambda craft: self._called_at.get(craft, -inf))
+        self._called_at[craft], self._ends_at = self._now, self._now + self._pause_s
         self._credit -= _CALL_BYTES
-        check, parts = self._parts.get(self._craft, (0, {}))
+        check, parts = self._parts.get(craft, (0, {}))
         begun = check, next(index for index in count() if index not in parts)
-        self._trip = self._relay.call(self._craft, requests[self._craft], begun, neighbours)
-        return self._craft
+        self._trips = {trip: its for trip, its in self._trips.items() if its != craft}
+        trip = self._relay.call(craft, requests[craft], begun, neighbours)
+        remember(self._trips, trip, craft, _RECALLED)
+        return craft
 
-    def reply(self, now: float) -> tuple[int, bytes] | None:
-        """With its craft, once it is whole."""
-        arrived, self._relay.arrived, found = self._relay.arrived, [], None
+    def replies(self, now: float) -> list[tuple[int, bytes]]:
+        """Those that are now whole, with their craft."""
+        arrived, self._relay.arrived, found = self._relay.arrived, [], []
         for part in arrived:
             self._credit -= len(part.data)
-            if part.trip == self._trip:
-                check, parts = self._parts.pop(self._craft, (0, {}))
-                parts = (parts if check == part.check else {}) | {part.index: part.data}
-                if len(parts) > part.last:
-                    found = self._craft, b"".join(data for _, data in sorted(parts.items()))
-                    self._trip, self._ends_at = (-1, 0), now
-                else:
-                    self._parts[self._craft], self._ends_at = (part.check, parts), now + _PATIENCE_S
+            if (craft := self._trips.get(part.trip)) is None:
+                continue
+            check, parts = self._parts.pop(craft, (0, {}))
+            parts = (parts if check == part.check else {}) | {part.index: part.data}
+            if part.trip == next(reversed(self._trips)):
+                self._ends_at = now + self._pause_s * (len(parts) <= part.last)
+            if len(parts) > part.last:
+                found.append((craft, b"".join(data for _, data in sorted(parts.items()))))
+                del self._trips[part.trip]
+            else:
+                self._parts[craft] = part.check, parts
         return found

@@ -49,9 +49,9 @@ class Relaying:
         bytes_s = BYTES_S / max(len(roster.stations - roster.retired), 1)
         calling = self._calling or Calling(self._relay, craft.now, len(roster.names), bytes_s)
         self._calling = calling
-        if found := calling.reply(craft.now):
-            reply = msgpack.decode(zlib.decompress(found[1]), type=TallyReply)
-            await self._gathering.take_relayed(found[0], reply)
+        for member, data in calling.replies(craft.now):
+            reply = msgpack.decode(zlib.decompress(data), type=TallyReply)
+            await self._gathering.take_relayed(member, reply)
         if calling.is_due(craft.now) and (requests := self._gathering.beyond_direct_links()):
             encoded = {member: msgpack.encode(its) for member, its in requests.items()}
             self._gathering.on_called(calling.call(encoded, craft.neighbours))

@@ -1,0 +1,85 @@
+# Daily tallies
+
+## The problem
+
+A harbour pays for reports: how many passed last month, and what has changed since. The map knew the present, all time and the usual hour. A summary is a sum without dates, and of bounded size, so no craft could say what happened on a Tuesday.
+
+The past has the map's two promises. No row may count twice, and no answer may lack something in silence. It also has a constraint: nothing may be added to the bytes of an ordinary step or save, because the radios are already over their budget.
+
+## Where the days are cut
+
+These were compared offline on New York's week, before anything was built.
+
+| Design | A drone's day | What was wrong with it |
+|---|---|---|
+| The difference of two dated copies of a summary | Nothing | Cells move and merge. It was 45% off within four weeks |
+| A fine body marked at each midnight | 2 to 3 kB at first, and 59 kB for New York's day against 17 | Gates erred by 16%. Marks follow the clock, so one file that came three days late made that 26%. A mend would break the differences |
+| The boots' partial sums | 11 to 22 kB | They are not split by day, and go within a month |
+| A raster for each boot and day | 24 to 40 kB | A drone boots 20 times a day. Plain sums also doubled repeated calls, after 43 of 100 restores |
+| **A raster for each craft and day, which lists its batches** | **2.2 kB in that trial** | Chosen. Gates erred by 9% and zones by 6%, whatever the order of the files |
+
+Squares of 128 m gave 7% and 4% for 2.3 times the bytes, and squares of 512 m gave 15% and 9% for half. Even the true tracks, drawn on squares of 256 m, leave a gate 7% off. Taking UTC days for New York's raised the zones' error from 5.8% to 8.5%, so the roster names a time zone.
+
+The recorder takes its dates, its vessel time and its watched time from the learner (`Learner.seen`). So a wrong clock, or a scan that comes in three batches, is judged once, and the past agrees with the map. Sparse reports are joined by straight lines. With each row's velocity instead, gates erred by 15.1% and not 9.4%, and read 10% low.
+Leaving out the rows that the learner takes for clutter changes nothing in New York (9.4% either way), and keeps false returns out of a radar's zones.
+
+## No row twice
+
+A tally names its batches twice over. *Positions* (a stream, and a number in it) are what a summary counts, so they tell a station exactly how much it lacks. *Calls* are what two histories of one craft can share. A station counts only tallies that share no call, the largest first, which makes its answer a function of the set of tallies that it holds.
+
+A tally is taken whole or not at all, so the recorder keeps apart what may be shared. It seals when its disk is in doubt, and when it goes on from a summary that it did not make. Guests have a tally of their own. What is left is a disk that was rolled back unnoticed: its next few batches join a tally that a station already has a longer draft of, and lose to it. The station then lists that day as missing. That arose in one of 100 storms.
+
+The open tally lasts through a crash by the learner's own log. Each entry of that gains its position and call, about 30 bytes, and the tally is written with the learner's checkpoint.
+
+## Drafts in place of seals
+
+The trial sealed at midnight and at every `settle`, and a lost disk took half a day. We first meant to add a list of the open tally's calls, which a station could poll. Then it turned out that the rule above already prefers a tally to any earlier state of itself. So a station simply fetches the open tally as a *draft*, every 30 s and when the stream settles, and drops a draft once it has a longer one. Nothing hooks into `settle`, today can be asked about, and a lost disk takes 30 s.
+
+A craft drops nothing. A day takes about 4 kB, so receipts from two stations, and the rule for a fleet with one or none, would have saved 1.5 MB a year. A station that is added later also gets everything.
+
+## Dating what is missing
+
+The count of lacking batches is exact, but their days are not known: any batch may be a late file's.
+
+| Option | Verdict |
+|---|---|
+| 92 counters in the summary, of rows by their day modulo 29, 31 and 32 | It dated every loss in 600 modelled months, and flagged 53 whole days of 43,000 at worst. Not built: it changes the format of steps |
+| A note on the card that says how far back the open tally reaches | Not sound. A station can hear of a batch before it hears the card |
+| The stays of the summary, which grow when a late file comes | Not sound. Old stays are merged and rounded, and a coarse body lags |
+| Every day, whenever anything is lacking | Sound, but `whole=true` would never be answered while batches flow, and rows from before this release would flag all days to come |
+| **Ask the craft for its labels, and bound the rest by the summary's dates** | Chosen |
+
+A station first notes what its summaries count, and then asks each craft that it lacks batches of. A label that is fetched afterwards covers them all. It asks at most once for each new batch, and waits half a second.
+
+Each tally also says what its craft's summary had before it: so many positions, of one generation, dated between two days. If the station's tallies fall short of that number, the shortfall lies between those days, or was discarded. That one rule covers batches from before the release, a lost disk and a discard.
+
+**This is the weak point.** On radios a station cannot ask 300 craft for each question, so while batches flow it lists every craft against every day. And a lost disk's last seconds are listed against all of that craft's earlier days, for good. Both are true, and `rows` shows that they are small, but they make `whole=true` useless there.
+The best lead is one number in a boot's link: the rows that it dated before its own current day. It would change only with a late batch, and so cost an ordinary step nothing. While it is 0, all that is lacking lies between the last tally and the stream's time.
+
+## Guessed watches
+
+Our first margin gave a guessed watch 15% of further error. That was a wrong answer: three callers that share a lane out read a third, and two callers of one craft read double. A table now has a low and a high reading, as the map has, and `tests/history/test_days.py` holds four such cases. The high reading knows a caller's silences only by the hour.
+
+## Over the radio
+
+The trial put a tally on its craft's card. One of 2.2 kB then cost 30 kB at the busiest place, or 0.85 kbit/s for 300 a day, and our tallies are larger. It estimated 0.1 to 0.2 kbit/s for a route to one station.
+
+So a station floods a call of some 50 bytes for one craft, and the reply follows the flood back, in parts that are acknowledged at each hop. The core gains one message that it does not read. Parts are short, because a long letter to a neighbour holds up a long save to it.
+The station spends 25 bytes a second, and a flood counts as 800. So a backlog makes for delay, and never for load.
+
+At first a reply that broke off was lost. On a grid of 49 members, of which four were off at a time, replies of 20 kB then left many craft without one in three turns, since a relay that lands takes the parts that it holds. A call now says how much has come.
+
+RADIO
+
+## What was measured
+
+MEASURED
+
+`tests/history/test_storms.py` puts the recorder, the archive and the station's rules on the real core, in the simulation's storms, with late batches and discards. Each batch sails in a square of its own. In 100 seeds no batch counted twice, none lacked in silence, all stations agreed at the end, and nothing was missing of a craft whose disks had all survived.
+
+## Not done
+
+- A retired craft hands over no tallies, and keepers hold none.
+- A stated range is taken at its word, though the map cuts it to where its rows end.
+- Stations exchange tallies only on direct links.
+- Craft that roam made tallies of 42 to 48 kB in the trial. Among 300 they would outgrow the radio's budget sevenfold.
