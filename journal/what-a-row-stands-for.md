@@ -31,3 +31,9 @@ All are within a tenth in `tests/model/test_looks.py`.
 **What cannot be known.** A few rows at the end of a long watch may be one slow scan, or the first vessels of a fast sensor. So a long look is believed from the second such batch. A source that has shown no gap is believed at once, of several scans or of one of up to 30 s.
 
 **Costs.** The learner's state has a new format, and an older one is resumed from its body. Rows without ids now pass through the weigher's loop too. [The scores](counting-however-observed.md) have the rest.
+
+## A vessel that sails on unheard
+
+Where a feeder states its rows' weights, a row after a gap of over 2.5 intervals began a voyage, and stood for one interval. The learner's own rule pays for such a gap if the vessel needed it to get where it is. So one file read differently by whether its vessels wove between sectors.
+
+Scoring [past days](daily-tallies.md) showed it. Six days of New York had 307, 379, 319, 398, 201 and 186 vessel-hours by the feeder, against 376, 384, 396, 409, 197 and 182 by the vessels' tracks. The feeder now also pays the distance made good over the row's speed, in a gap of up to ten minutes during which other vessels were heard. That gives 358, 389, 370, 419, 205 and 190. Rows that were saved before keep their weights.
