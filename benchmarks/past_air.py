@@ -2,8 +2,8 @@
 
     PAST="3500 10 corner" python benchmarks/past_air.py steady --motion patrol ...
 
-It takes the options of `air_model.py`. `PAST` has the bytes of a reply, the seconds between calls, and
-where the station is: `corner` or `middle`. A craft that stays in the air plays the station. It
+It takes the options of `air_model.py`. `PAST` has the bytes of a reply, the seconds between calls,
+and where the station is: `corner` or `middle`. A craft that stays in the air plays the station. It
 calls far more often than its budget allows. The load that is printed is that of the true budget.
 """
 
@@ -19,7 +19,7 @@ import numpy as np
 from wakemap.history import relay
 
 SIZE, PAUSE_S, WHERE = os.environ.get("PAST", "3500 10 corner").split()
-LAST_S = 100
+LAST_S = 130
 """Of the run, in which no call is made."""
 plain = air_model.phase
 

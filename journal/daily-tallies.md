@@ -69,11 +69,7 @@ The station spends 25 bytes a second, and a flood counts as 800. So a backlog ma
 
 At first a reply that broke off was lost. On a grid of 49 members, of which four were off at a time, replies of 20 kB then left many craft without one in three turns, since a relay that lands takes the parts that it holds. A call now says how much has come.
 
-RADIO
-
 ## What was measured
-
-MEASURED
 
 `tests/history/test_storms.py` puts the recorder, the archive and the station's rules on the real core, in the simulation's storms, with late batches and discards. Each batch sails in a square of its own. In 100 seeds no batch counted twice, none lacked in silence, all stations agreed at the end, and nothing was missing of a craft whose disks had all survived.
 

@@ -26,7 +26,7 @@ _CALL_BYTES = 800
 """What a flood counts for."""
 _BURST_BYTES = 600_000
 """Over the fleet's size. A small fleet's channel has room."""
-_PART_BYTES, _AT_ONCE, _MOST_QUEUED = 500, 2, 64
+_PART_BYTES, _AT_ONCE, _MOST_QUEUED = 500, 4, 64
 _AGAIN_S, _TRIES = 8.0, 8
 """On a busy channel, a message and its answer each wait seconds for a frame."""
 _ENOUGH_COPIES, _STUBBORN = 3, 0.15
@@ -87,6 +87,8 @@ class Relay:
         self._me, self._tell, self._random = me, tell, random
         self._ways: dict[Trip, _Way] = {}
         self._queue: dict[tuple[Trip, int], _Sending] = {}
+        self._owed: list[tuple[int, bytes]] = []
+        """Each acknowledgement goes twice, since a lost one costs a whole part."""
         self.requests: list[tuple[Trip, bytes]] = []
         """For this member. Its driver takes them from here, and has each `answer`ed."""
         self.arrived: list[_Part] = []
@@ -94,7 +96,7 @@ class Relay:
 
     @property
     def is_busy(self) -> bool:
-        return bool(self._queue)
+        return bool(self._queue or self._owed)
 
     def call(
         self, craft: int, request: bytes, begun: tuple[int, int], neighbours: Collection[int]
@@ -116,6 +118,9 @@ class Relay:
     ) -> None:
         """About once a second, with all that neighbours have told it since."""
         calls: dict[Trip, _Call] = {}
+        while self._owed:
+            sender, data = self._owed.pop()
+            self._tell([sender], data)
         for sender, data in told:
             try:
                 message = _decode(data)
@@ -152,7 +157,8 @@ class Relay:
     def _on_part(self, sender: int, part: _Part) -> None:
         if (way := self._ways.get(part.trip)) is None or len(self._queue) >= _MOST_QUEUED:
             return
-        self._tell([sender], msgpack.encode(_Taken(part.trip, part.index)))
+        self._tell([sender], taken := msgpack.encode(_Taken(part.trip, part.index)))
+        self._owed.append((sender, taken))
         if part.index not in way.taken:
             way.taken.add(part.index)
             if part.trip[0] == self._me:
