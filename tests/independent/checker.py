@@ -158,7 +158,8 @@ class _Judge:
 
     def rule_replies(self):
         """Statuses and errors have the stated shapes, and a fleet accepts its own tokens."""
-        for call in self.of["put"] + self.of["read"] + self.of["feed"]:
+        sent = {put["path"] for put in self.of["put"] if put["batch"]}
+        for call in self.of["put"] + self.of["read"] + self.of["feed"] + self.of["ask"]:
             status, reply = call["status"], call["reply"]
             if not status:
                 continue
@@ -166,6 +167,9 @@ class _Judge:
                 allowed = reply.get("state") in _STATES.get(status, ())
                 allowed |= status == 409 and call["old_release"]
                 allowed &= reply.get("state") != ("invalid" if call["batch"] else "saved")
+            elif call["kind"] == "ask":
+                allowed = reply.get("state") in _STATES.get(status, ())
+                allowed &= status != 200 or call["path"] in sent
             else:
                 allowed = status in (200, 201, 429, 503)
             if not allowed or (status >= 400 and not reply.get("error")):

@@ -346,7 +346,9 @@ class SharedAis:
         self._calls.add(craft)
         if body and request.content_type != "application/json":
             body = msgspec.json.encode(msgspec.msgpack.decode(body))
-        if request.method == "PUT":
+        if request.method == "PUT" and body == b"{}":
+            call = await clients.call("ask", craft, "PUT", request.path, body)
+        elif request.method == "PUT":
             self._put_at = clients.record.now()
             call = await self._put(craft, request.path, body) if clients.writing.is_set() else None
         else:

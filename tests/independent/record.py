@@ -5,6 +5,7 @@
 | plan | radio, craft, past: each craft's [batches, rows] from before the run, weighed |
 | batch | craft, rows, sums of 1, vx and vy; wrong, if its sensor is; reports, if it is of AIS |
 | put | craft, batch (null if it is invalid), feed, number, and a call's fields |
+| ask | craft and a call's fields. A feeder has asked, with no batch, whether a call is counted |
 | feed, read | craft and a call's fields. A read has path, and after: whose tokens it gave |
 | a call | sent, boot (null if it spanned two), status (0 without a reply), reply, retry_after |
 | event | craft, boot, watch, only: the streams that it asked for, reply |
