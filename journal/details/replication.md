@@ -80,6 +80,7 @@ next craft that answer in five pseudo-random rings. A keeper is down after seven
 
 **On radios** (`spread/broadcast.py`), a craft broadcasts one frame on each *beat*, one hop far. Any frame can be read without those before it.
 The beat follows `--radio-kbit` and the number of craft: it is 0.7 s for 300 craft on 300 kbit/s, and lies between 0.25 and 3 s.
+In a fleet of over 150, a craft among fewer than twelve senders sends sooner, down to 0.6 of a beat.
 Under `--duty` it is also so long that empty frames take at most half of that. Where it is over 0.35 s,
 the 8 s above stretch with it. [The journal](../frames-that-stand-alone.md) has the reasons and the figures.
 

@@ -79,9 +79,9 @@ Day-old streams of `fields12`, with four uneven batches in a step (`--motion M -
 Every craft relays every review. So on radios the fleet shares 1.5 bytes of reviews a second for each kbit/s of `--radio-kbit`. A craft's share falls to a tenth
 as the channels around it go from 40 to 50% full. A craft in debt publishes only its exact counts.
 
-As a craft's share falls below 6 bytes a second, its cells' dead-bands widen and its reviews without news become rarer, both by up to four times.
+As a craft's share falls below 6 bytes a second, its cells' dead-bands widen and its reviews without news become rarer, both by up to four times. A pulse still goes on time if the speeds have changed by 3%.
 A review holds the most urgent cells: 24 at least, and more on a faster radio. A new piece of up to about 3 km that has no room is *sketched* as one cell, which is all that
-the patterns need, and its own cells follow. Of 300 new craft on 300 kbit/s, all are in the map after four minutes. At five minutes their velocities err by about a fifth more than without a budget,
+the patterns need, and its own cells follow. A wider piece has a sketch in each square of 2 km. Of 300 new craft on 300 kbit/s, all are in the map after four minutes. At five minutes their velocities err by about a fifth more than without a budget,
 and in some worlds severalfold. After fifteen most are within a tenth, but twelve flows in every sector can take longer. [The journal](../a-budget-of-detail.md) has the method.
 
 ## Watching

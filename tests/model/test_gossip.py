@@ -95,10 +95,17 @@ def test_a_sketch_has_its_density_in_all_of_its_pieces_water():
     assert density.max() < 2 * density.min()
 
 
-def test_a_wide_piece_is_not_sketched():
+def test_a_wide_piece_has_a_sketch_in_each_square_with_all_its_vessel_time():
     stream = Stream()
     stream.fold_all(sail(0, 200, 20, (0, 0, 7000, 7000), step_s=4), seconds=4)
-    assert bodies.read(model.publish(b"", stream.body, 2)).cells.size_m.tolist() == [1024, 1024]
+    fine, coarse = bodies.read(stream.body).cells, model.publish(b"", stream.body, 20)
+    cells = bodies.read(coarse).cells
+    assert len(fine) > 2 * len(cells) and (cells.size_m == 2048).sum() >= 12
+    assert cells.seconds.sum() == pytest.approx(fine.seconds.sum(), rel=0.1)
+    for rows in list(sail(0, 200, 300, (0, 0, 7000, 7000), step_s=4))[5:]:
+        stream.fold_all([rows], seconds=4)
+        coarse = model.publish(coarse, stream.body, 20)
+    assert bodies.read(coarse).cells.size_m.max() == 1024
 
 
 def test_names_are_published_with_their_batch(warm):

@@ -231,27 +231,32 @@ def _has_news(coarse: bytes, fine: bytes) -> bool:
 
 
 def _sketched(old: rounding.Rows, new: rounding.Rows, most: float) -> rounding.Rows:
-    """The fine cells, but only one for each new, compact piece that a review has no room for.
+    """The fine cells, but only one for each new part of a piece that a review has no room for.
 
-    That *sketch* has the moments of the whole piece, which are all that patterns are made from.
+    That *sketch* has the moments of the whole part, which are all that patterns are made from.
+    A compact piece is one part. A wider one has a part in each square of a sketch's size.
     """
     owner, cells = new[:, rounding.COMPONENT], Cells.of(new)
-    waits = ~np.isin(owner, [REST, *owner[_find(old, new)[1]]])
+    sums = np.c_[moments.gaussian_sums(cells.seconds, cells.mean, cells.cov), cells.runs, 0 * owner]
+    ids, totals = moments.sum_by(cells.component, sums)
+    cov = moments.gaussians(totals)[2][ids.searchsorted(owner)]
+    is_wide = cov[:, 0, 0] + cov[:, 1, 1] >= settings.SKETCH_SPREAD_M**2
+    column, row = new[:, :2].T.astype(np.int64) << new[:, rounding.LEVEL] >> _SKETCH_LEVEL
+    part = cells.component << 32 | is_wide * (1 + (column << 16 | row))
+    waits = ~np.isin(part, part[_find(old, new)[1] | (owner == REST) | cells.dormant])
     if waits.sum() <= most:
         return new
-    sums = np.c_[moments.gaussian_sums(cells.seconds, cells.mean, cells.cov), cells.runs, 0 * owner]
-    ids, sums = moments.sum_by(cells.component[waits], sums[waits])
-    sketch = np.zeros((len(ids), rounding.COLUMNS), np.int16)
+    parts, sums = moments.sum_by(part[waits], sums[waits])
+    sketch = np.zeros((len(parts), rounding.COLUMNS), np.int16)
     sketch[:, :2] = moments.leaf_index(sums[:, 1:3] / sums[:, :1]) >> _SKETCH_LEVEL
-    sketch[:, rounding.LEVEL], sketch[:, rounding.COMPONENT] = _SKETCH_LEVEL, ids
+    sketch[:, rounding.LEVEL], sketch[:, rounding.COMPONENT] = _SKETCH_LEVEL, parts >> 32
     rounding.fill(sketch, sums)
-    room = most - np.isin(ids, old[:, rounding.COMPONENT], invert=True).sum()
-    sizes = np.bincount(owner)[ids[order := np.argsort(-np.hypot(*sums[:, 3:5].T))]]
-    cov = moments.gaussians(sums[order])[2]
-    is_compact = cov[:, 0, 0] + cov[:, 1, 1] < settings.SKETCH_SPREAD_M**2
-    later = order[(sizes.cumsum() - sizes >= room) & is_compact]
-    rows = np.r_[new[~np.isin(owner, ids[later])], sketch[later]]
-    return rows[rounding.addresses(rows).argsort()]
+    room = most - np.count_nonzero(~_find(old, sketch)[1])
+    order = np.argsort(-np.hypot(*sums[:, 3:5].T))
+    sizes = np.unique(part[waits], return_counts=True)[1][order]
+    later = order[sizes.cumsum() - sizes >= room]
+    rows = np.r_[new[~np.isin(part, parts[later])], sketch[later]]
+    return rows[np.unique(rounding.addresses(rows), return_index=True)[1]]
 
 
 def _review(old: rounding.Rows, new: rounding.Rows, most: float, slack: float) -> rounding.Rows:

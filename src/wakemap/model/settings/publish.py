@@ -44,8 +44,8 @@ LEAST_PASSES = 0.25
 NEWS_BANDS = 8
 """In a review that is full, any other is as urgent as a cell that is off by so many dead-bands."""
 SKETCH_M, SKETCH_SPREAD_M = 2048.0, 1200.0
-"""The size of a sketch, and the greatest RMS radius of its piece. Readers would not offer a wider
-one at its rim."""
+"""The size of a sketch, and the greatest RMS radius of a piece that has only one. Readers would not
+offer a wider one at its rim."""
 ROUGHNESS = 0.025
 """The coarsest step of velocity in a cell with one pass, as a share of its speed."""
 LEAN = 0.3
