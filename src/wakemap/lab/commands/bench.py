@@ -39,7 +39,7 @@ _DEFAULT_CRAFT = 30
     default=0,
     metavar="HOURS",
     help="Measure a fleet that has been in service for this long. Ageing takes about 15 s of one"
-    " core for each craft and day, and is kept in ~/.cache/wakemap.",
+    " core for each craft and day, or 40 s if it moves, and is kept in ~/.cache/wakemap.",
 )
 @click.option(
     "--size-km",
