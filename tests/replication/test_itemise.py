@@ -6,10 +6,11 @@ from msgspec import Raw
 
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.replication import home, wire
-from wakemap.replication.spread import frames, records
+from wakemap.replication.spread import frames, records, versions
 from wakemap.replication.spread.itemise import itemise
 from wakemap.replication.spread.pieces import Outbox
 from wakemap.replication.spread.records import Record
+from wakemap.replication.state.registers import Whole
 
 
 def test_a_crafts_rows_add_up_to_what_it_has_broadcast():
@@ -37,6 +38,16 @@ def test_steps_are_told_from_their_names():
     size = len(frames.encode(frames.Head(0, True, True, False, 0, 1), draft.parts))
     rows = itemise(draft.parts, size, Outbox().whole)
     assert rows == {"counts": 1, "detail": 20, "settlings": 30, "names": size - 54, "headers": 3}
+
+
+def test_cards_and_heads_that_are_deflated_together_share_their_bytes():
+    short = [
+        Whole(3, 1, 0, Random(1).randbytes(50)),
+        Whole(home(3), 1, 1, Random(2).randbytes(150)),
+    ]
+    part = frames.encode_part(versions.wholes(short, Random(3)))
+    rows = itemise([part], len(part), Outbox().whole)
+    assert rows["wholes"] == 3 * len(part) // 4 == len(part) - rows["cards"]
 
 
 def test_the_pieces_of_a_letter_count_as_what_it_holds():

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 
 from wakemap.replication import wire
-from wakemap.replication.spread import frames, records
+from wakemap.replication.spread import frames, records, versions
 from wakemap.replication.state.registers import is_settling
 from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
@@ -17,7 +17,6 @@ _ROWS: dict[type, str] = {
     frames.Leapt: "offers",
     frames.Wants: "asks",
     frames.Missing: "asks",
-    frames.Wholes: "cards",
     frames.Acks: "acks",
     frames.NamedAck: "acks",
     frames.Probe: "probes",
@@ -66,6 +65,11 @@ def _rows(part: frames.Part, size: int) -> Iterator[tuple[str, int]]:
             yield from (*rows, ("saves: names", size - sum(its for _, its in rows)))
         case frames.Leap():
             yield "settlings" if message.rise & 1 else "leaps", size
+        case frames.Wholes():
+            short = versions.read_wholes(message)
+            heads = sum(len(its.data) for its in short if its.key >= FIRST_STREAM_KEY)
+            heads = size * heads // sum(len(its.data) for its in short)
+            yield from (("wholes", heads), ("cards", size - heads))
         case frames.Entire():
             yield "wholes" if message.whole.key >= FIRST_STREAM_KEY else "cards", size
         case _:
