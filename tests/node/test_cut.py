@@ -328,7 +328,7 @@ async def test_in_any_order_of_steps_and_fuses_a_read_has_all_that_was_shown_bef
 
 @pytest.mark.parametrize(
     ("fuse_s", "is_awaited", "most_share", "most_apart_s"),
-    [(0.01, False, 0.02, 0.52), (0.2, False, 0.1, 2), (3, False, 0.5, 6), (0.3, True, 0.5, 0.6)],
+    [(0.01, False, 0.02, 0.52), (0.15, False, 0.15, 1), (3, False, 0.5, 6), (0.3, True, 0.5, 0.6)],
 )
 def test_fuses_take_a_bounded_share_of_the_time(fuse_s, is_awaited, most_share, most_apart_s):
     now, starts = [0.0], []

@@ -23,7 +23,7 @@ class Timing(NamedTuple):
     forget_after_s: float = 20.0
     """Without reads, the map and the fuser's earlier work are then dropped."""
     least_rest_s: float = 0.5
-    usual_share: float = 0.1
+    usual_share: float = 0.15
     """Of the time, for fuses in the background."""
     most_rest_s: float = 2.5
     """Rather than rest longer, and let answers trail further, they take up to `most_share`."""
@@ -69,6 +69,11 @@ class Pacing:
         return has_lasted and self._clock() < self._fields_at + self._timing.fields_for_s
 
     @property
+    def spares_memory(self) -> bool:
+        """From the first large read on, as of an open page, unless fields are read steadily."""
+        return self._large_at > -inf and not self.needs_fields
+
+    @property
     def had_large_reads(self) -> bool:
         """A few since the last fuse, and not steady ones."""
         return self._large_at > self._began_at and not self.needs_fields
@@ -84,8 +89,11 @@ class Pacing:
         return self.is_read or (self._is_series and is_recent)
 
     def next_at(self, is_awaited: bool) -> float:
-        """It lets a few large reads end first, or their memory and its own would add up."""
-        free_at = -inf if self.needs_fields else self._large_at + self._timing.least_rest_s
+        """It lets a few large reads end first, or their memory and its own would add up. Some
+        may follow any first read of the fields."""
+        rest_s = self._timing.least_rest_s
+        free_at = max(self._large_at + rest_s, self._fields_since + 2 * rest_s)
+        free_at = -inf if self.needs_fields else free_at
         return self._rested_at if is_awaited else max(self._rested_at, self._due_at, free_at)
 
     def begin_fuse(self) -> None:

@@ -277,6 +277,7 @@ class Views:
     def in_worker(self, work: Callable[[], _T]) -> "asyncio.Future[_T]":
         """For the further steps of a large read."""
         self._pacing.on_read_of_fields(is_large=True)
+        memory.keep_for_reuse(large_arrays=not self._pacing.spares_memory)
         return self._alone(work)
 
     def _alone(self, work: Callable[[], _T]) -> "asyncio.Future[_T]":
@@ -352,7 +353,7 @@ class Views:
         spent = before.result() if before and self._pacing.had_large_reads else None
 
         def work() -> model.FleetMap:
-            memory.keep_for_reuse(large_arrays=self._pacing.needs_fields)
+            memory.keep_for_reuse(large_arrays=not self._pacing.spares_memory)
             if spent:
                 self._make_room(spent)
             fused = fuser.fuse(*sources)
