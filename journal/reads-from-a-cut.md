@@ -111,7 +111,8 @@ A running sum would save that, and round every answer anew, since the faded sums
 ## A craft's own review
 
 One of a craft's batches in twenty is a review, and reads then wait for a fuse. That is the p99. The prototype's remedy was built again: that batch only counts, the next map is fused with the review, and a later batch carries it.
-It gains the last row of the first table. It is [a patch](patches/own-reviews-held-back.patch), and not in the product, because it makes what a craft publishes depend on who reads it, and no query is dropped without it.
+It gains the last row of the first table. It stayed [a patch](patches/own-reviews-held-back.patch) at first, because it makes what a craft publishes depend on who reads it, and no query was dropped without it among these four.
+[It is now in the product](own-reviews-wait-for-their-map.md), and [later work](what-a-read-costs.md) changed the pacing and the figures below.
 
 ## Readers and the sensor
 

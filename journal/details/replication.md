@@ -129,7 +129,7 @@ bundle, and a peer of release 0.8.0 or earlier. Later releases [work together](.
 | Feeds remembered | All whose links the craft has. A boot takes a new name after a thousand guests, or 280 feeds. Consecutive feeds with equally many batches count as one | 410 `unknown` |
 | Wait for the disk | 1 s, and three times its usual | New batches are refused, and the craft stops acting as a keeper |
 | Reads waiting for the event loop or a fuse, or being sent | 64 of each call. One goes on in each turn of the loop | 429, before the body is decoded |
-| Costly reads at once | One gate or zone, hour's flows, CSV grid's layout or large answer; two densities; three each of an hour's patterns, 21 to 500 points, and up to ten vessels. Eight of each line await the fuse | 429 after 2 s at either step |
+| Costly reads at once | One gate or zone, hour's flows, CSV grid's layout or large answer; two densities; three each of an hour's patterns, 21 to 500 points, and up to ten vessels. Eight of each line await the fuse | 429 after 2 s at either step, or at once if the last turn's length foretells a longer wait |
 | Time that a map is kept unread | 20 s | Its memory is freed, and the next read fuses from nothing |
 | Watchers, and reads waiting for a token | 512 | 429 |
 | Request body, once decompressed | 1 MiB | 413 |

@@ -44,6 +44,7 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [speak-of-a-roll-call](speak-of-a-roll-call.patch) | 77987927 | [roll-call-awaits-missed-cards](../bugs/roll-call-awaits-missed-cards.md) |
 | [speak-of-an-answer](speak-of-an-answer.patch) | 748ecf3e | [roll-call-awaits-missed-cards](../bugs/roll-call-awaits-missed-cards.md) |
 | [successors](successors.patch) | 90056d54 | [two-lanes-in-one-piece](../two-lanes-in-one-piece.md) |
+| [the-fuse-gives-way](the-fuse-gives-way.patch) | a7282e1f | [what-a-read-costs](../what-a-read-costs.md#a-fifth-of-a-core) |
 | [the-longest-lapse-of-two-callers](the-longest-lapse-of-two-callers.patch) | 4329989d | [two-harbours-and-a-patrol](../two-harbours-and-a-patrol.md) |
 | [twin-tracks](twin-tracks.patch) | 90056d54 | [twin-tracks](../twin-tracks.md) |
 | [vouching-by-report](vouching-by-report.patch) | 90056d54 | [vouching-by-report](../vouching-by-report.md) |
