@@ -145,14 +145,9 @@ class Letter(_Part, tag=9):
 
 
 class Save(_Part, tag=10):
-    """An `Append` of the sender's published stream, by the low bits of its count and a checksum."""
+    """One of the `usual_saves`."""
 
-    to: bytes
-    low: Count
-    check: bytes
-    advances: Annotated[list[wire.Advance], Meta(max_length=wire.MAX_ADVANCES)]
-    is_hurried: bool = False
-    """Its sensor was waiting for the last save, which needed no repeat."""
+    data: bytes
 
 
 class Acks(_Part, tag=11):

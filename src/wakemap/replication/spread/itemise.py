@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 
 from wakemap.replication import wire
-from wakemap.replication.spread import frames, records, versions
+from wakemap.replication.spread import frames, records, usual_saves, versions
 from wakemap.replication.state.registers import is_settling
 from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
@@ -59,7 +59,8 @@ def _rows(part: frames.Part, size: int) -> Iterator[tuple[str, int]]:
         case frames.Brief() | frames.Named():
             yield from _of_records(message, size)
         case frames.Save() | wire.Append():
-            rows = [its for advance in message.advances for its in _of_advance(advance)]
+            save = usual_saves.unpack(message.data) if isinstance(message, frames.Save) else message
+            rows = [its for advance in save.advances for its in _of_advance(advance)]
             if isinstance(message, wire.Append):
                 rows += [("saves: pages", len(data)) for _, data in message.pieces]
             yield from (*rows, ("saves: names", size - sum(its for _, its in rows)))
@@ -97,7 +98,5 @@ def _row_of_step(key: int, step: bytes) -> str:
 def _of_advance(advance: wire.Advance) -> Iterator[tuple[str, int]]:
     whom = "keepers" if advance.afresh else "saves"
     yield f"{whom}: head", len(advance.fine)
-    yield f"{whom}: piece", len(advance.bare or b"")
-    parts = advance.piece if isinstance(advance.piece, tuple) else [advance.piece]
-    yield f"{whom}: piece", sum(len(its) for its in parts if isinstance(its, bytes))
+    yield f"{whom}: piece", len(advance.piece) if isinstance(advance.piece, bytes) else 0
     yield "saves: steps", sum(map(len, advance.steps))

@@ -12,18 +12,18 @@ from msgspec import Raw
 
 from wakemap.replication import wire
 from wakemap.replication.recent import remember
-from wakemap.replication.spread import frames
+from wakemap.replication.spread import frames, usual_saves
 from wakemap.replication.spread.acks import Acks, Name
 from wakemap.replication.spread.appends import Appends
 from wakemap.replication.spread.frames import Draft
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pieces import Outbox
-from wakemap.replication.spread.records import check, pack_crafts, unpack_crafts
+from wakemap.replication.spread.records import check
+from wakemap.replication.spread.usual_saves import LOWS, UsualSave
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import home, owner
 
 _LONG_EVERY_TRIES = 3  # A keeper that has not heard of this boot cannot read a short save.
-_LOWS = 128
 _EARLY_BEATS = 6
 _HURRIED_S = 0.15  # A save that follows so soon on the last was waiting for it.
 _SLOWEST_BYTES_S = 300  # A craft's share of a full channel.
@@ -88,8 +88,8 @@ class Letters:
             messages = [wire.decode(part.message)] if self._me in part.to or not part.to else []
             if any(isinstance(message, wire.Kept | wire.Published) for message in messages):
                 raise ValueError("it acknowledges a save without a mark")
-        elif self._me in unpack_crafts(part.to):
-            messages = [*filter(None, [self._in_full(craft, part)])]
+        elif self._me in usual_saves.readers(part.data):
+            messages = [*filter(None, [self._in_full(craft, usual_saves.unpack(part.data))])]
         for message in messages:
             if isinstance(message, wire.Append):
                 if self._is_early(message):
@@ -103,11 +103,11 @@ class Letters:
                     self._appends.on_answer(craft, message)
         return messages
 
-    def _in_full(self, craft: int, save: frames.Save) -> wire.Append | None:
+    def _in_full(self, craft: int, save: UsualSave) -> wire.Append | None:
         if not (head := self._replica.summaries.get(home(craft))):
             return None
-        least = head.n - _LOWS // 4
-        name = *head.name[:2], least + (save.low - least) % _LOWS
+        least = head.n - LOWS // 4
+        name = *head.name[:2], least + (save.low - least) % LOWS
         if save.is_hurried:
             remember(self._hurried, name, None, _SENT)
         return wire.Append(*name, save.advances) if check(name) == save.check else None
@@ -150,9 +150,10 @@ class Letters:
         tries, message = self._sent.get(its, (name, 0))[1] + 1, wire.encode(append)
         is_usual = head and append == wire.Append(*head.name[:2], append.n, append.advances)
         part: frames.Part = frames.Letter(to, Raw(message))
-        if is_usual and tries % _LONG_EVERY_TRIES and not append.is_afresh:
-            part = frames.Save(pack_crafts(to), append.n % _LOWS, its, append.advances)
-            part.is_hurried = tries == 1 and name in self._hurried
+        if is_usual and tries % _LONG_EVERY_TRIES and usual_saves.fit(append.advances):
+            is_hurried = tries == 1 and name in self._hurried
+            save = UsualSave(sorted({*to}), append.n % LOWS, its, append.advances, is_hurried)
+            part = frames.Save(usual_saves.pack(save))
         if len(message) > wire.LONG_BYTES:
             self._waiting[message] = to
         elif not draft.add(part, leaving):
