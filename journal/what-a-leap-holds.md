@@ -49,3 +49,58 @@ A pulse went every 32 s and a review every 16, each with its header, stays and h
 The RMSE is the mean of five times from 300 to 900 s and of two draws of the budgets, for twelve craft with the budget of 300 (`tide`, seed 185401, which also chose the threshold).
 An earlier score of this change had found only 4% in a tide, but in an old map that erred by 0.45 for other reasons.
 
+
+In other young worlds the rarer pulses left the RMSE within 1% (`patrol`, seeds 185403 and 185405), or raised it by 6% (`birth`, seed 185402), where the new lane was listed after 20 s, as before.
+
+**Answers by the hour do not trail any further,** since timetables go with every review. Six day-old patrols were fused from their coarse bodies and from their fine ones, at two times.
+For the 24 hours of the day, the coarse map had 0.80 to 0.98 of the fine one's vessels, against 0.73 to 0.98 under the old periods. The lowest is the running hour in both. The present had 0.95 in both.
+
+## A young patrol's cells
+
+A young patrol's ten-minute leap has 775 bytes, of which 610 are cells, and its detail is a quarter of the busiest channel. We meant to cut its budget, and found that it was already starved.
+Twelve craft with the budget of 300 erred by 0.79 m/s among twelve flows, against 0.19 with no budget, and never had the right patterns.
+
+A short review [sketches](a-budget-of-detail.md) a piece as one cell, but only if it is compact, and a patrol's pieces are 7 km wide. So they went cell by cell, and most of their water was missing, while the stays said that it had been watched.
+**A wide piece now has a sketch in each square of 2 km,** which its own cells replace as there is room. That takes the same bytes, and its vessel time goes together with its exposure.
+
+| Twelve craft, mean RMSE from 300 to 900 s | Before | Sketches by square |
+|---|---|---|
+| `fields12` with patrols, seed 185404 | 0.79, with 0.95 of the vessels | **0.27,** with 1.00 |
+| `overlap`, 185409 | 0.17 | **0.10** |
+| `patrol`, 185403 and 185405 | 0.113, 0.204 | 0.112, 0.208 |
+| `patrol` with a new lane, 185407 and 185408 | 0.135, 0.171 | 0.132, 0.184 |
+| `tide`, 185401, whose craft stand | 0.192 | 0.192 |
+| `harbour`, 185410, and `ragged`, 185411, whose craft stand, against the periods of 0.8.0 too | 0.388, 0.075 | 0.382, 0.075 |
+| `fields12` with patrols at two hours, with thinned rows, 185406 | 0.108 | 0.109 |
+| The same with craft that change sector, at four hours | 0.078 | 0.081 |
+
+Each young figure is of two or five draws of the budgets. Single times still reach 0.5 to 0.8, at 300 s.
+
+## Smaller budgets, which were refused
+
+| Option | Gain | Price |
+|---|---|---|
+| A new cell waits for a whole pass, and not a quarter | None: the budget is spent anyway | A quarter more error among twelve flows |
+| Dead-bands twice as wide again | 3% of the bytes | 3% more error |
+| 1 B/s for all, for 1.5 | A quarter of the bytes | A new lane among craft that stand took 92 and 112 s, for 20 |
+| [The same for craft that move](patches/a-higher-price-for-craft-that-move.patch) | 13% of the bytes in `patrol` | 0.21 for 0.15 on one seed of two |
+| That, with reviews of 16 cells | 16% | 0.24 on that seed |
+| A pause of 6.5 s between saves, for 3.5 | A tenth of the channel, among 75 craft | 2.4 s of delay |
+
+**A new lane among young patrols can take over a minute,** since the craft that see it are in debt. With twelve craft it took 16 to 128 s before the sketches, and 28 to 108 s after, with medians of 54 and 34 s.
+[An overdraft for a new piece](patches/an-overdraft-for-a-new-piece.patch) gave 20 to 28 s on one seed, and 80 to 128 on the other, where a patrol's other new pieces had used it up.
+
+## Craft that change sector
+
+They still spend their whole budget for ever. Twelve of 36 craft in `fields12`, four hours old, seed 185406:
+
+| Budget, B/s | Cells published, of 1,430 | RMSE | Vessels over the truth: long run; present | Patterns |
+|---|---|---|---|---|
+| Fine bodies | 1,430 | 0.066 | 1.02; 1.03 | 12 of 12 |
+| 1.5, before the sketches | 794 | 0.078 | 1.01; 1.00 | 12 of 12 |
+| 1.5 | 638 | 0.081 | 1.04; 1.05 | 12 of 12 |
+| 1 | 443 | 0.100 | 1.01; 1.00 | 12 of 12 |
+| 0.5 | 204 | 0.115 | 0.98; 1.03 | 12 of 12 |
+
+An earlier trial of a third of the budget had 7% too few vessels in the long run and 26% in the present. With sketches the counts hold, but the velocities err by half as much again, where a tenth is allowed. So the budget stays.
+Publishing only what the fleet lacks was not built. It would have to leave out the stays of that water too, and the coarse body has one table of them for all pieces.

@@ -92,7 +92,7 @@ the 8 s above stretch with it. [The journal](../frames-that-stand-alone.md) has 
 | A tight duty | Below 2.8%, detail, repeats and the timers of keys and hand-overs slow in proportion | `duty` |
 | Other packets | Keys, rosters and hand-overs await their turn, with one place for each addressee, and alternate with frames. Under `--duty`, the direct link sends nothing whose route is the radio, API callers behind it get its savings, or else a quarter of the duty, and whatever else the interface has sent is charged to the account | `node/links/` |
 | Names | A step is named by its craft and five or six bits of its version. Up to 64 such names share a checksum of their full names, and count only if it fits. A reader for whom it does not asks their sender | `records` |
-| Relaying | A craft passes a step on while enough neighbours may still lack it. A neighbour counts for more if it hears few craft, so a step crosses a lone bridge up to three times. A craft whose next step of a stream is overdue says so, and is answered | `relay` |
+| Relaying | A craft passes a step on while enough neighbours may still lack it. A neighbour counts for more if it hears few craft, so a step crosses a lone bridge up to three times. A craft whose next step of a stream is overdue says so, unless others who did have reached its neighbours, and is answered | `relay` |
 | Listing | Each craft lists its versions in turn, 64 craft at a time, which shows whatever has been missed. That goes seven times as fast once batches have stopped. A craft that boots or meets strangers has one neighbour list all at once. After a boot it answers reads once it holds all that was listed in reply to its own nonce | `listings`, `versions` |
 | Answers | From six beats after it hears a roll call, a craft asks a neighbour on each beat for up to eight cards of running craft that do not show their answer yet | `answers` |
 | Repair | A craft that is behind asks on every beat, and for all that is long it asks one neighbour, its *tutor*. Past 64 batches it gets a *leap*: the difference from a version that both hold, up to 3,000 batches back. Where neither works, it gets the whole. Lost pieces are asked for by number | `wants`, `backlog`, `pieces` |
