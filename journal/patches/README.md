@@ -12,9 +12,11 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [a-range-only-beside-fixes](a-range-only-beside-fixes.patch) | 90056d54 | [sensors-that-seem-to-watch](../bugs/sensors-that-seem-to-watch.md) |
 | [a-test-of-crowded-lanes](a-test-of-crowded-lanes.patch) | 781baeae | A test of radars without ids over crowded lanes |
 | [added-craft-sponsor-each-other](added-craft-sponsor-each-other.patch) | 90056d54 | [waits-that-stay](../waits-that-stay.md) |
+| [afresh-unasked](afresh-unasked.patch) | 80d6ab9e | [the-bytes-of-a-save](../the-bytes-of-a-save.md) |
 | [an-origin-awaits-its-marks](an-origin-awaits-its-marks.patch) | 7f411725 | [what-no-key-can-do](../what-no-key-can-do.md) |
 | [an-overdraft-for-a-new-piece](an-overdraft-for-a-new-piece.patch) | 4dc8c5e4 | [what-a-leap-holds](../what-a-leap-holds.md) |
 | [an-unwatched-pause](an-unwatched-pause.patch) | 90056d54 | [counts-that-stay-wrong](../counts-that-stay-wrong.md) |
+| [bare-pieces](bare-pieces.patch) | 80d6ab9e | [the-bytes-of-a-save](../the-bytes-of-a-save.md) |
 | [believe-every-clock](believe-every-clock.patch) | adbbe4b8 | [guessed-watches](../guessed-watches.md) |
 | [claims-of-pipes](claims-of-pipes.patch) | 26fb7fe4 | [receipts-of-pipes](../receipts-of-pipes.md) |
 | [clients-among-patrols](clients-among-patrols.patch) | 90056d54 | [checking-from-outside](../checking-from-outside.md) |
