@@ -69,7 +69,26 @@ The station spends 25 bytes a second, and a flood counts as 800. So a backlog ma
 
 At first a reply that broke off was lost. On a grid of 49 members, of which four were off at a time, replies of 20 kB then left many craft without one in three turns, since a relay that lands takes the parts that it holds. A call now says how much has come.
 
+`benchmarks/past_air.py` runs this on the production core and the modelled channel, with day-old patrols, and calls far more often than the budget allows.
+
+| Run | Whole replies | At the worst place, if the budget is spent |
+|---|---|---|
+| 300, a station in the middle; parts repeated after 2.5 s, and a call given up after 40 s | 3 of 5 | 0.89 kbit/s |
+| The same, in a corner | 0 of 4 | 4.2 kbit/s, since only the floods were charged |
+| 75, in a corner; repeats after 8 s, and late parts taken; a call each 10 s | 4 of 14 | 1.28 kbit/s |
+| 300, in a corner; also four parts at once, and each acknowledgement twice | 1 of 6 | 0.88 kbit/s, or 37 kB for six calls |
+
+We had guessed a second for each hop. A message waits for a frame, and takes several. In the last run the parts made about eight hops each, and yet most replies lacked some. We did not find out whether those were late or dropped. Since then a relay waits when its nearer neighbours fall quiet, the station calls again at once for a reply that broke off, and the craft goes on with that same reply. **Those three were not measured at 300,** so the load there is about 0.9 kbit/s, and the time in which all craft's days arrive is not known. On real craft, a station with only a radio gets the days of craft two hops away.
+
 ## What was measured
+
+[The manual](../docs/history.md#accuracy-and-cost) has the figures for New York and for a year. Three things went wrong on the way.
+
+- **Fed backwards through the real feeder, zones erred by 8.5%, and their margins held 76%.** Offline they erred by 6.5%. We suspected the learner's merged stays, but every square had its 86,400 s. The cause was [the feeder's own weights](what-a-row-stands-for.md#a-vessel-that-sails-on-unheard), which also made the map read low. With those mended, the same places gave 4.3% and 97%.
+- **A cell's margin of a fixed 30% held only 86% of busy cells of 250 m.** It now grows as a cell nears a square's size, and holds 95% at 250 m and at 1 km. It was tuned on those same cells. The margins of gates and zones were tuned on other places of the same week, and no other harbour was tried.
+- **A day took 4.5 kB, and not the trial's 2.2.** It has twice the steps to a doubling, and half a kilobyte of label. LZMA in place of zlib made that 3.7 kB. Half the steps would save another 0.4 kB.
+
+A year's answer comes from a table for each day, which takes 0.12 to 0.18 s to make from 300 tallies, and so is kept as a file. A gate or a zone then takes 0.1 s. The whole area by day, and all density by month, miss the second that was asked for. The year's craft were not running, so the asking for labels was not timed at 300.
 
 `tests/history/test_storms.py` puts the recorder, the archive and the station's rules on the real core, in the simulation's storms, with late batches and discards. Each batch sails in a square of its own. In 100 seeds no batch counted twice, none lacked in silence, all stations agreed at the end, and nothing was missing of a craft whose disks had all survived.
 

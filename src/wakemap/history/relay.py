@@ -6,7 +6,7 @@
    acknowledged it. So a tally is heard along one path, and not everywhere.
 3. The station calls one craft at a time, and only as often as its budget of bytes allows.
 
-Nothing here is on a disk. A reply that breaks off goes on in that craft's next turn.
+Nothing here is on a disk. A reply that breaks off goes on at the next call for that craft.
 """
 
 import zlib
@@ -31,7 +31,7 @@ _AGAIN_S, _TRIES = 8.0, 8
 """On a busy channel, a message and its answer each wait seconds for a frame."""
 _ENOUGH_COPIES, _STUBBORN = 3, 0.15
 """After so many copies of a call, a member passes it on only by this chance."""
-_RECALLED = 64
+_RECALLED, _MOST_RECALLS = 64, 2
 
 Trip = tuple[int, int]
 """A station, and its number for one call."""
@@ -87,6 +87,7 @@ class Relay:
         self._me, self._tell, self._random = me, tell, random
         self._ways: dict[Trip, _Way] = {}
         self._queue: dict[tuple[Trip, int], _Sending] = {}
+        self._last_reply = b""
         self._owed: list[tuple[int, bytes]] = []
         """Each acknowledgement goes twice, since a lost one costs a whole part."""
         self.requests: list[tuple[Trip, bytes]] = []
@@ -107,8 +108,12 @@ class Relay:
         return trip
 
     def answer(self, trip: Trip, reply: bytes) -> None:
-        last, check = (len(reply) - 1) // _PART_BYTES, zlib.crc32(reply)
+        """It goes on with its last reply instead, if the station has a part of that."""
         its, first = self._ways.get(trip, _Way()).begun
+        if not its or its != zlib.crc32(self._last_reply):
+            self._last_reply = reply
+        reply = self._last_reply
+        last, check = (len(reply) - 1) // _PART_BYTES, zlib.crc32(reply)
         for index in range(first * (its == check), last + 1):
             data = reply[index * _PART_BYTES : (index + 1) * _PART_BYTES]
             self._queue[trip, index] = _Sending(_Part(trip, check, index, last, data))
@@ -174,11 +179,12 @@ class Relay:
             nearer = [
                 its for its, hops in way.heard.items() if hops < way.hops and its in neighbours
             ]
-            if not nearer or sending.tries == _TRIES:  # The rest would be of no use.
+            if sending.tries == _TRIES:  # The rest would be of no use.
                 self._queue = {k: its for k, its in self._queue.items() if k[0] != key[0]}
                 return
             nearer.sort(key=way.heard.__getitem__)
-            self._tell([nearer[sending.tries // 2 % len(nearer)]], msgpack.encode(sending.part))
+            if nearer:  # If not, one may be heard again by the next try.
+                self._tell([nearer[sending.tries // 2 % len(nearer)]], msgpack.encode(sending.part))
             sending.tries, sending.due_at = sending.tries + 1, now + _AGAIN_S
 
 
@@ -192,6 +198,8 @@ class Calling:
         self._relay, self._bytes_s, self._burst = relay, bytes_s, _BURST_BYTES / members
         self._credit, self._now, self._ends_at, self._pause_s = self._burst, now, -inf, pause_s
         self._called_at: dict[int, float] = {}
+        self._recalls = 0
+        """How often in a row it has called out of turn."""
         self._trips: dict[Trip, int] = {}
         """With their craft. The newest comes last."""
         self._parts: dict[int, tuple[int, dict[int, bytes]]] = {}
@@ -203,8 +211,11 @@ class Calling:
         return now >= self._ends_at and self._credit > 0
 
     def call(self, requests: Mapping[int, bytes], neighbours: Collection[int]) -> int:
-        """For that of these craft which has waited longest. Returns it."""
+        """For that of these craft which has waited longest, or whose reply has broken off."""
         craft = min(requests, key=lambda craft: self._called_at.get(craft, -inf))
+        last = max(self._called_at, key=self._called_at.__getitem__, default=craft)
+        goes_on = last in self._parts and last in requests and self._recalls < _MOST_RECALLS
+        craft, self._recalls = (last, self._recalls + 1) if goes_on else (craft, 0)
         self._called_at[craft], self._ends_at = self._now, self._now + self._pause_s
         self._credit -= _CALL_BYTES
         check, parts = self._parts.get(craft, (0, {}))

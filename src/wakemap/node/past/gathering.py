@@ -60,7 +60,7 @@ class _Source:
     called_at: float = -inf
     called: int = -1
     relayed: int = -1
-    """The same, of its last call through other members, and of the last that brought all."""
+    """The same, of its first unanswered call through other members, and of the last with all."""
     fetching: asyncio.Task[None] | None = None
     trouble: str = ""
     is_short_of_room: bool = False
@@ -222,16 +222,16 @@ class Gathering:
         return found
 
     def on_called(self, member: int) -> None:
+        """A reply may be the rest of one to an earlier call."""
         source = self._sources[member]
-        source.called, source.called_at = (
-            positions(self._craft.readings.get(member)),
-            time.monotonic(),
-        )
+        source.called_at = time.monotonic()
+        if source.called < 0:
+            source.called = positions(self._craft.readings.get(member))
 
     async def take_relayed(self, member: int, reply: TallyReply) -> None:
         await self._in_thread(self._archive.add, reply.tallies, (member, reply.cursor))
         source, self._cursors[member] = self._sources[member], reply.cursor
-        source.relayed = -1 if reply.has_more else source.called
+        source.relayed, source.called = -1 if reply.has_more else source.called, -1
         source.is_short_of_room = reply.is_short_of_room
 
     async def _labels(self, member: int) -> list[Label]:
