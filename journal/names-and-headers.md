@@ -41,7 +41,23 @@ The busiest channel is not the same place in each column. The fleet that was ten
 A young fleet's load is its detail, and the whole summaries for craft that take off. Its first minute is dear because every craft's card and first head must reach all others.
 The world `patrol` has a third of the rows of `fields12`, where the model shows far larger saves.
 
-**Day-old craft and craft that change sector were not measured.** Ageing 300 craft by a day took six to eight minutes on 32 cores, where we had allowed for five, and that run and the two after it were cut off.
+**Day-old craft and craft that change sector were not measured among 300.** Ageing those by a day took six to eight minutes on 32 cores, where we had allowed for five, and that run and the two after it were cut off.
+These are 32 real craft instead, from 45 to 165 s, with seed 185403 and one run each. So small a fleet saves more often, relays far less, and settles its landed craft at once.
+
+| Part | Day-old patrols | Changing sector, eight hours old |
+|---|---|---|
+| Headers | 13.9 | 14.1 |
+| Saves: the boot's piece | 5.8 | 9.9 |
+| Saves: the head | 2.0 | 6.7 |
+| Saves: the rest, and acknowledgements | 6.5 | 7.2 |
+| Bodies for new keepers | 0.9 | 6.1 |
+| Settlings | 2.5 | 7.0 |
+| Detail and counts | 2.3 | 6.0 |
+| Names, full names and words | 4.3 | 4.0 |
+| Leaps, listings and asks | 3.4 | 2.7 |
+| **All** | **42** | **65** |
+
+So new keepers do matter once craft change sector. In the 45 s after all had booted, their bodies took 34 of 126 kbit/s, and 110 batches were refused at least once. The day-old patrols refused 28 then.
 
 ## Names
 
