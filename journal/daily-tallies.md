@@ -77,8 +77,9 @@ At first a reply that broke off was lost. On a grid of 49 members, of which four
 | The same, in a corner | 0 of 4 | 4.2 kbit/s, since only the floods were charged |
 | 75, in a corner; repeats after 8 s, and late parts taken; a call each 10 s | 4 of 14 | 1.28 kbit/s |
 | 300, in a corner; also four parts at once, and each acknowledgement twice | 1 of 6 | 0.88 kbit/s, or 37 kB for six calls |
+| 75, as built; in the middle, and in a corner | 4 of 5, and 2 of 3 | 0.63 and 0.70 kbit/s |
 
-We had guessed a second for each hop. A message waits for a frame, and takes several. In the last run the parts made about eight hops each, and yet most replies lacked some. We did not find out whether those were late or dropped. Since then a relay waits when its nearer neighbours fall quiet, the station calls again at once for a reply that broke off, and the craft goes on with that same reply. **Those three were not measured at 300,** so the load there is about 0.9 kbit/s, and the time in which all craft's days arrive is not known. On real craft, a station with only a radio gets the days of craft two hops away.
+We had guessed a second for each hop. A message waits for a frame, and takes several. In the fourth run the parts made about eight hops each, and yet most replies lacked some. We did not find out whether those were late or dropped. After that run, a relay waits when its nearer neighbours fall quiet, the station calls again at once for a reply that broke off, and the craft goes on with that same reply. **Those three were not measured at 300,** so the load there is about 0.9 kbit/s, and the time in which all craft's days arrive is not known. On real craft, a station with only a radio gets the days of craft two hops away.
 
 ## What was measured
 
