@@ -43,6 +43,9 @@ On 300 real patrols, in the lighter world `patrol`, they took 3 to 6 kbit/s, and
 | That, and go up to five keepers whenever two are left (an experiment, not kept) | Craft that change sector: 521 B/s for 376 | Dropped |
 | A pause of 6.5 s between saves, for 3.5, in a cold start | Saves: 166 to 130 B/s. The busiest channel: 35 to 31 kbit/s. The p99 of delay: 9.8 s for 7.4 | Not taken here |
 
+The shorter saves shifted the timing of the test that a backlog leaves room on a fast radio, and took it to 1.16 of its budget, against a limit of 1.15. Six seeds of release 0.8.0 already gave 1.04 to 1.15:
+a tutor's 55% of a proved 1,000 kbit/s left no slack for the others' frames. A tutor now assumes at most 900, and eight seeds give 0.93 to 1.08. That slows a backlog by a tenth, and only on a radio that is faster than 900 kbit/s and was told less.
+
 ## Bare pieces, which lost
 
 [The patch](patches/bare-pieces.patch) has the code, its tests, and the four tests that it fails.

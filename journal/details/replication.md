@@ -97,7 +97,7 @@ the 8 s above stretch with it. [The journal](../frames-that-stand-alone.md) has 
 | Answers | From six beats after it hears a roll call, a craft asks a neighbour on each beat for up to eight cards of running craft that do not show their answer yet | `answers` |
 | Repair | A craft that is behind asks on every beat, and for all that is long it asks one neighbour, its *tutor*. Past 64 batches it gets a *leap*: the difference from a version that both hold, up to 3,000 batches back. Where neither works, it gets the whole. Lost pieces are asked for by number | `wants`, `backlog`, `pieces` |
 | Passing leaps on | A craft that has just leapt on more than eight streams names them, and its tutor, in every frame. The tutor sends it all its own other leaps unasked, from the versions that it held itself. An ask that comes within 0.4 beats of its answer is taken to have crossed it ([why](../passing-leaps-on.md)) | `passing` |
-| A faster radio | A tutor times the echo of a long frame. If that proves the radio faster than `--radio-kbit`, the backlog uses up to 1,000 kbit/s as its rate | `probing` |
+| A faster radio | A tutor times the echo of a long frame. If that proves the radio faster than `--radio-kbit`, the backlog uses up to 900 kbit/s as its rate | `probing` |
 | Pauses | A fleet of over 150 waits five beats between saves, at most 3.5 s, and then for the next batch. So 300 craft on 300 kbit/s save four batches at a time, and one step carries them all. A full channel, or a fleet of over 500, stretches that to at most 7 s. A small fleet with a beat under 0.45 s makes no pause | `pauses` |
 | Saves | One frame carries a save to its keepers, which are the nearest craft. It names its version by seven bits and a checksum. Their replies, and any repeat, wait for a frame that goes anyway. Where there is no pause, a sensor with a backlog is answered at once | `letters`, `appends`, `usual_saves` |
 

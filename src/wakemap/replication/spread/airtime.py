@@ -32,7 +32,7 @@ _QUIET, _BUSY, _CROWDED, _FULL = 0.12, 0.4, 0.6, 0.8
 _SAVING_BEATS, _RESTING_BEATS = 1, 3
 _TURN = 1.2  # Times the length of its own frames.
 _TRAIN_BEATS, _LONG_BYTES = 0.45, 500
-PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 1000
+PROVED_FOR_S, MOST_PROVED_KBIT = 15.0, 900
 """See `probing`. Other uses may need the rest of a fast radio, unless its craft is told of it."""
 _RESERVE_S = 20.0
 _EMPTY_BYTES, _EMPTY_SHARE = 8, 0.5
