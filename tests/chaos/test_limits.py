@@ -13,11 +13,6 @@ PATROLS = (
     "--kbit 300 --loss 0.1 --motion patrol --world mixed --age 3 --boot 10 --warm-up 25"
     " --kbit-from 25 --up-s 1500 --stay 4 --seed 13"
 )
-AT_THE_LIMIT = pytest.mark.xfail(
-    reason="it takes about 30 s, and any change of the model or of timing moves that by 2",
-    raises=AssertionError,
-    strict=False,
-)
 pytestmark = pytest.mark.long
 
 
@@ -46,13 +41,7 @@ def within_30_s(pattern, said, at_worst_s):
     assert float(took[1]) <= 30
 
 
-@pytest.mark.parametrize(
-    "scenario",
-    [
-        pytest.param("heal", marks=AT_THE_LIMIT),
-        pytest.param("back", marks=AT_THE_LIMIT),
-    ],
-)
+@pytest.mark.parametrize("scenario", ["heal", "back"])
 def test_300_patrols_on_300_kbit_agree_in_30_s(scenario, tmp_path):
     said = run("air_model.py", *scenario.split(), *PATROLS.split(), "--cache", tmp_path)
     within_30_s(r"identical after (\d+) s", said, at_worst_s=42)
