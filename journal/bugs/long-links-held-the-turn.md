@@ -18,5 +18,7 @@ Going by the least round trip did not help (35.5 s), and nor did sparing radios 
 Ten of the 24 seeds were run again, among them the nine slowest. Those nine take 18 to 26 s, and the tenth went from 17 to 30. So these links remain near the limit.
 
 Each figure for that heal has two values because `radio_model.py` is not deterministic, and was not before: one seed takes one of a few courses. It is not the hash seed. We suspect the random keys of its handshakes.
+That proved right. When two craft say hello in the same hundredth of a second, the greater cookie goes on, which happens twice in that fleet's boot. The model now seeds the cookies' keys.
+With that, seeds 1 to 6 take 27.5, 29, 34.5, 27.5, 35.5 and 36.5 s, and one more byte in each save took seed 1 to 36 s. **So that heal misses 30 s half of the time.**
 
 Four was the only factor tried. The tangle is an ordinary test again, in `tests/replication/test_tangles.py`.

@@ -92,9 +92,8 @@ def test_a_craft_that_roams_has_at_most_twice_the_detail_of_one_that_patrols():
     assert roams <= 2 * patrols
 
 
-@known("answers to craft that lack wholes may borrow airtime, and then jam the channel")
-def test_answers_stay_fresh_while_a_third_of_the_fleet_catches_up(tmp_path):
-    line = Line(tmp_path, 12, 0, 64, None, reach=5, loss=0.1, codec=toy.bulky(12_000, 4000))
+def staleness_while_a_third_catches_up(folder, seed):
+    line = Line(folder, 12, seed, 64, None, reach=5, loss=0.1, codec=toy.bulky(12_000, 4000))
     away, near = line.boats[1::3], line.channel.near
     others = [boat for boat in line.boats if boat not in away]
 
@@ -115,6 +114,12 @@ def test_answers_stay_fresh_while_a_third_of_the_fleet_catches_up(tmp_path):
     for boat in away:
         boat.boot()
     worst_s = max(map(seconds_to_spread, others))
-    require(worst_s <= 60)
     line.seconds_until(lambda: line.agrees(line.boats))
+    return worst_s
+
+
+@known("answers to craft that lack wholes may borrow airtime, and then jam the channel")
+def test_answers_stay_fresh_while_a_third_of_the_fleet_catches_up(tmp_path):
+    worst_s = max(staleness_while_a_third_catches_up(tmp_path / str(n), n) for n in range(3))
+    require(worst_s <= 60)
     assert worst_s <= 10
