@@ -50,6 +50,13 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [Rolling upgrades](rolling-upgrades.md), and [a key for each operator](a-key-for-each-operator.md) | The roster names the format. A key follows from a name. |
 | [Shore stations](shore-stations.md), [backups and installing](backups-and-installing.md), and [lost cards](lost-cards.md) | A member that keeps no batch waits for nobody, and neither does a new one. |
 | [Where the time goes](where-the-time-goes.md) | Asked craft fuse, and cause the whole tail. |
+| [The list is closed](the-list-is-closed.md), [two harbours and a patrol](two-harbours-and-a-patrol.md), and [excuses from the truth](excuses-from-the-truth.md) | The last known wrong answers, and checkers that ask what their proofs do. |
+| [Own reviews wait for their map](own-reviews-wait-for-their-map.md) | A craft fuses its own change of detail before it publishes that, so no read waits. |
+| What [a fuse](what-a-fuse-costs.md), [a read](what-a-read-costs.md) and [an unread craft](an-unread-craft.md) cost | Their floors, and each change's gain. |
+| [Settling among shifts](settling-among-shifts.md), and [what a leap holds](what-a-leap-holds.md) | Craft that only recharge are not settled, and summaries are coded more tightly. |
+| [Names and headers](names-and-headers.md), and [the bytes of a save](the-bytes-of-a-save.md) | What real craft's bytes are for. Subtracting two summaries halved a save, and gave wrong answers. |
+| [Passing leaps on](passing-leaps-on.md), and [the tail of the delay](the-tail-of-the-delay.md) | After a partition a neighbour is sent what it must lack, unasked. |
+| [Daily tallies](daily-tallies.md) | Each craft seals a small raster a day, and stations add them up. |
 
 ## The rules that 0.8.0 changed
 
