@@ -85,17 +85,19 @@ A craft now needs no leap of a stream that it has sent, or on which it has seen 
 
 ## Results
 
-These have the final rules, and are one run each. Seed 13 is that of `tests/chaos/test_limits.py`, and seed 185601 is fresh. The earlier figures are from other commits, so they include the gains of smaller bodies and rarer settlings.
+These have the final rules, and each figure is one run. Seed 13 is that of `tests/chaos/test_limits.py`, and the others are fresh. The earlier figures are from other commits, so they include the gains of smaller bodies and rarer settlings.
 
 | Case | Bytes of a leap | Earlier, s | Now, s |
 |---|---|---|---|
 | `heal`, `fields12`, a day old, seed 185601 | 295 | About 50 | 30 |
-| `heal`, `mixed`, three hours old, seed 13 | 209 | 30 to 34 | 26 |
-| `back`, the same | 290 | 30 | 22 |
+| `heal`, `mixed`, three hours old, seed 13 | 209 | 30 to 34 | 26 and 27 |
+| `back`, the same | 290 | 30 | 22 and 20 |
 | `cut --duty 0.028`, the same | | 24 | 19 |
 | `heal`, `mixed`, new, seed 13 | | 52 | **47** |
+| `back`, `fields12`, a day old, seed 185602 | | 69 | 26 |
+| `stop`, the same | | 37 | 11 |
 
-Drafts took about **60 s** for a new fleet in `fields12`, whose leaps have 790 bytes, and 30 to **33 s** for `back` there. The old rules took 31 s for that `back`, so it gained nothing. The busiest channel of a heal carries a tenth more bytes than before.
+Drafts took about **60 s** for a new fleet in `fields12`, whose leaps have 790 bytes, and 30 to **33 s** for `back` there. The old rules took 31 s for that `back` on seed 11, so a return of many gained nothing from these rules. The busiest channel of a heal carries a tenth more bytes than before.
 
 ## Returns
 

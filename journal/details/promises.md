@@ -48,14 +48,14 @@ with 300 craft a day old unless said. A range covers several runs, and a single 
 | Event | Radio, kbit/s | Seconds |
 |---|---|---|
 | A ten-minute partition heals, among craft that stand | 300 | 24 to 29 |
-| The same, among patrols in the world `mixed` | 300 | 26 |
+| The same, among patrols in the world `mixed` | 300 | 26 to 27 |
 | The same, among patrols in `fields12` ([why](../passing-leaps-on.md)) | 300 | 29 to **31** |
 | The same, among new patrols in `mixed`; in `fields12` | 300 | **47**; **about 60** |
 | The same, in a fleet that is minutes old | 1,000; 2,000 | **33**; 20 to 23 |
 | The same, among 1,000 along 200 km | 1,000 | **42** |
 | All boot after a power cut | 300 | 23 to 26 |
 | A patrol answers after 25 minutes off | 300 | 10 to 17 |
-| A third of the patrols return at once, in `mixed`; in `fields12` | 300 | 22; 30 to **33** |
+| A third of the patrols return at once, in `mixed`; in `fields12` | 300 | 20 to 22; 26 to **33** |
 | A quarter of the fleet returns at once | 300 | **38**, though all answer by 30 |
 | An empty disk fills, among 100 craft | 500 | 15 to 25 |
 
