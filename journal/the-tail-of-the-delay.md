@@ -36,6 +36,9 @@ The worth is now 0.95, since at 0.9 a small dense fleet relayed 46% of all steps
 
 Both columns have the new words, and the second has a worth of 0.9. The strait of 1,000 craft was not run.
 
+**On a fresh seed, 185431, over 240 s, the p99 was 9.1 s** and the median 5.3. That run also had the shorter names and the leaps in trains of other entries, and the same recordings.
+Its busiest channel had 58 kbit/s, of which leaps were 11.8, saves and new keepers 18, and detail 4.7. The busiest craft was on the air for 3.0%. So the delay meets its target there, and the load and the duty do not.
+
 ## What was tried in a sketch
 
 A throw-away simulation flooded single steps over 36 of the patrols' topologies, in seconds. It had no returns and no other traffic, so its tail was 3 s too short, and it showed no gain for the words.
