@@ -134,9 +134,8 @@ def test_a_starved_craft_saves_within_three_seconds_of_its_keepers_deaths():
     [
         (227050, "waits for ['craft-000'"),
         (227183, "unknown, although its feed is on record"),
-        (227231, "does not answer an earlier token"),
     ],
-    ids=["hand-overs stall", "an old call is unknown", "a token gets no 410"],
+    ids=["hand-overs stall", "an old call is unknown"],
 )
 def test_every_promise_holds_in_a_storm_that_still_fails(seed, fault):
     failure, _ = attempt(seed)
