@@ -60,6 +60,23 @@ The best lead is one number in a boot's link: the rows that it dated before its 
 
 Our first margin gave a guessed watch 15% of further error. That was a wrong answer: three callers that share a lane out read a third, and two callers of one craft read double. A table now has a low and a high reading, as the map has, and `tests/history/test_days.py` holds four such cases. The high reading knows a caller's silences only by the hour.
 
+## The edges of a watch
+
+A raster first had one watched time, which was the seconds times the share of the square. So a square that was watched in part was scaled up as if it had been watched for part of the time. A polygon that ended 60 m beyond a lane made 12 vessels an hour read 36, with a margin of 26 to 62. New York's files did not show that, and an independent trial did.
+
+A raster now also has the seconds for which a square was *touched* at all, and its *reach*, which is the largest share that was watched at once. Each takes a byte, which is 0 away from a rim.
+
+| The traffic seen, over | Verdict |
+|---|---|
+| The weighted seconds | Right for a moving disc, and several times too high at a standing edge. It is now the high reading |
+| The touched seconds | Right at a standing edge. It would halve two sectors that abut, and read low under a moving disc. It is now the low reading |
+| **The weighted seconds over the reach, added up to at most the hours watched** | Chosen. A moving disc reaches whole squares, so its figure stays as it was |
+| A mask of the parts of each square | Not built. It alone could tell two parts that abut from one part that is watched twice. The latter now reads double, within its margin |
+
+A part is left out where a sensor of the same kind has watched the whole square as long. `tests/history/test_days.py` holds nine kinds of edge, each with the lane at three places in its square.
+
+A file that begins at midnight also had a watch that reached 35 s into the day before, which then read as watched and empty. A station now leaves out a raster that touches midnight, has no traffic, and watched no square for 90 s.
+
 ## Over the radio
 
 The trial put a tally on its craft's card. One of 2.2 kB then cost 30 kB at the busiest place, or 0.85 kbit/s for 300 a day, and our tallies are larger. It estimated 0.1 to 0.2 kbit/s for a route to one station.

@@ -12,7 +12,7 @@ from history.lanes import AN_HOUR, GATE, GRID, IN_ZONE, MONDAY, ZONE, scans
 from msgspec import structs
 
 from wakemap import gis, model
-from wakemap.batch import Batch, Disc
+from wakemap.batch import Batch, Disc, Polygon
 from wakemap.history import Grid, Recorder, places, summaries, tally
 from wakemap.history.archive import Archive
 from wakemap.history.past import Past
@@ -124,6 +124,45 @@ def test_a_patrol_that_passes_now_and_then_gives_the_whole_rate(ask):
     gate = ask(LINE, Craft().fold(map(within_range, scans(NOON, 320, 5))))
     assert gate["rightward"] == pytest.approx(AN_HOUR, rel=0.12)
     assert gate["watched_s"] < 0.6 * 3600 * gate["hours"]
+
+
+def cut(lane_y, water):
+    """The scans of a lane 40 m wide, by a sensor that sees a disc, or a band about the lane."""
+    for batch in scans(NOON, 40, 30):
+        batch = replace(batch, y=lane_y + batch.track * 37 % 41 - 20.0)
+        if isinstance(water, Disc):
+            own = Disc(6000, lane_y + water.y, water.range_m)
+            seen = np.hypot(batch.x - own.x, batch.y - own.y) < own.range_m
+        else:
+            south, north = (lane_y + its for its in water)
+            own = Polygon((2000, 10_000, 10_000, 2000), (south, south, north, north))
+            seen = (south <= batch.y) & (batch.y < north)
+        yield replace(batch[seen], watch=structs.replace(batch.watch, water=own))
+
+
+EDGES = {
+    "polygon": [(-900, 30)],
+    "river": [(-40, 40)],
+    "rim": [Disc(0, -2000, 2060)],
+    "abutting": [(-900, 30), (30, 900)],
+    "abutting_on_the_lane": [(-900, 0), (0, 900)],
+    "overlapping": [(-900, 30), (-900, 900)],
+    "overlapping_beside_the_lane": [(30, 900), (-900, 900)],
+    "one_edge_twice": [(-900, 30)] * 2,
+    "discarded": [(-900, 30), (30, 900)],
+}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("into_m", [25, 128, 230])
+@pytest.mark.parametrize("case", EDGES)
+def test_a_lane_at_the_edge_of_a_watch_is_within_its_margin(ask, case, into_m):
+    lane_y = 19 * GRID.square_m + into_m
+    craft = [Craft(k).fold(cut(lane_y, water)) for k, water in enumerate(EDGES[case])]
+    gate = ask(LINE, *craft, generations={1: 8} if case == "discarded" else {})
+    assert holds(gate["margins"]["rightward"], AN_HOUR)
+    if case != "one_edge_twice":  # It cannot be told from two parts that abut.
+        assert gate["rightward"] == pytest.approx(AN_HOUR, rel=0.15)
 
 
 def unsaid(batches):

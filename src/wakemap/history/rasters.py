@@ -18,12 +18,15 @@ from wakemap.area import Floats
 from wakemap.history.grid import Cover, Grid, Ints, Places
 
 WAYS = np.exp(2j * np.pi * np.arange(8) / 8)
-SECONDS, WATCHED, LAYERS = 8, 9, 10
+SECONDS, WATCHED, TOUCHED, REACH, LAYERS = range(8, 13)
 """The first eight layers are the metres sailed in each of the WAYS. Then come the seconds of
-vessels under way, and the seconds watched."""
+vessels under way, the seconds watched times the share of the square, the seconds for which any of
+it was watched, and the largest share that was watched at once."""
 
 _STEPS, _UNITS = 8, np.array([16.0] * 8 + [2.0])
 """A sealed sum of traffic takes a byte, with so many steps to a doubling beyond its unit."""
+_RIM_STEPS = np.array([4, 16])
+"""Likewise for `TOUCHED` over `WATCHED`, and for `REACH`."""
 _PARTS_OF_A_SQUARE, _MOST_PARTS = 4, 64
 _MOST_WAITING = 32
 _LZMA: Any = {
@@ -73,8 +76,10 @@ class PackedRaster(Struct, frozen=True, array_like=True):
         steps, hours, busy = data[:, :12].copy().view("<u4").T
         if self.most_s:
             sums = np.empty((len(data), LAYERS))
-            sums[:, :WATCHED] = _SCALE[data[:, 12:-1]] * _UNITS
-            sums[:, WATCHED] = self.most_s * (data[:, -1] / 255) ** 2
+            sums[:, :WATCHED] = _SCALE[data[:, 12:-3]] * _UNITS
+            sums[:, WATCHED] = self.most_s * (data[:, -3] / 255) ** 2
+            longer, smaller = np.exp2(data[:, -2:] / _RIM_STEPS).T
+            sums[:, TOUCHED], sums[:, REACH] = sums[:, WATCHED] * longer, 1 / smaller
         else:
             sums = data[:, 12:].copy().view("<f4").astype(float)
         return Raster(steps.cumsum(dtype=np.int64), sums, hours, busy)
@@ -93,7 +98,7 @@ class OpenRaster:
         self._raster = Raster(np.zeros(0, np.int64), np.zeros((0, LAYERS)), *marks)
         self._leeway, self._busy = np.zeros(3), list[tuple[Ints, NDArray[np.uint32]]]()
         self._rows: list[tuple[Places, Places, Floats]] = []
-        self._watches: list[tuple[Ints, Floats, int]] = []
+        self._watches: list[tuple[Ints, Floats, Floats, int]] = []
 
     @classmethod
     def of(cls, grid: Grid, packed: PackedRaster) -> "OpenRaster":
@@ -114,21 +119,23 @@ class OpenRaster:
         self._busy.append((at, np.exp2((t[inside] - self._start) // 3600).astype(np.uint32)))
         self._leeway += leeway
 
-    def watch(self, water: Cover, from_t: float, until_t: float) -> None:
+    def watch(self, water: Cover, duty: Floats | float, from_t: float, until_t: float) -> None:
+        """`duty` is the share of that time for which each square was watched."""
         from_s, until_s = from_t - self._start, until_t - self._start
         self._first_s, self._last_s = min(self._first_s, from_s), max(self._last_s, until_s)
         hours = (1 << math.ceil(until_s / 3600)) - (1 << int(from_s // 3600))
-        self._watches.append((water[0], water[1] * (until_s - from_s), hours))
+        self._watches.append((*water, np.asarray(duty * (until_s - from_s)), hours))
         if len(self._watches) >= _MOST_WAITING or len(water[0]) * 8 > self._grid.size:
             self._add_up()
 
     def watch_as_before(self, water: Ints) -> None:
         """Takes these squares, and all its others, for watched as long as any has been."""
         if not np.isin(water, self._raster.squares, assume_unique=True).all():
-            self._watches.append((water, np.zeros(len(water)), 0))
+            self._watches.append((water, np.ones(len(water)), np.zeros(len(water)), 0))
             self._add_up()
             _, sums, hours, _ = self._raster
-            sums[:, WATCHED], hours[:] = sums[:, WATCHED].max(), np.bitwise_or.reduce(hours)
+            sums[:, WATCHED:] = sums[:, WATCHED:].max(axis=0)
+            hours[:] = np.bitwise_or.reduce(hours)
 
     def _add_up(self) -> None:
         old, (sailed, layers, amounts) = self._raster, self._drawn()
@@ -148,9 +155,12 @@ class OpenRaster:
         new.hours[place[old.squares]], new.busy[place[old.squares]] = old.hours, old.busy
         for some, bits in self._busy:
             np.bitwise_or.at(new.busy, place[some], bits)
-        for water, seconds, hours in self._watches:
-            new.sums[place[water], WATCHED] += seconds
-            new.hours[place[water]] |= hours
+        for water, shares, seconds, hours in self._watches:
+            at = place[water]
+            new.sums[at, WATCHED] += shares * seconds
+            new.sums[at, TOUCHED] += seconds
+            new.sums[at, REACH] = np.maximum(new.sums[at, REACH], shares)
+            new.hours[at] |= hours
         self._raster, self._rows, self._watches, self._busy = new, [], [], []
 
     def _drawn(self) -> tuple[Ints, Ints, Floats]:
@@ -177,7 +187,10 @@ class OpenRaster:
         else:
             most_s = float(sums[:, WATCHED].max(initial=1e-9))
             traffic = _STEPS * np.log2(1 + sums[:, :WATCHED].clip(0) / _UNITS)
-            levels = np.c_[traffic, 255 * np.sqrt(sums[:, WATCHED] / most_s)]
+            watched_s, touched_s, reach = sums[:, WATCHED:].clip(1e-12).T
+            rims = _RIM_STEPS * np.log2(np.c_[touched_s / watched_s, 1 / reach])
+            rims[:, 0] += 0.4  # It bounds the traffic from below, so it is rather too long.
+            levels = np.c_[traffic, 255 * np.sqrt(watched_s / most_s), rims]
             codes = np.rint(levels).clip(0, 255).astype(np.uint8)
         where = np.c_[np.diff(squares, prepend=0), hours, busy].astype("<u4").view(np.uint8)
         plain = np.hstack([where, codes]).T.tobytes()

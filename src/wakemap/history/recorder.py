@@ -101,7 +101,7 @@ class _Open:
                 )
                 self._raster(day, kind).doubt(places[at], batch.t[at], leeway)
             self._raster(day, kind).sail(places[at], ways[at], seconds[at])
-        water, spans = self._watched(seen)
+        water, duty, spans = self._watched(seen)
         for from_t, until_t in spans:
             for day in range(self._grid.day(max(from_t, 0)), self._grid.day(until_t) + 1):
                 part = max(from_t, self._grid.start(day)), min(until_t, self._grid.start(day + 1))
@@ -109,7 +109,7 @@ class _Open:
                     days.setdefault(day, 0)
                     if not (batch.watch or seen.moves):
                         self._raster(day, kind).watch_as_before(water[0])
-                    self._raster(day, kind).watch(water, *part)
+                    self._raster(day, kind).watch(water, duty, *part)
         for day, rows in days.items():
             had = self.days.get(day, (0, 0))
             self.days[day] = had[0] + 1, had[1] + rows
@@ -119,15 +119,17 @@ class _Open:
             self._rasters[day, kind] = OpenRaster(self._grid, day, kind)
         return self._rasters[day, kind]
 
-    def _watched(self, seen: model.Seen) -> tuple[Cover, tuple[tuple[float, float], ...]]:
+    def _watched(
+        self, seen: model.Seen
+    ) -> tuple[Cover, Floats | float, tuple[tuple[float, float], ...]]:
         batch, (spans, squares) = seen.batch, seen.added
         if batch.watch is None:
-            return self._guessed_water(batch, seen.moves), self._guessed_spans(batch, spans)
+            return self._guessed_water(batch, seen.moves), 1, self._guessed_spans(batch, spans)
         if isinstance(water := batch.watch.water, Squares):
             centres, seconds = squares or (np.zeros(0, complex), np.zeros(0))
             shares = seconds / max(batch.watch.seconds, 1e-9)
-            return _of_squares(self._grid, centres[shares > 0], shares[shares > 0]), spans
-        return grids.watched(self._grid, water), spans
+            return *_of_squares(self._grid, centres[shares > 0], shares[shares > 0]), spans
+        return grids.watched(self._grid, water), 1, spans
 
     def _guessed_water(self, batch: Batch, moves: bool) -> Cover:
         """The box around its rows. If its sensor stands still, that is around all so far."""
@@ -163,13 +165,16 @@ def _by_day(grid: Grid, t: Floats) -> Iterator[tuple[int, NDArray[np.bool_]]]:
         left = left & ~its
 
 
-def _of_squares(grid: Grid, centres: Places, shares: Floats) -> Cover:
+def _of_squares(grid: Grid, centres: Places, shares: Floats) -> tuple[Cover, Floats]:
+    """The water, and the share of the time for which each of its squares was watched."""
     across = max(int(SQUARE_M // grid.square_m), 1)
     steps = SQUARE_M * ((np.arange(across) + 0.5) / across - 0.5)
     at, inside = grid.squares((centres[:, None] + (steps + 1j * steps[:, None]).ravel()).ravel())
     at, number = np.unique(at, return_inverse=True)
     part = (SQUARE_M / across / grid.square_m) ** 2
-    return at, part * np.bincount(number, shares.repeat(across**2)[inside], len(at)).astype(float)
+    count = np.bincount(number, minlength=len(at))
+    duty = np.bincount(number, shares.repeat(across**2)[inside], len(at)) / count
+    return (at, part * count), duty
 
 
 class Recorder:

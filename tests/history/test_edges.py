@@ -1,4 +1,4 @@
-"""Known bugs of past days at the edges of a watch, in space and in time."""
+"""Past days at the edges of a watch, in space and in time."""
 
 import csv
 import subprocess
@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from history.asking import station
 from history.lanes import GRID, MONDAY
-from open_bugs import known, require
+from open_bugs import require
 
 from wakemap.client import Sensor
 
@@ -38,7 +38,6 @@ def command(*words):
     require(subprocess.run(line, capture_output=True).returncode == 0)
 
 
-@known("a square that is watched in part is taken to be watched for part of the time")
 def test_a_lane_just_inside_a_stated_watch_is_within_its_margin(make_fleet):
     fleet = make_fleet(3, shore=1)
     south, north = LANE_Y - 1000, LANE_Y + 60
@@ -63,7 +62,6 @@ def write(path, table):
     return path
 
 
-@known("a file's watch begins before its first row, and so on the day before")
 def test_the_day_before_a_file_that_begins_at_midnight_is_not_watched(make_fleet, tmp_path):
     fleet = make_fleet(3, shore=1)
     file = write(tmp_path / "day.csv", rows(START, START + 7200))
