@@ -174,7 +174,7 @@ def _of_squares(grid: Grid, centres: Places, shares: Floats) -> tuple[Cover, Flo
     part = (SQUARE_M / across / grid.square_m) ** 2
     count = np.bincount(number, minlength=len(at))
     duty = np.bincount(number, shares.repeat(across**2)[inside], len(at)) / count
-    return (at, part * count), duty
+    return (at, part * count.astype(float)), duty
 
 
 class Recorder:

@@ -49,8 +49,8 @@ class _Guesses:
 
     def __init__(self, grid: Grid) -> None:
         self._grid = grid
-        self.used_s, self.longest_s = np.zeros((2, grid.size))
-        """Of those that had traffic there: the time of all, and the longest."""
+        self.used_s, self.reached_s, self.longest_s = np.zeros((3, grid.size))
+        """Of those with traffic there: the time of all, that over their reach, and the longest."""
         self.every_s, self.quiet_s = np.zeros((2, grid.size))
         """The same, with those that had none."""
         self.least, self.most = np.zeros((2, grid.size))
@@ -72,7 +72,8 @@ class _Guesses:
         fewer, more = np.divide(others, weighed) if weighed else (1, 1)
         self.least += seconds * fewer
         self.most += seconds * more * idle.clip(1)
-        self.used_s += reached_s * (seconds > 0)
+        self.used_s += watched_s * (seconds > 0)
+        self.reached_s += reached_s * (seconds > 0)
         self.every_s += touched_s
         self.longest_s = np.maximum(self.longest_s, watched_s * (seconds > 0))
         self.quiet_s = np.maximum(self.quiet_s, watched_s)
@@ -125,7 +126,7 @@ def table(grid: Grid, rasters: Iterable[tuple[int, PackedRaster]]) -> Table:
     watched_s = stated_s + guesses.used_s
     watched_s = np.where(watched_s > 0, watched_s, guesses.quiet_s).clip(1e-9)
     span_s = np.minimum(3600.0 * np.bitwise_count(marks), (last_s - first_s).clip(0))
-    best_s = np.maximum(watched_s, np.minimum(reached_s + guesses.used_s, span_s))
+    best_s = np.maximum(watched_s, np.minimum(reached_s + guesses.reached_s, span_s))
     span_s *= best_s >= np.minimum(_GLIMPSE_S, _GLIMPSE * span_s)
 
     # What is not sure to have seen every vessel may have watched for nothing beyond the longest.
