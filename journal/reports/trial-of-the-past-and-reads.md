@@ -3,7 +3,7 @@
 A tester who wrote none of them tried three designs on real craft, from the manual, with scripts of its own. The code was that of 2098fd83 to 9fbecac7.
 The source was read only to explain a result, and to count held reviews. All craft were on direct links, on five cores of a busy machine, so no time here is a benchmark. Each case ran once.
 
-No fault lost a saved batch or counted a row twice. Three answers were wrong.
+No fault lost a saved batch or counted a row twice. Three answers were wrong, and all three were still open when the trial ended. Each has a test that is expected to fail.
 
 ## What did not hold
 
