@@ -3,7 +3,7 @@
 A tester who wrote none of them tried three designs on real craft, from the manual, with scripts of its own. The code was that of 2098fd83 to 9fbecac7.
 The source was read only to explain a result, and to count held reviews. All craft were on direct links, on five cores of a busy machine, so no time here is a benchmark. Each case ran once.
 
-No fault lost a saved batch or counted a row twice. Three answers were wrong, and all three were still open when the trial ended. Each has a test that is expected to fail.
+No fault lost a saved batch or counted a row twice. Three answers were wrong. The two of past days were [mended and tried again](#after-the-mend), and the third is open.
 
 ## What did not hold
 
@@ -36,6 +36,13 @@ Counts stayed exact, and the zone had its 16 vessels. Release 0.8.0 does the sam
 
 The likely cause is in `model/fuse/listing.py`. Its first round takes all of a craft's other lanes for the crowd, and if no lane passes then, no later round differs.
 That was read, and not tried. The test is `tests/model/test_open_crossing_lanes.py`, which is expected to fail.
+
+## After the mend
+
+The edges, the discards and the four daily files ran again on 30284012. All 21 margins held, and the gates at edges read 12.1 to 13.1 for 12. The discards' margins held too, and no day before a file was watched.
+
+The mend widened margins where nothing had been wrong. For a clean file on four craft, a gate's low edge fell from 49 to 29 for 60 passages, and a zone's from 35 to 0 for 68 vessel-hours.
+Watches that were stated now get the cause `guessed_watch` at their edges, whose remedy in the manual is to state a watch.
 
 ## Past days
 
