@@ -95,7 +95,8 @@ def _counted(
     for own in by_craft.values():
         for packed, (at, sums, *_) in own:
             reach, others_s = sums[:, REACH], whole_s[packed.kind, at]
-            sums[(reach < 1) & (others_s * reach >= 0.9 * sums[:, WATCHED])] = 0
+            is_part = (reach < 1) & (sums[:, WATCHED] > 0)  # A way may begin beyond the watch.
+            sums[is_part & (others_s * reach >= 0.9 * sums[:, WATCHED])] = 0
     return by_craft.values()
 
 
