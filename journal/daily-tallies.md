@@ -75,6 +75,8 @@ A raster now also has the seconds for which a square was *touched* at all, and i
 
 A part is left out where a sensor of the same kind has watched the whole square as long. `tests/history/test_days.py` holds nine kinds of edge, each with the lane at three places in its square.
 
+New York's week, as one file, errs as before: 9.3% at gates and 6.1% in zones. Its margins grew from 41% to 44% and from 24% to 26%, and its archives by 2%. A first version also left out the ways that begin in a neighbour's squares, and erred by 10.6% and 6.8%.
+
 A file that begins at midnight also had a watch that reached 35 s into the day before, which then read as watched and empty. A station now leaves out a raster that touches midnight, has no traffic, and watched no square for 90 s.
 
 ## Over the radio
