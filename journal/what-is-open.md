@@ -2,11 +2,20 @@
 
 This is the working list for whoever carries on. [Known issues](../docs/known-issues.md) has the open bugs with their tests, and this page adds the order and the leads. Delete each line as it is done.
 
-Fresh seeds begin at 185000 for worlds, and at 227000 for storms.
+Fresh seeds begin at 188000 for worlds, and at 240000 for storms.
 
 ## Losses and wrong answers
 
-[The list is closed](the-list-is-closed.md). Four of its cases were closed by judgement, and not by the letter: seeds 160164 and 185043 as the tail of a 95% margin, courses under 5 degrees off as a tolerance, and the rest of `match` as a rate.
+**Two wrong answers were met after the list was closed. They come before any more speed work.**
+
+| What | Lead |
+|---|---|
+| Ten thin lanes across one craft's water unlist one another, as they did in 0.8.0 | `is_pattern` in `listing.py` starts from an empty list, so each lane has all others for its crowd |
+| A past day takes a square that a watch only touches for watched throughout | Carry the rasters' `REACH` into the tables, and weigh `watched` by it |
+
+Beside those, a past day that nobody watched has the margin `[0, 0]`, and a stated watch's edge can have the cause `guessed_watch`. Neither has a test.
+
+[The earlier list is closed](the-list-is-closed.md). Four of its cases were closed by judgement, and not by the letter: seeds 160164 and 185043 as the tail of a 95% margin, courses under 5 degrees off as a tolerance, and the rest of `match` as a rate.
 The proofs leave out a 0.8.0 feeder's `watch.booted`, and batches whose list of boots and partial sum are both gone, which could be counted without their rows.
 Of thirty swept harbours that missed their margins more than once, 28 are untraced. `radar` reads 0.88 of its vessels in two worlds.
 
@@ -20,24 +29,39 @@ These fall short of their targets:
 
 ## Reads
 
-**Forty operators among 300 patrols still lose 7 to 53% of their queries,** for 87%, and more batches are refused than before ([the timing](reads-from-a-cut.md#the-second-timing)).
+[The two commands](where-the-time-goes.md#the-two-commands-after-the-work-on-reads) drop nothing. [Forty operators](own-reviews-wait-for-their-map.md#among-300-real-craft) were timed once, before the last changes. The one quiet run dropped no warm query, and the two on a busy host 2 and 20%.
 
-1. Reads wait for a fuse after their craft's own review. [A patch](patches/own-reviews-held-back.patch) took p99 from 369 to 52 ms, and is not in because it changes when a review is published.
-2. Unread craft take over half of the machine, and have not been touched.
-3. A fifth of a core cannot answer five reads a second. With twenty pages open a craft has 252 to 258 MB, for a limit of 256.
-4. `short_boots_pile_up_replay` fails as on 0.8.0, since `Learners._replay_s` starts at 0 in each boot.
-5. [Worse than 0.8.0](where-the-time-goes.md#the-two-commands-again-with-reads-from-a-cut): a new fleet of 300 patrols refuses about five times as many batches in its first seconds, the slowest 1% of batches take twice as long to show everywhere, and 10,000 points take twice as long on a full machine. Standing craft sent 42 kbit/s for 29, perhaps only because they kept up.
-
-The benchmark now times a save from its submission, and its `--core-share` is kinder. Time old code only under the new harness. 1,000 craft have not run.
+1. The fleet takes 21 cores with forty operators, for 14. [An unread craft](an-unread-craft.md) takes about 55 ms a second, for 35. Its second fold, for the boot's piece, is the best lead.
+2. A point's p50 is 14 ms, for 10. [A fuse](what-a-fuse-costs.md) still samples a whole stream for one changed stay.
+3. In its first 30 s a fleet drops 5% of its queries, and refuses more batches than 0.8.0 did.
+4. The slowest 1% of batches take about 3 s to show everywhere among patrols, where 0.8.0 took 1.8.
+5. The largest craft had 359 MB, for 220, which is untraced. An open page takes a craft to between 247 and 268 MB, so the outside script on that passes three times in five.
+6. On a fifth of a core a point's p99 is 386 to 451 ms, and the first read takes 6 to 14 s. 10,000 points take 0.6 to 0.9 s, for 0.5.
+7. Not run: day-old patrols, killed craft, an enforced 256 MB, reads on radios, the first release beside this one, and 1,000 craft.
 
 ## Radios
 
-Not begun. Several tests lie within seconds of their 30 s, and record their traffic through the model, so **any change of the model can turn them red.**
+The targets are not met. [Benchmarks](../docs/benchmarks.md#radios) has the figures.
 
-- Cuts at gaps once made day-old bodies up to 70% larger. [That is mended](gaps-in-cells.md#a-gap-that-others-sail), but the steps of `overlap`, which had grown from 9.4 to 14.9 bytes, were not measured again.
-- The bytes of cells that name berths, and of the questions that a craft with a new card asks, were not measured on the air.
-- `benchmarks/radio_model.py` is not deterministic: one seed has two courses. The source is not found.
-- Storm 226168 needs 31 s, for 30, to save repeats through one relay.
+1. Day-old patrols take 58 kbit/s in simulation, for 45, and are on the air for 3.0% of the time, for 2.8. `--raw-frames` would take off about 6, but is off by default. **They have not run on 300 real craft:** ageing takes up to eight minutes for each commit.
+2. [The boot's piece](the-bytes-of-a-save.md) is the largest part of a save. Deriving it by subtraction gained 6 kbit/s, and gave wrong answers. [Ordinals for names, and columns for leaps](names-and-headers.md) are not built.
+3. A young fleet's load is detail, and wholes for craft that take off. Its leaps have 790 bytes, and [a heal in 30 s](passing-leaps-on.md) needs under 300. A day-old heal takes 29 to 31 s.
+4. Craft that change sector take 216 kbit/s in simulation, for 70. Keepers without a base would still leave 175, so their bodies must shrink.
+5. An old fleet that boots all at once refuses batches at first. A new lane among young patrols can take 108 s to be listed.
+6. Not run: a whole hour, the strait, ten real minutes of partition, and a heal on 300 real craft.
+
+`test_limits.py`'s heal of 50 craft on direct links passes by its seed. Three seeds of six take 34 to 37 s, and one more byte in a save flips it.
+Storm 226168 needed 31 s, for 30, to save repeats through one relay.
+
+## The map's past
+
+[Daily tallies](daily-tallies.md) are built, and [were tried from the manual](reports/trial-of-the-past-and-reads.md).
+
+- Not begun: named places, the log of events and its alerts, `report`, the page's dates, and `gaps`. `Gathering.ask` gives a place's days.
+- `missing` says too much. On radios it lists every day while batches flow, and a lost disk marks all of that craft's earlier days for good.
+- Fetching over radios is unproven among 300 craft, where a station in a corner got one reply of six. The last mends ran only among 75.
+- A year of the whole area by day takes 1.3 to 1.5 s, and its density by month up to 3 s. A retired craft hands over no tallies.
+- The mend of edges widened the margins of clean files, and a patrol's tally was not measured after it.
 
 ## Running a fleet
 
@@ -46,21 +70,22 @@ Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operat
 - With a sunk craft, a keeper's memory rises by 0.1 MB a day, and does not level off. The simulated year was stopped at day 288.
 - An empty station with only a radio needs 109 s among 300 craft, for a target of 30. Stations have not run among patrols.
 - The test of upgrades changes every message, but no card, summary or body. Real systemd and the Containerfile are untried.
-- `status` and `/healthz` do not show that a craft refuses batches for a forgotten discard. The page and the Python client cannot name a pattern.
-- Not begun: the map's past, places, the library, and the final check.
+- The page and the Python client cannot name a pattern.
+- Not begun: the library, and the final check.
 
 ## Tests and structure
 
-- **The source grew by another 4,300 lines.** Outside `lab` it has about 67,900, with the page's files and the kernels, for a limit of 61,000. Since 5e31211c, 6,000 lines were added and 1,700 deleted.
-  Waiting events, fusing ahead, learning apart, holding discards back and four live detectors went. The mend beside a lost page, gaps, berths, lapses, replays and tickets each stand beside the older rules.
-- **Three checks ask less than before,** each for a case with a proof. A further independent reading found each wider than that proof, and they are yet to be narrowed:
-  `_beyond_telling` does not tie the lost page to the excused craft, and trusts the product's `doubted`. `Storm._settle` gives unrelated disagreements more time once any craft refuses for a lost page. `_cannot_be_told` trusts the product's `heard_by`.
-- **Two promises are weaker.** A craft with a bad disk on a new machine saves nothing until it knows of all discards, even in a fleet that has had none. A craft that is being read may show another's new shape up to 10 s later.
+- **The source has about 73,200 lines** outside `lab`, with the page's files and the kernels, for a limit of 61,000. Since c1838d8c, 7,400 lines were added and 1,600 deleted. The past is 2,900 of them. The kernels are at their limit of 1,500.
+- [The three excuses of the simulation](excuses-from-the-truth.md) are narrowed. That for a lost page still accepts any lost page of that craft, and the half second of a discard's heir is chosen, and not proved.
+- Three of 422 fresh storms fail, with no loss or double. Storm 227231 showed an old token without a 410 at 276e2fbc, and has taken another course since, so that bug has no test.
+- [Seven promises are weaker or new](reports/trial-of-radios-and-saving.md#the-promises-that-got-weaker). The largest: while over 15 craft are off, their streams settle after a day, where the interface says ten minutes.
+  A craft with a bad disk on a new machine still saves nothing until it knows of all discards, and a craft that is being read may still trail by 10 s.
+- `test_replies_under_faults.py` now runs only the path of large fleets. The feeder knows one refusal by its words, "this feed belongs to".
 - Several tests of the feeder now send vessels at rest, which is an easier workload. `feeder/test_waiting_reports.py` covers vessels under way.
-- No independent trial on real craft covered the feeder's tickets, or the model's changes: tides, gaps, berths, margins and `match`.
+- No independent trial on real craft covered the model's changes (tides, gaps, berths, margins, sketches and `match`), or the rules of radios that begin at 150 craft.
 - No test patches a private constant. Some still replace private functions, and the mutants do so on purpose.
 - Tests of delivery were searched for assertions on the learned map. Six remain whose batches depend on real timing, and belong on recorded ones: four in `feeder/test_shared_water.py`, and one each in `test_machines.py` and `test_restores.py`.
 - The suite has not passed three times running. `long-partition` failed once at a load of 160, when a sensor was still saving its backlog 27 s after the heal.
 - Not begun: effects as one value, the split of `model/publish/` and `members/`, aiohttp's public server, the field's words, and moving the specifications of `details/` into the manual. "Piece" has three meanings in the code, and "ledger" two.
 - Three open bugs have no failing test: dropped queries, the stall of a merge of scattered repeats, and news that takes 30 s on narrow, lossy links.
-- `docs/benchmarks.md` still has 0.8.0's figures. The README's two commands have not run on two cores.
+- Most of the radios' figures in `docs/benchmarks.md` are still 0.8.0's. The README's two commands have not run on two cores.
