@@ -54,3 +54,14 @@ A step of `overlap` took 14.9 and 19.7 bytes, for 9.4 and 14.3. On the first see
 
 The rule for few rows had taken 60 both as their number and as the ratio to the larger piece. A piece of nine rows could then join two lanes of 480, and one of forty seeds in `tests/model/test_odd_sensors.py` listed six lanes for eight.
 The ratio is 20 again, as in 0.8.0. The worlds were not scored after that, nor after [the last change of the cuts at gaps](gaps-in-cells.md#a-gap-that-others-sail).
+
+## A third draw
+
+Seeds 186700 to 186702 were scored at 30930813, after the work on reads and most of that on radios. The sketches of wide pieces came later, and were [scored apart](what-a-leap-holds.md).
+
+| Code | Exact | RMSE, m/s | `cov`; `mean_cov` hold | Bytes a step |
+|---|---|---|---|---|
+| 30930813 | **79 of 87** | 0.137 | 0.96; 0.99 | 3.3 |
+| 0.8.0 | 80 of 87 | 0.138 | 0.96; 0.99 | 3.3 |
+
+That misses the target by one. The two differ in one world of the kind `rare`, whose three worlds err by 0.253 m/s for 0.124. It is not traced. `tide` errs by 0.108 for 0.178.

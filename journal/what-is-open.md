@@ -23,8 +23,8 @@ These fall short of their targets:
 
 - Margins of stated watches are about as in 0.8.0, but New York's gates are not: 28.0% for 27.2%, and 41% when it is fed as a file. Near berths they reach 89%.
 - Craft that share a lane out, and state no watch, still read half, within the margin.
-- 81 of 87 worlds are exact, but that is a second draw after a fix. The first gave 78, where 0.8.0 had 80. [Lanes that coincide](exact-worlds.md) are not mended.
-- The sweeps, the worlds' score, the 4,000 storms and the bug scripts all ran before the last changes. Many scripts that use `feed` have not run on today's feeder, nor has the main job with 16 craft.
+- [79 of 87 fresh worlds are exact](exact-worlds.md#a-third-draw), for a target of 80, where 0.8.0 has 80. The three draws gave 78, 81 and 79. One world of the kind `rare` is worse than in 0.8.0, and is untraced.
+- The sweeps, the 4,000 storms and the bug scripts all ran before the last changes. Many scripts that use `feed` have not run on today's feeder, nor has the main job with 16 craft.
 - On New York as a live source, 1,031 of 25,970 rows wait over 30 s for their check. In 0.8.0 none did.
 
 ## Reads

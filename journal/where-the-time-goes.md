@@ -130,3 +130,13 @@ They ran in the same way, after [reads came from a cut](reads-from-a-cut.md). Ev
 
 The host was busy during the first pair of the standing runs. The old code's sensors ran over 30 s late there, so it carried less load, which may explain its fewer bytes and part of the gain in freshness.
 The longer tail of freshness among patrols is the cut's price: an asked craft shows a new shape only with its next map. The refusals after a start, and the slower large reads, are untraced.
+
+## The two commands after the work on reads
+
+They ran in turn with 0.8.0, three times each. Every count was exact. Times are in milliseconds, in the order of the runs.
+
+| | 90056d54 | fdd38a6e |
+|---|---|---|
+| Patrols: points dropped, of 350 | 249, 239, 229 | 0, 0, 0 |
+| Patrols: a point's p99 | Never | 35, 36, 40 |
+| Standing: a point's p99 | 9,962, 3,265, 3,271 | 58, 55, 54 |
