@@ -47,3 +47,36 @@ Our first guesses were wrong: that craft which are off from the start show no ca
 
 One run on a machine with a load of 250 gave a plausible 61 kbit/s, while its sensors were 120 s late. `nice` did not help. Read the line `harness` before any other.
 A run with `--age 6 --apart 1500` and 220 s of patrols was cut off after ten minutes, with no figures. Seed 113103 leaves one standing craft without two neighbours, and `bench` refuses it.
+
+## A new fleet of patrols, after the work on radios
+
+```sh
+wakemap bench --craft 300 --world patrol --range-km 5 --loss 0.1 --kbit 300 --operators 0 --no-maps --seconds 210 --warm-up 60 --seed 185777
+```
+
+That ran in turn with 0.8.0, three times each, and every count was exact. Only the third pair had a quiet host. The window is 150 s, which is shorter than the 240 s that the target asks for.
+
+| | 90056d54 | 64b8d534 |
+|---|---|---|
+| The busiest channel after the first minute, kbit/s | 67.7, 66.6, 63.3 | 64.4, 62.5, 59.8 |
+| In the first minute | 104, 107, 100 | 101, 97, 101 |
+| On the air after the first minute; in it, % | 3.5, 2.7, 2.8; 5.0, 5.1, 4.8 | 3.1, 2.9, 2.5; 4.4, 4.6, 4.7 |
+| The delay's p99 after the first minute; in it, s | 12.3, 10.3, 10.3; 25.8, 25.8, 25.6 | 10.0, 9.4, 9.3; 22.5, 20.6, 21.5 |
+| Batches refused after the first minute; in it | 7, 0, 0; 21, 10, 19 | 1, 0, 0; 39, 20, 20 |
+| Agreement after the stop, s | 3.4, 4.3, 3.1 | 7.2, 3.2, 3.2 |
+
+**The ranges of the load overlap, so a new fleet has no proven gain.** It has had few settlings to lose. Of the last run's 60 kbit/s, detail was 15.7, headers 12.2, wholes 7.9, names 7.8, the saves' heads 4.6 and counts 3.0.
+
+## Day-old patrols, once
+
+The same command ran once at d2b87e58 on an idle machine, with `--age 24 --seconds 285 --warm-up 45 --seed 187001`. **0.8.0 did not run beside it.** Its 82 to 85 kbit/s were of a three-hour-old fleet, over a shorter window, and so do not give the gain.
+
+| | The first 45 s | The next 240 s |
+|---|---|---|
+| The busiest channel; the median one, kbit/s | 95; 62 | 45.1; 29 |
+| The busiest craft's time on the air | 4.7% | 2.05% |
+| The delay's p99, s | 26 | 9.3 |
+| Batches refused | 96 | 7, the last at 95 s |
+
+Every count was exact, and the running craft agreed within 3.7 s of the stop. Headers took 11.0 kbit/s of the busiest channel, names 7.2, detail 6.3, the boot's piece 3.9, counts 3.3 and listings 3.2.
+The model gives 58 for such a fleet. That gap is not traced, but this run's craft had all just booted, and its worst ten seconds had 121 kbit/s.

@@ -37,16 +37,16 @@ These fall short of their targets:
 3. In its first 30 s a fleet drops 5% of its queries, and refuses more batches than 0.8.0 did.
 4. The slowest 1% of batches take about 3 s to show everywhere among patrols, where 0.8.0 took 1.8.
 5. The largest craft had 359 MB, for 220, which is untraced. An open page takes a craft to between 247 and 268 MB, so the outside script on that passes three times in five.
-6. On a fifth of a core a point's p99 is 386 to 451 ms, and the first read takes 6 to 14 s. 10,000 points take 0.6 to 0.9 s, for 0.5.
+6. On a fifth of a core a point's p99 is 386 to 451 ms, and the first read takes 6 to 14 s. 10,000 points take 1.1 s among 300 real patrols, and 2.7 among standing craft, for 0.5.
 7. Not run: day-old patrols, killed craft, an enforced 256 MB, reads on radios, the first release beside this one, and 1,000 craft.
 
 ## Radios
 
 The targets are not met. [Benchmarks](../docs/benchmarks.md#radios) has the figures.
 
-1. Day-old patrols take 58 kbit/s in simulation, for 45, and are on the air for 3.0% of the time, for 2.8. `--raw-frames` would take off about 6, but is off by default. **They have not run on 300 real craft:** ageing takes up to eight minutes for each commit.
+1. [Day-old patrols](three-hundred-real-craft.md#day-old-patrols-once) took 45.1 kbit/s in one run of 300 real craft, for 45, and refused 103 batches. 0.8.0 has not run beside that. The model gives 58, and the gap is untraced. `--raw-frames` would take off about 5, but is off by default.
 2. [The boot's piece](the-bytes-of-a-save.md) is the largest part of a save. Deriving it by subtraction gained 6 kbit/s, and gave wrong answers. [Ordinals for names, and columns for leaps](names-and-headers.md) are not built.
-3. A young fleet's load is detail, and wholes for craft that take off. Its leaps have 790 bytes, and [a heal in 30 s](passing-leaps-on.md) needs under 300. A day-old heal takes 29 to 31 s.
+3. [A new fleet on real craft](three-hundred-real-craft.md#a-new-fleet-of-patrols-after-the-work-on-radios) takes 60 to 64 kbit/s after its first minute, and 100 in it, which is no proven gain over 0.8.0. Its load is detail, and wholes for craft that take off. Its leaps have 790 bytes, and [a heal in 30 s](passing-leaps-on.md) needs under 300. A day-old heal takes 29 to 31 s.
 4. Craft that change sector take 216 kbit/s in simulation, for 70. Keepers without a base would still leave 175, so their bodies must shrink.
 5. An old fleet that boots all at once refuses batches at first. A new lane among young patrols can take 108 s to be listed.
 6. Not run: a whole hour, the strait, ten real minutes of partition, and a heal on 300 real craft.

@@ -133,10 +133,27 @@ The longer tail of freshness among patrols is the cut's price: an asked craft sh
 
 ## The two commands after the work on reads
 
-They ran in turn with 0.8.0, three times each. Every count was exact. Times are in milliseconds, in the order of the runs.
+They ran in turn with 0.8.0, three times each. Every count was exact. Times are in milliseconds, in the order of the runs. The host took some of the machine during the first run of 0.8.0.
 
-| | 90056d54 | fdd38a6e |
+| Patrols, with four operators | 90056d54 | fdd38a6e |
 |---|---|---|
-| Patrols: points dropped, of 350 | 249, 239, 229 | 0, 0, 0 |
-| Patrols: a point's p99 | Never | 35, 36, 40 |
-| Standing: a point's p99 | 9,962, 3,265, 3,271 | 58, 55, 54 |
+| Queries dropped, of 700 | 499, 464, 467 | 0, 0, 0 |
+| A point, p50; p99 | Never | 10, 11, 10; 35, 36, 40 |
+| A list, p50; p99 | Never | 5, 6, 5; 27, 27, 33 |
+| Until a batch is at every craft, p99 | 1,800 in each | **2,800, 2,800, 3,200** |
+| 10,000 points, p50 | 5,800, 3,800, 3,500 | 1,100, 1,100, 1,200 |
+| Batches refused in the first 30 s | 7, 9, 14 | **4, 19, 20** |
+| Cores; the largest craft, MB | 23.5, 22.0, 21.5; 393, 365, 370 | 12.3, 12.8, 12.8; 231, 233, 233 |
+
+| Standing, with twenty operators | 90056d54 | fdd38a6e |
+|---|---|---|
+| Queries dropped, of 6,000 | 42, 0, 0 | 0, 0, 0 |
+| A point, p50; p99 | 1,582, 586, 464; 9,962, 3,265, 3,271 | 13, 12, 13; 58, 55, 54 |
+| A list, p50; p99 | 1,557, 550, 441; 9,937, 3,222, 3,175 | 6, 6, 6; 22, 24, 23 |
+| Until a batch is at every craft, p99 | 45,500, 27,800, 31,000 | 4,300 in each |
+| 10,000 points, p50 | 10,300, 4,700, 5,700 | 2,900, 2,700, 2,700 |
+| Batches refused in the first 30 s | 0, 0, 1 | **14, 30, 8** |
+| Cores; the largest craft, MB | 24.3, 24.6, 24.5; 221, 225, 224 | 19.4, 18.0, 18.3; **237, 240, 240** |
+| The busiest craft sends, kbit/s | 26, 33, 32 | **42, 42, 42** |
+
+The old code's sensors ran half a minute late, so it carried less. [At equal load both send the same](an-unread-craft.md). Each commit ran under its own harness, and the new one does its sums after the run, which spares it under a millisecond a query, by estimate.
