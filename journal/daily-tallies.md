@@ -77,6 +77,10 @@ A part is left out where a sensor of the same kind has watched the whole square 
 
 New York's week, as one file, errs as before: 9.3% at gates and 6.1% in zones. Its margins grew from 41% to 44% and from 24% to 26%, and its archives by 2%. A first version also left out the ways that begin in a neighbour's squares, and erred by 10.6% and 6.8%.
 
+The tables at first dropped the reach. So a gate 60 m beyond a watch, in a square that the watch only touched, read as wholly watched and empty. A table now has the share of each square that was reached, and `watched` is weighed by it: that gate reads 0.23, with the cause `unwatched`. The margin's high edge takes the larger of that share's factor and the high reading's, since both allow for the same water.
+A stated edge also had the cause `guessed_watch`, because its two readings differ as a guess's do. The table now says how much of a square's traffic had a guessed watch. The two columns make a table an eighth larger.
+A day that nobody watched keeps the margin `[0, 0]`, with `watched` 0 and a note. As for the present, figures cover only the watched part.
+
 A file that begins at midnight also had a watch that reached 35 s into the day before, which then read as watched and empty. A station now leaves out a raster that touches midnight, has no traffic, and watched no square for 90 s.
 
 ## Over the radio

@@ -161,8 +161,19 @@ def test_a_lane_at_the_edge_of_a_watch_is_within_its_margin(ask, case, into_m):
     craft = [Craft(k).fold(cut(lane_y, water)) for k, water in enumerate(EDGES[case])]
     gate = ask(LINE, *craft, generations={1: 8} if case == "discarded" else {})
     assert holds(gate["margins"]["rightward"], AN_HOUR)
+    assert gate["margin_causes"]["rightward"] != "guessed_watch"
     if case != "one_edge_twice":  # It cannot be told from two parts that abut.
         assert gate["rightward"] == pytest.approx(AN_HOUR, rel=0.15)
+
+
+@pytest.mark.parametrize("into_m", [25, 128, 230])
+def test_a_place_across_the_edge_of_a_watch_is_watched_by_its_share(ask, into_m):
+    south = 19 * GRID.square_m
+    craft = Craft().fold(cut(south - 500, (-900, 500 + into_m)))
+    line = shapely.LineString([(6000, south - 256), (6000, south + 256)])
+    water = shapely.box(5000, south - 256, 7000, south + 256)
+    for place in places.GateLine(GRID, line), places.ZoneWater(GRID, water):
+        assert ask(place, craft)["watched"] == pytest.approx((256 + into_m) / 512, abs=0.02)
 
 
 def unsaid(batches):

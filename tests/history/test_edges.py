@@ -70,3 +70,20 @@ def test_the_day_before_a_file_that_begins_at_midnight_is_not_watched(make_fleet
         before, day = operator.past_gate("2026-01-04", DAY, "day", whole=True, **GATE)["periods"]
     require(day["hours"] > 1.9)
     assert before["watched"] == 0
+
+
+def test_a_gate_just_beyond_a_watch_is_not_said_to_be_watched(make_fleet):
+    fleet, south = make_fleet(3, shore=1), 20 * GRID.square_m
+    water = {"x": [3500, 8500, 8500, 3500], "y": [4000, 4000, south + 60, south + 60]}
+    watch = {"t": START + 36_000, "seconds": 600, "polygon": water}
+    with Sensor.of_fleet(fleet.folder) as sensor:
+        saved = sensor.send({name: [] for name in ("t", "x", "y", "vx", "vy")}, watch=watch)
+    command("settle", "--fleet", fleet.folder)
+    with station(fleet, token=saved.token) as operator:
+        inside, beyond = (
+            operator.past_gate(DAY, DAY, whole=True, x=[6000, 6000], y=[y, y + 100])
+            for y in (south - 500, south + 120)
+        )
+    assert inside["watched"] == 1
+    assert beyond["watched"] < 0.5
+    assert beyond["margin_causes"]["rightward"] == "unwatched"

@@ -91,7 +91,7 @@ class Past:
             self._table(day)
 
     def _path(self, day: int) -> Path:
-        return self._folder / f"{day}-{self._keys[day]:x}.3"
+        return self._folder / f"{day}-{self._keys[day]:x}.4"
 
     def _table(self, day: int) -> Table:
         shape = self._grid.size, tables.COLUMNS

@@ -15,7 +15,7 @@ from wakemap import gis
 from wakemap.area import Floats
 from wakemap.history.grid import Grid, Ints
 from wakemap.history.rasters import SECONDS, WATCHED, WAYS
-from wakemap.history.tables import CHANCE, HIGH, HOURS, LOW
+from wakemap.history.tables import CHANCE, GUESSED, HIGH, HOURS, LOW, REACHED
 
 _PROBES = 8
 """Across a square."""
@@ -58,20 +58,27 @@ class _Watch(NamedTuple):
     """Of a place, or with an entry for each cell."""
 
     share: Any
+    touched: Any
+    """The share that was watched, and that which lies in squares of which any part was."""
     hours: Any
     chance: Any
     fewer: Any
     more: Any
-    """The factors between which guessed watches leave the traffic."""
+    """The factors between which guessed watches, and the edges of any, leave the traffic."""
+    guessed: Any
+    """The share of the traffic whose watch was guessed."""
 
     @classmethod
     def of(cls, shares: Any, sums: Floats) -> "_Watch":
         """`shares` has each square's share of the place."""
         seen = shares @ (sums[:, HOURS] > 0).astype(float)
-        hours, chance, *seconds = (shares @ sums).T[[HOURS, CHANCE, SECONDS, LOW, HIGH]]
+        reached = shares @ (sums[:, REACHED] / sums[:, HOURS].clip(1e-12))
+        columns = [HOURS, CHANCE, GUESSED, SECONDS, LOW, HIGH]
+        hours, chance, guessed, seconds, *others = (shares @ sums).T[columns]
         means = hours / np.maximum(seen, 1e-12), chance / np.maximum(hours, 1e-12)
-        factors = (np.add(seconds[1:], 1e-12)) / (seconds[0] + 1e-12)
-        return cls(np.minimum(seen.round(6), 1), *means, *factors)
+        fewer, more = np.add(others, 1e-12) / (seconds + 1e-12)
+        share, touched = np.minimum(np.round([reached, seen], 6), 1)
+        return cls(share, touched, *means, fewer, more, guessed / (seconds + 1e-12))
 
     def margins(
         self, errors: _Errors, value: Any, moved: Any, passages: Any, one: Any
@@ -81,9 +88,11 @@ class _Watch(NamedTuple):
         few, unseen = (unit**2 * (passages + 1) * its for its in (errors.each, self.chance))
         known = (errors.share * value) ** 2 + (errors.of_moving * moved) ** 2
         half = 1.96 * np.sqrt(known + few + unseen)
-        unseen += ((value + half) * (1 / np.where(self.share > 0, self.share, 1) - 1) / 1.96) ** 2
-        high = (value + half) * self.more / np.where(self.share > 0, self.share, 1)
-        parts = np.array([few, unseen, (value * (self.more - self.fewer) / 1.5) ** 2])
+        share, touched = np.where(self.share > 0, [self.share, self.touched], 1)
+        high = (value + half) * np.maximum(self.more / touched, 1 / share)
+        readings = (value * (self.more - self.fewer) / 1.5) ** 2
+        unseen += ((value + half) * (1 / share - 1) / 1.96) ** 2 + readings * (1 - self.guessed)
+        parts = np.array([few, unseen, readings * self.guessed])
         is_wide = 1.96 * np.sqrt(parts.sum(axis=0)) > _WIDE * value
         cause = np.where(self.share > 0, np.where(is_wide, parts.argmax(axis=0), 3), 1)
         causes = np.array(["few_vessels", "unwatched", "guessed_watch", None], object)

@@ -31,9 +31,10 @@ from wakemap.history.rasters import (
     Raster,
 )
 
-HOURS, CHANCE, LOW, HIGH, LAST_S, COLUMNS = range(WATCHED + 1, WATCHED + 7)
-"""After a raster's `WATCHED`: the hours; those times the variance that unwatched moments add to
-each passage; the two other readings of its `SECONDS`; and when in the day it was last watched."""
+HOURS, REACHED, CHANCE, LOW, HIGH, GUESSED, LAST_S, COLUMNS = range(WATCHED + 1, WATCHED + 9)
+"""After a raster's `WATCHED`: the hours; those times the share of the square that was reached, and
+times the variance that unwatched moments add to each passage; the two other readings of its
+`SECONDS`, and how many of them a guessed watch or a file has; and when it was last watched."""
 Table = NDArray[np.float32]
 
 _GLIMPSE_S, _GLIMPSE = 60, 0.1
@@ -145,9 +146,11 @@ def table(grid: Grid, rasters: Iterable[tuple[int, PackedRaster]]) -> Table:
     rest = (
         every_s * (span_s > 0),
         span_s / 3600,
+        span_s / 3600 * watched_s / best_s,
         span_s / 3600 * chance,
         span_s * low,
         span_s * high,
+        sums[Kind.GUESSED :, :, SECONDS].sum(axis=0) * span_s / best_s,
     )
     return np.column_stack([traffic, *rest, last_s]).astype(np.float32)
 
