@@ -109,3 +109,39 @@ But noise is as large across the course as along it. Those streams' steps across
 
 Ten other crops (seed 183401) were then fed once to 1, 3 and 12 real craft. Every load listed over 80% of its moving rows: 99% on average, and 93% at the least. The adjusted Rand index between two loads is 0.53.
 That was before the last change of [the join](exact-worlds.md), which altered neither the listed share nor the number of patterns in any of 30 loads offline.
+
+## Ten lanes unlisted one another
+
+[A trial](reports/trial-of-the-past-and-reads.md) sent ten thin lanes through one craft's water, and the tenth emptied the list. Listing starts with nothing listed, so each lane was first held against all the others as a crowd. If none passed then, none ever did. Lanes that run at the same time did the same.
+
+A piece whose courses agree is now no part of the crowd, listed or not. A crowd has such pieces too, so they must hold three quarters of their stream's vessels.
+
+We tried the rules on 164 worlds of 6 to 20 lanes at one craft, and on 348 of unrelated vessels (seeds from 186800). The first two were dropped before the last 36 and 240 of those were made.
+
+| Left out of the crowd | Of the worlds of unrelated vessels that listed nothing, those that now do | Lanes |
+|---|---|---|
+| Every group that was sailed, in the first round only | 37 of 79 | 13 lanes of five vessels still gave none: a few unlisted lanes unlist the next |
+| Pieces that pass without the prior on their size, in the first round only | 12 of 79, or 1 in tidy water alone | No better |
+| Pieces of four vessels within 0.05 radians, in water with no disorder | 10 of 311, since young water shows no disorder | 20 old lanes whose courses spread by 2 degrees gave 3 |
+| Pieces that agree by 4 nats | 3 of 311 | As below |
+| **The same, if they hold three quarters of the stream** | **0 of 311** | 2,045 of 2,204, for 1,152 |
+
+The same worlds were then made once from seed 186810.
+
+| | Before | Now |
+|---|---|---|
+| Patterns listed, for 2,204 lanes | 1,177 | 1,959 |
+| Of 164 worlds of lanes, those that list nothing | 27 | 0 |
+| Those that list under 80% of their lanes | 84 | 30 |
+| Of 348 worlds of unrelated vessels, those that list something | 45 | The same 45 |
+| New York's week, on 12 and 30 craft | 45, 49 | 45, 49 |
+| 30 loads of its crops | 206 | 206 |
+| Exact sets of 87 simulated worlds, seeds 186700 to 186702 (0.8.0: 80) | 79 | 79 |
+| Their RMSE, m/s (0.8.0: 0.138) | 0.137 | 0.137 |
+| Listing 717 pieces, ms | 0.97 | 1.01 |
+
+**Two faults stay.** The 30 worlds that list too few all have twelve vessels a lane or fewer on average. Some of those lanes are too thin to list anywhere, and some are nearly parallel and are joined.
+But the old fault can return if a quarter of a craft's vessels keep to no lane. One world of 20 lanes of twelve vessels, with a noise of 0.5 m/s, still listed one. We did not look into it.
+
+The 45 are an older fault, which these worlds were the first to show. In 36 of them all vessels have one speed, with at least 60 to a craft. The others have 150 to 2,000 vessels of all speeds.
+The likely cause is that a crowd is taken to fill a disc of velocities, while one of a single speed fills a ring. That was not tried. `tests/model/test_many_lanes.py` holds it as an expected failure.

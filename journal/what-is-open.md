@@ -10,8 +10,7 @@ Fresh seeds begin at 188000 for worlds, and at 240000 for storms.
 
 | What | Lead |
 |---|---|
-| Ten thin lanes across one craft's water unlist one another, as they did in 0.8.0 | `is_pattern` in `listing.py` starts from an empty list, so each lane has all others for its crowd. [A scored patch](patches/many-lanes.patch) mends the known case, and has not been through the whole suite. With it, 30 of 164 worlds of thin lanes still list too few, for 84 |
-| 45 of 348 worlds of unrelated vessels list patterns | A crowd is taken to fill a disc of velocities, and one of a single speed fills a ring. That patch has a copy of the test |
+| 45 of 348 worlds of unrelated vessels list patterns | A crowd is taken to fill a disc of velocities, and one of a single speed fills a ring. |
 
 [The earlier list is closed](the-list-is-closed.md). Four of its cases were closed by judgement, and not by the letter: seeds 160164 and 185043 as the tail of a 95% margin, courses under 5 degrees off as a tolerance, and the rest of `match` as a rate.
 The proofs leave out a 0.8.0 feeder's `watch.booted`, and batches whose list of boots and partial sum are both gone, which could be counted without their rows.

@@ -126,6 +126,8 @@ and have been sailed 4 times (8 in disorder), or have 16 vessels a piece, or one
 In disorder those bars are multiplied by about 1 + ln(weeks), where the weeks are those watched between the group's first vessel and its last. The factor is at least 1, and below 9.
 A *scrap*, a piece of a few rows in a busy stream, is presumed to be old, so a group is also judged by the passes of its other pieces. Its scraps can then at most double those pieces' evidence and length. All other rows count as `other`.
 
+A piece *keeps to a lane* if (n - 1) log(0.07 / s) > 4, where its courses spread by s radians. If three quarters of a craft's vessels are in such pieces, those pieces add nothing to E, whether they are listed or not.
+
 In a shower, a radar's false returns form short tracks that agree roughly. So in tidy water, a piece is neither joined nor listed if its courses spread by over 9 degrees,
 and its tracks have under a third of the rows that are usual at its craft.
 

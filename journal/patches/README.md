@@ -34,7 +34,6 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [join-fitted-to-lanes](join-fitted-to-lanes.patch) | 998f8276 | [two-lanes-in-one-piece](../two-lanes-in-one-piece.md) |
 | [list-more-after-a-roll-call](list-more-after-a-roll-call.patch) | 90056d54 | [roll-call-awaits-missed-cards](../bugs/roll-call-awaits-missed-cards.md) |
 | [longer-logs](longer-logs.patch) | 90056d54 | [bridges-and-thin-lines](../bridges-and-thin-lines.md) |
-| [many-lanes](many-lanes.patch) | d2b87e58 | [what-is-open](../what-is-open.md) |
 | [missed-reports-in-turn](missed-reports-in-turn.patch) | 90056d54 | [vouching-by-report](../vouching-by-report.md) |
 | [one-row-a-scan](one-row-a-scan.patch) | 60c374ac | [measured-watching](../measured-watching.md) |
 | [own-reviews-held-back](own-reviews-held-back.patch) | 58712803 | [reads-from-a-cut](../reads-from-a-cut.md#a-crafts-own-review) |

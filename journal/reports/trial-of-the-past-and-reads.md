@@ -35,7 +35,7 @@ One craft saw two straight lanes at a time in a disc of 2.6 km radius, and every
 Counts stayed exact, and the zone had its 16 vessels. Release 0.8.0 does the same, and so do craft that nobody reads.
 
 The likely cause is in `model/fuse/listing.py`. Its first round takes all of a craft's other lanes for the crowd, and if no lane passes then, no later round differs.
-That was read, and not tried. The test is `tests/model/test_open_crossing_lanes.py`, which is expected to fail.
+That was read, and not tried. It proved right, and [is mended](../what-is-listed.md#ten-lanes-unlisted-one-another).
 
 ## After the mend
 
