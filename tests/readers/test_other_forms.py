@@ -20,6 +20,7 @@ FRAME = sailing([20, 90, 200], first_id=367_000_001, lon=-4, lat=0.5).rename(
     columns={"track": "mmsi"}
 )
 DATES = pd.to_datetime(FRAME.time, unit="s")
+WKB = {"encoding": "WKB"}
 
 
 def assert_the_frame(reading):
@@ -79,7 +80,56 @@ def test_geoparquets_points_are_read_in_any_encoding_and_projection(tmp_path):
     assert_the_frame(read_file(geoparquet(path, points, encoding="point", crs=utm.to_json_dict())))
 
 
+def cadastre(path, about=None, **columns):
+    """With the names and types of Marine Cadastre's daily files."""
+    table = {
+        "mmsi": pyarrow.array(FRAME.mmsi, pyarrow.int32()),
+        "base_date_time": pyarrow.array(DATES).cast(pyarrow.timestamp("ns")),
+        **{name: FRAME[name].to_numpy("f4") for name in ("sog", "cog")},
+        "vessel_name": ["A VESSEL"] * len(FRAME),
+        "geometry": shapely.to_wkb(shapely.points(FRAME.lon, FRAME.lat)),
+    }
+    geo = {"primary_column": "geometry", "columns": {"geometry": about}}
+    metadata = {"geo": json.dumps(geo)} if about else None
+    parquet.write_table(pyarrow.table(table | columns, metadata=metadata), path, row_group_size=50)
+    return path
+
+
+@pytest.mark.parametrize("about", [None, WKB, WKB | {"crs": pyproj.CRS(4326).to_json_dict()}])
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {},
+        {"vessel_name": ["a\rb,,,,,,,,\nc"] * len(FRAME)},
+        {"lon_deg": FRAME.lon, "lat_deg": FRAME.lat},
+    ],
+)
+def test_marine_cadastres_parquet_gives_the_rows_of_its_table(tmp_path, about, columns):
+    assert_the_frame(reading := read_file(cadastre(tmp_path / "a", about, **columns)))
+    assert reading.reports.ais.all()
+    assert (reading.fingerprints == as_file(tmp_path, FRAME).fingerprints).all()
+
+
+def test_parquet_may_hold_text_as_polars_does(tmp_path):
+    if int(pyarrow.__version__.split(".")[0]) < 21:
+        pytest.skip("this pyarrow cannot write it")
+    names = pyarrow.array(["A VESSEL"] * len(FRAME), pyarrow.string_view())
+    assert_the_frame(read_file(cadastre(tmp_path / "a", WKB, vessel_name=names)))
+
+
+def test_a_point_that_is_missing_empty_or_damaged_costs_only_its_row(tmp_path):
+    points = shapely.to_wkb(shapely.points(FRAME.lon, FRAME.lat))
+    points[:3] = None, shapely.Point().wkb, b"abc"
+    reading = read_file(cadastre(tmp_path / "a", WKB, geometry=points))
+    assert reading.skipped.counts == {"position not available": 3}
+    assert len(reading.reports) == len(FRAME) - 3
+
+
 def test_parquet_that_cannot_be_read_says_why(tmp_path, monkeypatch):
+    with pytest.raises(SourceError, match="no known coordinate system"):
+        read_file(cadastre(tmp_path / "a", WKB | {"crs": {"name": "a grid"}}))
+    with pytest.raises(SourceError, match="lost digits"):
+        read_file(cadastre(tmp_path / "a", WKB, mmsi=FRAME.mmsi.to_numpy("f4")))
     lines = [shapely.LineString([(0, 0), (1, 1)]).wkb] * len(FRAME)
     with pytest.raises(SourceError, match="not points"):
         read_file(path := geoparquet(tmp_path / "a.parquet", lines))

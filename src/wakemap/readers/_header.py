@@ -70,7 +70,7 @@ class Header:
 
     def differs(self, row: Sequence[str]) -> bool:
         """Whether it is another table's header, under which these columns mean something else."""
-        if len(_match(row, {}).keys() & _WANTED.keys()) < 3:
+        if len(match(row, {}).keys() & _WANTED.keys()) < 3:
             return False
         theirs = [word(row[at]) if at < len(row) else "" for at in self.index.values()]
         return theirs != [word(self.cells[at]) for at in self.index.values()]
@@ -117,13 +117,13 @@ def find(lines: Sequence[str], mapping: Mapping[str, str], positions_only: bool 
     for number, line in enumerate(lines):
         for delimiter in ",;\t| ":
             cells = _split(line, delimiter)
-            named = len(_match(cells, mapping))
+            named = len(match(cells, mapping))
             # Of lines that name nothing, show the first that looks like a table's.
             score = (named if named > 1 else 0, min(len(cells), 5) * (delimiter != " "))
             if score > best[0]:
                 best = (score, number, delimiter, cells)
     _, number, delimiter, cells = best
-    index = _complete(_match(cells, mapping), cells, mapping, positions_only)
+    index = _complete(match(cells, mapping), cells, mapping, positions_only)
     below = _split(lines[number + 1], delimiter) if number + 1 < len(lines) else []
     measured = [below[i] for f, i in index.items() if f in _WANTED and f != "t" and i < len(below)]
     is_units = not all(map(is_empty, measured)) and not re.search(
@@ -160,14 +160,14 @@ def is_among(lines: Sequence[str]) -> bool:
 
 
 def names_fields(line: str, mapping: Mapping[str, str]) -> bool:
-    return any(len(_match(_split(line, mark), mapping)) > 1 for mark in ",;\t|")
+    return any(len(match(_split(line, mark), mapping)) > 1 for mark in ",;\t|")
 
 
 def _split(line: str, delimiter: str) -> list[str]:
     return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
 
 
-def _match(cells: Sequence[str], mapping: Mapping[str, str]) -> dict[str, list[int]]:
+def match(cells: Sequence[str], mapping: Mapping[str, str]) -> dict[str, list[int]]:
     """For each field, the columns with its best name."""
     words = [word(cell) for cell in cells]
     found = {}
