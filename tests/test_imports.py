@@ -9,6 +9,7 @@ from wakemap import model, replication
 LAYERS = [
     {"__init__", "__main__", "cli"},
     {"lab"},
+    {"library"},
     {"feeder", "export", "admin"},
     {"client", "readers"},
     {"node"},

@@ -1,6 +1,6 @@
 """The Python client: sensors that write, and operators that read."""
 
-from wakemap.client._arrays import body_of
+from wakemap.client._arrays import Table, body_of, names_of
 from wakemap.client._blocking import NotSaved, Operator, Saved, Sensor
 from wakemap.client._generations import later_generation
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, session
@@ -28,6 +28,7 @@ __all__ = [
     "Role",
     "Saved",
     "Sensor",
+    "Table",
     "Target",
     "Unavailable",
     "Velocities",
@@ -35,6 +36,7 @@ __all__ = [
     "body_of",
     "is_finished",
     "later_generation",
+    "names_of",
     "reflects",
     "repeat",
     "session",

@@ -55,9 +55,9 @@ def write(source: Source, path: Path) -> None:
     entries = []
     for index, feature in enumerate(features):
         pattern = feature["properties"]
-        colour = colormaps["tab20"](_STRONG_FIRST[index % len(_STRONG_FIRST)])
+        colour = flow_colour(index)
         lines = [points(line) for (line,), _ in outlines(feature)]
-        _draw_flow(axes, lines, (colour, _strength(pattern, source)))
+        draw_flow(axes, lines, (colour, _strength(pattern, source)))
         entries.append(Line2D([], [], color=colour, lw=3, label=_label(pattern)))
         if closed := source.patterns()[pattern["pattern"]]["closed"]:
             corners = np.array(
@@ -157,7 +157,11 @@ def _draw_closed(axes: Axes, corners: Floats, title: str) -> None:
     axes.text(west, north, f"Closed: {title}", va="bottom", **words)
 
 
-def _draw_flow(axes: Axes, lines: list[Floats], colour: Any) -> None:
+def flow_colour(rank: int) -> Any:
+    return colormaps["tab20"](_STRONG_FIRST[rank % len(_STRONG_FIRST)])
+
+
+def draw_flow(axes: Axes, lines: list[Floats], colour: Any) -> None:
     axes.add_collection(LineCollection(lines, colors=[colour], linewidths=1), autolim=False)
     head = {"arrowstyle": "-|>", "color": colour, "shrinkA": 0, "shrinkB": 0, "lw": 0}
     for line in lines:

@@ -7,6 +7,7 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.lab.worlds.flows import Ints
+from wakemap.library import likelihood
 from wakemap.model import Parts, Period
 
 if TYPE_CHECKING:
@@ -34,27 +35,11 @@ class Answers:
 
     def log_densities(self, velocity: Floats) -> Floats:
         """For each candidate, log(weight * the density of its point's velocity)."""
-        found, parts = _log_normal(self, velocity[self.point]), self.parts
-        if parts:
-            found[parts.candidate] = -np.inf
-            each = _log_normal(parts, velocity[self.point[parts.candidate]])
-            np.logaddexp.at(found, parts.candidate, each)
-        return found
-
-
-def _log_normal(gaussians: Answers | Parts, velocity: Floats) -> Floats:
-    distance = squared_distance(velocity - gaussians.mean, gaussians.cov)
-    log_normal = -0.5 * (distance + np.linalg.slogdet(gaussians.cov)[1]) - np.log(2 * np.pi)
-    return np.log(np.maximum(gaussians.weight, 1e-300)) + log_normal
+        return likelihood.log_densities(self, self.parts, velocity[self.point])
 
 
 class Source(Protocol):
     def __call__(self, xy: Floats) -> Answers: ...
-
-
-def squared_distance(error: Floats, cov: Floats) -> Floats:
-    """Mahalanobis: errors (n, 2) under covariances (n, 2, 2)."""
-    return np.einsum("ni,ni->n", error, np.linalg.solve(cov, error[:, :, None])[:, :, 0])
 
 
 def from_map(fleet_map: "FleetMap") -> Source:

@@ -25,6 +25,7 @@ from wakemap.lab.accuracy.answers import Answers, Source, from_map
 from wakemap.lab.accuracy.offline import OfflineFleet
 from wakemap.lab.accuracy.shares import share_out
 from wakemap.lab.accuracy.voyages import Passage, Voyages, VoyageScore
+from wakemap.library.likelihood import by_point
 from wakemap.readers import read_file
 
 FLOORS = (0.01, 0.0, 0.1)
@@ -78,10 +79,7 @@ class Split:
 
     def log_densities(self, answers: Answers) -> Floats:
         """Of each test row, or NaN where the map has no answer."""
-        total = np.full(len(self.test), -np.inf)
-        np.logaddexp.at(total, answers.point, answers.log_densities(self.test[:, 2:]))
-        answered = np.bincount(answers.point, minlength=len(total)) > 0
-        return np.where(answered, total, np.nan)
+        return by_point(answers.log_densities(self.test[:, 2:]), answers.point, len(self.test))
 
     def score(self, source: Source) -> HoldoutScore:
         answers = source(self.test[:, :2])

@@ -13,10 +13,11 @@ from scipy.optimize import linear_sum_assignment
 from scipy.special import comb, softmax
 
 from wakemap.area import Floats
-from wakemap.lab.accuracy.answers import Answers, Source, squared_distance
+from wakemap.lab.accuracy.answers import Answers, Source
 from wakemap.lab.accuracy.counts import Counter, Counts
 from wakemap.lab.worlds import Passes, World
 from wakemap.lab.worlds.flows import Ints
+from wakemap.library.likelihood import squared_distance
 
 CHI2_95 = -2 * np.log(0.05)
 """The 95% point of a squared Mahalanobis distance in two dimensions."""

@@ -1,0 +1,1 @@
+"""`wakemap.Map`: the model with no fleet, no sockets and no disk."""
