@@ -110,7 +110,7 @@ class Bundle(msgspec.Struct, frozen=True):
 
     def sign_names(self, roster: Roster) -> bytes:
         """A part of a roster with only these names, which any craft may sign. See `rivals`."""
-        packed = msgspec.msgpack.encode((roster.pattern_names, roster.namings or {}))
+        packed = msgspec.msgpack.encode((roster.all_labels, roster.namings or {}))
         return _NAMES + self.certificate + sign(self.private_key, b"names", zlib.compress(packed))
 
     def open_bequest(self, signed: bytes) -> tuple[int, bytes]:

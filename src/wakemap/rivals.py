@@ -3,7 +3,7 @@
 No craft can sign one in their place. So it holds them side by side, and follows their `join`,
 until the next command takes them in. No retirement, discard or dropped key is ever undone.
 
-The names that operators give to patterns wait there too, each time signed by the craft they asked.
+The patterns and places that operators name wait there too, signed by the craft that they asked.
 """
 
 import zlib
@@ -58,8 +58,8 @@ def join(newer: Roster, other: Roster) -> Roster:
     working = {*sensor, *operator}
     namings = newer.namings or {}
     renamed = {id_: n for id_, n in (other.namings or {}).items() if n > namings.get(id_, 0)}
-    labels = {id_: name for id_, name in newer.pattern_names.items() if id_ not in renamed}
-    labels |= {id_: name for id_, name in other.pattern_names.items() if id_ in renamed}
+    labels = {id_: name for id_, name in newer.all_labels.items() if id_ not in renamed}
+    labels |= {id_: name for id_, name in other.all_labels.items() if id_ in renamed}
     is_recalled = other.version == 0 and not other.stolen <= newer.retired  # See `revocations`.
     names_more = is_recalled or other.retired > newer.retired
     return replace(

@@ -1,4 +1,4 @@
-"""The fleet's craft, its API keys and its patterns' names. The fleet's authority signs it."""
+"""The fleet's craft, its API keys and its names. The fleet's authority signs it."""
 
 from typing import Annotated, Any, NamedTuple
 
@@ -13,6 +13,8 @@ FIRST_FORMAT = 8
 """That a roster can name."""
 LEAST_DATE = 1_000_000_000
 """A lower generation, or `Making.ms`, is an earlier release's serial number and no time."""
+PLACES = "places"
+"""The label that holds all named places. No pattern has this id. See `wakemap.places`."""
 
 
 class Making(NamedTuple):
@@ -51,6 +53,7 @@ class Roster(msgspec.Struct, frozen=True):
     discards: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     """Generations above 0, by the craft's name. See `generation`."""
     labels: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    """By a pattern's id, its name; and by `PLACES`, those."""
     added_hosts: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
     """By name, for an authority whose folder is restored from before they were added."""
     ca: str | msgspec.UnsetType = msgspec.UNSET
@@ -81,7 +84,7 @@ class Roster(msgspec.Struct, frozen=True):
     shore: frozenset[int] | msgspec.UnsetType = msgspec.UNSET
     """See `stations`."""
     namings: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
-    """By pattern id, how often its name has changed. Of two names, the greater count's holds."""
+    """By label, how often it has changed. Of two texts, the greater count's holds."""
     namer: int | msgspec.UnsetType = msgspec.UNSET
     """The craft that signed this in the authority's place, for an operator. It has only names."""
     time_zone: str | msgspec.UnsetType = msgspec.UNSET
@@ -160,9 +163,13 @@ class Roster(msgspec.Struct, frozen=True):
         return self.shore or frozenset()
 
     @property
+    def all_labels(self) -> dict[str, str]:
+        return self.labels or {}
+
+    @property
     def pattern_names(self) -> dict[str, str]:
         """By pattern id. They are users' text."""
-        return self.labels or {}
+        return {id_: name for id_, name in self.all_labels.items() if id_ != PLACES}
 
     def name(self, craft: int) -> str:
         return self.names[craft] if craft < len(self.names) else default_name(craft)

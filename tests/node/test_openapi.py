@@ -67,6 +67,7 @@ QUESTIONS = {
     "/v1/zone": {"x": [3000, 5000, 4000], "y": [3000, 3000, 5000]},
 }
 NAMING = {"pattern": "wxyz2345", "name": "Tugs"}
+NO_PLACES = {"type": "FeatureCollection", "features": []}
 MSGPACK = "application/msgpack"
 
 
@@ -226,6 +227,9 @@ async def names(call):
     for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, NAMING | {"name": ""}):
         await call.expect(status, *put, body, key=key)
     assert (await call.expect(200, *put, NAMING, key=key))["names"]["wxyz2345"] == "Tugs"
+    await call.expect(403, "POST", "/v1/places", NO_PLACES)
+    for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, NAMING), (200, NO_PLACES):
+        await call.expect(status, "POST", "/v1/places", body, key=key)
 
 
 async def a_full_disk(call):
@@ -311,6 +315,7 @@ async def a_lost_disk_and_no_coastline(call):
     assert (await call.expect(503, "GET", "/v1/status"))["waiting_for"]
     await call.expect(404, "GET", "/v1/coastline")
     await call.expect(503, "PUT", "/v1/names", NAMING, key=key)
+    await call.expect(503, "POST", "/v1/places", NO_PLACES, key=key)
     await call.expect(503, "GET", "/v1/backup")
     for method in ("GET", "POST"):
         await call.expect(503, method, "/v1/settle")

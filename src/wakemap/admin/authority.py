@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from wakemap import credentials, naming, rivals
+from wakemap import credentials, naming, places, rivals
 from wakemap.admin import api_keys, catching_up, certificates, operators
 from wakemap.admin.fleet_file import FILE_FORMAT, FLEET_FILE, KEY_KINDS, Secrets, is_host
 from wakemap.admin.folder import Folder, api_at
@@ -237,7 +237,8 @@ class Authority(Folder):
         try:
             parts = {part for signed in set(signed_rosters) for part in rivals.parts(signed)}
             open_one = partial(credentials.open_roster, authority)
-            opened = {part: rivals.open_part(part, open_one) for part in sorted(parts)}
+            in_turn = sorted(parts, key=zlib.crc32, reverse=True)  # As craft choose between names.
+            opened = {part: rivals.open_part(part, open_one) for part in in_turn}
         except ValueError as error:
             raise WakemapError(f"{self.folder} cannot catch up: {error}") from None
         rosters = [its for its in opened.values() if not before.shuts_out(its.named_at)]
@@ -369,8 +370,13 @@ class Authority(Folder):
 
     def name_pattern(self, pattern: str, name: str | None) -> None:
         """None takes its name away."""
-        named = naming.named(self.roster(), pattern, name)
-        self._held.pattern_names, self._held.namings = named.pattern_names, named.namings or {}
+        self._take_labels(naming.named(self.roster(), pattern, name))
+
+    def set_places(self, given: list[places.Place]) -> None:
+        self._take_labels(places.in_roster(self.roster(), given))
+
+    def _take_labels(self, named: Roster) -> None:
+        self._held.pattern_names, self._held.namings = named.all_labels, named.namings or {}
         self._held.changed()
 
     def set_format(self, fleets_format: int) -> None:

@@ -38,8 +38,8 @@ def merge(held: Secrets, theirs: Roster, clocks_ahead_s: Sequence[float]) -> Non
     held.stolen = both.stolen
     held.discards, held.fleets_format = dict(both.discards or {}), both.format
     held.discarded_at, held.confirmations = both.discarded_at or {}, both.confirmations or {}
-    unsent = mine.pattern_names if theirs.version == mine.version else {}
-    held.version, held.pattern_names = both.version, both.pattern_names | unsent
+    unsent = mine.all_labels if theirs.version == mine.version else {}
+    held.version, held.pattern_names = both.version, both.all_labels | unsent
     held.namings = both.namings or {}
     held.ca = both.ca or ""
     api_keys.take_in(held, both, clocks_ahead_s)

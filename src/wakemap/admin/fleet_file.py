@@ -37,6 +37,7 @@ class Secrets(msgspec.Struct):
     discarded_at: dict[str, list[Any]] = {}
     confirmations: dict[str, Confirmation] = {}
     pattern_names: dict[str, str] = {}
+    """The roster's `labels`, so the places too."""
     namings: dict[str, int] = {}
     operators: frozenset[str] = frozenset()
     """Those that this folder has made keys for, revoked or not."""

@@ -1,7 +1,8 @@
-"""Positions as a command's arguments."""
+"""Positions, or a place's name, as a command's arguments."""
 
 import re
 from collections.abc import Sequence
+from typing import Any
 
 import click
 import msgspec
@@ -11,17 +12,44 @@ from numpy.typing import NDArray
 from wakemap.area import MARGIN_M, Area
 from wakemap.cli._options import Decorator, Pair
 from wakemap.client import Operator
+from wakemap.errors import WakemapError
+from wakemap.places import Place
 
 _ANGLE = r"(\d{1,3})°\s*([0-5]?\d(?:\.\d+)?)['\u2032]?\s*"
 _AS_PRINTED = re.compile(rf"(?<![\d.-]){_ANGLE}([NS])[\s,]*{_ANGLE}([EW])")
 
 
-def command(metavar: str) -> Decorator:
-    """Makes a command that is passed `places`: the columns `lon` and `lat`."""
+def command(metavar: str, or_name: bool = False) -> Decorator:
+    """Makes a command that is passed `places`: the columns `lon` and `lat`, or words for `find`."""
     # A western longitude starts with a minus, and must not be taken for an option.
     made = click.command(context_settings={"ignore_unknown_options": True})
-    places = click.argument("places", metavar=metavar, nargs=-1, callback=_degrees)
+    places = click.argument(
+        "places", metavar=metavar, nargs=-1, callback=None if or_name else _degrees
+    )
     return lambda function: made(places(function))
+
+
+def find(operator: Operator, kind: str, words: Sequence[str]) -> dict[str, Any]:
+    """The columns `lon` and `lat` of some positions, or of the place that the words name."""
+    try:
+        points = _degrees(click.get_current_context(), None, words)
+    except click.BadParameter as error:
+        named, name = operator.places(), " ".join(" ".join(words).split()).casefold()
+        for place in (its for its in named if its.name.casefold() == name):
+            if place.kind != kind:
+                raise WakemapError(
+                    f"{place.name} is a {place.kind}; ask `wakemap {place.kind}`"
+                ) from None
+            return place.points
+        known = ", ".join(repr(its.name) for its in named if its.kind == kind)
+        why = f"{error.message}, and no {kind} has that name. Named: {known or 'none'}"
+        raise click.BadParameter(why) from None
+    warn_if_swapped(operator, **points)
+    return points
+
+
+def listed(named: Sequence[Place]) -> str:
+    return "\n".join(f"{its.kind}  {its.name}" for its in named) or "No place has a name."
 
 
 def area_of(operator: Operator) -> Area:

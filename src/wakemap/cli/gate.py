@@ -15,26 +15,26 @@ def _side(side: str, period: Mapping[str, Any]) -> _days.Count:
 _OF_DAYS = {f"{side.title()}, an hour": partial(_side, side) for side in ("rightward", "leftward")}
 
 
-@_places.command("LON,LAT LON,LAT...")
+@_places.command("NAME | LON,LAT LON,LAT...", or_name=True)
 @_ask.options("operator")
 @_days.options
 @_ask.time_options
 @_ask.json_option
 def command(
-    places: dict[str, Any], target: _ask.Target, days: _days.Days | None, as_json: bool, **when: Any
+    places: list[str], target: _ask.Target, days: _days.Days | None, as_json: bool, **when: Any
 ) -> None:
     """Show how many vessels an hour cross a line, to each side as seen from its first point.
 
     \b
     wakemap gate -74.058,40.603 -74.032,40.610 --period all --fleet DIR
-    wakemap gate -74.058,40.603 -74.032,40.610 --from 2020-12-01 --to 2020-12-07 --by day
+    wakemap gate "The Narrows" --from 2020-12-01 --to 2020-12-07 --by day
     """
     with days.operator(target) if days else target.operator() as operator:
-        _places.warn_if_swapped(operator, **places)
+        points = _places.find(operator, "gate", places)
         if days:
-            past = operator.past_gate(*days[:3], whole=days.whole, **places)
+            past = operator.past_gate(*days[:3], whole=days.whole, **points)
             return _ask.print_json(past) if as_json else _days.print_days(past, _OF_DAYS)
-        gate = operator.gate(**when, **places)
+        gate = operator.gate(**when, **points)
         if as_json:
             _ask.print_json(gate)
         else:

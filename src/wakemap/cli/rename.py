@@ -1,11 +1,14 @@
 """`wakemap rename`: names a pattern with an operator's own key, and without the fleet's folder."""
 
 import asyncio
+from pathlib import Path
 
 import click
 from msgspec import msgpack
 
-from wakemap.cli import _ask
+from wakemap import places
+from wakemap.cli import _ask, _places
+from wakemap.cli._options import FILE
 from wakemap.client import ClientError, Endpoint, Operator, session
 from wakemap.errors import WakemapError
 
@@ -14,13 +17,20 @@ _TIMEOUT_S = 8.0
 
 @click.command()
 @_ask.options("operator")
-@click.argument("pattern", metavar="ID")
+@click.argument("pattern", metavar="ID", required=False)
 @click.argument("name", required=False)
 @click.option("--remove", is_flag=True, help="Take the pattern's name away.")
-def command(target: _ask.Target, pattern: str, name: str | None, remove: bool) -> None:
-    """Name a pattern for the whole fleet, with a key from `wakemap keys --add-operator`."""
-    if (name is None) != remove:
-        raise click.UsageError("give either NAME or --remove")
+@click.option("--places", "file", type=FILE, help="Replace all places by this GeoJSON's.")
+def command(
+    target: _ask.Target, pattern: str | None, name: str | None, remove: bool, file: Path | None
+) -> None:
+    """Name a pattern or the places, with a key from `wakemap keys --add-operator`."""
+    if file and not (pattern or remove):
+        with target.operator() as operator:
+            operator.set_places(places.geojson(places.of_geojson(places.load(file))))
+            return click.echo(_places.listed(operator.places()))
+    if file or pattern is None or (name is None) != remove:
+        raise click.UsageError("give ID and either NAME or --remove, or else only --places")
     with target.operator() as operator:
         ids = meant(operator, [*asyncio.run(_call(target, "GET"))], pattern, remove)
     for each in ids:

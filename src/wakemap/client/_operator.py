@@ -27,6 +27,7 @@ from wakemap.client._http import (
     pauses_s,
 )
 from wakemap.client._past import AsyncPast
+from wakemap.places import Place, of_geojson
 from wakemap.replies import LOSSES, Forecasts, Gate, Matches, Zone
 from wakemap.tracks import SECONDS
 
@@ -184,6 +185,12 @@ class AsyncOperator(AsyncPast):
 
     async def status(self) -> shapes.Status:
         return cast(shapes.Status, await self.read("/v1/status"))
+
+    async def places(self) -> list[Place]:
+        return of_geojson(await self.read("/v1/places"))
+
+    async def set_places(self, geojson: Mapping[str, Any]) -> None:
+        await self.read("/v1/places", geojson)
 
     async def patterns(self, period: Period = "present", *, at: Time = None) -> shapes.Patterns:
         return cast(shapes.Patterns, await self.read(with_period("/v1/patterns", period, at)))

@@ -35,6 +35,10 @@ _TOKEN = "Tokens of earlier replies, joined by commas. The answer reflects at le
 Replies = Mapping[int, tuple[str, type | str | None]]
 """By status: what it means, and the body's type or media type."""
 
+_OF_NAMING: Replies = {
+    403: ("It takes an operator's own key, and no key of the whole fleet.", Error),
+    503: ("The craft cannot take it now, or its disk does not have it.", Error),
+}
 _PARTICULAR: dict[str, Replies] = {
     "openFeed": {
         201: ("A new feed.", Feed),
@@ -63,10 +67,8 @@ _PARTICULAR: dict[str, Replies] = {
         401: ("The body is not a station's.", Error),
         503: ("The craft cannot read its disk.", Error),
     },
-    "putName": {
-        403: ("It takes an operator's own key, and no key of the whole fleet.", Error),
-        503: ("The craft cannot take it now, or its disk does not have it.", Error),
-    },
+    "putName": _OF_NAMING,
+    "setPlaces": _OF_NAMING,
     "getHealth": {503: ("/v1/status says why not.", Unready)},
     "getStatic": {404: ("None such.", Error)},
 }

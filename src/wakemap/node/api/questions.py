@@ -23,10 +23,11 @@ from wakemap.node.reading.downloads import Portions
 from wakemap.node.reading.lines import SHORT_JOBS
 from wakemap.node.refusal import Refusal
 from wakemap.node.writing import batches
+from wakemap.places import MOST_POINTS_OF
 from wakemap.tracks import FARTHEST_S, MAX_TIMES, MAX_VESSELS, SECONDS, Tracks
 from wakemap.velocities import MAX_POINTS
 
-_MAX_LINE_POINTS, _MAX_CORNERS = 32, 256
+_MAX_LINE_POINTS, _MAX_CORNERS = MOST_POINTS_OF["gate"], MOST_POINTS_OF["zone"]
 _VESSELS_AT_ONCE = 100
 """Other reads get their turn in between."""
 _PLACES_AT_ONCE = 500

@@ -5,16 +5,18 @@ import logging
 import time
 from base64 import b64encode
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import Any, TypeVar
 
 from aiohttp import web
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from wakemap import model, naming, rivals
+from wakemap import model, naming, places, rivals
 from wakemap.credentials import CRAFT_HEADER, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import challenges, inputs, shapes
@@ -27,6 +29,7 @@ from wakemap.replication import HandedOver, SignedRoster, Site, owner
 from wakemap.roster import Roster
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
+_T = TypeVar("_T")
 
 log = logging.getLogger(__name__)
 
@@ -176,23 +179,41 @@ class Rosters:
 
     async def name(self, request: web.Request) -> web.Response:
         """Name a pattern for the whole fleet. The craft holds that durably, and spreads it."""
+        await self._label(request, Naming, lambda held, its: naming.named(held, *astuple(its)))
+        return await self.names(request)
+
+    async def places(self, request: web.Request) -> web.Response:
+        """The fleet's gates and zones, as GeoJSON."""
+        return reply(request, places.geojson(places.of_roster(self._held.roster)))
+
+    async def set_places(self, request: web.Request) -> web.Response:
+        """Replace all places by some GeoJSON's. The craft holds that durably, and spreads it."""
+
+        def change(held: Roster, given: dict[str, Any]) -> Roster:
+            return places.in_roster(held, places.checked(given, self._bundle.area))
+
+        await self._label(request, dict[str, Any], change)
+        return await self.places(request)
+
+    async def _label(
+        self, request: web.Request, body: type[_T], change: Callable[[Roster, _T], Roster]
+    ) -> None:
         if not (operator := operator_of(request, self._held.roster)):
             why = "naming takes an operator's own key, from `wakemap keys DIR --add-operator NAME`"
             raise Refusal(403, why)
-        asked, bundle = await read_body(request, Naming), self._bundle
+        asked, bundle = await read_body(request, body), self._bundle
         if not self._driver.craft.ready:
             raise Refusal(503, "this craft is catching up, or retired; use another")
         if rivals.unsigned_namings(bundle.join_rosters(self._held.signed)) >= rivals.MOST_NAMINGS:
             raise Refusal(503, "names have changed too often; first have `wakemap keys DIR` run")
         try:
-            named = naming.named(self._held.roster, asked.pattern, asked.name)
+            named = change(self._held.roster, asked)
         except WakemapError as error:
             raise Refusal(422, str(error)) from None
         with self._driver as craft:
             craft.offer_roster(bundle.sign_names(named))
-        log.info("%s names %s %r", operator, asked.pattern, named.pattern_names.get(asked.pattern))
+        log.info("%s names %.200r", operator, asked)
         await self._durable()
-        return await self.names(request)
 
     async def ca(self, request: web.Request) -> web.Response:
         """The authority's certificate that names the retired craft; empty if none is."""

@@ -182,7 +182,7 @@ class Snapshots:
             self._take_in(craft, readings)
         digest, flawed = self._digest, sorted(self._flawed.items())
         self._own_tokens.append(token := self._tokens.token(self._tips, _discards_in(roster)))
-        if roster.discards or roster.labels:  # All else in a roster leaves answers alone.
+        if roster.discards or roster.pattern_names:  # All else in it leaves answers alone.
             digest += _hash((roster.discards or {}, roster.pattern_names))
         fields = {
             "version": self._version.copy(),

@@ -1,0 +1,194 @@
+"""Named places: the files that people have, and the same places at every craft."""
+
+import json
+import random
+from functools import partial
+
+import pyproj
+import pytest
+from admin.commands import run, save_lane
+from calls import Caller, eventually
+
+from wakemap import places
+from wakemap.admin.authority import Authority
+from wakemap.area import Area
+from wakemap.client import Operator
+from wakemap.credentials import Bundle
+from wakemap.lab.dst import toy
+from wakemap.lab.dst.fleet import Fleet
+from wakemap.places import Place
+from wakemap.replication import Craft
+from wakemap.roster import Roster
+
+LINE = [[-4.0, 53.8], [-4.0, 53.81]]
+RING = [[-4.0, 53.8], [-3.99, 53.8], [-3.99, 53.81], [-4.0, 53.8]]
+GATE = Place("Bar", "gate", [-4.0, -4.0], [53.8, 53.81])
+ZONE = Place("Bay", "zone", [-4.0, -3.99, -3.99], [53.8, 53.8, 53.81])
+
+
+def feature(kind="LineString", coordinates=LINE, **properties):
+    geometry = {"type": kind, "coordinates": coordinates} if kind else None
+    return {"type": "Feature", "properties": properties or {"name": "Bar"}, "geometry": geometry}
+
+
+def collection(*features, crs=None):
+    named = {"crs": {"type": "name", "properties": {"name": crs}}} if crs else {}
+    return {"type": "FeatureCollection", "name": "layer", **named, "features": [*features]}
+
+
+def saved(folder, content, encoding="utf-8"):
+    path = folder / "places.geojson"
+    path.write_text(content if isinstance(content, str) else json.dumps(content), encoding)
+    return path
+
+
+def in_system(code):
+    to_it = pyproj.Transformer.from_crs(4326, code, always_xy=True)
+    line = [to_it.transform(*point) for point in LINE]
+    return collection(feature(coordinates=line), crs=f"urn:ogc:def:crs:EPSG::{code}")
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return Authority.create(tmp_path / "fleet", 3, Area()).folder
+
+
+@pytest.mark.parametrize(
+    ("content", "meant"),
+    [
+        (collection(feature(), feature("Polygon", [RING], name="Bay", id=2)), [GATE, ZONE]),
+        (feature(Name=" Bar "), [GATE]),
+        (
+            collection(feature("MultiLineString", [LINE]), crs="urn:ogc:def:crs:OGC:1.3:CRS84"),
+            [GATE],
+        ),
+        (collection(feature("MultiPolygon", [[[[*p, 0] for p in RING]]], NAME="Bay")), [ZONE]),
+        (feature(coordinates=[[lon + 360, lat] for lon, lat in LINE]), [GATE]),
+        *((in_system(code), [GATE]) for code in (4326, 3857, 27700)),
+        (collection(), []),
+    ],
+)
+def test_files_as_programs_save_them(folder, content, meant):
+    said = run("places", folder, saved(folder, content, "utf-8-sig"), "--json")
+    assert places.of_geojson(json.loads(said.stdout)) == meant
+    assert places.of_roster(Authority(folder).roster()) == meant
+
+
+def round_zone(name, corners):
+    ring = pyproj.Geod(ellps="WGS84").fwd
+    points = [ring(-4, 53.8, 360 * k / corners, 3000)[:2] for k in range(corners)]
+    return feature("Polygon", [points], name=name)
+
+
+@pytest.mark.parametrize(
+    ("content", "why"),
+    [
+        ("<kml>", "is not GeoJSON"),
+        ({"type": "LineString", "coordinates": LINE}, "no GeoJSON FeatureCollection"),
+        (collection(feature(), feature(name=None)), "feature 2: it has no name"),
+        (collection(7), "feature 1 is not valid"),
+        (feature(name="a\x1b[2J"), "plain text"),
+        (feature(coordinates=[["a", "b"], LINE[0]]), "'Bar' is not valid"),
+        (feature(coordinates=[[float("nan"), 1], LINE[0]]), "not in degrees"),
+        (feature(coordinates=[[4e5, 6e6], [5e5, 6e6]]), "not in degrees"),
+        (collection(feature(), crs="EPSG:99"), "EPSG:99 is not known"),
+        (feature(coordinates=[point[::-1] for point in LINE]), "longitude comes first"),
+        (feature(coordinates=[[-3.5, 53.8], [-3.5, 53.9]]), "outside the area"),
+        (feature(coordinates=[LINE[0]] * 2), "no size"),
+        (feature(coordinates=LINE * 17), "up to 32"),
+        (feature("Point", LINE[0]), "neither a line"),
+        (feature(None), "neither a line"),
+        (feature("MultiLineString", [LINE, LINE]), "several parts"),
+        (feature("Polygon", [RING, RING]), "a hole"),
+        (feature("Polygon", [[*RING[:2], LINE[1], RING[2]]]), "crosses itself"),
+        (collection(feature(), feature(name="BAR")), "two features"),
+        (collection(*(feature(name=k) for k in range(51))), "50 at most"),
+        (collection(*(round_zone(k, 201) for k in range(3))), "603 points"),
+    ],
+)
+def test_a_bad_file_names_the_cause_and_changes_nothing(folder, content, why):
+    before = (folder / "fleet.json").read_bytes()
+    said = run("places", folder, saved(folder, content))
+    assert (said.exit_code, why in said.output) == (1, True), said.output
+    assert (folder / "fleet.json").read_bytes() == before
+
+
+def test_places_that_were_set_apart_join_alike_and_leave_patterns_names_alone(folder):
+    authority = Authority(folder)
+    authority.name_pattern("aaaa2222", "Ferry")
+    first, bundles = (
+        authority.signed_roster(),
+        [Bundle.load(authority.bundle_folder(k)) for k in (0, 1)],
+    )
+    sides = [
+        bundle.sign_names(places.in_roster(authority.roster(), [place]))
+        for bundle, place in zip(bundles, (GATE, ZONE), strict=True)
+    ]
+    one, other = (bundles[0].join_rosters(first, *order) for order in (sides, sides[::-1]))
+    assert one == other and places.of_roster(one.roster) in ([GATE], [ZONE])
+    authority.catch_up([one.signed])
+    authority.name_pattern("bbbb3333", "Tugs")
+    assert places.of_roster(authority.roster()) == places.of_roster(one.roster)
+    assert authority.roster().pattern_names == {"aaaa2222": "Ferry", "bbbb3333": "Tugs"}
+
+
+def test_the_most_places_take_under_6_kb_and_cross_a_line_of_radios(folder):
+    draw, authority = random.Random(0), Authority(folder)
+    most = [
+        Place(
+            f"{draw.getrandbits(80):x}",
+            "gate",
+            *([round(draw.gauss(at, 0.1), 5) for _ in range(12)] for at in (-4, 53.8)),
+        )
+        for _ in range(places.MOST_PLACES)
+    ]
+    before = len(authority.signed_roster())
+    authority.set_places(most)
+    assert len(authority.signed_roster()) - before < 6000
+    fleet = Fleet(6, 0, None, lambda a, b: abs(a - b) <= 2)
+    fleet.settle()
+    part = toy.sign_roster(places.in_roster(Roster(0, (), namer=0), most))
+    fleet.hosts[0].step(partial(Craft.offer_roster, signed=part))
+    faces = [host.craft.face for host in fleet.hosts]
+    assert fleet.clock.run_until(lambda: all(places.of_roster(f.roster) == most for f in faces), 30)
+
+
+@pytest.mark.long
+def test_every_craft_has_them_through_a_partition_and_a_restart(make_fleet, tmp_path):
+    fleet = make_fleet(3, shore=1, cuttable=True)
+    running, key = fleet.running, fleet.running.operator_key
+    save_lane(Caller(running, 0), 3000.0)
+    lon, lat = (its.round(5).tolist() for its in running.area.to_lonlat([6000] * 2, [2000, 4000]))
+    gate = Place("Berths 1, 2 <b>", "gate", lon, lat)
+
+    def everywhere(*meant):
+        for member in running.members:
+            with Operator(member.api, key) as operator:
+                eventually(lambda: operator.places() == [*meant], 60)
+
+    assert run("keys", fleet.folder, "--add-operator", "ann").exit_code == 0
+    assert run("places", fleet.folder, saved(tmp_path, places.geojson([ZONE]))).exit_code == 0
+    everywhere(ZONE)
+    fleet.partition([[0, 1, 2], [3]])
+    rename = "rename", "--places", saved(tmp_path, places.geojson([gate, ZONE]))
+    rename += "--api", running.craft[0].api, "--key"
+    assert "own key" in run(*rename, key).output
+    assert run(*rename, (fleet.folder / "operators/ann.key").read_text().strip()).exit_code == 0
+    fleet.kill(0)
+    fleet.start(0)
+    fleet.heal()
+    fleet.wait_ready([0])
+    everywhere(gate, ZONE)
+    assert run("places", fleet.folder).stdout == f"gate  {gate.name}\nzone  Bay\n"
+
+    def ask(*words):
+        return run(*words, "--period", "all", "--fleet", fleet.folder, "--craft", "craft-001")
+
+    def rightward(*words):
+        return json.loads(ask("gate", *words, "--json").stdout)["rightward"]
+
+    positions = [*map("{},{}".format, lon, lat)]
+    eventually(lambda: rightward("berths 1,", "2 <B>") == rightward(*positions) > 0, 60)
+    assert ask("zone", "Bay").exit_code == 0
+    assert "is a zone" in ask("gate", "Bay").output
+    assert "Named: 'Bay'" in ask("zone", "Bat").output
