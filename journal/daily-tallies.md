@@ -104,6 +104,11 @@ At first a reply that broke off was lost. On a grid of 49 members, of which four
 
 We had guessed a second for each hop. A message waits for a frame, and takes several. In the fourth run the parts made about eight hops each, and yet most replies lacked some. We did not find out whether those were late or dropped. After that run, a relay waits when its nearer neighbours fall quiet, the station calls again at once for a reply that broke off, and the craft goes on with that same reply. **Those three were not measured at 300,** so the load there is about 0.9 kbit/s, and the time in which all craft's days arrive is not known. On real craft, a station with only a radio gets the days of craft two hops away.
 
+### A lost call
+
+That test on real craft failed once in CI, and once in 80 runs here. Logs of every message showed the cause. Both neighbours of the station missed a call, which happens once in a hundred at 10% loss, and the station then waited its full minute, which was chosen for 300 craft.
+A flood outlasts losses only where it has many paths. So a member with up to six neighbours now sends a call twice, as it does an acknowledgement. The station waits five seconds for each hop that its fleet can have, and at most the minute. The test is unchanged.
+
 ## What was measured
 
 [The manual](../docs/history.md#accuracy-and-cost) has the figures for New York and for a year. Three things went wrong on the way.

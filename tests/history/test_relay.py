@@ -4,6 +4,7 @@ import subprocess
 import sys
 from collections import Counter
 from functools import partial
+from itertools import count
 from pathlib import Path
 from random import Random
 
@@ -69,6 +70,34 @@ def test_replies_cross_six_lossy_hops_whole_and_no_place_hears_a_kilobit_a_secon
     square.off = set()
     heard = [sum(square.sent[its] for its in (k, *square.near(k))) for k in range(ACROSS**2)]
     assert 8 * max(heard) / seconds < 1000
+
+
+def first_reply_s(lost):
+    """Five members stand in a line. `lost` says which of the station's messages nobody hears."""
+    told, sent = [[] for _ in range(5)], count()
+
+    def tell(sender, readers, data):
+        if sender or next(sent) not in lost:
+            for reader in readers:
+                told[reader].append((sender, data))
+
+    relays = [relay.Relay(k, partial(tell, k), Random(k)) for k in range(5)]
+    calling = relay.Calling(relays[0], 0, len(relays))
+    for now in range(200):
+        for member, own in enumerate(relays):
+            heard, told[member] = told[member], []
+            own.tick(now, heard, {member - 1, member + 1} & {*range(5)})
+            while own.requests:
+                own.answer(own.requests.pop()[0], b"days")
+        if calling.replies(now):
+            return now
+        if calling.is_due(now):
+            calling.call({4: b""}, [1])
+
+
+@pytest.mark.parametrize(("lost", "most_s"), [({0}, 1), ({0, 1}, 20)])
+def test_a_lost_call_does_not_hold_a_small_fleet_up_for_a_minute(lost, most_s):
+    assert first_reply_s(lost) <= first_reply_s(set()) + most_s
 
 
 def ashore(fleet):

@@ -31,6 +31,10 @@ _AGAIN_S, _TRIES = 8.0, 8
 """On a busy channel, a message and its answer each wait seconds for a frame."""
 _ENOUGH_COPIES, _STUBBORN = 3, 0.15
 """After so many copies of a call, a member passes it on only by this chance."""
+_FEW_NEIGHBOURS = 6
+"""Among no more, a flood has too few paths to outlast losses."""
+_HOP_S = 5.0
+"""There and back, if nothing is lost."""
 _RECALLED, _MOST_RECALLS = 64, 2
 
 Trip = tuple[int, int]
@@ -88,8 +92,8 @@ class Relay:
         self._ways: dict[Trip, _Way] = {}
         self._queue: dict[tuple[Trip, int], _Sending] = {}
         self._last_reply = b""
-        self._owed: list[tuple[int, bytes]] = []
-        """Each acknowledgement goes twice, since a lost one costs a whole part."""
+        self._owed: list[tuple[list[int], bytes]] = []
+        """What nobody acknowledges goes again at the next tick, since its loss costs far more."""
         self.requests: list[tuple[Trip, bytes]] = []
         """For this member. Its driver takes them from here, and has each `answer`ed."""
         self.arrived: list[_Part] = []
@@ -104,8 +108,14 @@ class Relay:
     ) -> Trip:
         trip = self._me, self._random.getrandbits(16)
         remember(self._ways, trip, _Way(hops=0), _RECALLED)
-        self._tell(neighbours, msgpack.encode(_Call(trip, 0, craft, request, begun)))
+        self._flood(_Call(trip, 0, craft, request, begun), neighbours)
         return trip
+
+    def _flood(self, call: _Call, neighbours: Collection[int]) -> None:
+        readers = [its for its in neighbours if its not in self._ways[call.trip].heard]
+        self._tell(readers, data := msgpack.encode(call))
+        if len(neighbours) <= _FEW_NEIGHBOURS:
+            self._owed.append((readers, data))
 
     def answer(self, trip: Trip, reply: bytes) -> None:
         """It goes on with its last reply instead, if the station has a part of that."""
@@ -124,8 +134,7 @@ class Relay:
         """About once a second, with all that neighbours have told it since."""
         calls: dict[Trip, _Call] = {}
         while self._owed:
-            sender, data = self._owed.pop()
-            self._tell([sender], data)
+            self._tell(*self._owed.pop())
         for sender, data in told:
             try:
                 message = _decode(data)
@@ -157,13 +166,13 @@ class Relay:
             or call.craft in neighbours
             or self._random.random() < _STUBBORN
         ):
-            self._tell([its for its in neighbours if its not in way.heard], msgpack.encode(call))
+            self._flood(call, neighbours)
 
     def _on_part(self, sender: int, part: _Part) -> None:
         if (way := self._ways.get(part.trip)) is None or len(self._queue) >= _MOST_QUEUED:
             return
         self._tell([sender], taken := msgpack.encode(_Taken(part.trip, part.index)))
-        self._owed.append((sender, taken))
+        self._owed.append(([sender], taken))
         if part.index not in way.taken:
             way.taken.add(part.index)
             if part.trip[0] == self._me:
@@ -194,7 +203,9 @@ class Calling:
     def __init__(
         self, relay: Relay, now: float, members: int, bytes_s: float = BYTES_S, pause_s: float = 60
     ) -> None:
-        """It calls again once a reply is whole, or none of it has come for `pause_s`."""
+        """It calls again once a reply is whole, or none of it has come for `pause_s`. A small
+        fleet has few hops, so it waits less."""
+        pause_s = min(pause_s, _HOP_S * (members - 1))
         self._relay, self._bytes_s, self._burst = relay, bytes_s, _BURST_BYTES / members
         self._credit, self._now, self._ends_at, self._pause_s = self._burst, now, -inf, pause_s
         self._called_at: dict[int, float] = {}
