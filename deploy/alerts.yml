@@ -30,6 +30,18 @@ groups:
         expr: wakemap_sensor_state{state="silent"} == 1 unless on (instance) wakemap_retired == 1
         for: 5m
         annotations: {summary: "{{ $labels.instance }} gets nothing from its sensors, so it watches no water."}
+      - alert: TrafficStopped
+        expr: max by (about) (wakemap_recent_event{kind="stopped"}) == 1
+        annotations: {summary: "Traffic at {{ $labels.about }} has stopped, against like weekdays. `wakemap events` has the figures."}
+      - alert: TrafficLeapt
+        expr: max by (about) (wakemap_recent_event{kind="leapt"}) == 1
+        annotations: {summary: "Traffic at {{ $labels.about }} has leapt, against like weekdays. `wakemap events` has the figures."}
+      - alert: LaneOpenedOrClosed
+        expr: max by (about, kind) (wakemap_recent_event{kind=~"opened|closed"}) == 1
+        annotations: {summary: "The lane at {{ $labels.about }} has {{ $labels.kind }}. `wakemap events` has the figures."}
+      - alert: SensorSilentAtStation
+        expr: max by (about) (wakemap_recent_event{kind="silent"}) == 1
+        annotations: {summary: "The sensors of {{ $labels.about }} are silent. This is SensorDead for craft that cannot be scraped."}
       - alert: FeedBacklog
         expr: wakemap_feed_backlog_rows > 5000 or wakemap_feed_stalled_seconds > 60 or sum without (route, status) (rate(wakemap_calls_total{status="401",route=~"/v1/(area|water|feeds.*)"}[2m])) > 0.1
         for: 5m

@@ -57,6 +57,8 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [Names and headers](names-and-headers.md), and [the bytes of a save](the-bytes-of-a-save.md) | What real craft's bytes are for. Subtracting two summaries halved a save, and gave wrong answers. |
 | [Passing leaps on](passing-leaps-on.md), and [the tail of the delay](the-tail-of-the-delay.md) | After a partition a neighbour is sent what it must lack, unasked. |
 | [Named places](named-places.md) | They travel as one label of the roster, as patterns' names do. |
+| [Events](events.md) | A station holds each place's day against like weekdays that were watched alike. |
+| [A report, and the gaps](a-report-and-gaps.md) | Both are clients of existing reads. |
 | [Daily tallies](daily-tallies.md) | Each craft seals a small raster a day, and stations add them up. |
 
 ## The rules that 0.8.0 changed

@@ -16,7 +16,7 @@ LAYERS = [
     {"questions", "history"},
     {"replication", "model"},
     {"fleet", "kernels"},
-    {"credentials", "gis", "past_replies", "places", "ranges"},
+    {"changes", "credentials", "gis", "past_replies", "places", "ranges"},
     {"naming", "release", "rivals", "replies", "tracks"},
     {"batch", "roster", "velocities"},
     {"area", "errors", "identity"},

@@ -82,6 +82,7 @@ class _PastRead(TypedDict):
     digest: str
     left_out: NotRequired[list[str]]
     time_zone: str
+    measured: NotRequired[Annotated[list[str], Meta(description="The first and the last day.")]]
     note: NotRequired[Annotated[str, Meta(description="Why `hours` is 0.")]]
     short_of_room: NotRequired[Annotated[list[str], Meta(description="Their disks are.")]]
 
@@ -98,3 +99,22 @@ class PastCells(CellsDays, _PastRead):
     lon: list[float]
     lat: list[float]
     periods: NotRequired[list[CellsDays]]
+
+
+EventKind = Literal["stopped", "closed", "opened", "leapt", "silent", "heard"]
+
+
+class LoggedEvent(TypedDict):
+    """`t` is when it was logged. It is of a `place` and a `day`, or else of a `craft`."""
+
+    id: int
+    t: Time
+    kind: EventKind
+    text: str
+    place: NotRequired[str]
+    day: NotRequired[str]
+    craft: NotRequired[str]
+
+
+class LoggedEvents(TypedDict):
+    events: list[LoggedEvent]

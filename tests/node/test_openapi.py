@@ -155,7 +155,7 @@ async def good_calls(call):
     for headers in {}, {"Accept": MSGPACK, "Content-Type": MSGPACK}:
         await call.expect(200, *PUT_BATCH, BATCH, feed=await call.feed(), headers=headers)
         for method, route in OPERATIONS:
-            if method == "GET" or (method, route) in READS:
+            if (method == "GET" and route != "/v1/events") or (method, route) in READS:
                 await call.expect(200, method, route, headers=headers)
     for key in READS:
         if "period" in str(OPERATIONS[key]["parameters"]) and "csv" not in key[1]:
@@ -333,6 +333,8 @@ async def a_station(call):
             while (await call(*read, craft=3, query=days))[0] != 200:
                 await asyncio.sleep(0.2)
         assert "ask shore-000" in (await call.expect(400, *read, query=days))["error"]
+    await call.expect(200, "GET", "/v1/events", craft=3, query="since=7")
+    assert "ask shore-000" in (await call.expect(400, "GET", "/v1/events"))["error"]
     bundle = Bundle.load(call.fleet.folder / "bundles/shore-000")
     asked, tallies = messages.sealed(bundle, messages.TallyRequest(0, b"", Cursor())), "/v1/tallies"
     await call.expect(200, "POST", tallies, asked)
@@ -340,6 +342,11 @@ async def a_station(call):
     (archive := Path(call.fleet.running.craft[0].data, "history.db")).unlink()
     archive.symlink_to("nowhere/history.db")
     await call.expect(503, "POST", tallies, asked)
+    call.fleet.kill(3)
+    Path(call.fleet.running.shore[0].data, "events.jsonl").mkdir()
+    call.fleet.start(3)
+    await asyncio.to_thread(call.fleet.wait_ready, [3])
+    await call.expect(503, "GET", "/v1/events", craft=3)
 
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():

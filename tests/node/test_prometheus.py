@@ -88,6 +88,20 @@ CASES = {
     "a boot": ({"wakemap_ready": "0 0 1+0x58"}, []),
     "cut off": ({"wakemap_batches": ("1000+180x60", "1000+0x60")}, ["CraftBehind"]),
     "a little behind": ({"wakemap_batches": ("1000+180x60", "900+180x60")}, []),
+    **{
+        f"the event {kind}": (
+            {f'wakemap_recent_event/kind="{kind}",about="Bar"': "0 1+0x59"},
+            firing,
+        )
+        for kind, firing in {
+            "stopped": ["TrafficStopped"],
+            "leapt": ["TrafficLeapt"],
+            "opened": ["LaneOpenedOrClosed"],
+            "closed": ["LaneOpenedOrClosed"],
+            "silent": ["SensorSilentAtStation"],
+            "heard": [],
+        }.items()
+    },
     "a backlog": ({"wakemap_feed_backlog_rows": "0+1000x60"}, ["FeedBacklog"]),
     "a stalled feed": ({"wakemap_feed_stalled_seconds": "0+60x60"}, ["FeedBacklog"]),
     "a refused feed": ({"wakemap_calls_total": "0+30x60"}, ["FeedBacklog"]),
@@ -113,14 +127,15 @@ def test_which_alerts_fire_within_an_hour(tmp_path, series, firing):
         "wakemap_unreachable_craft": "0+0x60",
     }
     inputs = []
-    for name, values in (sound | series).items():
+    for key, values in (sound | series).items():
+        name, _, own = key.partition("/")
         for half, its in zip(
             "ab", [values] * 2 if isinstance(values, str) else values, strict=True
         ):
             labels = f'job="wakemap",instance="{half}"' + f',version="{half}"' * ("info" in name)
             labels += ',state="silent"' * name.endswith("_state")
             labels += ',route="/v1/water",status="401"' * ("calls" in name)
-            inputs.append({"series": f"{name}{{{labels}}}", "values": its})
+            inputs.append({"series": f"{name}{{{labels},{own}}}", "values": its})
     assert_firing(tmp_path, inputs, firing)
 
 

@@ -7,7 +7,7 @@ from urllib.parse import urlencode
 
 from numpy.typing import ArrayLike
 
-from wakemap.past_replies import PastCells, PastGate, PastZone
+from wakemap.past_replies import LoggedEvent, PastCells, PastGate, PastZone
 
 Day = date | str
 """One of the fleet's civil days: a date, or as "2020-12-01"."""
@@ -25,6 +25,13 @@ class AsyncPast:
 
     async def read(self, path: str, body: Mapping[str, Any] | None = None) -> dict[str, Any]:
         raise NotImplementedError
+
+    async def events(self, since: int = 0) -> list[LoggedEvent]:
+        """All of a station's that follow the one of this id, the oldest first."""
+        events = list[LoggedEvent]()
+        while more := (await self.read(f"/v1/events?since={since:d}"))["events"]:
+            events, since = events + more, more[-1]["id"]
+        return events
 
     async def past_gate(
         self, first: Day, last: Day, by: By = None, *, whole: bool = False, **line: ArrayLike

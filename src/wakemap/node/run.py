@@ -23,6 +23,7 @@ from wakemap.errors import WakemapError
 from wakemap.history import Grid, Recorder
 from wakemap.node import newcomers
 from wakemap.node.api.backups import Backups
+from wakemap.node.api.events import EventCalls
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.past import PastCalls
 from wakemap.node.api.questions import Questions
@@ -40,8 +41,10 @@ from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.links.rationing import Rationing
+from wakemap.node.past.event_log import EventLog
 from wakemap.node.past.gathering import Gathering
 from wakemap.node.past.keeping import Keeping
+from wakemap.node.past.noticing import Noticing
 from wakemap.node.past.relaying import Relaying
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.downloads import Downloads
@@ -215,6 +218,8 @@ def assemble(
     keeping, ask = Keeping(recorder, options.data), Questions(bundle.area, reads)
     gathering = Gathering(bundle, craft, grid, keeping, recall)
     relaying = Relaying(driver, keeping, gathering)
+    logged = EventLog(options.data)
+    events = EventCalls(craft, logged, Noticing(craft, gathering, reads.sensing, logged))
     return application(
         bundle,
         craft,
@@ -226,7 +231,8 @@ def assemble(
         ask=ask,
         rosters=Rosters(bundle, driver, generations, options.bundle / API_CERTIFICATE_FILE),
         water=WaterCalls(water, lambda: tokens.generation_text(generations.known())),
-        metrics=Metrics(driver, monitor, views, water, learners, reads.sensing, metered),
+        metrics=Metrics(driver, monitor, views, water, learners, reads.sensing, events, metered),
+        events=events,
         backups=Backups(bundle, driver, store, admission, options.data),
         past=PastCalls(
             bundle, craft, keeping, gathering, relaying, ask, (admission, views, recall)

@@ -10,6 +10,7 @@ from aiohttp import web
 from wakemap.credentials import Bundle
 from wakemap.history.archive import Archive
 from wakemap.node.driver import Driver
+from wakemap.node.past import event_log
 from wakemap.node.reading.admission import Admission
 from wakemap.node.refusal import Refusal
 from wakemap.node.storage import backups
@@ -61,4 +62,5 @@ class Backups:
             ) from None
         records, wholes = self._store.committed(), await asyncio.to_thread(pack)
         tallies = Archive(self._folder).contents()
-        return backups.packed(self._bundle, t, records, wholes, self._store.shelf, tallies)
+        events = await asyncio.to_thread(event_log.contents, self._folder)
+        return backups.packed(self._bundle, t, records, wholes, self._store.shelf, tallies, events)

@@ -1,4 +1,4 @@
-"""Prometheus metrics. None is labelled by peer, so they do not grow with the fleet."""
+"""Prometheus metrics. Only an event names a peer, so they do not grow with the fleet."""
 
 import asyncio
 import math
@@ -24,6 +24,7 @@ from prometheus_client.registry import Collector
 
 from wakemap import model
 from wakemap.area import Area
+from wakemap.node.api.events import EventCalls
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
 from wakemap.node.reading import sensing
@@ -64,6 +65,7 @@ class Metrics(Collector):
         water: Listeners,
         learners: Learners,
         sensors: sensing.Sensing,
+        events: EventCalls,
         area: Area | None,
     ) -> None:
         """With an `area`, it describes patterns too."""
@@ -71,7 +73,7 @@ class Metrics(Collector):
         self._patterns: list[Metric] = []
         self._next: asyncio.Task[bytes] | None = None
         """The rendering that has yet to begin. All who have asked by then share it."""
-        self._learners, self._sensors = learners, sensors
+        self._learners, self._sensors, self._events = learners, sensors, events
         self._views = views
         self._water = water
         self._registry = registry = CollectorRegistry()
@@ -142,6 +144,7 @@ class Metrics(Collector):
         for state in get_args(SensorState):
             states.add_metric([state], state == own)
         yield states
+        yield self._events.metric()
         yield from self._patterns
         rejected = sum(port.rejected for port in driver.ports)
         for name, meaning, count in (

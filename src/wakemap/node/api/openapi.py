@@ -67,6 +67,10 @@ _PARTICULAR: dict[str, Replies] = {
         401: ("The body is not a station's.", Error),
         503: ("The craft cannot read its disk.", Error),
     },
+    "getEvents": {
+        400: ("A parameter is unknown or wrong. Or it takes a station.", Misdirected),
+        503: ("The station cannot read its disk.", Error),
+    },
     "putName": _OF_NAMING,
     "setPlaces": _OF_NAMING,
     "getHealth": {503: ("/v1/status says why not.", Unready)},
@@ -99,11 +103,13 @@ class Call(NamedTuple):
     query: type[msgspec.Struct] | None = None
     """Only reads have one. They also take a token."""
     body: type | None = None
+    own: type[msgspec.Struct] | None = None
+    """The parameters of a call that is no read of the map."""
 
     @property
     def takes_no_parameters(self) -> bool:
         """It refuses any, as the reads refuse those that they do not know."""
-        return self.line.startswith("GET /v1/") and not self.query
+        return self.line.startswith("GET /v1/") and not (self.query or self.own)
 
     def replies(self) -> Replies:
         replies: dict[int, tuple[str, type | str | None]] = {}
@@ -169,11 +175,13 @@ def document(app: web.Application) -> bytes:
         ]
         if call.query:
             token = {"name": "Wakemap-Token", "in": "header", "description": _TOKEN}
-            parameters += [token | {"schema": _TEXT}] + [
-                {"name": field.encode_name, "in": "query", "schema": schema(field.type)}
-                for query in [call.query] + [DaysQuery] * (call.answer in _OF_PAST_DAYS)
-                for field in msgspec.structs.fields(query)
-            ]
+            parameters.append(token | {"schema": _TEXT})
+        queries: list[Any] = [call.query, call.own, call.answer in _OF_PAST_DAYS and DaysQuery]
+        parameters += [
+            {"name": field.encode_name, "in": "query", "schema": schema(field.type)}
+            for query in filter(None, queries)
+            for field in msgspec.structs.fields(query)
+        ]
         return {
             "operationId": call.name,
             "summary": call.handler.__doc__,

@@ -73,6 +73,15 @@ def _day(name: str, text: str) -> int:
         raise Refusal(400, f"`{name}` is {text}, which is no date: {error}") from None
 
 
+def require_a_station(craft: Face, does: str) -> None:
+    if not craft.is_station:
+        roster = craft.roster
+        stations = [*map(roster.name, sorted(roster.stations - roster.retired))]
+        remedy = "this fleet has none; make one with `wakemap add DIR --shore`"
+        remedy = f"ask {' or '.join(stations)}" if stations else remedy
+        raise Refusal(400, f"only a shore station {does}: {remedy}", stations=stations)
+
+
 _OF_DAYS = DaysQuery.__struct_encode_fields__
 _Placed = Callable[[], places.Place]
 
@@ -140,7 +149,7 @@ class PastCalls:
         async def serve(request: web.Request) -> web.StreamResponse:
             if request.query.keys().isdisjoint(_OF_DAYS):
                 return await usual(request)
-            self._require_a_station()
+            require_a_station(self._craft, "answers for past days")
             for name in request.query.keys() & {"period", "at", "hold", "patterns"}:
                 raise Refusal(
                     400, f"`{name}` is not for past days; leave it out, or `from` and `to`"
@@ -154,15 +163,6 @@ class PastCalls:
                 self._waiting -= 1
 
         return serve
-
-    def _require_a_station(self) -> None:
-        roster = self._craft.roster
-        if not self._craft.is_station:
-            stations = [*map(roster.name, sorted(roster.stations - roster.retired))]
-            remedy = "this fleet has none; make one with `wakemap add DIR --shore`"
-            remedy = f"ask {' or '.join(stations)}" if stations else remedy
-            why = f"only a shore station answers for past days: {remedy}"
-            raise Refusal(400, why, stations=stations)
 
     async def gate(self, request: web.Request) -> dict[str, Any]:
         query, body = (
@@ -213,6 +213,7 @@ class PastCalls:
         await self._recall.wait(snapshot.changes)
         more = {
             "periods": query.by and days.periods,
+            "measured": [str(date.fromordinal(day)) for day in days.known[:1] + days.known[-1:]],
             "note": self._why_empty(days, range(periods[0].start, periods[-1].stop)),
             "short_of_room": [*map(self._craft.roster.name, self._gathering.short_of_room)],
         }

@@ -2,10 +2,10 @@
 
     title | salt | parts, each after its length | an empty part
 
-The parts are `About`, and then the records of the ledger, the checkpoint and the shelf, and the
-tallies. They keep their format, so the craft migrates them as it does any old folder. Each part is
-encrypted under a secret of the fleet's bundles: a ledger has recent rows and a radio's keys, which
-no API key gives.
+The parts are `About`, and then the records of the ledger, the checkpoint and the shelf, the tallies
+and the events. They keep their format, so the craft migrates them as it does any old folder. Each
+part is encrypted under a secret of the fleet's bundles: a ledger has recent rows and a radio's
+keys, which no API key gives.
 """
 
 import hmac
@@ -24,6 +24,7 @@ from msgspec import Raw, Struct, msgpack
 from wakemap.credentials import Bundle, make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.history.archive import Archive
+from wakemap.node.past import event_log
 from wakemap.node.storage import database
 from wakemap.node.storage.shelf import ShelfFile
 from wakemap.node.storage.store import FORMAT, RESTORED
@@ -45,6 +46,7 @@ class _Part(Struct, omit_defaults=True):
     whole: Raw = Raw()
     shelf: dict[bytes, bytes] = {}
     tallies: list[bytes] = []
+    events: bytes = b""
 
 
 def _cipher(bundle: Bundle, salt: bytes) -> ChaCha20Poly1305:
@@ -58,6 +60,7 @@ def packed(
     wholes: Iterable[Whole],
     shelf: ShelfFile,
     tallies: Iterable[list[bytes]] = (),
+    events: bytes = b"",
 ) -> Iterator[bytes]:
     """The shelf and the tallies come last: records leave the ledger only once they are there."""
     cipher = _cipher(bundle, salt := os.urandom(_SALT_BYTES))
@@ -67,6 +70,7 @@ def packed(
         (_Part(whole=Raw(msgpack.encode(whole))) for whole in wholes),
         (_Part(shelf=values) for values in shelf.contents()),
         (_Part(tallies=some) for some in tallies),
+        [_Part(events=events)] * bool(events),
     )
     yield _TITLE + salt
     for number, part in enumerate(chain(map(msgpack.encode, parts), [b""])):
@@ -136,6 +140,8 @@ def _unpack(parts: Iterable[bytes], format_: int, holder: str, folder: Path) -> 
             wholes += [part.whole] if part.whole else []
             if part.tallies:
                 archive.add(part.tallies)
+            if part.events:
+                write_private(folder / event_log.NAME, part.events)
             if part.shelf:
                 shelf.write(part.shelf)
                 if any(shelf.get(key) != value for key, value in part.shelf.items()):
