@@ -37,7 +37,7 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [Refusing misread input](refusing-misread-input.md), and [what a source does not say](what-a-source-does-not-say.md) | What the rows contradict is refused, and what they leave open goes into the margin. |
 | [Guessed watches](guessed-watches.md), [margins](margins.md), and [ranges on screen](ranges-and-hours-on-screen.md) | The margin is promised, and not the figure. |
 | [Rows that name no vessel](rows-that-name-no-vessel.md), [scans that go to several learners](scans-that-go-to-several-learners.md), and [clocks by their evidence](clocks-by-their-evidence.md) | What a row weighs, and when it was measured. |
-| [What is listed](what-is-listed.md), [tides](tides.md), and [crossing ferries](crossing-ferries.md) | The list follows the traffic. |
+| [What is listed](what-is-listed.md), [crowds and thin lanes](crowds-and-thin-lanes.md), [tides](tides.md), and [crossing ferries](crossing-ferries.md) | The list follows the traffic. |
 | [Plans of faults](plans-of-faults.md), and [three pools](three-pools.md) | A change of the core redraws no storm, and the suite uses the whole machine. |
 | [Mending what is sure](mending-what-is-sure.md) | Beside a lost list of boots, only the calls that it may have stay out. |
 | [A doubtful discard is refused](a-doubtful-discard-is-refused.md) | A craft that may have forgotten a discard takes no batch. |

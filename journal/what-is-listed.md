@@ -140,8 +140,4 @@ The same worlds were then made once from seed 186810.
 | Their RMSE, m/s (0.8.0: 0.138) | 0.137 | 0.137 |
 | Listing 717 pieces, ms | 0.97 | 1.01 |
 
-**Two faults stay.** The 30 worlds that list too few all have twelve vessels a lane or fewer on average. Some of those lanes are too thin to list anywhere, and some are nearly parallel and are joined.
-But the old fault can return if a quarter of a craft's vessels keep to no lane. One world of 20 lanes of twelve vessels, with a noise of 0.5 m/s, still listed one. We did not look into it.
-
-The 45 are an older fault, which these worlds were the first to show. In 36 of them all vessels have one speed, with at least 60 to a craft. The others have 150 to 2,000 vessels of all speeds.
-The likely cause is that a crowd is taken to fill a disc of velocities, while one of a single speed fills a ring. That was not tried. `tests/model/test_many_lanes.py` holds it as an expected failure.
+**Two faults stayed.** Thirty worlds listed too few lanes, and 45 listed a crowd. [One rule](crowds-and-thin-lanes.md) mended both, and replaced this one.

@@ -10,7 +10,6 @@ Fresh seeds begin at 188000 for worlds, and at 240000 for storms.
 
 | What | Lead |
 |---|---|
-| 45 of 348 worlds of unrelated vessels list patterns | A crowd is taken to fill a disc of velocities, and one of a single speed fills a ring. |
 
 [The earlier list is closed](the-list-is-closed.md). Four of its cases were closed by judgement, and not by the letter: seeds 160164 and 185043 as the tail of a 95% margin, courses under 5 degrees off as a tolerance, and the rest of `match` as a rate.
 The proofs leave out a 0.8.0 feeder's `watch.booted`, and batches whose list of boots and partial sum are both gone, which could be counted without their rows.

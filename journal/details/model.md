@@ -58,7 +58,7 @@ and sums move with it.
 
 | For a long life | |
 |---|---|
-| Recent atoms | At most 400 of vessels and 400 others. Older ones move only with their piece |
+| Recent atoms | At most 400 of vessels and 400 others, or as many as are in sight, up to 2,000. Older ones move only with their piece |
 | A piece's evidence | That of at most 400 older atoms, however many it has seen |
 | Tides | Every 100 s, the atoms of the last five minutes on each of eight courses get one shift of log speed, and are seated without it. It is the shift at which they best fit the pieces, if that gains 4 nats over the last one and over none. It never changes by a factor of 1.8, and there is none where courses spread by over 0.09 radians |
 | Tides that show no shift | An established piece splits only if that pays with speeds blurred by 15%. Two pieces whose vessels take turns, at speeds under 1.8 times apart, are compared at the speeds that they had where one gave way to the other |
@@ -116,8 +116,8 @@ if three quarters of its vessels share that one's water and course, at a speed w
 
 ## Listing
 
-Let E be the vessels that a craft's unexplained traffic would put in the volume of a piece of n, had
-it no preferred course; up to 2.5 times that in disorder. A group is listed if
+Let E be the vessels that a craft's unexplained traffic would put in the water and courses of a piece of n, had
+it no preferred place or course. Only traffic near the piece's speed counts, and it counts twice, or up to five times in disorder. A group is listed if
 
     sum over its pieces of (n - 1) log(n / E)  >  22
 
@@ -126,7 +126,8 @@ and have been sailed 4 times (8 in disorder), or have 16 vessels a piece, or one
 In disorder those bars are multiplied by about 1 + ln(weeks), where the weeks are those watched between the group's first vessel and its last. The factor is at least 1, and below 9.
 A *scrap*, a piece of a few rows in a busy stream, is presumed to be old, so a group is also judged by the passes of its other pieces. Its scraps can then at most double those pieces' evidence and length. All other rows count as `other`.
 
-A piece *keeps to a lane* if (n - 1) log(0.07 / s) > 4, where its courses spread by s radians. If three quarters of a craft's vessels are in such pieces, those pieces add nothing to E, whether they are listed or not.
+A piece of few vessels is padded, since they may agree by chance. But if it fills the share f of its craft's water and courses, and (n - 3) log(0.003 / f) > 2, it is a lane's.
+It is then taken at twice its own size, and adds nothing to any E. A group is also listed if such pieces alone have the evidence.
 
 In a shower, a radar's false returns form short tracks that agree roughly. So in tidy water, a piece is neither joined nor listed if its courses spread by over 9 degrees,
 and its tracks have under a third of the rows that are usual at its craft.

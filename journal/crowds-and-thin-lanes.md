@@ -1,0 +1,57 @@
+# Crowds that were listed, and thin lanes that were not
+
+[The first mend for thin lanes](what-is-listed.md#ten-lanes-unlisted-one-another) left two faults. Dense crowds of unrelated vessels were listed as patterns, and some worlds of thin lanes still listed too few.
+
+We recorded the summaries of 260 crowds, 144 worlds of 6 to 20 lanes at one craft, and 32 of lanes within a crowd (seeds from 188100000). Each rule was tried on those, on 33 loads of New York, and on 16 simulated worlds at four ages.
+A lane is *plain* if it has had eight vessels, and *missing* if no piece with its place, course and speed is listed.
+
+## Three causes
+
+**A crowd of one speed fills a ring of velocities, and not a disc.** A wedge of it was therefore several times denser than the listing expected. A piece is now held against the vessels near its own speed, spread over all courses.
+
+**A narrow lane was padded like a wedge.** A piece of few vessels is taken to be larger than it looks, since they may agree by chance. For twelve vessels that turned a spread of 0.012 radians into 0.23, and hid the very narrowness that shows a lane.
+So the leftovers were a bug: twenty lanes of eight noisy vessels listed none, and neither did a lane of 16 among 150 unrelated vessels. A piece that is too narrow for a crowd's, in place and course together, is now taken at twice its own size.
+It is also no part of the crowd. The first mend went by course alone, which chance pieces pass too, and so it needed three quarters of the stream to agree. That condition is gone.
+
+**A craft followed only 400 vessels.** With more in sight, it let go of some after each batch, and counted them again at their next rows. Three vessels then made a piece of 32, and 2,000 made 11,456.
+Where 700 came at once, none was given a piece. Vessel time was right in both cases. A craft now keeps the tracks that are in sight, up to 2,000, and nothing changes below 300.
+Keeping only the confirmed ones was worse than before: the others were then taken for false returns, and one world read a quarter of its vessel time. So tracks with an id are kept too.
+Those folds took less time than before, 2.4 to 3.5 s for 3.2 to 4.1. Without ids, 700 vessels that appear in one scan still read 0.88 of their vessel time, and their pieces count each twice.
+
+## What each part gains
+
+These rows are of the first 120 crowds, before the mend of tracks. Four of them had 500 vessels in sight.
+
+| Rule | Crowds that list something | Plain lanes missing, of 1,127 | Of 184 within a crowd |
+|---|---|---|---|
+| The first mend | 25 | 77 | 44 |
+| The larger of the disc and the ring | 7 | 84 | 45 |
+| That, with less padding for every piece of over five vessels | 23 | 24 | 3 |
+| The ring alone, times 1.5, and narrow pieces leave the crowd but stay padded | 1 | 133 | 47 |
+| They are not padded, but stay in the crowd | 1 | 35 | 6 |
+| Both | 2 | 34 | 5 |
+| Both, with the bound on narrowness at 0.004, for 0.002 | 2 | 7 | 3 |
+| No bound: each piece has the better of its padded and its bare evidence | 1 to 4 | 56 to 126 | 13 to 27 |
+
+The two crowds that stayed were those whose vessels had been counted many times. The last choices were made without the four, on 260 crowds. A factor of 1.5 on the ring listed two of those, and 2 none.
+A lane is often seated with wedges of the crowd, whose evidence is negative. Letting its own pieces suffice took the missing lanes within crowds from 8 to 2. The greatest evidence in any crowd was then 14 nats, against a bar of 22.
+
+## Fresh seeds
+
+The worlds were made once more, from seed 188102000, with the mend of tracks. All three rules listed the same summaries.
+
+| | The disc, as in 0.8.0 | The first mend | Now |
+|---|---|---|---|
+| Of 120 crowds, those that list something | 25 | 25 | **0** |
+| Plain lanes that are missing, of 1,145 | 367 | 71 | **15** |
+| Those within a crowd, of 180 | 38 | 37 | **5** |
+| Patterns there that hold no lane | 0 | 0 | 2 |
+| Of 144 worlds, those that list under 80% of their lanes | 89 | 53 | 49 |
+| Of the 108 with eight vessels a lane or more, those that list under 80% of their rows | 47 | 13 | 5 |
+
+**The count of lanes gains little.** A quarter of the worlds have five vessels a lane, which is under the bar anywhere, and lanes that meet end to end are joined.
+Of the 15 missing lanes, 14 have no piece of their own. Their craft seated them with a neighbour, in worlds of twenty lanes whose courses lie about 18 degrees apart, and no listing can part them again.
+Most of those are listed with that neighbour. But two worlds of twenty lanes of five vessels listed 0 and 17% of their rows.
+
+No pattern of New York or of the simulated worlds was lost. New York gained three in 33 loads, each with under 0.3% of the track.
+Listing takes as long as before in simulated worlds, and 2.2 ms for 2.0 on New York's 1,521 pieces. Sorting by speed costs more than that, but the rounds now end once nothing changes.
