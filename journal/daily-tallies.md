@@ -106,7 +106,7 @@ We had guessed a second for each hop. A message waits for a frame, and takes sev
 
 ### A lost call
 
-That test on real craft failed once in CI, and once in 80 runs here. Logs of every message showed the cause. Both neighbours of the station missed a call, which happens once in a hundred at 10% loss, and the station then waited its full minute, which was chosen for 300 craft.
+That test on real craft failed once in CI, and twice in 100 runs here. Logs of every message showed the cause. Both neighbours of the station missed a call, which happens once in a hundred at 10% loss, and the station then waited its full minute, which was chosen for 300 craft.
 A flood outlasts losses only where it has many paths. So a member with up to six neighbours now sends a call twice, as it does an acknowledgement. The station waits five seconds for each hop that its fleet can have, and at most the minute. The test is unchanged.
 
 ## What was measured
