@@ -198,6 +198,8 @@ def test_an_interrupted_update_changes_nothing(monkeypatch):
         (lambda: learned({"t": [0], "x": [0], "y": [0]}), "no column vx, vy"),
         (lambda: learned(hall(0) | {"vy": [0]}), "of one length"),
         (lambda: learned(pd.DataFrame(hall(0)).rename(columns={"track": "tracks"})), "rename it"),
+        (lambda: learned().update(hall(0), {"seconds": 1, "polygon": 3}), "watch.polygon"),
+        (lambda: learned().update(hall(0), {"seconds": object()}), "watch.seconds"),
         (lambda: learned().velocity(x=[1]), "x= and y="),
         (lambda: learned().velocity(x=[1, 2], y=[1, 2, 3]), "one shape"),
         (lambda: learned().velocity(x=[1, np.nan], y=1), "row 1 .* not finite"),
@@ -213,7 +215,8 @@ def test_a_mistake_is_named(call, why):
 
 
 def test_log_density_is_that_of_the_candidates():
-    traffic, fresh = learned(hall(188_016)), pd.DataFrame(hall(188_017, 6)).drop(columns="t")
+    traffic, fresh = learned(hall(188_016)), pd.DataFrame(hall(188_017, 6))
+    fresh = fresh.drop(columns="t").rename(columns={"track": "track_id"})
     found, expected = traffic.velocity(x=fresh.x, y=fresh.y).to_frame(), np.zeros(len(fresh))
     for its in found.itertuples():
         cov = [[its.cov_xx, its.cov_xy], [its.cov_xy, its.cov_yy]]
@@ -281,6 +284,34 @@ def test_so_does_a_forked_process():
     theirs.close()
     assert traffic.update(later(188_030, 1)).merge(ours.recv()).measurements == 3 * 2400
     child.join()
+
+
+def many_lanes(seed, start_t):
+    """256 short lanes on a grid, each with a velocity of its own and eight vessels."""
+    rng, (track, step) = np.random.default_rng(seed), np.divmod(np.arange(256 * 8 * 6), 6)
+    lane = track % 256
+    velocity = (2 * 1.3 ** (np.arange(256) % 13) * np.exp(2.4j * np.arange(256)))[lane]
+    seconds = 300 * (step - 2.5) / abs(velocity)
+    place = 4000 * (lane % 16 + 1j * (lane // 16)) + velocity * seconds
+    place += (rng.normal(0, 30, (256 * 8, 2)) @ (1, 1j))[track]
+    velocity += rng.normal(0, 0.1, (len(track), 2)) @ (1, 1j)
+    columns = start_t + track + seconds, place.real, place.imag, velocity.real, velocity.imag
+    return pd.DataFrame(dict(zip(("t", "x", "y", "vx", "vy"), columns, strict=True), track=track))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("updates", [1, 40])
+def test_it_has_room_for_more_than_one_summary_holds(updates):
+    frame, traffic, shore = many_lanes(188_034, START_T), wakemap.Map(), wakemap.Map()
+    for _, some in frame.groupby(pd.cut(frame.t, updates), observed=True):
+        shore.merge(traffic.update(some))
+    assert traffic.measurements == shore.measurements == len(frame)
+    assert traffic.patterns() == shore.patterns()
+    assert len({name for its in traffic.patterns() for name in its["craft"]}) >= 8
+    found = traffic.velocity(x=(some := frame[::50]).x, y=some.y).heaviest()
+    assert np.mean(np.hypot(found.vx - some.vx, found.vy - some.vy) < 1) > 0.95
+    stored = pickle.loads(pickle.dumps(traffic)).update(many_lanes(188_035, START_T + 2400))
+    assert shore.merge(stored).measurements == 2 * len(frame)
 
 
 def test_the_plot_has_the_hall_and_its_patterns():

@@ -64,7 +64,7 @@ class Map:
         self._units, self._centre = Units(float(scale)), _checked_centre(centre)
         side_m = Area().width_m * self.scale
         self._area = Area(*(self._centre or (Area().lon, Area().lat)), side_m, side_m)
-        self._summaries = Summaries()
+        self._summaries = Summaries({})
         self._bounds = np.array([[np.inf] * 4, [-np.inf] * 4])
         """The least and the greatest t, x, y and speed that the model was given."""
         self._fused: model.FleetMap | None = None
@@ -121,7 +121,7 @@ class Map:
         return self
 
     def patterns(self) -> list[replies.Pattern]:
-        """As in `/v1/patterns?period=all`. Each one's `craft` names the maps that saw it."""
+        """As in `/v1/patterns?period=all`. Each one's `craft` names the streams that saw it."""
         self._warn_if_cramped()
         describer = answers.Describer(self._area, Roster(0, ()), self._map())
         described = [
@@ -160,9 +160,9 @@ class Map:
         """Of each row's velocity in m/s, given its place and that it is under way. Rows need no
         `t`. Where the map knows no traffic, the density is one wide Gaussian about zero."""
         with _refusals():
-            given = {name: rows[name] for name in names_of(rows) - {"t", "track", "watch"}}
-            place = given.get("x", given.get("lon", ()))
-            batch = self._batch(given | {"t": np.zeros(np.shape(place))}, None)
+            given = {name: rows[name] for name in names_of(rows) - {"watch"}}
+            unused = np.zeros(np.shape(given.get("x", given.get("lon", ()))))
+            batch = self._batch(given | dict.fromkeys(("t", "track", "age_s"), unused), None)
         velocity, logs = np.c_[batch.vx, batch.vy], np.zeros(len(batch))
         for at in _portions(np.lexsort((batch.y, batch.x // 1000))):  # Neighbours share cells.
             found = self._map().velocity(batch.x[at], batch.y[at])
@@ -193,13 +193,14 @@ class Map:
         if not len(table) and table.watch is None:
             return Batch(*np.zeros((5, 0)))
         body = table.batch(np.arange(len(table)))
-        body = msgspec.to_builtins(body, enc_hook=lambda array: array.tolist())
+        body = msgspec.to_builtins(body, enc_hook=_plain)
         batch = batches.read(body, self._area, sys.maxsize)
         batches.refuse_if_far_outside(batch, self._area)
         return self._units.batch(batch)
 
     def _require_centre(self, given: Mapping[str, Any]) -> None:
-        if not self._centre and ("lon" in given or "lon" in (given.get("polygon") or ())):
+        corners = given["polygon"] if isinstance(given.get("polygon"), Mapping) else {}
+        if not self._centre and "lon" in {*given, *corners}:
             raise WakemapError("positions in degrees need the site's: Map(centre=(lon, lat))")
 
     def _widen(self, points: Floats) -> None:
@@ -228,6 +229,11 @@ def _checked_centre(centre: Any) -> tuple[float, float] | None:
     except (TypeError, ValueError):
         pass
     raise WakemapError(f"`centre` is (lon, lat) in degrees, not {centre!r}")
+
+
+def _plain(value: Any) -> Any:
+    """What is no array is left for the checks to name."""
+    return value.tolist() if hasattr(value, "tolist") else repr(value)
 
 
 def _portions(order: NDArray[np.intp]) -> list[NDArray[np.intp]]:

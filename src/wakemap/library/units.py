@@ -59,7 +59,7 @@ class Units:
             found,
             extent=tuple(edge * self.metre for edge in found.extent),
             closed=found.closed and tuple(edge * self.metre for edge in found.closed),
-            speed_m_s=found.speed_m_s * self.speed,
+            speed_m_s=round(found.speed_m_s * self.speed, 3),
             first_seen=found.first_seen * self.second,
             last_seen=found.last_seen * self.second,
         )
