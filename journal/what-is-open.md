@@ -67,7 +67,7 @@ Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operat
 - An empty station with only a radio needs 109 s among 300 craft, for a target of 30. Stations have not run among patrols.
 - The test of upgrades changes every message, but no card, summary or body. Real systemd and the Containerfile are untried.
 - The page and the Python client cannot name a pattern.
-- Not begun: the library, and the final check.
+- Not begun: the final check.
 
 ## Tests and structure
 

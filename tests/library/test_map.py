@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pandas as pd
+import pyarrow
 import pytest
 from halls import COURSES, PLACES, START_T, hall
 from matplotlib.figure import Figure
@@ -104,6 +105,7 @@ def test_the_order_and_the_form_of_rows_do_not_matter():
     zoned = dates.dt.tz_localize("UTC").dt.tz_convert("Asia/Tokyo")
     lists = {name: column.tolist() for name, column in rows.items()}
     forms = lists, frame, frame.assign(t=dates), frame.assign(t=zoned), frame.to_records()
+    forms += (pyarrow.table(rows),)
     assert [said(learned(form)) for form in forms] == [said(learned(rows))] * len(forms)
     named = frame.assign(track=frame.track.map("walker {}".format).astype("category"))
     assert (

@@ -126,6 +126,8 @@ class Table:
 def names_of(data: Any) -> set[Any]:
     if names := getattr(getattr(data, "dtype", None), "names", None):
         return set(names)
+    if hasattr(type(data), "column_names"):  # Arrow's `columns` are the arrays.
+        return set(data.column_names)
     if hasattr(data, "columns") or hasattr(data, "keys"):
         return set(getattr(data, "columns", data))
     raise ClientError(
