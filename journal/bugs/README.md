@@ -508,6 +508,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Scraps could cost a piece the stamp of a listed pattern (partly open)](scraps-crowd-out-stamps.md)
 - [A second file, after a craft was added, gave 10,859 vessels for 60](second-file-after-add.md)
 - [A week that came as two files closed routes after an hour's silence](second-file-closes-routes.md)
+- [A busy spell that was over closed a thin lane](a-busy-spell-closed-a-thin-lane.md)
 - [A source's second polygon for the same time was not watched](second-water-is-unwatched.md)
 - [Looks of 2.5 s gave 8 vessels for 20, and frames of 0.1 s gave 203](short-looks-scale-vessels.md)
 - [Scans six minutes apart gave a third of the vessels](six-minute-scans-lose-vessels.md)
