@@ -23,3 +23,15 @@ The third holds only while a body is one sum. Its entry has a design that would 
 We take it for the tail that every honest margin has. The other 28 of the 30 swept harbours that missed more than once were not traced.
 
 Three of 422 fresh storms also fail. Each is a wait or a refusal after nine or more bad disks, and none loses or doubles a batch. They are among [the known issues](../docs/known-issues.md).
+
+## Met afterwards
+
+Speed work stopped again for these, and went on only once all were fixed, each with a test that failed before.
+
+| Case | Test |
+|---|---|
+| Ten thin lanes across one craft's water emptied the list of patterns | `tests/model/test_many_lanes.py` |
+| A dense crowd of unrelated vessels was listed as patterns | The same folder's tests of crowds |
+| A past day took a square that a watch only touched for wholly watched | `tests/history/test_edges.py` |
+| [A busy spell that was over closed a thin lane](bugs/a-busy-spell-closed-a-thin-lane.md) | `tests/model/test_busy_spells.py` |
+| A Parquet file whose MMSIs were floats of 32 bits merged vessels. It is now refused | The tests of Parquet |

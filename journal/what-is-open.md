@@ -6,12 +6,7 @@ Fresh seeds begin at 188000 for worlds, and at 240000 for storms.
 
 ## Losses and wrong answers
 
-**Three wrong answers were met after the list was closed. They come before any more speed work.**
-
-| What | Lead |
-|---|---|
-
-[The earlier list is closed](the-list-is-closed.md). Four of its cases were closed by judgement, and not by the letter: seeds 160164 and 185043 as the tail of a 95% margin, courses under 5 degrees off as a tolerance, and the rest of `match` as a rate.
+None is known. [The list is closed](the-list-is-closed.md). Four of its cases were closed by judgement, and not by the letter: seeds 160164 and 185043 as the tail of a 95% margin, courses under 5 degrees off as a tolerance, and the rest of `match` as a rate.
 The proofs leave out a 0.8.0 feeder's `watch.booted`, and batches whose list of boots and partial sum are both gone, which could be counted without their rows.
 Of thirty swept harbours that missed their margins more than once, 28 are untraced. `radar` reads 0.88 of its vessels in two worlds.
 
