@@ -33,5 +33,5 @@ The first rule asked one day for 15 passages or 8 vessel-hours, and was scored o
 Five working days and a weekend make 0.65 a week for gates. These rest on a few events each, and true like weekdays over seasons were not measured.
 The closures that are not told are at places with too little traffic for one or two days to show them.
 
-With twenty named places, the week was fed and then a copy a week later, with the Kill van Kull cut from Thursday to Sunday. The log had one event of a place: that stop, on the Thursday.
+With twenty named places, the week was fed and then a copy a week later, with the Kill van Kull cut from Thursday to Sunday. The log had two events: `stopped` on the Thursday, and `closed` on the Sunday, since the Saturday was too quiet to tell. The Monday was not watched alike, so the return was not yet told.
 Its Saturday and Sunday usually have five passages each, so a closure that began on a Saturday would be told only on the Monday.

@@ -22,7 +22,7 @@ _SILENT_S = 300.0
 _LEAST_PAUSE_S, _MOST_PAUSE_S, _PAUSE_FOR_WORK = 5.0, 600.0, 30
 _WORDS = {
     "stopped": "traffic has stopped, or nearly",
-    "closed": "the lane has closed, with a third day of next to no traffic",
+    "closed": "the lane has closed, after days of next to no traffic",
     "opened": "the lane has opened",
     "leapt": "traffic has leapt",
 }
