@@ -65,3 +65,18 @@ Seeds 186700 to 186702 were scored at 30930813, after the work on reads and most
 | 0.8.0 | 80 of 87 | 0.138 | 0.96; 0.99 | 3.3 |
 
 That misses the target by one. The two differ in one world of the kind `rare`, whose three worlds err by 0.253 m/s for 0.124. It is not traced. `tide` errs by 0.108 for 0.178.
+
+## A fourth draw
+
+Seeds 188000 to 188002 were scored once, with [the new rule of listing](crowds-and-thin-lanes.md).
+
+| Code | Exact | RMSE, m/s | `cov`; `mean_cov` hold | Bytes a step |
+|---|---|---|---|---|
+| That of 0.9.0 | **83 of 87** | 0.129 | 0.96; 0.99 | 3.2 |
+| 0.8.0 | 82 of 87 | 0.132 | 0.96; 0.99 | 3.1 |
+
+The same four worlds are wrong in both: three have lanes that are joined, and one has a spare pattern. 0.8.0 also joins two lanes of `forks`. So these seeds are easy, and the listing gains nothing on them.
+`harbour` errs more than in 0.8.0, by 0.305 m/s for 0.287, and `opposed` by 0.135 for 0.128. `tide` errs by 0.118 for 0.166, and `radar` by 0.153 for 0.187.
+
+One split of New York's week (seed 188400) was learned by twelve craft with no network. It gave 37 patterns for 0.8.0's 31, and the vessels that were held out had a log density of -4.504 nats for -4.506.
+Ten fresh crops (seed 188200) listed 86 to 100% of their moving rows on 1, 3 and 12 real craft.

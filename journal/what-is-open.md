@@ -14,7 +14,7 @@ These fall short of their targets:
 
 - Margins of stated watches are about as in 0.8.0, but New York's gates are not: 28.0% for 27.2%, and 41% when it is fed as a file. Near berths they reach 89%.
 - Craft that share a lane out, and state no watch, still read half, within the margin.
-- [79 of 87 fresh worlds are exact](exact-worlds.md#a-third-draw), for a target of 80, where 0.8.0 has 80. The three draws gave 78, 81 and 79. One world of the kind `rare` is worse than in 0.8.0, and is untraced.
+- [The last draw](exact-worlds.md#a-fourth-draw) has 83 of 87 exact worlds, for a target of 80, but the three before it gave 78, 81 and 79. One earlier world of the kind `rare` is worse than in 0.8.0, and is untraced.
 - The sweeps, the 4,000 storms and the bug scripts all ran before the last changes. Many scripts that use `feed` have not run on today's feeder, nor has the main job with 16 craft.
 - On New York as a live source, 1,031 of 25,970 rows wait over 30 s for their check. In 0.8.0 none did.
 
