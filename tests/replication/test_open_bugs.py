@@ -1,10 +1,14 @@
 """What saving still gets wrong. Each test first checks how wrong, and then fails as expected."""
 
+from pathlib import Path
+
 import pytest
 from replication.script import Script
 from replication.test_admission import offer_a_batch
 
-from wakemap.lab.dst.storm import attempt
+from wakemap.lab.dst.checker import Violation
+from wakemap.lab.dst.plans import Plan
+from wakemap.lab.dst.storm import Storm, attempt
 from wakemap.replication import MOST_IN_FLIGHT
 
 
@@ -141,3 +145,16 @@ def test_every_promise_holds_in_a_storm_that_still_fails(seed, fault):
     failure, _ = attempt(seed)
     assert failure is None or fault in failure
     expect(failure is None)
+
+
+@pytest.mark.long
+@known("the 410 takes 36 s; the storm allows 30, and no 410, as the receipt's own batch is counted")
+def test_a_storm_holds_in_which_a_receipt_names_later_batches_that_are_lost():
+    path = Path(__file__).parent / "plans/open/a-receipt-names-lost-batches.jsonl"
+    storm = Storm(Plan.parse(path.read_text()))
+    try:
+        storm.run()
+    except Violation as error:
+        if "does not answer an earlier token" in str(error):
+            raise StillOpen from error
+        raise
