@@ -62,8 +62,7 @@ class Measurement:
         self._queries: list[operators.Query] = []
         self._reads: list[dict[Place, float]] = []
         self._cores = Cores(plan.craft if subject.fleet else len(subject.pids()))
-        self._asked: list[int] = np.resize(plan.survivors[::-1], plan.operators + 1).tolist()
-        """Each operator has a craft of its own while they last; then the next takes the survey."""
+        self._asked = plan.asked
 
     async def run(self, say: Callable[[str], None]) -> Run:
         subject, plan, running = self._subject, self._plan, self._subject.running

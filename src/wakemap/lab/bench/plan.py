@@ -235,6 +235,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         return [craft for craft in self._shuffled() if craft not in victims]
 
     @property
+    def asked(self) -> list[int]:
+        """Each operator has a craft of its own while they last; then the next takes the survey."""
+        return list(itertools.islice(itertools.cycle(self.survivors[::-1]), self.operators + 1))
+
+    @property
     def watched(self) -> list[int]:
         return self._shuffled() if self.flies else self.survivors
 

@@ -35,6 +35,8 @@ Spawn = Callable[[Work], asyncio.Task[None]]
 _OPERATORS = 20
 _SUSPECTS = 3
 _MAPS_AT_ONCE = 16
+_ROUNDS_OF_MAPS = 8
+"""A larger fleet is asked in so many, or the last craft's turn would come too late."""
 _LOST_AFTER_S = 10.0
 
 
@@ -223,7 +225,7 @@ class Trial:
             await extra.sensor.drain()
 
     async def _agree(self, latest: dict[int, Reply]) -> None:
-        room = asyncio.Semaphore(_MAPS_AT_ONCE)
+        room = asyncio.Semaphore(max(_MAPS_AT_ONCE, len(self.living) // _ROUNDS_OF_MAPS))
 
         async def digest(craft: int, call: str) -> str | None:
             async with room:
