@@ -8,7 +8,9 @@ Rings may miss a lone link between two groups, so other craft are pulled from as
 - One that pulls from this craft, and has long had what it lacks. So news crosses every link that
   is pulled either way, and a group that is left out has no such link to the rest.
 - One that answers, yet stays silent. A sweep seeks each such craft in turn. That takes 5 s of
-  quiet, 1.5 to 12 for the sweep and 3 to be sure, of the 30 s for agreement.
+  quiet, 1.5 to 12 for the sweep and 3 to be sure, of the 30 s for agreement. Where a large fleet
+  is cut, the smaller side's end does that, and the first rule then adds the way back. Otherwise
+  the whole fleet would pull from a craft that is only slow, and it would never catch up.
 
 News that is pushed or broadcast hides a silence, so its senders are *checked*: pulled from now and
 then, whatever they hold. So are past guests. Nothing limits the number of either.
@@ -35,6 +37,9 @@ _SILENT_THOUGH_UP_S = 3.0  # A heartbeat: by then gossip would have brought its 
 _BACKLOG_S = 3.0  # After a reply that was cut short. Silence may then mean only a full radio.
 _ENOUGH_STRANGERS = 4
 """The sweep waits for so many to be heard of, or invited: after a heal all would answer."""
+_CROWD = 100
+"""More craft than this could overwhelm a slow one, if all pulled from it."""
+_HEARD_FOR_EACH_SILENT = 3  # Over one, it is on the larger side. Pushes hide a few silences.
 _HUNT_BURST_TICKS = 14  # Doubling from 2 to 96 a tick, about 900 pings.
 
 
@@ -171,8 +176,12 @@ class Overlay(Part):
         self._invited_at = since(self._invited_at, now - _STAY_S - _CHECKED_FOR_S)
         peers.pushed_at = since(peers.pushed_at, now - SILENT_AFTER_S)
         quiet = set(members.silent(_QUIET_AFTER_S))
-        strangers = (c for c in self._up() if c in quiet and c not in self.links)
-        self._up_but_silent = {c: self._up_but_silent.get(c, now) for c in strangers}
+        heard = len(members.everyone) - len(quiet)
+        is_in_a_crowd = heard > max(_CROWD, _HEARD_FOR_EACH_SILENT * len(quiet))
+        strangers = () if is_in_a_crowd else (c for c in self._up() if c in quiet)
+        self._up_but_silent = {
+            c: self._up_but_silent.get(c, now) for c in strangers if c not in self.links
+        }
         patience_s = _SILENT_THOUGH_UP_S * peers.patience
         for craft in self._up_but_silent:
             peers.watch(craft)

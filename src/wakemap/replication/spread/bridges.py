@@ -42,13 +42,21 @@ class Bridges(Part):
         self.all: set[int] = set()
 
     def on_shown(self, craft: int, ahead: Ahead) -> None:
-        """No sooner than `LACK_S` after the last time."""
+        """No sooner than `LACK_S` after the last time.
+
+        The whole fleet may pull from a craft that has fallen behind, and each is then ahead in
+        every register. So the search ends at the first that is alike.
+        """
+
+        def is_alike(other: int) -> bool:
+            its = self._latest.get(other)
+            return its is not None and not its.ahead.keys().isdisjoint(before.ahead.keys())
+
         before = self._latest.pop(craft, _Shown())
         if self._lacks(before):
-            alike = {c for c, its in self._latest.items() if before.ahead.keys() & its.ahead.keys()}
-            if not alike:
+            if is_sole := not any(map(is_alike, self._latest)):
                 self._sole_at[craft] = self._io.now
-            if not alike or (alike.isdisjoint(self._overlay.links) and self.is_hub):
+            if is_sole or (self.is_hub and not any(map(is_alike, self._overlay.links))):
                 self._overlay.invite(craft, at_once=True)
         self._latest[craft] = shown = _Shown(self._io.now, ahead)
         if ahead:
