@@ -12,6 +12,7 @@ from functools import cache, cached_property
 from itertools import chain
 from math import inf
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -81,6 +82,8 @@ class History:
         )
         """By batch, then by path."""
         self.answers: list[Answer] = []
+        self._finished: dict[bytes, record.Finished] = {}
+        """Answers that say the same share one."""
         self._named = dict(start.version)
         """The greatest count of each stream in a save's reply or an event."""
         self._known_s = [0.0] * len(self.streams)
@@ -106,7 +109,9 @@ class History:
                     self._name({line.stream: line.n})
             case Read(status=200):
                 self.answers.append(Answer(line, self.vector(line.version)))
-                line.version = {}
+                line.version, line.answer = {}, line.answer.copy()  # Or it keeps the whole line.
+                same = msgspec.json.encode(line.finished, order="sorted")
+                line.finished = self._finished.setdefault(same, line.finished)
             case Event():
                 self._name(line.version)
                 self.events.append(line)
@@ -143,7 +148,7 @@ class History:
             finished = {"finished": {craft: {"before": before}}}
             return [self.streams[stream] for stream in streams if is_finished(finished, stream)]
 
-        for answer in self.answers:
+        def fill(answer: Answer) -> Vector:
             for craft, its in answer.read.finished.items():
                 at = columns(craft, its["before"])
                 if (image_s := self._next_image_s(answer, f"craft-{craft}")) < inf:
@@ -156,6 +161,16 @@ class History:
                         answer.vector[column] -= lacking
                         rest += lacking
                 answer.vector[self.streams[f"{craft}-finished"]] = rest
+            return answer.vector
+
+        added: dict[int, Vector] = {}
+        for answer in self.answers:
+            if self._images:  # Only then does it depend on the answer's time and version.
+                fill(answer)
+                continue
+            if (shared := id(answer.read.finished)) not in added:
+                added[shared] = fill(Answer(answer.read, np.zeros_like(last)))
+            answer.vector += added[shared]
 
     def _next_image_s(self, answer: Answer, craft: str) -> float:
         images_s = (mark.at_s for mark in self._images if craft in mark.craft)

@@ -17,6 +17,8 @@ from wakemap.lab.chaos.witness import Witness
 Reply = dict[str, Any]
 
 _READS_PER_S = 5
+_KNOWN_CRAFT = 64
+"""To each operator, which calls all that it knows at once when one is silent."""
 _POLLS_PER_S = 800
 """Of all craft together, while a scenario waits for them."""
 
@@ -79,7 +81,8 @@ class Readers:
             self._witness.read(attempt, call, f"operator {number}")
 
         size = len(self._running.craft)
-        operator = self._operator(self._random.sample(range(size), size), on_attempt=note)
+        known = self._random.sample(range(size), min(size, _KNOWN_CRAFT))
+        operator = self._operator(known, on_attempt=note)
         while True:
             await asyncio.sleep(self._random.uniform(0, 2 / _READS_PER_S))
             if restless or self._random.random() < 0.05:
