@@ -7,22 +7,27 @@ Copy FLEET to every machine. Then, on each HOST:
 python benchmarks/many_machines.py start FLEET HOST FOLDER --first
 
 Leave out `--first` ever after: FOLDER then has the disks, or they count as lost. On the last
-machine, `wakemap bench --fleet FLEET` or `uneven` measures the fleet. `wakemap chaos --fleet FLEET`
-loads it while you make faults, and checks the record, of which `timeline` prints the course.
+machine, `wakemap bench --fleet FLEET` or `uneven` measures the fleet. `faults` loads it while you
+make faults, and checks the record, of which `timeline` prints the course.
 """
 
 import asyncio
+import gc
 import itertools
 import math
 import os
 import shutil
+import signal
 import sys
+import time
 from collections import Counter, defaultdict
+from dataclasses import replace
 from pathlib import Path
 
 import aiohttp
 import click
 import msgspec
+import uvloop
 
 from wakemap.admin.authority import Authority
 from wakemap.admin.folder import seeds_of
@@ -33,11 +38,16 @@ from wakemap.fleet import Running
 from wakemap.lab import bench
 from wakemap.lab.bench.figures import Latency
 from wakemap.lab.bench.meters import host
-from wakemap.lab.chaos import record
+from wakemap.lab.chaos import record, runs, text
+from wakemap.lab.chaos.checker import PROGRESS_S
+from wakemap.lab.chaos.scenarios import USUAL_PACE
+from wakemap.lab.chaos.trial import Plan, recorded
 from wakemap.lab.forks import fork
 
 PATH = click.Path(path_type=Path)
 CALLS_AT_ONCE = 32
+LAST_READS_S = 240
+"""To record every craft's maps. The checker has its own limit for their agreement."""
 
 
 @click.group(help=__doc__)
@@ -156,6 +166,59 @@ def uneven(fleet, json_file, **options):
         json_file.write(msgspec.json.encode(report))
     if report.problems:
         raise click.ClickException("\n".join(report.problems))
+
+
+async def load(running, plan, path):
+    async def visit(craft):
+        """A thousand calls at once would time out together, and be made again together."""
+        async with room:
+            if status := await trial.readers.visit(craft):
+                latest[craft] = status
+
+    async def agree():
+        ends = set()
+        while len(latest) < plan.craft or len(ends) != 1 or None in ends:
+            await asyncio.gather(asyncio.sleep(1), *map(visit, trial.living))
+            ends = {None if its["holding_back"] else its["digest"] for its in latest.values()}
+        await trial.agree(latest)
+
+    enough, room, latest = asyncio.Event(), asyncio.Semaphore(CALLS_AT_ONCE), {}
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, enough.set)
+    everyone, pace = range(plan.craft), replace(USUAL_PACE, unsummed=sys.maxsize)
+    async with recorded(running, plan, pace, path) as trial:
+        trial.resumes.update(everyone)  # Any disk may be lost meanwhile.
+        trial.witness.mark("fork", everyone)
+        zero = time.strftime("%T", time.localtime(time.time() - trial.witness.clock()))
+        click.echo(f"The record began at {zero}. End the load with `kill -USR1 {os.getpid()}`.")
+        await enough.wait()
+        trial.witness.mark("quiet", everyone)
+        await trial.pause_inputs(everyone)
+        for reader in asyncio.all_tasks() - {asyncio.current_task()}:
+            reader.cancel()
+        await trial.patiently(agree(), LAST_READS_S)
+        click.echo("The fleet is no longer needed. Summing the saved rows.")
+        trial.stop_inputs()
+        await trial.drain(PROGRESS_S)
+        await trial.add_sums()
+
+
+@main.command()
+@click.argument("fleet", type=PATH)
+@click.argument("path", type=PATH)
+@click.option("--world", default="fields12")
+@click.option("--seed", default=1)
+def faults(fleet, path, **options):
+    """As `wakemap chaos --fleet`, but it sums the saved rows only after the craft have agreed.
+
+    For 1,000 sensors the sums take six cores. Until then, each batch takes memory instead.
+    """
+    running = Running.load(fleet)
+    gc.set_threshold(1_000_000)  # Each reply has thousands of objects, and no cycle.
+    uvloop.run(load(running, Plan(craft=len(running.craft), **options), path))
+    click.echo("Checking the record.")
+    result = runs.judge("fleet", path)
+    click.echo("\n".join(text.details(result)))
+    sys.exit(bool(result.broken))
 
 
 @main.command()

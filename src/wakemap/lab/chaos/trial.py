@@ -195,8 +195,12 @@ class Trial:
         await self.drain(PROGRESS_S)
         if self.plan.range_km:
             await self._order_settling(latest)
-        await self.patiently(self._agree(latest), CONVERGENCE_S + PROGRESS_S)
+        await self.patiently(self.agree(latest), CONVERGENCE_S + PROGRESS_S)
         polling.cancel()
+        await self.add_sums()
+
+    async def add_sums(self) -> None:
+        """Of the saved rows, once the sensors are drained."""
         await self.close()
         await asyncio.sleep(0)  # The receipts of closed sensors.
         sums = [*self.sim.sums.items(), *((craft, extra.sums) for craft, extra in self._extras)]
@@ -224,7 +228,8 @@ class Trial:
         for _, extra in self._extras:
             await extra.sensor.drain()
 
-    async def _agree(self, latest: dict[int, Reply]) -> None:
+    async def agree(self, latest: dict[int, Reply]) -> None:
+        """Until the `latest` statuses have one digest, and every craft's map has it too."""
         room = asyncio.Semaphore(max(_MAPS_AT_ONCE, len(self.living) // _ROUNDS_OF_MAPS))
 
         async def digest(craft: int, call: str) -> str | None:
