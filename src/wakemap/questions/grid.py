@@ -58,13 +58,7 @@ def _in_tile(
     fleet_map: FleetMap, area: Area, box: gis.Box, columns: int, rows: int, only: Collection[str]
 ) -> Shares:
     cells, shape = fleet_map.cells, np.array([columns, rows])
-    west, south, east, north = box
-    to_cells = shape / (east - west, north - south)
-    x, y = cells.mean[:, :2].T
-    lon, lat = area.to_lonlat(np.array([x, x + 1, x]), np.array([y, y, y + 1]))
-    lon = gis.unwrap(lon, gis.unwrap(lon[0], (west + east) / 2))
-    found = (np.stack([lon, lat], axis=-1) - (west, south)) * to_cells
-    middle, by_metre = found[0], (found[1:] - found[0]).transpose(1, 2, 0)
+    middle, by_metre = _on_grid(area, box, shape, *cells.mean[:, :2].T)
     scale = np.linalg.norm(by_metre, axis=2)
     far = (1.2 * reach(cells, 0)[:, None] + _LEAST_BOX_M) * scale
     is_near = ((middle + far >= 0) & (middle - far <= shape)).all(axis=1)
@@ -98,6 +92,16 @@ def _in_tile(
         thick[:, index[leads]] = place[:, inside][:, leads]
     density = steps.reshape(rows + 2, -1).cumsum(axis=0).cumsum(axis=1)[:rows, :columns]
     return Shares(density.ravel().clip(0), thick)
+
+
+def _on_grid(area: Area, box: gis.Box, shape: Ints, x: Floats, y: Floats) -> tuple[Floats, Floats]:
+    """(n, 2) the places of some points in grid cells, and (n, 2, 2) their change with x and y."""
+    west, south, east, north = box
+    to_cells = shape / (east - west, north - south)
+    lon, lat = area.to_lonlat(np.array([x, x + 1, x]), np.array([y, y, y + 1]))
+    lon = gis.unwrap(lon, gis.unwrap(lon[0], (west + east) / 2))
+    found = (np.stack([lon, lat], axis=-1) - (west, south)) * to_cells
+    return found[0].copy(), (found[1:] - found[0]).transpose(1, 2, 0)
 
 
 def _edges(middle: Floats, side: Floats, cells: int) -> Iterator[tuple[Ints, Floats]]:

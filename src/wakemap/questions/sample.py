@@ -42,9 +42,9 @@ def samples(
     slice_ = ((_draws()[0, :count] / 12**0.5 + 0.5) * _SLICES).astype(int)
     abreast = np.eye(_SLICES)[slice_]
     abreast /= abreast.sum(axis=0).clip(1)
-    shares = _own_shares(fleet_map, some)
+    shares, row = _own_shares(fleet_map, some)
     for first in range(0, len(some), step := DRAWS_AT_ONCE // count):
-        at, weight = some[first : first + step], shares[first : first + step, slice_]
+        at, weight = some[first : first + step], shares[row[first : first + step]][:, slice_]
         drawn = (cells.mean[at, :, None] + _bent(cells, at, _draws()[:, :count])).swapaxes(0, 1)
         if afloat and count > _SCOUTS:
             wet = np.ones(weight.shape, bool)
@@ -59,20 +59,23 @@ def _ashore(fleet_map: FleetMap, drawn: Floats) -> Array:
     return fleet_map.ashore(drawn[0].ravel(), drawn[1].ravel()).reshape(drawn[0].shape)
 
 
-def _own_shares(fleet_map: FleetMap, some: Ints) -> Floats:
-    """(cells, slices): where along their course the vessels of some cells are. A stream stands for
-    less of them where others have watched too, as under a camera within its radar's water. Among
-    very many cells, only those are sliced in which most vessels could move farthest."""
-    cells, shares = fleet_map.cells, np.ones((len(some), _SLICES))
+def _own_shares(fleet_map: FleetMap, some: Ints) -> tuple[Floats, Ints]:
+    """(rows, slices), and each one's row: where along their course the vessels of some cells are.
+    A stream stands for less of them where others have watched too, as under a camera within its
+    radar's water. Among very many cells, only those are sliced in which most vessels could move
+    farthest."""
+    cells, row = fleet_map.cells, np.zeros(len(some), np.int64)
     most = np.argsort(-(cells.usual * reach(cells, 0))[some], kind="stable")[:_MOST_SLICED]
     along = _turned(cells, at := some[most])[:, :2, :1] * (evenly(_SLICES) - 0.5) * 12**0.5
     places = (cells.mean[at, :2, None] + along).swapaxes(0, 1)
     scouted = fleet_map.own_share(at, *places[..., ::_SLICES_A_SCOUT])
     uneven = np.fmin.reduce(scouted, axis=1) < _EVEN * np.fmax.reduce(scouted, axis=1)
-    shares[most[uneven]] = fleet_map.own_share(at[uneven], *places[:, uneven])
+    shares = np.ones((1 + np.count_nonzero(uneven), _SLICES))
+    shares[1:] = fleet_map.own_share(at[uneven], *places[:, uneven])
+    row[most[uneven]] = np.arange(1, len(shares))
     known = np.isfinite(shares)
     usual = np.nansum(shares, axis=1) / np.count_nonzero(shares > 0, axis=1).clip(1)
-    return np.where(known, shares, usual[:, None]) + 1e-6
+    return np.where(known, shares, usual[:, None]) + 1e-6, row
 
 
 class InView:

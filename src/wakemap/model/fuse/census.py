@@ -55,8 +55,6 @@ class _Decoded(NamedTuple):
     records: bytes
     watch: Watch
     noise_m_s: float
-    outline: bytes
-    """All that the next two depend on."""
     table: bytes = b""
     cells: Sequence[bytes] = ()
 
@@ -79,10 +77,9 @@ class Decoder:
                 continue
             same = False
             contents = bodies.read(current := migrate.current(body))
-            outline = contents.components["id"].tobytes() + contents.cell_bytes
             watch = Watch(current, was.watch if was else None)
-            own = contents.components.tobytes(), watch, bodies.noise_m_s(body), outline
-            if was and was.outline == outline:
+            own = contents.components.tobytes(), watch, bodies.noise_m_s(body)
+            if was and _outline(migrate.current(was.body)) == _outline(current):
                 streams[key] = _Decoded(body, *own, was.table, was.cells)
             else:
                 streams[key] = _Decoded(body, *own)
@@ -113,6 +110,11 @@ class Decoder:
             Watches([own.watch for own in every]),
             list(chain.from_iterable(own.cells for own in every)),
         )
+
+
+def _outline(body: bytes) -> tuple[bytes, bytes]:
+    """All that its `table` and `cells` depend on."""
+    return bodies.components(body)["id"].tobytes(), bodies.rows(body).tobytes()
 
 
 def _decoded(several: Sequence[bodies.Contents]) -> tuple[list[Floats], list[list[bytes]]]:

@@ -20,6 +20,8 @@ class CellTable:
         each = [waters[label] for label in labels]
         sizes = [len(water.cells) for water in each]
         self.cells = np.concatenate([its.cells.view(np.uint8) for its in each]).view(stored.STORED)
+        for water, same in zip(each, np.split(self.cells, np.cumsum(sizes)), strict=False):
+            water.cells = same  # Its own copy is freed.
         self.labels = np.repeat(labels, sizes)
         broad = [water.breadth if len(water.cells) else 0.0 for water in each[1:]]
         self.broad = np.repeat([0.0, *broad], sizes)
