@@ -276,7 +276,10 @@ class Views:
 
     def in_worker(self, work: Callable[[], _T]) -> "asyncio.Future[_T]":
         """For the further steps of a large read."""
+        follows_fuse = not self._pacing.had_large_reads
         self._pacing.on_read_of_fields(is_large=True)
+        if follows_fuse and self._pacing.spares_memory:
+            self._answering.submit(memory.give_back)  # Large arrays fill no holes of the heap.
         memory.keep_for_reuse(large_arrays=not self._pacing.spares_memory)
         return self._alone(work)
 
