@@ -1,5 +1,6 @@
 """The work of a fuse and of a read, counted in pairs of a point and a stay that reaches it."""
 
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from threading import Lock
 
@@ -18,6 +19,7 @@ from wakemap.model.fuse.present.week import Week
 from wakemap.model.publish import body
 from wakemap.model.publish.stays import Stays
 from wakemap.model.publish.week import Timetables
+from wakemap.questions import grid
 
 CRAFT = 24
 pytestmark = pytest.mark.long
@@ -71,6 +73,28 @@ def test_a_fuse_samples_little_more_than_the_stays_of_the_streams_that_changed(p
     prepared(fuser, early | dict([next(iter(late.items()))]))
     one = pairs()
     assert counted == 0 and 0 < one < from_nothing / 3
+
+
+def test_each_cell_takes_little_memory_in_a_map_and_while_a_grid_is_drawn():
+    world = make_world("mixed", 188_503, area := Area(), 300)
+    aged = ageing.age_here(world, 1200, range(0, 300, 75))
+    lon, lat = area.to_lonlat([0, area.width_m], [0, area.height_m])
+
+    def cells_and_bytes(copies):
+        bodies = {f"{k}-{n}": its.coarse for k, its in aged.items() for n in range(copies)}
+        tracemalloc.start()
+        try:
+            fused = prepared(model.Fuser(), bodies)
+            held, _ = tracemalloc.get_traced_memory()
+            tracemalloc.reset_peak()
+            grid.shares(fused, area, (lon[0], lat[0], lon[1], lat[1]), 100, 60)
+            return len(fused.cells.usual), held, tracemalloc.get_traced_memory()[1] - held
+        finally:
+            tracemalloc.stop()
+
+    cells_and_bytes(1)  # It imports what they need.
+    cells, held, drawing = np.subtract(cells_and_bytes(120), cells_and_bytes(60))
+    assert cells > 5000 and held < 1820 * cells and drawing < 430 * cells
 
 
 def test_a_prepared_map_samples_only_the_points_that_are_asked_for(patrols, pairs):

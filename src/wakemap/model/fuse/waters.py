@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from hashlib import blake2b
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +24,7 @@ _OUTWARD = np.array([[-1], [-1], [1], [1]])
 _CENTRES = (np.indices((PIXELS, PIXELS)).reshape(2, 1, -1) + 0.5) * PIXEL_M
 
 _Pair = tuple[Ints, Ints, Floats]
+_Small = NDArray[np.integer]
 
 
 def meet(boxes: Floats, tiles: Ints) -> NDArray[np.bool_]:
@@ -62,8 +64,8 @@ class Waters:
         """The west, south, east and north of the stays that are not guessed."""
         self._near, self._reached = b"", np.zeros(0, np.int64)
         self._parts: dict[bool, tuple[stays.Stays, Ints, Ints]] = {}
-        self._covered: dict[object, tuple[bytes, list[_Pair]]] = {}
-        """By their use: the last points, and how its few stays cover those."""
+        self._covered: dict[object, tuple[bytes, tuple[_Small, _Small, Floats]]] = {}
+        """By their use: a digest of the last points, and how its few stays cover those."""
 
     @classmethod
     def of(cls, own: stays.Stays, earlier: "Waters | None") -> "Waters":
@@ -92,8 +94,10 @@ class Waters:
         return self._sums(pairs, guessed, seconds, z.shape)
 
     def _kept(self, use: object, asked: NDArray[np.generic]) -> Iterable[_Pair] | None:
-        last, pairs = self._covered.get(use, (None, None))
-        return pairs if last == asked.tobytes() else None
+        if not (last := self._covered.get(use)) or last[0] != blake2b(asked.tobytes()).digest():
+            return None
+        point, stay, share = last[1]
+        return [(point.astype(np.int64), stay.astype(np.int64), share)]
 
     def _cover(
         self, use: object, asked: NDArray[np.generic], x: Floats, y: Floats, guessed: bool
@@ -102,9 +106,9 @@ class Waters:
         if len(distinct.table) > _FEW:
             return distinct.covering_in_parts(x, y)
         point, stay, share = distinct.covering(x, y)
-        pairs = [(point.copy(), stay.copy(), share.copy())]  # With no spare room.
-        self._covered[use] = asked.tobytes(), pairs
-        return pairs
+        small = point.astype(np.int32), stay.astype(np.int8), share.copy()  # With no spare room.
+        self._covered[use] = blake2b(asked.tobytes()).digest(), small
+        return [(point, stay, share)]
 
     def _sums(
         self, pairs: Iterable[_Pair], guessed: bool, seconds: Floats, shape: tuple[int, ...]
