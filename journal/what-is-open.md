@@ -78,5 +78,5 @@ Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operat
 - Tests of delivery were searched for assertions on the learned map. Six remain whose batches depend on real timing, and belong on recorded ones: four in `feeder/test_shared_water.py`, and one each in `test_machines.py` and `test_restores.py`.
 - The suite has not passed three times running. `long-partition` failed once at a load of 160, when a sensor was still saving its backlog 27 s after the heal.
 - Not begun: effects as one value, the split of `model/publish/` and `members/`, aiohttp's public server, the field's words, and moving the specifications of `details/` into the manual. "Piece" has three meanings in the code, and "ledger" two.
-- Three open bugs have no failing test: dropped queries, the stall of a merge of scattered repeats, and news that takes 30 s on narrow, lossy links.
+- Two open bugs need 300 craft, and so have a benchmark in place of a failing test: dropped queries, and the day-old heal.
 - Most of the radios' figures in `docs/benchmarks.md` are still 0.8.0's. The README's two commands have not run on two cores.

@@ -22,3 +22,6 @@ That proved right. When two craft say hello in the same hundredth of a second, t
 With that, seeds 1 to 6 take 27.5, 29, 34.5, 27.5, 35.5 and 36.5 s, and one more byte in each save took seed 1 to 36 s. **So that heal misses 30 s half of the time.**
 
 Four was the only factor tried. The tangle is an ordinary test again, in `tests/replication/test_tangles.py`.
+
+**Left.** That first spreading later ran under 37 fresh seeds, 240300 to 240336. It took 13.5 to 31.75 s, and only seed 240317 missed the 30 s.
+There one craft, whose links are all distant, lacked two wholes for 20 s after its neighbours had them. We did not trace why. `tests/replication/test_open_waits.py` has that run.
