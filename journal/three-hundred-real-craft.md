@@ -80,3 +80,41 @@ The same command ran once at d2b87e58 on an idle machine, with `--age 24 --secon
 
 Every count was exact, and the running craft agreed within 3.7 s of the stop. Headers took 11.0 kbit/s of the busiest channel, names 7.2, detail 6.3, the boot's piece 3.9, counts 3.3 and listings 3.2.
 The model gives 58 for such a fleet. That gap is not traced, but this run's craft had all just booted, and its worst ten seconds had 121 kbit/s.
+
+## Day-old patrols beside 0.8.0
+
+```sh
+wakemap bench --craft 300 --range-km 5 --loss 0.1 --kbit 300 --world patrol --age 24 --seconds 285 --warm-up 45 --operators 0 --no-maps --seed 188900
+```
+
+That ran in turn with 0.8.0, three times each, on 32 idle cores. Each commit had aged its own fleet beforehand; the two together took 12 minutes with their installs. All six runs passed the check of counts.
+
+| From 45 to 285 s | 90056d54 | 33d21218 | Target |
+|---|---|---|---|
+| The busiest channel, kbit/s | 47.3, 47.4, 47.1 | 35.5, 35.7, 35.5 | 45, then 30 |
+| Its worst ten seconds | 108, 107, 108 | 100, 92, 104 | |
+| The median channel | 34.2, 34.4, 34.3 | 26.1, 26.1, 26.5 | |
+| The busiest craft's time on the air, % | 2.19, 2.20, 2.06 | 1.77, 1.79, 1.81 | 2.8 |
+| The delay's p99, s | 10.1, 10.3, 9.9 | 8.9, 9.1, 9.1 | 10 |
+| A save's p99, s | 5.3, 5.3, 5.3 | 5.0, 5.0, 5.1 | |
+| Batches refused | 7, 7, 7 | 0, 0, 0 | |
+| A take-off is current, at worst, s | 17, 13, 16 | 18, 18, 12 | |
+| Agreement after the stop, s | 8.9, 9.7, 7.8 | 3.3, 4.0, 4.6 | |
+| The whole fleet's cores | 8.9, 9.1, 9.5 | 8.4, 8.0, 8.0 | |
+| The largest craft, MB | 557, 394, 426 | 270, 265, 274 | 256 |
+
+| The first 45 s | 90056d54 | 33d21218 |
+|---|---|---|
+| The busiest channel, kbit/s | 99, 89, 98 | 96, 87, 87 |
+| The busiest craft's time on the air, % | 4.1, 4.6, 4.3 | 3.9, 4.1, 3.9 |
+| The delay's p99, s | 26, 25, 26 | 28, 23, 25 |
+| Batches refused | 10, 22, 20 | **47, 65, 66** |
+| The run's last refusal, s | 68, 67, 70 | 11, 11, 11 |
+
+**The load fell by a quarter.** Of its 35.5 kbit/s, headers took 8.5 to 8.8, names 6.3 to 7.2, detail 5.0 to 5.7, counts 2.6 to 3.2, listings 2.2 to 2.8, and the saves' pieces 1.4 to 3.4.
+The first 45 s have no proven gain. Three times as many batches are refused in them, though the refusals end much sooner. That is not traced.
+
+Two cautions apply. Seed 187001 gave 45.1 above, so worlds seem to differ about as much as the releases do, and the target of 45 is not shown for every world.
+And 0.8.0 takes 47 here, far below its 82 to 85 in a three-hour-old fleet over a shorter window. Setting those beside 35.5 would overstate the gain.
+
+At each run's end, 38 to 63 of about 56,900 batches were still `pending` in 0.8.0, and 30 to 52 now. They are probably those of craft that had landed. The check allows such a batch to count or not.

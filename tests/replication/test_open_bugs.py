@@ -147,14 +147,22 @@ def test_every_promise_holds_in_a_storm_that_still_fails(seed, fault):
     expect(failure is None)
 
 
+def expect_the_plan_to_hold(name, fault):
+    plan = Plan.parse((Path(__file__).parent / f"plans/open/{name}.jsonl").read_text())
+    try:
+        Storm(plan).run()
+    except Violation as error:
+        if fault in str(error):
+            raise StillOpen from error
+        raise
+
+
 @pytest.mark.long
 @known("the 410 takes 36 s; the storm allows 30, and no 410, as the receipt's own batch is counted")
 def test_a_storm_holds_in_which_a_receipt_names_later_batches_that_are_lost():
-    path = Path(__file__).parent / "plans/open/a-receipt-names-lost-batches.jsonl"
-    storm = Storm(Plan.parse(path.read_text()))
-    try:
-        storm.run()
-    except Violation as error:
-        if "does not answer an earlier token" in str(error):
-            raise StillOpen from error
-        raise
+    expect_the_plan_to_hold("a-receipt-names-lost-batches", "does not answer an earlier token")
+
+
+@known("it saves about two batches a second through the station, and needs 37 s")
+def test_a_craft_whose_only_link_is_to_a_station_saves_its_backlog_in_30_s():
+    expect_the_plan_to_hold("a-backlog-behind-a-station", "craft 3 at 10.0.0.3:1 has not decided")
