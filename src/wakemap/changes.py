@@ -61,6 +61,7 @@ def _is_like(day: Days, other: Days) -> bool:
 def changes(days: Sequence[Days]) -> Iterator[Change]:
     """`days` follow each other. A change that lasts is told once, and a stop again as `closed`."""
     before, run, lacked = "usual", 0, 0.0
+    busiest = [0.0] * 7  # Of each weekday. It lasts through a stop, which like weekdays do not.
     verdict: Kind | Literal["usual"]
     for at, day in enumerate(days):
         earlier = (its for its in days[at % 7 : at : 7][-WEEKS:] if _is_like(day, its))
@@ -68,17 +69,21 @@ def changes(days: Sequence[Days]) -> Iterator[Change]:
             continue
         now, usual, most = Traffic.of(day).times(day["hours"]), median_low(like), max(like)
         fewest = _FEWEST_VESSEL_HOURS if "vessels" in day else _FEWEST_PASSAGES
+        busiest = busiest if before == "stopped" else [0.0] * 7
+        busiest[at % 7] = max(busiest[at % 7], most.value)
         lacked = lacked + usual.value if now.value <= _STOPPED * usual.value else 0
         if lacked >= fewest and now.high < usual.low:
             verdict = "stopped"
-        elif now.value < max(most.value / 2, fewest / 3):
+        elif now.value < max(busiest[at % 7] / 2, fewest / 3):
             continue  # Too little to tell.
         elif before == "stopped":
             verdict = "opened"
-        elif now.value >= max(2 * fewest, _LEAPT * most.value) and now.low > most.high:
+        elif now.value < _LEAPT * most.value:
+            verdict = "usual"
+        elif now.value >= 2 * fewest and now.low > most.high:
             verdict = "opened" if most.value <= now.value / 20 else "leapt"
         else:
-            verdict = "usual"
+            continue  # A quiet weekend does not end a rise.
         before, run = verdict, run + 1 if verdict == before else 1
         if verdict != "usual" and run == 1:
             yield Change(verdict, day, usual.value / day["hours"])

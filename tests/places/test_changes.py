@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from wakemap import changes
-from wakemap.node.past import event_log
+from wakemap.node.past import event_log, noticing
 from wakemap.node.past.event_log import EventLog
 
 WEEK = [60, 60, 60, 60, 60, 10, 4]
@@ -41,6 +41,30 @@ def told(days):
 )
 def test_a_change_is_told_once_on_its_first_day(days, events):
     assert told(days) == events
+
+
+@pytest.mark.parametrize("left", [0, 0.1])
+def test_a_long_closure_lasts_until_the_traffic_is_back(left):
+    """Work boats may still pass. It begins and ends on a Thursday."""
+    days = np.tile(WEEK, 14) * 1.0
+    days[31:73] *= left
+    assert told(days)[:3] == [(31, "stopped"), (33, "closed"), (73, "opened")]
+
+
+@pytest.mark.parametrize("left", [0, 0.1])
+def test_a_closure_stays_one_while_a_station_reads_only_its_last_weeks(left):
+    days, logged = np.tile(WEEK, 20) * np.where(np.arange(140) < 31, 1, left), set()
+    for end in range(len(days)):
+        start = max(end - noticing._READ_DAYS, 0)
+        events = ((start + at, kind) for at, kind in told(days[start:end]))
+        logged |= {its for its in events if its[0] >= end - noticing._LOGGED_DAYS}
+    assert logged == {(31, "stopped"), (33, "closed")}
+
+
+@pytest.mark.parametrize(("before", "after", "kind"), [(0, 1, "opened"), (1, 5, "leapt")])
+def test_a_quiet_weekend_does_not_have_a_rise_told_again(before, after, kind):
+    days = np.tile(WEEK, 10) * np.where(np.arange(70) < 31, before, after)
+    assert told(days) == [(31, kind)]
 
 
 @pytest.mark.parametrize(
