@@ -2,6 +2,7 @@
 
 import json
 import re
+import unicodedata
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, NotRequired, TypedDict
 
@@ -97,7 +98,7 @@ def of_geojson(given: dict[str, Any]) -> list[Place]:
 def _name(feature: dict[str, Any]) -> str:
     for key, name in (feature.get("properties") or {}).items():
         if key.lower() == "name" and isinstance(name, str | int) and name != "":
-            return naming.plain(str(name))
+            return naming.plain(unicodedata.normalize("NFC", str(name)))  # As it is typed.
     raise WakemapError("it has no name; give it a property `name`")
 
 
@@ -118,14 +119,15 @@ def _outline(geometry: Any) -> tuple[Literal["gate", "zone"], Floats]:
 
 
 def _degrees(points: Floats, crs: object) -> Floats:
-    """To about a metre. QGIS saves a layer in its own system, and names that."""
-    if code := re.search(r"EPSG:[\d.]*:?\b(\d+)'", str(crs)):
+    """To about a metre. QGIS saves a layer in its own system, and names that first."""
+    if code := re.search(r"(EPSG|ESRI):(?:[\d.]*:)?(\d+)", str(crs)):
         import pyproj
 
+        system = ":".join(code.groups())
         try:
-            to_degrees = pyproj.Transformer.from_crs(int(code[1]), 4326, always_xy=True)
+            to_degrees = pyproj.Transformer.from_crs(system, 4326, always_xy=True)
         except pyproj.ProjError:
-            raise WakemapError(f"EPSG:{code[1]} is not known; save it in EPSG:4326") from None
+            raise WakemapError(f"{system} is not known; save it in EPSG:4326") from None
         points = np.column_stack(to_degrees.transform(*points.T))
     if not (abs(points) <= (360, 90)).all():
         raise WakemapError("it is not in degrees of longitude, latitude; save it in EPSG:4326")

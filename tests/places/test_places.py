@@ -42,10 +42,10 @@ def saved(folder, content, encoding="utf-8"):
     return path
 
 
-def in_system(code):
-    to_it = pyproj.Transformer.from_crs(4326, code, always_xy=True)
+def in_system(crs):
+    to_it = pyproj.Transformer.from_crs(4326, crs, always_xy=True)
     line = [to_it.transform(*point) for point in LINE]
-    return collection(feature(coordinates=line), crs=f"urn:ogc:def:crs:EPSG::{code}")
+    return collection(feature(coordinates=line), crs=crs)
 
 
 @pytest.fixture
@@ -58,13 +58,16 @@ def folder(tmp_path):
     [
         (collection(feature(), feature("Polygon", [RING], name="Bay", id=2)), [GATE, ZONE]),
         (feature(Name=" Bar "), [GATE]),
+        (feature(name="Ba\u0308r"), [GATE._replace(name="B\u00e4r")]),
         (
             collection(feature("MultiLineString", [LINE]), crs="urn:ogc:def:crs:OGC:1.3:CRS84"),
             [GATE],
         ),
         (collection(feature("MultiPolygon", [[[[*p, 0] for p in RING]]], NAME="Bay")), [ZONE]),
         (feature(coordinates=[[lon + 360, lat] for lon, lat in LINE]), [GATE]),
-        *((in_system(code), [GATE]) for code in (4326, 3857, 27700)),
+        *((in_system(f"urn:ogc:def:crs:EPSG::{code}"), [GATE]) for code in (4326, 3857, 27700)),
+        (in_system("urn:ogc:def:crs,crs:EPSG::32630,crs:EPSG::5701"), [GATE]),
+        (in_system("urn:ogc:def:crs:ESRI::102013"), [GATE]),
         (collection(), []),
     ],
 )
