@@ -119,7 +119,8 @@ def test_a_report_has_each_place_by_day_and_no_unknown_day_as_zero(make_fleet, t
     with station(fleet, token=watch(fleet, 0, 4)) as operator:
         eventually(lambda: operator.past_gate("2026-01-09", "2026-01-09", **GATE)["hours"] == 1, 90)
         eventually(lambda: operator.past_gate("2026-01-10", "2026-01-10", **GATE)["missing"] == [])
-    assert "2026-01-06 to 2026-01-09" in report().output
+    assert "2026-01-06 to 2026-01-09" in (said := report().output)
+    assert "Incomplete" in said and "--whole" not in said
     assert "The whole area" in file.read_text()
 
     name_places(fleet, tmp_path)

@@ -62,4 +62,6 @@ def command(file: Path, first: str | None, last: str | None, target: _ask.Target
             raise WakemapError(f"a report holds {_MOST_DAYS} days at most; ask for fewer")
         report.write(operator, past := PastDensity(operator, first, last, None, False, None), file)
     click.echo(f"Wrote {file} for {first} to {last} ({past.reply['time_zone']}).")
-    _days.print_caveats(past.reply)
+    if past.reply["missing"]:
+        click.echo("Incomplete: the station may lack rows of some days, which the page marks.")
+    _days.print_caveats({**past.reply, "missing": []})
