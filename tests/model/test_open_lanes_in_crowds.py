@@ -1,0 +1,33 @@
+"""A busy lane takes in the unrelated vessels around it, and counts them as its own."""
+
+import numpy as np
+import pytest
+from open_bugs import known, require
+from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+
+pytestmark = pytest.mark.long
+
+
+def crowd(rng, vessels):
+    """Within an hour, each sails straight for 3 km, somewhere in a square of 8 km."""
+    for _ in range(vessels):
+        velocity = rng.uniform(2, 10) * np.exp(2j * np.pi * rng.random())
+        age_s = np.arange(0, 3000 / abs(velocity), 10)
+        at = rng.uniform(16_000, 24_000, 2) @ [1, 1j] + velocity * (age_s - age_s.mean())
+        t, track = START_T + rng.uniform(0, HOUR_S) + age_s, rng.integers(1 << 40)
+        columns = np.broadcast_arrays(t, at.real, at.imag, velocity.real, velocity.imag, track)
+        yield np.stack(columns, axis=-1) + rng.normal(0, (0, 0, 0, 0.15, 0.15, 0), (len(t), 6))
+
+
+@known("a lane within a dense crowd holds the crowd's rows too")
+def test_lanes_among_unrelated_vessels_hold_about_their_own_rows():
+    shares = []
+    for rng in map(np.random.default_rng, range(188730, 188733)):
+        traffic = {"hours": (0, 1), "every_s": 10, "an_hour": 80, "length_m": 8000}
+        lanes = [lane(rng, 20_000 + 20_000j + 500j * way, 5 * way, **traffic) for way in (1, -1)]
+        fleet = Fleet()
+        fleet.fold("craft", *cut(in_order(*lanes, *crowd(rng, 600))))
+        patterns = fleet.map("all").patterns
+        require(patterns)
+        shares.append(sum(its.measurements for its in patterns) / sum(map(len, lanes)))
+    assert max(shares) < 1.25, shares
