@@ -35,3 +35,16 @@ The closures that are not told are at places with too little traffic for one or 
 
 With twenty named places, the week was fed and then a copy a week later, with the Kill van Kull cut from Thursday to Sunday. The log had two events: `stopped` on the Thursday, and `closed` on the Sunday, since the Saturday was too quiet to tell. The Monday was not watched alike, so the return was not yet told.
 Its Saturday and Sunday usually have five passages each, so a closure that began on a Saturday would be told only on the Monday.
+
+## A long closure
+
+If some traffic went on through a closure, it was the like weekdays' own after four weeks, and the lane was logged as `opened`.
+
+| Rule | Of 120 noisy closures of eight weeks, with 3 to 15% left, those with a false `opened` |
+|---|---|
+| Half of the busiest like weekday | 114 |
+| Like weekdays pass over the days of a stop | Not counted. It passed every test, but once a station's twelve weeks began within the last open week, one closure logged over 40 events. |
+| Also twice the stop's own busiest day | 13 |
+| **Half of what that weekday had before the stop** | 3 |
+
+Twenty steady places raised 8 events in 100 weeks, both before and after.
