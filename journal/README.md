@@ -247,6 +247,7 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 
 - [The map and the demo](map-and-demo.md)
 - [What the map says about the fleet, and how it is shared](what-the-map-says.md)
+- [The past on the map page](the-past-on-the-page.md)
 - [Layers that both xarray and GDAL can tell apart](netcdf-layers.md)
 - [What a craft says of its own health](health.md)
 - [What clients trust, and an authority that forgets](trust-and-restoring.md)

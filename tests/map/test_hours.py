@@ -46,7 +46,9 @@ def test_a_route_is_faint_and_dormant_at_the_hours_at_which_it_rests(page, fleet
     inks = []
     for hour, resting in (WEDNESDAY_NOON, [WEST]), (SATURDAY_NOON, [EAST]), (51, [EAST, WEST]):
         choose(page, hour)
-        expect(page.locator("#legend .dormant")).to_have_text(list(map(re.compile, resting)))
+        expect(page.locator("#legend .dormant")).to_have_count(len(resting))
+        for course in resting:
+            expect(legend_row(page, course)).to_have_class("dormant")
         inks.append([ink(page, "#flow-lines", at, 200) for at in (WEEKDAY, WEEKEND)])
     wednesday, saturday, night = inks
     assert wednesday[0] > 4 * max(saturday[0], night[0]) > 0

@@ -89,6 +89,7 @@ def test_ages_go_by_the_crafts_clock_and_grow_while_it_does_not_answer(page, tmp
         send_lane(fleet, 0, (4000, 4000), 10, 90)
         expect(page.locator("#roster i").first).to_have_attribute("title", re.compile("s old"))
         page.mouse.move(*on_screen(page, 3000, 4000))
+        shown_s(page, "#cursor")  # The page has heard of the lane's sector.
         page.route(re.compile("/v1/fleet"), lambda route: route.abort("connectionreset"))
         expect(page.locator("#stale")).to_be_visible()
         before = {part: shown_s(page, part) for part in ("#probe", "#cursor")}

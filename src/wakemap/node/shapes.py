@@ -228,7 +228,7 @@ class BoxedArea(Box):
 class Fleet(Read):
     """`sensors_silent_s` is the time since a batch was counted, or a receiver heard anything.
     `sensors_heard` is false if it may be longer, as after this craft's start. `now_t` is this
-    craft's clock."""
+    craft's clock. `places_digest` changes when the named places do."""
 
     craft: list[Member]
     area: BoxedArea
@@ -236,6 +236,8 @@ class Fleet(Read):
     now_t: float
     sensors_silent_s: float
     sensors_heard: bool
+    time_zone: str
+    places_digest: Count
 
 
 class Patterns(MapRead):

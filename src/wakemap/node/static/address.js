@@ -1,7 +1,7 @@
-// What the address's fragment holds: `view`, `pattern`, `at`, `period`, `hour` and `density`; and a
-// `gate`, a `zone`, or a `vessel` with how it is `sailing`. A key is taken out at once.
+// What the address's fragment holds: `view`, `pattern`, `at`, `period`, `hour`, `from`, `to`, `density`
+// and `boxes`; and a `gate`, a `zone`, or a `vessel` with how it is `sailing`. A key is taken out at once.
 
-import { hourOfWeek } from "./units.js";
+import { aheadOfUtcS, hourOfWeek } from "./units.js";
 
 const A_MONDAY_T = Date.UTC(2024, 0, 1) / 1000;
 const WEEK_S = 7 * 86_400;
@@ -33,6 +33,16 @@ export const address = {
   /** The fragment, with those of some more entries that have a value. */
   with: (more) => written("#", new URLSearchParams([...held, ...Object.entries(more).filter(([, value]) => value)])),
 
+  /** The button of that id turns the entry on and off. */
+  switchBy(name, changed) {
+    const button = Object.assign(document.getElementById(name), { ariaPressed: Boolean(this.get(name)) });
+    button.onclick = () => {
+      this.set(name, this.get(name) ? null : "on");
+      button.ariaPressed = Boolean(this.get(name));
+      changed();
+    };
+  },
+
   take(name) {
     const value = this.get(name);
     this.set(name, null);
@@ -40,20 +50,26 @@ export const address = {
   },
 };
 
-export const period = () => (address.get("period") === "all" ? "all" : "present");
+export const period = () => (["all", "dates"].includes(address.get("period")) ? address.get("period") : "present");
 
-/** The chosen hour of the week, from Monday 00:00 UTC, or null. */
+export const isPast = () => period() === "dates";
+
+/** The first and the last day, as they were given. */
+export const days = () => ({ from: address.get("from") ?? "", to: address.get("to") ?? "" });
+
+/** The chosen hour of the week, from Monday 00:00 in the fleet's time zone, or null. */
 export const hour = () => (period() === "present" && /^\d{1,3}$/.test(address.get("hour")) ? address.get("hour") % 168 : null);
 
 /** The middle of the latest such hour, as for `--at`: the clocks may have changed since an earlier one. */
 function latestT() {
-  const firstT = A_MONDAY_T + 3600 * (hour() + 0.5);
+  const firstT = A_MONDAY_T + 3600 * (hour() + 0.5) - aheadOfUtcS();
   return firstT + WEEK_S * Math.min(Math.max(Math.floor((Date.now() / 1000 - firstT) / WEEK_S), 0), MOST_WEEKS);
 }
 
 /** The query that asks for the chosen time. */
-export const when = () => (hour() === null ? `period=${period()}` : `at=${latestT()}`);
+export const when = () => (isPast() ? String(new URLSearchParams(days())) : hour() === null ? `period=${period()}` : `at=${latestT()}`);
 
-export const periodName = () => (hour() === null ? { present: "Now", all: "All time" }[period()] : hourOfWeek(hour()));
+export const periodName = () => (hour() === null ? { present: "Now", all: "All time", dates: "Dates" }[period()] : hourOfWeek(hour()));
 
-addEventListener("hashchange", () => location.reload());
+// The list of patterns sees to a step back from a pick.
+addEventListener("popstate", ({ state }) => state?.isBeforePick || location.reload());

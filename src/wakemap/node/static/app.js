@@ -1,18 +1,20 @@
 // The map's main loop: ask the craft once a second, and hand each answer to the part that shows it.
 
-import { address, hour, period, periodName, when } from "./address.js";
+import { address, hour, isPast, period, periodName, when } from "./address.js";
 import { makeChart } from "./chart.js";
 import { Coastline } from "./coastline.js";
+import { Dates } from "./dates.js";
 import { byId, el, patch } from "./dom.js";
-import { announce, record } from "./events.js";
+import { StationLog, announce, record } from "./events.js";
 import { Fleet } from "./fleet.js";
 import { Flows } from "./flows.js";
 import { Legend } from "./legend.js";
 import { Link } from "./link.js";
 import { Losses } from "./losses.js";
+import { Places } from "./places.js";
 import { Probe } from "./probe.js";
 import { Session } from "./session.js";
-import { hourOfWeek } from "./units.js";
+import { aheadOfUtcS, hourOfWeek, isKnownZone, local, zoneName } from "./units.js";
 import { Water } from "./water.js";
 
 const POLL_MS = 1000;
@@ -24,6 +26,9 @@ const HOURS = 168;
 
 const session = new Session();
 const link = new Link(session);
+const dates = new Dates(session, () => setTime("dates"));
+const stationLog = new StationLog(session);
+const downloading = new Set();
 let view = null;
 let hurry = () => {};
 
@@ -40,10 +45,11 @@ class View {
     this.map = makeChart(area);
     this.coastline = new Coastline(this.map, area);
     this.legend = new Legend(this.map);
+    this.places = new Places(this.map, session);
     this.flows = new Flows(this.map, this.legend);
     this.fleet = new Fleet(this.map);
-    this.water = new Water(this.map, session, this.fleet, this.legend);
-    this.probe = new Probe(this.map, session, this.legend, this.fleet);
+    this.water = new Water(this.map, session, this.fleet, this.legend, dates);
+    this.probe = new Probe(this.map, session, this.legend, this.fleet, this.places, dates);
     this.losses = new Losses(session);
     this.map.fire("repaint");
     addEventListener("keydown", (event) => event.key === "Escape" && this.#closeTopmost(event));
@@ -53,11 +59,23 @@ class View {
   #closeTopmost({ target }) {
     if (document.querySelector(":popover-open, dialog[open]") || (target === byId("search") && target.value)) return;
     if (this.probe.isPassing) this.probe.close();
-    else this.legend.pick(null);
+    else if (!isPast()) this.legend.pick(null);
   }
 
   async update(fleet) {
     this.fleet.show(fleet);
+    await (isPast() ? dates.suggest() : this.#list());
+    link.answered(this.fleet);
+    this.water.refresh();
+    if (dates.isAtStation) stationLog.refresh();
+    this.#hasCoastline ||= await this.coastline.load(session);
+    await this.places.refresh(fleet.places_digest);
+    await this.probe.refresh();
+    await this.losses.refresh();
+  }
+
+  /** The patterns and their lines, which past days do not have. */
+  async #list() {
     const asked = when();
     const reply = await session.read(`v1/patterns?${asked}`);
     const ids = String([asked, reply.patterns.map(({ id }) => id).sort()]);
@@ -67,11 +85,6 @@ class View {
     this.refresh();
     if (due || ids !== this.#traced.ids) this.#tracing ??= this.#trace(asked, ids);
     if (this.#traced.error?.status >= 500) throw this.#traced.error;
-    link.answered(this.fleet);
-    this.water.refresh();
-    this.#hasCoastline ||= await this.coastline.load(session);
-    await this.probe.refresh();
-    await this.losses.refresh();
   }
 
   /** Hides what is not of the chosen period, and says when the lines have fallen behind. */
@@ -79,10 +92,10 @@ class View {
     const { list, lines } = this.#shown;
     document.body.classList.toggle("no-list", list !== when());
     document.body.classList.toggle("no-lines", lines !== when());
-    byId("unread").hidden = !link.stale || list === when();
+    byId("unread").hidden = !link.stale || isPast() || list === when();
     this.probe.tick();
     const late = this.#tracing && performance.now() - this.#tracingSinceMs > LINES_LATE_MS;
-    byId("old-lines").hidden = link.stale || !(late || this.#traced.error);
+    byId("old-lines").hidden = link.stale || isPast() || !(late || this.#traced.error);
   }
 
   /** Dormant patterns too. They are read again when the present's change, or for a search. */
@@ -98,7 +111,7 @@ class View {
   async #trace(asked, ids) {
     const beganMs = (this.#tracingSinceMs = performance.now());
     try {
-      const { flows, digest } = await (await session.readAside(`v1/flows?${asked}`, "application/json")).json();
+      const { flows, digest } = await session.ask(`v1/flows?${asked}`);
       const { least, most, perMsTraced } = FLOWS_REST_MS;
       const restMs = Math.min(most, Math.max(least, (performance.now() - beganMs) * perMsTraced));
       this.#traced = { ids, digest, nextMs: performance.now() + restMs };
@@ -130,9 +143,11 @@ function setNight(night) {
 
 /** `chosen` is a period, or `hour` for that of the slider. */
 function setTime(chosen) {
-  address.set("period", chosen === "all" ? chosen : null);
+  address.set("period", ["all", "dates"].includes(chosen) ? chosen : null);
   address.set("hour", chosen === "hour" ? byId("hour").value : null);
   byId("hours").hidden = chosen !== "hour";
+  document.body.classList.toggle("past", isPast());
+  dates.follow();
   nameHour();
   view?.refresh();
   view?.water.follow();
@@ -146,9 +161,19 @@ function nameHour() {
   byId("hour-name").value = byId("hour").ariaValueText = hourOfWeek(byId("hour").valueAsNumber);
 }
 
+function setClocks({ time_zone: timeZone, now_t: nowT, craft }) {
+  Object.assign(local, { timeZone: isKnownZone(timeZone) ? timeZone : "UTC", newestT: Math.min(nowT, Math.max(...craft.map(({ last_watched: t }) => t ?? 0)) || nowT) });
+  const now = new Date(1000 * (nowT + aheadOfUtcS()));
+  if (!view && hour() === null) byId("hour").value = (24 * (now.getUTCDay() + 6) + now.getUTCHours()) % HOURS;
+  patch(byId("zone-name"), zoneName(nowT));
+  nameHour();
+}
+
 async function download(path, ending, type) {
   const name = `wakemap-${hour() === null ? period() : periodName().toLowerCase().replace(/\W+/g, "-")}.${ending}`;
   announce(`Preparing ${name}`);
+  if (downloading.has(name)) return;
+  downloading.add(name);
   try {
     const href = URL.createObjectURL(await (await session.readAside(`${path}?${when()}`, type)).blob());
     Object.assign(el("a"), { href, download: name }).click();
@@ -157,6 +182,7 @@ async function download(path, ending, type) {
   } catch (error) {
     announce(`${name} cannot be made. ${error.message}`, "var(--alarm)");
   }
+  downloading.delete(name);
 }
 
 localStorage.palette = address.take("palette") ?? localStorage.palette ?? "";
@@ -168,7 +194,7 @@ byId("night").onclick = () => {
   setNight(night);
 };
 choice("tabs", "patterns", (tab) => (document.body.dataset.tab = tab));
-byId("hour").value = hour() ?? (24 * (new Date().getUTCDay() + 6) + new Date().getUTCHours()) % HOURS;
+byId("hour").value = hour() ?? 0;
 const takeHour = () => document.body.classList.contains("sliding") && setTime("hour");
 let sliderRest;
 byId("hour").oninput = () => {
@@ -184,9 +210,10 @@ for (const step of byId("hours").querySelectorAll("button")) {
   };
 }
 choice("period", hour() === null ? period() : "hour", (chosen) => {
-  if (view && chosen === "hour" && !address.get("density")) byId("density").click();
+  if (view && ["hour", "dates"].includes(chosen) && !address.get("density")) byId("density").click();
   setTime(chosen);
 });
+byId("by-day").onclick = () => byId("period").querySelector("[value=dates]").click();
 byId("geojson").onclick = () => download("v1/flows", "geojson", "application/geo+json");
 byId("csv").onclick = () => download("v1/grid.csv", "csv", "text/csv");
 // A closed notice comes back when its cause does.
@@ -209,6 +236,8 @@ async function poll() {
     const fleet = await session.read("v1/fleet");
     patch(byId("source"), `as seen by ${fleet.served_by}`);
     document.title = `wakemap · ${fleet.served_by}`;
+    setClocks(fleet);
+    dates.know(fleet);
     view ??= new View(fleet.area);
     await view.update(fleet);
   } catch (error) {

@@ -50,4 +50,4 @@ export function arrow(colour, courseDeg) {
 
 /** The current value of a palette entry, or of a colour that refers to some, for a canvas. */
 export const paint = (colour) =>
-  colour.replace(/(?:var\()?(--[a-z-]+)\)?/g, (_, name) => getComputedStyle(document.body).getPropertyValue(name));
+  colour.replace(/(?:var\()?(--[a-z\d-]+)\)?/g, (_, name) => getComputedStyle(document.body).getPropertyValue(name));

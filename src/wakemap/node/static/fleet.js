@@ -1,5 +1,6 @@
 // Who is within reach, and how old each sector's data is: on the map, and in the side panel.
 
+import { address } from "./address.js";
 import { boundsOf } from "./chart.js";
 import { button, byId, el, paint, patch } from "./dom.js";
 import { record } from "./events.js";
@@ -33,6 +34,7 @@ export class Fleet {
 
   constructor(map) {
     this.#sheet = new Sheet(map, "sectors", 350, (context, sheet) => this.#draw(context, sheet));
+    address.switchBy("boxes", () => this.refresh());
     map.on("mousemove", ({ latlng }) => {
       this.#cursor = latlng;
       this.#describeCursor();
@@ -158,7 +160,7 @@ export class Fleet {
 
   #draw(context, sheet) {
     const colours = Object.fromEntries(Object.entries(COLOUR).map(([state, name]) => [state, paint(name)]));
-    const drawn = this.#craft.filter((craft) => this.#boxes(craft).length);
+    const drawn = this.#craft.filter((craft) => this.#boxes(craft).length && (address.get("boxes") || ["lost", "retired"].includes(craft.reach)));
     const placed = drawn.map((craft) => [craft, this.#state(craft), around(this.#boxes(craft).map((box) => sheet.rectangle(box)))]);
     const outline = (wanted) => {
       const path = new Path2D();

@@ -32,6 +32,7 @@ export class Legend {
     byId("legend").onclick = ({ target: { value: id } }) => id && this.pick(id === this.picked?.id ? null : id);
     byId("search").oninput = () => this.#render();
     addEventListener("scroll", hintAtMore, { capture: true });
+    addEventListener("popstate", ({ state }) => state?.isBeforePick && this.pick(null));
     byId("unpick").onclick = () => this.pick(null);
     byId("search").onkeydown = ({ key, target }) => {
       const best = byId("legend").querySelector("button");
@@ -49,7 +50,11 @@ export class Legend {
    * Those are in the browser's history, so Back does the same, and they outlast a reload. */
   pick(id) {
     const [before, map] = [history.state, this.#map];
-    if (id && !address.get("pattern")) history.pushState({ centre: map.getCenter(), zoom: map.getZoom(), time: chosenTime(), hour: byId("hour").value }, "");
+    if (id && !address.get("pattern")) {
+      const now = { centre: map.getCenter(), zoom: map.getZoom(), time: chosenTime(), hour: byId("hour").value };
+      history.replaceState({ ...now, isBeforePick: true }, "");
+      history.pushState(now, "");
+    }
     if (!id) history.replaceState(null, "");
     address.set("pattern", id);
     const time = id ? this.#dormant.has(id) && "all" : before?.time;
@@ -89,7 +94,10 @@ export class Legend {
   /** `asked` is the query of the reply's time. `ever` has the dormant patterns too. */
   show({ patterns, other }, asked, ever) {
     const before = this.#listed;
-    const namedThenBusiest = (a, b) => !a.name - !b.name || b.measurements - a.measurements;
+    // No row moves under the pointer.
+    const held = new Map(asked === this.#asked && byId("legend").matches(":hover") ? [...before.keys()].map((id, n) => [id, n]) : []);
+    const rank = ({ id }) => held.get(id) ?? held.size;
+    const namedThenBusiest = (a, b) => rank(a) - rank(b) || !a.name - !b.name || shown(b) - shown(a);
     this.#listed = new Map(patterns.toSorted(namedThenBusiest).map((pattern) => [pattern.id, pattern]));
     const asleep = this.#dormant;
     const dormant = ever.filter(({ id, state }) => state === "dormant" && !this.#listed.has(id));
@@ -189,6 +197,9 @@ function vesselsOf({ vessels, vessels_margin: margin, margin_cause: cause, watch
   if (!cause) return [vessels.toFixed(vessels < 10 ? 1 : 0), `Vessels under way, with a 95% margin of ${span(margin)}`];
   return [span(margin), `Vessels under way. The best guess is ${vessels.toFixed(1)}, but ${remedy(cause)}`];
 }
+
+/** The list's figure, or the middle of its range. */
+const shown = ({ vessels, vessels_margin: margin, margin_cause: cause, watched }) => (!watched ? 0 : cause ? (margin[0] + margin[1]) / 2 : vessels);
 
 /** Phones draw no scroll bar. */
 function hintAtMore() {

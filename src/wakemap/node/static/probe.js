@@ -1,7 +1,7 @@
 // The click panel. It has each pattern's share, speed, course and their margins at one point, or
 // else the answer to a sketch.
 
-import { address, period, periodName, when } from "./address.js";
+import { address, isPast, period, periodName, when } from "./address.js";
 import { arrow, button, byId, el, note, patch, remedies, row } from "./dom.js";
 import { Sketch } from "./sketch.js";
 import { tallies } from "./tallies.js";
@@ -17,10 +17,13 @@ export class Probe {
   #legend;
   #fleet;
   #sketch;
+  #places;
+  #dates;
   #at = null;
   #pin = L.marker([0, 0], { icon: L.divIcon({ className: "pin", iconSize: [18, 18] }), interactive: false, keyboard: false });
 
-  constructor(map, session, legend, fleet) {
+  constructor(map, session, legend, fleet, places, dates) {
+    [this.#places, this.#dates] = [places, dates];
     this.#session = session;
     this.#legend = legend;
     this.#fleet = fleet;
@@ -39,7 +42,9 @@ export class Probe {
       this.askAfresh();
     };
     map.on("move resize", dodge);
-    map.on("click", ({ latlng }) => open(latlng));
+    map.on("click", ({ latlng, containerPoint }) => (!this.#sketch.takesClicks && places.pickAt(containerPoint)) || open(latlng));
+    map.on("place", ({ kind, points }) => this.#sketch.begin(kind, points));
+    map.on("places", () => this.#name());
     map.on("keydown", ({ originalEvent }) => originalEvent.key === "Enter" && open(map.getCenter()));
     byId("probe-close").onclick = () => this.close();
     byId("probe-body").onclick = ({ target }) => target.value && legend.pick(target.value);
@@ -74,15 +79,20 @@ export class Probe {
     document.body.classList.toggle("sketching", Boolean(kind));
     byId("probe").hidden = !kind;
     byId("vessel").hidden = kind !== "vessel";
-    byId("undo").hidden = !kind || kind === "vessel";
-    byId("extend").hidden = !this.#sketch.isShape;
-    if (!kind) return;
-    patch(byId("probe-at"), this.#sketch.title);
-    this.askAfresh();
+    this.#name();
+    if (kind) this.askAfresh();
+  }
+
+  #name() {
+    const name = this.#places.nameOf(this.#sketch);
+    if (this.#sketch.kind) patch(byId("probe-at"), name ?? this.#sketch.title);
+    byId("extend").hidden = Boolean(name) || !this.#sketch.isShape;
+    byId("undo").hidden = Boolean(name) || [null, "vessel"].includes(this.#sketch.kind);
   }
 
   /** For another point or period, of which the last answer says nothing. */
   askAfresh() {
+    this.#sketch.forget();
     patch(byId("probe-when"), periodName());
     byId("probe-body").replaceChildren(note("Asking the craft…"));
     this.refresh();
@@ -105,12 +115,14 @@ export class Probe {
   }
 
   async #ofPoint(at) {
+    if (isPast()) return [el("p", "", "Speeds and courses are not kept by day. Press Ask for a gate or a zone.")];
     const reply = await this.#session.read(`v1/velocity?lon=${near(at.lng, 0)}&lat=${at.lat}&${when()}`, () => at === this.#at);
     return reply && this.#answer(reply);
   }
 
   async #ofSketch(sketch) {
-    if (sketch.hint) return [el("p", "", sketch.hint)];
+    const hint = sketch.hint || this.#dates.trouble;
+    if (hint) return [el("p", "", hint)];
     const reply = await sketch.read();
     if (!reply) return reply;
     const { last_watched: lastT, last_watched_margin: margin } = reply[sketch.kind] ?? {};

@@ -19,6 +19,7 @@ const REWORDED = [
   [/`polygon` has \d+ corners/, "The zone needs three corners that differ. Drag them apart."],
   [/line is under a metre/, "The gate has no length. Drag its ends apart."],
   [/km from the area|`(lon|lat)` beyond/, "That is too far from the fleet's area. Choose a place within 100 km of it."],
+  [/name of two features/, "A place has that name already. Choose another."],
   [/^too many/, "Too many are asking at once. Try again in a moment."],
 ];
 
@@ -47,8 +48,13 @@ export class Session {
   }
 
   /** A long reply, to a GET or to a POST of `question`. It waits in no queue, so the screen stays live meanwhile. */
-  readAside(path, type, question) {
-    return this.#fetch(path, type, LONG_TIMEOUT_MS, question && { method: "POST", body: JSON.stringify(question) });
+  readAside(path, type, question, key) {
+    return this.#fetch(path, type, LONG_TIMEOUT_MS, question && { method: "POST", body: JSON.stringify(question) }, key);
+  }
+
+  /** The same for JSON. With a `key`, this one call is made with that. */
+  async ask(path, question, key) {
+    return (await this.readAside(path, "application/json", question, key)).json();
   }
 
   /** Whether the craft answers reads, yet lacks what this screen has already shown. */
@@ -73,8 +79,8 @@ export class Session {
   }
 
   /** It gives up only when nothing has come for `timeoutMs`. */
-  async #fetch(path, type, timeoutMs, post) {
-    const headers = { Accept: type, Authorization: `Bearer ${sessionStorage.operatorKey}` };
+  async #fetch(path, type, timeoutMs, post, key) {
+    const headers = { Accept: type, Authorization: `Bearer ${key || sessionStorage.operatorKey}` };
     const { token } = sessionStorage;
     if (token) headers["Wakemap-Token"] = token;
     const call = new AbortController();
@@ -92,7 +98,7 @@ export class Session {
           sessionStorage.token = rest;
           announce("Some batches that this screen has shown are lost, so its counts may fall.", "var(--alarm)");
         }
-        return this.#fetch(path, type, timeoutMs, post);
+        return this.#fetch(path, type, timeoutMs, post, key);
       }
       throw Object.assign(new Error(REWORDED.find(([said]) => said.test(error))?.[1] ?? error), { status, waitingFor });
     }

@@ -1,9 +1,9 @@
 // A question that is drawn on the map: a gate, a zone, or a vessel. The click panel shows its answer.
 
-import { address, when } from "./address.js";
+import { address, days, isPast, when } from "./address.js";
 import { byId, el, paint } from "./dom.js";
 import { Sheet, label } from "./sheet.js";
-import { NAUTICAL_MILE_M, courseOf, near } from "./units.js";
+import { NAUTICAL_MILE_M, courseOf, daysBetween, near } from "./units.js";
 
 const KINDS = {
   gate: { title: "Gate", least: 2, most: 32, hint: "Click the map for each end of a line." },
@@ -13,6 +13,8 @@ const KINDS = {
 const KNOT_M_S = NAUTICAL_MILE_M / 3600;
 const STEPS = 10;
 const ON_PIN_PX = 16;
+const DOUBLE_CLICK_PX = 3; // A river may be narrower than a pin.
+const MOST_CHARTED_DAYS = 366;
 const REPORTS_AGO_S = [90, 60, 30, 0];
 const DEVIATIONS_90 = Math.sqrt(2 * Math.log(10));
 const UNKNOWN = { vx: 0, vy: 10 * KNOT_M_S };
@@ -66,15 +68,26 @@ export class Sketch {
 
   /** What is left to do before it can be asked, if anything. */
   get hint() {
+    if (isPast() && this.kind === "vessel") return "Forecasts are not kept by day. Press Now for one.";
     if (this.#pins.length < KINDS[this.kind].least) return KINDS[this.kind].hint;
     if (this.#isDragged) return "Let go of the pin for the answer.";
     if (this.#isFilling) return "Asking the craft…";
     return this.kind === "vessel" && this.#fields.find((field) => !field.validity.valid)?.title;
   }
 
+  /** Whether a click on the map would change it. */
+  get takesClicks() {
+    return Boolean(this.kind) && (this.#isOpen || !this.isShape);
+  }
+
   /** Whether it is a gate or a zone with enough points. */
   get isShape() {
     return ["gate", "zone"].includes(this.kind) && this.#pins.length >= KINDS[this.kind].least;
+  }
+
+  /** As the calls take it. */
+  get outline() {
+    return { lon: this.#points.map(({ lng }) => near(lng, 0)), lat: this.#points.map(({ lat }) => lat) };
   }
 
   get #points() {
@@ -87,14 +100,15 @@ export class Sketch {
     return courseOf(first.y - last.y, first.x - last.x);
   }
 
-  /** Begins one of that kind, or with null only ends this one. */
-  begin(kind) {
+  /** Begins one of that kind, or with null only ends this one. With `points`, it is finished. */
+  begin(kind, points = []) {
     for (const pin of this.#pins.splice(0)) pin.remove();
+    for (const point of points) this.#pin(point);
     for (const field of this.#filled) field.value = "";
     this.#filled.clear();
     this.#history = [];
     this.kind = kind;
-    this.#open(kind === "zone");
+    this.#open(kind === "zone" && !points.length);
     this.#edited();
   }
 
@@ -102,7 +116,7 @@ export class Sketch {
   add(point) {
     if (this.kind === "vessel") return this.#drop(point);
     const onScreen = (place) => this.#map.latLngToContainerPoint(place);
-    if (this.#points.some((pin) => onScreen(pin).distanceTo(onScreen(point)) < ON_PIN_PX)) return this.#finish();
+    if (this.#points.some((pin) => onScreen(pin).distanceTo(onScreen(point)) < (this.isShape ? ON_PIN_PX : DOUBLE_CLICK_PX))) return this.#finish();
     if (this.isShape && !this.#isOpen) return;
     this.#remember(this.kind === "zone");
     if (this.#pins.length === KINDS[this.kind].most) this.#pins.pop().remove();
@@ -134,7 +148,7 @@ export class Sketch {
   /** An empty field takes the speed or course of the heaviest traffic at the vessel. No other changes. */
   async #fill() {
     const [[speed, course], [pin]] = [this.#fields, this.#pins];
-    if (speed.value && course.value) return;
+    if ((speed.value && course.value) || isPast()) return;
     this.#isFilling = true;
     const { lng, lat } = pin.getLatLng();
     const reply = await this.#session.read(`v1/velocity?lon=${near(lng, 0)}&lat=${lat}&${when()}`).catch(() => null);
@@ -149,11 +163,12 @@ export class Sketch {
     this.#edited(this.#isDragged);
   }
 
-  /** The craft's replies by call, or null if the question has changed meanwhile. The same one is asked again only after a rest. */
+  /** The craft's replies by call, or null if the question has changed meanwhile. The same one is asked again only after a rest, and for past days after `forget`. */
   async read() {
     const bodies = this.#bodies();
     const [key, beganMs] = [when() + JSON.stringify(bodies), performance.now()];
-    const ask = async ([call, body]) => [call, await (await this.#session.readAside(`v1/${call}?${when()}`, "application/json", body)).json()];
+    const [wasPast, by] = [isPast(), isPast() && daysBetween(days().from, days().to) < MOST_CHARTED_DAYS ? "&by=day" : ""];
+    const ask = async ([call, body]) => [call, await this.#session.ask(`v1/${call}?${when()}${by}`, body)];
     if (key !== this.#asked.key) this.#asked = { key, nextMs: 0 };
     const asked = this.#asked;
     if (beganMs >= asked.nextMs) {
@@ -161,16 +176,20 @@ export class Sketch {
       this.#sheet.redraw();
       asked.coming = Promise.all(Object.entries(bodies).map(ask)).then(Object.fromEntries);
       asked.reply = await asked.coming.catch(() => null);
-      asked.nextMs = performance.now() + Math.max(REST_MS.least, asked.reply ? Math.min(performance.now() - beganMs, 1000) * REST_MS.perMsRead : 0);
+      if (!wasPast) asked.nextMs = performance.now() + Math.max(REST_MS.least, asked.reply ? Math.min(performance.now() - beganMs, 1000) * REST_MS.perMsRead : 0);
       this.#sheet.redraw();
     }
     await asked.coming.catch(() => {});
     return asked === this.#asked ? asked.coming : null;
   }
 
+  forget() {
+    this.#asked = {};
+  }
+
   /** By call. A match needs a track, so the vessel is taken to have held its course and speed. */
   #bodies() {
-    const places = { lon: this.#points.map(({ lng }) => near(lng, 0)), lat: this.#points.map(({ lat }) => lat) };
+    const places = this.outline;
     if (this.kind !== "vessel") return { [this.kind]: places };
     const [knots, courseDeg, minutes] = this.#fields.map((field) => field.valueAsNumber);
     const [vx, vy] = [Math.sin, Math.cos].map((part) => knots * KNOT_M_S * part((courseDeg * Math.PI) / 180));
@@ -190,7 +209,7 @@ export class Sketch {
 
   #pin(point) {
     const pin = L.marker(point, { icon: L.divIcon({ className: "pin movable", iconSize: [18, 18] }), draggable: true, keyboard: false });
-    pin.on({ click: () => this.#finish(), dragstart: () => this.#edited(true), drag: () => this.#sheet.redraw(), dragend: () => this.#edited() });
+    pin.on({ click: ({ originalEvent }) => this.kind === "vessel" || this.add(this.#map.mouseEventToLatLng(originalEvent)), dragstart: () => this.#edited(true), drag: () => this.#sheet.redraw(), dragend: () => this.#edited() });
     pin.on("dragstart", () => this.#remember(this.#isOpen));
     this.#pins.push(pin.addTo(this.#map));
   }

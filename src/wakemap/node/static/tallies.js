@@ -1,23 +1,24 @@
 // The answers to a sketch, for the click panel. `who(pattern, courseDeg)` makes a pattern's label.
 
+import { byDay, lacking } from "./by-day.js";
 import { arrow, el, note, remedies, row } from "./dom.js";
 import { LEAST_CHANCE } from "./sketch.js";
-import { knots, percent, position, span } from "./units.js";
+import { figure, knots, percent, position, sentence, span } from "./units.js";
 
 const RARE = 0.01;
 const ODD = 0.01;
 const WAYS = { map: "With the traffic", straight: "Straight on", other: "Any other way" };
 
-const figure = (value) => String(value >= 100 ? Math.round(value) : Number((Math.round(value * 1000) / 1000).toPrecision(3)));
-
 const range = (margin) => margin.map(figure).join("–");
 
 /** `sides` have each column's heading, field and margin, and the margin's cause if it is wide. */
 function counts(reply, sides, who, meaning) {
+  const isPast = "hours" in reply;
+  if (reply.note) return [el("p", "", el("strong", "", "No figures. "), sentence(reply.note)), ...lacking(reply)];
   if (!reply.watched) return [el("p", "", el("strong", "", "Not watched. "), "No sensor has looked here, so it is not known to be empty.")];
   const figures = (own) => sides.map(([, field]) => figure(own[field]));
   const total = (own) => sides.reduce((sum, [, field]) => sum + own[field], 0);
-  const common = reply.patterns.filter((own) => total(own) >= RARE * total(reply));
+  const common = (reply.patterns ?? []).filter((own) => total(own) >= RARE * total(reply));
   const line = (className, title, cell) => {
     const cells = sides.map(([, field, margin, cause]) => cell(figure(reply[field]), margin, cause));
     return cells.some(Boolean) ? [row("td", className, title, ...cells, "")] : [];
@@ -30,12 +31,14 @@ function counts(reply, sides, who, meaning) {
   const table = el(
     "table",
     "tally",
-    el("thead", "", row("th", "", "Pattern", ...sides.map(([heading]) => heading), "Speed")),
+    el("thead", "", row("th", "", isPast ? "" : "Pattern", ...sides.map(([heading]) => heading), isPast ? "" : "Speed")),
     el("tbody", "", ...totals),
     ...common.map((own) => el("tbody", "", row("td", "", who(own.pattern, null), ...figures(own), knots(own.speed)))),
   );
   const partly = el("p", "", el("strong", "", `Only ${percent(reply.watched)} of it was watched. `), "The rest may have more traffic.");
-  return [...(reply.watched < 0.995 ? [partly] : []), table, note(meaning), ...remedies(...sides.map(([, , , cause]) => cause))];
+  const [chart = "", rows = ""] = isPast ? byDay(reply) : [];
+  const hours = isPast ? ` That is the mean of the ${figure(reply.hours)} h that were watched.` : "";
+  return [...lacking(reply), ...(reply.watched < 0.995 ? [partly] : []), chart, table, note(meaning + hours), ...remedies(...sides.map(([, , , cause]) => cause)), rows].filter(Boolean);
 }
 
 export const tallies = {

@@ -17,6 +17,8 @@ export const course = (deg) => `${pad((Math.round(deg) + 360) % 360, 3)}°T`;
 
 export const count = (n) => n.toLocaleString("en-GB");
 
+export const figure = (value) => String(value >= 100 ? Math.round(value) : Number((Math.round(value * 1000) / 1000).toPrecision(3)));
+
 export const density = (perKm2) => String(Number(perKm2.toPrecision(2)));
 
 /** A wide margin, rounded outwards to one or two digits of its high end. `ranges.py` does the same. */
@@ -30,14 +32,43 @@ export const percent = (share) => (share && share < 0.005 ? "<1%" : `${Math.roun
 
 export const names = (all) => all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` and ${all.length - NAMED} more` : "");
 
-export const clock = (date) => date.toISOString().slice(11, 19);
+/** The fleet's time zone. A timetable was learned by the clocks as they stood at `newestT`. */
+export const local = { timeZone: "UTC", newestT: 0 };
 
-export const hourOfWeek = (hour) => `${DAYS[Math.floor(hour / 24)]} ${pad(hour % 24, 2)}–${pad((hour % 24) + 1, 2)} UTC`;
+const formats = {};
 
-export const moment = (unixS) => {
-  const date = new Date(unixS * 1000);
-  return Number.isNaN(date.getTime()) ? "?" : `${date.toISOString().slice(0, 10)} ${clock(date)} UTC`;
-};
+/** A browser's list of zones may be older than the craft's. */
+export function isKnownZone(timeZone) {
+  try {
+    return Boolean(formats[timeZone] ?? new Intl.DateTimeFormat("en-US", { timeZone }));
+  } catch {
+    return false;
+  }
+}
+
+/** What the fleet's clocks showed, as `2020-12-01 13:30:00 EST`. */
+export function moment(unixS) {
+  const [date, { timeZone }] = [new Date(unixS * 1000), local];
+  if (Number.isNaN(date.getTime())) return "?";
+  const digits = Object.fromEntries(["month", "day", "hour", "minute", "second"].map((part) => [part, "2-digit"]));
+  formats[timeZone] ??= new Intl.DateTimeFormat("en-US", { ...digits, year: "numeric", hourCycle: "h23", timeZone, timeZoneName: "short" });
+  const its = Object.fromEntries(formats[timeZone].formatToParts(date).map(({ type, value }) => [type, value]));
+  return `${its.year}-${its.month}-${its.day} ${its.hour}:${its.minute}:${its.second} ${its.timeZoneName}`;
+}
+
+export const clock = (unixS) => moment(unixS).slice(11, 19);
+
+export const zoneName = (unixS = local.newestT) => moment(unixS).slice(20);
+
+export const aheadOfUtcS = () => Date.parse(`${moment(local.newestT).slice(0, 19).replace(" ", "T")}Z`) / 1000 - Math.floor(local.newestT);
+
+export const hourOfWeek = (hour) => `${DAYS[Math.floor(hour / 24)]} ${pad(hour % 24, 2)}–${pad((hour % 24) + 1, 2)} ${zoneName()}`;
+
+export const dayName = (day) => `${DAYS[(new Date(day).getUTCDay() + 6) % 7]} ${day}`;
+
+export const daysBetween = (first, last) => (Date.parse(last) - Date.parse(first)) / 86_400_000;
+
+export const sentence = (words) => `${words[0].toUpperCase()}${words.slice(1)}.`;
 
 export function age(seconds) {
   if (seconds < 100) return `${Math.floor(seconds)} s`;

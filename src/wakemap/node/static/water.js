@@ -2,7 +2,7 @@
 // by the density of its traffic if that is switched on. Only water that is known to be watched is
 // plain: all that the last reply does not cover, in place or in time, is veiled.
 
-import { address, hour, when } from "./address.js";
+import { address, hour, isPast, when } from "./address.js";
 import { byId, el, paint, patch } from "./dom.js";
 import { Sheet, label } from "./sheet.js";
 import { age, density, near } from "./units.js";
@@ -14,20 +14,22 @@ const MOST_ACROSS = 120;
 const HATCH_PX = 11;
 const CHEQUER_PX = 6;
 const ROUNDING_PX = 2;
-const DECADES = 2; // The shades span a hundredfold of density.
+const SHADES = [0, 1, 2, 3, 4]; // Each begins at three times the density of the last.
+const DARKEST = 0.02; // The share of the water with traffic that has the last shade.
 const PEAK = 2; // About the busiest hour's traffic, over the long run's.
 const LABEL_EVERY_PX = 60;
 // A page takes only a thirtieth of its craft's time for this.
 const REST_MS = { least: 3000, most: 30_000, perMsRead: 30 };
 const LATE_MS = 20_000; // A read may hang for minutes, while the rest of the page stays live.
 
-export const isStale = (lastT, fleet) => lastT < fleet.newestT - STALE_S;
+export const isStale = (lastT, fleet) => !isPast() && lastT < fleet.newestT - STALE_S;
 
 export class Water {
   #legend;
   #map;
   #session;
   #fleet;
+  #dates;
   #sheets;
   /** The last reply, with its box and the time that was asked for. */
   #last = null;
@@ -36,8 +38,8 @@ export class Water {
   #reading = false;
   #asked = { query: "", nextMs: 0 };
 
-  constructor(map, session, fleet, legend) {
-    [this.#map, this.#session, this.#fleet, this.#legend] = [map, session, fleet, legend];
+  constructor(map, session, fleet, legend, dates) {
+    [this.#map, this.#session, this.#fleet, this.#legend, this.#dates] = [map, session, fleet, legend, dates];
     this.#sheets = [
       new Sheet(map, "water-density", 220, (context, sheet) => this.#drawDensity(context, sheet)),
       new Sheet(map, "water-watched", 120, (context, sheet) => this.#drawWatched(context, sheet)),
@@ -45,12 +47,7 @@ export class Water {
     ];
     map.on("relabel", () => this.#sheets.at(-1).redraw());
     map.on("moveend pick", () => this.follow());
-    byId("density").ariaPressed = isShaded();
-    byId("density").onclick = () => {
-      address.set("density", isShaded() ? null : "on");
-      byId("density").ariaPressed = isShaded();
-      this.follow();
-    };
+    address.switchBy("density", () => this.follow());
   }
 
   get #grid() {
@@ -59,17 +56,18 @@ export class Water {
 
   /** The time, and the one pattern that is shaded, as a query. */
   #wanted(time = when()) {
-    const picked = isShaded() && this.#legend.picked;
+    const picked = isShaded() && !isPast() && this.#legend.picked;
     return picked ? `${time}&patterns=${encodeURIComponent(picked.id)}` : time;
   }
 
   /** The view or the time has changed. */
   follow() {
+    this.#asked.nextMs = 0;
     this.#redraw();
     this.refresh();
   }
 
-  /** Reads the water again if the view or the period has changed, or else after a rest. */
+  /** Reads the water again if the view or the period has changed, or else after a rest. Past days are not read again. */
   async refresh() {
     const [view, size] = [this.#map.getBounds(), this.#map.getSize()];
     const west = near(view.getWest(), 0);
@@ -78,10 +76,11 @@ export class Water {
     const [columns, rows] = [size.x, size.y].map((px) => Math.min(MOST_ACROSS, Math.ceil(px / CELL_PX)));
     const [cells, asked] = [new URLSearchParams({ ...box, columns, rows }), this.#wanted()];
     const query = `${cells}&${asked}`;
-    const read = async (time) => (await this.#session.readAside(`v1/density?${cells}&${time}`, "application/json")).json();
+    const read = (time) => this.#session.ask(`v1/density?${cells}&${time}`);
     const beganMs = performance.now();
-    if (this.#reading || !(columns * rows) || (query === this.#asked.query && beganMs < this.#asked.nextMs)) return;
+    if (this.#reading || this.#dates.trouble || !(columns * rows) || (query === this.#asked.query && beganMs < this.#asked.nextMs)) return;
     this.#reading = true;
+    const [time, wasPast] = [when(), isPast()];
     const late = setTimeout(() => {
       this.#last = null;
       this.#redraw();
@@ -89,13 +88,15 @@ export class Water {
     try {
       // All hours share one scale, or the quietest would be as dark as the busiest.
       const [grid, usual] = await Promise.all([read(asked), hour() === null ? null : read(this.#wanted("period=all"))]);
-      this.#last = { ...grid, box, asked, most: (usual ? PEAK : 1) * (usual ?? grid).densities.reduce((a, b) => Math.max(a, b)) };
-    } catch {
+      this.#last = { ...grid, box, asked, steps: stepsOf((usual ?? grid).densities, usual ? PEAK : 1) };
+      if (wasPast) this.#dates.tell(time, grid);
+    } catch (error) {
+      if (wasPast) this.#dates.tell(time, error);
       this.#last = null; // Or water that has since been watched, or gone stale, would not show it.
     }
     clearTimeout(late);
     const restMs = Math.min(REST_MS.most, Math.max(REST_MS.least, (performance.now() - beganMs) * REST_MS.perMsRead));
-    this.#asked = { query, nextMs: performance.now() + restMs };
+    this.#asked = { query, nextMs: wasPast ? Infinity : performance.now() + restMs };
     this.#hasFailed = !this.#last;
     this.#reading = false;
     this.#redraw();
@@ -112,9 +113,9 @@ export class Water {
     if (!isCovered) entries.push(entry("unknown", this.#hasFailed ? "What was watched cannot be read" : "Not read yet"));
     if (states.has("unwatched")) entries.push(entry("unwatched", "Not watched"));
     if (states.has("stale")) entries.push(entry("dotted", "Not watched lately"));
-    const most = this.#mostDense();
     const guess = this.#grid?.densities.some((perKm2, cell) => perKm2 && this.#grid.margin_causes[cell]) ? ", at a best guess" : "";
-    if (most && isShaded()) entries.push(entry("ramp", `${density(most / 10 ** DECADES)} to ${density(most)} vessels per km²${guess}`));
+    const shades = this.#steps.map((least, n) => el("span", `shade-${n}`, density(least)));
+    if (shades.length) entries.push(el("li", "", ...shades), el("li", "", `or more vessels per km²${guess}`));
     patch(byId("water-key"), ...entries);
   }
 
@@ -124,8 +125,8 @@ export class Water {
     return isStale(lastT[cell], this.#fleet) ? "stale" : "fresh";
   }
 
-  #mostDense() {
-    return this.#grid?.most ?? 0;
+  get #steps() {
+    return (isShaded() && this.#grid?.steps) || [];
   }
 
   /** The bounds of the grid in pixels, if there is one. */
@@ -156,12 +157,10 @@ export class Water {
   }
 
   #drawDensity(context, sheet) {
-    const most = this.#mostDense();
-    if (!most || !isShaded()) return;
-    context.fillStyle = paint("--dense");
+    const [steps, colours] = [this.#steps, SHADES.map((n) => paint(`--dense-${n}`))];
     for (const [cell, rectangle] of this.#cells(sheet)) {
-      context.globalAlpha = Math.max(0, 1 + Math.log10(this.#grid.densities[cell] / most) / DECADES) ** 1.5;
-      context.fillRect(...rectangle);
+      const colour = colours[steps.findLastIndex((least) => this.#grid.densities[cell] >= least)];
+      if (colour) Object.assign(context, { fillStyle: colour }).fillRect(...rectangle);
     }
   }
 
@@ -198,6 +197,13 @@ export class Water {
       label(context, `${age(this.#fleet.secondsSince(this.#grid.last_watched[cell]))} ago`, x + width / 2, y + height / 2, colour, halo);
     }
   }
+}
+
+/** The least density of each shade, as in a report. A ferry's berth would leave all else pale on a scale up to the greatest. */
+function stepsOf(densities, factor) {
+  const sorted = densities.filter(Boolean).sort((a, b) => b - a);
+  const busy = factor * sorted[Math.floor(DARKEST * sorted.length)];
+  return busy ? SHADES.map((n) => Number((busy / 3 ** (SHADES.length - 1 - n)).toPrecision(1))) : [];
 }
 
 /** An even grey would look like a density. */
