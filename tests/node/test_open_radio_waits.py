@@ -1,6 +1,7 @@
 """What still takes too long on a narrow radio. All runs in simulated time."""
 
 from functools import partial
+from itertools import count
 
 import pytest
 from node.radio_line import Line
@@ -59,6 +60,39 @@ def test_a_new_fleet_s_first_batches_are_saved_in_ten_seconds(tmp_path):
     took_s = line.seconds_until(lambda: len(saved) == 24)
     require(took_s <= 120)
     assert took_s <= 10
+
+
+def refusals_after_a_boot(folder, do_move):
+    """Each boat takes a batch a second. Its beat is that of 300 patrols on 300 kbit/s."""
+    line, batches, refused = Line(folder, 24, 0, 100, None, reach=3, loss=0.1), count(1), set()
+
+    def submit(boat, call, outcome=None):
+        if outcome and outcome.state == State.REFUSED:
+            refused.add(call)
+        if not outcome or outcome.state != State.SAVED:
+            line.clock.after(0.25, partial(boat.craft.submit, *call, partial(submit, boat, call)))
+
+    def send(seconds, places):
+        feeds = {boat: line.open_feed(boat) for boat in line.boats}
+        line.channel.near = [[j for j, b in enumerate(places) if abs(a - b) <= 3] for a in places]
+        for number in range(1, seconds + 1):
+            for boat, feed in feeds.items():
+                submit(boat, (feed, number, next(batches)))
+            line.clock.run(1)
+
+    send(1, places := range(24))
+    line.clock.run(15)
+    require(line.agrees(line.boats) and not refused)
+    for boat in line.boats:
+        boat.boot()
+    send(20, line.clock.random.sample(places, 24) if do_move else places)
+    return len(refused)
+
+
+@known("a craft awaits its old keepers for eight beats, and then each new one asks for more")
+def test_a_fleet_that_has_booted_refuses_no_batch_although_all_lose_their_keepers(tmp_path):
+    require(refusals_after_a_boot(tmp_path / "staying", do_move=False) == 0)
+    assert refusals_after_a_boot(tmp_path / "moving", do_move=True) == 0
 
 
 @known("each draws a key, and the greatest then passes from craft to craft")
