@@ -52,7 +52,7 @@ Of 422 storms from 227000, three failed, and each fails in the same way under th
 |---|---|---|
 | 227050 | 9 | Eight retired craft hand over to the three that serve, under small limits. After 30 s, two of those still await five |
 | 227183 | 93 | A repeat on an old feed is answered `unknown`, as happens once a page is given up. We did not check that the page was truly lost, and added no excuse |
-| 227231 | 33 | An old token gets neither an answer nor a 410 in 30 s. A retired craft has yet to hand over, and lacks that token's entry too |
+| 227231 | 33 | An old token gets neither an answer nor a 410 in 30 s. A retired craft has yet to hand over, and lacks that token's entry too. [The 410 comes after 36 s](reports/long-runs-on-0.9.0.md#the-token-without-a-410) |
 
 Of 130 runs with plain sensors from 227200, one let a bad row escape. A call without ages waited for its turn at a craft that had booted on a bad disk, with a clock that was an hour fast. A late discard came meanwhile.
 Such a craft dates a discard by the clocks, and its own put the discard an hour before the call. But the call had come before the craft heard, so the discard takes it in any case. No clock may now clear such a call, and it is refused.

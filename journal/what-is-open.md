@@ -15,7 +15,7 @@ These fall short of their targets:
 - Margins of stated watches are about as in 0.8.0, but New York's gates are not: 28.0% for 27.2%, and 41% when it is fed as a file. Near berths they reach 89%.
 - Craft that share a lane out, and state no watch, still read half, within the margin.
 - [The last draw](exact-worlds.md#a-fourth-draw) has 83 of 87 exact worlds, for a target of 80, but the three before it gave 78, 81 and 79. One earlier world of the kind `rare` is worse than in 0.8.0, and is untraced.
-- The sweeps, the 4,000 storms and the bug scripts all ran before the last changes. Many scripts that use `feed` have not run on today's feeder, nor has the main job with 16 craft.
+- The sweeps and the bug scripts ran before the last changes. Many scripts that use `feed` have not run on today's feeder.
 - On New York as a live source, 1,031 of 25,970 rows wait over 30 s for their check. In 0.8.0 none did.
 
 ## Reads
@@ -58,7 +58,7 @@ Storm 226168 needed 31 s, for 30, to save repeats through one relay.
 
 Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operators' keys are built, and [were tried from the manual](reports/trial-of-stations-upgrades-and-reads.md).
 
-- With a sunk craft, a keeper's memory rises by 0.1 MB a day, and does not level off. The simulated year was stopped at day 288.
+- With a sunk craft, a keeper's memory rises by 0.1 MB a day, and does not level off. In [a simulated year](reports/long-runs-on-0.9.0.md#a-year-with-a-sunk-craft), replication alone grew to 7 MB.
 - An empty station with only a radio needs 109 s among 300 craft, for a target of 30. Stations have not run among patrols.
 - The test of upgrades changes every message, but no card, summary or body. Real systemd and the Containerfile are untried.
 - The page and the Python client cannot name a pattern.
@@ -68,7 +68,7 @@ Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operat
 
 - **The source has about 73,200 lines** outside `lab`, with the page's files and the kernels, for a limit of 61,000. Since c1838d8c, 7,400 lines were added and 1,600 deleted. The past is 2,900 of them. The kernels are at their limit of 1,500.
 - [The three excuses of the simulation](excuses-from-the-truth.md) are narrowed. That for a lost page still accepts any lost page of that craft, and the half second of a discard's heir is chosen, and not proved.
-- Three of 422 fresh storms fail, with no loss or double. Storm 227231 showed an old token without a 410 at 276e2fbc, and has taken another course since, so that bug has no test.
+- [Three of 2,000 fresh storms fail](reports/long-runs-on-0.9.0.md), each by a slow backlog behind one link. The storms' check of tokens wrongly refuses a 410 for a receipt that names later, lost batches.
 - [Seven promises are weaker or new](reports/trial-of-radios-and-saving.md#the-promises-that-got-weaker). The largest: while over 15 craft are off, their streams settle after a day, where the interface says ten minutes.
   A craft with a bad disk on a new machine still saves nothing until it knows of all discards, and a craft that is being read may still trail by 10 s.
 - `test_replies_under_faults.py` now runs only the path of large fleets. The feeder knows one refusal by its words, "this feed belongs to".
