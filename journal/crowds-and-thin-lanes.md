@@ -55,3 +55,17 @@ Most of those are listed with that neighbour. But two worlds of twenty lanes of 
 
 No pattern of New York or of the simulated worlds was lost. New York gained three in 33 loads, each with under 0.3% of the track.
 Listing takes as long as before in simulated worlds, and 2.2 ms for 2.0 on New York's 1,521 pieces. Sorting by speed costs more than that, but the rounds now end once nothing changes.
+
+## A lane took in the crowd around it
+
+An independent trial found that a busy lane in a dense crowd read 54 vessels, with a margin of 41 to 74, for a true 9. 0.8.0 was wrong there too.
+The crowd's wide pieces overlap the lane and one another, so the join seats a chain of them with it. Listing already saw that they had negative evidence, and only kept that from counting against the lane.
+
+Listing now judges each piece. In a group that its lanes alone would list, a piece that is no lane's, and has over two nats against it, counts in `other`. We did not try to change the join, which has no measure of the crowd.
+
+| Case | Before | After |
+|---|---|---|
+| Two lanes among 600 unrelated vessels, three seeds: listed rows over the lanes' own | 1.37, 1.01, 1.75 | 1.01, 1.00, 1.00 |
+| 352 recorded worlds of thin lanes: patterns | 2,846 | 2,841. Of 154 pieces that left, 11 lay on a true lane |
+| 76 recorded maps of the simulated kinds: patterns | 681 | 681, and 11 pieces left |
+| New York on 12 craft: held-out nats | -4.504 | -4.501, and 1% of the rows go to `other` |

@@ -31,7 +31,9 @@ Speed work stopped again for these, and went on only once all were fixed, each w
 | Case | Test |
 |---|---|
 | Ten thin lanes across one craft's water emptied the list of patterns | `tests/model/test_many_lanes.py` |
-| A dense crowd of unrelated vessels was listed as patterns | The same folder's tests of crowds |
+| A dense crowd of unrelated vessels was listed as patterns | The same |
 | A past day took a square that a watch only touched for wholly watched | `tests/history/test_edges.py` |
 | [A busy spell that was over closed a thin lane](bugs/a-busy-spell-closed-a-thin-lane.md) | `tests/model/test_busy_spells.py` |
 | A Parquet file whose MMSIs were floats of 32 bits merged vessels. It is now refused | The tests of Parquet |
+
+Two more were found by [a trial](reports/trial-of-places-and-the-library.md) while speed work ran, and were fixed within a quarter of an hour: [a lane that took in a crowd](crowds-and-thin-lanes.md#a-lane-took-in-the-crowd-around-it), and a closed lane that was logged as opened.

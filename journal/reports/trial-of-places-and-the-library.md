@@ -7,7 +7,7 @@ The tester had written none of this. The commands came from the manual, and the 
 | Fault | State |
 |---|---|
 | **A closed lane was logged as `opened` after four weeks,** if a tenth of its traffic went on. Its true reopening was then `leapt`. | Mended. [The journal](../events.md#a-long-closure) has the rule, and one that failed. |
-| **A busy lane within a dense crowd counts the crowd as its own.** | Open, in `tests/model/test_open_lanes_in_crowds.py`. The figures are below. |
+| **A busy lane within a dense crowd counts the crowd as its own.** | Fixed since, with `tests/model/test_lanes_in_crowds.py`. The figures are below. |
 | A rise that began late in a week was told again after the weekend. | Mended. |
 | Files that ogr2ogr wrote in a system with heights, such as `EPSG:32618+5703`, or in an ESRI system were refused. | Mended. |
 | A name with a decomposed accent did not match that name as it is typed. | Mended for the file. A question in decomposed letters still finds nothing. |

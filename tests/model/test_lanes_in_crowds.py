@@ -1,8 +1,7 @@
-"""A busy lane takes in the unrelated vessels around it, and counts them as its own."""
+"""A busy lane does not take in the unrelated vessels around it."""
 
 import numpy as np
 import pytest
-from open_bugs import known, require
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 
 pytestmark = pytest.mark.long
@@ -19,7 +18,6 @@ def crowd(rng, vessels):
         yield np.stack(columns, axis=-1) + rng.normal(0, (0, 0, 0, 0.15, 0.15, 0), (len(t), 6))
 
 
-@known("a lane within a dense crowd holds the crowd's rows too")
 def test_lanes_among_unrelated_vessels_hold_about_their_own_rows():
     shares = []
     for rng in map(np.random.default_rng, range(188730, 188733)):
@@ -28,6 +26,6 @@ def test_lanes_among_unrelated_vessels_hold_about_their_own_rows():
         fleet = Fleet()
         fleet.fold("craft", *cut(in_order(*lanes, *crowd(rng, 600))))
         patterns = fleet.map("all").patterns
-        require(patterns)
+        assert len(patterns) == 2
         shares.append(sum(its.measurements for its in patterns) / sum(map(len, lanes)))
-    assert max(shares) < 1.25, shares
+    assert 0.9 < min(shares) <= max(shares) < 1.25, shares
