@@ -1,6 +1,6 @@
 """Times the reads of one craft among 300 patrols, on four cores.
 
-    python benchmarks/asked_craft.py patrols.pickle [--pages 20 | --large] [--core-share 0.2]
+    python benchmarks/asked_craft.py patrols.pickle [--pages 20] [--large] [--core-share 0.2]
 
 Four craft run. One is offered the others' recorded steps in real time, and spreads them. Another is
 watched, and asked five times a second. The first run makes the recording, which takes long.
@@ -161,9 +161,11 @@ def measure(folder, recording, options):
     with fleet:
         fleet.form(real)
         running, before = fleet.running, {name: head.n for name, head in heads.items()}
-        asks = operators.operate, running, real[:1], range(not options.pages), options.seconds
-        survey = operators.survey, running, real[0], 0, options.seconds
-        workers = [Worker(*(survey if options.large else (*asks, before)), on_message=note)]
+        asks = running, real[:1], range(not options.pages), options.seconds, before
+        workers = [Worker(operators.operate, *asks, on_message=note)]
+        if options.large:
+            survey = running, real[0], 0, options.seconds
+            workers.append(Worker(operators.survey, *survey, on_message=note))
         if options.core_share:
             held = [running.craft[real[0]].pid], options.core_share, options.seconds
             workers.append(Worker(quota.hold, *held, on_message=note))
@@ -198,7 +200,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=60, choices=range(1, RECORDED_S + 1))
     parser.add_argument("--warm-up", type=int, default=12)
     parser.add_argument("--pages", type=int, default=0, help="open maps, for the operator")
-    parser.add_argument("--large", action="store_true", help="10,000 points, for the operator")
+    parser.add_argument("--large", action="store_true", help="also 10,000 points, every 5 s")
     parser.add_argument("--core-share", type=float)
     options = parser.parse_args()
     if not options.recording.exists():
