@@ -82,4 +82,6 @@ class Spans(msgspec.Struct):
 
     def _upto(self) -> Floats:
         edges = np.array(self.edges or [0.0])
-        return (np.diff(edges, prepend=0) * (np.arange(len(edges)) % 2)).cumsum()
+        lengths = np.zeros(len(edges))
+        lengths[1::2] = edges[1::2] - edges[::2]
+        return lengths.cumsum()

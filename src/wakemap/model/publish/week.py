@@ -215,7 +215,9 @@ class Week(msgspec.Struct):
     def _timetables(self, lapsed: Floats) -> list[Ints]:
         """Of the largest components. One that has its own keeps it until it is well outgrown."""
         ids, sums = np.array(list(self.components)), np.array(list(self.components.values()))
-        size_s = sums[:, 0, :DAY].sum(axis=1) * (1 + np.isin(HOURS + 2 * ids, self.keys))
+        size_s = sums[:, 0, :DAY].sum(axis=1) * (
+            1 + (HOURS + 2 * ids[:, None] == self.keys).any(axis=1)
+        )
         at = np.lexsort((ids, -size_s))[: settings.TIMED_PIECES]
         at = at[size_s[at] >= settings.TIMED_S]
         busy = at[sums[at, 0, :DAY].sum(axis=1) >= settings.TIMED_SPEED_S]
