@@ -51,6 +51,9 @@ A fleet of 60 real patrols, with 35 steps a second, took 41 ms a craft. The cost
 | All of them, with the tallies that came meanwhile, in three pairs of runs | 69.3 to 55.6; 79.9 to 61.3; 86.4 to 68.8 | A batch is in every craft's events, p50: 0.43 to 0.71 s among these 26 |
 | The same, but with nobody watching | 55.7 to 55.1 | |
 
+A later profile of the two folds was as flat. Five small changes took off 4.1% of their instructions, which is about 0.5 ms a second. They spare a call of `np.diff`, `np.isin` or `np.roll`, a join of records with none, and lists of tuples.
+Bodies and learners' states stayed the same to the bit, over 8,258 batches of 32 worlds. Calling `lgamma` from a list gained nothing. The piece's fold cannot go without changing the piece's bytes, so it stays.
+
 ## What was tried, and not taken
 
 | Option | Gain, ms | Why not |

@@ -125,7 +125,7 @@ A fuser and its map keep 54 MB, and the next map takes up to 30 more while it is
 
 **An open map page among 300 standing craft also misses:** it peaked at 291 MB, where a small board has 256. Flow lines and a grid are drawn while the next map is made, and offline the three together take 119 MB.
 The allocator is not the cause: trimming the heap after each fuse gave 121, and mapping every array over 512 kB gave 118, each for a sixth more time. No single array has over 5 MB.
-Pausing the fuse while a page is drawn would save about 15 MB, and sharing the copies of the cells about 10. Neither was built.
+Pausing the fuse while a page is drawn would save about 15 MB, and sharing the copies of the cells about 10. Neither was built then. [Later changes](what-a-read-costs.md#an-open-pages-memory) brought that page to 243 MB at most.
 
 ## Weighed, and not built
 

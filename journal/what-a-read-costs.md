@@ -68,3 +68,39 @@ Among 300 standing craft, one page took a craft to between 290 and 320 MB, of wh
 
 The limit of 256 KiB alone gave 274, and trimming the heap around each fuse 290. That limit makes a fuse a quarter slower, through 16,000 page faults, and so also every craft's first. That is why we took the last row.
 It passes 256 MB in some runs, probably when a drawing meets a fuse that reads wait for. A map's fields and a fuse's scratch arrays would have to shrink.
+
+### Fewer copies of the cells
+
+**That guess was half right.** We sampled the craft's memory and stacks every 10 ms. The peak was always the density grid. In the run that we traced over 256 MB, no fuse ran beside it, but the last map had left 19 MB of holes, which no large array can fill.
+A grid may also be drawn beside a whole second map, which waits for the batch with its review.
+
+That fleet has 43,568 cells, so each column of them takes 0.35 MB, and each copy 4.5. These are numpy's and Python's own MB, offline, by `tracemalloc`. Each row adds to the one above.
+
+| Change | A fuser and its map, after a grid | Peak of the grid | Peak of the next fuse |
+|---|---|---|---|
+| Before | 78.1 | 100.3 | 100.8 |
+| A pattern's cells are a view of the table of all (4.3), and a stream keeps no copy of its rows to compare with (2.1). A grid keeps slices only for the cells that are sliced, and frees its longitudes. A spent map forgets its margins' tables | 71.5 | 85.4 | 91.8 |
+| Probes and extents are worked out for those who ask | 68.9 | 82.8 | 86.5 |
+| A standing sensor keeps a digest of its points, and small indices. The worth of one kind of sensor is a constant | 63.8 | 77.7 | 81.5 |
+
+Among 300 patrols the three figures went from 57, 73 and 75 to 51, 63 and 66. A fuse and a drawing take as long as before, within the noise of a busy machine.
+The heap is also trimmed before the first large read that follows a fuse. That was not measured by itself.
+
+| A real craft, on a busy machine | Before | Now |
+|---|---|---|
+| An open page among 300 standing craft | 256, 258, 260, 261, 261 | 229, 229, 230, 242, 243 |
+| Five reads a second, and 10,000 points each 5 s, among 300 patrols (`asked_craft.py --large`), once | 232 | 223 |
+
+Digests of patterns, points, flow lines and grids are the same to the bit, for those two fleets and for one whose watches are guessed. `test_fuse_work.py` bounds the bytes that a cell takes.
+
+Of the 230 MB, 55 are mapped files, and about 65 are imports and the replica. SciPy's `linalg` allocates 9 of those, for four LAPACK routines. Loading its private `_flapack` alone would spare most, but would tie us to SciPy's layout.
+
+**The 359 MB of one craft among 300 real patrols are still untraced.** No smaller trial came near:
+
+| Among 300 recorded patrols, before these changes unless it says so | Peak, MB |
+|---|---|
+| Only 10,000 points, each 5 s | 193 |
+| That with the earlier limits of the allocator, and points in the order asked | 219 |
+| And five reads a second too | 234 |
+| And on a fifth of a core; the same with today's code | 239; 242 |
+| `wakemap bench` with 16 real patrols, and today's code | 127 |
