@@ -38,7 +38,7 @@ A wrong guess: the first count took a row with speed 0 and no course as usable. 
 ## Scripts that passed for nothing
 
 All 63 outside scripts of the groups `saved`, `stuck` and `answers` passed at first, and eight of them had missed their aim.
-`patches/adapted-bug-scripts.patch` has the changes.
+The testers have since taken those changes into their scripts.
 
 | Scripts | Why they said nothing | Now |
 |---|---|---|

@@ -24,7 +24,7 @@ Replication has not changed since cc453ea0. The model's reader, the feeder and `
 |---|---|---|
 | `added_craft_never_keep` | Two founders beside added craft save nothing | `replication/test_open_bugs.py` |
 | `lost_disk_awaits_sunk_craft` | K60: a lost disk awaits a craft that is off | `replication/test_open_bugs.py` |
-| `full_keeper_blocks_anothers_reads` | Its set-up no longer reaches its trigger. [An adapted copy](patches/adapted-bug-scripts-0.8.0.patch) passes | |
+| `full_keeper_blocks_anothers_reads` | Its set-up no longer reaches its trigger. [An adapted copy](patches/adapted-bug-scripts.patch) passes | |
 
 **Not run:** the outside scripts' controls; timings of `feed`; New York's scores since the last changes of the feeder; and `--duty` among 300 real craft more than once on a late draft.
 

@@ -55,4 +55,4 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [weighing-whole-tracks](weighing-whole-tracks.patch) | fa01aa6f | [gates-and-zones](../gates-and-zones.md), [steady-ids](../steady-ids.md) |
 | [write-a-callers-card](write-a-callers-card.patch) | 90056d54 | [lost-disk-saves-in-a-finished-round](../bugs/lost-disk-saves-in-a-finished-round.md) |
 
-The files `adapted-bug-scripts*.patch` apply to no commit. They adapt the bug scripts that outside testers wrote, which are not in this repository.
+`adapted-bug-scripts.patch` applies to no commit. It adapts the bug scripts that outside testers wrote, which are not in this repository.
