@@ -15,7 +15,7 @@ These fall short of their targets:
 - Margins of stated watches are about as in 0.8.0, but New York's gates are not: 28.0% for 27.2%, and 41% when it is fed as a file. Near berths they reach 89%.
 - Craft that share a lane out, and state no watch, still read half, within the margin.
 - [The last draw](exact-worlds.md#a-fourth-draw) has 83 of 87 exact worlds, for a target of 80, but the three before it gave 78, 81 and 79. One earlier world of the kind `rare` is worse than in 0.8.0, and is untraced.
-- The sweeps and the bug scripts ran before the last changes. Many scripts that use `feed` have not run on today's feeder.
+- The sweeps and most of [the bug scripts](reports/outside-scripts-on-0.9.0.md) ran before the last changes.
 - On New York as a live source, 1,031 of 25,970 rows wait over 30 s for their check. In 0.8.0 none did.
 
 ## Reads
