@@ -44,6 +44,7 @@ read_file(sys.argv[1], Area(lon={LON}, lat={LAT}))
 LOAD = f"""
 import duckdb, sys
 db = duckdb.connect(config={{"threads": 1}})
+db.sql("set enable_progress_bar = false")
 db.execute('''create table r as select MMSI, BaseDateTime, LAT, LON, SOG, COG from read_csv(?)
     where abs(LON - {LON}) < 1.4 and abs(LAT - {LAT}) < 1 order by BaseDateTime''', sys.argv[1:2])
 """
