@@ -4,11 +4,14 @@ that change a fleet's folder, which are in `_admin`. The lab's are in `lab/comma
 Modules load on demand, so a craft pays for none of the other commands' imports.
 """
 
-import importlib
+import ast
+import importlib.util
 import os
 import pkgutil
 import sys
+from functools import cache
 from itertools import takewhile
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -23,6 +26,19 @@ _ADMIN = "add", "discard", "keys", "move", "name", "pack", "retire", "upgrade"
 _LAB = "bench", "chaos", "demo", "score", "sim"
 
 
+def _place(command: str) -> tuple[str, str]:
+    """Its module, and its name there."""
+    module, name = ("_admin", command) if command in _ADMIN else (command, "command")
+    return f"{'wakemap.lab.commands' if command in _LAB else __name__}.{module}", name
+
+
+@cache
+def _docstrings(module: str) -> dict[str, str | None]:
+    spec = importlib.util.find_spec(module)
+    tree = ast.parse(Path(str(spec and spec.origin)).read_bytes())
+    return {it.name: ast.get_docstring(it) for it in tree.body if isinstance(it, ast.FunctionDef)}
+
+
 class _Commands(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
         modules = [m.name for m in pkgutil.iter_modules(__path__) if not m.name.startswith("_")]
@@ -31,9 +47,16 @@ class _Commands(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self.list_commands(ctx):
             return None
-        module, name = ("_admin", cmd_name) if cmd_name in _ADMIN else (cmd_name, "command")
-        package = "wakemap.lab.commands" if cmd_name in _LAB else __name__
-        return getattr(importlib.import_module(f"{package}.{module}"), name)
+        module, name = _place(cmd_name)
+        return getattr(importlib.import_module(module), name)
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        """From their docstrings in the source. Importing them all would take seconds."""
+        listed = click.Group()
+        for command in self.list_commands(ctx):
+            module, name = _place(command)
+            listed.add_command(click.Command(command, help=_docstrings(module)[name]))
+        listed.format_commands(ctx, formatter)
 
     def invoke(self, ctx: click.Context) -> Any:
         try:
