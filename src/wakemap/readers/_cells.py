@@ -5,6 +5,7 @@ import re
 import unicodedata
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import lru_cache, partial
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,8 @@ from wakemap.area import Floats
 from wakemap.readers.reports import Ids, track_number
 
 NO_TRACK = np.iinfo(np.int64).min
+_IDS = 1 << 15
+"""So many are remembered, since every block of a file has the same vessels."""
 _EMPTY = {"", "-", "na", "n/a", "#n/a", "nan", "nat", "null", "none", "unknown", "\\n"}
 _GROUPED = re.compile(r"[+-]?[1-9]\d{0,2}([ ,.'])\d{3}(\1\d{3})*")
 _ROUNDED = re.compile(r"\d(?:[.,](\d{1,5}))?e\+(\d+)")
@@ -39,7 +42,7 @@ def is_empty(cell: str) -> bool:
 
 def each(cells: Sequence[str], parse: Callable[[str], Any], dtype: Any = float) -> NDArray[Any]:
     """`parse` of every cell, called once for each distinct one."""
-    parsed = {cell: parse(cell) for cell in dict.fromkeys(cells)}
+    parsed = dict(zip(distinct := dict.fromkeys(cells), map(parse, distinct), strict=True))
     return np.fromiter(map(parsed.__getitem__, cells), dtype, len(cells))
 
 
@@ -52,8 +55,9 @@ def numbers(cells: Sequence[str], thousands: str = "", hemispheres: str = "") ->
     """
     values = None
     if thousands != "." and "_" not in "".join(cells):
+        filled = [cell or "nan" for cell in cells] if "" in cells else cells
         with suppress(ValueError):
-            values = np.array([float(cell or "nan") for cell in cells])
+            values = np.fromiter(map(float, filled), float, len(cells))
     if values is None:
         values = each(cells, lambda cell: _number(cell, thousands, hemispheres))
     values[np.isinf(values)] = np.nan
@@ -98,6 +102,7 @@ def _angle(text: str, hemispheres: str) -> float:
     return sign * (degrees + minutes / 60 + seconds / 3600)
 
 
+@lru_cache(_IDS)
 def is_rounded(cell: str) -> bool:
     """Whether it is a whole number that lacks its last digits, as 3.16E+08 does."""
     found = _ROUNDED.fullmatch(plain(cell))
@@ -110,17 +115,18 @@ def tracks(cells: Sequence[str], numeric: bool) -> Ids:
     Digits may be grouped in a `numeric` column, such as an MMSI, and in any number of millions.
     Elsewhere 367000001.00 is a name, since ledgers hold fingerprints of it as one.
     """
+    return each(cells, partial(_track, numeric), np.int64)
 
-    def parse(cell: str) -> int:
-        text = plain(cell)
-        if text in _EMPTY or _NO_TRACK_YET.fullmatch(text):
-            return NO_TRACK
-        if whole := re.fullmatch(r"(-?\d{1,18})([.,]0)?", text):
-            return int(whole[1])
-        if numeric or (len(text) > 8 and _GROUPED.fullmatch(text)):
-            value = _number(text, "." if text.count(".") > 1 else ",", "")
-            if abs(value) < 1e15 and value.is_integer():
-                return int(value)
-        return track_number(text)
 
-    return each(cells, parse, np.int64)
+@lru_cache(_IDS)
+def _track(numeric: bool, cell: str) -> int:
+    text = plain(cell)
+    if text in _EMPTY or _NO_TRACK_YET.fullmatch(text):
+        return NO_TRACK
+    if whole := re.fullmatch(r"(-?\d{1,18})([.,]0)?", text):
+        return int(whole[1])
+    if numeric or (len(text) > 8 and _GROUPED.fullmatch(text)):
+        value = _number(text, "." if text.count(".") > 1 else ",", "")
+        if abs(value) < 1e15 and value.is_integer():
+            return int(value)
+    return track_number(text)

@@ -8,6 +8,7 @@ them anew. Only the last row's line may have been caught half written: see `Endi
 import zlib
 from collections.abc import Iterable, Iterator
 from functools import cached_property
+from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -38,7 +39,7 @@ class Lines:
         file = scratch_file(self)
         for first, lines in self._blocks():
             # A cut may fall within a character.
-            data = [line.rstrip("\ufffd").encode() for line in lines]
+            data = list(map(str.encode, map(str.rstrip, lines, repeat("\ufffd"))))
             sizes, crcs = (np.fromiter(map(f, data), np.uint64) for f in (len, zlib.crc32))
             file.write((sizes << np.uint64(32) | crcs).tobytes())
             yield first, lines

@@ -4,12 +4,17 @@ import csv
 import io
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
-from operator import itemgetter
+from itertools import compress, repeat
+from operator import contains, itemgetter
 from typing import IO, Any, TextIO
 
+import numpy as np
+from numpy.typing import NDArray
+
 from wakemap.readers._header import Header
-from wakemap.readers.reports import Skipped, SourceError
+from wakemap.readers.reports import Ids, Mask, Skipped, SourceError
 
 WRONG_CELLS = "wrong number of cells"
 _BLOCK_CHARACTERS = 1 << 20
@@ -25,7 +30,7 @@ Blocks = Callable[[], Iterator[Block]]
 
 @dataclass(frozen=True, slots=True)
 class Chunk:
-    lines: Sequence[int]
+    lines: Ids
     """Each row's line in the file."""
     cells: dict[str, Sequence[str]]
 
@@ -84,8 +89,14 @@ def chunks(
     named = max(at for at, name in enumerate(header.cells) if name.strip()) + 1
     least, used = min(max(index.values()) + 2, named), itemgetter(*index.values())
     for first, block in text:
-        lines, cells = [], []  # Flat: a list for each row would keep the garbage collector busy.
-        for at, row in _rows(block, header.line * (first == 1), header.delimiter, least):
+        end = header.line * (first == 1)
+        keep, cells = _regular(block, header, index, least)
+        keep[:end] = False
+        for at in np.flatnonzero(~keep).tolist():
+            if at < end:
+                continue
+            row, end = _row(block, at, header.delimiter, least)
+            keep[at:end] = False
             if not any(map(str.strip, row)):
                 continue
             if _is_wordy(row, header) and header.differs(row):
@@ -94,12 +105,38 @@ def chunks(
                     "feed each table as a file of its own"
                 )
             if least <= len(row) <= header.width:
-                lines.append(first + at)
-                cells += used(row)
+                keep[at], cells[at] = True, used(row)
             else:
                 skipped.add(WRONG_CELLS, f"line {first + at}: {len(row)}, not {named}")
-        if lines:
-            yield Chunk(lines, {name: cells[at :: len(index)] for at, name in enumerate(index)})
+        if len(kept := np.flatnonzero(keep)):
+            columns = (cells if keep.all() else cells[kept]).T.tolist()
+            yield Chunk(first + kept, dict(zip(index, columns, strict=True)))
+
+
+def _regular(
+    block: list[str], header: Header, index: Mapping[str, int], least: int
+) -> tuple[Mask, NDArray[np.object_]]:
+    """The lines that are plainly one row each, which numpy can split as `_row` would, and their
+    cells in use. Such a line has no stray quote, no cell that begins with a space, and a time that
+    begins with a digit."""
+
+    def each(test: Callable[[str, str], int], text: str) -> NDArray[np.int64]:
+        return np.fromiter(map(test, block, repeat(text)), int, len(block))
+
+    mark, whole = header.delimiter, "\n".join(block)
+    marks = each(str.count, mark)
+    regular = (least <= marks + 1) & (marks < header.width)
+    odd = sum(each(contains, text) for text in ('"', f"{mark} ", "\r") if text in whole)
+    odd += each(str.startswith, " ") if "\n " in whole or whole[:1] == " " else 0
+    cell = rf'(?! )(?:"[^"\r]{{,999}}"|[^"\r{mark}]{{,999}})'
+    line = re.compile(rf"{cell}(?:[{mark}]{cell}){{{least - 1},{header.width - 1}}}")
+    for at in np.flatnonzero(odd).tolist():
+        regular[at] = bool(line.fullmatch(block[at]))
+    cells = np.full((len(block), len(index)), "", object)
+    if lines := list(compress(block, regular.tolist())):
+        columns = list(index.values())
+        cells[regular] = np.loadtxt(lines, object, None, mark, usecols=columns, quotechar='"')
+    return regular & np.strings.isdigit(cells[:, list(index).index("t")].astype("U1")), cells
 
 
 def _is_wordy(row: list[str], header: Header) -> bool:
@@ -108,21 +145,13 @@ def _is_wordy(row: list[str], header: Header) -> bool:
     return at >= len(row) or (not row[at][-1:].isdigit() and not row[at][:1].isdigit())
 
 
-def _rows(block: list[str], at: int, delimiter: str, least: int) -> Iterator[tuple[int, list[str]]]:
-    """A quoted cell may span lines, but a stray quote may not swallow the rows after it."""
-    while (start := at) < len(block):
-        lines = map(block.__getitem__, range(start, len(block)))
-        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
-        try:
-            for row in reader:
-                end = start + reader.line_num
-                if end > at + 1 and any(cell.count(delimiter) >= least - 1 for cell in row):
-                    break
-                yield at, row
-                at = end
-            else:
-                return
-        except csv.Error:
-            pass
-        yield at, block[at].replace('"', "").split(delimiter)
-        at += 1
+def _row(block: list[str], at: int, delimiter: str, least: int) -> tuple[list[str], int]:
+    """With the line after it. A quoted cell may span lines, but a stray quote may not swallow the
+    rows after it."""
+    lines = map(block.__getitem__, range(at, len(block)))
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+    with suppress(csv.Error):
+        row = next(reader)
+        if reader.line_num == 1 or all(cell.count(delimiter) < least - 1 for cell in row):
+            return row, at + reader.line_num
+    return block[at].replace('"', "").split(delimiter), at + 1

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from wakemap import gis
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
 from wakemap.batch import LATEST_T, Batch
 from wakemap.errors import WakemapError
@@ -118,11 +119,14 @@ class Reports:
         """Without the rows that would make a batch invalid."""
         keep = np.ones(len(self), bool)
         if area is not None:
-            far = np.ones(len(self), bool)
+            far, unsure = np.ones((2, len(self)), bool)
             if self.in_degrees:  # Projecting is slow, and half a degree each way is under 80 km.
                 far = (abs(self.east - area.lon) > 0.5) | (abs(self.north - area.lat) > 0.5)
-            placed = self[far].in_area(area)
-            far[far] = ~(area.distance_m(placed.x, placed.y) <= MARGIN_M)
+                west, south, east, north = gis.surroundings(area)
+                unsure = far & (south <= self.north) & (self.north <= north)
+                unsure &= (self.east - west) % 360 <= east - west
+            placed = self[unsure].in_area(area)
+            far[unsure] = ~(area.distance_m(placed.x, placed.y) <= MARGIN_M)
             skipped.sift(keep, far, TOO_FAR)
         skipped.sift(keep, ~((self.t >= 0) & (self.t <= LATEST_T)), NO_DATE)
         skipped.sift(keep, np.hypot(self.vx, self.vy) > MAX_SPEED_M_S, TOO_FAST)

@@ -52,7 +52,7 @@ class Table:
         self._options, self._is_live = options, is_live
         self._header = header = _header.find(head, options.columns, options.positions_only)
         self._index, self._digits_of_day = header.index, 0
-        first = next(self._chunks(Skipped()), Chunk((), dict.fromkeys(self._index, ())))
+        first = next(self._chunks(Skipped()), Chunk(np.zeros(0, int), dict.fromkeys(self._index, ())))
         unset = _NO_TIME if header.name("t") == "t" else _UNSET_TIME
         if is_live and all(map(unset.fullmatch, first.cells["t"])):
             raise Unsettled(header.line, len(first.lines))
@@ -77,7 +77,7 @@ class Table:
             self._digits_of_day, self.doubt = self._find_digits_of_day()
         ids = (cell for chunk in self._chunks(Skipped()) for cell in chunk.cells["track"])
         if (
-            first.lines
+            len(first.lines)
             and "track" in sample
             and not is_live
             and all(map(_cells.is_empty, chain(sample["track"], ids)))
@@ -285,7 +285,7 @@ class Table:
             vx = vy = np.full(len(t), np.nan)
         else:
             vx, vy = (number(name) * SPEED_UNITS_M_S[self._units[name]] for name in ("vx", "vy"))
-        place = np.array(chunk.lines, np.int64) * ROWS_IN_LINE
+        place = chunk.lines * ROWS_IN_LINE
         if self._is_ais is None and track is not None:
             under_way = keep & ~(np.hypot(vx, vy) < KNOT_M_S) & ~ais.is_other_station(track)
             self._kinds.update(
