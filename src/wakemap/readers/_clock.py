@@ -69,6 +69,8 @@ class Findings:
     course: Course = field(default_factory=Course)
     needs_course: bool = False
     """Whether a row's time may have broken rule 2, since the leader's course was not known."""
+    only_tags: bool = True
+    """Whether all times have come from one kind of tag, whose readings the course cannot change."""
     rolled_s: dict[str, int] = field(default_factory=dict)
     stopped: set[str] = field(default_factory=set)
     notes: dict[str, str] = field(default_factory=dict)
@@ -144,6 +146,8 @@ class Clock:
                 return
             if not self.is_live:
                 found.stations.heard(name, as_read)
+        if rank != Rank.TAG or found.leader not in ("", name):
+            found.only_tags = False
         if rank < found.rank and not (self.is_live and rank >= Rank.OF_DAY):
             found.opener, found.leader, found.rank = found.opener or found.leader, name, rank
             found.course = Course("" if name in self._last else name)
@@ -163,6 +167,7 @@ class Clock:
 
     def nearest(self, of_day: TimeOfDay) -> float:
         """The moment with that time of day which is closest to now, or to the leader's next."""
+        self.found.only_tags = False
         seconds = of_day.hour * 3600 + of_day.minute * 60 + of_day.second + of_day.microsecond / 1e6
         near = [t for t in (self.now(), self._next_t()) if math.isfinite(t)]
         gaps = [((seconds - t + _DAY_S / 2) % _DAY_S - _DAY_S / 2, t) for t in near]
