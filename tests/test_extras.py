@@ -9,18 +9,21 @@ import pytest
 WITHOUT_EXTRAS = """
 import sys
 sys.modules.update(dict.fromkeys(["matplotlib", "mpl_toolkits", "netCDF4", "pymavlink"]))
-from wakemap.cli import main
-main()
+from wakemap import cli
+"""
+LOAD_ALL = """
+for name in cli._wakemap.list_commands(None):
+    print(name, cli._wakemap.get_command(None, name).name)
 """
 
 
-def wakemap(*arguments):
-    command = [sys.executable, "-c", WITHOUT_EXTRAS, *arguments]
+def wakemap(*arguments, script="cli.main()"):
+    command = [sys.executable, "-c", WITHOUT_EXTRAS + script, *arguments]
     return subprocess.run(command, capture_output=True, text=True)
 
 
 def test_every_command_loads():
-    result = wakemap("--help")
+    result = wakemap(script=LOAD_ALL)
     assert result.returncode == 0, result.stderr
     assert {"node", "feed", "demo", "export"} <= set(result.stdout.split())
 
