@@ -17,7 +17,7 @@ from pyais.messages import AISSentence, GatehouseSentence
 from pyais.util import checksum
 
 from wakemap.area import KNOT_M_S
-from wakemap.readers import _times, ais
+from wakemap.readers import _positions, _times, ais
 from wakemap.readers._clock import Clock, Rank
 from wakemap.readers.echoes import Echoes
 from wakemap.readers.options import FileOptions
@@ -127,11 +127,16 @@ class Decoder:
         self._heard = heard
         self._options = options or FileOptions()
         self._line, self._station = 0, ""
+        self._unpacked: dict[tuple[str, str], _positions.Position] = {}
         self._unfinished: dict[Hashable, tuple[float, list[AISSentence]]] = {}
 
     @property
     def skips_radar(self) -> bool:
         return self._radar.is_unread
+
+    def expect(self, lines: Sequence[str]) -> None:
+        """Makes it faster to decode these next."""
+        self._unpacked = _positions.among(lines)
 
     def decode(self, line: str) -> list[Row]:
         """Never raises for what is in the line. A lost line end may leave several sentences."""
@@ -146,11 +151,14 @@ class Decoder:
         for at in range(1, len(pieces), 3):
             before, body, check, after = pieces[at - 1 : at + 3]
             try:
-                if checksum(body.encode()) != int(check, 16):
+                position = self._unpacked.get((body, check))
+                if not position and checksum(body.encode()) != int(check, 16):
                     raise Skip(DAMAGED)
                 if before or after.strip():
                     self._stamp(before[-MAX_LINE:], body, after[:MAX_LINE] * (len(pieces) == 4))
-                if row := self._sentence(body, check):
+                if position:
+                    self._clock.pass_second(position[0], position[-1])
+                if row := self._vessel(*position) if position else self._sentence(body, check):
                     rows.append(row)
             except Skip as skip:
                 self._skip(skip.args[0], line)

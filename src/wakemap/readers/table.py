@@ -52,7 +52,9 @@ class Table:
         self._options, self._is_live = options, is_live
         self._header = header = _header.find(head, options.columns, options.positions_only)
         self._index, self._digits_of_day = header.index, 0
-        first = next(self._chunks(Skipped()), Chunk(np.zeros(0, int), dict.fromkeys(self._index, ())))
+        first = next(
+            self._chunks(Skipped()), Chunk(np.zeros(0, int), dict.fromkeys(self._index, ()))
+        )
         unset = _NO_TIME if header.name("t") == "t" else _UNSET_TIME
         if is_live and all(map(unset.fullmatch, first.cells["t"])):
             raise Unsettled(header.line, len(first.lines))
